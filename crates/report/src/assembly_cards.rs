@@ -73,7 +73,8 @@ fn trimming(run: &Run) -> String {
         ["Low-quality tails".into(), exact(trimming.low_quality_reads), exact(trimming.low_quality_bases)],
         ["Poly-G tails".into(), exact(trimming.poly_g_reads), exact(trimming.poly_g_bases)],
     ];
-    let note = format!("{:.2}% of the bases were trimmed.", 100.0 * trimming.bases() as f64 / run.bases.max(1) as f64);
+    let note =
+        format!("{:.2}% of the bases were trimmed.", 100.0 * trimming.bases() as f64 / run.job.bases.max(1) as f64);
     card("Trimming", &note, &table("", ["Trimmed", "Reads", "Bases"], rows.into_iter()))
 }
 

@@ -70,12 +70,12 @@ impl Run {
     }
 
     fn trimmed_bases(&self) -> u64 {
-        self.bases - self.trimming.map_or(0, |trimming| trimming.bases())
+        self.job.bases - self.trimming.map_or(0, |trimming| trimming.bases())
     }
 
     /// The mean length of the reads after trimming, without the adapter dimers.
     pub(crate) fn read_length(&self) -> f64 {
-        let reads = self.reads - self.trimming.map_or(0, |trimming| trimming.dimer_reads);
+        let reads = self.job.reads - self.trimming.map_or(0, |trimming| trimming.dimer_reads);
         self.trimmed_bases() as f64 / reads.max(1) as f64
     }
 
@@ -90,7 +90,7 @@ impl Run {
     }
 
     fn long_reads(&self, (reads, bases): (u64, u64)) -> Option<String> {
-        let (length, share) = (bases as f64 / reads as f64, bases as f64 / self.bases as f64);
+        let (length, share) = (bases as f64 / reads as f64, bases as f64 / self.job.bases as f64);
         (length > LONGEST_SHORT_READ && share >= LEAST_LONG_SHARE).then(|| {
             format!(
                 "{} of the bases are in long reads, of {} on average; thresh is made for short reads, and only counts the \
@@ -179,11 +179,11 @@ impl Run {
     }
 
     fn no_pairs(&self) -> Option<String> {
-        (4 * self.pairs < self.reads && self.n50 < MODEST_N50).then(|| {
+        (4 * self.job.pairs < self.job.reads && self.n50 < MODEST_N50).then(|| {
             format!(
                 "{} of the reads were given as single reads; if they have mates, give them with -1 and -2 or \
                  --interleaved, since pairs make contigs several times longer",
-                percent(1.0 - 2.0 * self.pairs as f64 / self.reads as f64)
+                percent(1.0 - 2.0 * self.job.pairs as f64 / self.job.reads as f64)
             )
         })
     }

@@ -2,28 +2,28 @@
 
 use crate::html::{card, table};
 use crate::text::{self, exact, plural, rounded};
-use crate::{NodeLoad, Run, plots};
+use crate::{Job, NodeLoad, Run, plots};
 
 /// The cards on time and on faults.
-pub fn time(run: &Run) -> String {
-    [timeline(run), phases(run), faults(run)].concat()
+pub fn time(job: &Job) -> String {
+    [timeline(job), phases(job), faults(job)].concat()
 }
 
 /// The cards with exact totals.
 pub fn details(run: &Run) -> String {
-    [hottest(run), totals(run), rounds(run), sources(run)].concat()
+    [hottest(run), totals(run), rounds(run), sources(&run.job)].concat()
 }
 
 /// The cards on the load of each node.
-pub fn loads(run: &Run) -> String {
+pub fn loads(job: &Job) -> String {
     let plot = |title, measure: fn(&NodeLoad) -> f64, label: fn(f64) -> String| {
-        let values: Vec<_> = run.per_node.iter().map(measure).collect();
-        let busiest = run.per_node.iter().max_by(|a, b| measure(a).total_cmp(&measure(b)));
+        let values: Vec<_> = job.per_node.iter().map(measure).collect();
+        let busiest = job.per_node.iter().max_by(|a, b| measure(a).total_cmp(&measure(b)));
         let Some(busiest) = busiest.filter(|load| measure(load) > 0.0) else { return card(title, "None.", "") };
         let (most, node, host) = (measure(busiest), busiest.node, &busiest.host);
         let note =
             format!("Most: {}, {:.2}× the mean, on node {node} ({host}).", label(most), most / plots::mean(&values));
-        card(title, &note, &plots::load(title, &run.per_node, &values, label))
+        card(title, &note, &plots::load(title, &job.per_node, &values, label))
     };
     [
         plot("Bytes received as owner", |load| load.received_bytes as f64, text::bytes),
@@ -34,26 +34,26 @@ pub fn loads(run: &Run) -> String {
     .concat()
 }
 
-fn timeline(run: &Run) -> String {
-    let note = if run.faults.is_empty() { "No fault disturbed the run." } else { "Red lines are the faults below." };
-    card("Time per phase", &format!("Gaps are spent gathering the nodes. {note}"), &plots::timeline(run))
+fn timeline(job: &Job) -> String {
+    let note = if job.faults.is_empty() { "No fault disturbed the run." } else { "Red lines are the faults below." };
+    card("Time per phase", &format!("Gaps are spent gathering the nodes. {note}"), &plots::timeline(job))
 }
 
-fn phases(run: &Run) -> String {
-    let per_base = |bytes: f64| format!("{:.2}", bytes / run.bases.max(1) as f64);
-    let rows = run.phase_names().into_iter().map(|name| {
-        let wall = run.phases.iter().filter(|phase| phase.phase == name).map(|phase| phase.seconds).sum();
+fn phases(job: &Job) -> String {
+    let per_base = |bytes: f64| format!("{:.2}", bytes / job.bases.max(1) as f64);
+    let rows = job.phase_names().into_iter().map(|name| {
+        let wall = job.phases.iter().filter(|phase| phase.phase == name).map(|phase| phase.seconds).sum();
         let mut busy: Vec<_> =
-            run.per_node.iter().filter_map(|it| Some((*it.busy_seconds.get(name)?, it.node))).collect();
+            job.per_node.iter().filter_map(|it| Some((*it.busy_seconds.get(name)?, it.node))).collect();
         busy.sort_by(|a, b| a.0.total_cmp(&b.0));
         let median = busy.get(busy.len() / 2).map_or("–".into(), |&(seconds, _)| text::seconds(seconds));
         let slowest =
             busy.last().map_or("–".into(), |&(seconds, node)| format!("{} (node {node})", text::seconds(seconds)));
-        let sent = run.sent_bytes.get(name).map_or(0.0, |&bytes| bytes as f64);
+        let sent = job.sent_bytes.get(name).map_or(0.0, |&bytes| bytes as f64);
         [name.to_string(), text::seconds(wall), median, slowest, text::bytes(sent), per_base(sent)]
     });
     let table = table("wide", ["Phase", "Wall time", "Median node", "Slowest node", "Sent", "Bytes a base"], rows);
-    let sent = run.sent_bytes.values().sum::<u64>() as f64;
+    let sent = job.sent_bytes.values().sum::<u64>() as f64;
     let note = format!(
         "A node's time leaves out its waiting at barriers. The nodes sent each other {}, or {} bytes for each base read.",
         text::bytes(sent),
@@ -62,11 +62,11 @@ fn phases(run: &Run) -> String {
     card("Phases", &note, &table)
 }
 
-fn faults(run: &Run) -> String {
-    if run.faults.is_empty() {
+fn faults(job: &Job) -> String {
+    if job.faults.is_empty() {
         return String::new();
     }
-    let rows = run.faults.iter().enumerate().map(|(index, fault)| {
+    let rows = job.faults.iter().enumerate().map(|(index, fault)| {
         let node = fault.node.map_or("–".into(), |node| node.to_string());
         [(index + 1).to_string(), text::seconds(fault.at_seconds), fault.phase.clone(), node, fault.what.clone()]
     });
@@ -88,9 +88,9 @@ fn hottest(run: &Run) -> String {
 
 fn totals(run: &Run) -> String {
     let totals = [
-        ("Reads", run.reads),
-        ("Pairs among them", run.pairs),
-        ("Bases read", run.bases),
+        ("Reads", run.job.reads),
+        ("Pairs among them", run.job.pairs),
+        ("Bases read", run.job.bases),
         ("K-mer occurrences", run.kmers_total),
         ("Distinct k-mers", run.kmers_distinct),
         ("Solid k-mers", run.kmers_solid),
@@ -113,7 +113,8 @@ fn rounds(run: &Run) -> String {
     card("Rounds", &note, &table("", ["k", "Min-count", "Solid k-mers", "Joining rounds", "Contigs"], rows))
 }
 
-fn sources(run: &Run) -> String {
-    let note = format!("Each batch of reads was kept on {}.", plural(run.copies, "node"));
-    card("Input", &note, &table("", ["Source"], run.sources.iter().map(|source| [source.clone()])))
+/// The card that lists the files of reads.
+pub fn sources(job: &Job) -> String {
+    let note = format!("Each batch of reads was kept on {}.", plural(job.copies, "node"));
+    card("Input", &note, &table("", ["Source"], job.sources.iter().map(|source| [source.clone()])))
 }

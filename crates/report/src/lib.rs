@@ -10,7 +10,9 @@ mod assembly_plots;
 mod assess;
 mod chart;
 mod estimate;
+mod evaluation;
 mod html;
+mod job;
 mod job_cards;
 mod measurements;
 mod multiqc;
@@ -25,6 +27,8 @@ mod trimming;
 use std::path::Path;
 
 pub use estimate::Estimate;
+pub use evaluation::{EVALUATION_FILES, EvaluatedAssembly, Evaluation, Figures, render_evaluation};
+pub use job::{Fault, Job, NodeLoad, PhaseTime};
 pub use measurements::{COMPLETENESS_K, ContigDepths, Measurements, SampledKmer};
 pub use run::*;
 pub use trimming::Trimming;

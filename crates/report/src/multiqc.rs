@@ -11,7 +11,7 @@ pub fn table(sample: &str, run: &Run) -> Value {
         ("n50", "N50", run.nx.get(50).map(|&n50| json!(n50)), "{:,.0f}"),
         ("contigs", "Contigs", Some(json!(run.contigs)), "{:,.0f}"),
         ("contig_bases", "Assembled bases", Some(json!(run.contig_bases)), "{:,.0f}"),
-        ("reads", "Reads", Some(json!(run.reads)), "{:,.0f}"),
+        ("reads", "Reads", Some(json!(run.job.reads)), "{:,.0f}"),
         ("kmers_solid", "Solid k-mers", Some(json!(run.kmers_solid)), "{:,.0f}"),
         ("genome_size", "Est. genome size", estimate.map(|it| json!(it.genome_size)), "{:,.0f}"),
         ("completeness_percent", "Completeness (%)", run.kmer_completeness.map(|it| json!(100.0 * it)), "{:,.1f}"),
@@ -19,8 +19,8 @@ pub fn table(sample: &str, run: &Run) -> Value {
         ("heterozygosity_percent", "Est. het. (%)", estimate.map(|it| json!(100.0 * it.heterozygosity)), "{:,.2f}"),
         ("error_percent", "Est. errors (%)", estimate.map(|it| json!(100.0 * it.error_rate)), "{:,.3f}"),
         ("warnings", "Warnings", Some(json!(run.warnings.len())), "{:,.0f}"),
-        ("wall_seconds", "Seconds", Some(json!(run.wall_seconds)), "{:,.1f}"),
-        ("faults", "Faults survived", Some(json!(run.faults.len())), "{:,.0f}"),
+        ("wall_seconds", "Seconds", Some(json!(run.job.wall_seconds)), "{:,.1f}"),
+        ("faults", "Faults survived", Some(json!(run.job.faults.len())), "{:,.0f}"),
     ];
     let (mut headers, mut row) = (json!({}), json!({}));
     for (place, (key, title, value, format)) in columns.into_iter().enumerate() {

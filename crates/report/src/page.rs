@@ -2,54 +2,79 @@
 
 use crate::html::element;
 use crate::text::{self, percent, plural};
-use crate::{Measurements, Run, assembly_cards, job_cards};
+use crate::{Job, Measurements, Run, assembly_cards, job_cards};
 
-/// Returns the whole HTML document.
+/// Returns the whole HTML document of an assembly.
 pub fn page(sample: &str, run: &Run, measurements: &Measurements) -> String {
     let sections = [
         ("The assembly", assembly_cards::assembly(run, measurements)),
         ("The reads", assembly_cards::reads(run, measurements)),
-        ("Time", job_cards::time(run)),
-        ("Load per node", job_cards::loads(run)),
+        ("Time", job_cards::time(&run.job)),
+        ("Load per node", job_cards::loads(&run.job)),
         ("Details", job_cards::details(run)),
     ];
-    let sections =
-        sections.map(|(title, cards)| format!("<h2>{title}</h2><div class=\"cards\">{cards}</div>\n")).concat();
+    document(sample, &summary(run), &key_figures(run), &verdict(run), &sections)
+}
+
+/// Puts a page together from its name, a sentence, the key figures, the markup of the verdict, and sections of cards.
+pub fn document(
+    name: &str,
+    summary: &str,
+    figures: &[(&str, Option<String>)],
+    verdict: &str,
+    sections: &[(&str, String)],
+) -> String {
+    let figure = |(name, value): &(&str, Option<String>)| {
+        format!("<div>{}{}</div>", element("dt", name), element("dd", value.as_deref().unwrap_or("–")))
+    };
+    let section = |(title, cards): &(&str, String)| format!("<h2>{title}</h2><div class=\"cards\">{cards}</div>\n");
     format!(
         "<!DOCTYPE html>\n<html lang=\"en\"><head><meta charset=\"utf-8\">\
          <meta name=\"viewport\" content=\"width=device-width, initial-scale=1\">{}\n<style>\n{}</style></head>\n\
-         <body><header>{}{}</header>\n{}\n{}\n{sections}</body></html>",
-        element("title", &format!("thresh: {sample}")),
+         <body><header>{}{}</header>\n<dl>{}</dl>\n{verdict}\n{}</body></html>",
+        element("title", &format!("thresh: {name}")),
         include_str!("style.css"),
-        element("h1", sample),
-        element("p", &summary(run)),
-        key_figures(run),
-        verdict(run),
+        element("h1", name),
+        element("p", summary),
+        figures.iter().map(figure).collect::<String>(),
+        sections.iter().map(section).collect::<String>(),
     )
+}
+
+/// The box that lists the warnings, or says that there is none and adds a remark. Each line makes a paragraph below.
+pub fn verdict_box(warnings: &[String], remark: &str, lines: impl Iterator<Item = String>) -> String {
+    let paragraphs: String = lines.map(|line| element("p", &text::sentence(&line))).collect();
+    if warnings.is_empty() {
+        let title = element("h3", &format!("No warnings.{remark}"));
+        return format!("<section class=\"verdict\">{title}{paragraphs}</section>");
+    }
+    let title = element("h3", &plural(warnings.len(), "warning"));
+    let warnings: String = warnings.iter().map(|warning| element("li", &text::sentence(warning))).collect();
+    format!("<section class=\"verdict poor\">{title}<ul>{warnings}</ul>{paragraphs}</section>")
+}
+
+/// The end of a page's first sentence: how long the job took, where, and what it survived.
+pub fn time_and_place(job: &Job) -> String {
+    let survived = (!job.faults.is_empty()).then(|| format!(", and survived {}", plural(job.faults.len(), "fault")));
+    let (nodes, hosts) = (plural(job.nodes, "node"), plural(job.hosts, "host"));
+    format!("in {} with {nodes} on {hosts}{}", text::seconds(job.wall_seconds), survived.unwrap_or_default())
 }
 
 fn summary(run: &Run) -> String {
     let ks: Vec<_> = run.rounds.iter().map(|round| round.k.to_string()).collect();
     format!(
-        "thresh {} assembled {} of reads into {} at k = {}, in {} with {} on {}{}.",
-        run.version,
-        text::bases(run.bases as f64),
+        "thresh {} assembled {} of reads into {} at k = {}, {}.",
+        run.job.version,
+        text::bases(run.job.bases as f64),
         if run.options.unitigs { "unitigs" } else { "contigs" },
         ks.join(", "),
-        text::seconds(run.wall_seconds),
-        plural(run.nodes, "node"),
-        plural(run.hosts, "host"),
-        if run.faults.is_empty() {
-            String::new()
-        } else {
-            format!(", and survived {}", plural(run.faults.len(), "fault"))
-        },
+        time_and_place(&run.job),
     )
 }
 
-fn key_figures(run: &Run) -> String {
+fn key_figures(run: &Run) -> [(&'static str, Option<String>); 8] {
     let estimate = run.estimate;
-    let figures = [
+    [
         ("Assembled", Some(text::bases(run.contig_bases as f64))),
         ("Contigs", Some(text::count(run.contigs as f64))),
         ("N50", Some(text::bases(run.n50 as f64))),
@@ -58,11 +83,7 @@ fn key_figures(run: &Run) -> String {
         ("Heterozygosity", estimate.map(|it| format!("{:.2}%", 100.0 * it.heterozygosity))),
         ("Coverage", estimate.map(|it| format!("{:.0}×", it.coverage))),
         ("Error rate", estimate.map(|it| format!("{:.2}%", 100.0 * it.error_rate))),
-    ];
-    let figure = |(name, value): (&str, Option<String>)| {
-        format!("<div>{}{}</div>", element("dt", name), element("dd", value.as_deref().unwrap_or("–")))
-    };
-    format!("<dl>{}</dl>", figures.map(figure).concat())
+    ]
 }
 
 /// The warnings or their absence, and what was done with alleles.
@@ -73,15 +94,6 @@ fn verdict(run: &Run) -> String {
         .chain(run.describe_alternates())
         .chain(run.describe_mate_pairs())
         .chain(run.describe_scaffolds());
-    let haplotypes: String = lines.map(|line| element("p", &text::sentence(&line))).collect();
-    if run.warnings.is_empty() {
-        let size = run
-            .share_of_genome()
-            .map(|share| format!(" The contigs add up to {} of the estimated genome.", percent(share)));
-        let title = element("h3", &format!("No warnings.{}", size.unwrap_or_default()));
-        return format!("<section class=\"verdict\">{title}{haplotypes}</section>");
-    }
-    let title = element("h3", &plural(run.warnings.len(), "warning"));
-    let warnings: String = run.warnings.iter().map(|warning| element("li", &text::sentence(warning))).collect();
-    format!("<section class=\"verdict poor\">{title}<ul>{warnings}</ul>{haplotypes}</section>")
+    let size = |share| format!(" The contigs add up to {} of the estimated genome.", percent(share));
+    verdict_box(&run.warnings, &run.share_of_genome().map(size).unwrap_or_default(), lines)
 }

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use thresh_dna::Spectrum;
 
 use crate::chart::{Axis, Chart};
-use crate::{NodeLoad, Run, text};
+use crate::{Job, NodeLoad, text};
 
 /// The height of most charts.
 pub const TALL: f64 = 250.0;
@@ -54,20 +54,20 @@ pub fn tail(spectrum: &Spectrum) -> String {
 }
 
 /// Plots the timeline: a row for each phase, a box for each time that it ran, and a line at each fault.
-pub fn timeline(run: &Run) -> String {
-    let names = run.phase_names();
-    let end = largest(run.phases.iter().map(|phase| phase.start_seconds + phase.seconds).chain([run.wall_seconds]));
+pub fn timeline(job: &Job) -> String {
+    let names = job.phase_names();
+    let end = largest(job.phases.iter().map(|phase| phase.start_seconds + phase.seconds).chain([job.wall_seconds]));
     let y = Axis::slots(names.len(), names.iter().rev().map(|name| name.to_string()).enumerate());
     let mut chart = Chart::new("Time per phase", TALL, "since the start", Axis::linear(end, text::seconds), y);
     for (row, name) in names.iter().rev().enumerate() {
-        let (row, times) = (row as f64, run.phases.iter().filter(|phase| phase.phase == *name));
+        let (row, times) = (row as f64, job.phases.iter().filter(|phase| phase.phase == *name));
         chart.boxes(
             "solid",
             times.map(|it| [(it.start_seconds, row + 0.2), (it.start_seconds + it.seconds, row + 0.8)]),
         );
     }
     let mut labelled_at = f64::MIN;
-    for (number, fault) in (1..).zip(&run.faults) {
+    for (number, fault) in (1..).zip(&job.faults) {
         let has_room = fault.at_seconds > labelled_at + end / 25.0;
         labelled_at = if has_room { fault.at_seconds } else { labelled_at };
         chart.mark("fault", fault.at_seconds, &if has_room { number.to_string() } else { String::new() });

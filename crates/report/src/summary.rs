@@ -3,7 +3,7 @@
 use thresh_rules::Haplotypes;
 
 use crate::text::{self, exact, plural, rounded};
-use crate::{MatePairs, Pairing, Run};
+use crate::{Job, MatePairs, Pairing, Run};
 
 impl Run {
     /// The closing lines of the log. The warnings are not among them.
@@ -18,7 +18,7 @@ impl Run {
             self.describe_mate_pairs(),
             self.describe_scaffolds(),
             self.describe_alternates(),
-            Some(self.describe_resources()),
+            Some(self.job.describe_resources()),
         ];
         lines.into_iter().flatten().collect()
     }
@@ -27,9 +27,9 @@ impl Run {
         let rounds: Vec<_> = self.rounds.iter().map(|it| format!("k={} (min-count {})", it.k, it.min_count)).collect();
         format!(
             "reads: {} in {} and {}, assembled at {}",
-            text::bases(self.bases as f64),
-            plural(self.pairs as usize, "pair"),
-            plural((self.reads - 2 * self.pairs) as usize, "single read"),
+            text::bases(self.job.bases as f64),
+            plural(self.job.pairs as usize, "pair"),
+            plural((self.job.reads - 2 * self.job.pairs) as usize, "single read"),
             rounds.join(", "),
         )
     }
@@ -89,8 +89,10 @@ impl Run {
             )
         })
     }
+}
 
-    fn describe_resources(&self) -> String {
+impl Job {
+    pub(crate) fn describe_resources(&self) -> String {
         format!(
             "time: {}, CPU {}, peak memory {} over {}",
             text::seconds(self.wall_seconds),

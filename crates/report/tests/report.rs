@@ -6,7 +6,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 use thresh_dna::Spectrum;
 use thresh_reference::{Reads, assemble};
-use thresh_report::{Estimate, Fault, Measurements, NodeLoad, PhaseTime, Round, Run};
+use thresh_report::{Estimate, Fault, Job, Measurements, NodeLoad, PhaseTime, Round, Run};
 use thresh_rules::Options;
 use thresh_simulate::{Profile, Recipe, Simulation};
 
@@ -34,19 +34,19 @@ fn estimate(spectrum: Spectrum) -> Option<Estimate> {
 
 fn empty_run() -> Run {
     Run {
+        job: Job {
+            version: "1.2.3".into(),
+            nodes: 1,
+            hosts: 1,
+            copies: 1,
+            per_node: vec![NodeLoad::default()],
+            ..Job::default()
+        },
         pairing: None,
         mate_pairs: Vec::new(),
         warnings: Vec::new(),
-        version: "1.2.3".into(),
         options: options(),
-        sources: vec![],
-        nodes: 1,
-        hosts: 1,
-        copies: 1,
-        reads: 0,
         trimming: None,
-        pairs: 0,
-        bases: 0,
         kmers_total: 0,
         kmers_distinct: 0,
         kmers_solid: 0,
@@ -62,16 +62,9 @@ fn empty_run() -> Run {
         estimate: None,
         kmer_completeness: None,
         lx: vec![],
-        cpu_seconds: 0.0,
-        peak_memory_bytes: 0,
         contigs_crc32: 0,
         nx: vec![],
         hottest: vec![],
-        wall_seconds: 0.0,
-        phases: vec![],
-        faults: vec![],
-        sent_bytes: Default::default(),
-        per_node: vec![NodeLoad::default()],
     }
 }
 
@@ -88,20 +81,23 @@ fn full_run(nodes: usize, name: &str) -> Run {
         ..NodeLoad::default()
     };
     Run {
+        job: Job {
+            version: name.into(),
+            sources: vec![name.into(); nodes],
+            nodes,
+            wall_seconds: 9.0,
+            phases: vec![PhaseTime { phase: name.into(), k: 31, start_seconds: 1.0, seconds: 7.0 }],
+            faults: vec![Fault { at_seconds: 4.0, phase: name.into(), node: Some(3), what: name.into() }; 2],
+            per_node: (0..nodes).map(load).collect(),
+            ..empty_run().job
+        },
         warnings: vec![name.into()],
-        version: name.into(),
-        sources: vec![name.into(); nodes],
-        nodes,
         contigs: 5_000_000_017,
         n50: 5_100,
         longest_contig: 10_100,
         lx: (0..=100).collect(),
         nx: (0..=100).map(|percent| 10_100 - 100 * percent).collect(),
         hottest: vec![(name.into(), 1 << 33)],
-        wall_seconds: 9.0,
-        phases: vec![PhaseTime { phase: name.into(), k: 31, start_seconds: 1.0, seconds: 7.0 }],
-        faults: vec![Fault { at_seconds: 4.0, phase: name.into(), node: Some(3), what: name.into() }; 2],
-        per_node: (0..nodes).map(load).collect(),
         ..empty_run()
     }
 }
@@ -145,7 +141,7 @@ fn nothing_is_estimated_without_a_peak() {
 
 #[test]
 fn an_empty_assembly_has_a_report() {
-    for run in [empty_run(), Run { nx: vec![0; 101], rounds: vec![], per_node: vec![], ..empty_run() }] {
+    for run in [empty_run(), Run { nx: vec![0; 101], rounds: vec![], job: Job::default(), ..empty_run() }] {
         let (page, ..) = report(&run, &Spectrum::default());
         assert!(page.contains("There are no contigs"));
     }
@@ -195,7 +191,8 @@ fn organelles_do_not_count_towards_the_genome() {
     let mut measurements = Measurements { spectrum, ..Measurements::default() };
     let kmers_total = measurements.spectrum.occurrences();
     let size = |measurements: &Measurements| {
-        let mut run = Run { kmers_total, reads: kmers_total / 120, bases: kmers_total / 120 * 150, ..empty_run() };
+        let job = Job { reads: kmers_total / 120, bases: kmers_total / 120 * 150, ..Job::default() };
+        let mut run = Run { job, kmers_total, ..empty_run() };
         run.assess(measurements);
         run.estimate.unwrap().genome_size
     };

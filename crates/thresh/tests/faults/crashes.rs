@@ -16,7 +16,7 @@ fn a_node_is_lost_with_its_disk(spot: Spot) {
     job.await_status("the leader knows the phase", |status| status.nodes[victim].phase == Some(spot.phase));
     job.destroy(victim);
     let run = job.survives_losing(&[victim]);
-    assert_eq!(run.faults.iter().find(|fault| fault.node == Some(victim)).unwrap().phase, spot.phase.to_string());
+    assert_eq!(run.job.faults.iter().find(|fault| fault.node == Some(victim)).unwrap().phase, spot.phase.to_string());
 }
 
 in_every_phase!(a_node_is_killed_and_comes_back_with_its_disk);
@@ -30,7 +30,7 @@ fn a_node_is_killed_and_comes_back_with_its_disk(spot: Spot) {
     job.start_node(victim);
     job.await_role(victim, Role::Member);
     job.release_all();
-    assert_eq!(job.survives_losing(&[victim]).per_node.len(), 3);
+    assert_eq!(job.survives_losing(&[victim]).job.per_node.len(), 3);
 }
 
 in_every_phase!(the_leader_is_lost_with_its_disk);
@@ -109,7 +109,7 @@ fn received_by_survivors(assembly: Assembly, loss: Option<Spot>) -> u64 {
         job.destroy(3);
     }
     job.release_all();
-    job.succeeds().per_node.iter().map(|load| load.received_bytes).sum()
+    job.succeeds().job.per_node.iter().map(|load| load.received_bytes).sum()
 }
 
 /// The three survivors end up having received everything once: their own shares, and that of the lost node.

@@ -37,7 +37,7 @@ fn repair_during_the_run(damage: fn(&Job, usize)) {
     job.run_until([2], Spot::JOIN.after_epoch(epoch));
     job.destroy(2);
     let run = job.survives_losing(&[2]);
-    assert!(run.faults[0].what.contains("saved copy"), "{:?}", run.faults);
+    assert!(run.job.faults[0].what.contains("saved copy"), "{:?}", run.job.faults);
 }
 
 #[test]

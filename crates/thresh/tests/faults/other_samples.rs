@@ -148,7 +148,7 @@ fn a_forced_resume_fails_if_a_node_never_comes_and_keeps_the_reads() {
     start(&mut job, 0..LAST, &[FILE]);
     let run = job.succeeds();
     let names_it = |text: &str| text.contains("commands of nodes 3");
-    assert!(run.faults.iter().any(|fault| names_it(&fault.what)), "{:?}", run.faults);
+    assert!(run.job.faults.iter().any(|fault| names_it(&fault.what)), "{:?}", run.job.faults);
     assert!((0..LAST).any(|node| names_it(&job.node(node).output())));
 }
 

@@ -28,7 +28,7 @@ fn cut_and_heal(mut job: Job, spot: Spot, victim: usize, witness: usize, cuts: C
     job.change(|script| script.cuts.clear());
     job.await_status("all are heard", |status| status.nodes.iter().all(|node| node.role != Role::Absent));
     job.release_all();
-    assert!(!job.succeeds().faults.is_empty());
+    assert!(!job.succeeds().job.faults.is_empty());
 }
 
 /// A job, its leader, and the others.
@@ -105,7 +105,7 @@ fn a_leader_that_cannot_reach_two_healthy_nodes_is_left_out_and_another_leads() 
         job.await_status("another node leads", |status| status.leader != leader);
         job.release_all();
         let run = job.survives_losing(&[leader]);
-        assert!(run.faults.iter().all(|fault| fault.node == Some(leader)), "{:?}", run.faults);
+        assert!(run.job.faults.iter().all(|fault| fault.node == Some(leader)), "{:?}", run.job.faults);
     }
 }
 
@@ -117,8 +117,8 @@ fn one_broken_link_between_followers_costs_one_epoch() {
     job.change(|script| script.cuts.extend(both_ways(&[a], &[b])));
     job.release_all();
     let run = job.succeeds();
-    assert!(matches!(&run.faults[..], [fault] if fault.what.contains("cannot reach")), "{:?}", run.faults);
-    assert_eq!(run.per_node.len(), 3);
+    assert!(matches!(&run.job.faults[..], [fault] if fault.what.contains("cannot reach")), "{:?}", run.job.faults);
+    assert_eq!(run.job.per_node.len(), 3);
 }
 
 #[test]

@@ -72,6 +72,6 @@ fn after_a_power_cut_without_being_blamed_for_its_old_connections() {
     job.change(|script| script.dying_silently.clear());
     stream.finish();
     let blame = format!("lost the link to node {returner}");
-    let faults = job.succeeds().faults;
+    let faults = job.succeeds().job.faults;
     assert!(!faults[before..].iter().any(|fault| fault.what.contains(&blame)), "{faults:?}");
 }

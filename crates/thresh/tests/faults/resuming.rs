@@ -143,7 +143,7 @@ fn phases_after_a_requeue(spot: Spot, returning: std::ops::Range<usize>) -> (Vec
     job.release_all();
     returning.for_each(|node| job.start_node(node));
     let run = job.succeeds();
-    (run.rounds.iter().map(|round| round.k).collect(), run.phases.into_iter().map(|it| (it.k, it.phase)).collect())
+    (run.rounds.iter().map(|round| round.k).collect(), run.job.phases.into_iter().map(|it| (it.k, it.phase)).collect())
 }
 
 #[test]
@@ -186,7 +186,7 @@ fn superseded_checkpoints_are_deleted_and_a_damaged_one_is_computed_again() {
     job.release_all();
     job.start_all();
     let run = job.succeeds();
-    assert!(run.rounds.len() > 1 && run.phases.iter().any(|phase| phase.k == run.rounds[0].k));
+    assert!(run.rounds.len() > 1 && run.job.phases.iter().any(|phase| phase.k == run.rounds[0].k));
 }
 
 /// The parts of a checkpoint have checksums of their own, but those are taken only as the parts are written.
@@ -211,5 +211,5 @@ fn a_graph_that_was_damaged_before_it_was_saved_is_built_again() {
     }
     job.release_all();
     job.start_all();
-    assert!(job.succeeds().phases.iter().any(|phase| phase.phase == "count"));
+    assert!(job.succeeds().job.phases.iter().any(|phase| phase.phase == "count"));
 }

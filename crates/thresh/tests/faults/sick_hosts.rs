@@ -27,8 +27,8 @@ fn is_named_and_left_out(symptom: &str, sicken: impl FnOnce(&mut Script)) {
     job.await_status("another node leads", |status| status.leader != 0 && status.nodes[0].role == Role::Standby);
     stream.finish();
     let run = job.survives_losing(&[0]);
-    assert!(run.faults[0].what.contains(symptom), "{:?}", run.faults);
-    assert_eq!(run.per_node.len(), 3);
+    assert!(run.job.faults[0].what.contains(symptom), "{:?}", run.job.faults);
+    assert_eq!(run.job.per_node.len(), 3);
 }
 
 #[test]
@@ -72,7 +72,7 @@ fn a_host_that_stutters_is_named_and_left_out() {
     });
     stream.finish();
     let run = job.survives_losing(&[victim]);
-    assert!(run.faults.len() == 1 && run.per_node.len() == 3, "{:?}", run.faults);
+    assert!(run.job.faults.len() == 1 && run.job.per_node.len() == 3, "{:?}", run.job.faults);
 }
 
 #[test]
@@ -84,7 +84,7 @@ fn a_host_with_a_full_disk_supplies_the_file_that_it_alone_has() {
     job.setup.args = vec![STREAM];
     job.start_node(3);
     let run = job.survives_losing(&[3]);
-    assert!(run.faults.len() <= 3 && run.per_node.len() == 3, "{:?}", run.faults);
+    assert!(run.job.faults.len() <= 3 && run.job.per_node.len() == 3, "{:?}", run.job.faults);
 }
 
 #[test]
@@ -102,8 +102,8 @@ fn a_sick_host_that_alone_has_a_file_supplies_it_and_is_then_left_out() {
     });
     job.run_until([3], Spot::COUNT);
     let run = job.survives_losing(&[3]);
-    assert!(run.faults.len() == 2 && run.faults[1].what.contains("the disk of host-3"), "{:?}", run.faults);
-    assert_eq!(run.per_node.len(), 3);
+    assert!(run.job.faults.len() == 2 && run.job.faults[1].what.contains("the disk of host-3"), "{:?}", run.job.faults);
+    assert_eq!(run.job.per_node.len(), 3);
 }
 
 #[test]
@@ -114,5 +114,5 @@ fn a_sick_host_that_must_hold_the_second_copies_is_named_but_stays() {
     load_until(&mut job, &stream, "it is named", is_one_named);
     stream.finish();
     let run = job.succeeds();
-    assert!(run.faults.is_empty() && run.per_node.len() == 3, "{:?}", run.faults);
+    assert!(run.job.faults.is_empty() && run.job.per_node.len() == 3, "{:?}", run.job.faults);
 }

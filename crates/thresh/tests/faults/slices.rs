@@ -39,7 +39,7 @@ fn a_node_dies_at_any_step_of_a_superstep() {
         job.run_until([victim], Spot::new(Phase::INGEST, steps));
         job.destroy(victim);
         let run = job.survives_losing(&[victim]);
-        assert_eq!((2 * run.pairs, run.reads), (SAMPLE.reads().count() as u64, 2 * run.pairs));
+        assert_eq!((2 * run.job.pairs, run.job.reads), (SAMPLE.reads().count() as u64, 2 * run.job.pairs));
     }
 }
 
@@ -116,7 +116,7 @@ fn all_nodes_die_and_the_job_resumes_without_access_points() {
     job.kill(job.all());
     job.release_all();
     job.start_all();
-    assert_eq!(job.succeeds().reads, SAMPLE.reads().count() as u64);
+    assert_eq!(job.succeeds().job.reads, SAMPLE.reads().count() as u64);
 }
 
 #[test]

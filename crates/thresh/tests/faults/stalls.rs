@@ -43,7 +43,7 @@ fn a_publisher_that_wakes_after_the_end_leaves_the_results_alone() {
     let before = job.check_results();
     job.node(0).signal(Signal::CONT);
     eventually("it ends", || job.node(0).exit());
-    assert_eq!(job.check_results().wall_seconds, before.wall_seconds);
+    assert_eq!(job.check_results().job.wall_seconds, before.job.wall_seconds);
 }
 
 #[test]
@@ -55,7 +55,7 @@ fn a_job_that_is_suspended_as_a_whole_loses_nobody() {
     // Longer than any time-out of a job that has seen no trouble.
     std::thread::sleep(std::time::Duration::from_secs(12));
     job.all().for_each(|node| job.node(node).signal(Signal::CONT));
-    assert_eq!(job.succeeds().per_node.len(), 4, "suspended in epoch {epoch}");
+    assert_eq!(job.succeeds().job.per_node.len(), 4, "suspended in epoch {epoch}");
 }
 
 in_every_phase!(the_work_of_a_node_that_sends_heartbeats_but_is_stuck_moves_elsewhere:
@@ -77,7 +77,7 @@ fn the_work_of_a_very_slow_node_moves_elsewhere() {
     job.run_until([2], Spot::SCATTER);
     job.change(|script| script.slow = [2].into());
     job.release_all();
-    assert_eq!(job.survives_losing(&[2]).per_node.len(), 3);
+    assert_eq!(job.survives_losing(&[2]).job.per_node.len(), 3);
 }
 
 #[test]
@@ -95,7 +95,7 @@ fn a_slow_barrier_names_the_node_that_it_waits_for() {
 fn nodes_that_are_stuck_at_the_same_time_are_left_out() {
     let mut job = Setup::nodes(5).without_stream().start();
     job.run_until([1, 3], Spot::COUNT);
-    assert_eq!(job.survives_losing(&[1, 3]).per_node.len(), 3);
+    assert_eq!(job.survives_losing(&[1, 3]).job.per_node.len(), 3);
 }
 
 /// The pause outlasts the time for which they are first left out, so they come back, still stuck, before it runs out.
@@ -114,7 +114,7 @@ fn hang(nodes: usize, hung: &[usize], do_they_wake: bool) {
     assert!(status.faults[0].what.contains("no progress"), "{:?}", status.faults);
     if do_they_wake {
         job.release_all();
-        assert_eq!(job.succeeds().per_node.len(), nodes);
+        assert_eq!(job.succeeds().job.per_node.len(), nodes);
     } else {
         job.gives_up_saying(&["no progress", "waiting for nodes 1", "--pause-limit"]);
     }

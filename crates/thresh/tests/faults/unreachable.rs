@@ -25,7 +25,7 @@ fn a_client_goes_round(picks_leader: bool, address: &str) {
     assert!(!direct.is_empty() && relayed == direct, "the counts differ");
 
     job.client_command("stop", &peers).succeeds();
-    assert!(job.succeeds().faults.is_empty());
+    assert!(job.succeeds().job.faults.is_empty());
 }
 
 /// It accepts connections and never answers, as if a firewall dropped the packets.

@@ -69,7 +69,7 @@ fn texts<'a>(team: &Team, options: &Options, finished: &'a Finished) -> Result<V
 /// Ends the job because it has made no contig, and says the likely reason.
 fn fail_without_contigs(context: &EpochContext, run: &Run) -> Interrupted {
     let (Round { k, min_count, kmers_solid: solid, .. }, last) = (&run.rounds[0], &run.rounds[run.rounds.len() - 1]);
-    let (reads, bases, kmers) = (run.reads, run.bases, run.kmers_total);
+    let (reads, bases, kmers) = (run.job.reads, run.job.bases, run.kmers_total);
     let figures = NoContigs { reads, bases, k: *k, kmers, min_count: *min_count, solid: *solid, last_k: last.k };
     // After `BadInput` the state is removed. Streamed reads stay, since they may do with other options.
     let has_streamed_reads = reads > 0 && context.node.sources().iter().any(Source::is_stream);

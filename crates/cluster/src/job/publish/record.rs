@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use thresh_assembly::{Finished, Lengths, mebibytes};
 use thresh_exchange::{Result, Team};
-use thresh_report::{Measurements, NodeLoad, Run, Trimming};
+use thresh_report::{Job, Measurements, NodeLoad, Run, Trimming};
 use tokio::time::Instant;
 
 use crate::config::Config;
@@ -38,32 +38,13 @@ pub(super) fn describe(
     Measured { lengths, scaffolds, measurements }: Measured,
     contigs_crc32: u32,
 ) -> Result<(Run, Measurements)> {
-    let (team, node_context, spec) = (&*context.team, &*context.node, &context.config().spec);
     let measurements = Measurements { long_reads: reads.summary.long_stretches(), ..measurements };
-    let before_barrier = Instant::now();
-    context.barrier()?;
-    let own = postcard::to_stdvec(&own_load(context, before_barrier.elapsed())).expect("a load can be encoded");
-    let (loads, _) = team.exchange_light(vec![(0, own)])?;
-    let mut per_node: Vec<NodeLoad> =
-        loads.iter().map(|load| postcard::from_bytes(&load.bytes).expect("a member encoded it")).collect();
-    per_node.sort_by_key(|load| load.node);
-
-    let (run_stats, spectrum) = (node_context.run_stats.lock(), &statistics.tally.spectrum);
+    let job = describe_job(context, reads)?;
+    let spectrum = &statistics.tally.spectrum;
     let (nx, lx) = nx_and_lx(&lengths);
     let mut run = Run {
-        version: VERSION.to_owned(),
-        options: spec.options.clone(),
-        sources: node_context
-            .sources()
-            .iter()
-            .flat_map(|source| source.declared.files().into_files().map(str::to_owned))
-            .collect(),
-        nodes: spec.peers.len(),
-        hosts: context.locations.iter().map(|location| &location.host).collect::<BTreeSet<_>>().len(),
-        copies: spec.copies(),
-        reads: reads.summary.reads,
-        pairs: reads.summary.pairs,
-        bases: reads.summary.bases,
+        job,
+        options: context.config().spec.options.clone(),
         trimming,
         kmers_total: spectrum.occurrences(),
         kmers_distinct: spectrum.at_least(1),
@@ -85,20 +66,47 @@ pub(super) fn describe(
         kmer_completeness: None,
         lx,
         nx,
-        cpu_seconds: per_node.iter().map(|load| load.cpu_seconds).sum(),
-        peak_memory_bytes: per_node.iter().map(|load| load.peak_rss_bytes).sum(),
         hottest: statistics.tally.hottest.clone(),
-        wall_seconds: run_stats.started.elapsed().as_secs_f64(),
-        sent_bytes: sent_by_phase(&per_node),
-        phases: run_stats.phases.clone(),
-        faults: node_context.job_update.borrow().faults.clone(),
-        per_node,
     };
-    drop(run_stats);
-    if team.rank() == 0 {
+    if context.team.rank() == 0 {
         run.assess(&measurements);
     }
     Ok((run, measurements))
+}
+
+/// Describes how the job ran. The whole team must call this, but only rank 0 has the figures for each node.
+pub(super) fn describe_job(context: &EpochContext, reads: &Reads) -> Result<Job> {
+    let (team, node_context, spec) = (&*context.team, &*context.node, &context.config().spec);
+    let before_barrier = Instant::now();
+    context.barrier()?;
+    let own = postcard::to_stdvec(&own_load(context, before_barrier.elapsed())).expect("a load can be encoded");
+    let (loads, _) = team.exchange_light(vec![(0, own)])?;
+    let mut per_node: Vec<NodeLoad> =
+        loads.iter().map(|load| postcard::from_bytes(&load.bytes).expect("a member encoded it")).collect();
+    per_node.sort_by_key(|load| load.node);
+
+    let run_stats = node_context.run_stats.lock();
+    Ok(Job {
+        version: VERSION.to_owned(),
+        sources: node_context
+            .sources()
+            .iter()
+            .flat_map(|source| source.declared.files().into_files().map(str::to_owned))
+            .collect(),
+        nodes: spec.peers.len(),
+        hosts: context.locations.iter().map(|location| &location.host).collect::<BTreeSet<_>>().len(),
+        copies: spec.copies(),
+        reads: reads.summary.reads,
+        pairs: reads.summary.pairs,
+        bases: reads.summary.bases,
+        wall_seconds: run_stats.started.elapsed().as_secs_f64(),
+        cpu_seconds: per_node.iter().map(|load| load.cpu_seconds).sum(),
+        peak_memory_bytes: per_node.iter().map(|load| load.peak_rss_bytes).sum(),
+        phases: run_stats.phases.clone(),
+        sent_bytes: sent_by_phase(&per_node),
+        faults: node_context.job_update.borrow().faults.clone(),
+        per_node,
+    })
 }
 
 fn sent_by_phase(loads: &[NodeLoad]) -> BTreeMap<String, u64> {

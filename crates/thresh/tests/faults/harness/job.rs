@@ -401,8 +401,8 @@ impl Job {
     #[track_caller]
     pub fn survives_losing(&mut self, nodes: &[usize]) -> Run {
         let run = self.succeeds();
-        let is_recorded = |&node| run.faults.iter().any(|fault| fault.node == Some(node));
-        assert!(nodes.iter().all(is_recorded), "not all of {nodes:?} are in {:?}", run.faults);
+        let is_recorded = |&node| run.job.faults.iter().any(|fault| fault.node == Some(node));
+        assert!(nodes.iter().all(is_recorded), "not all of {nodes:?} are in {:?}", run.job.faults);
         run
     }
 

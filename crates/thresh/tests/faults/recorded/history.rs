@@ -185,7 +185,7 @@ pub fn read_spectrum(out: &Path) -> BTreeMap<u64, u64> {
 /// The events that describe an output folder after the job has ended. There are none if it holds no contigs.
 pub fn final_results(out: &Path) -> Vec<Event> {
     let Some(digest) = digest(out) else { return Vec::new() };
-    let Run { reads, bases, kmers_total, kmers_distinct, .. } =
+    let Run { job: thresh_report::Job { reads, bases, .. }, kmers_total, kmers_distinct, .. } =
         serde_json::from_slice(&fs::read(out.join("run.json")).unwrap()).unwrap();
     let totals = Totals { reads, bases, kmers_total, kmers_distinct, spectrum: read_spectrum(out) };
     vec![Event::Output(digest), Event::Totals(totals)]

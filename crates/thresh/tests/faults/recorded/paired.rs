@@ -142,7 +142,7 @@ impl PairedJob {
         self.job.await_contigs()?;
         self.job.await_exits()?;
         let run = std::fs::read(self.job.with_job(|job| job.path("out/run.json"))).unwrap();
-        self.job.record(Event::Recovered(serde_json::from_slice::<Run>(&run).unwrap().faults));
+        self.job.record(Event::Recovered(serde_json::from_slice::<Run>(&run).unwrap().job.faults));
         Ok(())
     }
 
