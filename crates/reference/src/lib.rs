@@ -12,6 +12,7 @@
 
 mod contigs;
 mod counts;
+mod evaluation;
 mod gfa;
 mod graph;
 mod junctions;
@@ -32,6 +33,7 @@ use thresh_rules::pairs::Unusable;
 use thresh_rules::{Options, ReadFacts, RoundSpec, Rules, Series};
 
 pub use crate::contigs::{Contig, Sequences};
+pub use crate::evaluation::{Evaluation, Record, evaluate, records};
 pub use crate::gfa::gfa;
 pub use crate::graph::{Flags, Links, UnitigGraph};
 pub use crate::junctions::End;
