@@ -198,6 +198,20 @@ mod tests {
     use super::*;
 
     #[test]
+    fn an_extent_that_is_freed_and_used_again_leaves_its_neighbour_alone() {
+        let dir = tempfile::tempdir().unwrap();
+        for len in [0, 1, DISK_BLOCK - 1, DISK_BLOCK, DISK_BLOCK + 1, 3 * DISK_BLOCK] {
+            let file = SpillFile::new(dir.path().into());
+            let (freed, neighbour) = (file.write(&vec![1; len]).unwrap(), file.write(&[2; 8]).unwrap());
+            drop(freed);
+            let _later = [(); 5].map(|()| file.write(&[3; DISK_BLOCK]).unwrap());
+            let mut bytes = [0; 8];
+            neighbour.read(&mut bytes).unwrap();
+            assert_eq!(bytes, [2; 8]);
+        }
+    }
+
+    #[test]
     fn a_flipped_bit_on_disk_is_an_error_that_names_the_folder() {
         let dir = tempfile::tempdir().unwrap();
         let file = SpillFile::new(dir.path().into());
