@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use thresh_exchange::Interrupted;
 use thresh_reads::Batch;
 use thresh_transport::Stream;
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 use tokio::time::timeout;
 
 use crate::config::Config;
@@ -38,6 +38,8 @@ use crate::store::submit::SubmitHandler;
 
 /// A batch that comes while the team is forming waits this long for the team to be ready.
 const SUBMIT_WAIT: Duration = Duration::from_millis(500);
+/// A lookup waits this long for a thread. Its client then asks again, so lookups that nobody waits for cannot pile up.
+const LOOKUP_WAIT: Duration = Duration::from_millis(500);
 /// After the end, voters stay up to this long, so that whoever has yet to hear of it can. Those
 /// that are turned away at the start stay for the whole gathering, or a latecomer would find nobody to tell it why.
 const LINGER: Duration = Duration::from_secs(1);
@@ -55,6 +57,8 @@ pub struct Node {
     pending_links: Arc<PendingLinks>,
     /// Forwarded batches have connections of their own, so that they cannot delay this node's heartbeats.
     batch_forwarder: RpcClient,
+    /// One permit for each of the node's threads, since its memory allows for no more lookups at a time.
+    lookup_threads: Arc<Semaphore>,
     /// See [`out::forfeited`].
     forfeited: Option<u64>,
 }
@@ -117,7 +121,7 @@ impl Node {
             is_superseded: false.into(),
         };
         let batch_forwarder = RpcClient::new(platform.network.clone(), &context.config.spec.peers);
-        let pending_links = Arc::default();
+        let (pending_links, lookup_threads) = (Arc::default(), Arc::new(Semaphore::new(context.config.threads)));
         Ok(Arc::new(Self {
             context,
             platform,
@@ -127,6 +131,7 @@ impl Node {
             follower,
             pending_links,
             batch_forwarder,
+            lookup_threads,
             forfeited,
         }))
     }
@@ -280,9 +285,17 @@ impl Node {
     }
 
     async fn look_up(&self, plan: u64, keys: Bytes) -> Result<Vec<u64>, String> {
+        let Ok(Ok(permit)) = timeout(LOOKUP_WAIT, self.lookup_threads.clone().acquire_owned()).await else {
+            return Err(format!("node {} is busy with other lookups", self.context.config.node));
+        };
         let query_index = self.query_index()?;
         let asked = query_index.clone();
-        let counts = self.context.scheduler.offload(move || asked.look_up(plan, &keys)).await;
+        let look_up = move || {
+            let _permit = permit;
+            asked.look_up(plan, &keys)
+        };
+        // Each of the many threads that sit idle in the pool would keep the memory of the last lookup that it had done.
+        let counts = self.context.scheduler.offload_apart(look_up).await;
         if let (Err(cause), Some(handler)) = (&counts, &*self.context.submit_handler.borrow())
             && query_index.is_damaged.load(Relaxed)
         {

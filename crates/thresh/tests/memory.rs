@@ -109,11 +109,28 @@ fn the_limit_is_kept_by_those_that_take_on_the_shards_of_a_killed_node() {
     kill_process(Pid::from_raw(pid(1).parse().unwrap()).unwrap(), Signal::KILL).unwrap();
     sandbox.wait_for_members("-o out", 2);
     assert!(look_up() == before);
-    for node in [0, 2] {
-        let status = fs::read_to_string(format!("/proc/{}/status", pid(node))).unwrap();
-        let peak: u64 = status.split_once("VmHWM:").unwrap().1.split_whitespace().next().unwrap().parse().unwrap();
-        assert!(peak <= mebibytes << 10, "node {node} had {peak} KiB resident, of {mebibytes}M");
-    }
+    [0, 2].into_iter().for_each(|node| assert_running_within(&pid(node), mebibytes));
+}
+
+fn assert_running_within(pid: &str, mebibytes: u64) {
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+    let peak: u64 = status.split_once("VmHWM:").unwrap().1.split_whitespace().next().unwrap().parse().unwrap();
+    assert!(peak <= mebibytes << 10, "process {pid} had {peak} KiB resident, of {mebibytes}M");
+}
+
+#[test]
+fn the_limit_is_kept_however_many_clients_look_up_at_once() {
+    let sandbox = Sandbox::new();
+    let reads = sandbox.simulate("--profile skew --genome-size 500k");
+    let job = format!("assemble -o out -k 71 --serve {TEAM} {}", reads.join(" "));
+    let mebibytes = needed(&sandbox.fail(&format!("{job} --memory 8M")));
+    let mut job = sandbox.start(&format!("{job} --memory {mebibytes}M"));
+    sandbox.wait_for("out/contigs.fa", &mut job);
+    sandbox.write("probes.fq", sandbox.read(&reads[0]).split_inclusive('\n').take(1200).collect::<String>());
+    let look_up = || sandbox.run("query -o out --fasta probes.fq");
+    let alone = look_up();
+    std::thread::scope(|scope| (0..48).for_each(|_| drop(scope.spawn(|| assert!(look_up() == alone)))));
+    (0..3).for_each(|node| assert_running_within(&sandbox.read(&format!("out/state/node-{node}/pid")), mebibytes / 3));
 }
 
 #[test]
