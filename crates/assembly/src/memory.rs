@@ -14,8 +14,8 @@ use thresh_pool::Pool;
 
 const MIB: u64 = 1 << 20;
 
-/// Code, stacks and the runtime.
-const PROCESS_BYTES: u64 = 20 * MIB;
+/// Code, stacks and the runtime. The default assembly runs through 22 MiB of code, which the system counts as resident.
+const PROCESS_BYTES: u64 = 32 * MIB;
 /// The plan, the placement and each thread's list of shards grow with the team.
 const BYTES_PER_MEMBER: u64 = 8 << 10;
 /// What a link holds in TLS and in the frame being read, if it is busy.

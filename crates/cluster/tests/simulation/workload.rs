@@ -66,7 +66,7 @@ impl Workload {
         let reads = Vec::from_iter((0..times * self.reads.len()).map(|_| pick(&self.reads)));
         self.inputs = vec![Input::draw(0, &reads, &self.spec, true, times as u64)];
         self.spec.options.min_count = Some(times as u64 * 3 / 2);
-        (self.expected, self.reads, self.memory) = (assemble(&reads, &self.spec.options), reads, 64 << 20);
+        (self.expected, self.reads, self.memory) = (assemble(&reads, &self.spec.options), reads, 76 << 20);
     }
 
     /// Compressed files are inflated by threads of the operating system, which would escape the simulation.
@@ -105,7 +105,7 @@ impl Workload {
             pause_limit: if one_in(6) { SHORT_PAUSE_LIMIT } else { LONG_PAUSE_LIMIT },
             threads: 1,
             has_shared_out: one_in(2),
-            memory: pick(&[64 << 10, 64 << 20, 64 << 20]),
+            memory: pick(&[64 << 10, 76 << 20, 76 << 20]),
             send_budget: pick(&[4 << 10, 1 << 20]),
         };
         workload.outs().iter().for_each(|out| fs::create_dir(out).unwrap());
