@@ -263,6 +263,18 @@ fn kept_state_serves_other_options_with_the_input_gone() {
     sandbox.assert_same("out", "expected", "from the kept batches");
 }
 
+/// Each run finds the checkpoints of the one before it, which differs in one option.
+#[test]
+fn kept_state_gives_no_stage_the_output_that_it_had_under_other_options() {
+    let sandbox = Sandbox::new();
+    let reads = sandbox.simulate("--profile plant --genome-size 100k").join(" ");
+    for options in ["", "--haplotypes keep", "", "--min-contig-len 1000", "", "--min-count 5"] {
+        sandbox.run(&format!("assemble -t 3 --keep-state --force -o out {options} {reads}"));
+        sandbox.run(&format!("reference -t 2 --force -o expected {options} {reads}"));
+        sandbox.assert_same("out", "expected", options);
+    }
+}
+
 #[test]
 fn a_log_on_a_full_disk_does_not_change_the_exit_code() {
     let sandbox = sandbox();
