@@ -73,7 +73,7 @@ impl Replica {
     }
 
     fn read(&self) -> io::Result<Batch> {
-        match segment::read(&*self.file, self.offset)? {
+        match segment::read(&*self.file, self.offset, self.bytes)? {
             Record::Replica { version, batch, .. } if version == self.version => Ok(batch),
             _ => Err(io::Error::new(ErrorKind::InvalidData, "another record is in its place")),
         }

@@ -9,6 +9,7 @@ use std::io::{self, ErrorKind};
 use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable};
+use bytes::Bytes;
 use thresh_reads::Batch;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -38,6 +39,13 @@ struct Header {
 impl Header {
     fn expected_checksum(&self) -> [u8; 8] {
         xxh3_64(&bytemuck::bytes_of(self)[..HEADER_BYTES - 8]).to_le_bytes()
+    }
+
+    /// It fails unless the header is sound, and its body has at `most` so many bytes.
+    fn body_length(&self, most: u64) -> io::Result<u64> {
+        let [.., length, _] = self.fields.map(u64::from_le_bytes);
+        let is_sound = self.magic == MAGIC && self.checksum == self.expected_checksum() && length <= most;
+        is_sound.then_some(length).ok_or_else(|| io::Error::new(ErrorKind::InvalidData, "its header is damaged"))
     }
 }
 
@@ -73,31 +81,37 @@ fn write(file: &dyn File, offset: u64, fields: [u64; 6], body: &[u8]) -> io::Res
     Ok(offset + (HEADER_BYTES + body.len()) as u64)
 }
 
-/// Reads the record at `offset`. The error is of the kind `InvalidData` or `UnexpectedEof` if the record is damaged.
-pub(super) fn read(file: &dyn File, offset: u64) -> io::Result<Record> {
-    read_with_length(file, offset).map(|(record, _)| record)
+/// Reads the record at `offset`, whose body is known to have this `length`. That takes one call to the disk, so a slow one
+/// shows progress as often as it can. The error is of the kind `InvalidData` or `UnexpectedEof` if the record is damaged.
+pub(super) fn read(file: &dyn File, offset: u64, length: u64) -> io::Result<Record> {
+    let mut bytes = vec![0; HEADER_BYTES + length as usize];
+    file.read_at(offset, &mut bytes)?;
+    let header: Header = bytemuck::pod_read_unaligned(&bytes[..HEADER_BYTES]);
+    header.body_length(length)?;
+    decode(&header, Bytes::from(bytes).slice(HEADER_BYTES..))
 }
 
 fn read_with_length(file: &dyn File, offset: u64) -> io::Result<(Record, u64)> {
     let mut header = Header::zeroed();
     file.read_at(offset, bytemuck::bytes_of_mut(&mut header))?;
-    let [source, ordinal, epoch, flags, length, digest] = header.fields.map(u64::from_le_bytes);
-    if header.magic != MAGIC || header.checksum != header.expected_checksum() || length > file.size()? {
-        return Err(io::Error::new(ErrorKind::InvalidData, "its header is damaged"));
-    }
+    let length = header.body_length(file.size()?)?;
     let mut body = vec![0; length as usize];
     file.read_at(offset + HEADER_BYTES as u64, &mut body)?;
+    Ok((decode(&header, body.into())?, HEADER_BYTES as u64 + length))
+}
+
+fn decode(header: &Header, body: Bytes) -> io::Result<Record> {
+    let [source, ordinal, epoch, flags, _, digest] = header.fields.map(u64::from_le_bytes);
     let record = if flags & DIGEST_LIST != 0 {
         let digests = postcard::from_bytes(&body).ok().filter(|_| xxh3_64(&body) == digest);
         digests.map(|digests| Record::Digests(source, digests))
     } else {
         let id = BatchId { source, ordinal };
         let version = BatchVersion { id, digest, epoch, is_provisional: flags & PROVISIONAL != 0 };
-        let batch = Batch::decode(body.into()).ok().filter(|batch| batch.digest() == digest);
+        let batch = Batch::decode(body).ok().filter(|batch| batch.digest() == digest);
         batch.map(|batch| Record::Replica { version, is_first: flags & FIRST_REPLICA != 0, batch })
     };
-    let record = record.ok_or_else(|| io::Error::new(ErrorKind::InvalidData, "its checksum is wrong"))?;
-    Ok((record, HEADER_BYTES as u64 + length))
+    record.ok_or_else(|| io::Error::new(ErrorKind::InvalidData, "its checksum is wrong"))
 }
 
 /// Whether an error shows that the bytes on the disk are wrong. Any other error may pass.
