@@ -222,7 +222,9 @@ impl Node {
     pub async fn accept(self: Arc<Self>, mut stream: Stream) {
         match rpc::greet(&mut stream).await {
             Ok(Purpose::Link { job, epoch, from }) => self.pending_links.arrive(job, epoch, from, stream),
-            Ok(Purpose::Calls) => rpc::serve(stream, |request| self.clone().answer(request)).await,
+            Ok(Purpose::Calls) => {
+                rpc::serve(stream, &self.context.traffic.received, |request| self.clone().answer(request)).await;
+            }
             Err(error) => tracing::debug!("a connection ended before its greeting: {error}"),
         }
     }
@@ -342,7 +344,7 @@ impl Node {
     }
 
     async fn submit(&self, epoch: u64, id: BatchId, batch: Bytes) -> Response {
-        self.context.traffic.count_received(batch.len());
+        self.context.traffic.count_batch();
         match (self.stream_handler(epoch, id.source).await, Batch::decode(batch)) {
             (Err(answer), _) => answer,
             (_, Err(damage)) => Response::Refused(format!("batch {} is malformed: {damage}", id.ordinal)),
@@ -363,7 +365,7 @@ impl Node {
 
     /// Stores a replica for a fellow member of the present team.
     async fn store_replica(&self, epoch: u64, version: BatchVersion, batch: Bytes, durability: Durability) -> Response {
-        self.context.traffic.count_received(batch.len());
+        self.context.traffic.count_batch();
         let Some(batch) = Batch::decode(batch).ok().filter(|batch| batch.digest() == version.digest) else {
             return Response::Later("a replica was damaged on its way".to_owned());
         };

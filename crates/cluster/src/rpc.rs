@@ -6,14 +6,16 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
+use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
 use thresh_transport::{Stream, read_frame, write_frame};
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
@@ -55,12 +57,15 @@ pub(crate) async fn greet(stream: &mut Stream) -> io::Result<Purpose> {
     if theirs == VERSION { Ok(purpose) } else { Err(ErrorKind::Unsupported.into()) }
 }
 
-/// Answers a connection's requests until it closes. Requests that have begun by then are still carried out.
+/// Answers a connection's requests until it closes. Requests that have begun by then are still carried out. Their bytes are
+/// added to `received` as they arrive, since one batch may take longer than the time over which speeds are measured.
 pub(crate) async fn serve<F: Future<Output = Response> + Send + 'static>(
     stream: Stream,
+    received: &AtomicU64,
     answer: impl Fn(Request) -> F,
 ) {
-    let (mut reader, writer) = tokio::io::split(stream);
+    let (reader, writer) = tokio::io::split(stream);
+    let mut reader = Counted(reader, received);
     let writer = Arc::new(tokio::sync::Mutex::new(writer));
     let room = Arc::new(Semaphore::new(SERVED_BYTES));
     while let Ok(((number, request), size)) = receive::<(u64, Request)>(&mut reader, LARGEST_MESSAGE).await {
@@ -72,6 +77,18 @@ pub(crate) async fn serve<F: Future<Output = Response> + Send + 'static>(
             let _ = send(&mut *writer.lock().await, &(number, response)).await;
             drop(claim);
         });
+    }
+}
+
+/// Adds up the bytes that are read.
+struct Counted<'a, R>(R, &'a AtomicU64);
+
+impl<R: AsyncRead + Unpin> AsyncRead for Counted<'_, R> {
+    fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        let before = buffer.filled().len();
+        let result = Pin::new(&mut self.0).poll_read(context, buffer);
+        self.1.fetch_add((buffer.filled().len() - before) as u64, Relaxed);
+        result
     }
 }
 

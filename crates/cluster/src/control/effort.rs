@@ -31,8 +31,7 @@ pub(super) struct Reading {
     pub processor_time: Duration,
     pub bytes_sent: u64,
     pub bytes_received: u64,
-    /// Those among the bytes received that were batches.
-    pub bytes_of_batches: u64,
+    pub batches_received: u64,
     /// By node. Calls to that node are counted with its frames.
     pub links: BTreeMap<usize, Inflow>,
 }
@@ -98,7 +97,7 @@ impl EffortMeter {
     /// The busiest link to another host, and the sum over the rest. The nodes of a host share its network, so of the
     /// links to one host only the busiest counts.
     fn links(&self, first: &Reading, now: &Reading, seconds: f32) -> (Option<(usize, LinkUse)>, LinkUse) {
-        let is_active = now.is_at_work || now.bytes_of_batches > first.bytes_of_batches;
+        let is_active = now.is_at_work || now.batches_received > first.batches_received;
         let mut by_host = BTreeMap::<_, (usize, LinkUse)>::new();
         for (&node, after) in &now.links {
             let before = first.links.get(&node).copied().unwrap_or_default();

@@ -101,7 +101,7 @@ impl Progress {
                 processor_time: scheduler.processor_time(),
                 bytes_sent: sent + self.gauges.sent().1,
                 bytes_received: received + self.gauges.received(),
-                bytes_of_batches: received,
+                batches_received: self.traffic.batches(),
                 links,
             });
             sleep(interval).await;

@@ -58,19 +58,26 @@ impl Turns {
     }
 }
 
-/// The bytes of batches that a node has sent and received, and the time for which members have owed it acknowledgements.
+/// What a node has sent and received in calls, and the time for which members have owed it acknowledgements.
 #[derive(Default)]
 pub(crate) struct Traffic {
-    received: AtomicU64,
+    /// The bytes of all requests to it.
+    pub received: AtomicU64,
+    batches: AtomicU64,
     pub calls: OpenCalls,
 }
 
 impl Traffic {
-    pub fn count_received(&self, bytes: usize) {
-        self.received.fetch_add(bytes as u64, Relaxed);
+    pub fn count_batch(&self) {
+        self.batches.fetch_add(1, Relaxed);
     }
 
-    /// Those sent, and those received.
+    /// How many batches it has received.
+    pub fn batches(&self) -> u64 {
+        self.batches.load(Relaxed)
+    }
+
+    /// The bytes of the batches that it has sent, and of the requests that it has received.
     pub fn bytes(&self) -> (u64, u64) {
         (self.calls.totals().iter().map(|&(.., bytes)| bytes).sum(), self.received.load(Relaxed))
     }
