@@ -75,11 +75,15 @@ pub(crate) struct Effort {
 }
 
 impl Effort {
+    /// Its busiest link, and the rest together.
+    pub fn links(&self) -> impl Iterator<Item = LinkUse> {
+        self.slowest_link.map(|(_, link)| link).into_iter().chain([self.other_links])
+    }
+
     /// The bytes that it could move in a second. A sick host may have held it back from the start, but the speed of its
     /// links while they are busy still tells. Links that have hardly been used tell little.
     pub fn capacity(&self) -> f32 {
-        let links = self.slowest_link.map(|(_, link)| link).into_iter().chain([self.other_links]);
-        links.map(|link| link.speed / (link.busy + 0.02)).fold(self.best_speed.max(1.0), f32::max)
+        self.links().map(|link| link.speed / (link.busy + 0.02)).fold(self.best_speed.max(1.0), f32::max)
     }
 
     /// From 0 for a program that hangs to 1 for one that computes. On a crowded machine, that gets it only a part of a

@@ -119,7 +119,10 @@ fn seeds_that_once_failed_pass() {
 fn seeds_that_once_blamed_the_wrong_host_pass() {
     let scripted = |name: &str| Run::Scripted(name.to_owned());
     for (how, seeds) in [
-        (Run::Random, &[9_911_062, 8_830_082, 813_061, 100_184, 320_372, 353_562, 361_158, 330_900, 544_610][..]),
+        (
+            Run::Random,
+            &[9_911_062, 8_830_082, 813_061, 100_184, 320_372, 353_562, 361_158, 330_900, 544_610, 700_402][..],
+        ),
         (
             Run::Paired,
             &[200_015, 200_529, 301_380, 311_518, 351_093, 351_929, 350_496, 352_077, 553_706, 553_795, 555_703],
@@ -130,10 +133,11 @@ fn seeds_that_once_blamed_the_wrong_host_pass() {
             &[8_880_084, 9_910_799, 9_911_881, 303_283, 311_006, 311_220, 352_077, 531_564, 531_872, 532_298, 556_316],
         ),
         (scripted("a_host_that_falls_sick_during_the_assembly_is_left_out_once"), &[9_920_012, 52, 82, 1021, 1034]),
-        (scripted("a_sick_host_is_named_and_left_out_until_it_recovers"), &[1003, 1054, 1111]),
-        (scripted("links_that_the_job_itself_fills_cost_no_host"), &[8_840_018, 88, 61, 1087]),
+        (scripted("a_sick_host_is_named_and_left_out_until_it_recovers"), &[1003, 1054, 1111, 1049, 1312, 1410]),
+        (scripted("links_that_the_job_itself_fills_cost_no_host"), &[8_840_018, 88, 61, 1087, 3453, 3517]),
         (scripted("no_node_is_blamed_for_its_partners_beyond_a_partition"), &[9031, 9051]),
         (scripted("slow_disks_cause_no_elections"), &[9047]),
+        (scripted("slow_disks_of_all_followers_do_not_unseat_a_fast_leader"), &[9085]),
         (scripted("a_sick_host_stays_if_it_is_the_second_of_two"), &[9_920_037]),
     ] {
         campaign::run_all(seeds.to_vec(), &how);

@@ -67,8 +67,7 @@ pub(super) fn blame(roster: &Roster, slow_links: &mut SlowLinks, passed: f32) ->
     let usual_links = usual(|it| it.other_links.busy) * (1.0 + 1.0 / (hosts.len().max(3) - 2) as f32);
     let (usual_frames, usual_latency) = (usual(|it| it.frames), usual(|it| it.disk_latency));
     let usual_slowest = usual(|it| it.slowest_link.map_or(0.0, |(_, link)| link.busy));
-    let time_of_frame =
-        usual(|it| (it.other_links.busy + it.slowest_link.map_or(0.0, |it| it.1.busy)) / it.frames.max(1.0));
+    let time_of_frame = usual(|it| it.links().map(|link| link.busy).sum::<f32>() / it.frames.max(1.0));
     let all_running: f32 = efforts.values().flatten().map(|it| it.running).sum();
     let publisher = roster.members.first().filter(|_| !roster.config.spec.parts);
 
@@ -84,11 +83,13 @@ pub(super) fn blame(roster: &Roster, slow_links: &mut SlowLinks, passed: f32) ->
         let has_slow_disk = effort.on_disk > 0.5 && effort.disk_latency > SLOW_DISK_SECONDS.max(4.0 * usual_latency);
         let is_reading_source = report.phase == Phase::INGEST && !has_slow_disk;
         let own_work = excuse(effort.computing().max(is_reading_source.into()));
-        // A host gets no more than its share from a partner that has many to serve.
-        let partner = effort.slowest_link.and_then(|(partner, _)| hosts.get(host_of.get(&partner)?));
-        let serving = partner.filter(|it| it.speed > 2.0 * host.speed).map_or(0.0, |it| excuse(it.speed / usual_speed));
-        // An acknowledgement may be waiting for the partner's disk.
-        let serving = serving.max(partner.map_or(0.0, |it| excuse(it.on_disk / 2.0)));
+        let busiest = effort.slowest_link.and_then(|(partner, _)| host_of.get(&partner).copied());
+        let excuse_by = |partner: usize| {
+            // A host gets no more than its share from a partner that has many to serve. That excuses none of its other links.
+            let is_serving = Some(partner) == busiest && hosts[&partner].speed > 2.0 * host.speed;
+            // An acknowledgement may be waiting for the partner's disk.
+            excuse((hosts[&partner].on_disk / 2.0).max(hosts[&partner].speed / usual_speed * f32::from(is_serving)))
+        };
         let own = [
             // A node that is flooded with frames is late for its readings too.
             (Cause::Stops, beyond(effort.stopped, usual_stops), excuse(host.speed / usual_speed.max(host.best_speed))),
@@ -100,10 +101,8 @@ pub(super) fn blame(roster: &Roster, slow_links: &mut SlowLinks, passed: f32) ->
         let busy = network.links.iter().map(|&(_, busy)| busy).sum::<f32>().max(f32::MIN_POSITIVE);
         // In a large team, one link that crawls is lost in the sum over many quick ones, though every step waits for it.
         let slow = beyond(busy, usual_links).max(beyond(network.slowest, usual_slowest));
-        let links = network
-            .links
-            .iter()
-            .map(|&(partner, part)| (Cause::Network(partner), slow * part / busy, serving.max(excuse_at(usual_speed))));
+        let excuse_of = |partner: Option<usize>| partner.or(busiest).map_or(0.0, excuse_by).max(excuse_at(usual_speed));
+        let links = network.links.iter().map(|&(to, part)| (Cause::Network(to), slow * part / busy, excuse_of(to)));
         // Links are also busy while their host is stopped or waits for its disk, so they get only the time that is left.
         let others_waiting = 1.0 - (all_running - effort.running) / (host_of.len() - 1).max(1) as f32;
         let (mut blame, mut left) = (Blame::default(), others_waiting);

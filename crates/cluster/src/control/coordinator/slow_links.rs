@@ -3,10 +3,16 @@
 //! A link has two ends. It counts against the host whose links have lately been the slower in all, since a sick host is at
 //! one end of every slow link and its partners are not. Each member names only its busiest link, and gives a sum for the
 //! rest, so that heartbeats stay small. That sum counts against its own host.
+//!
+//! If one link is all that is slow, its ends come out nearly alike. The one that has moved more data is then given the benefit
+//! of the doubt. Otherwise its other links, which are a little busy because they work, would tip the scales against it.
 
 use std::collections::BTreeMap;
 
 use crate::protocol::messages::Effort;
+
+/// The links of an end that moves all the data must be slower by this part than those of an end that moves none.
+const BENEFIT: f32 = 0.25;
 
 /// A host's links to the host of this node, or those that no report names, with the part of the time that they were busy.
 pub(super) type BusyLinks = (Option<usize>, f32);
@@ -57,8 +63,11 @@ impl SlowLinks {
         for (&(a, b), busy) in &named {
             [a, b].into_iter().for_each(|end| *self.0.entry(end).or_default() += busy * busy * passed);
         }
+        let carried = |host| hosts[&host].iter().flat_map(Effort::links).map(|link| link.speed).sum::<f32>();
         for (&(a, b), &busy) in &named {
-            let (worse, partner) = if (self.0[&a], a) > (self.0[&b], b) { (a, b) } else { (b, a) };
+            let suspicion =
+                |end, other| self.0[&end] * (1.0 + BENEFIT * carried(other) / (carried(a) + carried(b) + 1.0));
+            let (worse, partner) = if (suspicion(a, b), a) > (suspicion(b, a), b) { (a, b) } else { (b, a) };
             let network = networks.entry(worse).or_default();
             network.links.push((Some(partner), busy));
             network.slowest = network.slowest.max(busy);

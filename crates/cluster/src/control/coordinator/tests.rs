@@ -455,6 +455,25 @@ fn a_slow_connection_is_renewed_before_either_of_its_ends_is_left_out() {
 }
 
 #[test]
+fn the_end_of_a_slow_link_that_moves_much_data_over_its_other_links_stays() {
+    let mut leader = Leader::in_first_epoch();
+    leader.run(15, |leader, node| {
+        let mut effort = Effort::default();
+        if node == 2 {
+            effort.slowest_link = Some((1, LinkUse { busy: 1.0, speed: 1e5 }));
+            effort.other_links = LinkUse { busy: 0.2, speed: 1e6 };
+        }
+        Report {
+            waiting: true,
+            effort: Effort { best_speed: 1e8, ..effort },
+            activity: leader.now.as_secs(),
+            ..Report::default()
+        }
+    });
+    assert_eq!(leader.team().1, [0, 2, 3]);
+}
+
+#[test]
 fn a_host_whose_links_crawl_in_turn_is_left_out_though_all_hosts_have_many_quick_ones() {
     let mut leader = Leader::in_first_epoch();
     leader.run(15, |leader, node| {
