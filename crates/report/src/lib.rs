@@ -27,7 +27,7 @@ mod trimming;
 use std::path::Path;
 
 pub use estimate::Estimate;
-pub use evaluation::{EVALUATION_FILES, EvaluatedAssembly, Evaluation, Figures, render_evaluation};
+pub use evaluation::{Discrepancies, EVALUATION_FILES, EvaluatedAssembly, Evaluation, Figures, render_evaluation};
 pub use job::{Fault, Job, NodeLoad, PhaseTime};
 pub use measurements::{COMPLETENESS_K, ContigDepths, Measurements, SampledKmer};
 pub use run::*;

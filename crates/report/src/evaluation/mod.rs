@@ -1,5 +1,7 @@
 //! The record of an evaluation, in which one or two assemblies were compared with the reads.
 
+mod discrepancies;
+mod meaning;
 mod page;
 
 use std::path::Path;
@@ -7,6 +9,8 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 use thresh_rules::evaluation::{Comparison, Copies, Support};
 
+pub use self::discrepancies::Discrepancies;
+use self::discrepancies::{most_copies, single_copy_depth};
 use crate::Job;
 use crate::text::{self, exact, plural};
 
@@ -39,6 +43,10 @@ pub struct Evaluation {
     pub kmers_distinct: u64,
     /// Those that are solid.
     pub kmers_solid: u64,
+    /// The mean count of the k-mers that the genome has once in each haplotype, if the spectrum has a peak.
+    pub single_copy_depth: Option<f64>,
+    /// Whether the genome could be a very heterozygous diploid or a polyploid, so that the assembly decided that depth.
+    pub ploidy_is_doubtful: bool,
     /// The figures of all assemblies together.
     #[serde(flatten)]
     pub figures: Figures,
@@ -80,17 +88,21 @@ pub struct Figures {
     pub unsupported_kmers: u64,
     /// The distinct solid k-mers that they have.
     pub solid_kmers_found: u64,
+    /// What they lack and have too often, if the single-copy depth is known.
+    pub estimated_kmers: Option<Discrepancies>,
 }
 
 impl Figures {
-    fn of(comparison: &Comparison, support: Support, is_present: impl Fn(Copies) -> bool) -> Self {
-        let (solid_kmers_found, solid_kmers) = (comparison.solid_kmers(is_present), comparison.solid_kmers(|_| true));
+    fn of(comparison: &Comparison, support: Support, depth: Option<f64>, copies_of: impl Fn(Copies) -> u8) -> Self {
+        let (solid_kmers_found, solid_kmers) =
+            (comparison.solid_kmers(|it| copies_of(it) > 0), comparison.solid_kmers(|_| true));
         Self {
             qv: support.qv(comparison.k),
             kmer_completeness: (solid_kmers > 0).then(|| solid_kmers_found as f64 / solid_kmers as f64),
             assembly_kmers: support.kmers,
             unsupported_kmers: support.unsupported_kmers,
             solid_kmers_found,
+            estimated_kmers: depth.map(|depth| Discrepancies::of(comparison, depth, copies_of)),
         }
     }
 
@@ -111,24 +123,29 @@ impl Evaluation {
         assert_eq!(assembly_paths.len(), comparison.assemblies.len(), "each assembly has one file");
         let (reads, mut support) = (comparison.copies.spectrum(|_| true), Support::default());
         comparison.assemblies.iter().for_each(|totals| support += totals.support);
+        let (depth, ploidy_is_doubtful) = single_copy_depth(comparison).unzip();
         let assemblies = comparison.assemblies.iter().enumerate().map(|(index, totals)| EvaluatedAssembly {
             path: assembly_paths[index].clone(),
             sequences: totals.sequences,
             bases: totals.bases,
             error_stretches: totals.stretches,
-            figures: Figures::of(comparison, totals.support, |copies| copies[index] > 0),
+            figures: Figures::of(comparison, totals.support, depth, |copies| copies[index]),
         });
-        Self {
+        let mut evaluation = Self {
             k: comparison.k,
             min_count: comparison.min_count,
             kmers_total: reads.occurrences(),
             kmers_distinct: reads.at_least(1),
             kmers_solid: reads.at_least(comparison.min_count),
-            figures: Figures::of(comparison, support, |copies| copies != Copies::default()),
+            single_copy_depth: depth,
+            ploidy_is_doubtful: ploidy_is_doubtful == Some(true),
+            figures: Figures::of(comparison, support, depth, most_copies),
             assemblies: assemblies.collect(),
             warnings: input_warnings,
             job,
-        }
+        };
+        evaluation.warnings.extend(evaluation.doubts());
+        evaluation
     }
 
     /// The closing lines of the log. The warnings are not among them.
@@ -149,6 +166,12 @@ impl Evaluation {
             )
         });
         let both = (self.assemblies.len() > 1).then(|| format!("both together: {}", self.figures.describe()));
-        [reads].into_iter().chain(each).chain(both).chain([self.job.describe_resources()]).collect()
+        [reads]
+            .into_iter()
+            .chain(each)
+            .chain(both)
+            .chain(self.figures.estimated_kmers.map(|it| it.describe()))
+            .chain([self.job.describe_resources()])
+            .collect()
     }
 }

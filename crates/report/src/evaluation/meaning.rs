@@ -1,0 +1,113 @@
+//! Says in sentences what the figures of an evaluation mean, and when they cannot be trusted.
+
+use super::discrepancies::ORGANELLE_DEPTH;
+use super::{Discrepancies, EvaluatedAssembly, Evaluation};
+use crate::text::{bases, exact, percent, plural, rounded};
+
+/// Below this depth, chance leaves more than one in 150 of a haplotype's own k-mers out of the reads.
+const LEAST_GOOD_DEPTH: f64 = 10.0;
+/// One wrong base in a hundred. Even unpolished assemblies of long reads are usually better.
+const LEAST_USUAL_QV: f64 = 20.0;
+
+impl Evaluation {
+    /// The warnings that follow from the figures.
+    pub(super) fn doubts(&self) -> Vec<String> {
+        let of_reads = match self.single_copy_depth {
+            None => Some(
+                "the k-mer spectrum of the reads has no clear peak, so the QV is probably too low and the completeness \
+                 means little; give whole-genome reads of one individual, with a coverage of 20 or more"
+                    .to_owned(),
+            ),
+            Some(depth @ ..LEAST_GOOD_DEPTH) => Some(format!(
+                "a single-copy k-mer is in only {} reads, so some correct k-mers are in none and the QV is too low; the \
+                 estimated amounts are rough too; give reads with a coverage of 20 or more",
+                rounded(depth),
+            )),
+            Some(_) => None,
+        };
+        let of_assembly = |EvaluatedAssembly { path, sequences, figures, .. }: &EvaluatedAssembly| match figures.qv {
+            // A sample without alleles has an empty file of alternates.
+            None if *sequences == 0 => None,
+            None => Some(format!("{path} has no stretch of {} letters of ACGT, so it cannot be judged", self.k)),
+            Some(..LEAST_USUAL_QV) if of_reads.is_none() => Some(format!(
+                "{} of the k-mers of {path} are in no read; check that it is of the same individual as the reads, and \
+                 holds nothing foreign",
+                percent(figures.unsupported_kmers as f64 / figures.assembly_kmers as f64),
+            )),
+            Some(_) => None,
+        };
+        of_reads.iter().cloned().chain(self.assemblies.iter().filter_map(of_assembly)).collect()
+    }
+
+    /// What the figures of all assemblies together mean, as lines of the log would say it.
+    pub(super) fn meaning(&self) -> Vec<String> {
+        let stretches = self.assemblies.iter().map(|it| it.error_stretches as usize).sum();
+        let accuracy = |qv: f64| match self.figures.unsupported_kmers {
+            0 => "accuracy: every k-mer is in the reads, so no wrong base was found".to_owned(),
+            unsupported => format!(
+                "accuracy: QV {qv:.1} means one wrong base in {}. It follows from {} k-mers that are in no read, and \
+                 errors.bed places them in {}",
+                bases(10f64.powf(qv / 10.0)),
+                exact(unsupported),
+                plural(stretches, "line"),
+            ),
+        };
+        let mut lines: Vec<_> = self.figures.qv.map(accuracy).into_iter().collect();
+        lines.push(
+            "the QV is too low where coverage is thin, since correct k-mers are then in no read. It is too high where \
+             an error makes a k-mer that the reads have, as in repeats or in an assembly of these very reads. K-mers do \
+             not show whether sequences are joined in the right order"
+                .to_owned(),
+        );
+        let Some((depth, amounts)) = self.single_copy_depth.zip(self.figures.estimated_kmers) else { return lines };
+        let [missing, other_haplotype, duplicated, collapsed, organelle_like] = amounts.in_bases();
+        let length = self.assemblies.iter().map(|it| it.bases).max().unwrap_or(0).max(1);
+        let (duplicated_share, depth) = (percent(amounts.duplicated as f64 / length as f64), rounded(depth));
+        let (expected, both) = match self.assemblies.len() {
+            1 => (
+                "an assembly of one haplotype is expected to lack",
+                "If the file holds both haplotypes, give them apart",
+            ),
+            _ => ("an assembly of both haplotypes should have", "One copy in each assembly is no duplication"),
+        };
+        lines.extend([
+            format!(
+                "missing sequence: about {missing} has no copy, though it has the single-copy depth of {depth} or more \
+                 in the reads. Another {other_haplotype} without a copy has about half of that depth or less. That is \
+                 the other haplotype, which {expected}, or else a contaminant of the reads"
+            ),
+            format!(
+                "false duplication: about {duplicated} ({duplicated_share}) is there more often than the reads support, \
+                 as when both alleles are kept. {both}"
+            ),
+            format!(
+                "collapsed repeats: about {collapsed} more would be needed for each repeat to have the copies that its \
+                 depth implies. That leaves out {organelle_like} with over {ORGANELLE_DEPTH} times the expected depth, \
+                 which is typical of organelles, satellites and ribosomal DNA"
+            ),
+        ]);
+        lines.extend(self.ploidy_is_doubtful.then(|| {
+            format!(
+                "the reads could be of a very heterozygous diploid or of a polyploid. These amounts take the assembly's \
+                 word for it that the peak at {depth} is that of one copy"
+            )
+        }));
+        lines
+    }
+}
+
+impl Discrepancies {
+    /// Each amount as a length, in the order of the fields.
+    pub(super) fn in_bases(&self) -> [String; 5] {
+        [self.missing, self.other_haplotype, self.duplicated, self.collapsed, self.organelle_like]
+            .map(|it| bases(it as f64))
+    }
+
+    pub(super) fn describe(&self) -> String {
+        let [missing, other_haplotype, duplicated, collapsed, _] = self.in_bases();
+        format!(
+            "estimated: {missing} missing and {other_haplotype} more at half depth, {duplicated} falsely duplicated, \
+             {collapsed} lost in collapsed repeats"
+        )
+    }
+}

@@ -1,0 +1,106 @@
+//! The record of an evaluation, for assemblies whose faults are known.
+
+use std::path::Path;
+
+use serde_json::Value;
+use thresh_report::{Discrepancies, Evaluation, Job, render_evaluation};
+use thresh_simulate::{Profile, Recipe, Simulation};
+
+type Sequences = Vec<Vec<u8>>;
+
+/// The chromosomes and the reads of a genome with no repeats and uneven coverage. Two are alike but for `divergence`.
+fn sample(length: u64, coverage: f64, divergence: Option<f64>, seed: u64) -> (Sequences, Sequences) {
+    let ploidy = if divergence.is_some() { 2 } else { 1 };
+    let haploid = Recipe::new(Profile::Haploid, ploidy * length, seed);
+    let recipe = Recipe { ploidy, divergence: divergence.unwrap_or(0.0), transposons: 0.0, coverage, ..haploid };
+    let simulation = Simulation::new(&recipe).unwrap();
+    (simulation.genome().chromosomes(), simulation.reads())
+}
+
+/// Gives the record as it is read back from `run.json`, and the page.
+fn evaluate(reads: &Sequences, assemblies: &[&[Vec<u8>]]) -> (Evaluation, String) {
+    let named = |sequences: &&[Vec<u8>]| (0..).map(|number| format!("<b>{number}")).zip(sequences.to_vec()).collect();
+    let assemblies: Vec<_> = assemblies.iter().map(named).collect();
+    let comparison = thresh_reference::evaluate(reads, &assemblies, Some(21), None).comparison;
+    let paths = ["<b>.fa", "second.fa"].map(String::from);
+    let evaluation = Evaluation::new(Job::default(), &paths[..assemblies.len()], &comparison, Vec::new());
+    let [(_, json), (_, page)] = render_evaluation(Path::new("out"), &evaluation, &comparison).try_into().unwrap();
+    for broken in ["NaN", "inf", "<b>"] {
+        assert!(!page.contains(broken), "the page holds {broken}");
+    }
+    assert!(json.parse::<Value>().unwrap().get("qv").is_some());
+    (serde_json::from_str(&json).unwrap(), page)
+}
+
+/// Each amount must be within a fifth of its true size in kilobases, or within one kilobase.
+#[track_caller]
+fn assert_amounts(evaluation: &Evaluation, kilobases: [u64; 5]) {
+    let amounts = evaluation.figures.estimated_kmers.unwrap();
+    let Discrepancies { missing, other_haplotype, duplicated, collapsed, organelle_like } = amounts;
+    for (estimate, truth) in
+        [missing, other_haplotype, duplicated, collapsed, organelle_like].into_iter().zip(kilobases)
+    {
+        assert!(estimate.abs_diff(1000 * truth) <= (200 * truth).max(1000), "{amounts:?} is not {kilobases:?}");
+    }
+    assert_eq!(evaluation.warnings, [""; 0]);
+}
+
+#[test]
+fn deleted_and_doubled_sequence_is_measured() {
+    let (genome, reads) = sample(100_000, 40.0, None, 1);
+    let (whole, page) = evaluate(&reads, &[&genome]);
+    assert_amounts(&whole, [0; 5]);
+    assert!(page.contains("no wrong base was found") && page.contains("No warnings"));
+    let (faulty, _) = evaluate(&reads, &[&[genome[0][..60_000].to_vec(), genome[0][40_000..90_000].to_vec()]]);
+    assert!((0.89..0.91).contains(&faulty.figures.kmer_completeness.unwrap()));
+    assert_amounts(&faulty, [10, 0, 20, 0, 0]);
+}
+
+#[test]
+fn collapsed_repeats_are_told_from_an_organelle() {
+    let (mut assembly, mut reads) = sample(100_000, 40.0, None, 2);
+    for (length, copies) in [(10_000, 2), (3_000, 5), (2_000, 30)] {
+        let (repeat, more) = sample(length, f64::from(40 * copies), None, length);
+        assembly.extend(repeat);
+        reads.extend(more);
+    }
+    assert_amounts(&evaluate(&reads, &[&assembly]).0, [0, 0, 0, 10 + 4 * 3, 2]);
+}
+
+#[test]
+fn the_other_haplotype_is_neither_missing_nor_duplicated() {
+    // In the second sample the peak of the alleles is the taller one by far.
+    for (divergence, own_kilobases) in [(0.005, 10), (0.025, 41)] {
+        let (haplotypes, reads) = sample(100_000, 20.0, Some(divergence), 3);
+        assert_amounts(&evaluate(&reads, &[&haplotypes[..1]]).0, [0, own_kilobases, 0, 0, 0]);
+        let (both, page) = evaluate(&reads, &[&haplotypes[..1], &haplotypes[1..]]);
+        assert_amounts(&both, [0; 5]);
+        assert!(both.assemblies[1].figures.kmer_completeness < Some(0.92) && page.contains("Spectrum by assembly"));
+    }
+}
+
+#[test]
+fn two_copies_in_one_file_are_duplicated_alleles_if_alike_and_subgenomes_if_not() {
+    for (divergence, shared_kilobases) in [(0.005, 90), (0.025, 0)] {
+        let (chromosomes, reads) = sample(100_000, 20.0, Some(divergence), 4);
+        let (evaluation, page) = evaluate(&reads, &[&chromosomes]);
+        assert_amounts(&evaluation, [0, 0, shared_kilobases, 0, 0]);
+        assert_eq!(page.contains("or of a polyploid"), shared_kilobases == 0);
+    }
+}
+
+#[test]
+fn figures_that_cannot_be_trusted_get_a_warning() {
+    let warnings = |coverage, assembly: Option<Sequences>| {
+        let (genome, reads) = sample(50_000, coverage, None, 5);
+        evaluate(&reads, &[&assembly.unwrap_or(genome), &[]]).0.warnings
+    };
+    for (warnings, expected) in [
+        (warnings(1.5, None), "no clear peak"),
+        (warnings(9.0, None), "the QV is too low"),
+        (warnings(20.0, Some(sample(50_000, 0.0, None, 6).0)), "same individual"),
+        (warnings(20.0, Some(vec![b"NNNN".to_vec()])), "cannot be judged"),
+    ] {
+        assert!(matches!(&warnings[..], [only] if only.contains(expected)), "{warnings:?} lacks {expected}");
+    }
+}
