@@ -51,7 +51,7 @@ pub use crate::checkpoint::{Checkpoint, Checkpoints, Role};
 pub use crate::context::{Context, Node, Tuning};
 use crate::contigs::Assembly;
 pub use crate::contigs::{Finished, Statistics};
-pub use crate::count::{ServedShards, Tables};
+pub use crate::count::{CountedReads, ServedShards, Tables};
 pub use crate::measure::{Lengths, lengths, measure};
 pub use crate::memory::{Room, Workload, mebibytes};
 pub use crate::pairs::PairsMemo;
@@ -93,7 +93,7 @@ pub fn assemble(context: &Context, tables: &Tables, memo: &PairsMemo) -> Result<
 }
 
 fn course(options: &Options, rounds: &[RoundSpec], uses_pairs: bool) -> Course {
-    Course { ks: rounds.iter().map(|round| round.k).collect(), cleans: !options.unitigs, uses_pairs }
+    Course { ks: rounds.iter().map(|round| round.k).collect(), cleans: !options.unitigs, uses_pairs, compares: false }
 }
 
 /// The stages that build the graph for one use.
@@ -130,4 +130,10 @@ fn build_graph<'a>(
 /// call this, each time that the team has changed. Only the shards that no member holds are counted again.
 pub fn count_for_lookups(context: &Context, tables: &Tables) -> Result<ServedShards> {
     tables.serve(context, series::choose(context)?.0.first_round())
+}
+
+/// Counts the reads at one k, so that about `kmers` other k-mers can be looked up. The whole team must call this, each time
+/// that the team has changed. Only the shards that no member holds are counted again.
+pub fn count_for_comparison(context: &Context, tables: &Tables, k: usize, kmers: u64) -> Result<CountedReads> {
+    tables.count_for_comparison(context, k, kmers)
 }

@@ -38,6 +38,8 @@ pub struct Course {
     pub cleans: bool,
     /// Whether the pairs join the unitigs afterwards.
     pub uses_pairs: bool,
+    /// Whether the counts are compared with an assembly, and no graph is built.
+    pub compares: bool,
 }
 
 const LONGEST_NAME: usize = 12;

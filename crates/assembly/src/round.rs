@@ -55,7 +55,7 @@ pub(crate) fn run(
     spec: RoundSpec,
     used: Use,
 ) -> Result<Assembly> {
-    let input = Input { context, carried: carried.contigs.as_ref() };
+    let input = Input { context, carried: carried.contigs.as_ref(), least_kmers: 0 };
     let mut table = tables.for_input(&input);
     let counted = table.count(&input, spec)?;
     let (graph, kmers, surveyed, round) = with_width!(spec.k, W => build_graph::<W>(context, &table, &counted, used))?;

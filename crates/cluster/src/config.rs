@@ -7,6 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use thresh_assembly::Workload;
 use thresh_exchange::{Grid, Routing};
+use thresh_files::out::{CONTIGS, ERRORS};
 use thresh_rules::Options;
 use thresh_table::Remedies;
 
@@ -19,6 +20,8 @@ pub struct JobSpec {
     pub job_name: Option<String>,
     /// What to assemble.
     pub options: Options,
+    /// If this is given, the job evaluates assemblies and makes none. Of the options, only k and the threshold then count.
+    pub evaluation: Option<EvaluationSpec>,
     /// Every node's `host:port`. A node's number is its place in this list.
     pub peers: Vec<String>,
     /// Each node names its own inputs, and the job needs them all. Otherwise all nodes name the same.
@@ -38,7 +41,23 @@ pub struct JobSpec {
     pub replicate_shards: bool,
 }
 
+/// What `thresh evaluate` compares with the reads.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EvaluationSpec {
+    /// The absolute path of each assembly. One node that can read it is enough.
+    pub assemblies: Vec<PathBuf>,
+    /// The most letters in one of their batches.
+    pub batch_letters: usize,
+    /// Tells this command's results from those of an earlier one, which may have found other sequences at these paths.
+    pub command: u64,
+}
+
 impl JobSpec {
+    /// The large result that appears last, unless it is left in parts.
+    pub(crate) fn last_file(&self) -> &'static str {
+        if self.evaluation.is_some() { ERRORS } else { CONTIGS }
+    }
+
     /// Each term as text, so that a difference can be named. The peers are cut down to a digest.
     pub(crate) fn by_name(&self) -> BTreeMap<String, String> {
         let fields =

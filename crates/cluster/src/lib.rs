@@ -31,7 +31,7 @@ mod source;
 mod store;
 
 pub use client::{Client, ClientError, Submission};
-pub use config::{Config, JobSpec, Location};
+pub use config::{Config, EvaluationSpec, JobSpec, Location};
 pub use node::Node;
 pub use platform::{Disk, File, Network, Observer, Platform};
 pub use protocol::job_state::Outcome;

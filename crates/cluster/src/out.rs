@@ -12,7 +12,7 @@ use crate::source::hash_of;
 /// The id that the receipt in OUT carries. Saved reads can be assembled again with other options, which is the same job
 /// but another assembly.
 pub(crate) fn assembly_id(config: &Config, job: u64) -> u64 {
-    hash_of(&(job, &config.spec.options, config.spec.parts))
+    hash_of(&(job, &config.spec.options, &config.spec.evaluation, config.spec.parts))
 }
 
 /// Whether this node's OUT holds the finished assembly of `job`.
@@ -64,7 +64,7 @@ pub(crate) fn finish(config: &Config, job: u64, forfeited: Option<u64>, place: S
 /// job learns of it this way, provided that it shares OUT with the node that published.
 pub(crate) fn find_success(config: &Config, job: u64) -> Option<String> {
     let is_whole = is_published_here(config, job) && out::looks_whole(&config.out);
-    let last_file = config.out.join(if config.spec.parts { out::MANIFEST } else { out::CONTIGS });
+    let last_file = config.out.join(if config.spec.parts { out::MANIFEST } else { config.spec.last_file() });
     (is_whole && !out::is_serving(&config.out, assembly_id(config, job))).then(|| describe_place(config, &last_file))
 }
 

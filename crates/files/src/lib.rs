@@ -22,7 +22,7 @@ mod drafts;
 mod folder;
 mod name;
 pub mod out;
-mod parts;
+pub mod parts;
 mod receipt;
 mod secret;
 mod shared;

@@ -1,7 +1,7 @@
 //! OUT, the folder of an assembly: whether one may be written there, and how it takes the place of an older one.
 //!
 //! An assembly is finished if and only if its last file is there. That is `contigs.fa`, or `manifest.json` if the
-//! contigs are left in parts. The swap keeps this true at every moment:
+//! contigs are left in parts. An evaluation is kept like an assembly, with `errors.bed` as its last file. The swap keeps this true at every moment:
 //!
 //! 1. All new files are written and synced as drafts, while the old assembly is untouched.
 //! 2. [`Drafts::remove_old_assembly`] removes the old last file, then the other old files, and then their receipt.
@@ -36,10 +36,16 @@ pub const MANIFEST: &str = "manifest.json";
 pub const GRAPH: &str = "graph.gfa";
 /// The k-mer spectrum.
 pub const SPECTRUM: &str = "spectrum.tsv";
+/// The figures of each sequence of an assembly that has been evaluated.
+pub const SEQUENCES: &str = "sequences.tsv";
+/// The stretches of that assembly whose k-mers are in no read. It is the last file of an evaluation.
+pub const ERRORS: &str = "errors.bed";
+/// The k-mer spectrum, split by the copies in that assembly.
+pub const COPIES: &str = "copies.tsv";
 /// The list of the files that thresh has written in OUT.
 pub const RECEIPT: &str = "thresh-assembly.json";
 
-const LAST_FILES: [&str; 2] = [CONTIGS, MANIFEST];
+const LAST_FILES: [&str; 3] = [CONTIGS, ERRORS, MANIFEST];
 const PART_PREFIX: &str = "part-";
 const SERVING_PREFIX: &str = ".serving-";
 

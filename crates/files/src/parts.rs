@@ -1,15 +1,18 @@
-//! Checks the parts that a manifest lists, as far as they belong in one folder.
+//! Finds and checks the parts that a manifest lists, as far as they belong in one folder.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::path::{Path, PathBuf};
 
 use serde::Deserialize;
 
 use crate::folder::Folder;
+use crate::out::MANIFEST;
 use crate::receipt::holds;
 
 #[derive(Deserialize)]
 struct Document {
+    crc32: u32,
     parts: Vec<Part>,
 }
 
@@ -24,6 +27,19 @@ struct Part {
 struct Replica {
     host: String,
     file: String,
+}
+
+/// Looks for a result that was left in parts, given the path that it would have as one file. Gives its checksum, and for
+/// each part that is not empty, the path of a copy if its folder has one.
+pub fn locate(whole: &Path) -> Option<(u32, Vec<Option<PathBuf>>)> {
+    let manifest = std::fs::read(whole.with_file_name(MANIFEST)).ok()?;
+    let documents: BTreeMap<String, Document> = serde_json::from_slice(&manifest).ok()?;
+    let document = documents.get(whole.file_name()?.to_str()?)?;
+    let find = |part: &Part| {
+        let mut paths = part.copies.iter().map(|copy| whole.with_file_name(&copy.file));
+        paths.find(|path| path.metadata().is_ok_and(|it| it.len() == part.bytes))
+    };
+    Some((document.crc32, document.parts.iter().filter(|part| part.bytes > 0).map(find).collect()))
 }
 
 /// Names a part that is missing or changed. Hosts may each have a folder of their own, or share one. So a folder must

@@ -43,6 +43,9 @@ pub enum Cause {
     #[error("{place}: {damage}. {}", damage.remedy())]
     #[allow(missing_docs)]
     Text { place: Place, damage: Damage },
+    /// An assembly was expected.
+    #[error("is FASTQ, but an assembly must be FASTA. Give the reads as READS, and the contigs after --assembly")]
+    NotFasta,
     /// The reads do not form pairs.
     #[error(transparent)]
     Mates(MateError),

@@ -84,6 +84,12 @@ impl Input {
         self.fingerprint
     }
 
+    /// Fails if it is FASTQ.
+    pub fn ensure_fasta(&self) -> Result<(), InputError> {
+        let is_fastq = self.format == Format::Fastq && self.estimated_text_bytes() > 0;
+        if is_fastq { Err(Cause::NotFasta.in_file(&self.name)) } else { Ok(()) }
+    }
+
     /// Whether it is compressed, by gzip or zstd.
     pub fn is_compressed(&self) -> bool {
         self.codec != Codec::Plain

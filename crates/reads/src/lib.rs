@@ -27,6 +27,7 @@ mod direct;
 mod error;
 #[cfg(target_arch = "x86_64")]
 mod fast_path;
+mod fasta;
 mod gzip;
 mod input;
 mod lane;
@@ -46,6 +47,7 @@ mod window;
 pub use batch::{Batch, CorruptBatch};
 pub use builder::BatchBuilder;
 pub use error::{Cause, Damage, InputError, MateError, Place};
+pub use fasta::{Labels, for_each_fasta_batch};
 pub use input::{Input, Scratch};
 pub use lane::{Lane, ReadFiles, Stream};
 pub use mates::{first_template_names, share_read_names};

@@ -89,6 +89,10 @@ impl Sink for () {
 }
 
 fn check_letters(letters: &[u8]) -> Result<(), Damage> {
+    // This loop has no branch, so it is vectorised.
+    if letters.iter().fold(true, |all, byte| all & byte.is_ascii_alphabetic()) {
+        return Ok(());
+    }
     letters.iter().find(|byte| !is_letter(byte)).map_or(Ok(()), |&byte| Err(Damage::NotALetter(byte)))
 }
 
@@ -122,6 +126,8 @@ pub struct Parser<'a, T> {
     record_offset: u64,
     /// The records before the current one, if the parser has seen them all.
     records_before: Option<u64>,
+    /// Whether [`Self::fasta_letters`] has stopped in the middle of a line.
+    is_within_line: bool,
 }
 
 impl<'a, T: Text> Parser<'a, T> {
@@ -133,7 +139,12 @@ impl<'a, T: Text> Parser<'a, T> {
 
     /// Makes a parser for a window that is at the start of a record in the middle of its text.
     pub fn from_record(window: Window<'a, T>, format: Format) -> Self {
-        Self { window, format, header: Vec::new(), qualities: Vec::new(), record_offset: 0, records_before: None }
+        let (header, qualities) = Default::default();
+        Self { window, format, header, qualities, record_offset: 0, records_before: None, is_within_line: false }
+    }
+
+    pub fn format(&self) -> Format {
+        self.format
     }
 
     pub fn offset(&self) -> u64 {
@@ -189,26 +200,40 @@ impl<'a, T: Text> Parser<'a, T> {
 
     /// Reads one record, and the blank lines after it.
     pub fn record(&mut self, sink: &mut impl Sink) -> Result<(), Cause> {
+        if self.format == Format::Fastq {
+            self.begin_record();
+            return self.fastq_record(sink).inspect(|()| self.count_records(1));
+        }
+        self.fasta_header()?;
+        while self.fasta_letters(sink)? {}
+        Ok(())
+    }
+
+    /// Reads the header of a FASTA record, which [`Self::fasta_letters`] must then read to its end.
+    pub fn fasta_header(&mut self) -> Result<(), Cause> {
+        self.begin_record();
+        self.header_line()
+    }
+
+    /// Reads some more letters of a FASTA record, at most a line or a window of them. Gives `false` at its end.
+    pub fn fasta_letters(&mut self, sink: &mut impl Sink) -> Result<bool, Cause> {
+        if !self.is_within_line && self.window.skip_blank_lines()?.is_none_or(|first| first == b'>') {
+            self.count_records(1);
+            return Ok(false);
+        }
+        let (piece, then) = self.window.piece_of_line()?;
+        sink.take(piece).map_err(|damage| self.damaged(damage))?;
+        self.is_within_line = matches!(then, Then::MoreOfLine);
+        if matches!(then, Then::ZeroByte) { Err(self.damaged(Damage::ZeroByte)) } else { Ok(true) }
+    }
+
+    fn begin_record(&mut self) {
         self.record_offset = self.offset();
         self.header.clear();
-        match self.format {
-            Format::Fastq => self.fastq_record(sink)?,
-            Format::Fasta => self.fasta_record(sink)?,
-        }
-        self.count_records(1);
-        Ok(())
     }
 
     fn count_records(&mut self, count: u64) {
         self.records_before = self.records_before.map(|before| before + count);
-    }
-
-    fn fasta_record(&mut self, sink: &mut impl Sink) -> Result<(), Cause> {
-        self.header_line()?;
-        while self.window.skip_blank_lines()?.is_some_and(|first| first != b'>') {
-            self.line(|piece| sink.take(piece))?;
-        }
-        Ok(())
     }
 
     fn fastq_record(&mut self, sink: &mut impl Sink) -> Result<(), Cause> {

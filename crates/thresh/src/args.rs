@@ -1,4 +1,4 @@
-//! The options of the commands that assemble.
+//! The options of the commands that assemble and evaluate.
 
 use std::collections::BTreeSet;
 use std::num::NonZeroUsize;
@@ -10,6 +10,7 @@ use bytesize::ByteSize;
 use clap::builder::NonEmptyStringValueParser;
 use clap::{Args, ValueEnum};
 use thresh_reads::{Lane, ReadFiles};
+use thresh_rules::evaluation::MOST_ASSEMBLIES;
 use thresh_rules::{Haplotypes, Options};
 
 use crate::lanes;
@@ -20,9 +21,9 @@ pub const MOST_NODES: usize = 4096;
 /// The address that is listed for a node that was never started. Connections to it are refused at once.
 pub const NOWHERE: &str = "127.0.0.1:0";
 
-/// The options that say what to assemble. The result depends on no others.
+/// The files of reads.
 #[derive(Args)]
-pub struct Assembly {
+struct Files {
     /// FASTQ or FASTA, plain, gzip or zstd; `-` is standard input. Files named like mates, as R1 and R2, are paired
     #[arg(value_name = "READS")]
     reads: Vec<PathBuf>,
@@ -39,6 +40,17 @@ pub struct Assembly {
     #[arg(long, value_name = "FILES", value_delimiter = ',')]
     interleaved: Vec<PathBuf>,
 
+    /// A file that names more READS, one on each line
+    #[arg(short, long, value_name = "FILE")]
+    list: Option<PathBuf>,
+}
+
+/// The options that say what to assemble. The result depends on no others.
+#[derive(Args)]
+pub struct Assembly {
+    #[command(flatten)]
+    files: Files,
+
     /// The two files of one library of mate pairs, with inserts of 2 to 20 kb, for the scaffolds. Give it once for each library
     #[arg(long, value_name = "R1,R2", value_parser = parse_two_files)]
     mate_pairs: Vec<[PathBuf; 2]>,
@@ -46,10 +58,6 @@ pub struct Assembly {
     /// Pair nothing: take all reads as single reads, and do not check their names
     #[arg(long)]
     single: bool,
-
-    /// A file that names more READS, one on each line
-    #[arg(short, long, value_name = "FILE")]
-    list: Option<PathBuf>,
 
     /// The folder for the results
     #[arg(short, long, value_name = "OUT")]
@@ -211,6 +219,65 @@ pub struct Job {
     pub assembly: Assembly,
     #[command(flatten)]
     pub cluster: Cluster,
+    /// The assemblies that the job evaluates. If there are none, it makes one.
+    #[arg(skip)]
+    pub evaluated: Vec<PathBuf>,
+}
+
+#[derive(Args)]
+pub struct Evaluate {
+    /// The assembly: FASTA, plain, gzip or zstd. Give it twice for two haplotypes, or for contigs and alternates
+    #[arg(long, value_name = "FASTA", required = true)]
+    assembly: Vec<PathBuf>,
+
+    #[command(flatten)]
+    files: Files,
+
+    /// The folder for the results
+    #[arg(short, long, value_name = "OUT")]
+    out: PathBuf,
+
+    /// The k-mer length: odd, 15 to 127 [default: from the size of the assembly, as Merqury advises]
+    #[arg(short, value_name = "K", value_parser = parse_k)]
+    k: Option<usize>,
+
+    /// The least count of the k-mers that a complete assembly must have, or `auto` to take it from the spectrum
+    #[arg(long, value_name = "N|auto", default_value = "auto", value_parser = parse_min_count)]
+    min_count: MinCount,
+
+    /// Replace a finished evaluation once the new one is complete, and discard this job's state if it had other reads
+    #[arg(long)]
+    force: bool,
+
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+impl Evaluate {
+    /// The job counts the reads as `--unitigs` does: as they are given, and without pairing them.
+    pub fn into_job(self) -> Result<Job> {
+        let Self { assembly: evaluated, files, out, k, min_count, force, cluster } = self;
+        ensure!(evaluated.len() <= MOST_ASSEMBLIES, "give --assembly at most twice; join the files of one with `cat`");
+        ensure!(!cluster.serve, "only `thresh assemble` can stay up for lookups; leave out --serve");
+        let Options { min_contig_len, haplotypes, prefix, .. } = Options::DEFAULT;
+        let assembly = Assembly {
+            files,
+            out,
+            k: k.into_iter().collect(),
+            min_count,
+            force,
+            unitigs: true,
+            mate_pairs: Vec::new(),
+            single: true,
+            no_trim: true,
+            min_contig_len,
+            haplotypes,
+            genome_size: None,
+            prefix: prefix.into(),
+            gfa: false,
+        };
+        Ok(Job { assembly, cluster, evaluated: evaluated.iter().map(std::path::absolute).collect::<Result<_, _>>()? })
+    }
 }
 
 #[derive(Args)]
@@ -251,7 +318,7 @@ impl Assembly {
     /// The reads as the command line names them, for comparing one command with another.
     pub fn describe_reads(&self) -> Result<serde_json::Value> {
         let paths: Vec<_> = self.paths()?.iter().map(|path| path.display().to_string()).collect();
-        let (mates, interleaved) = (self.first_mates.len(), self.interleaved.len());
+        let (mates, interleaved) = (self.files.first_mates.len(), self.files.interleaved.len());
         let (mate_pairs, single) = (self.mate_pairs.len(), self.single);
         Ok(
             serde_json::json!({ "paths": paths, "mates": mates, "interleaved": interleaved, "mate_pairs": mate_pairs, "single": single }),
@@ -270,7 +337,7 @@ impl Assembly {
 
     /// The number of lanes that are given with --mate-pairs, or with -1 and -2.
     pub fn given_mates(&self) -> usize {
-        self.mate_pairs.len() + self.first_mates.len()
+        self.mate_pairs.len() + self.files.first_mates.len()
     }
 
     /// Groups [`Self::paths`] into lanes of pairs and of single reads. The libraries of mate pairs come first, and
@@ -281,9 +348,9 @@ impl Assembly {
             return Ok(paths.into_iter().map(Lane::Single).collect());
         }
         let (libraries, rest) = paths.split_at(2 * self.mate_pairs.len());
-        let (firsts, rest) = rest.split_at(self.first_mates.len());
-        let (seconds, rest) = rest.split_at(self.second_mates.len());
-        let (interleaved, others) = rest.split_at(self.interleaved.len());
+        let (firsts, rest) = rest.split_at(self.files.first_mates.len());
+        let (seconds, rest) = rest.split_at(self.files.second_mates.len());
+        let (interleaved, others) = rest.split_at(self.files.interleaved.len());
         let by_name = lanes::pair_by_name(others);
         for [first, second] in by_name.unrelated.iter().map(|files| files.each_ref().map(|file| file.display())) {
             tracing::warn!(
@@ -299,11 +366,12 @@ impl Assembly {
     /// Returns every input: those of --mate-pairs, of -1, of -2, of --interleaved, and then the rest. The paths are
     /// absolute, so that they mean the same to every node.
     pub fn paths(&self) -> Result<Vec<PathBuf>> {
-        let (first, second) = (self.first_mates.len(), self.second_mates.len());
+        let (first, second) = (self.files.first_mates.len(), self.files.second_mates.len());
         ensure!(first == second, "-1 names {first} files and -2 names {second}; give unpaired files without either");
-        let listed = self.list.as_deref().map_or(Ok(Vec::new()), listed_paths)?;
+        let listed = self.files.list.as_deref().map_or(Ok(Vec::new()), listed_paths)?;
         let (mut paths, mut seen) = (Vec::new(), BTreeSet::new());
-        let others = [&self.first_mates, &self.second_mates, &self.interleaved, &self.reads, &listed];
+        let others =
+            [&self.files.first_mates, &self.files.second_mates, &self.files.interleaved, &self.files.reads, &listed];
         for given in self.mate_pairs.iter().flatten().chain(others.into_iter().flatten()) {
             let path = std::path::absolute(if given == "-" { Path::new("/dev/stdin") } else { given })?;
             // Links and mounts can give one file many paths. A file that is gone is known only by its path.

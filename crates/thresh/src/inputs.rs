@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use thresh_cluster::{Declared, FileFacts, FileIdentity, Pairing, SourceKind};
-use thresh_reads::{Lane, ReadFiles};
+use thresh_reads::{Input, Lane, ReadFiles};
 
 use crate::args::{Assembly, Job};
 
@@ -126,6 +126,23 @@ pub fn warn_of_overlooked_mates(assembly: &Assembly, lanes: impl IntoIterator<It
     let warnings = crate::lanes::overlooked_mates(singles.iter().map(|lane| lane.first().as_path()));
     warnings.iter().for_each(|warning| tracing::warn!("{warning}"));
     warnings
+}
+
+/// Refuses an assembly to evaluate that is plainly unusable, before any reads are read. Under `--peers` it may be on
+/// another host.
+pub fn check_assemblies(job: &Job) -> Result<()> {
+    for path in &job.evaluated {
+        if !path.exists() && (job.cluster.peers.is_some() || thresh_files::parts::locate(path).is_some()) {
+            continue;
+        }
+        let metadata = path.metadata().with_context(|| format!("cannot read {}; check the path", path.display()))?;
+        let is_file = metadata.is_file() && !is_descriptor(path);
+        ensure!(is_file, "{} is not a regular file; give the assembly as one, compressed or not", path.display());
+        Input::open(path)?.ensure_fasta()?;
+    }
+    let files: Vec<_> = job.evaluated.iter().map(|path| path.canonicalize().unwrap_or(path.clone())).collect();
+    ensure!(files.len() < 2 || files[0] != files[1], "{} is given twice; name it once", files[0].display());
+    Ok(())
 }
 
 /// Whether a path means something only to this process, even if it leads to a regular file.

@@ -108,7 +108,7 @@ fn run_nodes(job: &Job, state: &StateDir, log: Level) -> Result<()> {
     let outcome = machine::runtime(2)?.block_on(pipes.feed_beside(&client, children.supervise(&client, outcome)))?;
     drop(children);
     cleanup.run(state, &outcome);
-    node::into_result(outcome)
+    node::into_result(job, outcome)
 }
 
 /// Runs one of the nodes that [`run`] has started.

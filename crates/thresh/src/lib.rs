@@ -69,6 +69,16 @@ Examples:
 If a job is interrupted, run the same command again: it resumes. The exit code is 75 if that is worth trying, and 1 or
 2 if the input or the options have to be changed first.";
 
+const WAYS_TO_EVALUATE: &str = "\
+Examples:
+  Any assembly:
+    thresh evaluate --assembly genome.fa.gz -o judged reads/*.fq.gz
+  Contigs and alternates, with the reads that `thresh assemble --keep-state -o out` has saved:
+    thresh evaluate --assembly out/contigs.fa --assembly out/alternates.fa --state-dir out/state -o judged reads/*.fq.gz
+
+It runs under srun and with --peers as `assemble` does. All nodes give the same --assembly, and one that can read it is
+enough. An assembly that was left in --parts is named as if it were one file, as in out/contigs.fa.";
+
 /// Assembles short reads into contigs on a cluster, and gives the same bytes despite faults, or fails and says why.
 #[derive(Parser)]
 #[command(version = thresh_cluster::VERSION, after_help = FIRST_STEPS, max_term_width = 120)]
@@ -86,6 +96,9 @@ enum Command {
     /// Assemble reads, on nodes started here or as one node of a job that spans hosts
     #[command(after_help = WAYS_TO_ASSEMBLE)]
     Assemble(args::Job),
+    /// Judge any assembly against the reads: its QV, its completeness, and where its errors are
+    #[command(after_help = WAYS_TO_EVALUATE, mut_arg("serve", |serve| serve.hide(true)))]
+    Evaluate(args::Evaluate),
     /// Exit with 0 if OUT holds the result of `assemble` with the same arguments, whole and unchanged
     Check(args::Job),
     /// Estimate the nodes, memory, disk and network traffic that an assembly will need
@@ -133,15 +146,12 @@ pub fn main(args: impl IntoIterator<Item = OsString>, hook: PlatformHook) -> ! {
 }
 
 fn run(command: Command, log: Level, hook: PlatformHook) -> Result<()> {
-    if matches!(command, Command::Assemble(_) | Command::Node(_) | Command::Reference(_)) {
+    if matches!(command, Command::Assemble(_) | Command::Node(_) | Command::Evaluate(_) | Command::Reference(_)) {
         tracing::info!("thresh {}", thresh_cluster::VERSION);
     }
     match command {
-        Command::Assemble(job) | Command::Node(job) if job.cluster.peers.is_some() => peers::run(&job, hook),
-        Command::Assemble(job) | Command::Node(job) => match slurm::Step::current() {
-            Some(step) if job.cluster.nodes.is_none() => slurm::run(&job, &step, hook),
-            _ => launch::run(&job, log),
-        },
+        Command::Assemble(job) | Command::Node(job) => run_job(&job, log, hook),
+        Command::Evaluate(args) => run_job(&args.into_job()?, log, hook),
         Command::LaunchedNode(args) => launch::run_child(&args, hook),
         Command::Check(job) => output::check_result(&job),
         Command::Plan(args) => plan::run(&args),
@@ -157,6 +167,15 @@ fn run(command: Command, log: Level, hook: PlatformHook) -> Result<()> {
             Ok(std::io::stdout().write_all(&script)?)
         }
         Command::Stop(contact) => contact.with_client(async |client| Ok(client.stop().await?)),
+    }
+}
+
+fn run_job(job: &args::Job, log: Level, hook: PlatformHook) -> Result<()> {
+    inputs::check_assemblies(job)?;
+    match slurm::Step::current() {
+        _ if job.cluster.peers.is_some() => peers::run(job, hook),
+        Some(step) if job.cluster.nodes.is_none() => slurm::run(job, &step, hook),
+        _ => launch::run(job, log),
     }
 }
 

@@ -10,6 +10,7 @@ use thresh_exchange::Threads;
 use thresh_transport::{Endpoint, Secret};
 use tokio::runtime::Runtime;
 
+use crate::args::Job;
 use crate::client::pipes::Pipes;
 use crate::client::progress;
 use crate::exit::Transient;
@@ -84,10 +85,11 @@ pub async fn run(
 }
 
 /// Turns any outcome but success into an error.
-pub fn into_result(outcome: Outcome) -> Result<()> {
+pub fn into_result(job: &Job, outcome: Outcome) -> Result<()> {
     match outcome {
         Outcome::Published(place) => {
-            tracing::info!("the job has succeeded, and its contigs are in {place}");
+            let product = if job.evaluated.is_empty() { "its contigs are in" } else { "its last file is" };
+            tracing::info!("the job has succeeded, and {product} {place}");
             Ok(())
         }
         Outcome::BadInput(reason) | Outcome::Refused(reason) => Err(anyhow!(reason)),

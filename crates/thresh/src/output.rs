@@ -1,9 +1,13 @@
 //! Checks OUT before a job starts, and tells scripts afterwards whether it holds their command's result.
 
+use std::path::PathBuf;
+
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::{Map, Value, json};
 use thresh_cluster::{Declared, FileFacts, SourceKind, VERSION};
-use thresh_files::out::{self, AGP, ALTERNATES, CONTIGS, GRAPH, MANIFEST, SCAFFOLDS, SPECTRUM, TABLE};
+use thresh_files::out::{
+    self, AGP, ALTERNATES, CONTIGS, COPIES, ERRORS, GRAPH, MANIFEST, SCAFFOLDS, SEQUENCES, SPECTRUM, TABLE,
+};
 use thresh_reads::Lane;
 
 use crate::allocation::variable;
@@ -13,33 +17,57 @@ use crate::inputs;
 /// Makes sure that the results of `job` can and may be written. It changes nothing that is in OUT.
 pub fn check_for_job(job: &Job) -> Result<()> {
     let parts = job.cluster.parts.then_some(MANIFEST);
-    check(&job.assembly, thresh_report::FILES.into_iter().chain(parts), job.cluster.serve)
+    if job.evaluated.is_empty() {
+        return check_for_assembly(&job.assembly, thresh_report::FILES.into_iter().chain(parts), job.cluster.serve);
+    }
+    let (folder, place) = (&job.assembly.out, job.assembly.out.display());
+    let has_contigs = out::replaceable(folder)?.iter().any(|path| path.to_string_lossy().ends_with(CONTIGS));
+    ensure!(!has_contigs, "{place} holds an assembly, which an evaluation never replaces; choose another OUT");
+    ensure!(
+        job.cluster.peers.is_none() || out::finished(folder)?.is_none(),
+        "{place} holds a finished evaluation, which is not replaced under --peers; choose another OUT"
+    );
+    let files = [ERRORS, SEQUENCES, COPIES, SPECTRUM].into_iter().chain(thresh_report::EVALUATION_FILES);
+    check(&job.assembly, files.chain(parts), &job.evaluated, false)
 }
 
 /// The same for `thresh reference`, which writes no reports.
 pub fn check_for_reference(assembly: &Assembly) -> Result<()> {
-    check(assembly, [], false)
+    check_for_assembly(assembly, [], false)
 }
 
-fn check(assembly: &Assembly, other_files: impl IntoIterator<Item = &'static str>, serves: bool) -> Result<()> {
+fn check_for_assembly(
+    assembly: &Assembly,
+    other_files: impl IntoIterator<Item = &'static str>,
+    serves: bool,
+) -> Result<()> {
     let (folder, graph) = (&assembly.out, assembly.options()?.gfa.then_some(GRAPH));
     let beside_contigs = if assembly.options()?.unitigs { &[][..] } else { &[ALTERNATES, TABLE, SCAFFOLDS, AGP] };
+    let files = [CONTIGS, SPECTRUM].into_iter().chain(beside_contigs.iter().copied()).chain(graph);
+    check(assembly, files.chain(other_files), &[], serves)?;
+    if graph.is_none() && out::is_foreign(folder, GRAPH)? {
+        tracing::warn!("{} stays as it is, and is not the graph of this assembly", folder.join(GRAPH).display());
+    }
+    Ok(())
+}
+
+fn check(
+    assembly: &Assembly,
+    files: impl IntoIterator<Item = &'static str>,
+    other_inputs: &[PathBuf],
+    serves: bool,
+) -> Result<()> {
+    let folder = &assembly.out;
     out::ensure_writable(folder)
         .with_context(|| format!("cannot write in {}; choose another OUT", folder.display()))?;
-    out::ensure_no_clash(
-        folder,
-        [CONTIGS, SPECTRUM].into_iter().chain(beside_contigs.iter().copied()).chain(graph).chain(other_files),
-    )?;
+    out::ensure_no_clash(folder, files)?;
     // The assembly of a job that is still serving may be that of this very job. Its nodes find out as they join.
     out::ensure_unfinished(folder, |id| assembly.force || serves && out::is_serving(folder, id))?;
 
     let replaced: Vec<_> = out::replaceable(folder)?.iter().filter_map(|path| path.canonicalize().ok()).collect();
-    for input in assembly.paths()?.iter().filter_map(|path| path.canonicalize().ok()) {
+    for input in assembly.paths()?.iter().chain(other_inputs).filter_map(|path| path.canonicalize().ok()) {
         let name = input.display();
         ensure!(!replaced.contains(&input), "{name} is an input, and would be replaced; choose another OUT");
-    }
-    if graph.is_none() && out::is_foreign(folder, GRAPH)? {
-        tracing::warn!("{} stays as it is, and is not the graph of this assembly", folder.join(GRAPH).display());
     }
     Ok(())
 }
@@ -49,6 +77,7 @@ pub fn request(job: &Job, inputs: &[Declared]) -> Result<Value> {
     Ok(json!({
         "version": VERSION,
         "options": job.options()?,
+        "evaluated": job.evaluated,
         "parts": job.cluster.parts,
         "inputs": job.assembly.describe_reads()?,
         "streams": job.cluster.stream,
@@ -78,7 +107,7 @@ fn contents(inputs: &[Declared]) -> Map<String, Value> {
 pub fn check_result(job: &Job) -> Result<()> {
     let (found, place) = (out::verify(&job.assembly.out)?, job.assembly.out.display());
     let wanted = request(job, &inputs::declare_as_found(job)?)?;
-    for key in ["version", "options", "parts", "inputs", "streams", "job_name"] {
+    for key in ["version", "evaluated", "options", "parts", "inputs", "streams", "job_name"] {
         let (found, wanted) = (&found[key], &wanted[key]);
         ensure!(found == wanted, "{place} is the result of another command: its `{key}` is {found}, not {wanted}");
     }

@@ -46,7 +46,7 @@ pub fn run(job: &Job, hook: PlatformHook) -> Result<()> {
     config.unconfirmed_streams.extend(pipes.unread());
     state.write(PEERS, &config.spec.peers.join("\n"))?;
     let node = StandaloneNode { config, node_id, state, cleanup, listener, secret_file, shows_progress: node_id == 0 };
-    node::into_result(node.run(pipes, hook)?)
+    node::into_result(job, node.run(pipes, hook)?)
 }
 
 /// A forced run takes forced commands on other hosts for restarts of its nodes, and they would succeed with its contigs. So

@@ -4,16 +4,19 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use thresh_cluster::{Config, Declared, JobSpec, Location, SourceKind};
+use thresh_cluster::{Config, Declared, EvaluationSpec, JobSpec, Location, SourceKind};
 use thresh_exchange::Routing;
 use thresh_table::Remedies;
 
 use crate::args::{Job, Mechanism};
 use crate::resources::Resources;
+use crate::slurm::Step;
 use crate::{machine, output};
 
 /// Work stealing is used from this many batches for each node. With fewer, its messages cost more time than it saves.
 const WORK_STEALING_FROM_BATCHES: usize = 64;
+/// What is known of a letter of an assembly takes several bytes, so its batches are smaller than those of the reads.
+const BATCH_BYTES_PER_LETTER: u64 = 8;
 const SEND_BUFFER_RANGE: std::ops::RangeInclusive<u64> = 4 << 10..=1 << 30;
 
 /// The name of this machine. Copies of a batch go to nodes that differ in it.
@@ -80,6 +83,7 @@ fn spec(job: &Job, peers: Vec<String>) -> Result<JobSpec> {
     Ok(JobSpec {
         job_name: cluster.job_name.clone(),
         options: job.options()?,
+        evaluation: (!job.evaluated.is_empty()).then(|| evaluation(job)),
         peers,
         own_inputs: cluster.peers.is_some(),
         serve: cluster.serve,
@@ -89,4 +93,17 @@ fn spec(job: &Job, peers: Vec<String>) -> Result<JobSpec> {
         work_stealing_from: uses(Mechanism::WorkStealing).then_some(WORK_STEALING_FROM_BATCHES),
         replicate_shards: uses(Mechanism::ShardReplicas),
     })
+}
+
+fn evaluation(job: &Job) -> EvaluationSpec {
+    // The commands of `--peers` have nothing in common that is new, so they never replace an evaluation.
+    let command = match Step::current() {
+        _ if job.cluster.peers.is_some() => 0,
+        Some(step) if job.cluster.nodes.is_none() => {
+            xxhash_rust::xxh3::xxh3_64(format!("{}.{}.{}", step.job, step.number, step.restarts).as_bytes())
+        }
+        _ => fastrand::u64(..),
+    };
+    let batch_letters = (job.cluster.batch_size / BATCH_BYTES_PER_LETTER) as usize;
+    EvaluationSpec { assemblies: job.evaluated.clone(), batch_letters, command }
 }

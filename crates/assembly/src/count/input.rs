@@ -17,6 +17,8 @@ pub(crate) struct Input<'a> {
     pub context: &'a Context<'a>,
     /// `None` in the first round.
     pub carried: Option<&'a Checkpoint>,
+    /// The table is divided at least as finely as for so many occurrences of k-mers.
+    pub least_kmers: u64,
 }
 
 impl Input<'_> {

@@ -42,7 +42,7 @@ use self::notes::Notes;
 use self::placement::{FULL_SHARE, InboxInventory, Inventory, ShardSource};
 use self::scatter::{Deliveries, Inbox};
 use self::seal::{Sealed, Sealer};
-pub use self::tables::{ServedShards, Tables};
+pub use self::tables::{CountedReads, ServedShards, Tables};
 use self::waves::{Held, WAVE_OF_SHARD};
 use crate::context::Context;
 use crate::progress::Phase;
@@ -75,21 +75,37 @@ impl Table {
     /// Counts whatever the team does not hold yet. The whole team must call this. When it returns on any
     /// node, every k-mer has been counted.
     pub fn count(&mut self, input: &Input, spec: RoundSpec) -> Result<Counted> {
+        with_width!(spec.k, W => self.count_with::<W>(input, spec))
+    }
+
+    /// Does the same for a table that is only looked up in. Gives the totals, and the rank that owns each shard.
+    fn count_without_graph(&mut self, input: &Input, k: usize) -> Result<(Tally, Vec<usize>)> {
+        let sealer = Sealer::without_graph(input.context.options, k, input.context.team.pool());
+        with_width!(k, W => self.count_and_check::<W>(input, k, &sealer))
+    }
+
+    fn count_and_check<const W: usize>(
+        &mut self,
+        input: &Input,
+        k: usize,
+        sealer: &Sealer,
+    ) -> Result<(Tally, Vec<usize>)> {
         // The table of the round before goes first, so that its memory is free when the scatter begins.
-        let subject = (input.digest(), spec.k);
+        let (context, subject) = (input.context, (input.digest(), k));
         if self.subject != subject {
             *self = Self { subject, ..Self::default() };
         }
-        with_width!(spec.k, W => self.count_with::<W>(input, spec))
+        let owners = self.scatter_and_seal::<W>(input, k, sealer)?;
+        let tally = self.add_up(context)?;
+        context.verify("the counts", tally.spectrum.occurrences(), context.reads.summary.kmers(k))?;
+        Ok((tally, owners))
     }
 
     fn count_with<const W: usize>(&mut self, input: &Input, spec: RoundSpec) -> Result<Counted> {
         let (context, k) = (input.context, spec.k);
         let options = &Options { min_count: spec.min_count, ..context.options.clone() };
         let sealer = Sealer::new(options, k, context.team.pool(), input.is_served());
-        let owners = self.scatter_and_seal::<W>(input, k, &sealer)?;
-        let mut tally = self.add_up(context)?;
-        context.verify("the counts", tally.spectrum.occurrences(), context.reads.summary.kmers(k))?;
+        let (mut tally, owners) = self.count_and_check::<W>(input, k, &sealer)?;
         let rules = Rules::of_round(options, spec, &tally.spectrum);
         if options.min_count.is_none() {
             self.settle::<W>(context, &sealer, &rules)?;
@@ -113,6 +129,11 @@ impl Table {
     /// The counts of one of this node's shards. They are kept only in a job that cleans the graph or serves lookups.
     pub fn resident(&self, shard: u32) -> &Shard {
         self.sealed[&shard].resident.as_ref().expect("it was kept for rescue")
+    }
+
+    /// The counts of all of this node's shards, as far as they are kept.
+    fn residents(&self) -> BTreeMap<u32, Arc<Shard>> {
+        self.sealed.iter().filter_map(|(&shard, sealed)| Some((shard, sealed.resident.clone()?))).collect()
     }
 
     /// Places the shards, scatters the input, and seals every shard of this node. Gives the rank of each owner.
@@ -172,7 +193,7 @@ impl Table {
             *self = Self { subject, ..Self::default() };
         }
         if chosen.is_none() {
-            self.plan = Some(Arc::new(sample::plan(context, k)?));
+            self.plan = Some(Arc::new(sample::plan(context, k, input.least_kmers)?));
         } else if inventories.iter().any(|inventory| inventory.plan != chosen) {
             self.plan = team.all_reduce(self.plan.clone(), Option::or)?;
         }

@@ -21,9 +21,9 @@ enum Merged {
 }
 
 /// Makes the plan from evenly spaced reads of evenly spaced batches, over the whole team.
-pub(super) fn plan(context: &Context, k: usize) -> Result<Plan> {
+pub(super) fn plan(context: &Context, k: usize, least_kmers: u64) -> Result<Plan> {
     let reads = &context.reads;
-    let (team, kmers) = (context.team, reads.summary.kmers(k));
+    let (team, kmers) = (context.team, reads.summary.kmers(k).max(least_kmers));
     let sparseness = (reads.summary.bases / Sample::wanted_bases(kmers, team.size())).max(1) as usize;
     let batch_stride = (reads.batches / team.size() / SAMPLED_BATCHES).clamp(1, sparseness);
     let read_stride = sparseness / batch_stride;

@@ -36,6 +36,7 @@ pub(super) struct Sealer<'a> {
     pool: &'a Arc<Pool>,
     /// What is needed of a shard after it has been compacted.
     keep: Keep,
+    builds_graph: bool,
     /// Of the shards sealed so far, if there are any.
     seen: Mutex<Option<Spectrum>>,
 }
@@ -47,7 +48,12 @@ impl<'a> Sealer<'a> {
             (false, false) => Keep::RareCounts,
             (false, true) => Keep::Nothing,
         };
-        Self { options, k, pool, keep, seen: Mutex::default() }
+        Self { options, k, pool, keep, builds_graph: true, seen: Mutex::default() }
+    }
+
+    /// One that keeps every count, and compacts nothing.
+    pub fn without_graph(options: &'a Options, k: usize, pool: &'a Arc<Pool>) -> Self {
+        Self { builds_graph: false, ..Self::new(options, k, pool, true) }
     }
 
     /// Whether a settled shard is no more than its tally and its fragments.
@@ -61,9 +67,9 @@ impl<'a> Sealer<'a> {
         bins: &Bins,
         shard: u32,
     ) -> io::Result<Sealed> {
-        let is_settled = self.options.min_count.is_some();
+        let is_settled = self.options.min_count.is_some() || !self.builds_graph;
         let (keep, compacts) = match self.expects_least_threshold() {
-            _ if is_settled => (self.keep, true),
+            _ if is_settled => (self.keep, self.builds_graph),
             Some(true) => (self.keep.max(Keep::Records), true),
             Some(false) | None => (Keep::RecordsAndSolids, false),
         };

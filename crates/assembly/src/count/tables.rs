@@ -4,6 +4,7 @@ use std::cell::{RefCell, RefMut};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use thresh_dna::Spectrum;
 use thresh_exchange::Result;
 use thresh_rules::RoundSpec;
 use thresh_table::{Plan, Shard};
@@ -11,6 +12,10 @@ use thresh_table::{Plan, Shard};
 use super::{Input, Table};
 use crate::context::Context;
 use crate::stage::digest;
+
+/// The k-mers that are looked up in one partition must fit in memory too, however few the reads are. So the table is
+/// divided as if the reads covered them at least this often.
+const OCCURRENCES_PER_LOOKUP: u64 = 10;
 
 /// One node's part of the k-mer tables. The node passes the same value to each attempt at the assembly.
 #[derive(Default)]
@@ -29,6 +34,18 @@ pub struct ServedShards {
     pub digest: u64,
     /// The node number of each shard's owner.
     pub owners: Vec<u32>,
+    /// This node's own shards.
+    pub shards: BTreeMap<u32, Arc<Shard>>,
+}
+
+/// The counts of the reads, as one node of the present team has them.
+pub struct CountedReads {
+    /// Says which shard holds a k-mer.
+    pub plan: Arc<Plan>,
+    /// That of all shards.
+    pub spectrum: Spectrum,
+    /// The rank of each shard's owner.
+    pub owners: Vec<usize>,
     /// This node's own shards.
     pub shards: BTreeMap<u32, Arc<Shard>>,
 }
@@ -53,17 +70,22 @@ impl Tables {
     /// Counts whatever the team lacks of the served table. The whole team must call this.
     pub(crate) fn serve(&self, context: &Context, spec: RoundSpec) -> Result<ServedShards> {
         let mut table = self.served.borrow_mut();
-        let counted = table.count(&Input { context, carried: None }, spec)?;
+        let counted = table.count(&Input { context, carried: None, least_kmers: 0 }, spec)?;
         let plan = table.plan.clone().expect("counting is over");
         Ok(ServedShards {
             digest: digest(&(table.subject, &plan)),
             plan,
             owners: counted.owners.iter().map(|&rank| context.node.ids[rank] as u32).collect(),
-            shards: table
-                .sealed
-                .iter()
-                .filter_map(|(&shard, sealed)| Some((shard, sealed.resident.clone()?)))
-                .collect(),
+            shards: table.residents(),
         })
+    }
+
+    /// Counts whatever the team lacks of a table in which about `kmers` k-mers will be looked up.
+    pub(crate) fn count_for_comparison(&self, context: &Context, k: usize, kmers: u64) -> Result<CountedReads> {
+        let mut table = self.current.borrow_mut();
+        let input = Input { context, carried: None, least_kmers: kmers.saturating_mul(OCCURRENCES_PER_LOOKUP) };
+        let (tally, owners) = table.count_without_graph(&input, k)?;
+        let plan = table.plan.clone().expect("counting is over");
+        Ok(CountedReads { plan, spectrum: tally.spectrum, owners, shards: table.residents() })
     }
 }

@@ -9,6 +9,7 @@
 mod batch_writer;
 mod checkpoints;
 pub mod context;
+mod evaluate;
 mod ingest;
 mod preflight;
 mod publish;
@@ -41,6 +42,8 @@ pub(crate) struct Cache {
     tails: TailCache,
     tables: Tables,
     pairs: PairsMemo,
+    /// The key under which the assemblies that are evaluated have been saved.
+    assemblies: Option<u64>,
 }
 
 /// Runs the job as far as this team can take it.
@@ -49,6 +52,11 @@ pub(crate) fn run(context: &EpochContext, cache: &mut Cache) -> Result<()> {
     let reads = ingest::ingest(context, &mut cache.files, &cache.tails)?;
     let (saved_reads, checkpoints) = (SavedReads::new(context, &reads), DiskCheckpoints::open(context)?);
     let untrimmed = context_for_stages(context, &saved_reads, &checkpoints);
+    if let Some(spec) = &context.config().spec.evaluation {
+        return finish(context, || {
+            evaluate::run(context, spec, &reads, &untrimmed, &cache.tables, &mut cache.assemblies)
+        });
+    }
     let trimmed = TrimmedReads::new(&untrimmed, &cache.tails)?;
     let stages = trimmed.context();
     if context.config().spec.serve {

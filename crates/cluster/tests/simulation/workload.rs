@@ -79,6 +79,7 @@ impl Workload {
 
     fn on(hosts: Vec<usize>, is_one_stream: bool, has_adapters: bool) -> Self {
         let mut spec = JobSpec {
+            evaluation: None,
             job_name: None,
             options: draw_options(),
             peers: hosts.iter().enumerate().map(|(node, host)| format!("host{host}:{node}")).collect(),

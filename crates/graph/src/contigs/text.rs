@@ -25,7 +25,7 @@ pub struct Text<'a> {
 
 impl<'a> Text<'a> {
     /// Finds the sizes of some pieces by writing each of them once.
-    pub(super) fn measured(
+    pub fn measured(
         team: &Team,
         pieces: usize,
         write_piece: impl Fn(usize, &mut Vec<u8>) -> Result<()> + Sync + 'a,

@@ -75,7 +75,7 @@ pub fn run(job: &Job, step: &Step, hook: PlatformHook) -> Result<()> {
     }
     // A short job, such as a first trial of a script, can end before a busy controller has answered.
     drop(warning.map(JoinHandle::join));
-    node::into_result(outcome)
+    node::into_result(job, outcome)
 }
 
 /// The lineage is part of the job's identity, so that a job that starts afresh ignores the manifests of an earlier one.

@@ -14,6 +14,7 @@ const PAUSE_LIMIT: Duration = Duration::from_secs(100);
 
 fn config() -> Config {
     let spec = JobSpec {
+        evaluation: None,
         options: Options {
             ks: vec![31],
             min_count: None,

@@ -7,7 +7,7 @@
 
 use fixedbitset::FixedBitSet;
 use thresh_exchange::Result;
-use thresh_files::out::{CONTIGS, MANIFEST};
+use thresh_files::out::MANIFEST;
 
 use super::manifest::Manifest;
 use crate::job::context::{EpochContext, FileVersion, Publication};
@@ -38,7 +38,8 @@ pub(super) fn remember(context: &EpochContext, manifest: &Manifest) {
     } else {
         // Rank 0 has written the files. A member that does not share its output folder may have older ones in its own.
         let is_here = out::is_published_here(config, context.node.job_update.borrow().job);
-        let names = [CONTIGS].into_iter().chain(manifest.keys().copied().filter(|&name| name != CONTIGS));
+        let last = config.spec.last_file();
+        let names = [last].into_iter().chain(manifest.keys().copied().filter(|&name| name != last));
         let files = names.zip(0..).filter(|_| is_here).filter_map(|(name, number)| look_at(number, name));
         (manifest.len(), files.collect())
     };

@@ -3,16 +3,24 @@
 use std::io;
 
 use thresh_exchange::{Interrupted, Result};
-use thresh_files::out::{CONTIGS, MANIFEST, SPECTRUM};
+use thresh_files::out::MANIFEST;
 use thresh_files::{Drafts, Entry};
-use thresh_report::{Measurements, Run};
-use thresh_rules::format::spectrum_tsv;
 
 use super::manifest::Manifest;
 use crate::config::Config;
 use crate::job::context::EpochContext;
 use crate::out;
 use crate::protocol::job_state::Outcome;
+
+/// What is published beside the large results, and what the log says then.
+pub(super) struct Small {
+    /// The names and texts of the files that every publishing host writes.
+    pub tables: Vec<(&'static str, String)>,
+    /// Those of the reports, which only rank 0 has.
+    pub reports: Vec<(&'static str, String)>,
+    pub summary: Vec<String>,
+    pub warnings: Vec<String>,
+}
 
 /// This member's drafts. They are named for its process, because nodes of one host may or may not share a folder.
 pub(super) fn drafts(context: &EpochContext) -> Drafts {
@@ -21,13 +29,7 @@ pub(super) fn drafts(context: &EpochContext) -> Drafts {
 }
 
 /// Replaces whatever assembly OUT holds. The whole team must call this, once the contigs and the graph are synced.
-pub(super) fn put_in_place(
-    context: &EpochContext,
-    drafts: &Drafts,
-    manifest: &Manifest,
-    run: &Run,
-    measurements: &Measurements,
-) -> Result<()> {
+pub(super) fn put_in_place(context: &EpochContext, drafts: &Drafts, manifest: &Manifest, small: &Small) -> Result<()> {
     let (team, config) = (&*context.team, context.config());
     let (out, host, is_first) = (&config.out, &config.location.host, team.rank() == 0);
     let is_first_on_host = context.locations.iter().position(|other| other.host == *host) == Some(team.rank());
@@ -42,11 +44,7 @@ pub(super) fn put_in_place(
         }
         context.barrier()
     };
-    let files = if publishes {
-        draft_small_files(config, is_first, drafts, manifest, run, measurements)
-    } else {
-        Ok(Vec::new())
-    };
+    let files = if publishes { draft_small_files(config, drafts, manifest, small) } else { Ok(Vec::new()) };
     let files = files.map_err(fail)?;
     let publish = || {
         if config.spec.serve {
@@ -67,8 +65,8 @@ pub(super) fn put_in_place(
     }
     step(is_first, &|| {
         publish()?;
-        run.summary().iter().for_each(|line| tracing::info!("{line}"));
-        run.warnings.iter().for_each(|warning| tracing::warn!("{warning}"));
+        small.summary.iter().for_each(|line| tracing::info!("{line}"));
+        small.warnings.iter().for_each(|warning| tracing::warn!("{warning}"));
         let names: Vec<_> = files.iter().rev().map(Entry::name).collect();
         tracing::info!("wrote {} in {} on {host}", names.join(", "), out.display());
         Ok(())
@@ -85,26 +83,13 @@ pub(super) fn put_in_place(
 }
 
 /// Drafts the spectrum, the reports and the manifest. Gives all files that this member publishes, in their order.
-fn draft_small_files(
-    config: &Config,
-    with_reports: bool,
-    drafts: &Drafts,
-    manifest: &Manifest,
-    run: &Run,
-    measurements: &Measurements,
-) -> io::Result<Vec<Entry>> {
-    let mut files = vec![drafts.write(SPECTRUM, spectrum_tsv(&measurements.spectrum).as_bytes())?];
-    if with_reports {
-        for (name, text) in thresh_report::render(&config.out, run, measurements) {
-            files.push(drafts.write(name, text.as_bytes())?);
-        }
-    }
+fn draft_small_files(config: &Config, drafts: &Drafts, manifest: &Manifest, small: &Small) -> io::Result<Vec<Entry>> {
+    let written = small.tables.iter().chain(&small.reports).map(|(name, text)| drafts.write(name, text.as_bytes()));
+    let (mut files, last) = (written.collect::<io::Result<Vec<_>>>()?, config.spec.last_file());
     if config.spec.parts {
         files.push(drafts.write(MANIFEST, &serde_json::to_vec_pretty(manifest)?)?);
     } else {
-        for (name, document) in
-            manifest.iter().filter(|(name, _)| **name != CONTIGS).chain(manifest.get_key_value(CONTIGS))
-        {
+        for (name, document) in manifest.iter().filter(|(name, _)| **name != last).chain(manifest.get_key_value(last)) {
             files.push(drafts.entry(name, document.crc32)?);
         }
     }

@@ -16,13 +16,17 @@ mod routes;
 mod writing;
 
 use thresh_assembly::Finished;
+use thresh_evaluate::Places;
 use thresh_exchange::{Interrupted, Result, Team};
-use thresh_files::out::{AGP, ALTERNATES, CONTIGS, GRAPH, SCAFFOLDS, TABLE};
+use thresh_files::out::{AGP, ALTERNATES, CONTIGS, COPIES, ERRORS, GRAPH, SCAFFOLDS, SEQUENCES, SPECTRUM, TABLE};
 use thresh_graph::{Sequences, Text};
-use thresh_report::{Round, Run};
+use thresh_report::{Evaluation, Round, Run};
+use thresh_rules::evaluation::Comparison;
+use thresh_rules::format::spectrum_tsv;
 use thresh_rules::{NoContigs, Options};
 
 pub(super) use self::confirm::{Confirmed, confirm};
+use self::folder::Small;
 use crate::job::context::EpochContext;
 use crate::job::ingest::Reads;
 use crate::protocol::job_state::Outcome;
@@ -44,9 +48,40 @@ pub(super) fn publish(
     if run.contigs == 0 {
         return Err(fail_without_contigs(context, &run));
     }
-    folder::put_in_place(context, &drafts, &manifest, &run, &measurements)?;
-    confirm::remember(context, &manifest);
-    Ok(())
+    let render = || thresh_report::render(&context.config().out, &run, &measurements);
+    let small = Small {
+        tables: vec![(SPECTRUM, spectrum_tsv(&measurements.spectrum))],
+        reports: if context.team.rank() == 0 { render() } else { Vec::new() },
+        summary: run.summary(),
+        warnings: run.warnings,
+    };
+    folder::put_in_place(context, &drafts, &manifest, &small).map(|()| confirm::remember(context, &manifest))
+}
+
+/// Does the same for the evaluation of the assemblies with these names.
+pub(super) fn publish_evaluation(
+    context: &EpochContext,
+    reads: &Reads,
+    names: &[String],
+    comparison: &Comparison,
+    places: &Places,
+) -> Result<()> {
+    context.enter(comparison.k, Phase::PUBLISH);
+    let (drafts, config) = (folder::drafts(context), context.config());
+    let texts = Vec::from_iter([SEQUENCES, ERRORS].into_iter().zip(places.texts(&context.team)?));
+    let (manifest, ()) = writing::write(context, &drafts, &texts, || Ok(()))?;
+    context.team.wait_for_self(context.node.store.sync())??;
+    let job = record::describe_job(context, reads)?;
+    let evaluation = Evaluation::new(job, names, comparison, config.input_warnings.clone());
+    let render = || thresh_report::render_evaluation(&config.out, &evaluation, comparison);
+    let spectrum = spectrum_tsv(&comparison.copies.spectrum(|_| true));
+    let small = Small {
+        tables: vec![(SPECTRUM, spectrum), (COPIES, comparison.copies.tsv(names.len()))],
+        reports: if context.team.rank() == 0 { render() } else { Vec::new() },
+        summary: evaluation.summary(),
+        warnings: evaluation.warnings,
+    };
+    folder::put_in_place(context, &drafts, &manifest, &small).map(|()| confirm::remember(context, &manifest))
 }
 
 /// This member's range of each large file, with its name.

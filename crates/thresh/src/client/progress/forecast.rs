@@ -16,6 +16,7 @@ const PREPARING: [(&str, f64); 4] = [("start", 0.0), ("ingest", 17.0), ("trim", 
 const COUNTING: [(&str, f64); 4] = [("scatter", 20.0), ("count", 12.0), ("link", 2.0), ("join", 3.0)];
 const CLEANING: [(&str, f64); 1] = [("clean", 9.0)];
 const PAIRING: [(&str, f64); 4] = [("anchor", 9.0), ("recruit", 5.0), ("extend", 13.0), ("spell", 5.0)];
+const COMPARING: [(&str, f64); 1] = [("compare", 15.0)];
 const PUBLISHING: [(&str, f64); 1] = [("publish", 3.0)];
 
 /// No time is forecast until the pace rests on this much of the job. The scatter alone is a poor guide to the rest.
@@ -44,11 +45,12 @@ struct Span {
 impl Place<'_> {
     fn span(&self) -> Option<Span> {
         // The course is not known at first, so what comes before the rounds has the same share in every job.
-        let usual = Course { ks: vec![self.k], cleans: true, uses_pairs: true };
+        let usual = Course { ks: vec![self.k], cleans: true, uses_pairs: true, compares: false };
         let course = if self.course.ks.is_empty() { &usual } else { self.course };
         let round = COUNTING.iter().chain(CLEANING.iter().filter(|_| course.cleans));
         let rounds = course.ks.iter().flat_map(|&k| round.clone().map(move |&(name, share)| (Some(k), name, share)));
-        let ending = PAIRING.iter().filter(|_| course.uses_pairs).chain(&PUBLISHING);
+        let ending = PAIRING.iter().filter(|_| course.uses_pairs);
+        let ending = ending.chain(COMPARING.iter().filter(|_| course.compares)).chain(&PUBLISHING);
         let rest: Vec<_> = rounds.chain(ending.map(|&(name, share)| (None, name, share))).collect();
         let preparing = PREPARING.map(|(name, share)| (None, name, share / 100.0));
         let scale = (1.0 - preparing.iter().map(|it| it.2).sum::<f64>()) / rest.iter().map(|it| it.2).sum::<f64>();
@@ -175,7 +177,7 @@ mod tests {
     ];
 
     fn with_pairs() -> Course {
-        Course { ks: vec![83], cleans: true, uses_pairs: true }
+        Course { ks: vec![83], cleans: true, uses_pairs: true, compares: false }
     }
 
     fn at<'a>(course: &'a Course, k: usize, name: &str) -> Place<'a> {
@@ -225,7 +227,7 @@ mod tests {
 
     #[test]
     fn each_round_has_its_own_share_and_the_last_phase_ends_the_job() {
-        let course = Course { ks: vec![31, 63], cleans: false, uses_pairs: false };
+        let course = Course { ks: vec![31, 63], cleans: false, uses_pairs: false, compares: false };
         let span = |k, name| at(&course, k, name).span().unwrap();
         for (first, next) in [(span(31, "join"), span(63, "scatter").before), (span(63, "publish"), 1.0)] {
             assert!((first.before + first.length - next).abs() < 1e-9);

@@ -1,0 +1,202 @@
+//! Saves the batches of the assemblies, and deals them out to the team.
+//!
+//! The batches of all files are numbered in order, those of the first assembly first. A node has one range of them, so the
+//! lines that it writes about them are one range of each file.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use thresh_assembly::{Checkpoint, Context, Role};
+use thresh_exchange::{Interrupted, Post, Result, Sink, Team};
+use thresh_graph::shuffle::{self, BucketLayout, Compact};
+use thresh_pool::{Pool, SpillCell};
+use thresh_reads::{Batch, InputError, Labels, for_each_fasta_batch};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::Refusal;
+
+/// The most new letters in a batch. What is known of its k-mers then takes a few megabytes.
+pub(crate) const MOST_LETTERS: usize = 1 << 20;
+
+/// A file of an assembly, which is the whole assembly unless that was left in parts.
+pub struct FastaFile {
+    /// The number of the assembly, from 0.
+    pub assembly: usize,
+    /// Its path, if this node is the one to read it.
+    pub path: Option<PathBuf>,
+}
+
+/// What a file has held. The summary of the checkpoint is a list of these.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Extent {
+    assembly: usize,
+    batches: usize,
+    letters: u64,
+}
+
+/// What precedes the packed letters in a part of the checkpoint.
+#[derive(Serialize, Deserialize)]
+struct Head {
+    file: usize,
+    ordinal: usize,
+    labels: Labels,
+}
+
+/// Keeps the parts that arrive, by their tags.
+struct Parts {
+    pool: Arc<Pool>,
+    arrived: Mutex<BTreeMap<u64, SpillCell<Vec<u8>>>>,
+}
+
+impl Sink for Parts {
+    fn accept(&self, _: usize, tag: u64, bytes: &[u8]) -> io::Result<()> {
+        let part = SpillCell::new(bytes.to_vec(), &self.pool)?;
+        self.arrived.lock().insert(tag, part);
+        Ok(())
+    }
+}
+
+/// Runs an exchange, and gives the parts that this node was sent, in the order of their tags.
+fn exchange<T>(team: &Team, send: impl FnOnce(&Post) -> Result<T>) -> Result<(T, Vec<SpillCell<Vec<u8>>>)> {
+    let parts = Arc::new(Parts { pool: team.pool().clone(), arrived: Mutex::default() });
+    let result = team.exchange_into(parts.clone(), send)?;
+    Ok((result, std::mem::take(&mut *parts.arrived.lock()).into_values().collect()))
+}
+
+/// Why the reading of a file stopped.
+enum Stop {
+    Input(InputError),
+    Team(Interrupted),
+}
+
+impl From<InputError> for Stop {
+    fn from(error: InputError) -> Self {
+        Self::Input(error)
+    }
+}
+
+/// Reads each file on one node, in batches of at most `batch_letters`, and saves those all over the team under `key`.
+pub fn save(
+    context: &Context,
+    key: u64,
+    files: &[FastaFile],
+    batch_letters: usize,
+) -> Result<Result<Checkpoint, Refusal>> {
+    let team = context.team;
+    let read = |post: &Post, file: usize, path: &PathBuf| {
+        let mut extent = Extent { assembly: files[file].assembly, ..Extent::default() };
+        let version = || path.metadata().and_then(|it| Ok((it.len(), it.modified()?))).ok();
+        let before = version();
+        let read = for_each_fasta_batch(path, batch_letters.clamp(1, MOST_LETTERS), |labels, batch| {
+            let ordinal = extent.batches;
+            extent.batches += 1;
+            extent.letters += batch.summary().bases - labels.repeated as u64;
+            let mut part = postcard::to_stdvec(&Head { file, ordinal, labels }).expect("plain data can be encoded");
+            part.extend_from_slice(batch.bytes());
+            context.progress.expect(1);
+            context.progress.advance();
+            let tag = (ordinal * files.len() + file) as u64;
+            post.send((file + ordinal) % team.size(), tag, &part).map_err(Stop::Team)
+        });
+        match read {
+            Err(Stop::Team(cause)) => Err(cause),
+            Err(Stop::Input(error)) if !error.is_bad_content() => Err(Interrupted::Local(error.to_string())),
+            Err(Stop::Input(error)) => Ok(Err(error.to_string())),
+            Ok(()) if version() != before => {
+                Ok(Err(format!("{} changed while it was being read; run again once it is complete", path.display())))
+            }
+            Ok(()) => Ok(Ok(extent)),
+        }
+    };
+    let own = files.iter().enumerate().filter_map(|(file, it)| Some((file, it.path.as_ref()?))).collect();
+    let (own, parts) = exchange(team, |post| team.map(own, |(file, path)| Ok((file, read(post, file, path)?))))?;
+    let all: BTreeMap<_, _> = team.all_gather(own)?.into_iter().flatten().collect();
+    assert_eq!(all.len(), files.len(), "each file has a reader");
+    let summary = match all.into_values().collect::<Result<Vec<Extent>, Refusal>>() {
+        Ok(extents) => postcard::to_stdvec(&extents).expect("plain data can be encoded"),
+        Err(refusal) => return Ok(Err(refusal)),
+    };
+    let part = |index: usize| Ok(parts[index].read()?.to_vec());
+    context.checkpoints.save(key, Role::Supplement, summary, parts.len(), &part).map(Ok)
+}
+
+/// This node's range of the batches.
+pub(crate) struct Batches {
+    /// The letters in each assembly.
+    pub letters: Vec<u64>,
+    /// It has a bucket for each batch, whose id is the number of the batch.
+    pub layout: BucketLayout,
+    /// The number of this node's first batch.
+    pub first: usize,
+    /// The number of the first batch of the second assembly, or of all batches if there is none.
+    second_assembly: usize,
+    parts: Vec<SpillCell<Vec<u8>>>,
+}
+
+impl Batches {
+    pub fn deal(team: &Team, saved: &Checkpoint, assemblies: usize) -> Result<Self> {
+        let extents: Vec<Extent> = postcard::from_bytes(&saved.summary).expect("`save` encoded it");
+        let (mut letters, mut firsts, mut count) = (vec![0; assemblies], Vec::new(), 0);
+        for extent in &extents {
+            letters[extent.assembly] += extent.letters;
+            firsts.push(count);
+            count += extent.batches;
+        }
+        let layout = BucketLayout::with_buckets(team, count.div_ceil(team.size()));
+        let send = |post: &Post, part| {
+            let part = (saved.read)(part)?;
+            let Head { file, ordinal, .. } = postcard::from_bytes(&part).expect("`save` encoded it");
+            let number = firsts[file] + ordinal;
+            post.send(number / layout.buckets_per_node, number as u64, &part)
+        };
+        let (_, parts) = exchange(team, |post| team.map(saved.share.clone(), |part| send(post, part)))?;
+        let second_assembly = extents.iter().filter(|it| it.assembly == 0).map(|it| it.batches).sum();
+        Ok(Self { letters, layout, first: team.rank() * layout.buckets_per_node, second_assembly, parts })
+    }
+
+    /// The positions of this node's batches in its range.
+    pub fn indices(&self) -> Vec<usize> {
+        (0..self.parts.len()).collect()
+    }
+
+    /// The assembly of the batch with this number.
+    pub fn assembly_of(&self, number: usize) -> usize {
+        usize::from(number >= self.second_assembly)
+    }
+
+    pub fn get(&self, index: usize) -> Result<(Labels, Batch)> {
+        let part = self.parts[index].read()?;
+        let (Head { labels, .. }, batch) = postcard::take_from_bytes(&part).expect("`save` encoded it");
+        Ok((labels, Batch::decode(batch.to_vec().into()).map_err(io::Error::other)?))
+    }
+
+    /// Gives an assembly whose sequences cannot be listed by their names, with the reason. Only the second may be empty,
+    /// as `alternates.fa` can be.
+    pub fn find_flaw(&self, team: &Team) -> Result<Option<(usize, String)>> {
+        if self.second_assembly == 0 {
+            return Ok(Some((0, "holds no sequence; give the assembly as FASTA".to_owned())));
+        }
+        let (_, inbox) = shuffle::all_to_all(team, self.layout, self.indices(), |index, outbox| {
+            let (Labels { names, repeated, .. }, _) = self.get(index)?;
+            let assembly = self.assembly_of(self.first + index);
+            let mut begun_here = names.into_iter().skip(usize::from(repeated > 0));
+            begun_here.try_for_each(|name| outbox.send_by_hash(xxh3_64(name.as_bytes()), &Compact((assembly, name))))
+        })?;
+        let flawed = inbox.map(team, |bucket| {
+            let mut names: Vec<(usize, String)> = bucket.records().map(|Compact(name)| name).collect();
+            names.sort_unstable();
+            Ok(names.chunk_by(|a, b| a == b).find(|it| it.len() > 1 || it[0].1.is_empty()).map(|it| it[0].clone()))
+        })?;
+        let first = team.all_reduce(flawed.into_iter().flatten().min(), |a, b| a.into_iter().chain(b).min())?;
+        Ok(first.map(|(assembly, name)| match name.is_empty() {
+            true => (assembly, "has a sequence without a name; put one right after each `>`".to_owned()),
+            false => {
+                (assembly, format!("has several sequences named {name:?}; make the names differ with `seqkit rename`"))
+            }
+        }))
+    }
+}

@@ -1,0 +1,66 @@
+//! Compares one or two assemblies with the reads, through the same k-mer table that assembles them.
+//!
+//! [`thresh_rules::evaluation`] defines what is computed. The steps are these, and the whole team takes each together.
+//!
+//! 1. [`save`] reads the FASTA files, and saves their batches in a checkpoint. A batch is a small part of a chromosome.
+//! 2. The batches are dealt out in order, so that each node has one range of them (`batches`).
+//! 3. The reads are counted.
+//! 4. The k-mers of the batches go to the owners of their counts, in runs, and what the reads say comes back (`compare`).
+//! 5. Each node turns the answers into its range of `sequences.tsv` and `errors.bed` (`places`).
+//!
+//! After a fault, [`evaluate`] is called again. It then counts only the shards that were lost, and repeats the other steps.
+
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
+
+mod batches;
+mod compare;
+mod places;
+
+use thresh_assembly::{Checkpoint, Context, Course, Phase, Tables};
+use thresh_dna::with_width;
+use thresh_exchange::Result;
+use thresh_rules::evaluation::{Comparison, choose_k, choose_min_count};
+
+use crate::batches::Batches;
+pub use crate::batches::{FastaFile, save};
+pub use crate::places::Places;
+
+const COMPARE: Phase = Phase::named("compare");
+
+/// The reason why the assemblies cannot be evaluated, in words for the user.
+pub type Refusal = String;
+
+/// Compares the assemblies that have been [saved](save) with the reads. `names` are what messages call them.
+pub fn evaluate(
+    context: &Context,
+    tables: &Tables,
+    saved: &Checkpoint,
+    names: &[String],
+) -> Result<Result<(Comparison, Places), Refusal>> {
+    let (team, options) = (context.team, context.options);
+    let batches = Batches::deal(team, saved, names.len())?;
+    if let Some((assembly, flaw)) = batches.find_flaw(team)? {
+        return Ok(Err(format!("{} {flaw}", names[assembly])));
+    }
+    let largest = batches.letters.iter().copied().max().unwrap_or(0);
+    let k = options.ks.first().copied().unwrap_or_else(|| choose_k(largest, context.reads.summary.bases));
+    context.progress.set_course(Course { ks: vec![k], compares: true, ..Course::default() });
+    let table = thresh_assembly::count_for_comparison(context, tables, k, batches.letters.iter().sum())?;
+
+    context.enter(k, COMPARE);
+    let compared = with_width!(k, W => compare::compare::<W>(context, &table, &batches))?;
+    let (places, assemblies) = places::find(team, k, &batches, compared.answers)?;
+    let answered: u64 = assemblies.iter().map(|totals| totals.support.kmers).sum();
+    context.verify("the k-mers of the assemblies that were looked up", answered, compared.kmers)?;
+    let lengths: Vec<u64> = assemblies.iter().map(|totals| totals.bases).collect();
+    context.verify("the lengths of the sequences", &lengths, &batches.letters)?;
+
+    // The other k-mers of the reads have no copy.
+    let mut copies = compared.copies;
+    let found = copies.spectrum(|_| true);
+    let excess = found.rows().find(|&(count, kmers)| kmers > table.spectrum.at(count));
+    context.verify("the k-mers that were found beyond those of the reads", excess, None)?;
+    table.spectrum.rows().for_each(|(count, kmers)| copies.add(count, [0; _], kmers - found.at(count)));
+    let min_count = options.min_count.unwrap_or_else(|| choose_min_count(&table.spectrum));
+    Ok(Ok((Comparison { k, min_count, copies, assemblies }, places)))
+}

@@ -1,0 +1,77 @@
+//! Reads the FASTA file of an assembly in batches of bounded size, however long its sequences are.
+//!
+//! Unlike a batch of reads, such a batch keeps the names, and may end in the middle of a sequence. The next batch then
+//! repeats the last letters before the cut, so that each k-mer is whole in one of the two.
+
+use std::fs::File;
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+
+use crate::batch::Batch;
+use crate::builder::BatchBuilder;
+use crate::compression::Decompressed;
+use crate::error::{Cause, InputError};
+use crate::parse::{Format, Parser};
+use crate::window::{WINDOW_BYTES, Window};
+
+/// A batch repeats at most this many letters. That is one less than the greatest k.
+const OVERLAP: usize = 126;
+
+/// Says which sequences the reads of a batch are pieces of.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Labels {
+    /// The name of each piece's sequence.
+    pub names: Vec<String>,
+    /// Where the first piece begins in its sequence. All others begin at the start of theirs.
+    pub start: u64,
+    /// The letters at the start of the first piece that were in earlier batches too.
+    pub repeated: usize,
+    /// Whether the sequence of the last piece goes on in the next batch.
+    pub is_cut: bool,
+}
+
+/// Calls `deliver` with each batch of a FASTA file, in order. A batch has at most `batch_letters` new letters, and fewer
+/// if it has many names. An empty file has no batch.
+pub fn for_each_fasta_batch<E: From<InputError>>(
+    path: &Path,
+    batch_letters: usize,
+    mut deliver: impl FnMut(Labels, Batch) -> Result<(), E>,
+) -> Result<(), E> {
+    let in_file = |cause: Cause| cause.in_file(&path.display().to_string());
+    let text = File::open(path).map_err(Cause::from).and_then(Decompressed::new).map_err(in_file)?;
+    let mut buffer = vec![0; WINDOW_BYTES];
+    let mut parser = Parser::from_start(Window::new(text, 0, &mut buffer)).map_err(in_file)?;
+    let (mut labels, mut builder, mut letters) = (Labels::default(), BatchBuilder::default(), Vec::new());
+    let mut room = batch_letters;
+    while !parser.is_at_end().map_err(in_file)? {
+        if parser.format() != Format::Fasta {
+            return Err(in_file(Cause::NotFasta).into());
+        }
+        parser.fasta_header().map_err(in_file)?;
+        let name = String::from_utf8_lossy(parser.name()).into_owned();
+        // `letters` holds those of the sequence from `start` on, of which `repeated` have been delivered.
+        let (mut start, mut repeated) = (0, 0);
+        letters.clear();
+        while parser.fasta_letters(&mut letters).map_err(in_file)? {
+            while letters.len() > repeated + room {
+                let end = repeated + room;
+                builder.push(&letters[..end]);
+                labels.names.push(name.clone());
+                deliver(Labels { is_cut: true, ..labels }, builder.finish(false))?;
+                repeated = end.min(OVERLAP);
+                letters.drain(..end - repeated);
+                start += (end - repeated) as u64;
+                (labels, room) = (Labels { start, repeated, ..Labels::default() }, batch_letters);
+            }
+        }
+        builder.push(&letters);
+        room = room.saturating_sub(letters.len() - repeated + name.len() + size_of::<String>());
+        labels.names.push(name);
+        if room == 0 || parser.is_at_end().map_err(in_file)? {
+            deliver(std::mem::take(&mut labels), builder.finish(false))?;
+            room = batch_letters;
+        }
+    }
+    Ok(())
+}
