@@ -118,6 +118,7 @@ pub fn configure(folder: &Path) -> Config {
     let kind = SourceKind::File(FileFacts::of(&thresh_reads::Lane::Single(&path), batch_size, None).unwrap());
     Config {
         spec: JobSpec {
+            evaluation: None,
             job_name: None,
             options: Options {
                 ks: vec![K],
