@@ -64,7 +64,9 @@ fn collapsed_repeats_are_told_from_an_organelle() {
         assembly.extend(repeat);
         reads.extend(more);
     }
-    assert_amounts(&evaluate(&reads, &[&assembly]).0, [0, 0, 0, 10 + 4 * 3, 2]);
+    let (evaluation, _) = evaluate(&reads, &[&assembly]);
+    assert_amounts(&evaluation, [0, 0, 0, 10 + 4 * 3, 2]);
+    assert!(evaluation.estimated_genome_size.unwrap().abs_diff(195_000) < 10_000, "{evaluation:?}");
 }
 
 #[test]

@@ -2,6 +2,7 @@
 //!
 //! The peaks of a spectrum overlap, so a threshold between two of them would take the flank of a large peak for a small one.
 //! Each amount is instead read off the far half of its peak, which its neighbour hardly reaches, and that half is doubled.
+//! K-mers with [`MANY_COPIES`] are not judged, since the comparison does not say how many they have.
 
 use serde::{Deserialize, Serialize};
 use thresh_rules::GenomeProfile;

@@ -1,5 +1,7 @@
 //! Says in sentences what the figures of an evaluation mean, and when they cannot be trusted.
 
+use thresh_rules::evaluation::MANY_COPIES;
+
 use super::discrepancies::ORGANELLE_DEPTH;
 use super::{Discrepancies, EvaluatedAssembly, Evaluation};
 use crate::text::{bases, exact, percent, plural, rounded};
@@ -43,7 +45,9 @@ impl Evaluation {
     pub(super) fn meaning(&self) -> Vec<String> {
         let stretches = self.assemblies.iter().map(|it| it.error_stretches as usize).sum();
         let accuracy = |qv: f64| match self.figures.unsupported_kmers {
-            0 => "accuracy: every k-mer is in the reads, so no wrong base was found".to_owned(),
+            0 => {
+                "accuracy: every k-mer is in the reads, so no wrong base was found and the QV is given as 99".to_owned()
+            }
             unsupported => format!(
                 "accuracy: QV {qv:.1} means one wrong base in {}. It follows from {} k-mers that are in no read, and \
                  errors.bed places them in {}",
@@ -61,12 +65,13 @@ impl Evaluation {
         );
         let Some((depth, amounts)) = self.single_copy_depth.zip(self.figures.estimated_kmers) else { return lines };
         let [missing, other_haplotype, duplicated, collapsed, organelle_like] = amounts.in_bases();
-        let length = self.assemblies.iter().map(|it| it.bases).max().unwrap_or(0).max(1);
-        let (duplicated_share, depth) = (percent(amounts.duplicated as f64 / length as f64), rounded(depth));
+        let longest = self.assemblies.iter().max_by_key(|it| it.bases).expect("there is an assembly");
+        let (duplicated_share, depth) =
+            (percent(amounts.duplicated as f64 / longest.bases.max(1) as f64), rounded(depth));
         let (expected, both) = match self.assemblies.len() {
             1 => (
                 "an assembly of one haplotype is expected to lack",
-                "If the file holds both haplotypes, give them apart",
+                "If the file holds both haplotypes, give each as an --assembly",
             ),
             _ => ("an assembly of both haplotypes should have", "One copy in each assembly is no duplication"),
         };
@@ -74,16 +79,23 @@ impl Evaluation {
             format!(
                 "missing sequence: about {missing} has no copy, though it has the single-copy depth of {depth} or more \
                  in the reads. Another {other_haplotype} without a copy has about half of that depth or less. That is \
-                 the other haplotype, which {expected}, or else a contaminant of the reads"
+                 the other haplotype, which {expected}, or else recurring errors or a contaminant in the reads"
             ),
             format!(
                 "false duplication: about {duplicated} ({duplicated_share}) is there more often than the reads support, \
-                 as when both alleles are kept. {both}"
+                 as when both alleles are kept. Uneven coverage alone can account for 1 to 3%. {both}"
             ),
             format!(
                 "collapsed repeats: about {collapsed} more would be needed for each repeat to have the copies that its \
                  depth implies. That leaves out {organelle_like} with over {ORGANELLE_DEPTH} times the expected depth, \
                  which is typical of organelles, satellites and ribosomal DNA"
+            ),
+            format!(
+                "these amounts leave out k-mers with {MANY_COPIES} or more copies, so they are too low in a genome that is \
+                 rich in repeats. With all repeats and organelles, the reads imply {} for one haplotype, where {} has {}",
+                bases(self.estimated_genome_size.unwrap_or(0) as f64),
+                longest.path,
+                bases(longest.bases as f64),
             ),
         ]);
         lines.extend(self.ploidy_is_doubtful.then(|| {

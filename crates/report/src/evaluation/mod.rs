@@ -45,6 +45,8 @@ pub struct Evaluation {
     pub kmers_solid: u64,
     /// The mean count of the k-mers that the genome has once in each haplotype, if the spectrum has a peak.
     pub single_copy_depth: Option<f64>,
+    /// The occurrences of solid k-mers divided by that depth. Each copy of an organelle counts.
+    pub estimated_genome_size: Option<u64>,
     /// Whether the genome could be a very heterozygous diploid or a polyploid, so that the assembly decided that depth.
     pub ploidy_is_doubtful: bool,
     /// The figures of all assemblies together.
@@ -124,6 +126,7 @@ impl Evaluation {
         let (reads, mut support) = (comparison.copies.spectrum(|_| true), Support::default());
         comparison.assemblies.iter().for_each(|totals| support += totals.support);
         let (depth, ploidy_is_doubtful) = single_copy_depth(comparison).unzip();
+        let solid_occurrences: u64 = reads.rows_in(comparison.min_count..).map(|(count, kmers)| count * kmers).sum();
         let assemblies = comparison.assemblies.iter().enumerate().map(|(index, totals)| EvaluatedAssembly {
             path: assembly_paths[index].clone(),
             sequences: totals.sequences,
@@ -138,6 +141,7 @@ impl Evaluation {
             kmers_distinct: reads.at_least(1),
             kmers_solid: reads.at_least(comparison.min_count),
             single_copy_depth: depth,
+            estimated_genome_size: depth.map(|depth| (solid_occurrences as f64 / depth) as u64),
             ploidy_is_doubtful: ploidy_is_doubtful == Some(true),
             figures: Figures::of(comparison, support, depth, most_copies),
             assemblies: assemblies.collect(),

@@ -29,12 +29,12 @@ pub fn page(name: &str, evaluation: &Evaluation, comparison: &Comparison) -> Str
         time_and_place(job),
     );
     let length = ("Assembled", Some(text::bases(assemblies.iter().map(|it| it.bases as f64).sum())));
-    let depth = ("Single-copy depth", evaluation.single_copy_depth.map(|depth| format!("{depth:.0}×")));
+    let depth = ("K-mer depth", evaluation.single_copy_depth.map(|depth| format!("{depth:.0}×")));
     let key_figures: Vec<_> = HEADS.into_iter().zip(cells(&evaluation.figures)).chain([length, depth]).collect();
     let verdict =
         verdict_box(&evaluation.warnings, " The reads are fit for this comparison.", evaluation.meaning().into_iter());
     let sections = [
-        ("K-mers", each_assembly(evaluation) + &spectra(evaluation, comparison)),
+        ("K-mers", each_assembly(evaluation) + &spectra(evaluation, comparison) + &totals(evaluation)),
         (
             "Sequences",
             (1..).zip(&comparison.assemblies).map(|(number, totals)| sequences(*k, number, totals)).collect(),
@@ -70,8 +70,8 @@ fn spectra(evaluation: &Evaluation, comparison: &Comparison) -> String {
     let plot = |title: &str, note, names: &[&str], layer_of: &dyn Fn(Copies) -> u8| {
         card(title, note, &spectrum(title, comparison, evaluation.single_copy_depth, names, layer_of))
     };
-    let note = "At the dashed line a k-mer should have one copy, and at twice that count two. Grey there is missing, and \
-                the bar at 0 is the errors.";
+    let note = "At the dashed line a k-mer should have one copy, and at twice that count two. Grey there is missing. \
+                The k-mers that are in no read have the bar at 0.";
     if comparison.assemblies.len() == 1 {
         return plot("Spectrum by copies in the assembly", note, &BY_COPIES, &|copies| copies[0]);
     }
@@ -120,6 +120,26 @@ fn spectrum(
     chart.finish()
 }
 
+fn totals(Evaluation { figures, kmers_total, kmers_distinct, kmers_solid, min_count, .. }: &Evaluation) -> String {
+    let totals = [
+        ("K-mer occurrences in the reads", *kmers_total),
+        ("Distinct k-mers among them", *kmers_distinct),
+        ("Solid k-mers among those", *kmers_solid),
+        ("Solid k-mers that were assembled", figures.solid_kmers_found),
+        ("Assembled positions with a k-mer", figures.assembly_kmers),
+        ("Those whose k-mer is in no read", figures.unsupported_kmers),
+    ];
+    let note = format!(
+        "A k-mer is solid if the reads have it {min_count} times or more. Completeness is the share of those that were \
+         assembled. The QV follows from the last two rows."
+    );
+    card(
+        "Totals",
+        &note,
+        &table("", ["Of", "Exactly"], totals.into_iter().map(|(name, total)| [name.into(), text::exact(total)])),
+    )
+}
+
 fn sequences(k: usize, number: usize, totals: &Totals) -> String {
     let list = |title: &str, note, rows: &[SequenceRow]| {
         let row = |SequenceRow { name, length, support, .. }: &SequenceRow| {
@@ -129,7 +149,7 @@ fn sequences(k: usize, number: usize, totals: &Totals) -> String {
         };
         let table = table("sequence", ["Name", "Length", "In no read", "QV", "Depth"], rows.iter().map(row));
         let title = format!("{title} sequences of assembly {number}");
-        if rows.is_empty() { card(&title, "None.", "") } else { card(&title, note, &table) }
+        if rows.is_empty() { String::new() } else { card(&title, note, &table) }
     };
     list(
         "Longest",
