@@ -47,6 +47,8 @@ pub enum Run {
     MatePairs,
     /// Like `Random`, but the shards are sent in groups, as those of the largest jobs are.
     GroupedShards,
+    /// Like `Random`, but the job evaluates assemblies.
+    Evaluation,
     Planted(Plant),
     /// Run the scenario of this name.
     Scripted(String),
@@ -135,12 +137,15 @@ fn simulate(seed: u64, how: Run) -> Verdict {
     if let Run::GroupedShards = how {
         workload.spec.remedies.group_shards = Some(4);
     }
-    if let Run::Random | Run::GroupedShards | Run::Paired | Run::AimedAtPairs | Run::MatePairs = how {
+    if let Run::Random | Run::GroupedShards | Run::Paired | Run::AimedAtPairs | Run::MatePairs | Run::Evaluation = how {
         schedule::add_partial_faults(&mut schedule);
         workload.draw_threads();
     }
     if let Run::AimedAtPairs | Run::MatePairs = how {
         schedule::aim_at_pairs(&mut schedule);
+    }
+    if let Run::Evaluation = how {
+        crate::evaluation::evaluate_instead(&mut workload, &mut schedule);
     }
     if let Run::Planted(Plant::LostRead) = how {
         workload.reads.push(workload.reads[0].clone());

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use thresh_cluster::{CONTIGS, MANIFEST};
+use thresh_files::out::{COPIES, ERRORS, SPECTRUM};
 use thresh_rules::format::spectrum_tsv;
 
 use crate::disk::{Disk, Image};
@@ -196,9 +197,13 @@ impl Judge {
 
     /// Promises 2, 4 and 5: whatever looks finished is right. Gives whether anything does.
     pub fn check_output(&self) -> bool {
-        let (expected, mut is_finished) = (&self.workload.expected, false);
+        let (Workload { expected, evaluation, .. }, mut is_finished) = (&*self.workload, false);
+        let (last_file, texts, right_spectrum) = match evaluation {
+            Some(it) => (ERRORS, it.texts().map(|(name, text)| (name, Some(text))).to_vec(), it.spectrum.clone()),
+            None => (CONTIGS, expected.texts(), spectrum_tsv(&expected.spectrum).into_bytes()),
+        };
         for out in self.workload.outs() {
-            let manifest: Option<serde_json::Value> = if out.join(CONTIGS).exists() {
+            let manifest: Option<serde_json::Value> = if out.join(last_file).exists() {
                 None
             } else if let Ok(manifest) = fs::read(out.join(MANIFEST)) {
                 Some(serde_json::from_slice(&manifest).unwrap())
@@ -206,13 +211,14 @@ impl Judge {
                 continue;
             };
             self.check_streams_are_closed();
-            for (name, text) in expected.texts() {
-                let found =
-                    manifest.as_ref().map_or_else(|| fs::read(out.join(name)).ok(), |it| self.concatenate(&it[name]));
+            for &(name, text) in &texts {
+                // The small files are never left in parts.
+                let manifest = manifest.as_ref().filter(|_| ![COPIES, SPECTRUM].contains(&name));
+                let found = manifest.map_or_else(|| fs::read(out.join(name)).ok(), |it| self.concatenate(&it[name]));
                 assert!(found.as_deref() == text, "promise 4: a wrong {name} in {}", out.display());
             }
-            if let Ok(spectrum) = fs::read_to_string(out.join("spectrum.tsv")) {
-                assert!(spectrum == spectrum_tsv(&expected.spectrum), "promise 2: a wrong spectrum");
+            if let Ok(spectrum) = fs::read(out.join(SPECTRUM)) {
+                assert!(spectrum == right_spectrum, "promise 2: a wrong spectrum");
             }
             is_finished = true;
         }

@@ -17,6 +17,7 @@ mod clients;
 mod cluster;
 mod disk;
 mod entropy;
+mod evaluation;
 mod faults;
 mod judge;
 mod lanes;
@@ -86,6 +87,15 @@ fn seeds_with_mate_pairs_keep_every_promise() {
         ["jobs that mate pairs scaffold", "jobs with mate pairs among the ordinary ones", "faults in phase spell"]
     {
         assert!(seeds.clone().count() < 100 || tally.get(what).is_some_and(|&times| times > 4), "few {what}");
+    }
+}
+
+#[test]
+fn evaluations_keep_every_promise() {
+    let seeds = campaign::chosen_seeds().unwrap_or(3000..3100);
+    let tally = campaign::run_all(seeds.clone().collect(), &Run::Evaluation);
+    for phase in ["ingest", "scatter", "count", "compare", "publish"].iter().filter(|_| seeds.clone().count() >= 100) {
+        assert!(tally.get(&format!("faults in phase {phase}")).is_some_and(|&times| times > 0), "no fault in {phase}");
     }
 }
 

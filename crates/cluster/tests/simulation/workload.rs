@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use thresh_cluster::{Config, Declared, FileFacts, JobSpec, Location, Pairing, SourceKind};
 use thresh_exchange::Routing;
 use thresh_reads::{Batch, InputError, Lane};
-use thresh_reference::{Assembly, Reads};
+use thresh_reference::{Assembly, Evaluation, Reads};
 use thresh_rules::Options;
 use thresh_table::Remedies;
 
@@ -28,6 +28,8 @@ pub struct Workload {
     pub inputs: Vec<Input>,
     pub reads: Vec<Vec<u8>>,
     pub expected: Assembly,
+    /// It is the right answer in place of that, if the job evaluates assemblies.
+    pub evaluation: Option<Evaluation>,
     pub pause_limit: Duration,
     pub threads: usize,
     has_shared_out: bool,
@@ -103,6 +105,7 @@ impl Workload {
             inputs,
             reads,
             expected,
+            evaluation: None,
             pause_limit: if one_in(6) { SHORT_PAUSE_LIMIT } else { LONG_PAUSE_LIMIT },
             threads: 1,
             has_shared_out: one_in(2),

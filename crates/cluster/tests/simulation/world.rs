@@ -11,6 +11,7 @@ use crate::clients::OTHER_READS;
 use crate::cluster::{CANNOT_START, Cluster, Place, Role};
 use crate::disk::Image;
 use crate::entropy::{millis, one_in};
+use crate::evaluation::COMPARE;
 use crate::faults::{self, Blow};
 use crate::judge::Judge;
 use crate::network::Port;
@@ -217,7 +218,8 @@ impl World {
 
     /// That of the foremost node.
     fn place(&self) -> Option<Place> {
-        self.cluster.places().max_by_key(|&(epoch, k, phase)| (epoch, k, PHASES.iter().position(|&it| it == phase)))
+        let order = |phase| PHASES.iter().position(|&it| it == if phase == COMPARE { Phase::CLEAN } else { phase });
+        self.cluster.places().max_by_key(|&(epoch, k, phase)| (epoch, k, order(phase)))
     }
 
     fn start_processes(&mut self) {

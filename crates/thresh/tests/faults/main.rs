@@ -13,7 +13,7 @@
 //! | 1. An acknowledged batch is synced on two nodes | [`saving`], [`disks`], [`rejoining`], [`forgeries`] |
 //! | 2. Each read counts once | [`clients`], [`messages`], [`slices`] |
 //! | 3. Lookups see every insert | [`lookups`] |
-//! | 4. The contigs are the reference's | [`crashes`], [`stalls`], [`partitions`], [`resuming`], [`launcher`] |
+//! | 4. The contigs are the reference's | [`crashes`], [`stalls`], [`partitions`], [`resuming`], [`launcher`], [`evaluation`] |
 //! | 5. Too great a loss is loud | [`losses`], [`publishing`] |
 //! | 6. Exit 0 is true | [`other_samples`], [`lost_contigs`] |
 
@@ -24,6 +24,7 @@ mod rig;
 mod clients;
 mod crashes;
 mod disks;
+mod evaluation;
 mod explanations;
 mod forgeries;
 mod launcher;

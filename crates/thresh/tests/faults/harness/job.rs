@@ -185,8 +185,9 @@ impl Job {
         let Setup { hosts, racks, assembly, threads, pause_limit, args, .. } = &self.setup;
         // The send buffer is small so that messages are under way in the middle of a phase.
         let common = format!(
-            "thresh node --rank {node} --peers {} --host host-{} --threads {threads} --pause-limit {pause_limit} \
+            "thresh {} --rank {node} --peers {} --host host-{} --threads {threads} --pause-limit {pause_limit} \
              --batch-size {BATCH_BYTES} --send-buffer 64K --secret-file secret --state-dir {} --log debug -o",
+            if *assembly == Assembly::Evaluation { "evaluate" } else { "node" },
             self.peers.join(","),
             hosts[node],
             self.state_dir(node),

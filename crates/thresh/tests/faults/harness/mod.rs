@@ -15,7 +15,7 @@ pub use client::{Stream, assert_refused};
 pub use job::{Job, Setup};
 pub use namespaces::{Namespaces, Partition};
 pub use process::{Process, thresh};
-pub use sample::{Assembly, FILE, SAMPLE, STREAM};
+pub use sample::{ASSEMBLIES, Assembly, FILE, SAMPLE, STREAM};
 pub use slurm::Slurm;
 pub use storage::Snapshot;
 

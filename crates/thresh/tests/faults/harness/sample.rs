@@ -14,6 +14,8 @@ use super::{Process, thresh};
 pub const FILE: &str = "L1_R1.fq";
 /// The half that a client submits, and that no node can get again.
 pub const STREAM: &str = "L1_R2.fq";
+/// What an [`Assembly::Evaluation`] compares with the reads: their genome with a long gap, and contigs of other reads.
+pub const ASSEMBLIES: [&str; 2] = ["one.fa", "two.fa"];
 pub const BATCH_BYTES: u64 = 16 << 10;
 
 /// Every kind of assembly has these, and none of them is empty.
@@ -35,6 +37,8 @@ pub enum Assembly {
     HeterozygousPairs,
     /// [`Self::Pairs`] with a library of mate pairs besides.
     MatePairs,
+    /// No assembly is made, but the [`ASSEMBLIES`] are evaluated.
+    Evaluation,
 }
 
 impl Assembly {
@@ -45,6 +49,7 @@ impl Assembly {
             Self::MatePairs => &["--gfa", "--mate-pairs", "mates_1.fq,mates_2.fq"],
             Self::UntrimmedContigs => &["--gfa", "--single", "--no-trim"],
             Self::Unitigs => &["--gfa", "--unitigs", "-k", "31", "--min-count", "2"],
+            Self::Evaluation => &["--assembly", ASSEMBLIES[0], "--assembly", ASSEMBLIES[1]],
         }
     }
 }
@@ -53,6 +58,7 @@ pub struct Sample {
     texts: BTreeMap<&'static str, Vec<u8>>,
     heterozygous_texts: BTreeMap<&'static str, Vec<u8>>,
     mate_texts: BTreeMap<&'static str, Vec<u8>>,
+    assemblies: [Vec<u8>; 2],
     answers: BTreeMap<(Assembly, &'static str), Vec<u8>>,
     /// The batches into which a client packs [`STREAM`].
     pub batches: Vec<Batch>,
@@ -85,13 +91,27 @@ pub static SAMPLE: LazyLock<Sample> = LazyLock::new(|| {
         "wheat",
         &[Assembly::Contigs, Assembly::UntrimmedContigs, Assembly::Unitigs, Assembly::Pairs, Assembly::MatePairs],
     );
+    let gapped = [fs::read(at("genome.fa")).unwrap(), b">gap\n".to_vec(), vec![b'N'; 400_000]].concat();
+    let assemblies = [gapped, answers[&(Assembly::HeterozygousPairs, "contigs.fa")].clone()];
+    ASSEMBLIES.iter().zip(&assemblies).for_each(|(name, text)| fs::write(at(name), text).unwrap());
+    let records = |name| thresh_reference::records(&at(name)).unwrap();
+    let reads = Vec::from_iter([FILE, STREAM].into_iter().flat_map(records).map(|(_, letters)| letters));
+    let evaluation = thresh_reference::evaluate(&reads, &ASSEMBLIES.map(records), None, None);
+    answers.extend(evaluation.texts().map(|(name, text)| ((Assembly::Evaluation, name), text.to_vec())));
     let batches = Mutex::new(BTreeMap::new());
     let keep = |ordinal, batch| {
         batches.lock().insert(ordinal, batch);
         Ok::<_, InputError>(())
     };
     thresh_reads::for_each_batch(at(STREAM), BATCH_BYTES, 1, keep).unwrap();
-    Sample { texts, heterozygous_texts, mate_texts, answers, batches: batches.into_inner().into_values().collect() }
+    Sample {
+        texts,
+        heterozygous_texts,
+        mate_texts,
+        assemblies,
+        answers,
+        batches: batches.into_inner().into_values().collect(),
+    }
 });
 
 impl Sample {
@@ -106,7 +126,12 @@ impl Sample {
     pub fn write_into(&self, folder: &Path, assembly: Assembly) {
         let texts = if assembly == Assembly::HeterozygousPairs { &self.heterozygous_texts } else { &self.texts };
         let mates = self.mate_texts.iter().filter(|_| assembly == Assembly::MatePairs);
-        texts.iter().chain(mates).for_each(|(name, text)| fs::write(folder.join(name), text).unwrap());
+        let assemblies = ASSEMBLIES.iter().zip(&self.assemblies).filter(|_| assembly == Assembly::Evaluation);
+        texts
+            .iter()
+            .chain(mates)
+            .chain(assemblies)
+            .for_each(|(name, text)| fs::write(folder.join(name), text).unwrap());
     }
 
     /// The letters of every read.
@@ -117,7 +142,8 @@ impl Sample {
     /// Compares each result, as `read` gives it, with the reference's.
     #[track_caller]
     pub fn check(&self, assembly: Assembly, read: impl Fn(&str) -> Vec<u8>) {
-        assert!(RESULTS.iter().all(|name| !self.answer(assembly, name).is_empty()));
+        let results = if assembly == Assembly::Evaluation { &["errors.bed"][..] } else { &RESULTS };
+        assert!(results.iter().all(|name| !self.answer(assembly, name).is_empty()));
         for ((_, name), expected) in self.answers.iter().filter(|((kind, _), _)| *kind == assembly) {
             assert!(read(name) == *expected, "{name} differs from the reference's");
         }

@@ -70,6 +70,9 @@ struct Pairs {
     /// The first and the second FASTQ file of each lane in turn, plain or gzip
     #[arg(required = true)]
     reads: Vec<PathBuf>,
+    /// Evaluate this assembly by the reads, and make none. It may be given twice
+    #[arg(long)]
+    assembly: Vec<PathBuf>,
     #[command(flatten)]
     schedules: Random,
 }
@@ -155,9 +158,10 @@ fn main() {
         Command::Random(args) => {
             run_schedules(args, |seed, has_namespaces| random::run(thresh, seed, has_namespaces, keep))
         }
-        Command::Pairs(Pairs { reads, schedules }) => {
-            let files = reads.iter().map(|file| file.canonicalize().unwrap().display().to_string()).collect();
-            let lanes = Lanes::new(thresh, files);
+        Command::Pairs(Pairs { reads, assembly, schedules }) => {
+            let absolute = |file: &PathBuf| file.canonicalize().unwrap().display().to_string();
+            let lanes =
+                Lanes::new(thresh, reads.iter().map(absolute).collect(), assembly.iter().map(absolute).collect());
             run_schedules(schedules, |seed, has_namespaces| lanes.run(seed, has_namespaces, keep))
         }
         Command::Large(args) => run_large(thresh, keep, args),

@@ -6,16 +6,17 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
-use thresh_report::{Fault, Run};
+use thresh_report::Fault;
 
 /// The files that must be the reference's too, though not every kind of assembly has them.
-const OTHER_RESULTS: [&str; 5] = ["graph.gfa", "alternates.fa", "contigs.tsv", "scaffolds.fa", "scaffolds.agp"];
+const OTHER_RESULTS: [&str; 7] =
+    ["graph.gfa", "alternates.fa", "contigs.tsv", "scaffolds.fa", "scaffolds.agp", "sequences.tsv", "copies.tsv"];
 
 /// The right answers, and the facts about the job that decide what it owes its clients.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -166,14 +167,19 @@ impl History {
 }
 
 /// The same as `cat contigs.fa spectrum.tsv | sha256sum | cut -c1-16`. A missing spectrum gives a wrong digest.
-/// Those of the [`OTHER_RESULTS`] that exist follow these two, in that order.
+/// Those of the [`OTHER_RESULTS`] that exist follow these two, in that order. An evaluation has `errors.bed` first.
 pub fn digest(out: &Path) -> Option<String> {
-    let (contigs, spectrum) = (File::open(out.join("contigs.fa")), fs::read(out.join("spectrum.tsv")));
+    let (contigs, spectrum) = (File::open(last_file(out)?), fs::read(out.join("spectrum.tsv")));
     let mut hash = Sha256::new();
     io::copy(&mut contigs.ok()?, &mut hash).unwrap();
     hash.update(spectrum.unwrap_or_default());
     OTHER_RESULTS.iter().for_each(|name| hash.update(fs::read(out.join(name)).unwrap_or_default()));
     Some(format!("{:x}", hash.finalize())[..16].to_owned())
+}
+
+/// The file that shows an assembly or an evaluation to be finished, if it is there.
+pub fn last_file(out: &Path) -> Option<PathBuf> {
+    ["contigs.fa", "errors.bed"].map(|name| out.join(name)).into_iter().find(|path| path.exists())
 }
 
 pub fn read_spectrum(out: &Path) -> BTreeMap<u64, u64> {
@@ -185,8 +191,9 @@ pub fn read_spectrum(out: &Path) -> BTreeMap<u64, u64> {
 /// The events that describe an output folder after the job has ended. There are none if it holds no contigs.
 pub fn final_results(out: &Path) -> Vec<Event> {
     let Some(digest) = digest(out) else { return Vec::new() };
-    let Run { job: thresh_report::Job { reads, bases, .. }, kmers_total, kmers_distinct, .. } =
-        serde_json::from_slice(&fs::read(out.join("run.json")).unwrap()).unwrap();
+    let run: serde_json::Value = serde_json::from_slice(&fs::read(out.join("run.json")).unwrap()).unwrap();
+    let [reads, bases, kmers_total, kmers_distinct] =
+        ["reads", "bases", "kmers_total", "kmers_distinct"].map(|name| run[name].as_u64().unwrap());
     let totals = Totals { reads, bases, kmers_total, kmers_distinct, spectrum: read_spectrum(out) };
     vec![Event::Output(digest), Event::Totals(totals)]
 }

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use rustix::process::Signal;
 
 use super::clients::Clients;
-use super::history::{Disk, Event, Expected, digest, final_results, last_error};
+use super::history::{Disk, Event, Expected, digest, final_results, last_error, last_file};
 use super::promises::{FINISHED_OUT, check};
 use super::{except, sleep, words};
 use crate::harness::{Job, Namespaces, Partition, Setup, Snapshot};
@@ -77,7 +77,8 @@ impl RecordedJob {
         let peers = namespaces.as_ref().map_or_else(|| job.peers().to_vec(), Namespaces::peers).join(",");
         let contact = vec![format!("--peers={peers}"), format!("--secret-file={}", job.path("secret").display())];
 
-        let mut command = [vec![thresh.clone()], words("node"), contact.clone(), options].concat();
+        let verb = if options.iter().any(|it| it == "--assembly") { "evaluate" } else { "node" };
+        let mut command = [vec![thresh.clone()], words(verb), contact.clone(), options].concat();
         command.extend((0..expected.streams.len()).map(|stream| format!("--stream={stream}")));
         command.push("--use-saved-pipes".to_owned());
         command.extend(expected.serves.then(|| "--serve".to_owned()));
@@ -115,7 +116,7 @@ impl RecordedJob {
     }
 
     pub fn has_published(&self) -> bool {
-        self.nodes.lock().outs.iter().any(|out| out.join("contigs.fa").exists())
+        self.nodes.lock().outs.iter().any(|out| last_file(out).is_some())
     }
 
     pub fn record(&self, event: Event) {
@@ -301,8 +302,8 @@ impl Nodes {
 fn watch(nodes: &Mutex<Nodes>, clients: &Clients) {
     let (mut versions, mut digests) = (BTreeSet::new(), BTreeSet::new());
     let mut is_worth_reading = |out: &Path| {
-        let file = fs::metadata(out.join("contigs.fa"));
-        file.is_ok_and(|file| file.len() < 1 << 20 || versions.insert((file.ino(), file.mtime(), file.mtime_nsec())))
+        let file = last_file(out).and_then(|path| path.metadata().ok());
+        file.is_some_and(|file| file.len() < 1 << 20 || versions.insert((file.ino(), file.mtime(), file.mtime_nsec())))
     };
     while !clients.is_closing() {
         sleep(0.05);

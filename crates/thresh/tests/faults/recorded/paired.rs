@@ -3,13 +3,13 @@
 //! The [`random`](super::random) schedules count single, untrimmed reads. These read pairs of files in slices, trim them,
 //! join by pairs and write the graph, often with the least memory that is accepted. Each step waits for a phase, and injects
 //! one fault or two that overlap. Every schedule is survivable and all nodes share OUT, so every node that is not killed
-//! must succeed, and every file of results must be the reference's.
+//! must succeed, and every file of results must be the reference's. The same schedules can strike an evaluation instead.
 
 use std::process::Command;
 use std::time::Instant;
 
 use thresh_cluster::{Role, Status};
-use thresh_report::Run;
+use thresh_report::Job;
 
 use super::history::{Disk, Event, Expected, digest};
 use super::job::{Outcome, Plan, RecordedJob, Waited};
@@ -24,26 +24,37 @@ const PHASES: [&str; 14] = [
     "start", "ingest", "trim", "sample", "scatter", "count", "link", "join", "clean", "anchor", "recruit", "extend",
     "spell", "publish",
 ];
+const PHASES_OF_EVALUATION: [&str; 6] = ["start", "ingest", "scatter", "count", "compare", "publish"];
 
 /// What all schedules of one command share.
 pub struct Lanes {
     thresh: String,
     /// The first and the second file of each lane in turn.
     files: Vec<String>,
+    /// What the jobs evaluate. If there are none, they assemble.
+    assemblies: Vec<String>,
     digest: String,
     reads_in_first_lane: usize,
 }
 
 impl Lanes {
     /// Runs the reference on the files.
-    pub fn new(thresh: &str, files: Vec<String>) -> Self {
+    pub fn new(thresh: &str, files: Vec<String>, assemblies: Vec<String>) -> Self {
         let out = tempfile::tempdir().unwrap();
-        let mut reference = Command::new(thresh);
-        reference.args(words("--log error reference --gfa -o")).arg(out.path()).args(as_options(&files));
-        assert!(reference.status().unwrap().success(), "{reference:?} failed");
+        if assemblies.is_empty() {
+            let mut reference = Command::new(thresh);
+            reference.args(words("--log error reference --gfa -o")).arg(out.path()).args(as_options(&files));
+            assert!(reference.status().unwrap().success(), "{reference:?} failed");
+        } else {
+            let records = |path: &String| thresh_reference::records(path.as_ref()).unwrap();
+            let reads = Vec::from_iter(files.iter().flat_map(records).map(|(_, letters)| letters));
+            let answer =
+                thresh_reference::evaluate(&reads, &Vec::from_iter(assemblies.iter().map(records)), None, None);
+            answer.texts().iter().for_each(|(name, text)| std::fs::write(out.path().join(name), text).unwrap());
+        }
         let lines = Command::new("sh").args(["-c", "gzip -cdf \"$0\" | wc -l", &files[0]]).output().unwrap().stdout;
         let reads_in_first_lane = String::from_utf8(lines).unwrap().trim().parse::<usize>().unwrap() / 2;
-        Self { thresh: thresh.to_owned(), files, digest: digest(out.path()).unwrap(), reads_in_first_lane }
+        Self { thresh: thresh.to_owned(), files, assemblies, digest: digest(out.path()).unwrap(), reads_in_first_lane }
     }
 
     /// The smallest `--memory` that a node with one thread accepts, in bytes.
@@ -63,7 +74,10 @@ impl Lanes {
         let least = self.least_memory(nodes);
         let (threads, memory) = choose(&mut rng, &[(1, least), (1, least), (1, 1 << 30), (2, 1 << 30)]);
         let batch_size = choose(&mut rng, &["", "", "--batch-size 256K"]);
-        let options = words(&format!("--gfa --threads {threads} --memory {memory} --pause-limit 60 {batch_size}"));
+        let mut options = words(&format!("--threads {threads} --memory {memory} --pause-limit 60 {batch_size}"));
+        options.extend(self.assemblies.is_empty().then(|| "--gfa".to_owned()));
+        options.extend(self.assemblies.iter().flat_map(|path| ["--assembly".to_owned(), path.clone()]));
+        let phases = if self.assemblies.is_empty() { &PHASES[..] } else { &PHASES_OF_EVALUATION };
         let hosts = (0..nodes).map(|node| node / per_host).collect();
         let plan = Plan {
             thresh: self.thresh.clone(),
@@ -79,7 +93,7 @@ impl Lanes {
             let options = as_options(streamed);
             job.clients.in_background(move |clients| clients.submit_files(0, &options));
         }
-        let mut run = PairedJob { job, leader: 0, paused: Vec::new() };
+        let mut run = PairedJob { job, phases, leader: 0, paused: Vec::new() };
         let result = run.follow_schedule();
         run.job.check(result, keeps)
     }
@@ -91,6 +105,7 @@ fn as_options(files: &[String]) -> Vec<String> {
 
 struct PairedJob {
     job: RecordedJob,
+    phases: &'static [&'static str],
     /// The leader, as the job last reported it.
     leader: usize,
     /// A second fault leaves these nodes alone.
@@ -107,7 +122,7 @@ enum Undo {
 impl PairedJob {
     fn follow_schedule(&mut self) -> Waited {
         let steps = self.job.rng.usize(2..=5);
-        let mut phases: Vec<_> = (0..steps).map(|_| self.job.rng.usize(..PHASES.len())).collect();
+        let mut phases: Vec<_> = (0..steps).map(|_| self.job.rng.usize(..self.phases.len())).collect();
         // Ingest is the longest phase, and the only one in which files are read.
         phases.extend(self.job.rng.bool().then_some(1));
         phases.sort();
@@ -142,7 +157,7 @@ impl PairedJob {
         self.job.await_contigs()?;
         self.job.await_exits()?;
         let run = std::fs::read(self.job.with_job(|job| job.path("out/run.json"))).unwrap();
-        self.job.record(Event::Recovered(serde_json::from_slice::<Run>(&run).unwrap().job.faults));
+        self.job.record(Event::Recovered(serde_json::from_slice::<Job>(&run).unwrap().faults));
         Ok(())
     }
 
@@ -156,8 +171,9 @@ impl PairedJob {
     }
 
     fn reach(&mut self, phase: usize) -> Waited<Option<Status>> {
-        let place = |status: &Status| PHASES.iter().position(|it| *it == status.phase.to_string());
-        self.await_status(PHASES[phase], |status| place(status).is_some_and(|place| place >= phase))
+        let phases = self.phases;
+        let place = |status: &Status| phases.iter().position(|it| *it == status.phase.to_string());
+        self.await_status(phases[phase], |status| place(status).is_some_and(|place| place >= phase))
     }
 
     /// Waits until the running nodes are the members, and have restored all second copies.

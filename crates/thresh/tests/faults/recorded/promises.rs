@@ -14,7 +14,7 @@ use super::history::{Disk, Ending, Event, Expected};
 use super::workload::canonical;
 
 /// Part of the error of a node that refuses to overwrite finished results.
-pub const FINISHED_OUT: &str = "holds a finished assembly";
+pub const FINISHED_OUT: &str = "holds a finished ";
 
 type Check = fn(&Expected, &[Event], &mut Vec<String>);
 

@@ -40,6 +40,7 @@ impl Spot {
     pub const EXTEND: Self = Self::new(Phase::named("extend"), 1);
     pub const THREAD: Self = Self::new(Phase::named("extend"), 12);
     pub const SPELL: Self = Self::new(Phase::named("spell"), 3);
+    pub const COMPARE: Self = Self::new(Phase::named("compare"), 2);
     pub const LATER_SCATTER: Self = Self { round: 1, ..Self::SCATTER };
     pub const LATER_CLEAN: Self = Self { round: 1, ..Self::CLEAN };
     /// Part of the node's text has been rendered.

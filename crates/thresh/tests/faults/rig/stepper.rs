@@ -82,9 +82,9 @@ impl Scheduler for Stepper {
     }
 }
 
-/// The graph's phases report no units of work, so their steps are the waits for other nodes.
+/// These phases report no units of work, or none for some of their exchanges, so their steps are the waits for other nodes.
 fn is_all_waits(phase: Phase) -> bool {
-    matches!(phase.name(), "link" | "join" | "clean" | "extend" | "spell")
+    matches!(phase.name(), "link" | "join" | "clean" | "extend" | "spell" | "compare")
 }
 
 fn step() {
