@@ -64,3 +64,33 @@ test ends it, such as a pause or an open stream. Three sleep, and would only tes
 `force_does_not_discard_acknowledged_reads_because_a_file_was_touched` failed once on a busy machine. It kills a job and starts it again at once, and one new
 node found its folder "in use by a running job". Presumably the killed node had already left the list of processes while its last thread still held the lock. A
 user's script can meet the same, so a node now waits up to 2 s for a lock. The test is unchanged.
+
+## Two failures that were not chance, and what one of them uncovered
+
+A full run on a loaded machine failed twice. Load had no part in either.
+
+**`slices_that_are_saved_are_not_read_again`** seemed to read saved slices again, so a lost access point or a save on its way was
+suspected. But the error said "after 0 bytes of text", and the test did not end in any of three runs alone. Since gzip is
+inflated straight into the parser's buffer, merely opening a file had inflated 256 KiB, which reached the part that the test
+overwrites. Opening now inflates 4 KiB. The test is unchanged, and passed 30 of 30 runs at a load of about 80 on 32 cores.
+
+Worse, that job went through 190 epochs and never ended. It took three faults of the system:
+
+| Cause | Fix |
+|---|---|
+| The slices took any failure to open a file for the node's own, even damage in the file. So each node in turn was left out | Damage ends the job at once, as it does for one reader, unless the file has just been modified |
+| A file that keeps its size and time was taken to be readable, whatever had happened to the last team. Lost permissions or a bad block would have done the same | The node that fails notes the place. Every member of later teams tries that place before it offers to read the file. If none can, the job pauses and gives the error, and goes on when one can |
+| A leader that is left out hands over, and the next began the pause limit anew | The leader tells the nodes for how long the job has been in trouble, and its successor goes on counting |
+
+Two other designs were dropped without being built. Failing when several nodes report the same words would end a job during a
+short outage of a file server. Keeping the time of trouble in Raft's state would leave it there after the trouble is over, since
+nothing is committed then.
+
+Each fix has a test that fails without it. Nodes of the fault tests now obey permissions even under root. A bad block has no
+test. It was tried by hand, with a preloaded library that fails reads of one byte: plain and gzip files, single and paired, on 1 to
+8 nodes. All five jobs paused in their second epoch, and failed at the pause limit with the file's name. Other causes that all
+nodes share, such as a bad block in a touched file that is being compared, still make epochs until the pause limit.
+
+**`a_node_or_the_power_is_lost_while_mate_pairs_make_the_scaffolds`** was wrong. It held a node at waits 15, 30 and so on to 90,
+and the phase now has 85 to 89. It now strikes at every fifth wait until the phase ends, and demands at least 12 faults. That
+makes 17 instead of 6, and waits 15 to 75 get the same kinds of fault as before.
