@@ -59,14 +59,14 @@ fn deleted_and_doubled_sequence_is_measured() {
 #[test]
 fn collapsed_repeats_are_told_from_an_organelle() {
     let (mut assembly, mut reads) = sample(100_000, 40.0, None, 2);
-    for (length, copies) in [(10_000, 2), (3_000, 5), (2_000, 30)] {
+    for (length, copies) in [(20_000, 2), (2_500, 5), (2_000, 30)] {
         let (repeat, more) = sample(length, f64::from(40 * copies), None, length);
         assembly.extend(repeat);
         reads.extend(more);
     }
     let (evaluation, _) = evaluate(&reads, &[&assembly]);
-    assert_amounts(&evaluation, [0, 0, 0, 10 + 4 * 3, 2]);
-    assert!(evaluation.estimated_genome_size.unwrap().abs_diff(195_000) < 10_000, "{evaluation:?}");
+    assert_amounts(&evaluation, [0, 0, 0, 30, 2]);
+    assert!(evaluation.estimated_genome_size.unwrap().abs_diff(212_500) < 10_000, "{evaluation:?}");
 }
 
 #[test]
