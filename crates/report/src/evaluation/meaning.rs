@@ -88,7 +88,8 @@ impl Evaluation {
             format!(
                 "collapsed repeats: about {collapsed} more would be needed for each repeat to have the copies that its \
                  depth implies. That leaves out {organelle_like} with over {ORGANELLE_DEPTH} times the expected depth, \
-                 which is typical of organelles, satellites and ribosomal DNA"
+                 which is typical of organelles, satellites and ribosomal DNA. An organelle with fewer copies counts \
+                 as collapsed"
             ),
             format!(
                 "these amounts leave out k-mers with {MANY_COPIES} or more copies, so they are too low in a genome that is \
