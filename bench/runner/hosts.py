@@ -2,7 +2,7 @@
 
 On every host, each with its own RANK (the variable THRESH names the executable):
   make RANK HOSTS READS_DIR [SIMULATE OPTIONS...]
-      simulate this host's 1.6 Gbases, drawn from the whole of a genome that has 40 Mb for each host
+      simulate this host's share of the reads, drawn from the whole genome, which by default has 40 Mb for each host
   run RANK PEERS SECRET_FILE READS_DIR WORK_DIR START_AT [ASSEMBLE OPTIONS...]
       empty the page cache, wait for the Unix time START_AT so that all hosts start together, and assemble into
       WORK_DIR/out; then print the exit code and the seconds since START_AT
@@ -35,8 +35,8 @@ PHASES = ["ingest", "scatter", "count", "link", "join", "clean", "publish"]
 
 def make(rank, hosts, reads, *options):
     shutil.rmtree(reads, ignore_errors=True)
-    share = ["--genome-size", f"{40 * int(hosts)}M", "--shard", f"{rank}/{hosts}"]
-    call(THRESH, "simulate", *share, "-o", reads, *options)
+    size = [] if "--genome-size" in options else ["--genome-size", f"{40 * int(hosts)}M"]
+    call(THRESH, "simulate", *size, "--shard", f"{rank}/{hosts}", "-o", reads, *options)
     os.sync()
 
 
@@ -77,11 +77,14 @@ def keep(path, name, seconds, commit):
 
 def truth(run, truth, counts=None):
     run, truth = load(run), load(truth)
-    found = [run["reads"], run["bases"], run["kmers_total"]]
-    expected = [truth["reads"], truth["bases"], truth["kmers_total"][str(run["rounds"][0]["k"])]]
+    found, expected = [run["reads"], run["bases"]], [truth["reads"], truth["bases"]]
+    # The simulator counts the k-mers of the whole reads.
+    if not run.get("trimming"):
+        found.append(run["kmers_total"])
+        expected.append(truth["kmers_total"][str(run.get("k") or run["rounds"][0]["k"])])
     if found != expected:
-        sys.exit(f"WRONG: reads, bases and k-mers are {found}, not {expected}")
-    print(f"right: reads, bases and k-mers are {found}")
+        sys.exit(f"WRONG: the totals of reads, bases and untrimmed k-mers are {found}, not {expected}")
+    print(f"right: the totals of reads, bases and untrimmed k-mers are {found}")
     if counts:
         answers = dict(line.split() for line in Path(counts).read_text().splitlines())
         wrong = [probe for probe in truth["probes"] if answers.get(probe["kmer"]) != str(probe["count"])]
@@ -112,6 +115,8 @@ def table():
     print("|---" * (len(PHASES) + 6) + "|")
     for path in sorted(RESULTS.glob("*.json")):
         run = load(path)
+        if "contigs_crc32" not in run:
+            continue
         nodes = run["per_node_summary"]
         busy = [nodes["busy_seconds"].get(phase) for phase in PHASES]
         cells = [path.stem, run["hosts"], f"{run['command_seconds']:.1f}"]
