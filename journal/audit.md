@@ -14,7 +14,7 @@ the code was read for what it takes on trust, with a test written for each suspi
 ## Findings
 
 Crashes, pauses and partitions broke nothing: not 48 kills in quick succession, most voters at once, flapping, whole
-hosts, or helpers that die. I had expected helpers and rapid kills to be the weak spots. What broke was what one job
+hosts, or the death of nodes that were relieving slow ones. I had expected that and rapid kills to be the weak spots. What broke was what one job
 takes over from *another*, and damage to files other than saved batches.
 
 | Seen | Cause | Fix, and its test |

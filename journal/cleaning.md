@@ -1,5 +1,7 @@
 # Cleaning that keeps subgenomes apart
 
+**The rules stand, but their unitigs are no longer the contigs,** which are now [joined by the pairs](pairs.md). Reads have since been [trimmed](trimming.md), and rescue [walks further](real-reads.md#the-census).
+
 ## The problem
 
 The usual rules pop any short bubble and cut any branch that is much weaker than its neighbour. In a polyploid, both

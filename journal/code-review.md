@@ -1,5 +1,7 @@
 # An independent reading of the code
 
+**Much of the code that was read here is gone,** such as [the council](coordination.md), [the witnesses](batch-versions.md) and [the checker](fewer-harnesses.md). [ARCHITECTURE.md](../ARCHITECTURE.md) describes what there is.
+
 A reader who had written none of it went through the sources of all crates with three questions: do the folders show
 the way from reads to contigs, do imports point one way, and is each mechanism written once? Tests were sampled. The
 checker, the benchmarks and the fuzz targets had a later reading, described below. Changes that landed during the review were read in part.

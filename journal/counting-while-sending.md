@@ -1,5 +1,7 @@
 # Counting while sending, and the rest of the way to the clean graph
 
+**These four waves have been replaced** by [six that are paced](paced-waves.md), and the walks [by others](steps-of-the-graph.md) that share the exchanges of joining.
+
 **The problem.** On [240 hosts](sixteen-gigabases.md), ingest to cleaning took 54 of 97.5 s, and the cores were idle for most of it.
 The aim was to take a quarter off those phases. **That aim is missed: on 64 hosts they are 6% shorter,** and 11% on a network of
 1 Gbit/s. Nothing here has run on 240 hosts.

@@ -1,5 +1,7 @@
 # The speed of the default assembly
 
+**The three rounds that are timed here are gone,** except for single reads: the default now [uses the pairs](pairs.md). The ribbons remain, as runs of k-mers.
+
 ## The problem
 
 Three rounds with cleaning took three and a half times as long as unitigs at k=31, which had had all the tuning.

@@ -1,5 +1,7 @@
 # Cleaning on the distributed graph
 
+**The walks no longer have exchanges of their own,** but [share those of joining](steps-of-the-graph.md). The junction tables remain.
+
 ## The problem
 
 `crates/rules` defines rescue and the removal of errors as local decisions in synchronous steps. The cluster must make

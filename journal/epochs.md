@@ -3,7 +3,7 @@
 ## The problem
 
 A job has seven phases, several rounds of k, streaming clients and a publisher, and any node may go at any point. The
-starting design keeps the partition map and the phase in Raft, and has the leader pass barriers. Written out, that
+first sketch keeps the partition map and the phase in Raft, and has the leader pass barriers. Written out, that
 needs a recovery rule for each phase, and another for a fault during each recovery.
 
 ## The options
@@ -23,7 +23,7 @@ These were weighed on paper before any code existed; only the third was built.
 - The exchange has no retry, no acknowledgement and no epoch in its frames. A stale node has no connection to anyone.
 - The program is plain blocking code: `job/mod.rs` is a page long.
 
-It overturns three parts of the starting design.
+It overturns three parts of the first sketch.
 
 - **Raft holds no partition map and no phase.** Placement is a pure function of what the members say they hold, so the
   ledger has only the sources, the team, the faults and the outcome. Nothing that it could lose can change an answer.

@@ -1,6 +1,6 @@
 # Estimating the genome, and saying when an assembly is poor
 
-The estimate has since moved into the rules, and is made at one k: see [right-peak.md](right-peak.md).
+**This fit at two values of k is gone.** [One profile at k=31](right-peak.md) has replaced it, and serves all stages.
 
 ## The problem
 

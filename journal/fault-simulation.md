@@ -1,5 +1,7 @@
 # The seeded simulator, and what it found
 
+**The council that these seeds exercised is gone,** and with it the judge's excuses for it: see [the simpler coordination](coordination.md). The simulator's design is the same.
+
 **Problem.** Tests on real processes aim one or two faults at a spot that somebody thought of, and cannot lose an unsynced
 write. The bugs that remain need three things to go wrong in one order, and must replay to be understood.
 

@@ -1,5 +1,7 @@
 # What the fault tests found
 
+**The council and the bench that some of these bugs were in are gone:** see [the simpler coordination](coordination.md). Faults are still aimed as described.
+
 **Problem.** The fault handling was written in one go and had never met a fault. Killing a process after a delay proves
 little: a small job passes through a phase in milliseconds, and nobody knows where the blow fell.
 

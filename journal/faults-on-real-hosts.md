@@ -1,5 +1,7 @@
 # Faults on real hosts
 
+**The checker, the council and the witnesses of these runs are gone.** See [the one harness](fewer-harnesses.md), [the simpler coordination](coordination.md) and [versions of a batch](batch-versions.md).
+
 **Problem.** On one machine a killed process closes its sockets and keeps its page cache, and every node has the same
 clock and disk. Real hosts fail otherwise. Do the promises hold there?
 

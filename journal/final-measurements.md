@@ -1,5 +1,7 @@
 # Final measurements
 
+**These were final only for the version that used no pairs.** [The benchmarks](../docs/benchmarks.md) have replaced them.
+
 Against [the baseline](baseline.md), commit `cfd9efd`, in turns, on fresh and otherwise idle virtual machines of 32 AMD EPYC cores. The inputs
 are the yardstick's, on tmpfs. Times are from launch to exit, and every run that was made is here.
 
@@ -32,7 +34,17 @@ times (bar 1.5), two gzip files 1.90 times sixteen (bar 2), and the default 3.4 
 | The leader and its disk, halfway through publishing | 12.9, 12.1, 13.0 | 1.22 | 1.5 |
 | A node stopped at 90% of counting | 14.5, 14.4, 14.1 | 1.36 | 1.5, and 5 s |
 
-The README's contigs are from `wheat` 20 Mb, seed 63, one run of each tool. On `sorted` at 100 Mb, the busiest of 1,000 real
+These contigs are from `wheat` 20 Mb, seed 63, one run of each tool.
+
+| Assembler | Genome fraction, % | Exact auNG | Cuts (wrong bases or misjoins) per Mb |
+|---|---|---|---|
+| thresh | 86.4 | 1,444 | 6.1 |
+| thresh at `cfd9efd`, [the first working version](baseline.md) | 86.1 | 1,147 | 19.9 |
+| thresh `-k 95` | 68.3 | 566 | 0.1 |
+| ABySS, k=95 | 68.0 | 549 | 0.4 |
+| MEGAHIT, k=95 | 66.3 | 573 | 10.1 |
+
+On `sorted` at 100 Mb, the busiest of 1,000 real
 nodes had 1.22 times the mean of both bytes and work, and of 64 nodes 1.03.
 
 ## At `fb04019`

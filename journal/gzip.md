@@ -1,5 +1,7 @@
 # Inflating gzip
 
+**Large files are no longer left to two nodes,** but [read in slices by the whole team](slices.md), with the method of this entry.
+
 **The problem.** Sequencing centres deliver two large gzip files, so only two nodes have anything to read. That job may
 take twice as long as one on 16 files. If those take 0.4 s to read and the rest of the job 1.5 s, a node of 4 threads
 has 2.3 s for 4.2 GB of text. The serial decoder takes 3.3 s, three quarters of it inflating.

@@ -5,7 +5,7 @@
 Compaction inside partitions leaves fragments whose neighbours are anywhere in the cluster. They must be joined in few
 exchanges and little CPU time, because the graph phases are redone in full after every lost node.
 
-The starting design said that sequence should move once, not once a round. That means list ranking on ids, and then one
+The first sketch said that sequence should move once, not once a round. That means list ranking on ids, and then one
 move. The other way is to send the fragments themselves to meet, and glue them as they do. I built both.
 
 - **Pointer doubling** (commit `4e7abe8`). Two exchanges pair the fragment ends. Each round then doubles every end's

@@ -1,5 +1,7 @@
 # The paired assembly on inputs that its rules were not chosen on
 
+**The figures for thresh have been replaced** by those of [one table](quality-table.md). Those of the other assemblers still serve.
+
 The [rules for pairs](pairs.md) were chosen on one simulated library. This entry tries them on other inserts and on real
 genomes. Every figure is from one run, and thresh's are from commit `8451bf0` unless the text says otherwise.
 

@@ -1,5 +1,7 @@
 # Using the pairs
 
+**The design stands, but several of its limits have been replaced:** those for [alleles](alleles.md), [the index](bytes-of-the-pairs.md#how-many-k-mers-to-index), [dips and further passes](real-reads.md#dips) and [tandem repeats](repeats-in-real-genomes.md).
+
 ## The problem
 
 Unitigs stop at every repeat longer than k, and k stops at 127. On `wheat` at 20 Mb, three rounds gave an exact auNG of
@@ -7,7 +9,7 @@ Unitigs stop at every repeat longer than k, and k stops at 127. On `wheat` at 20
 trial had reached 10,168 after one round, by extending each unitig with the mates of its reads.
 
 Scores below are genome fraction / exact auNG / cuts per Mb, at 20 Mb and seed 1, one run each. The rules were chosen on
-that seed. The figures on fresh seeds are in [the benchmarks](../docs/benchmarks.md#the-contigs-of-the-version-before). The prototypes read the unitigs of `1e8ecc8`, and
+that seed. The figures on fresh seeds are in [a later entry](first-with-pairs.md#the-contigs). The prototypes read the unitigs of `1e8ecc8`, and
 reads that fastp had trimmed. They are in `bench/prototypes/` at commit `3a07c09`.
 
 ## How to decide a join

@@ -2,7 +2,7 @@
 
 ## The problem
 
-The starting design sends a k-mer to the owner of its own minimizer. That owner can count it, but cannot tell whether it
+The first sketch sends a k-mer to the owner of its own minimizer. That owner can count it, but cannot tell whether it
 lies on an unbranched path: the other k-mers at either of its ends may have other minimizers. Every end would need a
 question to another node before anything could be compacted.
 

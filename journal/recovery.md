@@ -1,5 +1,7 @@
 # Restoring a lost node's shards
 
+**Spares serve only `--unitigs`.** The default assembly has [checkpoints and a sieve](default-recovery.md) instead.
+
 ## The problem
 
 A lost node takes its shards with it. They can always be had again from the saved batches, but that means finding the
@@ -10,7 +12,7 @@ cutting them all (`table-kernels.md`). We built two ways.
 - **Spares.** When counting ends, each node sends each shard's tally and fragments to a partner, which takes over at once.
   A shard that has no spare yet is rescanned.
 
-The design's third way, in which senders keep their runs, would double the largest use of memory, and was not built.
+A third way, in which senders keep their runs, would double the largest use of memory, and was not built.
 
 ## Measurements
 

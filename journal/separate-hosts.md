@@ -1,5 +1,7 @@
 # From 8 hosts to 400
 
+**These runs are of the version that used no pairs.** [16 Gb on 240 hosts](sixteen-gigabases.md) has replaced them as the full job.
+
 Virtual machines of 2 cores and 8 GB, whose speeds differ by over a factor of two and whose network runs through tunnels
 on those same cores. Each made its own 1.6 Gbases (`bench/hosts/host make`), and the page cache was emptied before each
 run. Times are from a common start to the last process's exit, with `--unitigs -k 31 --min-count 2`. Every run is in
@@ -35,7 +37,7 @@ as `first-*`. [A later repeat](#weak-scaling-again) on other machines **missed t
 100 hosts take 1.37 times as long as 8, against a bar of 1.4; the worst run against the best gives 1.47. During the
 29.6 s run on 32 hosts, the next input was being made. Measured from outside over the last half minute of the runs on
 100 hosts, idle gaps included, the median host used 59% of its CPU and 62% of its memory, page cache included. In one
-look at a host during a scatter, `thresh` had 70% of a core and the tunnel and its helpers about as much, with 17% of
+look at a host during a scatter, `thresh` had 70% of a core and the tunnel's processes about as much, with 17% of
 the time stolen.
 
 **The bottleneck at 100 was the slowest host's scatter:** 17.6 s, where the fastest took 7.0 s for the same bytes.
@@ -93,6 +95,8 @@ sending loses that advantage as its frames shrink, to 17 s on 100 hosts and 25 s
 These runs, and those on real faults, took about 483 core-hours.
 
 ## Weak scaling again
+
+![Weak scaling](scaling.svg)
 
 Commit `7577be5`, which reads past the page cache and condenses its piles ([fresh-memory.md](fresh-memory.md)), in turns
 with `0e17843`, which does neither. A new set of 100 hosts, and seeds 1531 to 1533. The 8 and the 32 were disjoint subsets

@@ -1,5 +1,7 @@
 # Which values of k, and how the default compares
 
+**This series now serves only single reads.** Pairs take [one round or two](pairs.md#which-k), and all k are [chosen from a sample](kmer-sample.md).
+
 ## The problem
 
 Repeats need a large k: the unitigs of the true `wheat` genome cover 69% at k=95 and 86% at k=127. But 150-base reads

@@ -75,7 +75,7 @@ Pairing is not free. Ingest of the 16 plain files takes 0.55 s as pairs and 0.35
 
 ## Choices within the slices
 
-- **Supersteps, and not a pipeline.** The design had each slice wait for its history from the node before. That is one
+- **Supersteps, and not a pipeline.** The first sketch had each slice wait for its history from the node before. That is one
   network hop after another, for tens of thousands of slices, and needs its own flow control. But what a slice does to
   the last 32 KiB is a function, and such functions compose. So the histories come from one prefix scan along the tree of
   reductions, and the program stays a sequence of collective steps that the simulator can run. We did not build the

@@ -1,5 +1,7 @@
 # How the tasks of `srun` find each other
 
+**The council's log, and the choice of it after a requeue, are gone:** see [the simpler coordination](coordination.md). Tasks still meet as described.
+
 ## The problem
 
 `srun thresh assemble ...` must be the whole set-up. Slurm tells each task its number and the names of the job's

@@ -1,11 +1,15 @@
 # Where the whole job's time goes
 
+**This is the time of unitigs at k=31, before the default used pairs.** [A trace of the full job](trace-of-the-full-job.md) has replaced it as the account of where the time goes.
+
 `bench/speed` makes the comparisons here, and checks each of our answers against the reference. The machine was an
 otherwise idle virtual one with 32 AMD EPYC cores (AVX2, 512 KiB of level-2 cache each) and 128 GB. The inputs were the
 yardstick's, on seed 11, which nothing was tuned on. We ran 8 nodes of 4 threads, with scratch on tmpfs. Times are from
 launch to exit: the median of three runs, and in brackets the worst.
 
 ## Against the bars
+
+![Times beside the peers'](speed.svg)
 
 | Input | thresh, s | CPU s | Cuttlefish 3.1, s | CPU s | Faster | Bar | Share of its CPU |
 |---|---|---|---|---|---|---|---|

@@ -38,4 +38,4 @@ A team that skips stages therefore reports the same positions as one that ran th
 With stages, the public graph, the pool and the new coordination in place, and no new feature (`a701eef`), five runs in
 turn with `1e8ecc8` gave the same bytes. Unitigs took 2.07 s against 2.06. The default took 7.12 s (6.81 to 7.52) against 6.78
 (6.56 to 7.05), which is 5% more, for 1% more CPU time. Once k was chosen from a sample, the same assembly took 0.98 of the
-old time ([benchmarks](../docs/benchmarks.md#the-time-of-the-version-before)).
+old time ([the runs](first-with-pairs.md#the-time)).

@@ -1,5 +1,7 @@
 # Where the table's time goes
 
+**Above k=32, k-mers are no longer counted one by one,** but [in runs](default-speed.md#what-was-kept) and [in rounds](paced-waves.md#counting).
+
 ## How it was measured
 
 The yardstick's `wheat` at 100 Mb, 8 owners, CPU time summed over 4 threads. The machine was shared, and the same binary

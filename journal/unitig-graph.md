@@ -1,5 +1,7 @@
 # The unitig graph as a thing of its own
 
+**The filter as a stage, and the sort before cleaning, are gone:** see [the bytes before the pairs](bytes-before-pairs.md#where-the-bytes-go). Ids and links are as described.
+
 ## The problem
 
 Read pairs are to be anchored in the cleaned graph, and the contigs will then be paths through it. At `1e8ecc8` nothing

@@ -13,7 +13,7 @@ Afterwards:
   covered JSON...                     join what `simulate --cover-genome` has found in the parts of each host
   keep RUN.json NAME SECONDS COMMIT   file a run under bench/results/, with the figures of its nodes summarised
   table                               print the filed runs
-  plot                                draw docs/scaling.svg from the runs named weak-* and slow-host-*
+  plot                                draw journal/scaling.svg from the runs named weak-* and slow-host-*
 """
 
 import json
@@ -153,7 +153,7 @@ def plot():
     axes.minorticks_off()
     axes.set(ylim=0, ylabel="seconds, FASTQ to unitigs", xlabel="2-core hosts, each with 1.6 Gbases of reads")
     axes.legend(frameon=False, loc="lower right")
-    figure.savefig(ROOT / "docs/scaling.svg", metadata={"Date": None})
+    figure.savefig(ROOT / "journal/scaling.svg", metadata={"Date": None})
 
 
 def main(name=None, *arguments):
