@@ -32,13 +32,19 @@ class Kmc:
 
     def combine(self, left, operation, right, *limits_of_right):
         """The k-mers keep their counts in `left`, except in a union."""
+        if not self.size(left):
+            # KMC can crash on an empty set.
+            return right if operation == "union" else left
         keep = ["-ocleft"] if operation == "intersect" else []
         self.tools("simple", left, right, *limits_of_right, operation, name := next(self.names), *UNCAPPED, *keep)
         return name
 
-    def spectrum(self, kmers):
+    def size(self, kmers):
         self.tools("info", kmers)
-        distinct, most = int(re.search(r"total k-mers\s*:\s*(\d+)", self.job.log.read_text())[1]), 1000
+        return int(re.search(r"total k-mers\s*:\s*(\d+)", self.job.log.read_text())[1])
+
+    def spectrum(self, kmers):
+        distinct, most = self.size(kmers), 1000
         while distinct:
             self.tools("transform", kmers, "histogram", "histogram", "-ci1", f"-cx{most}")
             rows = (line.split() for line in (self.job.folder / "histogram").read_text().splitlines())
