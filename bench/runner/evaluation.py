@@ -5,6 +5,7 @@ import itertools
 import json
 import random
 import re
+import subprocess
 import sys
 
 from .runs import CORES, debian
@@ -13,6 +14,7 @@ MANY_COPIES = 5
 # By default KMC leaves out singletons and k-mers seen over 10^9 times, and caps all counts at 255.
 UNCAPPED = ["-ci1", f"-cx{2**32 - 1}", f"-cs{2**32 - 1}"]
 BASES_PER_ERROR = 10_000
+FIGURES = ["k", "qv", "assembly_kmers", "unsupported_kmers", "kmers_solid", "solid_kmers_found"]
 
 
 class Kmc:
@@ -47,8 +49,8 @@ class Kmc:
         distinct, most = self.size(kmers), 1000
         while distinct:
             self.tools("transform", kmers, "histogram", "histogram", "-ci1", f"-cx{most}")
-            rows = (line.split() for line in (self.job.folder / "histogram").read_text().splitlines())
-            spectrum = {int(count): int(number) for count, number in rows if number != "0"}
+            rows = subprocess.check_output(["awk", "$2", self.job.folder / "histogram"]).splitlines()
+            spectrum = dict(map(int, row.split()) for row in rows)
             if sum(spectrum.values()) == distinct:
                 return spectrum
             most *= 10
@@ -132,9 +134,8 @@ def evaluate(bench):
                     before = lambda name, at: bisect.bisect_left(places[name], int(at))
                     covered = sum(before(name, end) - before(name, start) for name, start, end, _ in stretches)
                     found = f"{covered}/{sum(map(len, places.values()))}"
-                figures = {name: run[name] for name in ("k", "qv", "assembly_kmers", "unsupported_kmers", "kmers_solid")}
-                rows = {"solid_kmers_found": run["solid_kmers_found"], "rows": compare_with_kmc(job, run, assemblies, files)}
-                yield {**figures, **rows, "errors_in_bed": found, "assembly": "+".join(it.name for it in assemblies)}
+                row = {name: run[name] for name in FIGURES} | {"rows": compare_with_kmc(job, run, assemblies, files)}
+                yield {**row, "errors_in_bed": found, "assembly": "+".join(it.name for it in assemblies)}
 
 
 SUITES = [evaluate]

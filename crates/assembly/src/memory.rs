@@ -36,6 +36,8 @@ const LEAST_POOL_BYTES: u64 = 4 * MIB;
 /// Data that has been spilled still needs write buffers, and a list of where it is. A node must have a byte for those
 /// for so many bases of its share of the reads.
 const BASES_PER_LEAST_BYTE: u64 = 128;
+/// The same for its share of an assembly that is evaluated, whose k-mers fill a bucket for every 10,000 or 20,000.
+const LETTERS_PER_LEAST_BYTE: u64 = 2;
 
 const SEND_BYTES_PER_THREAD: usize = 2 << 20;
 const SEND_BYTES_PER_LINK: usize = 128 << 10;
@@ -81,6 +83,11 @@ impl Workload {
     /// The least memory with which a node can assemble this input.
     pub fn minimum(&self) -> u64 {
         self.overhead() + LEAST_POOL_BYTES + self.own_bases() / BASES_PER_LEAST_BYTE
+    }
+
+    /// The least memory with which a node can compare this input with assemblies of so many letters.
+    pub fn minimum_to_evaluate(&self, letters: u64) -> u64 {
+        self.minimum() + letters / self.nodes as u64 / LETTERS_PER_LEAST_BYTE
     }
 
     /// About the memory with which a node spills next to nothing.

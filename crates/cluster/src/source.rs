@@ -121,7 +121,7 @@ pub struct FileFacts {
     /// Whether any of the files is compressed.
     pub(crate) is_compressed: bool,
     /// The size of the text. It is exact for uncompressed files, and a guess for compressed ones.
-    pub(crate) likely_text_bytes: u64,
+    pub likely_text_bytes: u64,
 }
 
 /// The size of a file's text as a node guesses it, without reading any.

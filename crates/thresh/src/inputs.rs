@@ -145,6 +145,13 @@ pub fn check_assemblies(job: &Job) -> Result<()> {
     Ok(())
 }
 
+/// Guesses the size of an assembly from what this host has of it.
+pub fn likely_letters(assembly: &Path) -> u64 {
+    let parts = thresh_files::parts::locate(assembly).filter(|_| !assembly.exists()).map(|(_, parts)| parts);
+    let files = parts.unwrap_or_else(|| vec![Some(assembly.to_owned())]).into_iter().flatten();
+    files.filter_map(|file| FileFacts::of(&Lane::Single(file), 1 << 20, None).ok()).map(|it| it.likely_text_bytes).sum()
+}
+
 /// Whether a path means something only to this process, even if it leads to a regular file.
 fn is_descriptor(path: &Path) -> bool {
     path == "/dev/stdin" || path.starts_with("/dev/fd") || path.starts_with("/proc/self")

@@ -7,6 +7,7 @@ use anyhow::{Result, ensure};
 use thresh_cluster::{Config, mebibytes};
 
 use crate::args::Job;
+use crate::inputs::likely_letters;
 use crate::machine;
 
 /// By default a command starts one node for so many threads.
@@ -69,22 +70,24 @@ impl Resources {
     /// threads do not divide evenly, the number is rounded up, and [`Resources::threads_of_nodes`] has the exact ones.
     pub fn assign(&self, config: &mut Config, send_buffer: Option<u64>) -> Result<()> {
         let bases = config.inputs.iter().map(|input| input.likely_bases()).sum();
+        let letters = config.spec.evaluation.iter().flat_map(|it| &it.assemblies).map(|it| likely_letters(it)).sum();
         (config.threads, config.memory) = (self.threads.div_ceil(self.nodes), self.memory / self.nodes as u64);
         loop {
             config.send_budget =
                 send_buffer.map_or_else(|| config.workload(0).usual_send_budget(), |bytes| bytes as usize);
             let workload = config.workload(bases);
-            if config.memory >= workload.minimum() {
+            let minimum = workload.minimum_to_evaluate(letters);
+            if config.memory >= minimum {
                 return Ok(());
             }
             // Whole mebibytes for each node keep the figures exact when they are divided again.
             let total = |bytes: u64| mebibytes(bytes.next_multiple_of(1 << 20) * self.nodes as u64);
             ensure!(
                 !self.are_threads_given && config.threads > 1,
-                "this command needs at least {} of memory for these reads, would like {}, and has {}; raise --memory, \
+                "this command needs at least {} of memory for this input, would like {}, and has {}; raise --memory, \
                  or lower --threads{}",
-                total(workload.minimum()),
-                total(workload.liked()),
+                total(minimum),
+                total(workload.liked().max(minimum)),
                 mebibytes(self.memory),
                 if self.nodes > 1 { " or --nodes" } else { "" },
             );

@@ -145,6 +145,21 @@ fn simulate(sandbox: &Sandbox, args: &str) -> String {
     sandbox.read("reads/genome.fa")
 }
 
+/// What a job asks for when it is given too little memory.
+fn least_mebibytes(sandbox: &Sandbox, job: &str) -> u64 {
+    let complaint = sandbox.fail(&format!("evaluate -o refused --memory 8M {job}"));
+    let needed = complaint.split_once("needs at least ").and_then(|it| it.1.split_once('M'));
+    needed.unwrap_or_else(|| panic!("{complaint}")).0.parse().unwrap()
+}
+
+#[test]
+fn the_least_memory_grows_with_the_assembly() {
+    let sandbox = sample(25);
+    sandbox.write("two.fa", format!(">long\n{}\n", "ACGGT".repeat(4 << 20)));
+    let [one, both] = [ONE, BOTH].map(|it| least_mebibytes(&sandbox, &format!("{it} --nodes 1 -t 1 {PAIRS}")));
+    assert!(both >= one + 9, "{one}M and {both}M");
+}
+
 #[test]
 fn satellites_are_evaluated_in_the_least_memory_that_is_accepted() {
     for profile in ["skew --genome-size 1M --coverage 4", "hot --genome-size 100k"] {
@@ -152,9 +167,7 @@ fn satellites_are_evaluated_in_the_least_memory_that_is_accepted() {
         let genome = simulate(&sandbox, &format!("--profile {profile}"));
         sandbox.write("one.fa", format!("{genome}>array\n{}\n", "TTTAGGG".repeat(150_000)));
         let job = format!("{ONE} -k 21 --nodes 3 -t 3 --batch-size 256K {PAIRS}");
-        let complaint = sandbox.fail(&format!("evaluate -o refused --memory 8M {job}"));
-        let needed = complaint.split_once("needs at least ").and_then(|it| it.1.split_once('M'));
-        let mebibytes: u64 = needed.unwrap_or_else(|| panic!("{complaint}")).0.parse().unwrap();
+        let mebibytes = least_mebibytes(&sandbox, &job);
         let run = check(&sandbox, &format!("{job} --memory {mebibytes}M"));
         let peaks = run["per_node"].as_array().unwrap().iter().map(|node| node["peak_rss_bytes"].as_u64().unwrap());
         let peak = peaks.max().unwrap();
