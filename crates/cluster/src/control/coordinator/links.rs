@@ -101,7 +101,12 @@ impl Links {
             (Some(since), _) if !roster.is_whole() || now < since + SETTLING || !are_accused_alive(since) => {
                 return Vec::new();
             }
-            (Some(since), (ordered, _)) if ordered <= since => in_team.into_iter().chain(accusations(roster)).collect(),
+            // A node that was out of reach of all may be back by the time that it is heard, so its links are checked anew.
+            (Some(since), (ordered, answered))
+                if ordered <= since || answered.is_some() && !are_ends_alive(now.saturating_sub(limit)) =>
+            {
+                in_team.into_iter().chain(accusations(roster)).collect()
+            }
             (Some(_), (_, Some(answered))) if are_ends_alive(answered) => {
                 return self.judge(roster, quarantine, in_team);
             }
