@@ -75,6 +75,11 @@ impl Deadline {
         self.retries += 1;
     }
 
+    /// Finding for the first time that a node is cut off is progress, unless the job is paused for another reason.
+    pub fn note_finding(&mut self) {
+        self.troubled_since.take_if(|_| self.pause.is_none());
+    }
+
     pub fn note_progress(&mut self, before: &Report, latest: &Report) {
         let place = |it: &Report| (it.epoch, it.position, it.done, it.total, it.waiting, it.activity);
         if place(before) != place(latest) {

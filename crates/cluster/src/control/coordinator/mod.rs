@@ -183,6 +183,9 @@ impl Coordinator {
         for order in orders {
             match order {
                 Order::Evict(node, why, cost) => {
+                    if self.quarantine.times(node) == 0 && self.links.cut_off_from(node).next().is_some() {
+                        self.deadline.note_finding();
+                    }
                     self.roster.leave_out(node, &why);
                     self.quarantine.begin(self.roster.now, node, why, cost);
                 }
