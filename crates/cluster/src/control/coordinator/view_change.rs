@@ -9,7 +9,7 @@
 //! found a group of their own. With files both groups would give the same bytes, but clients could send them different
 //! reads. So a job with streams pauses instead of forming a team that leaves out most of the last.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use thresh_report::Fault;
@@ -61,7 +61,12 @@ impl Coordinator {
             self.quarantine.times(node) > 0 || losses > 1 && roster.followers[&node].report.job.is_some()
         };
         let untried = team.keys().filter(|&&node| !roster.members.contains(&node) && !is_doubtful(node));
-        let is_worth_admitting = newcomers > 0 && is_idle || untried.count() > kept / 3;
+        // It takes a third host to tell which end of a slow link is at fault.
+        let hosts = |nodes: Vec<&usize>| BTreeSet::from_iter(nodes.into_iter().map(|&it| roster.host_of(it))).len();
+        let has_slow_link = roster.reports().any(|(_, it)| it.effort.slowest_link.is_some_and(|it| it.1.busy > 0.5));
+        let brings_third_host = || hosts(roster.members.iter().collect()) == 2 && hosts(team.keys().collect()) > 2;
+        let is_worth_admitting =
+            newcomers > 0 && (is_idle || has_slow_link && brings_third_host()) || untried.count() > kept / 3;
         // A follower that has heard of a later epoch, from another group, ignores this one.
         let latest = self.adoption.latest_epoch().max(old.epoch);
         if team.len() < roster.config.spec.copies() {
