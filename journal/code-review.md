@@ -80,7 +80,7 @@ disk, one must lose a race, and the other two are two and four lines in crates t
 - A store that already holds a batch keeps its old epoch when it is sent again. So other reads, submitted under the same
   name in between and never acknowledged, can supersede it. The stream's digest then fails the job. This was seen by
   reading; it has since been reproduced and [fixed](witnesses.md).
-- `--without` is for benchmarks and not for users. It stays, out of the short help, since figures are reproduced by it.
+- `--without` is for benchmarks and not for users. It stayed, out of the short help, since figures were reproduced by it. It has since been removed.
 - `Follower::next_bulletin` and `slurm::run` are nearly 60 lines long, and a few more functions over 40. The first is one
   `select!` whose arms share their state.
 - `Census`, `Extent`, `Piece` and `Shard` each mean different things in different crates.

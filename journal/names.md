@@ -13,8 +13,8 @@ before then stay as they were, and this table translates them. Some of the thing
 | intake | inbox |
 | stock | inventory |
 | room, lack | `MemoryPlan`, `Shortfall` |
-| relief | work stealing (`--without relief` keeps its name) |
-| spare | shard replica (`--without spares` keeps its name) |
+| relief | work stealing |
+| spare | shard replica, since removed |
 | rank (of a k-mer or contig) | `sort_key` |
 | rank (of an m-mer) | `mmer_hash` |
 | rank (a node's number) | `node_id` (`--rank` keeps its name) |

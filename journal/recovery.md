@@ -1,6 +1,10 @@
 # Restoring a lost node's shards
 
-**Spares serve only `--unitigs`.** The default assembly has [checkpoints and a sieve](default-recovery.md) instead.
+**Spares are gone, and every job now rescans.** They served only `--unitigs`, and only a loss after counting, which they
+cut from 1.36 to 1.19 times the undisturbed run. That is inside the bar of 1.5 either way, and was not worth a second way
+to recover. `--without` and the suite `rescan` went with them.
+
+The default assembly also has [checkpoints and a sieve](default-recovery.md).
 
 ## The problem
 

@@ -4,7 +4,8 @@
 moved 275 to 306 MB a second directly and 172 in two hops ([bytes-before-pairs.md](bytes-before-pairs.md)). The send budget is
 128 KiB a link, with no upper limit. The rest of this entry is older.
 
-Both routings are in the code, and `--without direct-sending` or `--without relaying` forces one. The figures are from
+Both routings are in the code. `--without`, which forced either, is gone, and so is the suite `routing`; the hidden
+`--relay` forces two hops. The figures are from
 `bench/scale/scale.py routing buffers` on an idle machine of 32 cores, with the yardstick's `wheat` at 100 Mb: single
 runs, each equal to the reference.
 

@@ -34,7 +34,7 @@ What is left at 500 Mb is 1.5 s to start, 2.5 s to exit, and a scatter that take
 ## Hot k-mers, on real processes
 
 The busiest owner over the mean, as bytes received / inserts, at 100 Mb. All but `skew` are from `thresh simulate`.
-`journal/hot-kmers.md` has the remedies one by one.
+`journal/hot-kmers.md` has the remedies one by one. A job can no longer turn them off; the table's example `measure` can.
 
 | Input | 64 nodes, off | on | 1,000 nodes, off | on | Peak MiB at 1,000, off | on |
 |---|---|---|---|---|---|---|

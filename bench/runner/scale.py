@@ -10,8 +10,6 @@ from .limits import figure
 from .losses import kill_in_turn
 from .runs import MIB, unitigs
 
-REMEDIES = ["combining", "splitting", "weighing"]
-
 
 def assemble(bench, nodes, *options, profile="wheat", **how):
     return bench.assemble(bench.inputs.plain(profile), unitigs(), *options, nodes=nodes, **how)
@@ -56,33 +54,14 @@ def kills(bench):
         yield {"nodes": nodes, "left": len(run.report["per_node"]), "faults": len(run.report["faults"]), **costs(run)}
 
 
-def remedies(bench):
-    """the load of the busiest node over the mean, with all remedies for frequent k-mers off and on"""
-    return balance(bench, ["wheat", "skew", "hot", "motif", "sorted", "lopsided"], [",".join(REMEDIES), None])
-
-
-def each_remedy(bench):
-    """the same, with one remedy off at a time"""
-    return balance(bench, ["skew"], REMEDIES)
-
-
-def balance(bench, profiles, choices):
-    for profile in bench.args.profiles or profiles:
+def balance(bench):
+    """the load of the busiest node over the mean, with very frequent k-mers and with uneven input"""
+    for profile in bench.args.profiles or ["wheat", "skew", "hot", "motif", "sorted", "lopsided"]:
         for nodes in bench.args.nodes or [64, 1000]:
-            for without in choices:
-                options = ["--without", without] if without else []
-                run = assemble(bench, nodes, *options, profile=profile)
-                loads = {"bytes": run.each("received_bytes"), "work": run.each("inserts")}
-                row = {"input": profile, "nodes": nodes} | {name: max(it) / mean(it) for name, it in loads.items()}
-                yield row | costs(run) | inserts(run) | {"without": without or "-"}
-
-
-def routing(bench):
-    """direct sending against two hops"""
-    for nodes in bench.args.nodes or [16, 32, 64, 128, 256, 1000]:
-        for hops, without in [(1, "relaying"), (2, "direct-sending")]:
-            run = assemble(bench, nodes, "--without", without)
-            yield {"nodes": nodes, "hops": hops, **costs(run), **inserts(run)}
+            run = assemble(bench, nodes, profile=profile)
+            loads = {"bytes": run.each("received_bytes"), "work": run.each("inserts")}
+            row = {"input": profile, "nodes": nodes} | {name: max(it) / mean(it) for name, it in loads.items()}
+            yield row | costs(run) | inserts(run)
 
 
 def buffers(bench):
@@ -111,4 +90,4 @@ def memory(bench):
             yield {"nodes": nodes, "limit_MiB": limit, **resident(run), "spilled_GB": spilled, **costs(run)}
 
 
-SUITES = [curve, kills, remedies, each_remedy, routing, buffers, profiles, memory]
+SUITES = [curve, kills, balance, buffers, profiles, memory]

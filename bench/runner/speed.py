@@ -116,10 +116,10 @@ def rerun(bench):
     yield Table(f"{reads.title}, k=63", bench.in_turns({"fresh": fresh[63], "rerun": again}))
 
 
-def losing(losses, bench, *options, assembly=unitigs(31)):
+def losing(losses, bench, assembly=unitigs(31)):
     """Each loss is timed by the undisturbed runs so far, which go first in every turn."""
     reads, nodes, calm = bench.inputs.plain(), 16, []
-    run = partial(bench.assemble, reads, assembly, "--log", "debug", *options, nodes=nodes)
+    run = partial(bench.assemble, reads, assembly, "--log", "debug", nodes=nodes)
 
     def undisturbed():
         calm.append(run())
@@ -131,7 +131,7 @@ def losing(losses, bench, *options, assembly=unitigs(31)):
     results = bench.in_turns({"undisturbed": undisturbed} | {str(it): partial(disturbed, it) for it in losses})
     missed = {name: sum(not it.report["faults"] for it in runs) for name, runs in list(results.items())[1:]}
     notes = [f"{name}: the job had ended in {count} runs" for name, count in missed.items() if count]
-    return Table(" ".join([f"{reads.title} on {nodes} nodes", *options]), results, notes)
+    return Table(f"{reads.title} on {nodes} nodes", results, notes)
 
 
 SWEEP = [Loss("ingest", 0.9), Loss("scatter", 0.9), Loss("count", 0.8), Loss("link", 0), Loss("publish", 0.6)]
@@ -148,11 +148,6 @@ def default_loss(bench):
     """the default assembly loses one of 16 nodes and its disk, late in each of its longer phases"""
     late = [Loss(phase, 0.9) for phase in ["count", "clean", "anchor", "extend"]]
     yield losing([*late, Loss("spell", 0.5), Loss("clean", 0.9, of_leader=True)], bench, assembly=[])
-
-
-def rescan(bench):
-    """the same losses after counting has begun, with no replicas of counted shards"""
-    yield losing(SWEEP[2:], bench, "--without", "spares")
 
 
 def lookups(bench):
@@ -185,4 +180,4 @@ def describe(name, loads, cores):
     )
 
 
-SUITES = [plain, gzip, delivered, long_k, uneven, large, slow, rerun, loss, default_loss, rescan, lookups]
+SUITES = [plain, gzip, delivered, long_k, uneven, large, slow, rerun, loss, default_loss, lookups]

@@ -6,7 +6,6 @@ use parking_lot::Mutex;
 use thresh_exchange::{Interrupted, Result, Team};
 use thresh_reads::Batch;
 use thresh_rules::Options;
-use thresh_table::Remedies;
 
 use crate::checkpoint::Checkpoints;
 use crate::memory::Workload;
@@ -36,8 +35,6 @@ pub struct Context<'a> {
 pub struct Node<'a> {
     /// The node number of each rank. A node keeps its number for the whole job, but its rank changes with the team.
     pub ids: &'a [usize],
-    /// The ranks that keep second copies for this node. They are on other hosts if there are any.
-    pub partners: &'a [usize],
     /// Whether the team is spread over more than one host.
     pub spans_hosts: bool,
     /// The memory that this node may use, in bytes.
@@ -49,12 +46,10 @@ pub struct Node<'a> {
 /// Settings that change how the work is done, but never the contigs. They are the same on every node.
 #[derive(Clone, Copy)]
 pub struct Tuning {
-    /// What is done about k-mers that are so frequent that they would overload their owner.
-    pub remedies: Remedies,
+    /// The number of shards whose records travel together, if that is not to follow from the size of the job.
+    pub group_shards: Option<usize>,
     /// If each thread has at least this many batches, hosts that prove to be slow are given fewer shards.
-    pub balance_from_batches: Option<usize>,
-    /// Whether another node keeps a copy of each counted shard.
-    pub replicate_shards: bool,
+    pub balance_from_batches: usize,
     /// Whether the table of the first round is kept, so that clients can look up counts.
     pub serve: bool,
 }

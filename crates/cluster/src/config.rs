@@ -9,7 +9,6 @@ use thresh_assembly::Workload;
 use thresh_exchange::{Grid, Routing};
 use thresh_files::out::{CONTIGS, ERRORS};
 use thresh_rules::Options;
-use thresh_table::Remedies;
 
 use crate::source::{Declared, hash_of};
 
@@ -32,13 +31,12 @@ pub struct JobSpec {
     pub parts: bool,
     /// How inserts travel.
     pub routing: Routing,
-    /// What is done about hot k-mers.
-    pub remedies: Remedies,
+    /// The number of shards whose records travel together. It follows from the size of the job, except in tests that
+    /// make a small job send its shards as the largest do.
+    pub group_shards: Option<usize>,
     /// Given this many batches for each member, those that are done cut batches for those that are not. Given as
     /// many for each thread, slow members also get fewer shards.
-    pub work_stealing_from: Option<usize>,
-    /// Keep a copy of each counted shard on another node.
-    pub replicate_shards: bool,
+    pub work_stealing_from: usize,
 }
 
 /// What `thresh evaluate` compares with the reads.

@@ -43,24 +43,6 @@ impl Fragments {
         Ok(self)
     }
 
-    /// Encodes finished fragments so that they can be copied to another node.
-    pub fn to_bytes(&self) -> io::Result<Vec<u8>> {
-        let open_words: usize = self.open.sources().map(Source::words).sum();
-        let mut bytes = (open_words as u64).to_le_bytes().to_vec();
-        for list in self.open.stored.iter().chain(&self.whole.stored) {
-            bytes.extend_from_slice(list.read()?.as_flattened());
-        }
-        Ok(bytes)
-    }
-
-    /// Decodes the result of [`Fragments::to_bytes`]. Panics if it is given anything else.
-    pub fn from_bytes(bytes: &[u8], pool: &Arc<Pool>) -> io::Result<Self> {
-        let ([open_words, words @ ..], []) = bytes.as_chunks() else { panic!("fragments are whole words") };
-        let (open, whole) = words.split_at(u64::from_le_bytes(*open_words) as usize);
-        let [open, whole] = [open, whole].map(|records| Pieces { stored: Vec::new(), recent: records.to_vec() });
-        Self { pool: pool.clone(), open, whole }.finish()
-    }
-
     /// The open and the whole pieces, in groups that each have all pieces of some partitions.
     pub(crate) fn groups(&self) -> impl Iterator<Item = [Source<'_>; 2]> {
         self.open.sources().zip(self.whole.sources()).map(<[_; 2]>::from)

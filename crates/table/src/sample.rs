@@ -81,8 +81,8 @@ fn least_run(k: usize, nodes: usize) -> u8 {
     if k >= 63 && nodes <= 256 { 5 } else { 1 }
 }
 
-/// Which remedies for hot k-mers are used. They are turned off only to measure what they are worth.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// Which remedies for hot k-mers are used. A job uses all. Tests turn them off, to show that their input needs them.
+#[derive(Clone, Copy)]
 pub struct Remedies {
     /// Senders send the repeats of a hot super-k-mer in a batch as one, with a weight.
     pub combine: bool,

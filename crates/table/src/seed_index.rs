@@ -146,7 +146,7 @@ fn seed_hash<const W: usize>(packed: &[u8], first: usize, k: usize) -> u64 {
 /// of the seed among the indexed ones of that record.
 pub fn index<const W: usize>(records: RecordSlice) -> io::Result<HashIndex> {
     if records.len() > u32::MAX as usize / SEEDS_PER_RECORD {
-        return Err(io::Error::other("a partition is too large to be indexed; leave the remedies for hot k-mers on"));
+        return Err(io::Error::other("a partition of the k-mer table is too large to be indexed; please report this"));
     }
     // This capacity is enough for nearly any partition. Growing the list would need half as much memory again.
     let mut entries = Vec::with_capacity(2 * records.len() / stride::<W>());

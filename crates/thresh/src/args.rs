@@ -7,8 +7,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
+use clap::Args;
 use clap::builder::NonEmptyStringValueParser;
-use clap::{Args, ValueEnum};
 use thresh_reads::{Lane, ReadFiles};
 use thresh_rules::evaluation::MOST_ASSEMBLIES;
 use thresh_rules::{Haplotypes, Options};
@@ -187,30 +187,9 @@ pub struct Cluster {
     #[arg(long, value_name = "SIZE", value_parser = parse_size, hide = true)]
     pub send_buffer: Option<u64>,
 
-    /// Turn a mechanism off, to measure what it is worth
-    #[arg(long, value_name = "MECHANISM", value_delimiter = ',', hide = true)]
-    pub without: Vec<Mechanism>,
-}
-
-/// What benchmarks can turn off.
-#[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
-pub enum Mechanism {
-    /// Senders combine repeats of hot super-k-mers
-    Combining,
-    /// Hot minimizers are split over several owners
-    Splitting,
-    /// Shards are placed by their sampled weight
-    Weighing,
-    /// Nodes send directly, unless very many share a host
-    DirectSending,
-    /// Very many nodes on one host send in two hops
-    Relaying,
-    /// Nodes that are done cut batches for slower ones, and slow hosts own less of the table and of the graph
-    #[value(name = "relief")]
-    WorkStealing,
-    /// Counted shards are copied to a second node
-    #[value(name = "spares")]
-    ShardReplicas,
+    /// Send in two hops, as very many nodes on one host do, so that a test can reach that code with a few
+    #[arg(long, hide = true)]
+    pub relay: bool,
 }
 
 #[derive(Args)]

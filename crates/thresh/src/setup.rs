@@ -6,9 +6,8 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use thresh_cluster::{Config, Declared, EvaluationSpec, JobSpec, Location, SourceKind};
 use thresh_exchange::Routing;
-use thresh_table::Remedies;
 
-use crate::args::{Job, Mechanism};
+use crate::args::Job;
 use crate::resources::Resources;
 use crate::slurm::Step;
 use crate::{machine, output};
@@ -68,18 +67,6 @@ pub fn configure(
 
 fn spec(job: &Job, peers: Vec<String>) -> Result<JobSpec> {
     let cluster = &job.cluster;
-    let uses = |mechanism| !cluster.without.contains(&mechanism);
-    let routing = match (uses(Mechanism::DirectSending), uses(Mechanism::Relaying)) {
-        (true, true) => Routing::Auto,
-        (_, false) => Routing::Direct,
-        (false, true) => Routing::TwoHop,
-    };
-    let remedies = Remedies {
-        combine: uses(Mechanism::Combining),
-        split: uses(Mechanism::Splitting),
-        weigh: uses(Mechanism::Weighing),
-        group_shards: None,
-    };
     Ok(JobSpec {
         job_name: cluster.job_name.clone(),
         options: job.options()?,
@@ -88,10 +75,9 @@ fn spec(job: &Job, peers: Vec<String>) -> Result<JobSpec> {
         own_inputs: cluster.peers.is_some(),
         serve: cluster.serve,
         parts: cluster.parts,
-        routing,
-        remedies,
-        work_stealing_from: uses(Mechanism::WorkStealing).then_some(WORK_STEALING_FROM_BATCHES),
-        replicate_shards: uses(Mechanism::ShardReplicas),
+        routing: if cluster.relay { Routing::TwoHop } else { Routing::Auto },
+        group_shards: None,
+        work_stealing_from: WORK_STEALING_FROM_BATCHES,
     })
 }
 

@@ -13,7 +13,7 @@ fn nodes_threads_batches_routing_and_file_order_change_nothing() {
         "--nodes 1 --threads 3",
         "--nodes 3 --threads 3 --batch-size 100K",
         "--nodes 8 --threads 16 --batch-size 33K --send-buffer 64K",
-        "--nodes 11 --threads 11 --batch-size 200K --without direct-sending",
+        "--nodes 11 --threads 11 --batch-size 200K --relay",
     ];
     for k in [31, 63, 127] {
         let options = format!("--unitigs --gfa --min-count 2 -k {k} --force");

@@ -23,16 +23,14 @@ mod waves;
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use thresh_dna::with_width;
-use thresh_exchange::{Post, Result, Sink};
+use thresh_exchange::{Post, Result};
 use thresh_graph::{Compactor, Fragments};
-use thresh_pool::{Pool, Priority, SpillCell};
 use thresh_rules::{Options, RoundSpec, Rules};
 use thresh_table::{Counter, Plan, Shard, Tally};
 use tokio::time::Instant;
@@ -59,8 +57,6 @@ pub(crate) struct Table {
     /// Each inbox, with those of its shards that have not been counted yet.
     inboxes: Vec<(Vec<u32>, Arc<Inbox>)>,
     sealed: BTreeMap<u32, Sealed>,
-    /// Encoded copies of shards that other members have sealed.
-    replicas: BTreeMap<u32, SpillCell<Vec<u8>>>,
 }
 
 /// The result of counting, which is the same on every node.
@@ -110,9 +106,6 @@ impl Table {
         if options.min_count.is_none() {
             self.settle::<W>(context, &sealer, &rules)?;
             tally = self.add_up(context)?;
-        }
-        if context.tuning.replicate_shards && sealer.keeps_nothing() {
-            self.send_replicas(context)?;
         }
         Ok(Counted { rules, tally, owners })
     }
@@ -186,9 +179,11 @@ impl Table {
         self.inboxes.retain(|(shards, inbox)| !shards.is_empty() && !inbox.is_spoilt());
         let mut inventories = team.all_gather(self.inventory())?;
 
-        let mut replicas = BTreeMap::<Option<u64>, usize>::new();
-        inventories.iter().for_each(|inventory| *replicas.entry(inventory.plan).or_default() += inventory.shards());
-        let chosen = replicas.into_iter().max_by_key(|&(_, shards)| shards).and_then(|(plan, _)| plan);
+        let mut shards_by_plan = BTreeMap::<Option<u64>, usize>::new();
+        inventories
+            .iter()
+            .for_each(|inventory| *shards_by_plan.entry(inventory.plan).or_default() += inventory.shards());
+        let chosen = shards_by_plan.into_iter().max_by_key(|&(_, shards)| shards).and_then(|(plan, _)| plan);
         if inventories[team.rank()].plan != chosen {
             *self = Self { subject, ..Self::default() };
         }
@@ -212,7 +207,6 @@ impl Table {
         Inventory {
             plan: self.plan.as_ref().map(digest),
             counted: self.sealed.keys().copied().collect(),
-            replicas: self.replicas.keys().copied().collect(),
             inboxes: self.inboxes.iter().map(inbox).collect(),
         }
     }
@@ -224,12 +218,6 @@ impl Table {
             Some(placement[shard as usize]).filter(|&(owner, _)| owner == context.team.rank()).map(|(_, source)| source)
         };
         self.sealed.retain(|&shard, _| own(shard).is_some());
-        for (shard, replica) in self.replicas.extract_if(.., |&shard, _| own(shard) == Some(ShardSource::Replica)) {
-            let replica = replica.into_inner()?;
-            let (tally, fragments) = postcard::take_from_bytes(&replica).expect("a member encoded it");
-            let fragments = Some(Fragments::from_bytes(fragments, context.team.pool())?);
-            self.sealed.insert(shard, Sealed { tally, fragments, is_settled: true, resident: None, replica_on: None });
-        }
         for (index, (shards, inbox)) in self.inboxes.iter_mut().enumerate() {
             shards.retain(
                 |&shard| matches!(own(shard), Some(ShardSource::Complete(at) | ShardSource::Incomplete(at)) if at == index),
@@ -262,26 +250,6 @@ impl Table {
             all.merge(&more);
             all
         })
-    }
-
-    /// Gives a partner a copy of each sealed shard that has none, so that losing this node costs no rescan.
-    fn send_replicas(&mut self, context: &Context) -> Result<()> {
-        let lacks_replica = |sealed: &Sealed| sealed.replica_on.is_none_or(|node| !context.node.ids.contains(&node));
-        let lacking = self.sealed.iter_mut().filter(|(_, sealed)| lacks_replica(sealed));
-        let work: Vec<_> = lacking.zip(context.node.partners.iter().copied().cycle()).collect();
-        let replicas = Arc::new(Replicas { pool: context.team.pool().clone(), arrived: Mutex::default() });
-        context.team.exchange_into(replicas.clone(), |post| {
-            let send = |((&shard, sealed), partner): ((&u32, &mut Sealed), usize)| {
-                let node = context.node.ids[partner];
-                sealed.replica_on = Some(node);
-                let tally = postcard::to_stdvec(&sealed.tally).expect("a tally can be encoded");
-                let fragments = sealed.fragments.as_ref().expect("the shard is settled").to_bytes()?;
-                post.send(partner, shard.into(), &[tally, fragments].concat())
-            };
-            context.team.map(work, send).map(drop)
-        })?;
-        self.replicas.append(&mut replicas.arrived.lock());
-        Ok(())
     }
 }
 
@@ -359,20 +327,6 @@ impl<const W: usize> Sealing<'_, W> {
         self.timings.lock().push((sealed.tally.inserts, began.elapsed()));
         self.table.lock().sealed.insert(shard, sealed);
         self.context.progress.advance();
-        Ok(())
-    }
-}
-
-/// Takes in replicas, each tagged with its shard.
-struct Replicas {
-    pool: Arc<Pool>,
-    arrived: Mutex<BTreeMap<u32, SpillCell<Vec<u8>>>>,
-}
-
-impl Sink for Replicas {
-    fn accept(&self, _: usize, shard: u64, bytes: &[u8]) -> io::Result<()> {
-        let replica = SpillCell::with_priority(bytes.to_vec(), Priority::Low, &self.pool)?;
-        self.arrived.lock().insert(shard as u32, replica);
         Ok(())
     }
 }

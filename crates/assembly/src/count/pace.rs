@@ -43,7 +43,10 @@ pub(super) fn shares(context: &Context, plan: &Plan, inventories: &[Inventory]) 
     let is_placed = inventories.iter().map(Inventory::shards).sum::<usize>() >= plan.shards();
     let lacking = plan.shards().saturating_sub(inventories.iter().map(Inventory::complete_shards).sum());
     let may_help = !is_placed && lacking > plan.shards() / SHARDS_PER_FEW && context.node.spans_hosts;
-    let Some(least) = context.tuning.balance_from_batches.filter(|_| may_help) else { return Ok(None) };
+    if !may_help {
+        return Ok(None);
+    }
+    let least = context.tuning.balance_from_batches;
     let (threads, own_batches) = (context.team.threads(), context.reads.batches / context.team.size());
     let has_room = context.node.memory >= context.node.workload.liked();
     let is_willing = has_room && own_batches >= least * threads && !context.reads.share.is_empty();
@@ -83,7 +86,7 @@ fn trial(context: &Context, plan: &Plan, batches: usize) -> Result<f64> {
 /// Sets the team's shares of hashes, given the inserts and the time of each shard that this node has just counted. The
 /// whole team must call this.
 pub(super) fn share_hashes(context: &Context, shards: Vec<(u64, Duration)>) -> Result<()> {
-    if !context.node.spans_hosts || context.tuning.balance_from_batches.is_none() {
+    if !context.node.spans_hosts {
         return Ok(());
     }
     let team = context.team;

@@ -19,8 +19,6 @@ pub(super) struct Inventory {
     /// The digest of the plan under which its shards and inboxes were made.
     pub plan: Option<u64>,
     pub counted: Vec<u32>,
-    /// Copies of shards that other members counted.
-    pub replicas: Vec<u32>,
     pub inboxes: Vec<InboxInventory>,
 }
 
@@ -48,7 +46,6 @@ impl Inventory {
 pub(super) enum ShardSource {
     /// It has counted the shard already.
     Counted,
-    Replica,
     /// From its inbox of this index, which has all its messages.
     Complete(usize),
     /// From its inbox of this index, which may be one of the new ones that follow the old.
@@ -73,7 +70,6 @@ pub(super) fn place(
             }
         };
         offer(&inventory.counted, ShardSource::Counted);
-        offer(&inventory.replicas, ShardSource::Replica);
         for (index, inbox) in inventory.inboxes.iter().enumerate() {
             offer(
                 &inbox.shards,
@@ -110,7 +106,7 @@ mod tests {
         let inbox = |shards: &[u32]| InboxInventory { shards: shards.to_vec(), is_complete: true };
         let inventories = [
             Inventory { counted: vec![0], inboxes: vec![inbox(&[1, 2])], ..Inventory::default() },
-            Inventory { counted: vec![2], replicas: vec![0, 3], ..Inventory::default() },
+            Inventory { counted: vec![2, 3], ..Inventory::default() },
             Inventory::default(),
         ];
         let new = ShardSource::Incomplete(0);
@@ -118,7 +114,7 @@ mod tests {
             (0, ShardSource::Counted),
             (0, ShardSource::Complete(0)),
             (1, ShardSource::Counted),
-            (1, ShardSource::Replica),
+            (1, ShardSource::Counted),
             (1, new),
             (2, new),
         ];

@@ -5,7 +5,7 @@
 use serde::{Deserialize, Serialize};
 use thresh_dna::Stretches;
 use thresh_exchange::Result;
-use thresh_table::{Plan, Sample};
+use thresh_table::{Plan, Remedies, Sample};
 
 use crate::context::Context;
 
@@ -39,8 +39,9 @@ pub(super) fn plan(context: &Context, k: usize, least_kmers: u64) -> Result<Plan
         Ok(())
     })?;
     let own = samples.into_iter().map(|(sample, _)| sample).reduce(Sample::merge).unwrap_or_else(empty);
+    let remedies = Remedies { group_shards: context.tuning.group_shards, ..Remedies::default() };
     let merged = |sample: Sample, nodes| match nodes == team.size() {
-        true => Merged::Whole(sample.into_plan(context.tuning.remedies)),
+        true => Merged::Whole(sample.into_plan(remedies)),
         false => Merged::Part(Box::new(sample), nodes),
     };
     let merge = |first, second| match (first, second) {

@@ -25,8 +25,6 @@ pub(super) struct Sealed {
     pub is_settled: bool,
     /// Kept only if there will be lookups, by clients or by later steps.
     pub resident: Option<Arc<Shard>>,
-    /// The node that was sent a replica.
-    pub replica_on: Option<usize>,
 }
 
 /// How one member seals its shards in one round.
@@ -56,11 +54,6 @@ impl<'a> Sealer<'a> {
         Self { builds_graph: false, ..Self::new(options, k, pool, true) }
     }
 
-    /// Whether a settled shard is no more than its tally and its fragments.
-    pub fn keeps_nothing(&self) -> bool {
-        self.keep == Keep::Nothing
-    }
-
     pub fn seal<const W: usize>(
         &self,
         (counter, compactor): &mut (Counter<W>, Compactor<W>),
@@ -81,13 +74,7 @@ impl<'a> Sealer<'a> {
         if !is_settled {
             self.seen.lock().get_or_insert_default().merge(&counted.tally.spectrum);
         }
-        Ok(Sealed {
-            tally: counted.tally,
-            fragments,
-            is_settled,
-            resident: counted.kept.map(Arc::new),
-            replica_on: None,
-        })
+        Ok(Sealed { tally: counted.tally, fragments, is_settled, resident: counted.kept.map(Arc::new) })
     }
 
     /// Compacts a shard unless that was done on the right guess, and drops what was kept only for that.

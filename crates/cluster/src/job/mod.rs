@@ -111,15 +111,13 @@ fn context_for_stages<'a>(
         progress: context,
         node: Node {
             ids: &context.members,
-            partners: &context.replicator.partners,
             spans_hosts: Location::span_hosts(&context.locations),
             memory: config.memory,
             workload: config.workload(reads.summary.bases),
         },
         tuning: Tuning {
-            remedies: spec.remedies,
+            group_shards: spec.group_shards,
             balance_from_batches: spec.work_stealing_from,
-            replicate_shards: spec.replicate_shards,
             serve: spec.serve,
         },
         reads,

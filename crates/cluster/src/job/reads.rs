@@ -65,7 +65,7 @@ impl BatchStore for SavedReads<'_> {
         context.node.backlog.send_replace(Some(backlog.clone()));
 
         let mut replicas = BTreeMap::<usize, Vec<usize>>::new();
-        if context.config().spec.work_stealing_from.is_some_and(|least| reads.batches >= least * context.team.size()) {
+        if reads.batches >= context.config().spec.work_stealing_from * context.team.size() {
             for &(rank, number, _) in reads.to_assist.iter().filter(|&&(_, number, _)| is_wanted(number)) {
                 replicas.entry(rank).or_default().push(number);
             }

@@ -135,7 +135,7 @@ fn simulate(seed: u64, how: Run) -> Verdict {
         crate::lanes::pair_up_with_mate_pairs(&mut workload);
     }
     if let Run::GroupedShards = how {
-        workload.spec.remedies.group_shards = Some(4);
+        workload.spec.group_shards = Some(4);
     }
     if let Run::Random | Run::GroupedShards | Run::Paired | Run::AimedAtPairs | Run::MatePairs | Run::Evaluation = how {
         schedule::add_partial_faults(&mut schedule);

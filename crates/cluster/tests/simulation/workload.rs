@@ -13,7 +13,6 @@ use thresh_exchange::Routing;
 use thresh_reads::{Batch, InputError, Lane};
 use thresh_reference::{Assembly, Evaluation, Reads};
 use thresh_rules::Options;
-use thresh_table::Remedies;
 
 use crate::entropy::{one_in, pick};
 
@@ -89,10 +88,11 @@ impl Workload {
             serve: !is_one_stream && one_in(3),
             parts: one_in(5),
             routing: pick(&[Routing::Direct, Routing::TwoHop]),
-            remedies: Remedies::default(),
-            work_stealing_from: Some(0),
-            replicate_shards: one_in(2),
+            group_shards: None,
+            work_stealing_from: 0,
         };
+        // This draw decides nothing. Without it, each seed that once found a bug would give another job.
+        one_in(2);
         spec.options.trim &= !spec.serve;
         let reads = draw_reads(has_adapters);
         let shares = reads.chunks(reads.len().div_ceil(if is_one_stream { 1 } else { fastrand::usize(1..=3) }));

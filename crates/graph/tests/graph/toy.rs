@@ -10,7 +10,6 @@ use thresh_graph::{
     Changes, Compactor, Filter, Fragments, KmerChecksum, KmerTable, Lookup, Sequences, Text, UnitigGraph, Unitigs,
     clean, join, link,
 };
-use thresh_pool::Pool;
 use thresh_rules::{JunctionCounts, Options, Rules};
 
 /// How the work is spread.
@@ -126,13 +125,7 @@ fn with_graph<const W: usize, T: Send>(
     rescue: Option<(&Table<W>, &Rules)>,
     next: impl Fn(&Team, Unitigs, u32) -> T + Sync,
 ) -> Vec<T> {
-    let pool = Pool::unlimited();
-    let mut shards: Vec<_> = (0..3 * layout.nodes).map(|_| Fragments::new(&pool)).collect();
-    let mut compactor = Compactor::<W>::new(k);
-    for (index, solids) in layout.partition(kmers, k).iter().enumerate() {
-        compactor.compact(solids, &mut shards[index % (3 * layout.nodes)]).unwrap();
-    }
-    let shards: Vec<_> = shards.into_iter().map(|shard| shard.finish().unwrap().to_bytes().unwrap()).collect();
+    let partitions = layout.partition(kmers, k);
 
     // One seed in three gives the nodes no memory at all, so that everything spills, and another gives them little.
     let pool_bytes = [u64::MAX, 0, 20_000][layout.seed as usize % 3];
@@ -140,8 +133,15 @@ fn with_graph<const W: usize, T: Send>(
         if layout.seed % 2 == 1 {
             team.set_shares(&[32, 5, 20, 1].repeat(team.size())[..team.size()]);
         }
-        let own = shards.iter().skip(team.rank()).step_by(team.size());
-        let own: Vec<_> = own.map(|bytes| Fragments::from_bytes(bytes, team.pool()).unwrap()).collect();
+        let (shards, mut compactor) = (3 * team.size(), Compactor::<W>::new(k));
+        let compact = |shard: usize| {
+            let mut fragments = Fragments::new(team.pool());
+            for solids in partitions.iter().skip(shard).step_by(shards) {
+                compactor.compact(solids, &mut fragments).unwrap();
+            }
+            fragments.finish().unwrap()
+        };
+        let own: Vec<_> = (team.rank()..shards).step_by(team.size()).map(compact).collect();
         let own: Vec<_> = own.iter().collect();
         let rescue = rescue.map(|(table, rules)| (rules, NodeTable { table, k, layout, rank: team.rank() }));
         let rescue = rescue.as_ref().map(|(rules, table)| (*rules, table as _));

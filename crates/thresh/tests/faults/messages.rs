@@ -25,7 +25,7 @@ fn counts_are_exact_with_messages_doubled_and_reordered_in_every_phase() {
 
 in_every_phase!(the_leader_is_lost_amid_garbled_relayed_messages: in_ingest INGEST, in_scatter SCATTER, in_join JOIN);
 fn the_leader_is_lost_amid_garbled_relayed_messages(spot: Spot) {
-    let mut job = garbled(Setup::nodes(6).with("--without=direct-sending"));
+    let mut job = garbled(Setup::nodes(6).with("--relay"));
     let leader = job.leader();
     job.run_until([leader], spot);
     job.destroy(leader);

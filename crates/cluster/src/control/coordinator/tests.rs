@@ -30,9 +30,8 @@ fn config() -> Config {
         serve: false,
         parts: false,
         routing: Routing::Direct,
-        remedies: Default::default(),
-        work_stealing_from: None,
-        replicate_shards: false,
+        group_shards: None,
+        work_stealing_from: 0,
     };
     Config {
         spec,
