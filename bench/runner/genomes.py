@@ -113,31 +113,37 @@ def of_profile(bench, profile):
 
 
 def assemble(job, tool, sample, threads):
-    """Runs one tool with its defaults for an isolate, and gives the path of its contigs. Scaffolds are not compared."""
+    """Runs one tool with its defaults for an isolate, and gives the run and its contigs. Scaffolds are not compared."""
     first, second = sample.mates
+    mates = ["-1", first, "-2", second]
     if tool == "thresh":
-        job.assemble(["-1", first, "-2", second], "--threads", threads)
-        return job.out / "contigs.fa"
+        return job.assemble(mates, "--threads", threads), job.out / "contigs.fa"
     if tool == "spades":
-        job.time(debian("spades.py", "spades"), "--isolate", "-t", threads, "-1", first, "-2", second, "-o", job.out)
-        return job.out / "contigs.fasta"
+        options = ["--isolate", "-t", threads, *mates, "-o", job.out]
+        return job.time(debian("spades.py", "spades"), *options), job.out / "contigs.fasta"
     if tool == "megahit":
-        job.time(debian("megahit", "megahit"), "-t", threads, "-1", first, "-2", second, "-o", job.out)
-        return job.out / "final.contigs.fa"
-    assert tool == "abyss", f"there is no tool {tool}"
-    # ABySS has no default for k.
+        options = ["-t", threads, *mates, "-o", job.out]
+        return job.time(debian("megahit", "megahit"), *options), job.out / "final.contigs.fa"
+    # ABySS has no default for k, and Minia's is far too small for these reads.
     k = min(128, sample.read_length() * 64 // 100)
+    if tool == "minia":
+        options = ["-in", f"{first},{second}", "-kmer-size", k - 1, "-nb-cores", threads, "-out", "minia"]
+        return job.time(debian("minia", "minia"), *options), job.folder / "minia.contigs.fa"
+    assert tool == "abyss", f"there is no tool {tool}"
     options = ["name=abyss", f"k={k}", "B=500M", f"j={threads}", f"in={first} {second}"]
-    job.time(debian("abyss-pe", "abyss"), *options, "abyss-contigs.fa")
-    return job.folder / "abyss-contigs.fa"
+    return job.time(debian("abyss-pe", "abyss"), *options, "abyss-contigs.fa"), job.folder / "abyss-contigs.fa"
+
+
+def exact_scores(thresh, genome, contigs):
+    line = subprocess.check_output([thresh, "score", genome, contigs], text=True, timeout=600)
+    exact = dict(figure.split("=") for figure in line.split())
+    return {name: exact[name] for name in SCORE_FIGURES}
 
 
 def scores(job, genome, contigs):
-    line = subprocess.check_output([job.thresh, "score", genome, contigs], text=True, timeout=600)
-    exact = dict(figure.split("=") for figure in line.split())
     job.time("quast.py", "--fast", "--min-contig", 200, "-t", 1, "-r", genome, "-o", "quast", contigs)
     quast = dict(line.split("\t") for line in (job.folder / "quast/report.tsv").read_text().splitlines())
-    return {name: exact[name] for name in SCORE_FIGURES} | {short: quast[name] for name, short in QUAST_FIGURES.items()}
+    return exact_scores(job.thresh, genome, contigs) | {short: quast[name] for name, short in QUAST_FIGURES.items()}
 
 
 def genomes(bench):
@@ -148,7 +154,8 @@ def genomes(bench):
         contigs = kept / f"{sample.name}-{tool}.fa"
         with bench.job() as job:
             if tool == "thresh" or not contigs.exists():
-                shutil.copy(assemble(job, tool, sample, max(1, CORES // args.at_once)), contigs)
+                _, made = assemble(job, tool, sample, max(1, CORES // args.at_once))
+                shutil.copy(made, contigs)
             return {**scores(job, sample.genome, contigs), "sample": sample.name, "tool": tool}
 
     assert shutil.which("quast.py"), "install QUAST first, with `pip install quast`"

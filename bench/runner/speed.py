@@ -43,13 +43,17 @@ def ours(bench, reads, k=31):
     return partial(bench.assemble, reads, unitigs(k))
 
 
-def against(peers, bench, reads, k=31, also=None):
+def peer(tool, bench, reads, k=31):
     def run(command):
         with bench.job() as job:
             (job.folder / "list").write_text("".join(f"{path}\n" for path in reads.files))
             return job.time(*command)
 
-    runners = {"thresh": ours(bench, reads, k)} | {it.__name__: partial(run, it(bench, reads, k)) for it in peers}
+    return partial(run, tool(bench, reads, k))
+
+
+def against(peers, bench, reads, k=31, also=None):
+    runners = {"thresh": ours(bench, reads, k)} | {it.__name__: peer(it, bench, reads, k) for it in peers}
     return Table(f"{reads.title}, k={k}", bench.in_turns(runners | (also or {})))
 
 
