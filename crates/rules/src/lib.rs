@@ -10,42 +10,53 @@
 //!
 //! # Canonical form
 //!
-//! - A linear unitig or contig is written on the strand whose first k-mer has the lesser [`sort_key`]. If both strands
-//!   begin with the same k-mer, it is written on the strand that comes first alphabetically.
-//! - A cycle of n k-mers is written as n + k - 1 letters. It starts with the k-mer that has the least [`sort_key`]
-//!   among all of its k-mers on both strands.
+//! - A unitig, contig, alternate or scaffold is written on the strand whose first k-mer has the lesser [`sort_key`]. If
+//!   both strands begin with the same k-mer, it is written on the strand that comes first alphabetically.
+//! - A unitig that is a cycle of n k-mers is written as n + k - 1 letters. It starts with the k-mer that has the least
+//!   [`sort_key`] among all of its k-mers on both strands. A circle that [`pairs`] have closed is cut where they say.
 //! - Unitigs are sorted by the [`sort_key`] of their first k-mer, and numbered from 0. That number is the id of a unitig
 //!   in its graph, and its name under [`Options::unitigs`].
-//! - Contigs are sorted longest first, then by that key, and then alphabetically. So are alternates.
-//! - Of contigs that are equal, only the one with the greatest total count is written. A contig or an alternate that a
-//!   longer contig holds letter for letter, on either strand, is not written, unless it has fewer than
-//!   [`LEAST_HELD_KMERS`] k-mers.
+//! - Contigs are sorted longest first, then by that key, and then alphabetically. So are the alternates and the scaffolds.
+//!   Each is [named](format::Names) by its position in that order.
+//! - Of contigs that are equal, only the one with the greatest total count is written, and likewise of alternates. A contig
+//!   or an alternate that a longer contig holds letter for letter, on either strand, is not written, unless it has fewer
+//!   than [`LEAST_HELD_KMERS`] k-mers.
 //!
-//! No k-mer is in two unitigs or twice in one, so the ties above can only occur among contigs that are longer paths.
+//! No k-mer is in two unitigs or twice in one, so the ties above can only occur among sequences that are longer paths.
 //! The sort key begins with a hash, so equal ranges of keys hold equal shares of any graph, and nodes can sort
 //! without sampling.
 //!
 //! # The assembly
 //!
-//! 1. The reads are [trimmed](trim).
-//! 2. A [sample](Sampling) of their k-mers gives the [`GenomeProfile`]. From that, [`Series::choose`] chooses one or
-//!    more values of k, each with its solid threshold.
-//! 3. Each k has one *round*, as described below. The last round leaves a cleaned graph of unitigs.
-//! 4. The read pairs join those unitigs into contigs, as [`pairs`] describes. Where alleles are collapsed, what only
-//!    the other haplotype has becomes the [`alternates`]. If there are no pairs, the unitigs are the contigs. If the
-//!    pairs turn out to be [unusable](pairs::Unusable), step 3 is done again as for single reads.
-//!    If the contigs show that many pairs are [mate pairs](pairs::distant), this step is done again without those.
-//! 5. The pairs that were used, and any libraries of [mate pairs](pairs::mate_pairs), order the contigs into
-//!    [scaffolds](pairs::scaffolds).
+//! The input has single reads, *ordinary pairs*, and libraries that the user has given as [mate pairs](pairs::mate_pairs).
+//! Steps 1 to 3 use the reads of all of these.
 //!
-//! With [`Options::unitigs`], there is only step 3, and the unitigs themselves are written. The modules
-//! [`format`](mod@format), [`table`] and [`agp`] define the text of the files.
+//! 1. **Trim.** The reads are [trimmed](trim), if [`Options::trim`] is set. No later step sees what was cut off.
+//! 2. **Profile.** A [sample](Sampling) of their k-mers gives the [`GenomeProfile`], unless it has no peak.
+//!    [`Series::choose`] then chooses each k and solid threshold that the options leave open. It gives one series for
+//!    single reads and, if there are ordinary pairs, another for use with those.
+//! 3. **Build the graph.** Each k of the series has one *round*, as described below. The last leaves a cleaned graph of
+//!    unitigs.
+//! 4. **Join.** The ordinary pairs join those unitigs into contigs, as [`pairs`] describes. Where alleles are
+//!    [collapsed](Haplotypes), those of a simple bubble are merged first, and the long ones that joining sets aside
+//!    become the [`alternates`]. If there are no ordinary pairs, the unitigs are the contigs, and there is no alternate.
+//!    - If the contigs show that many of the ordinary pairs are [mate pairs after all](pairs::distant), they are joined
+//!      once more from the same graph. The distant pairs take no part in that, nor in step 5.
+//!    - If the pairs turn out to be [unusable](pairs::Unusable), step 3 is done again with the series for single reads,
+//!      and the unitigs are the contigs.
+//! 5. **Scaffold.** The pairs that were used in step 4, and any libraries of mate pairs, order the contigs into
+//!    [scaffolds](pairs::scaffolds). If there are neither, no scaffolds are written.
+//!
+//! With [`Options::unitigs`], no sample is taken, steps 4 and 5 are left out, and the unitigs themselves are written. The
+//! command line then turns trimming off too. The modules [`format`](mod@format), [`table`] and [`agp`] define the text of
+//! the files.
 //!
 //! # A round
 //!
 //! With [`Options::unitigs`], steps 4 to 6 of a round are left out.
 //!
-//! 1. **Count** the k-mers of the reads. The round's other [`Rules`] follow from their spectrum.
+//! 1. **Count** the k-mers of the reads. The round's [`Rules`] follow from their spectrum and from the
+//!    [`RoundSpec`]. A k-mer is *solid* if its count is at least [`Rules::min_count`].
 //! 2. **Carry.** Every k-mer of every unitig that the previous round ended with, however short, is marked as *carried*.
 //!    Unitigs are read as they would be written, so no k-mer spans the place where a cycle is cut open. The mark
 //!    changes neither the count of a k-mer nor the spectrum.
@@ -56,13 +67,19 @@
 //!    walks find is added once. The graph is then compacted again. A bridge meets the graph only at the ends of
 //!    unitigs, so this joins unitigs and never splits one.
 //! 5. **Clean.** Remove all unitigs that are an [`Artifact`] according to [`Rules::artifact`], all at once, and compact
-//!    the graph again. This is done [`CLEANING_PASSES`] times.
+//!    the graph again. [`CLEANING_PASSES`] says how often this is done.
 //! 6. **Filter**, in the last round only. Leave out each unitig for which [`Rules::is_likely_error`] holds at either
 //!    end. Unless pairs are to join them, also leave out those that fail [`Rules::is_long_enough`]. All ends are judged
 //!    before any unitig is left out, and the graph is not compacted afterwards.
 //!
-//! No rule of a round depends on a strand, an order or a name, so there are no ties to settle. A round never removes a
-//! unitig with credible coverage, however deep its neighbours are. That keeps the subgenomes of a polyploid apart.
+//! No rule of a round depends on a strand, an order or a name, so there are no ties to settle. Cleaning never removes a
+//! unitig with credible coverage, however deep its neighbours are. That keeps the subgenomes of a polyploid apart. The
+//! filter may leave out a short one beside a very deep repeat, but that joins nothing.
+//!
+//! # An evaluation
+//!
+//! `thresh evaluate` makes no assembly. It counts the k-mers of the reads as they were given, at one k, and compares those
+//! of any one or two assemblies with them. [`evaluation`] defines the figures and the files.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 

@@ -84,7 +84,7 @@ pub enum Verdict {
 /// What has become of a unitig.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Role {
-    /// It was too short to be an anchor.
+    /// It is too short for its depth to be an anchor.
     NoAnchor,
     /// It is an anchor, and can be joined.
     Anchor,

@@ -5,15 +5,17 @@
 //! length, however many other copies of that sequence the genome has. The steps are these.
 //!
 //! 1. **Survey the depths.** The genome's [profile](crate::GenomeProfile) gives the depth of one copy. A
-//!    [`DepthSurvey`] of all unitigs measures the GC bias, and says whether the sample may have alleles. From here on,
-//!    every depth is [corrected](PairRules::corrected) for that bias.
+//!    [`DepthSurvey`] of all unitigs measures the GC bias, and that depth too if there is no profile. It also says whether
+//!    alleles are [collapsed](PairRules::collapses), unless the user has. From here on, every depth that is judged is
+//!    [corrected](PairRules::corrected) for the bias.
 //! 2. **Merge alleles**, if they are collapsed. Of each simple [`Bubble`] whose depths show two alleles, one arm is
-//!    [taken out](PairRules::merged_arm), and the other becomes one unitig with its flanks. The unitigs are then sorted
-//!    and numbered again.
-//! 3. **Place the reads.** The *anchors* are the unitigs for which [`PairRules::is_anchor`] holds. The first and the
-//!    last [indexed](is_indexed) k-mer of each read are looked up in them, which gives a [`Position`] for each that is
-//!    found. The pairs that lie within one anchor give the [`Library`]. If it is not one of short inserts that face
-//!    inwards, the reads are assembled as single reads instead.
+//!    [taken out](PairRules::merged_arm). The other [gains its reads](PairRules::merged_count), and becomes one unitig
+//!    with its flanks. The unitigs are then sorted and numbered again.
+//! 3. **Place the reads.** The *anchors* are the unitigs for which [`PairRules::is_anchor`] holds. The index has those of
+//!    their k-mers that are [chosen for it](is_indexed) and lie [near enough to an end](Position::new). The first such
+//!    k-mer of each read of a pair is looked up, and so is the last [if it may lie elsewhere](needs_last_kmer). That
+//!    gives a [`Position`] for each that is found. The pairs that lie within one anchor give the [`Library`]. If it is
+//!    not one of short inserts that face inwards, the pairs are [`Unusable`], and are assembled as single reads instead.
 //! 4. **Recruit.** Each end of each anchor collects the reads that hang over it, and the mates that may lie beyond it.
 //!    See [`PairRules::recruits`].
 //! 5. **Extend** each end by the consensus of those reads, as the module [`consensus`] describes. K-mers of the
@@ -24,23 +26,27 @@
 //!    ([`PairRules::judge`]). Those anchors are set aside, all at once, and the connections are made again from paths
 //!    that step over them, or that [bridge](PairRules::bridge) them. This is repeated
 //!    [while it sets many aside](is_worth_threading_again), at most [`THREADING_ROUNDS`] times. Then two ends are
-//!    joined if each has the other as its only neighbour, and [offers the join](PairRules::offers_join).
+//!    joined if each has the other as its only neighbour and [offers the join](PairRules::offers_join), and if the
+//!    anchors [agree well enough](PairRules::may_overlap) where they overlap.
 //! 7. **Extend again** each end that is still open, now also with the reads that the anchors behind it have recruited
 //!    in that direction, and do step 6 again from the beginning, with all anchors. The anchors behind an end are the
 //!    first [`MOST_ANCHORS_BEHIND`] of its chain, as far as their ends lie less than the longest insert from it.
 //!    This extension may cross a dip in the coverage, so an end that ran out of reads is extended again even if it has
-//!    no anchor behind it. The step is repeated [while it joins many ends](is_worth_extending_again), at most
-//!    [`MOST_LATER_EXTENSIONS`] times in all.
+//!    no anchor behind it, and any other end only if it has one. The new extension
+//!    [replaces](consensus::Stop::replaces) the old one unless it runs out of reads sooner. The step is done once, and
+//!    repeated [while it joins many ends](is_worth_extending_again), at most [`MOST_LATER_EXTENSIONS`] times in all.
 //! 8. **Close loops.** Chains are joined through a repeat of two copies, if one of them [leads back to it](loops).
 //! 9. **Spell** each chain of joined anchors, with the sequence of each connection between them and the uncontested
 //!    part of the extension at each open end, less its [doubtful bases](PairRules::doubtful_bases). A chain is spelt
 //!    from its lesser open end, and a circle from the first end of its least anchor. See
-//!    [`PairRules::is_written_alone`] for the unitigs that are in no chain, and [`PairRules::is_alternate`] for those
-//!    that were set aside as the other allele.
+//!    [`PairRules::is_written_alone`] for the unitigs that are joined to nothing, and [`PairRules::is_alternate`] for
+//!    those that were set aside as the other allele. No contig is written that is shorter than
+//!    [`PairRules::min_contig_len`], and each gets the [mean count of its unitigs](PairRules::total_count).
 //! 10. **Scaffold.** Once the contigs are sorted, the pairs that span the gaps between them order them into
-//!     [`scaffolds`]. [`mate_pairs`] take part only in this step.
+//!     [`scaffolds`]. Libraries of [`mate_pairs`] take part in none of the steps before.
 //!
-//! If the contigs show that mate pairs are among the ordinary pairs, steps 3 to 9 are done again [without those](distant).
+//! If the contigs of step 9 show that mate pairs are among the ordinary pairs, the work begins again at step 3, once,
+//! [without those](distant).
 //!
 //! Unitigs are named by their ids. Each has two [ends](crate::UnitigEnd), of which the first comes before the
 //! last. All arithmetic is in integers, and every tie is settled by ids or by sequence, so the result does not depend on

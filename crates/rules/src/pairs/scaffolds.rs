@@ -1,7 +1,7 @@
 //! The rules by which pairs order contigs into scaffolds, where the sequence between them could not be spelt.
 //!
-//! 1. A pair whose mates lie in two anchors gives two [`Reach`]es. If both anchors lie near the ends of two contigs, and
-//!    the mates point out of those ends, the pair is a [`Span`].
+//! 1. A pair whose mates lie in two anchors gives two [`Reach`]es. If both anchors lie near the ends of two contigs that
+//!    [may be joined](ScaffoldRules::is_joinable), and the mates point out of those ends, the pair is a [`Span`].
 //!    [Mate pairs](super::mate_pairs) are placed in the contigs themselves, and give spans too.
 //! 2. Each end of a contig is [judged](ScaffoldRules::judge) by its spans. Two ends are joined if each chooses the other.
 //! 3. Each chain of joined contigs is a scaffold. It is spelt from its lesser open end, and a circle is cut before the
