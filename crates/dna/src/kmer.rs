@@ -2,7 +2,7 @@
 
 use std::cmp::Ordering;
 
-use crate::{LETTERS, base_of};
+use crate::letters::{LETTERS, base_of};
 
 /// A k-mer or a (k-1)-mer. Base `i` is in bits `2i` and `2i + 1`, counting from the first word. Unused bits are zero.
 ///

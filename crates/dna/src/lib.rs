@@ -9,6 +9,7 @@
 
 mod instructions;
 mod kmer;
+mod letters;
 mod prefetch;
 mod spectrum;
 
@@ -16,31 +17,9 @@ use std::ops::Range;
 
 pub use instructions::Instructions;
 pub use kmer::{Kmer, mix, reverse_complement_word};
+pub use letters::{LETTERS, base_of, spell_word};
 pub use prefetch::prefetch;
 pub use spectrum::Spectrum;
-
-/// The letter of each base.
-pub const LETTERS: [u8; 4] = *b"ACGT";
-
-/// The base that an upper-case or lower-case letter stands for, or `None` if the letter is not one of ACGT.
-pub fn base_of(letter: u8) -> Option<u8> {
-    LETTERS.iter().position(|&known| known == letter.to_ascii_uppercase()).map(|base| base as u8)
-}
-
-/// The letters of the 32 bases in a word, in groups of four.
-#[inline]
-pub fn spell_word(word: u64) -> [[u8; 4]; 8] {
-    const LETTERS_OF_BYTE: [[u8; 4]; 256] = {
-        let mut table = [[0; 4]; 256];
-        let mut at = 0;
-        while at < 4 * 256 {
-            table[at / 4][at % 4] = LETTERS[(at / 4) >> (at % 4 * 2) & 3];
-            at += 1;
-        }
-        table
-    };
-    word.to_le_bytes().map(|byte| LETTERS_OF_BYTE[usize::from(byte)])
-}
 
 /// The stretches of ACGT in one packed sequence. A batch of reads is split into these at the ends of reads and at any
 /// other letter, so that no k-mer spans either.

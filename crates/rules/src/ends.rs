@@ -1,5 +1,7 @@
 //! The names of unitigs and of their ends.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 /// The position of a unitig in the canonical order of its graph, from 0 and without gaps. It depends only on the
@@ -51,6 +53,24 @@ impl UnitigEnd {
     #[inline]
     pub fn number(self) -> u64 {
         self.0
+    }
+
+    /// The numbers of the ends of some consecutive unitigs.
+    #[inline]
+    pub fn numbers(unitigs: Range<UnitigId>) -> Range<u64> {
+        2 * unitigs.start..2 * unitigs.end
+    }
+
+    /// The end's place among those of the unitigs from `first` on.
+    #[inline]
+    pub fn place_from(self, first: UnitigId) -> usize {
+        (self.0 - 2 * first) as usize
+    }
+
+    /// The end that has this [place](Self::place_from).
+    #[inline]
+    pub fn at_place(first: UnitigId, place: usize) -> Self {
+        Self(2 * first + place as u64)
     }
 
     /// The end that has this [`number`](Self::number).

@@ -90,7 +90,9 @@ mod ends;
 pub mod evaluation;
 pub mod format;
 mod no_contigs;
+mod options;
 pub mod pairs;
+mod peak;
 mod profile;
 mod rescue;
 mod sample;
@@ -99,62 +101,22 @@ pub mod table;
 mod thresholds;
 pub mod trim;
 
-use std::borrow::Cow;
-
-use serde::{Deserialize, Serialize};
 use thresh_dna::Kmer;
 
 pub use crate::clean::{Artifact, CLEANING_PASSES, Coverage, EndKind};
 pub use crate::ends::{UnitigEnd, UnitigId};
 pub use crate::no_contigs::NoContigs;
-pub use crate::pairs::Haplotypes;
-pub use crate::profile::{Contaminant, GenomeProfile, TwoCopies, VARIANT_K, VariantPairs};
+pub use crate::options::{Haplotypes, Options};
+pub use crate::peak::{LEAST_MIN_COUNT, SpectrumPeak};
+pub use crate::profile::{Contaminant, GenomeProfile, ReadFacts, TwoCopies, VARIANT_K, VariantPairs};
 pub use crate::rescue::{JunctionCounts, RESCUE_STEPS, RescueStep};
 pub use crate::sample::{CENTRE_LENGTH, MOST_CENTRE_OCCURRENCES, Sampling};
-pub use crate::series::{ReadFacts, RoundSpec, Series};
-pub use crate::thresholds::{LEAST_MIN_COUNT, Rules, SpectrumPeak};
+pub use crate::series::Series;
+pub use crate::thresholds::{RoundSpec, Rules};
 
 /// Shorter sequences are not looked for in longer contigs, because that would take an index of nearly every k-mer. At the
 /// default least length of a contig there are none.
 pub const LEAST_HELD_KMERS: usize = 64;
-
-/// Everything that the result depends on, besides the reads.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Options {
-    /// The k of each round, in ascending order. If the list is empty, they are chosen from the reads.
-    pub ks: Vec<usize>,
-    /// The least count of a solid k-mer. `None` means that it is chosen from the spectrum.
-    pub min_count: Option<u64>,
-    /// Whether to write every maximal unitig, with no cleaning and no length filter.
-    pub unitigs: bool,
-    /// The least length of a contig that is written, unless `unitigs` is set.
-    pub min_contig_len: usize,
-    /// Whether to write `graph.gfa` as well.
-    pub gfa: bool,
-    /// Whether adapters, low-quality tails and poly-G tails are [trimmed](trim) from the reads before all else.
-    pub trim: bool,
-    /// What is done with the alleles of a heterozygous sample. It needs pairs.
-    pub haplotypes: Haplotypes,
-    /// The bases in one haplotype of the genome, if the user knows them. This decides which peak is that of one copy.
-    pub genome_size: Option<u64>,
-    /// What the names of the contigs begin with, unless `unitigs` is set.
-    pub prefix: Cow<'static, str>,
-}
-
-impl Options {
-    /// The options of a command that gives none.
-    pub const DEFAULT: Self = Self {
-        ks: Vec::new(),
-        min_count: None,
-        unitigs: false,
-        min_contig_len: 200,
-        gfa: false,
-        trim: true,
-        haplotypes: Haplotypes::Auto,
-        genome_size: None,
-        prefix: Cow::Borrowed("ctg"),
-    };
-}
 
 /// The key by which k-mers are compared to choose the strand and the order of sequences. The two strands of a k-mer
 /// have different keys.

@@ -11,8 +11,7 @@
 use serde::{Deserialize, Serialize};
 use thresh_dna::Spectrum;
 
-use crate::thresholds::SpectrumPeak;
-use crate::{GenomeProfile, Haplotypes, Options, VariantPairs};
+use crate::{GenomeProfile, Haplotypes, Options, ReadFacts, RoundSpec, SpectrumPeak};
 
 const LEAST_K: usize = 15;
 const GREATEST_FIRST_K: usize = 63;
@@ -38,42 +37,6 @@ const LAST_COVERAGE_TENTHS: u64 = 40;
 const LEAST_SHARED_KMERS: f64 = 1.0 / 3.0;
 /// A round that raises k by less than this gains too little to be worth its time.
 const LEAST_RISE: usize = 12;
-
-/// What is known of the reads before their k-mers are counted.
-pub struct ReadFacts<'a> {
-    /// The number of reads.
-    pub reads: u64,
-    /// The number of pairs among them. Each is two reads.
-    pub pairs: u64,
-    /// The exact number of k-mer occurrences in the reads, at a given k.
-    pub occurrences: &'a dyn Fn(usize) -> u64,
-    /// The spectrum of the [sampled](crate::Sampling) k-mers, at a given k. Its counts are exact, so it has the shape of
-    /// the whole spectrum, with fewer k-mers. It may be called only if [`Options::needs_sample`].
-    pub sampled_spectrum: &'a dyn Fn(usize) -> Spectrum,
-    /// The sampled k-mers that differ in one base.
-    pub variant_pairs: Option<&'a VariantPairs>,
-}
-
-/// What is decided about a round before it begins.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RoundSpec {
-    /// The length of its k-mers.
-    pub k: usize,
-    /// The least count of a solid k-mer. It is `None` only for unitigs without a given threshold, which then follows
-    /// from the spectrum of all k-mers.
-    pub min_count: Option<u64>,
-    /// The genome's peak, if a contaminant or reads that were given twice would hide it in the spectrum of all k-mers.
-    pub peak: Option<SpectrumPeak>,
-    /// The mean count, in tenths, that the [`GenomeProfile`] gives a k-mer of one copy.
-    pub copy_tenths: Option<u64>,
-}
-
-impl RoundSpec {
-    /// A round of which nothing is decided but what the options say.
-    pub fn given(options: &Options, k: usize) -> Self {
-        Self { k, min_count: options.min_count, peak: None, copy_tenths: None }
-    }
-}
 
 /// The rounds of an assembly, in order, and the profile from which they follow.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

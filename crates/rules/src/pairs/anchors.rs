@@ -3,9 +3,9 @@
 use serde::{Deserialize, Serialize};
 use thresh_dna::Spectrum;
 
+use super::PairRules;
 use super::gc_bias::GcSurvey;
-use super::{Haplotypes, PairRules};
-use crate::{Coverage, Options, UnitigEnd, UnitigId};
+use crate::{Coverage, Haplotypes, Options, UnitigEnd, UnitigId};
 
 /// A shorter unitig recruits too few reads to be extended, and its depth says little about its number of copies.
 pub(super) const LEAST_ANCHOR_KMERS: u64 = 20;

@@ -6,6 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::consensus::Stop;
+use super::paths::LONGEST_SMALL_INDEL;
 use super::{Depth, Hit, PairRules};
 use crate::{Coverage, UnitigEnd, UnitigId};
 
@@ -30,8 +31,6 @@ const LONGEST_BRIDGE_KMERS: u64 = 1000;
 const MOST_KMERS_TOLD: i32 = 1500;
 /// A neighbour is faint if both the anchor and another neighbour have more than this many times its depth.
 const FAINT_RATIO: i64 = 3;
-/// The most bases in a difference between two alleles that can be told from a misplaced hit.
-pub(super) const LONGEST_SMALL_INDEL: i32 = 50;
 /// The least odds of one copy, in tenths, at which an anchor may have its neighbour at any two distances.
 const LEAST_ODDS_OF_LARGE_INDEL: i64 = 100;
 /// The least odds of one copy, in tenths, at which a short anchor is joined by its own extension alone.

@@ -55,7 +55,9 @@ pub fn joins_through_repeat(approaches: &[Approach], len: usize) -> Option<[[usi
     };
     // A deep loop is passed more than once.
     let is_passed_once = !approaches[first].is_deep && !approaches[last].is_deep;
-    let joins = [[first, last ^ 1], [first ^ 1, last]];
+    // Each end of the loop is joined to the approach on the far side that is not its own.
+    let other_on_same_side = |approach: usize| approach ^ 1;
+    let joins = [[first, other_on_same_side(last)], [other_on_same_side(first), last]];
     let overlap = |join: [usize; 2]| join.iter().map(|&at| (-approaches[at].gap).max(0) as usize).sum::<usize>();
     (is_passed_once && joins.into_iter().all(|join| overlap(join) <= len)).then_some(joins)
 }

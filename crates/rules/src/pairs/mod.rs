@@ -64,6 +64,7 @@ mod library;
 pub mod loops;
 pub mod mate_pairs;
 mod paths;
+mod placement;
 mod recruit;
 pub mod scaffolds;
 mod written;
@@ -78,25 +79,9 @@ pub use self::index::{FINGERPRINT_BITS, MIDDLE_BASES, fingerprint, is_indexed, m
 pub use self::library::{
     InsertSample, LONGEST_INSERT, Library, Orientation, Unusable, lanes_of_mate_pairs, warning_of_lanes,
 };
-pub use self::paths::{
-    Hit, MOST_ANCHORS_BEHIND, MOST_HITS, MOST_LATER_EXTENSIONS, PROBE_SPACING, is_worth_extending_again,
-};
-pub use self::recruit::{
-    LONGEST_READ, Placement, Recruit, SEARCHED_KMERS, SIGNATURE_BASES, Signature, needs_last_kmer,
-};
-
-/// What to do with the two alleles of a heterozygous site.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Haplotypes {
-    /// Collapse them wherever the graph shows the sample to be heterozygous.
-    #[default]
-    Auto,
-    /// Write one of them, and carry the contig on through the site.
-    Collapse,
-    /// Write both, as if they were copies of a repeat.
-    Keep,
-}
+pub use self::paths::{Hit, MOST_ANCHORS_BEHIND, MOST_LATER_EXTENSIONS, PROBE_SPACING, is_worth_extending_again};
+pub use self::placement::{LONGEST_READ, Placement, SEARCHED_KMERS, needs_last_kmer};
+pub use self::recruit::{Recruit, SIGNATURE_BASES, Signature};
 
 /// The thresholds by which pairs are used on one graph. They come from [`DepthSurvey::rules`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,12 +3,11 @@
 use serde::{Deserialize, Serialize};
 
 use super::anchors::LEAST_ANCHOR_KMERS;
-use super::connections::LONGEST_SMALL_INDEL;
 use super::{PairRules, Position};
 use crate::UnitigEnd;
 
 /// The most hits in a path.
-pub const MOST_HITS: usize = 64;
+const MOST_HITS: usize = 64;
 /// A [probe](PairRules::probes) starts at most so many bases after the one before, if an indexed k-mer does.
 pub const PROBE_SPACING: usize = LEAST_ANCHOR_KMERS as usize;
 /// The most anchors behind an open end that give it their reads when it is extended again.
@@ -26,6 +25,8 @@ pub fn is_worth_extending_again(open_before: u64, open_now: u64) -> bool {
     8 * open_now < 7 * open_before
 }
 
+/// The most bases in a difference between two alleles that can be told from a misplaced hit.
+pub(super) const LONGEST_SMALL_INDEL: i32 = 50;
 /// An extension that has the other allele of a site lacks the anchor's k-mers over that site. Where alleles are expected,
 /// it runs through a long anchor if this percentage of its probes there are found. An anchor of fewer than 2k k-mers is
 /// seldom a merged bubble, and must be found whole, because a part of it may well be another copy's.

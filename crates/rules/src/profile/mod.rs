@@ -28,7 +28,7 @@ use self::mixture::Mixture;
 use self::peaks::{Foreign, Window, halved, peaks, share_given_twice};
 use self::variants::{EvenPairs, VARIANT_POSITIONS};
 pub use self::variants::{VARIANT_K, VariantPairs};
-use crate::{ReadFacts, SpectrumPeak};
+use crate::SpectrumPeak;
 
 /// If the reads are too short or too thin for a peak at [`VARIANT_K`], it is looked for at this k.
 const SMALLER_K: usize = 21;
@@ -43,6 +43,21 @@ const LEAST_PAIRED_SHARE: f64 = 0.003;
 const SIZE_TOLERANCE: Range<f64> = 0.75..1.6;
 /// Only so many peaks are compared with a given size.
 const MOST_PEAKS: usize = 3;
+
+/// What is known of the reads before their k-mers are counted.
+pub struct ReadFacts<'a> {
+    /// The number of reads.
+    pub reads: u64,
+    /// The number of pairs among them. Each is two reads.
+    pub pairs: u64,
+    /// The exact number of k-mer occurrences in the reads, at a given k.
+    pub occurrences: &'a dyn Fn(usize) -> u64,
+    /// The spectrum of the [sampled](crate::Sampling) k-mers, at a given k. Its counts are exact, so it has the shape of
+    /// the whole spectrum, with fewer k-mers. It may be called only if [`crate::Options::needs_sample`].
+    pub sampled_spectrum: &'a dyn Fn(usize) -> Spectrum,
+    /// The sampled k-mers that differ in one base.
+    pub variant_pairs: Option<&'a VariantPairs>,
+}
 
 /// What the k-mers say of the genome and the reads.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -6,7 +6,7 @@ use std::ops::Range;
 use thresh_dna::Spectrum;
 
 use super::variants::VariantPairs;
-use crate::thresholds::first_valley;
+use crate::peak::first_valley;
 
 /// Depth beyond this does not make a peak weigh more. Otherwise an organelle could outweigh the nucleus.
 const AMPLE_COUNT: u64 = 48;

@@ -1,0 +1,56 @@
+//! The options on which the result depends.
+
+use std::borrow::Cow;
+
+use serde::{Deserialize, Serialize};
+
+/// Everything that the result depends on, besides the reads.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Options {
+    /// The k of each round, in ascending order. If the list is empty, they are chosen from the reads.
+    pub ks: Vec<usize>,
+    /// The least count of a solid k-mer. `None` means that it is chosen from the spectrum.
+    pub min_count: Option<u64>,
+    /// Whether to write every maximal unitig, with no cleaning and no length filter.
+    pub unitigs: bool,
+    /// The least length of a contig that is written, unless `unitigs` is set.
+    pub min_contig_len: usize,
+    /// Whether to write `graph.gfa` as well.
+    pub gfa: bool,
+    /// Whether adapters, low-quality tails and poly-G tails are [trimmed](crate::trim) from the reads before all else.
+    pub trim: bool,
+    /// What is done with the alleles of a heterozygous sample. It needs pairs.
+    pub haplotypes: Haplotypes,
+    /// The bases in one haplotype of the genome, if the user knows them. This decides which peak is that of one copy.
+    pub genome_size: Option<u64>,
+    /// What the names of the contigs begin with, unless `unitigs` is set.
+    pub prefix: Cow<'static, str>,
+}
+
+impl Options {
+    /// The options of a command that gives none.
+    pub const DEFAULT: Self = Self {
+        ks: Vec::new(),
+        min_count: None,
+        unitigs: false,
+        min_contig_len: 200,
+        gfa: false,
+        trim: true,
+        haplotypes: Haplotypes::Auto,
+        genome_size: None,
+        prefix: Cow::Borrowed("ctg"),
+    };
+}
+
+/// What to do with the two alleles of a heterozygous site.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Haplotypes {
+    /// Collapse them wherever the graph shows the sample to be heterozygous.
+    #[default]
+    Auto,
+    /// Write one of them, and carry the contig on through the site.
+    Collapse,
+    /// Write both, as if they were copies of a repeat.
+    Keep,
+}
