@@ -30,7 +30,7 @@ pub use estimate::Estimate;
 pub use evaluation::{Discrepancies, EVALUATION_FILES, EvaluatedAssembly, Evaluation, Figures, render_evaluation};
 pub use job::{Fault, Job, NodeLoad, PhaseTime};
 pub use measurements::{COMPLETENESS_K, ContigDepths, Measurements, SampledKmer};
-pub use run::*;
+pub use run::{MatePairs, Pairing, Round, Run};
 pub use trimming::Trimming;
 
 /// The names of the reports: for programs, for people, and for MultiQC.
@@ -38,17 +38,11 @@ pub const FILES: [&str; 3] = ["run.json", "report.html", "thresh_mqc.json"];
 
 /// The name and text of each report on the assembly in `out_dir`.
 pub fn render(out_dir: &Path, run: &Run, measurements: &Measurements) -> Vec<(&'static str, String)> {
-    let name = sample_name(out_dir);
+    let name = text::sample_name(out_dir);
     let texts = [
         serde_json::to_string_pretty(run).expect("a run is plain data"),
         page::page(&name, run, measurements),
         format!("{:#}", multiqc::table(&name, run)),
     ];
     FILES.into_iter().zip(texts.map(|text| text + "\n")).collect()
-}
-
-/// Returns the name under which the run appears in reports, which is that of its output folder.
-fn sample_name(out_dir: &Path) -> String {
-    let path = out_dir.canonicalize().unwrap_or_else(|_| out_dir.to_owned());
-    path.file_name().map_or("assembly".into(), |name| name.to_string_lossy().into_owned())
 }

@@ -1,5 +1,13 @@
 //! Formats numbers and names for people to read.
 
+use std::path::Path;
+
+/// Returns the name under which the run appears in reports, which is that of its output folder.
+pub fn sample_name(out_dir: &Path) -> String {
+    let path = out_dir.canonicalize().unwrap_or_else(|_| out_dir.to_owned());
+    path.file_name().map_or("assembly".into(), |name| name.to_string_lossy().into_owned())
+}
+
 /// Makes text safe as the content of an element or of a quoted attribute.
 pub fn escape(text: &str) -> String {
     text.replace('&', "&amp;").replace('<', "&lt;").replace('>', "&gt;").replace('"', "&quot;").replace('\'', "&#39;")

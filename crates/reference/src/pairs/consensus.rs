@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use thresh_rules::pairs::Library;
 use thresh_rules::pairs::consensus::{Call, Caller, MOST_MISMATCHES, MOST_READS, SEED, Stop, is_periodic, may_place};
+use thresh_rules::pairs::{Hit, Library};
 
-use super::pack;
+use super::bases::pack;
 
 /// A read on the strand that runs out through the end.
 pub(super) struct Read {
@@ -21,6 +21,13 @@ pub(super) struct Extension {
     /// The number of bases before the first that is unconfirmed, or on which several reads disagreed with the rest.
     pub uncontested: usize,
     pub stop: Stop,
+}
+
+/// The extension of one end, and the anchors that it runs through.
+#[derive(Default)]
+pub(super) struct Extended {
+    pub extension: Extension,
+    pub path: Vec<Hit>,
 }
 
 /// A read whose place is known.

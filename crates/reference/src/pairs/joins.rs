@@ -8,7 +8,9 @@ use thresh_rules::format::Visit;
 use thresh_rules::pairs::consensus::Consensus;
 use thresh_rules::pairs::{BothSides, Connection, Role, THREADING_ROUNDS, Verdict, is_worth_threading_again};
 
-use super::{Anchors, Extended, reverse_complement};
+use super::anchors::Anchors;
+use super::bases::reverse_complement;
+use super::consensus::Extended;
 use crate::contigs::Contig;
 
 pub(super) struct Layout {

@@ -3,8 +3,10 @@
 use thresh_rules::UnitigEnd;
 use thresh_rules::pairs::loops::{Approach, joins_through_repeat};
 
+use super::anchors::Anchors;
+use super::bases::reverse_complement;
+use super::consensus::Extended;
 use super::joins::{Join, Layout};
-use super::{Anchors, Extended, reverse_complement};
 
 pub(super) fn close_loops(layout: &mut Layout, anchors: &Anchors, ends: &[Extended]) {
     let approach = |open: usize| {

@@ -1,5 +1,7 @@
 //! Joins unitigs by the read pairs, step by step as [`thresh_rules::pairs`] describes it.
 
+mod anchors;
+mod bases;
 mod bubbles;
 mod consensus;
 mod joins;
@@ -11,15 +13,15 @@ mod scaffolds;
 use rayon::prelude::*;
 use thresh_dna::with_width;
 use thresh_reads::Batch;
+use thresh_rules::Options;
 use thresh_rules::pairs::consensus::{CONTEXT, Stop};
 use thresh_rules::pairs::scaffolds::ScaffoldRules;
 use thresh_rules::pairs::{
-    DepthSurvey, Hit, Library, MOST_ANCHORS_BEHIND, MOST_LATER_EXTENSIONS, PairRules, Unusable,
-    is_worth_extending_again,
+    DepthSurvey, Library, MOST_ANCHORS_BEHIND, MOST_LATER_EXTENSIONS, PairRules, Unusable, is_worth_extending_again,
 };
-use thresh_rules::{Coverage, Options};
 
-use self::consensus::Extension;
+use self::anchors::Anchors;
+use self::consensus::Extended;
 use self::joins::Layout;
 use self::recruit::{AnchorIndex, Recruited, has_indexed_kmer};
 use self::scaffolds::Scaffolded;
@@ -99,51 +101,6 @@ fn join<const W: usize>(
     Ok((scaffolds::add(sequences, &anchors.rules, Some(&library), reaches, reads), library))
 }
 
-/// The unitigs, as the rules for pairs see them. An end is given by its number.
-struct Anchors<'a> {
-    graph: &'a UnitigGraph,
-    rules: PairRules,
-    /// The coverage of each unitig, corrected for GC bias.
-    coverages: Vec<Coverage>,
-}
-
-impl Anchors<'_> {
-    fn ends(&self) -> impl IndexedParallelIterator<Item = usize> + use<> {
-        (0..2 * self.graph.unitigs.len()).into_par_iter()
-    }
-
-    fn coverage(&self, id: usize) -> Coverage {
-        self.coverages[id]
-    }
-
-    fn is_anchor(&self, id: usize) -> bool {
-        self.rules.is_anchor(self.coverage(id))
-    }
-
-    fn len(&self, id: usize) -> usize {
-        self.graph.unitigs[id].bases.len()
-    }
-
-    /// The bases of a unitig on the strand that runs out through `end`.
-    fn towards(&self, end: usize) -> Vec<u8> {
-        let bases = &self.graph.unitigs[end / 2].bases;
-        if end % 2 == 1 { bases.clone() } else { reverse_complement(bases) }
-    }
-
-    /// The last `len` of those bases, or all of them if there are fewer.
-    fn tail(&self, end: usize, len: usize) -> Vec<u8> {
-        let bases = self.towards(end);
-        bases[bases.len().saturating_sub(len)..].to_vec()
-    }
-}
-
-/// The extension of one end, and the anchors that it runs through.
-#[derive(Default)]
-struct Extended {
-    extension: Extension,
-    path: Vec<Hit>,
-}
-
 struct Extender<'a, const W: usize> {
     anchors: &'a Anchors<'a>,
     index: &'a AnchorIndex<'a, W>,
@@ -196,13 +153,4 @@ impl<const W: usize> Extender<'_, W> {
             }
         }
     }
-}
-
-fn reverse_complement(bases: &[u8]) -> Vec<u8> {
-    bases.iter().rev().map(|base| base ^ 3).collect()
-}
-
-/// Packs up to 32 bases into a word, with the first in the lowest bits.
-fn pack(bases: &[u8]) -> u64 {
-    bases.iter().rev().fold(0, |word, &base| word << 2 | u64::from(base))
 }

@@ -12,8 +12,9 @@ use thresh_rules::pairs::{
     Signature, fingerprint, is_indexed, middle_start, needs_last_kmer,
 };
 
+use super::anchors::Anchors;
+use super::bases::{pack, reverse_complement};
 use super::consensus::Read;
-use super::{Anchors, pack, reverse_complement};
 
 pub(super) struct AnchorIndex<'a, const W: usize> {
     anchors: &'a Anchors<'a>,

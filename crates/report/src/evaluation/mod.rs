@@ -1,18 +1,17 @@
 //! The record of an evaluation, in which one or two assemblies were compared with the reads.
 
 mod discrepancies;
+mod figures;
 mod meaning;
 mod page;
 
 use std::path::Path;
 
-use serde::{Deserialize, Serialize};
-use thresh_rules::evaluation::{Comparison, Copies, Support};
+use thresh_rules::evaluation::Comparison;
 
 pub use self::discrepancies::Discrepancies;
-use self::discrepancies::{most_copies, single_copy_depth};
-use crate::Job;
-use crate::text::{self, exact, plural};
+pub use self::figures::{EvaluatedAssembly, Evaluation, Figures};
+use crate::text::sample_name;
 
 /// The names of an evaluation's reports: for programs, and for people.
 pub const EVALUATION_FILES: [&str; 2] = ["run.json", "report.html"];
@@ -25,157 +24,7 @@ pub fn render_evaluation(
 ) -> Vec<(&'static str, String)> {
     let texts = [
         serde_json::to_string_pretty(evaluation).expect("an evaluation is plain data"),
-        page::page(&crate::sample_name(out_dir), evaluation, comparison),
+        page::page(&sample_name(out_dir), evaluation, comparison),
     ];
     EVALUATION_FILES.into_iter().zip(texts.map(|text| text + "\n")).collect()
-}
-
-/// The content of an evaluation's `run.json`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Evaluation {
-    /// The length of a k-mer.
-    pub k: usize,
-    /// The least count of a solid k-mer.
-    pub min_count: u64,
-    /// K-mer occurrences in the reads.
-    pub kmers_total: u64,
-    /// Distinct k-mers in the reads.
-    pub kmers_distinct: u64,
-    /// Those that are solid.
-    pub kmers_solid: u64,
-    /// The mean count of the k-mers that the genome has once in each haplotype, if the spectrum has a peak.
-    pub single_copy_depth: Option<f64>,
-    /// The occurrences of solid k-mers divided by that depth. Each copy of an organelle counts.
-    pub estimated_genome_size: Option<u64>,
-    /// Whether the genome could be a very heterozygous diploid or a polyploid, so that the assembly decided that depth.
-    pub ploidy_is_doubtful: bool,
-    /// The figures of all assemblies together.
-    #[serde(flatten)]
-    pub figures: Figures,
-    /// Each assembly, in the order in which they were given.
-    pub assemblies: Vec<EvaluatedAssembly>,
-    /// What the user should know about the input or the figures. A healthy evaluation has none.
-    pub warnings: Vec<String>,
-    /// How the job ran.
-    #[serde(flatten)]
-    pub job: Job,
-}
-
-/// One assembly of an evaluation.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct EvaluatedAssembly {
-    /// Its file.
-    pub path: String,
-    /// The sequences in it.
-    pub sequences: u64,
-    /// Their letters, N included.
-    pub bases: u64,
-    /// Its lines in `errors.bed`.
-    pub error_stretches: u64,
-    /// What the reads say of it.
-    #[serde(flatten)]
-    pub figures: Figures,
-}
-
-/// How accurate and complete some sequences are, with the exact counts from which that follows.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Figures {
-    /// The consensus quality on the Phred scale, if the sequences have any k-mer.
-    pub qv: Option<f64>,
-    /// The share of the solid k-mers that they have, if the reads have any.
-    pub kmer_completeness: Option<f64>,
-    /// The positions in them that have a k-mer.
-    pub assembly_kmers: u64,
-    /// Those whose k-mer is in no read.
-    pub unsupported_kmers: u64,
-    /// The distinct solid k-mers that they have.
-    pub solid_kmers_found: u64,
-    /// What they lack and have too often, if the single-copy depth is known.
-    pub estimated_kmers: Option<Discrepancies>,
-}
-
-impl Figures {
-    fn of(comparison: &Comparison, support: Support, depth: Option<f64>, copies_of: impl Fn(Copies) -> u8) -> Self {
-        let (solid_kmers_found, solid_kmers) =
-            (comparison.solid_kmers(|it| copies_of(it) > 0), comparison.solid_kmers(|_| true));
-        Self {
-            qv: support.qv(comparison.k),
-            kmer_completeness: (solid_kmers > 0).then(|| solid_kmers_found as f64 / solid_kmers as f64),
-            assembly_kmers: support.kmers,
-            unsupported_kmers: support.unsupported_kmers,
-            solid_kmers_found,
-            estimated_kmers: depth.map(|depth| Discrepancies::of(comparison, depth, copies_of)),
-        }
-    }
-
-    fn describe(&self) -> String {
-        format!(
-            "QV {} ({} of {} k-mers are in no read), k-mer completeness {}",
-            self.qv.map_or("unknown".into(), |qv| format!("{qv:.1}")),
-            exact(self.unsupported_kmers),
-            exact(self.assembly_kmers),
-            self.kmer_completeness.map_or("unknown".into(), |share| format!("{:.2}%", 100.0 * share)),
-        )
-    }
-}
-
-impl Evaluation {
-    /// Works out the figures of the assemblies in these files.
-    pub fn new(job: Job, assembly_paths: &[String], comparison: &Comparison, input_warnings: Vec<String>) -> Self {
-        assert_eq!(assembly_paths.len(), comparison.assemblies.len(), "each assembly has one file");
-        let (reads, mut support) = (comparison.copies.spectrum(|_| true), Support::default());
-        comparison.assemblies.iter().for_each(|totals| support += totals.support);
-        let (depth, ploidy_is_doubtful) = single_copy_depth(comparison).unzip();
-        let solid_occurrences: u64 = reads.rows_in(comparison.min_count..).map(|(count, kmers)| count * kmers).sum();
-        let assemblies = comparison.assemblies.iter().enumerate().map(|(index, totals)| EvaluatedAssembly {
-            path: assembly_paths[index].clone(),
-            sequences: totals.sequences,
-            bases: totals.bases,
-            error_stretches: totals.stretches,
-            figures: Figures::of(comparison, totals.support, depth, |copies| copies[index]),
-        });
-        let mut evaluation = Self {
-            k: comparison.k,
-            min_count: comparison.min_count,
-            kmers_total: reads.occurrences(),
-            kmers_distinct: reads.at_least(1),
-            kmers_solid: reads.at_least(comparison.min_count),
-            single_copy_depth: depth,
-            estimated_genome_size: depth.map(|depth| (solid_occurrences as f64 / depth) as u64),
-            ploidy_is_doubtful: ploidy_is_doubtful == Some(true),
-            figures: Figures::of(comparison, support, depth, most_copies),
-            assemblies: assemblies.collect(),
-            warnings: input_warnings,
-            job,
-        };
-        evaluation.warnings.extend(evaluation.doubts());
-        evaluation
-    }
-
-    /// The closing lines of the log. The warnings are not among them.
-    pub fn summary(&self) -> Vec<String> {
-        let reads = format!(
-            "reads: {}, with {} solid k-mers at k={} (min-count {})",
-            text::bases(self.job.bases as f64),
-            exact(self.kmers_solid),
-            self.k,
-            self.min_count,
-        );
-        let each = self.assemblies.iter().map(|EvaluatedAssembly { path, sequences, bases, figures, .. }| {
-            format!(
-                "{path}: {}, total {} bp, {}",
-                plural(*sequences as usize, "sequence"),
-                exact(*bases),
-                figures.describe()
-            )
-        });
-        let both = (self.assemblies.len() > 1).then(|| format!("both together: {}", self.figures.describe()));
-        [reads]
-            .into_iter()
-            .chain(each)
-            .chain(both)
-            .chain(self.figures.estimated_kmers.map(|it| it.describe()))
-            .chain([self.job.describe_resources()])
-            .collect()
-    }
 }
