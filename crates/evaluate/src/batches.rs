@@ -17,7 +17,8 @@ use thresh_pool::{Pool, SpillCell};
 use thresh_reads::{Batch, InputError, Labels, for_each_fasta_batch};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::Refusal;
+/// The reason why the assemblies cannot be evaluated, in words for the user.
+pub type Refusal = String;
 
 /// The most new letters in a batch. What is known of its k-mers then takes a few megabytes.
 pub(crate) const MOST_LETTERS: usize = 1 << 20;

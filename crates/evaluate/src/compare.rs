@@ -21,11 +21,14 @@ use crate::batches::{Batches, MOST_LETTERS};
 const BUCKET_KMERS: u64 = 20_000;
 /// What a task needs for each distinct k-mer besides two copies of it: its table, its copies and its count.
 const BYTES_PER_KMER: usize = 64;
-const RUN_KMERS_MAX: usize = 32;
-/// The fields of a run's first word: its number of k-mers, its partition, its position, and in the rest its batch.
-const KMERS_BITS: u32 = 6;
+/// The most k-mers in a run. Its [`Answer`] has a bit for each.
+const RUN_KMERS_MAX: usize = u32::BITS as usize;
+/// The fields of a run's first word, from the lowest bits up: its number of k-mers, its partition, its position and its batch.
+const KMERS_BITS: u32 = RUN_KMERS_MAX.ilog2() + 1;
 const PARTITION_BITS: u32 = 8;
+/// A batch has the letters that it repeats besides its new ones, so a position takes one bit more than those.
 const POSITION_BITS: u32 = MOST_LETTERS.ilog2() + 1;
+const BATCH_BITS: u32 = u64::BITS - POSITION_BITS - PARTITION_BITS - KMERS_BITS;
 
 /// What the reads say of one run.
 #[derive(serde::Serialize, serde::Deserialize)]
@@ -61,8 +64,10 @@ pub(crate) fn compare<const W: usize>(context: &Context, table: &CountedReads, b
             let positions = first.max(span.start as usize)..(span.end as usize + 1).saturating_sub(k);
             sent += positions.len() as u64;
             cut(stretches, positions, k, &mut locator, |place, positions| {
-                let run = NewRun { batch: batches.first + index, partition: place.partition, positions, stretches, k };
-                outbox.send(routes.bucket_of(place), &run)
+                let batch = batches.first + index;
+                outbox.send_written(routes.bucket_of(place), |out| {
+                    Run::write(batch, place.partition, stretches, positions, k, out)
+                })
             })?;
         }
         context.progress.advance();
@@ -140,32 +145,7 @@ fn cut<const W: usize>(
     run.map_or(Ok(()), |(place, start)| send(place, start..positions.end))
 }
 
-/// A run as it is sent.
-struct NewRun<'a> {
-    batch: usize,
-    partition: u32,
-    positions: Range<usize>,
-    stretches: Stretches<'a>,
-    k: usize,
-}
-
-impl Record<'_> for NewRun<'_> {
-    fn write(&self, out: &mut Vec<Word>) {
-        assert!(self.batch >> (64 - POSITION_BITS - PARTITION_BITS - KMERS_BITS) == 0, "a batch's number fits");
-        let place = (self.batch << POSITION_BITS | self.positions.start) << PARTITION_BITS | self.partition as usize;
-        ((place << KMERS_BITS | self.positions.len()) as u64).write(out);
-        for at in (self.positions.start..self.positions.end + self.k - 1).step_by(32) {
-            let bytes = self.stretches.packed[at / 4..].first_chunk().expect("the bases are followed by padding");
-            ((u128::from_le_bytes(*bytes) >> (at % 4 * 2)) as u64).write(out);
-        }
-    }
-
-    fn take(_: &mut &[Word]) -> Self {
-        unreachable!("the receiver reads a `Run`, which takes k")
-    }
-}
-
-/// A run as it has arrived.
+/// Consecutive k-mers of a batch that one partition owns. Reading one takes k, so it is no [`Record`].
 struct Run<'a> {
     batch: usize,
     position: u32,
@@ -174,6 +154,24 @@ struct Run<'a> {
 }
 
 impl<'a> Run<'a> {
+    /// Appends the run of the k-mers at some `positions` of a batch. Its last word may have further bases.
+    fn write(
+        batch: usize,
+        partition: u32,
+        stretches: Stretches,
+        positions: Range<usize>,
+        k: usize,
+        out: &mut Vec<Word>,
+    ) {
+        assert!(batch >> BATCH_BITS == 0 && partition >> PARTITION_BITS == 0, "a run's fields fit in one word");
+        let place = (batch << POSITION_BITS | positions.start) << PARTITION_BITS | partition as usize;
+        ((place << KMERS_BITS | positions.len()) as u64).write(out);
+        for at in (positions.start..positions.end + k - 1).step_by(32) {
+            let bytes = stretches.packed[at / 4..].first_chunk().expect("the bases are followed by padding");
+            ((u128::from_le_bytes(*bytes) >> (at % 4 * 2)) as u64).write(out);
+        }
+    }
+
     fn read_all(mut words: &'a [Word], k: usize) -> impl Iterator<Item = Self> {
         std::iter::from_fn(move || {
             let mut fields = (!words.is_empty()).then(|| u64::take(&mut words))?;

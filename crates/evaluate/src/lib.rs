@@ -22,13 +22,10 @@ use thresh_exchange::Result;
 use thresh_rules::evaluation::{Comparison, choose_k, choose_min_count};
 
 use crate::batches::Batches;
-pub use crate::batches::{FastaFile, save};
+pub use crate::batches::{FastaFile, Refusal, save};
 pub use crate::places::Places;
 
 const COMPARE: Phase = Phase::named("compare");
-
-/// The reason why the assemblies cannot be evaluated, in words for the user.
-pub type Refusal = String;
 
 /// Compares the assemblies that have been [saved](save) with the reads. `names` are what messages call them.
 pub fn evaluate(

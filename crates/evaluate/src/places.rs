@@ -41,6 +41,15 @@ struct Piece {
     is_cut: bool,
 }
 
+/// What all nodes are told of a batch.
+#[derive(Serialize, Deserialize)]
+struct LastPiece {
+    /// If so, it goes on with any sequence that the batch before has left unfinished.
+    is_only_piece: bool,
+    /// It has only its last stretch.
+    piece: Piece,
+}
+
 /// The pieces of a sequence so far, with the last stretch, which may yet grow.
 #[derive(Clone, Default)]
 struct Unfinished {
@@ -71,13 +80,13 @@ pub(crate) fn find(team: &Team, k: usize, batches: &Batches, answers: Inbox) -> 
         let all = SpillCell::new(postcard::to_stdvec(&pieces).expect("plain data can be encoded"), team.pool())?;
         let mut last = pieces.pop().expect("a batch has a piece");
         last.stretches = last.stretches.split_off(last.stretches.len().saturating_sub(1));
-        Ok((all, (pieces.is_empty(), last)))
+        Ok((all, LastPiece { is_only_piece: pieces.is_empty(), piece: last }))
     })?;
     let (pieces, ends): (Vec<_>, Vec<_>) = summarised.into_iter().unzip();
     let mut unfinished = Unfinished::default();
-    let at_starts = team.all_gather(ends)?.into_iter().flatten().map(|(is_only_piece, last)| {
+    let at_starts = team.all_gather(ends)?.into_iter().flatten().map(|LastPiece { is_only_piece, piece }| {
         let at_start = if is_only_piece { unfinished.clone() } else { std::mem::take(&mut unfinished) };
-        unfinished.add(&last, drop);
+        unfinished.add(&piece, drop);
         at_start
     });
     let at_starts: Vec<_> = at_starts.collect();

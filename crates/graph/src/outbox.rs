@@ -79,7 +79,13 @@ impl<'a> Outbox<'a> {
     /// Sends a record to a bucket.
     #[inline]
     pub fn send<'r>(&mut self, bucket_id: BucketId, record: &impl Record<'r>) -> Result<()> {
-        self.send_to(bucket_id / self.buckets_per_node, bucket_id % self.buckets_per_node, record)
+        self.send_written(bucket_id, |out| record.write(out))
+    }
+
+    /// Sends the words that `write` appends. This is for a record that cannot be read back without knowing more than it holds.
+    #[inline]
+    pub fn send_written(&mut self, bucket_id: BucketId, write: impl FnOnce(&mut Vec<Word>)) -> Result<()> {
+        self.send_to(bucket_id / self.buckets_per_node, bucket_id % self.buckets_per_node, write)
     }
 
     /// Sends a record to the bucket that the high bits of a uniformly distributed hash pick. The buckets of a slow node
@@ -87,19 +93,20 @@ impl<'a> Outbox<'a> {
     #[inline]
     pub fn send_by_hash<'r>(&mut self, hash: u64, record: &impl Record<'r>) -> Result<()> {
         let (rank, bucket) = self.shares.locate(hash, self.buckets_per_node);
-        self.send_to(rank as u32, bucket, record)
+        self.send_to(rank as u32, bucket, |out| record.write(out))
     }
 
     /// Sends a record to that one of a node's further buckets which a hash picks.
     #[inline]
     pub(crate) fn send_further<'r>(&mut self, rank: usize, hash: u64, record: &impl Record<'r>) -> Result<()> {
-        self.send_to(rank as u32, self.buckets_per_node + (hash % self.further_buckets as u64) as u32, record)
+        let bucket = self.buckets_per_node + (hash % self.further_buckets as u64) as u32;
+        self.send_to(rank as u32, bucket, |out| record.write(out))
     }
 
     #[inline]
-    fn send_to<'r>(&mut self, rank: u32, bucket: u32, record: &impl Record<'r>) -> Result<()> {
+    fn send_to(&mut self, rank: u32, bucket: u32, write: impl FnOnce(&mut Vec<Word>)) -> Result<()> {
         let start = self.words.len() as u32;
-        record.write(&mut self.words);
+        write(&mut self.words);
         let end = u32::try_from(self.words.len()).expect("a record is far smaller than 32 GiB");
         self.addresses.push(Address { rank, bucket, start, end });
         if self.words.len() >= BLOCK_WORDS { self.flush() } else { Ok(()) }

@@ -179,7 +179,7 @@ pub struct SequenceBuf {
 }
 
 impl SequenceBuf {
-    /// Packs bases that take a byte each.
+    /// Packs bases that take a byte each. Tests make their sequences this way.
     pub fn from_bases(bases: &[u8]) -> Self {
         let pack = |bases: &[u8]| bases.iter().rev().fold(0, |word, &base| word << 2 | u64::from(base)).to_le_bytes();
         Self { words: bases.chunks(32).map(pack).collect(), len: bases.len() }
