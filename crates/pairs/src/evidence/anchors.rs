@@ -80,7 +80,7 @@ impl AnchorBucket {
     /// The place of an end among those.
     #[inline]
     pub(super) fn place(&self, end: UnitigEnd) -> usize {
-        (end.number() - 2 * self.first_id) as usize
+        end.place_from(self.first_id)
     }
 
     /// The place of the end that has recruited a read.
@@ -91,7 +91,7 @@ impl AnchorBucket {
 
     /// The end that has this place.
     pub(super) fn end_at(&self, place: usize) -> UnitigEnd {
-        UnitigEnd::from_number(2 * self.first_id + place as u64)
+        UnitigEnd::at_place(self.first_id, place)
     }
 
     fn unitig(&self, id: UnitigId) -> &Extended {

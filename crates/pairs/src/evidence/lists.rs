@@ -40,6 +40,7 @@ impl<'a> Sent<'a> {
 
     pub fn new(end: UnitigEnd, connection: Connection, rounds: Rounds, between: Option<&'a [Word]>) -> Self {
         let Connection { neighbour, is_inexact, is_bridge, offset, source, gap, depth, kmers } = connection;
+        // With its sign bit flipped, a distance sorts as an unsigned number.
         let short =
             |distance| u64::from(i16::try_from(distance).expect("it lies within an extension") as u16 ^ 1 << 15);
         let flags = u64::from(is_inexact) << 17 | u64::from(is_bridge) << 16;
@@ -124,8 +125,8 @@ impl<'a> Record<'a> for Sent<'a> {
 
 /// The connections of one bucket.
 pub(crate) struct Connections {
-    /// The number of its first end.
-    first_end: u64,
+    /// The id of its first unitig.
+    first_id: UnitigId,
     /// A word for each end that gives the [`range`] of its list, followed by the lists and by some that have been replaced.
     words: SpillCell<Vec<Word>>,
     /// For each end, the rounds for which it is stale.
@@ -151,13 +152,13 @@ impl Connections {
     pub(super) fn new(team: &Team, ids: Range<UnitigId>) -> Result<Self> {
         let ends = 2 * (ids.end - ids.start) as usize;
         let (words, stale) = (SpillCell::new(Vec::new(), team.pool())?, SpillCell::new(vec![0; ends], team.pool())?);
-        Ok(Self { first_end: 2 * ids.start, words, stale, ends })
+        Ok(Self { first_id: ids.start, words, stale, ends })
     }
 
     /// Takes in the changes that have arrived.
     pub(super) fn apply(&mut self, changes: &[Sent]) -> Result<()> {
-        let Self { first_end, words, stale, ends } = self;
-        let place_of = |change: &Sent| (change.end().number() - *first_end) as usize;
+        let Self { first_id, words, stale, ends } = self;
+        let place_of = |change: &Sent| change.end().place_from(*first_id);
         // Plain numbers are sorted several times as fast as the changes would be, and an end has few changes.
         assert!(u32::try_from(changes.len()).is_ok(), "a bucket has far fewer than 2^32 connections");
         let mut order = Vec::from_iter((0..).zip(changes).map(|(at, change)| (place_of(change) as u64) << 32 | at));
@@ -200,7 +201,7 @@ impl Connections {
     fn take_marked(&mut self, mark: Rounds) -> Result<Vec<UnitigEnd>> {
         Ok(self.stale.update(|stale| {
             let places = places_where(stale, |rounds| rounds & mark != 0);
-            let ends = places.map(|place| UnitigEnd::from_number(self.first_end + place as u64)).collect();
+            let ends = places.map(|place| UnitigEnd::at_place(self.first_id, place)).collect();
             stale.iter_mut().for_each(|rounds| *rounds &= !mark);
             ends
         })?)
@@ -217,7 +218,7 @@ impl Connections {
             return Ok(());
         }
         let (words, mut found) = (self.words.read()?, InRound::default());
-        let list = |end: &UnitigEnd| words.get((end.number() - self.first_end) as usize).map_or(0..0, |&it| range(it));
+        let list = |end: &UnitigEnd| words.get(end.place_from(self.first_id)).map_or(0..0, |&it| range(it));
         let lists = Vec::from_iter(ends.iter().map(list));
         for (at, (&end, list)) in ends.iter().zip(&lists).enumerate() {
             if let Some(later) = lists.get(at + ENDS_AHEAD) {

@@ -60,7 +60,7 @@ impl Header {
     /// not repeated.
     #[inline(always)]
     pub fn pack(self, end: UnitigEnd, ids: &Range<UnitigId>, bits: &mut BitWriter) {
-        let first = ((end.number() - 2 * ids.start) << u16::BITS | u64::from(self.signature())) << 1;
+        let first = ((end.place_from(ids.start) as u64) << u16::BITS | u64::from(self.signature())) << 1;
         let (first_bits, len) = (end_bits(ids) + u16::BITS + 1, self.len() as u64);
         let Some(distance) = self.insert_start().map(|start| -start as u64) else {
             return bits.put(u128::from(first | len << first_bits), first_bits + LEN_BITS);
@@ -75,7 +75,7 @@ impl Header {
     pub fn unpack(ids: &Range<UnitigId>, bits: &mut BitReader) -> (UnitigEnd, Self) {
         let first = bits.take(end_bits(ids) + u16::BITS + 1);
         let (end, signature) =
-            (UnitigEnd::from_number(2 * ids.start + (first >> (u16::BITS + 1))), (first >> 1) as u16);
+            (UnitigEnd::at_place(ids.start, (first >> (u16::BITS + 1)) as usize), (first >> 1) as u16);
         if first & 1 == 0 {
             return (end, Self::new(end, signature, None, bits.take(LEN_BITS) as usize));
         }

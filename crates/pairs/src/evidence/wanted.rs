@@ -21,15 +21,16 @@ impl WantedEnds {
         graph: &UnitigGraph,
         of_bucket: impl Fn(usize) -> Result<Vec<UnitigEnd>> + Sync,
     ) -> Result<Self> {
-        let words = (2 * graph.ids().total()).div_ceil(ENDS_PER_WORD);
+        let words = UnitigEnd::numbers(0..graph.ids().total()).end.div_ceil(ENDS_PER_WORD);
         let layout = BucketLayout::with_buckets(team, 1).with_volume(team, words * team.size() as u64);
         let (_, inbox) = all_to_all(team, layout, graph.buckets(), |bucket, outbox| {
-            let (ends, ids) = (of_bucket(bucket)?, graph.ids().of_local_bucket(bucket));
+            let ends = of_bucket(bucket)?;
             if ends.is_empty() {
                 return Ok(());
             }
-            let first = 2 * ids.start / ENDS_PER_WORD;
-            let mut bits = vec![0; ((2 * ids.end).div_ceil(ENDS_PER_WORD) - first) as usize];
+            let numbers = UnitigEnd::numbers(graph.ids().of_local_bucket(bucket));
+            let first = numbers.start / ENDS_PER_WORD;
+            let mut bits = vec![0; (numbers.end.div_ceil(ENDS_PER_WORD) - first) as usize];
             ends.into_iter().for_each(|end| bits[word_of(end) - first as usize] |= bit_of(end));
             let bits: Vec<Word> = bits.into_iter().map(u64::to_le_bytes).collect();
             (0..team.size()).try_for_each(|rank| outbox.send(layout.bucket_id(rank, 0), &(first, &bits[..])))

@@ -21,8 +21,8 @@ pub(super) struct LayoutBucket {
     offers: Vec<(UnitigEnd, Join)>,
     /// The bytes that the bases of those take.
     between_bytes: usize,
-    /// The offers of other ends that these would accept, in order: the end here, the other, and their overlap.
-    offered: Vec<(UnitigEnd, UnitigEnd, usize)>,
+    /// The offers of other ends that these would accept, in order.
+    offered: Vec<OfferedJoin>,
     /// The round of threading in which each anchor is set aside.
     pub history: History,
 }
@@ -36,6 +36,16 @@ struct End {
     /// The position of its offer, if it makes one.
     offer: Option<u32>,
     is_joined: bool,
+}
+
+/// An offer to join, as one of its two ends sees it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct OfferedJoin {
+    /// The end in this bucket.
+    pub here: UnitigEnd,
+    pub other: UnitigEnd,
+    /// The number of bases that the two anchors share.
+    pub overlap: usize,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -67,12 +77,11 @@ impl LayoutBucket {
     }
 
     fn end(&self, end: UnitigEnd) -> End {
-        self.ends[(end.number() - 2 * self.first_id) as usize]
+        self.ends[end.place_from(self.first_id)]
     }
 
-    /// Replaces the offers that some `ends` have made. Both lists are in order. Gives the offers that have come or gone: the end
-    /// here, the other, and their overlap.
-    pub fn offer(&mut self, ends: &[UnitigEnd], new: Vec<(UnitigEnd, Join)>) -> Vec<(UnitigEnd, UnitigEnd, usize)> {
+    /// Replaces the offers that some `ends` have made. Both lists are in order. Gives the offers that have come or gone.
+    pub fn offer(&mut self, ends: &[UnitigEnd], new: Vec<(UnitigEnd, Join)>) -> Vec<OfferedJoin> {
         self.ends.iter_mut().for_each(|laid| laid.is_changed = false);
         let all = Vec::with_capacity(self.offers.len() + new.len());
         let mut earlier = std::mem::replace(&mut self.offers, all).into_iter().peekable();
@@ -80,11 +89,13 @@ impl LayoutBucket {
         for &end in ends {
             self.offers.extend(std::iter::from_fn(|| earlier.next_if(|it| it.0 < end)));
             let (before, now) = (earlier.next_if(|it| it.0 == end), new.next_if(|it| it.0 == end));
-            let laid = &mut self.ends[(end.number() - 2 * self.first_id) as usize];
+            let laid = &mut self.ends[end.place_from(self.first_id)];
             let next = |(_, join): &(_, Join)| (join.neighbour, join.gap);
             (laid.is_changed, laid.offer) =
                 (laid.is_joined && now.as_ref().map(next) != before.as_ref().map(next), None);
-            let told = [&before, &now].map(|it| it.as_ref().map(|(_, join)| (end, join.neighbour, join.overlap())));
+            let offered =
+                |(_, join): &(_, Join)| OfferedJoin { here: end, other: join.neighbour, overlap: join.overlap() };
+            let told = [&before, &now].map(|it| it.as_ref().map(offered));
             if told[0] != told[1] {
                 told.into_iter().for_each(|offer| changes.extend(offer));
             }
@@ -94,7 +105,7 @@ impl LayoutBucket {
         self.offers.shrink_to_fit();
         self.between_bytes = 0;
         for (at, (end, join)) in (0..).zip(&self.offers) {
-            self.ends[(end.number() - 2 * self.first_id) as usize].offer = Some(at);
+            self.ends[end.place_from(self.first_id)].offer = Some(at);
             self.between_bytes += join.gap.max(0) as usize / 4;
         }
         changes
@@ -102,14 +113,14 @@ impl LayoutBucket {
 
     /// Takes the acceptable offers of other ends that have come or gone, and joins the ends whose offers are mutual. The
     /// roles are those after so many rounds of threading.
-    pub fn settle(&mut self, rounds: usize, acceptable: Vec<(UnitigEnd, UnitigEnd, usize)>) {
+    pub fn settle(&mut self, rounds: usize, acceptable: Vec<OfferedJoin>) {
         self.offered = toggled(&self.offered, acceptable);
         let mut offered = self.offered.iter().peekable();
         for end in self.history.anchors().flat_map(UnitigEnd::both) {
-            let laid = &mut self.ends[(end.number() - 2 * self.first_id) as usize];
+            let laid = &mut self.ends[end.place_from(self.first_id)];
             let (neighbour, mut is_joined) = (laid.offer.map(|at| self.offers[at as usize].1.neighbour), false);
-            while let Some(&(_, from, _)) = offered.next_if(|it| it.0 == end) {
-                is_joined |= neighbour == Some(from);
+            while let Some(offer) = offered.next_if(|it| it.here == end) {
+                is_joined |= neighbour == Some(offer.other);
             }
             let role = self.history.role(end.unitig(), rounds);
             let is_changed = laid.is_changed || (role, is_joined) != (laid.role, laid.is_joined);
@@ -126,7 +137,7 @@ impl LayoutBucket {
     /// Their ends that are joined to nothing.
     pub fn open_ends(&self) -> impl Iterator<Item = UnitigEnd> {
         let places = places_where(&self.ends, |end| (end.role == Role::Anchor) & !end.is_joined);
-        places.map(|place| UnitigEnd::from_number(2 * self.first_id + place as u64))
+        places.map(|place| UnitigEnd::at_place(self.first_id, place))
     }
 
     pub fn role(&self, id: UnitigId) -> Role {
@@ -144,7 +155,7 @@ impl LayoutBucket {
 
     /// Joins an open end without an offer from the other. No further layout can follow.
     pub fn add_join(&mut self, end: UnitigEnd, join: Join) {
-        let laid = &mut self.ends[(end.number() - 2 * self.first_id) as usize];
+        let laid = &mut self.ends[end.place_from(self.first_id)];
         (laid.offer, laid.is_joined) = (Some(self.offers.len() as u32), true);
         self.offers.push((end, join));
     }

@@ -16,6 +16,27 @@ use crate::evidence::{AnchorBucket, ChangedSource, Notice, SourceState, places_w
 /// An end of an allele, and an end that sets it aside.
 pub(super) type Finding = (UnitigEnd, Origin);
 
+/// What a round of threading has done in some buckets.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct Census {
+    /// All anchors, whether they are set aside or not.
+    pub anchors: u64,
+    /// Those that are set aside in this round.
+    pub set_aside: u64,
+    /// The reasons to send connections again, such as anchors whose role may have changed since theirs were sent.
+    pub changes: u64,
+}
+
+impl Census {
+    pub fn merge(self, other: Self) -> Self {
+        Self {
+            anchors: self.anchors + other.anchors,
+            set_aside: self.set_aside + other.set_aside,
+            changes: self.changes + other.changes,
+        }
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 pub(super) struct History {
     first_id: UnitigId,
@@ -118,10 +139,9 @@ impl History {
         places_where(&self.unitigs, move |it| it.rounds() & so_far == 1 << round).map(|at| self.first_id + at as u64)
     }
 
-    /// The numbers of all anchors, of those that are set aside in this round, and of those whose role may have changed since
-    /// their connections were sent.
-    pub fn census(&self, round: usize) -> [u64; 3] {
-        [self.anchors, self.set_aside[round], self.touched.len() as u64]
+    /// Counts the anchors after a round.
+    pub fn census(&self, round: usize) -> Census {
+        Census { anchors: self.anchors, set_aside: self.set_aside[round], changes: self.touched.len() as u64 }
     }
 
     /// For each end of an allele, the least of the ends that have set it aside.

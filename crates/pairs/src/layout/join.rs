@@ -13,7 +13,8 @@ use thresh_pool::SpillCell;
 use thresh_rules::alternates::origins;
 use thresh_rules::pairs::{Connection, THREADING_ROUNDS, Verdict, is_worth_threading_again};
 
-use super::bucket::{Join, LayoutBucket};
+use super::bucket::{Join, LayoutBucket, OfferedJoin};
+use super::history::Census;
 use crate::evidence::{AnchorBucket, ChangedSource, Connections, Evidence, InRound, Notice};
 
 /// About the words that the connections of an anchor take when they are sent.
@@ -153,13 +154,13 @@ impl<'a> Layout<'a> {
                     let sources = connections.iter().map(|it| it.source.unitig()).filter(|&it| it != end.unitig());
                     due.extend(sources.map(|source| Notice { source, anchor: end.unitig(), round: round as u8 }));
                 })?;
-                let (notices, [all, set_aside, changed]) = (history.notify(round, due), history.census(round));
+                let (notices, census) = (history.notify(round, due), history.census(round));
                 total.went_in(notices.len());
-                Ok((list(team, &notices)?, [all, set_aside, changed + notices.len() as u64]))
+                Ok((list(team, &notices)?, Census { changes: census.changes + notices.len() as u64, ..census }))
             })?
         })?;
-        let add = |a: [u64; 3], b: [u64; 3]| std::array::from_fn(|at| a[at] + b[at]);
-        let [all, set_aside, changes] = team.all_reduce(listed.iter().map(|it| it.1).fold([0; 3], add), add)?;
+        let own = listed.iter().map(|&(_, census)| census).fold(Census::default(), Census::merge);
+        let Census { anchors, set_aside, changes } = team.all_reduce(own, Census::merge)?;
         let mut words = 0;
         if changes > 0 {
             let (_, inbox) =
@@ -178,7 +179,7 @@ impl<'a> Layout<'a> {
                 },
             )?;
         }
-        Ok((is_worth_threading_again(set_aside, all), words))
+        Ok((is_worth_threading_again(set_aside, anchors), words))
     }
 
     /// Lets the ends make their offers after so many rounds, and joins those that are mutual.
@@ -205,7 +206,7 @@ impl<'a> Layout<'a> {
                     offers.push((end, Join { neighbour, gap, between: found.bases(first) }));
                 }
             })?;
-            for (from, to, overlap) in layout.update(|layout| layout.offer(&ends, offers))? {
+            for OfferedJoin { here: from, other: to, overlap } in layout.update(|layout| layout.offer(&ends, offers))? {
                 let anchor = unitigs.get(from.unitig()).towards(from);
                 let overlap = anchor.part(anchor.len() - overlap..anchor.len());
                 setting.send(outbox, to.unitig(), &Offer { to, from, overlap: overlap.sequence() })?;
@@ -217,7 +218,8 @@ impl<'a> Layout<'a> {
             let agrees = |&Offer { to, overlap, .. }: &Offer| {
                 setting.rules.may_overlap(overlap.mismatches(unitigs.get(to.unitig()).towards(to.opposite())))
             };
-            let acceptable = offers.records().filter(agrees).map(|it| (it.to, it.from, it.overlap.len())).collect();
+            let offered = |Offer { to, from, overlap }| OfferedJoin { here: to, other: from, overlap: overlap.len() };
+            let acceptable = offers.records().filter(agrees).map(offered).collect();
             Ok(layout.update(|layout| layout.settle(rounds, acceptable))?)
         })?;
         Ok(())
