@@ -40,7 +40,7 @@ pub struct Discrepancies {
     pub duplicated: u64,
     /// Copies that the reads imply, of k-mers that have fewer.
     pub collapsed: u64,
-    /// Copies with [`ORGANELLE_DEPTH`] or more. They are left out of `collapsed`.
+    /// Copies with ten or more times the depth that they explain. They are left out of `collapsed`.
     pub organelle_like: u64,
 }
 
