@@ -16,8 +16,8 @@ use tokio::time::timeout;
 
 use crate::control::manifest::ManifestFile;
 use crate::control::progress::{Progress, Reporter};
-use crate::job::context::{EpochContext, NodeContext};
-use crate::job::{self, Cache};
+use crate::job::context::NodeContext;
+use crate::job::{self, Cache, EpochContext};
 use crate::platform::Network;
 use crate::protocol::Purpose;
 use crate::protocol::messages::{JobUpdate, State};

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use thresh_assembly::Course;
-use thresh_exchange::{Gauges, Inflow, Scheduler, Team};
+use thresh_exchange::{Gauges, Inflow, Interrupted, Scheduler, Team};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
@@ -189,6 +189,12 @@ impl Reporter {
 
     pub fn all_saved(&self) {
         self.update(|report| report.saved = true);
+    }
+
+    /// Ends the job. Gives what the program should return.
+    pub fn fail(&self, outcome: Outcome) -> Interrupted {
+        self.set_state(State::Reached(outcome));
+        Interrupted::Dissolved
     }
 
     /// A failure is final, and so is a breakage unless a failure follows.

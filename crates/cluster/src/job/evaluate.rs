@@ -5,93 +5,92 @@
 //! of that checkpoint, so a command that is started again reads the file again, and never judges an older version of it.
 
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use thresh_assembly::{Checkpoint, Context, Role, Tables};
 use thresh_evaluate::FastaFile;
 use thresh_exchange::Result;
 use thresh_reads::Input;
 
-use super::context::EpochContext;
+use super::context::Member;
 use super::ingest::Reads;
-use super::{PUBLISHING_STAGE, publish};
+use super::publish::Publisher;
 use crate::config::EvaluationSpec;
+use crate::control::progress::Reporter;
 use crate::protocol::job_state::Outcome;
 use crate::protocol::messages::State;
-use crate::source::hash_of;
 
-/// How often a paused team looks for the files again.
-const RETRY: Duration = Duration::from_millis(500);
-
-/// Evaluates the assemblies, and publishes the result. `key` is what this member remembers of their checkpoint.
-pub(super) fn run(
-    context: &EpochContext,
-    spec: &EvaluationSpec,
-    reads: &Reads,
-    stages: &Context,
-    tables: &Tables,
-    key: &mut Option<u64>,
-) -> Result<()> {
-    let saved = find_or_save(context, spec, stages, key)?;
-    let names: Vec<_> = spec.assemblies.iter().map(|path| path.display().to_string()).collect();
-    let (comparison, places) = thresh_evaluate::evaluate(stages, tables, &saved, &names)?
-        .map_err(|refusal| context.fail(Outcome::Refused(refusal)))?;
-    context.reporter.begin_stage(PUBLISHING_STAGE);
-    publish::publish_evaluation(context, reads, &names, &comparison, &places)
+pub(super) struct Evaluator<'a> {
+    pub member: &'a Member,
+    pub reporter: &'a Reporter,
+    pub spec: &'a EvaluationSpec,
 }
 
-fn find_or_save(
-    context: &EpochContext,
-    spec: &EvaluationSpec,
-    stages: &Context,
-    remembered: &mut Option<u64>,
-) -> Result<Checkpoint> {
-    let fresh = hash_of(&(context.config().incarnation, context.view.epoch));
-    let (earlier, fresh) = context.team.all_reduce((*remembered, fresh), |a, b| (a.0.max(b.0), a.1))?;
-    *remembered = earlier;
-    if let Some(found) = earlier.map_or(Ok(None), |key| stages.checkpoints.find(key, Role::Supplement))? {
-        return Ok(found);
+impl Evaluator<'_> {
+    /// Evaluates the assemblies, and publishes the result. `key` is what this member remembers of their checkpoint.
+    pub fn run(
+        &self,
+        publisher: &Publisher,
+        reads: &Reads,
+        stages: &Context,
+        tables: &Tables,
+        key: &mut Option<u64>,
+    ) -> Result<()> {
+        let saved = self.find_or_save(stages, key)?;
+        let names: Vec<_> = self.spec.assemblies.iter().map(|path| path.display().to_string()).collect();
+        let (comparison, places) = thresh_evaluate::evaluate(stages, tables, &saved, &names)?
+            .map_err(|refusal| self.reporter.fail(Outcome::Refused(refusal)))?;
+        publisher.publish_evaluation(reads, &names, &comparison, &places)
     }
-    let files = loop {
-        match assign_readers(context, &spec.assemblies)? {
-            Ok(files) => break files,
-            Err(shortfall) => context.reporter.set_state(State::Paused(shortfall)),
-        }
-        context.sleep(RETRY)?;
-    };
-    context.reporter.set_state(State::Working);
-    *remembered = Some(fresh);
-    thresh_evaluate::save(stages, fresh, &files, spec.batch_letters)?
-        .map_err(|refusal| context.fail(Outcome::Refused(refusal)))
-}
 
-/// Gives each file to the member that sees it and has the fewest. If no member sees some file, it says which.
-fn assign_readers(context: &EpochContext, assemblies: &[PathBuf]) -> Result<Result<Vec<FastaFile>, String>> {
-    let (team, mut files) = (&*context.team, Vec::new());
-    let mut loads = vec![0; team.size()];
-    for (assembly, path) in assemblies.iter().enumerate() {
-        let own = find_files(path);
-        let seen = own.as_ref().map(|(version, paths)| (*version, Vec::from_iter(paths.iter().map(Option::is_some))));
-        let seen: Vec<_> = (0..).zip(team.all_gather(seen)?).filter_map(|(rank, it)| Some((rank, it?))).collect();
-        let Some((first, (version, parts))) = seen.first() else {
-            return Ok(Err(format!("no node can read {}: bring back a host that has it", path.display())));
+    fn find_or_save(&self, stages: &Context, remembered: &mut Option<u64>) -> Result<Checkpoint> {
+        let (earlier, fresh) =
+            self.member.team.all_reduce((*remembered, self.member.unique_id), |a, b| (a.0.max(b.0), a.1))?;
+        *remembered = earlier;
+        if let Some(found) = earlier.map_or(Ok(None), |key| stages.checkpoints.find(key, Role::Supplement))? {
+            return Ok(found);
+        }
+        let files = loop {
+            match self.assign_readers()? {
+                Ok(files) => break files,
+                Err(shortfall) => self.reporter.set_state(State::Paused(shortfall)),
+            }
+            self.member.pause()?;
         };
-        if let Some((other, _)) = seen.iter().find(|(_, (other, _))| other != version) {
-            let [first, other] = [first, other].map(|&rank: &usize| &context.locations[rank].host);
-            let complaint = format!("{} differs on {first} and on {other}; remove the wrong one", path.display());
-            return Err(context.fail(Outcome::Refused(complaint)));
-        }
-        for part in 0..parts.len() {
-            let readers = seen.iter().filter(|(_, (_, sees))| sees[part]).map(|&(rank, _)| rank);
-            let Some(reader) = readers.min_by_key(|&rank| loads[rank]) else {
-                return Ok(Err(format!("no node has part {part} of {}: bring back its hosts", path.display())));
-            };
-            loads[reader] += 1;
-            let path = own.as_ref().filter(|_| reader == team.rank()).and_then(|(_, paths)| paths[part].clone());
-            files.push(FastaFile { assembly, path });
-        }
+        self.reporter.set_state(State::Working);
+        *remembered = Some(fresh);
+        thresh_evaluate::save(stages, fresh, &files, self.spec.batch_letters)?
+            .map_err(|refusal| self.reporter.fail(Outcome::Refused(refusal)))
     }
-    Ok(Ok(files))
+
+    /// Gives each file to the member that sees it and has the fewest. If no member sees some file, it says which.
+    fn assign_readers(&self) -> Result<Result<Vec<FastaFile>, String>> {
+        let (team, mut files) = (&*self.member.team, Vec::new());
+        let mut loads = vec![0; team.size()];
+        for (assembly, path) in self.spec.assemblies.iter().enumerate() {
+            let own = find_files(path);
+            let seen =
+                own.as_ref().map(|(version, paths)| (*version, Vec::from_iter(paths.iter().map(Option::is_some))));
+            let seen: Vec<_> = (0..).zip(team.all_gather(seen)?).filter_map(|(rank, it)| Some((rank, it?))).collect();
+            let Some((first, (version, parts))) = seen.first() else {
+                return Ok(Err(format!("no node can read {}: bring back a host that has it", path.display())));
+            };
+            if let Some((other, _)) = seen.iter().find(|(_, (other, _))| other != version) {
+                let [first, other] = [first, other].map(|&rank: &usize| &self.member.locations[rank].host);
+                let complaint = format!("{} differs on {first} and on {other}; remove the wrong one", path.display());
+                return Err(self.reporter.fail(Outcome::Refused(complaint)));
+            }
+            for part in 0..parts.len() {
+                let readers = seen.iter().filter(|(_, (_, sees))| sees[part]).map(|&(rank, _)| rank);
+                let Some(reader) = readers.min_by_key(|&rank| loads[rank]) else {
+                    return Ok(Err(format!("no node has part {part} of {}: bring back its hosts", path.display())));
+                };
+                loads[reader] += 1;
+                let path = own.as_ref().filter(|_| reader == team.rank()).and_then(|(_, paths)| paths[part].clone());
+                files.push(FastaFile { assembly, path });
+            }
+        }
+        Ok(Ok(files))
+    }
 }
 
 /// Gives a digest that tells versions of an assembly apart, and the path of each of its files that this host has.

@@ -24,8 +24,9 @@ use thresh_assembly::{Checkpoint, Checkpoints, Role};
 use thresh_exchange::{Post, Result, Sink};
 
 use self::file::{DESCRIPTION, Name, Record, Writer};
-use super::context::EpochContext;
+use super::context::Member;
 use crate::config::Location;
+use crate::platform::Disk;
 use crate::rpc::VERSION;
 use crate::source::hash_of;
 
@@ -48,7 +49,8 @@ struct Holding {
 
 /// The checkpoints as one node sees them in one epoch.
 pub(super) struct DiskCheckpoints<'a> {
-    context: &'a EpochContext,
+    member: &'a Member,
+    disk: &'a dyn Disk,
     /// The keys under which some node had a file when the epoch began.
     keys_on_disk: BTreeSet<u64>,
     /// The keys of the supplements, and of the checkpoints without parts, that this job has used in this epoch.
@@ -57,15 +59,15 @@ pub(super) struct DiskCheckpoints<'a> {
 
 impl<'a> DiskCheckpoints<'a> {
     /// The whole team must call this.
-    pub fn open(context: &'a EpochContext) -> Result<Self> {
-        let own: BTreeSet<u64> = Name::list(&*context.node.disk)?.iter().map(|name| name.key).collect();
-        let keys_on_disk = context.team.all_reduce(own, |a, b| &a | &b)?;
-        Ok(Self { context, keys_on_disk, in_use: Mutex::default() })
+    pub fn open(member: &'a Member, disk: &'a dyn Disk) -> Result<Self> {
+        let own: BTreeSet<u64> = Name::list(disk)?.iter().map(|name| name.key).collect();
+        let keys_on_disk = member.team.all_reduce(own, |a, b| &a | &b)?;
+        Ok(Self { member, disk, keys_on_disk, in_use: Mutex::default() })
     }
 
     /// Reads and checks all that this node has under a key, and gives it by version. Whatever cannot be read is left out.
     fn holdings(&self, key: u64) -> Result<BTreeMap<u64, Holding>> {
-        let (disk, mut holdings) = (&*self.context.node.disk, BTreeMap::<u64, Holding>::new());
+        let (disk, mut holdings) = (self.disk, BTreeMap::<u64, Holding>::new());
         for name in Name::list(disk)?.into_iter().filter(|name| name.key == key) {
             let Ok(file) = disk.open(&name.text()) else { continue };
             let (mut records, holding) = (file::records(&file), holdings.entry(name.version).or_default());
@@ -75,14 +77,14 @@ impl<'a> DiskCheckpoints<'a> {
             }
             let check =
                 |(number, record): (u64, Record)| Ok(record.read().is_ok().then_some((number as usize, record)));
-            holding.parts.extend(self.context.team.map(records, check)?.into_iter().flatten());
+            holding.parts.extend(self.member.team.map(records, check)?.into_iter().flatten());
         }
         Ok(holdings)
     }
 
     /// Gives each part of a version to one of its holders, and restores second copies. Gives `None` if a part is lost.
     fn take_up(&self, key: u64, version: u64, description: Description, own: Holding) -> Result<Option<Checkpoint>> {
-        let (team, locations) = (&*self.context.team, &self.context.locations);
+        let (team, locations) = (&*self.member.team, &self.member.locations);
         let mut holders = vec![Vec::new(); description.parts];
         if description.parts > 0 {
             for (rank, parts) in team.all_gather(own.parts.keys().copied().collect::<Vec<_>>())?.iter().enumerate() {
@@ -116,26 +118,21 @@ impl<'a> DiskCheckpoints<'a> {
     }
 
     fn create(&self, key: u64, version: u64, description: &Description, parts: usize) -> Result<Arc<Writer>> {
-        let name = Name { key, version, writer: self.writer_id() };
+        let name = Name { key, version, writer: self.member.unique_id };
         let description = postcard::to_stdvec(description).expect("plain data can be encoded");
-        Ok(Arc::new(Writer::create(&*self.context.node.disk, name, &description, parts)?))
-    }
-
-    /// Differs for every process and epoch.
-    fn writer_id(&self) -> u64 {
-        hash_of(&(self.context.config().incarnation, self.context.view.epoch))
+        Ok(Arc::new(Writer::create(self.disk, name, &description, parts)?))
     }
 
     /// Every node deals its parts to its partners in the same `turn`s, so each is sent as many as the others.
     fn send_copy(&self, post: &Post, turn: usize, part: usize, body: &[u8]) -> Result<()> {
-        let partners = &self.context.replicator.partners;
+        let partners = &self.member.partners;
         if partners.is_empty() { Ok(()) } else { post.send(partners[turn % partners.len()], part as u64, body) }
     }
 
     /// Deletes this node's files of the other versions of a checkpoint, and of all others that have one of some roles
     /// and are not in use.
     fn delete_others(&self, key: u64, version: u64, roles: &[Role]) -> Result<()> {
-        let (disk, in_use) = (&*self.context.node.disk, self.in_use.lock().clone());
+        let (disk, in_use) = (self.disk, self.in_use.lock().clone());
         for name in Name::list(disk)? {
             let is_needless = roles.contains(&role_of(name.key)) && !in_use.contains(&name.key);
             if (name.key, name.version) != (key, version) && (name.key == key || is_needless) {
@@ -155,7 +152,7 @@ impl Checkpoints for DiskCheckpoints<'_> {
         let mut holdings = self.holdings(key)?;
         let described = |(&version, holding): (&u64, &Holding)| Some((version, holding.description.clone()?));
         let own: BTreeMap<u64, Description> = holdings.iter().filter_map(described).collect();
-        let versions = self.context.team.all_reduce(own, |a, b| a.into_iter().chain(b).collect())?;
+        let versions = self.member.team.all_reduce(own, |a, b| a.into_iter().chain(b).collect())?;
         for (version, description) in versions {
             let own = holdings.remove(&version).unwrap_or_default();
             if let Some(found) = self.take_up(key, version, description, own)? {
@@ -179,8 +176,8 @@ impl Checkpoints for DiskCheckpoints<'_> {
         parts: usize,
         part: &(dyn Fn(usize) -> Result<Vec<u8>> + Sync),
     ) -> Result<Checkpoint> {
-        let (key, team) = (key_on_disk(key, role), &*self.context.team);
-        let writers = team.all_gather((parts, self.writer_id()))?;
+        let (key, team) = (key_on_disk(key, role), &*self.member.team);
+        let writers = team.all_gather((parts, self.member.unique_id))?;
         let parts_before = |rank: usize| writers[..rank].iter().map(|&(parts, _)| parts).sum::<usize>();
         let (version, first) = (hash_of(&writers), parts_before(team.rank()));
         let description = Description { parts: parts_before(team.size()), summary };
@@ -194,7 +191,7 @@ impl Checkpoints for DiskCheckpoints<'_> {
             })
         })?;
         if role == Role::Replacement {
-            self.context.barrier()?;
+            self.member.barrier()?;
             self.delete_others(key, version, &[Role::Replacement, Role::Supplement])?;
         } else {
             // A job saves its supplements in order, so those that it has not used by now are of no use to it.

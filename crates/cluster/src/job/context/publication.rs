@@ -9,8 +9,16 @@ pub(crate) struct Publication {
     pub epoch: u64,
     /// The number of files that make up the result. File 0 is `contigs.fa`, or the manifest of the parts.
     pub file_count: usize,
-    /// The files that this member may be able to see, each with its number.
-    pub files: Vec<(usize, PathBuf, FileVersion)>,
+    /// The files that this member may be able to see.
+    pub files: Vec<PublishedFile>,
+}
+
+#[derive(Clone)]
+pub(crate) struct PublishedFile {
+    /// Its place among the files of the result.
+    pub number: usize,
+    pub path: PathBuf,
+    pub version: FileVersion,
 }
 
 /// Tells a published file from one that has been changed or replaced since.

@@ -4,47 +4,39 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use parking_lot::Mutex;
 use thresh_assembly::TailCache;
 use thresh_exchange::{Interrupted, Result};
 use thresh_reads::{Batch, Input, InputError, Scratch};
 use thresh_slices::AccessPoints;
 
 use super::assign::ReadTask;
+use super::batch_writer::BatchWriter;
 use super::inventory::BatchInventory;
 use super::read_failures::ReadFailures;
-use crate::job::batch_writer::BatchWriter;
-use crate::job::context::EpochContext;
-use crate::protocol::job_state::Outcome;
-use crate::source::{BatchId, Declared, Source, SourceChecksum, SourceId, SourceKind};
-
-/// From this much text on, sampling a file to estimate its size takes under a hundredth of the time of reading it.
-const SAMPLED_FROM_BYTES: u64 = 1 << 30;
+use super::whole::{WholeReader, estimate_batches};
+use crate::config::Config;
+use crate::control::progress::Reporter;
+use crate::job::context::Member;
+use crate::platform::Observer;
+use crate::source::{BatchId, Declared, Source, SourceId, SourceKind};
 
 /// The sources, and the means of saving their batches. A source is given by its index.
 pub(super) struct FileReader<'a> {
-    context: &'a EpochContext,
-    sources: &'a [Source],
-    inventories: &'a [BatchInventory],
+    pub member: &'a Member,
+    pub config: &'a Config,
+    pub reporter: &'a Reporter,
+    pub observer: &'a dyn Observer,
+    pub whole: WholeReader<'a>,
+    pub sources: &'a [Source],
+    pub inventories: &'a [BatchInventory],
     /// This member's inputs, as it saw them when the inventories were taken.
-    files: &'a [Declared],
-    tails: &'a TailCache,
-    read_failures: &'a ReadFailures,
-    writer: BatchWriter<'a>,
+    pub files: &'a [Declared],
+    pub tails: &'a TailCache,
+    pub read_failures: &'a ReadFailures,
+    pub writer: BatchWriter<'a>,
 }
 
-impl<'a> FileReader<'a> {
-    pub fn new(
-        context: &'a EpochContext,
-        sources: &'a [Source],
-        inventories: &'a [BatchInventory],
-        files: &'a [Declared],
-        tails: &'a TailCache,
-        read_failures: &'a ReadFailures,
-    ) -> Self {
-        Self { context, sources, inventories, files, tails, read_failures, writer: BatchWriter::new(context) }
-    }
-
+impl FileReader<'_> {
     /// Reads some sources in slices, each with its readers. The whole team must call this. Returns those that one
     /// member must read instead.
     pub fn read_together(
@@ -55,7 +47,7 @@ impl<'a> FileReader<'a> {
         if sliced.is_empty() {
             return Ok(BTreeSet::new());
         }
-        let (context, config) = (self.context, self.context.config());
+        let (team, config) = (&*self.member.team, self.config);
         let task = |&(index, ref readers): &(usize, Vec<usize>)| thresh_slices::Task {
             id: self.sources[index].id,
             files: self.sources[index].declared.files(),
@@ -67,28 +59,28 @@ impl<'a> FileReader<'a> {
         let sliced: &[usize] = &sliced.iter().map(|&(index, _)| index).collect::<Vec<_>>();
         let own_share = |&index: &usize| {
             let missing = estimate_batches(&self.sources[index]).saturating_sub(self.inventories[index].held_count());
-            Ok(missing as usize / context.team.size())
+            Ok(missing as usize / team.size())
         };
-        let own_shares = context.team.map(sliced.iter().collect(), own_share)?;
-        context.reporter.expect(own_shares.iter().sum());
+        let own_shares = team.map(sliced.iter().collect(), own_share)?;
+        self.reporter.expect(own_shares.iter().sum());
 
         let (memory, node) = (config.workload(0).ingest_bytes(config.memory), SliceNode { reader: self, sliced });
         let mut unsliceable = BTreeSet::new();
         for ((&index, own_share), outcome) in
-            sliced.iter().zip(own_shares).zip(thresh_slices::read(&context.team, &tasks, memory, access_points, &node)?)
+            sliced.iter().zip(own_shares).zip(thresh_slices::read(team, &tasks, memory, access_points, &node)?)
         {
             let source = &self.sources[index];
             match outcome {
                 thresh_slices::Outcome::Saved => {}
                 thresh_slices::Outcome::NeedsOneReader { is_unexpected } => {
-                    if is_unexpected && context.team.rank() == 0 {
+                    if is_unexpected && team.rank() == 0 {
                         tracing::warn!(
                             "{source} is damaged, unusually compressed or has very long records, so the nodes cannot \
                              share it; one node reads it from its start, which is slower"
                         );
                     }
                     // Its one reader will expect these batches again.
-                    context.reporter.withdraw(own_share);
+                    self.reporter.withdraw(own_share);
                     unsliceable.insert(source.id);
                 }
                 thresh_slices::Outcome::Refused(error) => return Err(self.interrupt(index, error, 0..0)),
@@ -99,7 +91,7 @@ impl<'a> FileReader<'a> {
 
     /// Runs this member's own tasks.
     pub fn read_alone(&self, tasks: &[ReadTask]) -> Result<()> {
-        let (context, sources) = (self.context, self.sources);
+        let (team, sources) = (&*self.member.team, self.sources);
         let (mut batches, mut wholes, mut inputs) = (Vec::new(), Vec::new(), BTreeMap::new());
         for &task in tasks {
             match task {
@@ -116,21 +108,21 @@ impl<'a> FileReader<'a> {
         let save =
             |source, ordinal, batch| self.ensure_unmodified(source).and_then(|()| self.save(source, ordinal, batch));
 
-        let inflating = context.config().workload(0).inflating_threads(context.config().memory);
+        let inflating = self.config.workload(0).inflating_threads(self.config.memory);
         let threads = inflating.div_ceil(wholes.len().max(1)).max(1);
-        context.team.map(wholes, |source| {
+        team.map(wholes, |source| {
             let stop = |error| self.interrupt(source, error, 0..u64::MAX);
-            read_whole(context, &sources[source], threads, stop, |ordinal, batch| {
+            self.whole.read(&sources[source], threads, stop, |ordinal, batch| {
                 if !self.inventories[source].holds(ordinal) {
                     return save(source, ordinal, batch);
                 }
                 // Reaching the first missing batch may take minutes. A member that showed no progress for so long
                 // would be taken for stuck, and dropped from the team.
-                context.reporter.advance();
+                self.reporter.advance();
                 Ok(())
             })
         })?;
-        context.reporter.expect(batches.len());
+        self.reporter.expect(batches.len());
         let read_batch = |scratch: &mut Scratch, index: usize| {
             let (source, ordinal) = batches[index];
             let size = sources[source].declared.batch_size;
@@ -138,7 +130,7 @@ impl<'a> FileReader<'a> {
             let batch = inputs[&source].read_batch(ordinal, size, scratch);
             save(source, ordinal, batch.map_err(stop)?)
         };
-        context.team.for_each(batches.len(), Scratch::default, read_batch).map(drop)
+        team.for_each(batches.len(), Scratch::default, read_batch).map(drop)
     }
 
     /// Waits until the second replicas of all batches that this member has saved have arrived.
@@ -148,21 +140,20 @@ impl<'a> FileReader<'a> {
 
     fn save(&self, source: usize, ordinal: u64, batch: Batch) -> Result<()> {
         self.writer.save(BatchId { source: self.sources[source].id, ordinal }, batch.clone())?;
-        let (node, config) = (&self.context.node, self.context.config());
-        node.observer.note_batch(batch.bytes().len());
-        if config.spec.options.trim {
-            self.tails.prepare(&batch, self.sources[source].declared.pairing.has_mate_pairs(), config.memory);
+        self.observer.note_batch(batch.bytes().len());
+        if self.config.spec.options.trim {
+            self.tails.prepare(&batch, self.sources[source].declared.pairing.has_mate_pairs(), self.config.memory);
         }
         Ok(())
     }
 
-    /// Says why this member stops, after an error in a source. If a read has failed, it was among these `bytes` of its file.
+    /// Says why this member stops, after an error in a source. A read that has failed was among these `bytes`.
     fn interrupt(&self, source: usize, error: InputError, bytes: Range<u64>) -> Interrupted {
         if !error.is_bad_content() {
-            self.read_failures.find(&error.file, bytes, || note_progress(self.context));
+            self.read_failures.find(&error.file, bytes, || self.whole.note_progress());
         }
         // A file that is being replaced may look damaged for a moment.
-        self.ensure_unmodified(source).err().unwrap_or_else(|| end_job_or_epoch(self.context, error))
+        self.ensure_unmodified(source).err().unwrap_or_else(|| self.whole.end_job_or_epoch(error))
     }
 
     /// Fails if a source's files have been modified since the inventory was taken, because what has just been read may
@@ -190,7 +181,7 @@ impl thresh_slices::Node for SliceNode<'_> {
     }
 
     fn should_save(&self, rank: usize) -> bool {
-        !self.reader.context.suppliers().contains(&rank)
+        !self.reader.member.suppliers().contains(&rank)
     }
 
     fn ensure_unmodified(&self, lane: usize) -> Result<()> {
@@ -202,87 +193,10 @@ impl thresh_slices::Node for SliceNode<'_> {
     }
 
     fn note_progress(&self) {
-        note_progress(self.reader.context);
+        self.reader.whole.note_progress();
     }
 
     fn save(&self, lane: usize, ordinal: u64, batch: Batch) -> Result<()> {
         self.reader.save(self.sliced[lane], ordinal, batch)
     }
-}
-
-/// A member may read for long without saving anything, and must show progress all the same.
-fn note_progress(context: &EpochContext) {
-    context.reporter.expect(1);
-    context.reporter.advance();
-}
-
-/// Reads a source from its start, and calls `take` with every batch, or `stop` with what is wrong.
-fn read_whole(
-    context: &EpochContext,
-    source: &Source,
-    threads: usize,
-    stop: impl FnOnce(InputError) -> Interrupted,
-    take: impl Fn(u64, Batch) -> Result<()> + Sync,
-) -> Result<()> {
-    context.reporter.expect(estimate_batches(source) as usize);
-    let take = |ordinal, batch| context.team.check().and_then(|()| take(ordinal, batch)).map_err(ReadError::Team);
-    let on_rereading = || note_progress(context);
-    let read = source.declared.files().for_each_batch(source.declared.batch_size, threads, on_rereading, take);
-    read.map(drop).map_err(|error| match error {
-        ReadError::Input(error) => stop(error),
-        ReadError::Team(cause) => cause,
-    })
-}
-
-/// Guesses a source's number of batches from the size of its files. Only the progress bar uses this.
-fn guess_batches(source: &Source) -> u64 {
-    source.facts().map_or(0, |facts| facts.likely_text_bytes).div_ceil(source.declared.batch_size)
-}
-
-/// Improves on [`guess_batches`] for a large file, by measuring how well its start is compressed.
-fn estimate_batches(source: &Source) -> u64 {
-    let (guess, batch_size) = (guess_batches(source), source.declared.batch_size);
-    let sampled = (guess * batch_size >= SAMPLED_FROM_BYTES).then(|| Input::open(&source.declared.name).ok());
-    sampled
-        .flatten()
-        .map_or(guess, |input| input.estimated_text_bytes().div_ceil(source.declared.files().batch_span(batch_size)))
-}
-
-/// Why reading stopped.
-#[derive(Debug, thiserror::Error)]
-enum ReadError {
-    #[error(transparent)]
-    Input(#[from] InputError),
-    #[error(transparent)]
-    Team(Interrupted),
-}
-
-/// Ends the job if the input is at fault. Any other failure only ends the epoch, since another node may succeed.
-fn end_job_or_epoch(context: &EpochContext, error: InputError) -> Interrupted {
-    if !error.is_bad_content() {
-        return Interrupted::Local(error.to_string());
-    }
-    // `BadInput` has the job's state removed, which must not happen to a stream's acknowledged reads.
-    let has_streams = context.node.sources().iter().any(Source::is_stream);
-    let outcome = if has_streams { Outcome::Refused } else { Outcome::BadInput };
-    context.fail(outcome(error.to_string()))
-}
-
-/// Reads a source's files as they are now, and returns the checksum of those batches that the team holds. If the team
-/// holds all, any further batches are included, so that a file that has grown gets another checksum.
-pub(super) fn checksum_of(
-    context: &EpochContext,
-    source: &Source,
-    inventory: &BatchInventory,
-) -> Result<SourceChecksum> {
-    let checksum = Mutex::new(SourceChecksum::default());
-    let stop = |error| end_job_or_epoch(context, error);
-    read_whole(context, source, context.team.threads(), stop, |ordinal, batch| {
-        if inventory.holds(ordinal) || inventory.is_complete() {
-            checksum.lock().add(ordinal, batch.digest());
-        }
-        context.reporter.advance();
-        Ok(())
-    })?;
-    Ok(checksum.into_inner())
 }

@@ -6,11 +6,12 @@
 //! If any is missing, the team publishes again.
 
 use fixedbitset::FixedBitSet;
-use thresh_exchange::Result;
+use thresh_exchange::{Result, Team};
 use thresh_files::out::MANIFEST;
 
 use super::manifest::Manifest;
-use crate::job::context::{EpochContext, FileVersion, Publication};
+use crate::config::Config;
+use crate::job::context::{FileVersion, Member, Publication, PublishedFile};
 use crate::out;
 
 /// The team has just found the whole result.
@@ -21,47 +22,45 @@ pub(in crate::job) struct Confirmed {
     pub is_here: bool,
 }
 
-/// Remembers the files that have just been given their final names.
-pub(super) fn remember(context: &EpochContext, manifest: &Manifest) {
-    let (team, config) = (&*context.team, context.config());
+/// Looks at the files of `job` that have just been given their final names.
+pub(super) fn list_published(member: &Member, config: &Config, job: u64, manifest: &Manifest) -> Publication {
     let look_at = |number: usize, name: &str| {
         let path = config.out.join(name);
-        FileVersion::of(&path).map(|version| (number, path, version))
+        FileVersion::of(&path).map(|version| PublishedFile { number, path, version })
     };
     let (file_count, files) = if config.spec.parts {
         // Every host of the team has just written the manifest, and each part counts for the members that hold it.
         let parts: Vec<_> = manifest.values().flat_map(|document| &document.parts).collect();
         let own_parts = parts.iter().zip(1..).filter_map(|(part, number)| {
-            look_at(number, &part.copies.iter().find(|copy| copy.holder == team.rank())?.file)
+            look_at(number, &part.copies.iter().find(|copy| copy.holder == member.rank())?.file)
         });
         (1 + parts.len(), look_at(0, MANIFEST).into_iter().chain(own_parts).collect())
     } else {
         // Rank 0 has written the files. A member that does not share its output folder may have older ones in its own.
-        let is_here = out::is_published_here(config, context.node.job_update.borrow().job);
+        let is_here = out::is_published_here(config, job);
         let last = config.spec.last_file();
         let names = [last].into_iter().chain(manifest.keys().copied().filter(|&name| name != last));
         let files = names.zip(0..).filter(|_| is_here).filter_map(|(name, number)| look_at(number, name));
         (manifest.len(), files.collect())
     };
-    *context.node.publication.lock() = Some(Publication { epoch: context.view.epoch, file_count, files });
+    Publication { epoch: member.view.epoch, file_count, files }
 }
 
-/// Looks whether every file of the latest publication can be seen by some member now. The whole team must call this.
-pub(in crate::job) fn confirm(context: &EpochContext) -> Result<Option<Confirmed>> {
-    let own = context.node.publication.lock().clone();
-    let latest = context.team.all_reduce(own.as_ref().map(|own| (own.epoch, own.file_count)), Ord::max)?;
+/// Looks whether every file of the latest publication can be seen by some member now. The whole team must call this,
+/// each member with the publication that it remembers.
+pub(super) fn confirm(team: &Team, config: &Config, own: Option<Publication>) -> Result<Option<Confirmed>> {
+    let latest = team.all_reduce(own.as_ref().map(|own| (own.epoch, own.file_count)), Ord::max)?;
     let Some((epoch, file_count)) = latest else { return Ok(None) };
 
     let mut seen = own.filter(|own| own.epoch == epoch).map_or_else(Vec::new, |own| own.files);
-    seen.retain(|(_, path, version)| FileVersion::of(path) == Some(*version));
-    let own_place =
-        seen.iter().find(|file| file.0 == 0).map(|(_, path, _)| out::describe_place(context.config(), path));
+    seen.retain(|file| FileVersion::of(&file.path) == Some(file.version));
+    let own_place = seen.iter().find(|file| file.number == 0).map(|file| out::describe_place(config, &file.path));
     let is_here = own_place.is_some();
 
-    let own_sightings = (FixedBitSet::from_iter(seen.iter().map(|file| file.0)), own_place);
-    let (seen, place) = context.team.all_reduce(own_sightings, |a, b| (&a.0 | &b.0, a.1.or(b.1)))?;
+    let own_sightings = (FixedBitSet::from_iter(seen.iter().map(|file| file.number)), own_place);
+    let (seen, place) = team.all_reduce(own_sightings, |a, b| (&a.0 | &b.0, a.1.or(b.1)))?;
     let confirmed = place.filter(|_| seen.count_ones(..) == file_count).map(|place| Confirmed { place, is_here });
-    if confirmed.is_none() && context.team.rank() == 0 {
+    if confirmed.is_none() && team.rank() == 0 {
         tracing::warn!("no live node sees the contigs that were published, so they are made and published again");
     }
     Ok(confirmed)

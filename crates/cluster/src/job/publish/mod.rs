@@ -8,6 +8,7 @@
 
 mod checksum;
 mod confirm;
+mod delivery;
 mod folder;
 mod manifest;
 mod packing;
@@ -15,9 +16,13 @@ mod record;
 mod routes;
 mod writing;
 
-use thresh_assembly::Finished;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use thresh_assembly::{Finished, Progress};
 use thresh_evaluate::Places;
-use thresh_exchange::{Interrupted, Result, Team};
+use thresh_exchange::{Interrupted, Result, Scheduler, Team};
+use thresh_files::Drafts;
 use thresh_files::out::{AGP, ALTERNATES, CONTIGS, COPIES, ERRORS, GRAPH, SCAFFOLDS, SEQUENCES, SPECTRUM, TABLE};
 use thresh_graph::{Sequences, Text};
 use thresh_report::{Evaluation, Round, Run};
@@ -25,63 +30,124 @@ use thresh_rules::evaluation::Comparison;
 use thresh_rules::format::spectrum_tsv;
 use thresh_rules::{NoContigs, Options};
 
-pub(super) use self::confirm::{Confirmed, confirm};
-use self::folder::Small;
-use crate::job::context::EpochContext;
+pub(super) use self::confirm::Confirmed;
+pub(super) use self::folder::OutFolder;
+use self::folder::SmallFiles;
+use self::manifest::Manifest;
+pub(super) use self::record::Recorder;
+use self::writing::DraftWriter;
+use crate::job::context::{Phases, Publication};
 use crate::job::ingest::Reads;
 use crate::protocol::job_state::Outcome;
 use crate::protocol::messages::Phase;
-use crate::source::Source;
+use crate::store::Store;
 
-pub(super) fn publish(
-    context: &EpochContext,
-    reads: &Reads,
-    trimming: Option<thresh_report::Trimming>,
-    finished: &Finished,
-) -> Result<()> {
-    context.enter(finished.graph.k(), Phase::PUBLISH);
-    let drafts = folder::drafts(context);
-    let texts = texts(&context.team, &context.config().spec.options, finished)?;
-    let (manifest, measured) = writing::write(context, &drafts, &texts, || record::measure(&context.team, finished))?;
-    context.team.wait_for_self(context.node.store.sync())??;
-    let (run, measurements) = record::describe(context, reads, trimming, finished, measured, manifest[CONTIGS].crc32)?;
-    if run.contigs == 0 {
-        return Err(fail_without_contigs(context, &run));
-    }
-    let render = || thresh_report::render(&context.config().out, &run, &measurements);
-    let small = Small {
-        tables: vec![(SPECTRUM, spectrum_tsv(&measurements.spectrum))],
-        reports: if context.team.rank() == 0 { render() } else { Vec::new() },
-        summary: run.summary(),
-        warnings: run.warnings,
-    };
-    folder::put_in_place(context, &drafts, &manifest, &small).map(|()| confirm::remember(context, &manifest))
+/// Publishing comes after all stages of the assembly, however many there are.
+pub(super) const PUBLISHING_STAGE: u16 = u16::MAX;
+
+/// What a member needs to publish. The whole team must call each of its methods.
+pub(super) struct Publisher<'a> {
+    pub out: OutFolder<'a>,
+    pub phases: Phases<'a>,
+    pub recorder: Recorder<'a>,
+    pub scheduler: &'a Arc<dyn Scheduler>,
+    /// The saved reads are synced before any result appears.
+    pub store: &'a Arc<Store>,
+    /// What this node has last helped to publish, in this epoch or an earlier one.
+    pub publication: &'a Mutex<Option<Publication>>,
 }
 
-/// Does the same for the evaluation of the assemblies with these names.
-pub(super) fn publish_evaluation(
-    context: &EpochContext,
-    reads: &Reads,
-    names: &[String],
-    comparison: &Comparison,
-    places: &Places,
-) -> Result<()> {
-    context.enter(comparison.k, Phase::PUBLISH);
-    let (drafts, config) = (folder::drafts(context), context.config());
-    let texts = Vec::from_iter([SEQUENCES, ERRORS].into_iter().zip(places.texts(&context.team)?));
-    let (manifest, ()) = writing::write(context, &drafts, &texts, || Ok(()))?;
-    context.team.wait_for_self(context.node.store.sync())??;
-    let job = record::describe_job(context, reads)?;
-    let evaluation = Evaluation::new(job, names, comparison, config.input_warnings.clone());
-    let render = || thresh_report::render_evaluation(&config.out, &evaluation, comparison);
-    let spectrum = spectrum_tsv(&comparison.copies.spectrum(|_| true));
-    let small = Small {
-        tables: vec![(SPECTRUM, spectrum), (COPIES, comparison.copies.tsv(names.len()))],
-        reports: if context.team.rank() == 0 { render() } else { Vec::new() },
-        summary: evaluation.summary(),
-        warnings: evaluation.warnings,
-    };
-    folder::put_in_place(context, &drafts, &manifest, &small).map(|()| confirm::remember(context, &manifest))
+impl Publisher<'_> {
+    /// Publishes an assembly.
+    pub fn publish(&self, reads: &Reads, trimming: Option<thresh_report::Trimming>, finished: &Finished) -> Result<()> {
+        let (drafts, config, team) = (self.begin(finished.graph.k()), self.out.config, &*self.out.member.team);
+        let texts = texts(team, &config.spec.options, finished)?;
+        let (manifest, measured) = self.write(&drafts, &texts, || record::measure(team, finished))?;
+        let (run, measurements) =
+            self.recorder.describe(reads, trimming, finished, measured, manifest[CONTIGS].crc32)?;
+        if run.contigs == 0 {
+            return Err(self.fail_without_contigs(&run));
+        }
+        let render = || thresh_report::render(&config.out, &run, &measurements);
+        let small = SmallFiles {
+            tables: vec![(SPECTRUM, spectrum_tsv(&measurements.spectrum))],
+            reports: if team.rank() == 0 { render() } else { Vec::new() },
+            summary: run.summary(),
+            warnings: run.warnings,
+        };
+        self.put_in_place(&drafts, &manifest, &small)
+    }
+
+    /// Does the same for the evaluation of the assemblies with these names.
+    pub fn publish_evaluation(
+        &self,
+        reads: &Reads,
+        names: &[String],
+        comparison: &Comparison,
+        places: &Places,
+    ) -> Result<()> {
+        let (drafts, config, team) = (self.begin(comparison.k), self.out.config, &*self.out.member.team);
+        let texts = Vec::from_iter([SEQUENCES, ERRORS].into_iter().zip(places.texts(team)?));
+        let (manifest, ()) = self.write(&drafts, &texts, || Ok(()))?;
+        let job = self.recorder.describe_job(reads)?;
+        let evaluation = Evaluation::new(job, names, comparison, config.input_warnings.clone());
+        let render = || thresh_report::render_evaluation(&config.out, &evaluation, comparison);
+        let spectrum = spectrum_tsv(&comparison.copies.spectrum(|_| true));
+        let small = SmallFiles {
+            tables: vec![(SPECTRUM, spectrum), (COPIES, comparison.copies.tsv(names.len()))],
+            reports: if team.rank() == 0 { render() } else { Vec::new() },
+            summary: evaluation.summary(),
+            warnings: evaluation.warnings,
+        };
+        self.put_in_place(&drafts, &manifest, &small)
+    }
+
+    /// Looks whether the result that was last published still exists.
+    pub fn confirm(&self) -> Result<Option<Confirmed>> {
+        let own = self.publication.lock().clone();
+        confirm::confirm(&self.out.member.team, self.out.config, own)
+    }
+
+    fn begin(&self, k: usize) -> Drafts {
+        self.phases.begin_stage(PUBLISHING_STAGE);
+        self.phases.enter(k, Phase::PUBLISH);
+        self.out.drafts()
+    }
+
+    /// Writes the drafts of the large results, and waits until they and the saved reads are synced.
+    fn write<T>(
+        &self,
+        drafts: &Drafts,
+        texts: &[(&'static str, Text)],
+        meanwhile: impl FnOnce() -> Result<T>,
+    ) -> Result<(Manifest, T)> {
+        let writer = DraftWriter { out: &self.out, scheduler: self.scheduler, store: self.store };
+        let written = writer.write(drafts, texts, meanwhile)?;
+        self.out.member.team.wait_for_self(self.store.sync())??;
+        Ok(written)
+    }
+
+    fn put_in_place(&self, drafts: &Drafts, manifest: &Manifest, small: &SmallFiles) -> Result<()> {
+        self.out.put_in_place(drafts, manifest, small)?;
+        let published = confirm::list_published(self.out.member, self.out.config, self.out.updates.job(), manifest);
+        *self.publication.lock() = Some(published);
+        Ok(())
+    }
+
+    /// Ends the job because it has made no contig, and says the likely reason.
+    fn fail_without_contigs(&self, run: &Run) -> Interrupted {
+        let (Round { k, min_count, kmers_solid: solid, .. }, last) =
+            (&run.rounds[0], &run.rounds[run.rounds.len() - 1]);
+        let (reads, bases, kmers) = (run.job.reads, run.job.bases, run.kmers_total);
+        let figures = NoContigs { reads, bases, k: *k, kmers, min_count: *min_count, solid: *solid, last_k: last.k };
+        // Streamed reads are kept, since they may do with other options. Without any reads there is nothing to keep.
+        let reason = figures.explain(&run.options);
+        self.out.reporter.fail(if reads > 0 {
+            self.out.updates.outcome_of_bad_input(reason)
+        } else {
+            Outcome::BadInput(reason)
+        })
+    }
 }
 
 /// This member's range of each large file, with its name.
@@ -99,15 +165,4 @@ fn texts<'a>(team: &Team, options: &Options, finished: &'a Finished) -> Result<V
     }
     texts.push((CONTIGS, Text::of_contigs(team, contigs, options)?));
     Ok(texts)
-}
-
-/// Ends the job because it has made no contig, and says the likely reason.
-fn fail_without_contigs(context: &EpochContext, run: &Run) -> Interrupted {
-    let (Round { k, min_count, kmers_solid: solid, .. }, last) = (&run.rounds[0], &run.rounds[run.rounds.len() - 1]);
-    let (reads, bases, kmers) = (run.job.reads, run.job.bases, run.kmers_total);
-    let figures = NoContigs { reads, bases, k: *k, kmers, min_count: *min_count, solid: *solid, last_k: last.k };
-    // After `BadInput` the state is removed. Streamed reads stay, since they may do with other options.
-    let has_streamed_reads = reads > 0 && context.node.sources().iter().any(Source::is_stream);
-    let outcome = if has_streamed_reads { Outcome::Refused } else { Outcome::BadInput };
-    context.fail(outcome(figures.explain(&run.options)))
 }

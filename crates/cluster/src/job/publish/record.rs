@@ -1,18 +1,20 @@
 //! Gathers the figures for `run.json` from all members of the team.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use thresh_assembly::{Finished, Lengths, mebibytes};
 use thresh_exchange::{Result, Team};
+use thresh_pool::Pool;
 use thresh_report::{Job, Measurements, NodeLoad, Run, Trimming};
 use tokio::time::Instant;
 
 use crate::config::Config;
-use crate::job::context::{EpochContext, resources_used};
+use crate::job::context::{JobUpdates, Member, Phases, resources_used};
 use crate::job::ingest::Reads;
 use crate::rpc::VERSION;
+use crate::store::Store;
 
 /// What the sequences of all members are like.
 pub(super) struct Measured {
@@ -28,85 +30,129 @@ pub(super) fn measure(team: &Team, Finished { sequences, statistics, .. }: &Fini
     Ok(Measured { lengths, scaffolds, measurements })
 }
 
-/// Describes the finished run. The whole team must call this, but only rank 0 has the figures for each node, the
-/// estimates and the warnings that follow from them.
-pub(super) fn describe(
-    context: &EpochContext,
-    reads: &Reads,
-    trimming: Option<Trimming>,
-    Finished { sequences, statistics, .. }: &Finished,
-    Measured { lengths, scaffolds, measurements }: Measured,
-    contigs_crc32: u32,
-) -> Result<(Run, Measurements)> {
-    let measurements = Measurements { long_reads: reads.summary.long_stretches(), ..measurements };
-    let job = describe_job(context, reads)?;
-    let spectrum = &statistics.tally.spectrum;
-    let (nx, lx) = nx_and_lx(&lengths);
-    let mut run = Run {
-        job,
-        options: context.config().spec.options.clone(),
-        trimming,
-        kmers_total: spectrum.occurrences(),
-        kmers_distinct: spectrum.at_least(1),
-        kmers_solid: statistics.rounds[0].kmers_solid,
-        rounds: statistics.rounds.clone(),
-        pairing: statistics.pairing.clone(),
-        mate_pairs: statistics.mate_pairs.clone(),
-        warnings: [&context.config().input_warnings[..], &statistics.warnings].concat(),
-        contigs: lengths.values().sum(),
-        contig_bases: lengths.iter().map(|(length, contigs)| length * contigs).sum(),
-        alternates: sequences.alternates.as_ref().map_or(0, |alternates| alternates.names().total()),
-        alternate_bases: sequences.alternate_bases,
-        scaffolds: scaffolds.as_ref().map(|lengths| lengths.values().sum()),
-        scaffold_n50: scaffolds.and_then(|lengths| nx_and_lx(&lengths).0.get(50).copied()),
-        contigs_crc32,
-        n50: nx.get(50).copied().unwrap_or(0),
-        longest_contig: nx.first().copied().unwrap_or(0),
-        estimate: None,
-        kmer_completeness: None,
-        lx,
-        nx,
-        hottest: statistics.tally.hottest.clone(),
-    };
-    if context.team.rank() == 0 {
-        run.assess(&measurements);
-    }
-    Ok((run, measurements))
+/// Where a member finds its figures.
+pub(in crate::job) struct Recorder<'a> {
+    pub member: &'a Member,
+    pub config: &'a Config,
+    pub updates: &'a JobUpdates,
+    pub phases: Phases<'a>,
+    pub store: &'a Store,
+    pub pool: &'a Pool,
+    pub leader_messages: &'a AtomicU64,
 }
 
-/// Describes how the job ran. The whole team must call this, but only rank 0 has the figures for each node.
-pub(super) fn describe_job(context: &EpochContext, reads: &Reads) -> Result<Job> {
-    let (team, node_context, spec) = (&*context.team, &*context.node, &context.config().spec);
-    let before_barrier = Instant::now();
-    context.barrier()?;
-    let own = postcard::to_stdvec(&own_load(context, before_barrier.elapsed())).expect("a load can be encoded");
-    let (loads, _) = team.exchange_light(vec![(0, own)])?;
-    let mut per_node: Vec<NodeLoad> =
-        loads.iter().map(|load| postcard::from_bytes(&load.bytes).expect("a member encoded it")).collect();
-    per_node.sort_by_key(|load| load.node);
+impl Recorder<'_> {
+    /// Describes the finished run. The whole team must call this, but only rank 0 has the figures for each node, the
+    /// estimates and the warnings that follow from them.
+    pub(super) fn describe(
+        &self,
+        reads: &Reads,
+        trimming: Option<Trimming>,
+        Finished { sequences, statistics, .. }: &Finished,
+        Measured { lengths, scaffolds, measurements }: Measured,
+        contigs_crc32: u32,
+    ) -> Result<(Run, Measurements)> {
+        let measurements = Measurements { long_reads: reads.summary.long_stretches(), ..measurements };
+        let job = self.describe_job(reads)?;
+        let spectrum = &statistics.tally.spectrum;
+        let (nx, lx) = nx_and_lx(&lengths);
+        let mut run = Run {
+            job,
+            options: self.config.spec.options.clone(),
+            trimming,
+            kmers_total: spectrum.occurrences(),
+            kmers_distinct: spectrum.at_least(1),
+            kmers_solid: statistics.rounds[0].kmers_solid,
+            rounds: statistics.rounds.clone(),
+            pairing: statistics.pairing.clone(),
+            mate_pairs: statistics.mate_pairs.clone(),
+            warnings: [&self.config.input_warnings[..], &statistics.warnings].concat(),
+            contigs: lengths.values().sum(),
+            contig_bases: lengths.iter().map(|(length, contigs)| length * contigs).sum(),
+            alternates: sequences.alternates.as_ref().map_or(0, |alternates| alternates.names().total()),
+            alternate_bases: sequences.alternate_bases,
+            scaffolds: scaffolds.as_ref().map(|lengths| lengths.values().sum()),
+            scaffold_n50: scaffolds.and_then(|lengths| nx_and_lx(&lengths).0.get(50).copied()),
+            contigs_crc32,
+            n50: nx.get(50).copied().unwrap_or(0),
+            longest_contig: nx.first().copied().unwrap_or(0),
+            estimate: None,
+            kmer_completeness: None,
+            lx,
+            nx,
+            hottest: statistics.tally.hottest.clone(),
+        };
+        if self.member.team.rank() == 0 {
+            run.assess(&measurements);
+        }
+        Ok((run, measurements))
+    }
 
-    let run_stats = node_context.run_stats.lock();
-    Ok(Job {
-        version: VERSION.to_owned(),
-        sources: node_context
-            .sources()
-            .iter()
-            .flat_map(|source| source.declared.files().into_files().map(str::to_owned))
-            .collect(),
-        nodes: spec.peers.len(),
-        hosts: context.locations.iter().map(|location| &location.host).collect::<BTreeSet<_>>().len(),
-        copies: spec.copies(),
-        reads: reads.summary.reads,
-        pairs: reads.summary.pairs,
-        bases: reads.summary.bases,
-        wall_seconds: run_stats.started.elapsed().as_secs_f64(),
-        cpu_seconds: per_node.iter().map(|load| load.cpu_seconds).sum(),
-        peak_memory_bytes: per_node.iter().map(|load| load.peak_rss_bytes).sum(),
-        phases: run_stats.phases.clone(),
-        sent_bytes: sent_by_phase(&per_node),
-        faults: node_context.job_update.borrow().faults.clone(),
-        per_node,
-    })
+    /// Describes how the job ran. The whole team must call this, but only rank 0 has the figures for each node.
+    pub(super) fn describe_job(&self, reads: &Reads) -> Result<Job> {
+        let (team, spec) = (&*self.member.team, &self.config.spec);
+        let before_barrier = Instant::now();
+        self.member.barrier()?;
+        let own = postcard::to_stdvec(&self.own_load(before_barrier.elapsed())).expect("a load can be encoded");
+        let (loads, _) = team.exchange_light(vec![(0, own)])?;
+        let mut per_node: Vec<NodeLoad> =
+            loads.iter().map(|load| postcard::from_bytes(&load.bytes).expect("a member encoded it")).collect();
+        per_node.sort_by_key(|load| load.node);
+
+        let run_stats = self.phases.run_stats.lock();
+        Ok(Job {
+            version: VERSION.to_owned(),
+            sources: self
+                .updates
+                .sources()
+                .iter()
+                .flat_map(|source| source.declared.files().into_files().map(str::to_owned))
+                .collect(),
+            nodes: spec.peers.len(),
+            hosts: self.member.locations.iter().map(|location| &location.host).collect::<BTreeSet<_>>().len(),
+            copies: spec.copies(),
+            reads: reads.summary.reads,
+            pairs: reads.summary.pairs,
+            bases: reads.summary.bases,
+            wall_seconds: run_stats.started.elapsed().as_secs_f64(),
+            cpu_seconds: per_node.iter().map(|load| load.cpu_seconds).sum(),
+            peak_memory_bytes: per_node.iter().map(|load| load.peak_rss_bytes).sum(),
+            phases: run_stats.phases.clone(),
+            sent_bytes: sent_by_phase(&per_node),
+            faults: self.updates.faults(),
+            per_node,
+        })
+    }
+
+    fn own_load(&self, barrier: Duration) -> NodeLoad {
+        let team = &*self.member.team;
+        let mut run_stats = self.phases.run_stats.lock();
+        run_stats.end_phase(self.phases.usage());
+        let (cpu, peak_rss_bytes) = resources_used();
+        let Config { node, memory, .. } = *self.config;
+        if peak_rss_bytes > memory {
+            let (peak, memory) = (mebibytes(peak_rss_bytes), mebibytes(memory));
+            tracing::warn!(
+                "node {node} took {peak} of memory, though it was given {memory}; raise --memory, or use the default --batch-size"
+            );
+        }
+        let sources = self.updates.sources();
+        let replicas = sources.iter().flat_map(|source| self.store.replicas(source.id));
+        NodeLoad {
+            node,
+            host: self.config.location.host.clone(),
+            messages: team.gauges().sent().0,
+            connections: team.peers().len(),
+            leader_messages: self.leader_messages.load(Relaxed),
+            barrier_seconds: barrier.as_secs_f64(),
+            peak_rss_bytes,
+            peak_send_buffer_bytes: team.gauges().peak_buffered(),
+            saved_bytes: replicas.map(|replica| replica.bytes).sum(),
+            spilled_bytes: self.pool.spilled_bytes(),
+            cpu_seconds: cpu.as_secs_f64(),
+            ..run_stats.load.clone()
+        }
+    }
 }
 
 fn sent_by_phase(loads: &[NodeLoad]) -> BTreeMap<String, u64> {
@@ -115,36 +161,6 @@ fn sent_by_phase(loads: &[NodeLoad]) -> BTreeMap<String, u64> {
         *totals.entry(phase.clone()).or_default() += bytes;
     }
     totals
-}
-
-fn own_load(context: &EpochContext, barrier: Duration) -> NodeLoad {
-    let (team, node_context) = (&*context.team, &*context.node);
-    let mut run_stats = node_context.run_stats.lock();
-    run_stats.end_phase(context.usage());
-    let (cpu, peak_rss_bytes) = resources_used();
-    let Config { node, memory, .. } = *context.config();
-    if peak_rss_bytes > memory {
-        let (peak, memory) = (mebibytes(peak_rss_bytes), mebibytes(memory));
-        tracing::warn!(
-            "node {node} took {peak} of memory, though it was given {memory}; raise --memory, or use the default --batch-size"
-        );
-    }
-    let sources = node_context.sources();
-    let replicas = sources.iter().flat_map(|source| node_context.store.replicas(source.id));
-    NodeLoad {
-        node,
-        host: context.config().location.host.clone(),
-        messages: team.gauges().sent().0,
-        connections: team.peers().len(),
-        leader_messages: node_context.leader_messages.load(Relaxed),
-        barrier_seconds: barrier.as_secs_f64(),
-        peak_rss_bytes,
-        peak_send_buffer_bytes: team.gauges().peak_buffered(),
-        saved_bytes: replicas.map(|replica| replica.bytes).sum(),
-        spilled_bytes: node_context.pool.spilled_bytes(),
-        cpu_seconds: cpu.as_secs_f64(),
-        ..run_stats.load.clone()
-    }
 }
 
 /// For each percentage of the bases from 0 to 100, the length and the number of the longest contigs that hold so much.

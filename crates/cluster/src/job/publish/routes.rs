@@ -9,9 +9,8 @@ use thresh_exchange::Result;
 use thresh_files::Drafts;
 use thresh_graph::Text;
 
-use super::folder::cannot_write;
+use super::folder::OutFolder;
 use super::manifest::Copy;
-use crate::job::context::EpochContext;
 
 /// A client of a network filesystem may write back whole pages of its cache, and so undo what another host has written
 /// beside its own bytes. So each aligned block of this size, which is that of the largest pages, is written by one host.
@@ -33,9 +32,9 @@ pub(super) struct Route {
 
 /// Sends all ranges of each result into one draft, which rank 0 makes. Its name is that of no other file, so a member
 /// that can open it shares a filesystem with rank 0.
-pub(super) fn to_whole(context: &EpochContext, drafts: &Drafts, texts: &[(&'static str, Text)]) -> Result<Vec<Route>> {
-    let (team, config) = (&*context.team, context.config());
-    let make = |(name, _): &(&str, _)| (team.rank() == 0).then(|| create(context, drafts, name)).transpose();
+pub(super) fn to_whole(out: &OutFolder, drafts: &Drafts, texts: &[(&'static str, Text)]) -> Result<Vec<Route>> {
+    let (team, config) = (&*out.member.team, out.config);
+    let make = |(name, _): &(&str, _)| (team.rank() == 0).then(|| create(out, drafts, name)).transpose();
     let made = texts.iter().map(make).collect::<Result<Vec<_>>>()?;
     let own: Vec<u64> = texts.iter().map(|(_, text)| text.sizes.iter().sum()).collect();
     let inodes: Vec<u64> = texts.iter().filter_map(|(name, _)| drafts.inode_of(name)).collect();
@@ -45,7 +44,7 @@ pub(super) fn to_whole(context: &EpochContext, drafts: &Drafts, texts: &[(&'stat
     let route = |(number, made): (usize, Option<Arc<File>>)| {
         let start: u64 = sizes[..team.rank()].iter().map(|of_rank| of_rank[number]).sum();
         let (name, end) = (texts[number].0, start + sizes[team.rank()][number]);
-        let alignment = if context.locations[0].host == config.location.host { 1 } else { BLOCK_BYTES };
+        let alignment = if out.member.shares_host_with(0) { 1 } else { BLOCK_BYTES };
         let direct = start.next_multiple_of(alignment)..end / alignment * alignment;
         let draft = (!direct.is_empty()).then(|| drafts.open_by(*first_writer, name, inodes[number]).ok()).flatten();
         Route {
@@ -61,10 +60,9 @@ pub(super) fn to_whole(context: &EpochContext, drafts: &Drafts, texts: &[(&'stat
 
 /// Sends each member's range into a part on its own host, and into a copy on one of its partners. The results go to
 /// different partners, since each link's text is written by one thread.
-pub(super) fn to_parts(context: &EpochContext, drafts: &Drafts, texts: &[(&'static str, Text)]) -> Result<Vec<Route>> {
-    let team = &*context.team;
-    let partners =
-        team.all_gather(Vec::from_iter(context.replicator.partners.iter().copied().cycle().take(texts.len())))?;
+pub(super) fn to_parts(out: &OutFolder, drafts: &Drafts, texts: &[(&'static str, Text)]) -> Result<Vec<Route>> {
+    let team = &*out.member.team;
+    let partners = team.all_gather(Vec::from_iter(out.member.partners.iter().copied().cycle().take(texts.len())))?;
     let route = |(number, (name, text)): (usize, &(&str, Text))| {
         let holders_of = |rank: usize| Vec::from_iter([rank].into_iter().chain(partners[rank].get(number).copied()));
         let (mut made, mut copies) = (BTreeMap::new(), vec![Vec::new(); team.size()]);
@@ -72,9 +70,9 @@ pub(super) fn to_parts(context: &EpochContext, drafts: &Drafts, texts: &[(&'stat
             for (copy, holder) in holders_of(rank).into_iter().enumerate() {
                 let file = drafts.part_name(rank, &[["", "copy-"][copy], name].concat());
                 if holder == team.rank() {
-                    made.insert(rank, create(context, drafts, &file)?);
+                    made.insert(rank, create(out, drafts, &file)?);
                 }
-                copies.push(Copy { holder, host: context.locations[holder].host.clone(), file });
+                copies.push(Copy { holder, host: out.member.locations[holder].host.clone(), file });
             }
         }
         Ok(Route { range: 0..text.sizes.iter().sum(), direct: None, holders: holders_of(team.rank()), made, copies })
@@ -82,6 +80,6 @@ pub(super) fn to_parts(context: &EpochContext, drafts: &Drafts, texts: &[(&'stat
     texts.iter().enumerate().map(route).collect()
 }
 
-fn create(context: &EpochContext, drafts: &Drafts, name: &str) -> Result<Arc<File>> {
-    drafts.create(name).map(Arc::new).map_err(|error| cannot_write(context, error))
+fn create(out: &OutFolder, drafts: &Drafts, name: &str) -> Result<Arc<File>> {
+    drafts.create(name).map(Arc::new).map_err(|error| out.cannot_write(error))
 }

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use thresh_exchange::{Result, Team};
 
 use crate::config::Location;
+use crate::job::context::Member;
 use crate::protocol::primary;
 use crate::source::{BatchId, BatchVersion, Source, SourceChecksum, SourceId};
 use crate::store::submit::StreamLength;
@@ -83,14 +84,12 @@ impl Totals {
 
 /// The whole team must call this, each member with the replicas that it holds.
 pub(super) fn reconcile_replicas(
-    team: &Team,
+    member: &Member,
     store: &Store,
-    locations: &[Location],
-    suppliers: &[usize],
     sources: &[Source],
     replicas: &[Replica],
 ) -> Result<Reconciled> {
-    let rank = team.rank();
+    let (team, rank) = (&*member.team, member.rank());
     let report = |&Replica { version, is_first, is_last, .. }: &Replica| {
         (primary(version.id, team.size()), Holder { rank, version, is_first, is_last })
     };
@@ -102,7 +101,7 @@ pub(super) fn reconcile_replicas(
     let firsts_are_even = most <= 1 + all / team.size() * 21 / 20;
     let streams = sources.iter().filter(|it| it.is_stream()).map(|it| it.id).collect();
     let Primary { versions, totals, orders, .. } =
-        Primary::new(locations, suppliers, streams, firsts_are_even).decide(holders);
+        Primary::new(&member.locations, &member.suppliers(), streams, firsts_are_even).decide(holders);
 
     let mut reconciled = Reconciled { versions, ..Reconciled::default() };
     for (order, version) in exchange(team, orders)? {

@@ -1,0 +1,67 @@
+//! A node's place in the team of one epoch, and what it knows of the other members.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use thresh_exchange::{Result, Team};
+
+use crate::config::{Config, Location};
+use crate::protocol::view::View;
+use crate::source::hash_of;
+use crate::store::replicator::fit_partners;
+
+pub(crate) struct Member {
+    pub team: Arc<Team>,
+    pub view: View,
+    /// The node number of each rank.
+    pub nodes: Vec<usize>,
+    /// Where each rank runs.
+    pub locations: Vec<Location>,
+    /// The ranks that hold this member's second copies. There are none if it is alone.
+    pub partners: Vec<usize>,
+    /// A number that differs for every process and epoch.
+    pub unique_id: u64,
+}
+
+impl Member {
+    /// The whole team must call this.
+    pub fn new(config: &Config, team: Arc<Team>, view: View) -> Result<Self> {
+        let nodes = view.members(config.spec.peers.len());
+        let locations = team.all_gather(config.location.clone())?;
+        let partners = fit_partners(team.rank(), &locations, |rank| view.suppliers.contains(&nodes[rank]));
+        let unique_id = hash_of(&(config.incarnation, view.epoch));
+        Ok(Self { team, view, nodes, locations, partners, unique_id })
+    }
+
+    pub fn rank(&self) -> usize {
+        self.team.rank()
+    }
+
+    /// This member's node number.
+    pub fn node(&self) -> usize {
+        self.nodes[self.rank()]
+    }
+
+    pub fn shares_host_with(&self, rank: usize) -> bool {
+        self.locations[rank].host == self.locations[self.rank()].host
+    }
+
+    /// The ranks that are in the team only for reads that no other node has.
+    pub fn suppliers(&self) -> Vec<usize> {
+        self.view.suppliers.iter().filter_map(|node| self.nodes.binary_search(node).ok()).collect()
+    }
+
+    /// Whether the job has two hosts, and this team has one.
+    pub fn lacks_second_host(&self) -> bool {
+        self.view.spans_hosts && !Location::span_hosts(&self.locations)
+    }
+
+    pub fn barrier(&self) -> Result<()> {
+        self.team.all_reduce((), |(), ()| ())
+    }
+
+    /// Gives a paused team a moment, before it looks again for what it lacks.
+    pub fn pause(&self) -> Result<()> {
+        self.team.wait(async { tokio::time::sleep(Duration::from_millis(500)).await })
+    }
+}

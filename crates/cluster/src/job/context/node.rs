@@ -1,0 +1,54 @@
+//! What a node shares with the program of each epoch.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
+use parking_lot::Mutex;
+use thresh_exchange::{Gauges, Scheduler};
+use thresh_pool::Pool;
+use tokio::sync::watch;
+
+use super::backlog::Backlog;
+use super::publication::Publication;
+use super::query_index::QueryIndex;
+use super::run_stats::RunStats;
+use crate::config::Config;
+use crate::platform::{Disk, Network, Observer};
+use crate::protocol::messages::JobUpdate;
+use crate::source::Source;
+use crate::store::Store;
+use crate::store::replicator::Traffic;
+use crate::store::submit::SubmitHandler;
+
+/// The parts of a node that outlast its epochs.
+pub(crate) struct NodeContext {
+    pub config: Arc<Config>,
+    pub store: Arc<Store>,
+    /// The node's folder, which holds the checkpoints.
+    pub disk: Arc<dyn Disk>,
+    pub network: Arc<dyn Network>,
+    pub job_update: watch::Receiver<JobUpdate>,
+    pub gauges: Arc<Gauges>,
+    pub traffic: Arc<Traffic>,
+    pub scheduler: Arc<dyn Scheduler>,
+    pub pool: Arc<Pool>,
+    pub observer: Arc<dyn Observer>,
+    /// Takes batches from clients, once the present team is ready for them.
+    pub submit_handler: watch::Sender<Option<Arc<SubmitHandler>>>,
+    /// The batches that this node is to read in the present pass, which others may ask to take over.
+    pub backlog: watch::Sender<Option<Arc<Backlog>>>,
+    /// Answers lookups, once counting is over.
+    pub query_index: Mutex<Option<Arc<QueryIndex>>>,
+    /// The result files, once this node has taken part in publishing them.
+    pub publication: Mutex<Option<Publication>>,
+    pub run_stats: Mutex<RunStats>,
+    /// Counts the heartbeats that this node has answered as leader.
+    pub leader_messages: Arc<AtomicU64>,
+}
+
+impl NodeContext {
+    /// As last heard from the leader.
+    pub fn sources(&self) -> Arc<Vec<Source>> {
+        self.job_update.borrow().sources.clone().unwrap_or_default()
+    }
+}

@@ -1,0 +1,99 @@
+//! Holds all that a member has in one epoch, and hands each step of the program the parts that it needs.
+
+use std::sync::Arc;
+
+use thresh_assembly::{Checkpoints, Context, Node, Tuning};
+use thresh_exchange::{Result, Team};
+
+use super::context::{JobUpdates, Member, NodeContext, Phases};
+use super::ingest::{Ingest, Reads};
+use super::publish::{OutFolder, Publisher, Recorder};
+use super::reads::{SavedReads, Stealing};
+use crate::config::Location;
+use crate::control::progress::Reporter;
+use crate::protocol::view::View;
+use crate::rpc::RpcClient;
+use crate::store::replicator::{Replicator, Turns};
+
+pub(crate) struct EpochContext {
+    pub(super) node: Arc<NodeContext>,
+    pub(super) member: Member,
+    pub(super) updates: JobUpdates,
+    pub(super) reporter: Reporter,
+    replicator: Arc<Replicator>,
+}
+
+impl EpochContext {
+    /// The whole team must call this.
+    pub fn new(node: Arc<NodeContext>, team: Arc<Team>, view: View, reporter: Reporter) -> Result<Self> {
+        let member = Member::new(&node.config, team, view)?;
+        let [caller, prober] = [(); 2].map(|()| RpcClient::new(node.network.clone(), &node.config.spec.peers));
+        let replicator = Arc::new(Replicator {
+            caller,
+            prober,
+            link_timeout: member.view.link_timeout,
+            epoch: member.view.epoch,
+            rank: member.rank(),
+            members: member.nodes.clone(),
+            partners: member.partners.clone(),
+            turns: Turns::default(),
+            traffic: node.traffic.clone(),
+            disk_timeout: member.view.disk_timeout(),
+        });
+        Ok(Self { updates: JobUpdates(node.job_update.clone()), node, member, reporter, replicator })
+    }
+
+    pub(super) fn phases(&self) -> Phases<'_> {
+        let Self { node, member, reporter, .. } = self;
+        Phases { member, reporter, run_stats: &node.run_stats, network: &*node.network, observer: &*node.observer }
+    }
+
+    pub(super) fn ingest(&self) -> Ingest<'_> {
+        let Self { node, member, updates, reporter, replicator } = self;
+        let NodeContext { config, store, submit_handler, observer, .. } = &**node;
+        Ingest { member, config, updates, store, replicator, submit_handler, reporter, observer: &**observer }
+    }
+
+    pub(super) fn saved_reads<'a>(&'a self, reads: &'a Reads) -> SavedReads<'a> {
+        let Self { node, member, replicator, .. } = self;
+        let least_batches = node.config.spec.work_stealing_from;
+        let stealing = Stealing { team: &member.team, replicator, backlog: &node.backlog, least_batches };
+        SavedReads::new(reads, &node.store, stealing)
+    }
+
+    /// What the stages of the `assembly` crate are given.
+    pub(super) fn for_stages<'a>(
+        &'a self,
+        reads: &'a SavedReads,
+        checkpoints: &'a dyn Checkpoints,
+        progress: &'a Phases,
+    ) -> Context<'a> {
+        let (config, spec, reads) = (&self.node.config, &self.node.config.spec, reads.for_stages());
+        Context {
+            team: &self.member.team,
+            options: &spec.options,
+            checkpoints,
+            progress,
+            node: Node {
+                ids: &self.member.nodes,
+                spans_hosts: Location::span_hosts(&self.member.locations),
+                memory: config.memory,
+                workload: config.workload(reads.summary.bases),
+            },
+            tuning: Tuning {
+                group_shards: spec.group_shards,
+                balance_from_batches: spec.work_stealing_from,
+                serve: spec.serve,
+            },
+            reads,
+        }
+    }
+
+    pub(super) fn publisher(&self) -> Publisher<'_> {
+        let (Self { node, member, updates, reporter, .. }, phases) = (self, self.phases());
+        let NodeContext { config, store, pool, leader_messages, scheduler, publication, .. } = &**node;
+        let out = OutFolder { member, config, updates, reporter };
+        let recorder = Recorder { member, config, updates, phases, store, pool, leader_messages };
+        Publisher { out, phases, recorder, scheduler, store, publication }
+    }
+}

@@ -1,0 +1,92 @@
+//! Reads a source from its start to its end on one member, and shows progress meanwhile.
+
+use parking_lot::Mutex;
+use thresh_exchange::{Interrupted, Result, Team};
+use thresh_reads::{Batch, Input, InputError};
+
+use super::inventory::BatchInventory;
+use crate::control::progress::Reporter;
+use crate::job::context::JobUpdates;
+use crate::source::{Source, SourceChecksum};
+
+/// From this much text on, sampling a file to estimate its size takes under a hundredth of the time of reading it.
+const SAMPLED_FROM_BYTES: u64 = 1 << 30;
+
+#[derive(Clone, Copy)]
+pub(super) struct WholeReader<'a> {
+    pub team: &'a Team,
+    pub reporter: &'a Reporter,
+    pub updates: &'a JobUpdates,
+}
+
+impl WholeReader<'_> {
+    /// Reads a source from its start, and calls `take` with every batch, or `stop` with what is wrong.
+    pub fn read(
+        &self,
+        source: &Source,
+        threads: usize,
+        stop: impl FnOnce(InputError) -> Interrupted,
+        take: impl Fn(u64, Batch) -> Result<()> + Sync,
+    ) -> Result<()> {
+        self.reporter.expect(estimate_batches(source) as usize);
+        let take = |ordinal, batch| self.team.check().and_then(|()| take(ordinal, batch)).map_err(ReadError::Team);
+        let on_rereading = || self.note_progress();
+        let read = source.declared.files().for_each_batch(source.declared.batch_size, threads, on_rereading, take);
+        read.map(drop).map_err(|error| match error {
+            ReadError::Input(error) => stop(error),
+            ReadError::Team(cause) => cause,
+        })
+    }
+
+    /// Reads a source's files as they are now, and returns the checksum of those batches that the team holds. If the team
+    /// holds all, any further batches are included, so that a file that has grown gets another checksum.
+    pub fn checksum_of(&self, source: &Source, inventory: &BatchInventory) -> Result<SourceChecksum> {
+        let checksum = Mutex::new(SourceChecksum::default());
+        let stop = |error| self.end_job_or_epoch(error);
+        self.read(source, self.team.threads(), stop, |ordinal, batch| {
+            if inventory.holds(ordinal) || inventory.is_complete() {
+                checksum.lock().add(ordinal, batch.digest());
+            }
+            self.reporter.advance();
+            Ok(())
+        })?;
+        Ok(checksum.into_inner())
+    }
+
+    /// A member may read for long without saving anything, and must show progress all the same.
+    pub fn note_progress(&self) {
+        self.reporter.expect(1);
+        self.reporter.advance();
+    }
+
+    /// Ends the job if the input is at fault. Any other failure only ends the epoch, since another node may succeed.
+    pub fn end_job_or_epoch(&self, error: InputError) -> Interrupted {
+        if !error.is_bad_content() {
+            return Interrupted::Local(error.to_string());
+        }
+        self.reporter.fail(self.updates.outcome_of_bad_input(error.to_string()))
+    }
+}
+
+/// Improves on [`guess_batches`] for a large file, by measuring how well its start is compressed.
+pub(super) fn estimate_batches(source: &Source) -> u64 {
+    let (guess, batch_size) = (guess_batches(source), source.declared.batch_size);
+    let sampled = (guess * batch_size >= SAMPLED_FROM_BYTES).then(|| Input::open(&source.declared.name).ok());
+    sampled
+        .flatten()
+        .map_or(guess, |input| input.estimated_text_bytes().div_ceil(source.declared.files().batch_span(batch_size)))
+}
+
+/// Guesses a source's number of batches from the size of its files. Only the progress bar uses this.
+fn guess_batches(source: &Source) -> u64 {
+    source.facts().map_or(0, |facts| facts.likely_text_bytes).div_ceil(source.declared.batch_size)
+}
+
+/// Why reading stopped.
+#[derive(Debug, thiserror::Error)]
+enum ReadError {
+    #[error(transparent)]
+    Input(#[from] InputError),
+    #[error(transparent)]
+    Team(Interrupted),
+}
