@@ -38,6 +38,8 @@ const STAGGER: Duration = Duration::from_millis(250);
 const REMINDER_SECONDS: u64 = 10;
 /// Voters that have gone unseen get this long to be started again, before the job is taken to have ended.
 const TIME_TO_RESTART: Duration = Duration::from_secs(12);
+/// A node that is elected in the usual way has heard from the former leader within this time.
+const TROUBLE_VALID_FOR: Duration = LEAST_LINK_TIMEOUT.saturating_mul(2);
 
 pub(crate) struct Follower {
     pub config: Arc<Config>,
@@ -64,7 +66,7 @@ pub(crate) struct Contact {
     /// See [`JobUpdate::debtor`].
     pub debtor: Option<(usize, f32)>,
     /// See [`JobUpdate::trouble`].
-    pub trouble: Option<(Duration, u32)>,
+    trouble: Option<(Duration, u32)>,
     /// Whether that leader's address has refused a connection since, which means that its process has ended.
     pub is_leader_gone: bool,
     /// Whether this node or another has found a process gone while it was still in touch, and so would have heard had the
@@ -77,6 +79,12 @@ pub(crate) struct Contact {
 impl Contact {
     pub fn last_leader(&self) -> Option<usize> {
         self.answered.map(|(route, _)| route.to)
+    }
+
+    /// The job's trouble, unless this node has been out of touch. The job may have recovered meanwhile, and a leader that
+    /// went on counting would then end it at the next fault.
+    pub fn recent_trouble(&self) -> Option<(Duration, u32)> {
+        self.trouble.filter(|_| self.asked.is_some_and(|asked| asked.elapsed() <= TROUBLE_VALID_FOR))
     }
 
     /// The leader, unless it is gone or its next answer is overdue.
@@ -371,5 +379,20 @@ impl Follower {
     /// However short the pause limit, an election gets its time.
     fn leaderless_limit(&self) -> u64 {
         self.config.pause_limit.as_secs().max(REMINDER_SECONDS)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_that_has_been_out_of_touch_does_not_pass_on_the_trouble_that_it_last_heard_of() {
+        let trouble = Some((Duration::from_secs(55), 7));
+        let contact = Contact { asked: Some(Instant::now()), trouble, ..Contact::default() };
+        tokio::time::advance(LEAST_LINK_TIMEOUT).await;
+        assert_eq!(contact.recent_trouble(), trouble);
+        tokio::time::advance(Duration::from_secs(5)).await;
+        assert_eq!(contact.recent_trouble(), None);
     }
 }

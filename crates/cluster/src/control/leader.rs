@@ -101,7 +101,7 @@ impl Leader {
             state.borrow_and_update().clone(),
             former.last_leader(),
             former.debtor,
-            former.trouble,
+            former.recent_trouble(),
         );
         let (effects, mut queue) = mpsc::unbounded_channel();
         *self.term.lock() = Some(Term { group: group.clone(), coordinator, effects });
