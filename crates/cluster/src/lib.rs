@@ -9,7 +9,7 @@
 //! | `job` | What every member of a team runs: save the reads, call the `assembly` crate, publish |
 //! | `control` | Who is in the team, and whether the job is over |
 //! | `store` | Saved batches, on this node and on a second |
-//! | `rpc`, `open_calls`, `platform` | Calls between nodes, those that are not yet answered, and the network, disk and threads beneath them |
+//! | `rpc`, `platform` | Calls between nodes, and the network, disk and threads beneath them |
 //! | `protocol` | What is said, and the job state |
 //! | `out` | The output folder, and whose assembly it holds |
 //! | `config`, `source`, `duplicates` | What a job is, where its reads come from, and whether a file is named twice |

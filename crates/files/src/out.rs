@@ -17,6 +17,7 @@ use serde_json::Value;
 
 use crate::drafts::{Drafts, is_draft, remove_drafts};
 use crate::folder::{Folder, split};
+pub use crate::parts::MANIFEST;
 use crate::receipt::{Entry, REMEDY, Receipt};
 use crate::{destructive, name, parts};
 
@@ -30,8 +31,6 @@ pub const TABLE: &str = "contigs.tsv";
 pub const SCAFFOLDS: &str = "scaffolds.fa";
 /// The contigs and the gaps of each scaffold.
 pub const AGP: &str = "scaffolds.agp";
-/// The list of parts, which takes the place of the contigs under `--parts`.
-pub const MANIFEST: &str = "manifest.json";
 /// The graph.
 pub const GRAPH: &str = "graph.gfa";
 /// The k-mer spectrum.

@@ -7,8 +7,10 @@ use std::path::{Path, PathBuf};
 use serde::Deserialize;
 
 use crate::folder::Folder;
-use crate::out::MANIFEST;
 use crate::receipt::holds;
+
+/// The list of parts, which takes the place of the contigs under `--parts`.
+pub const MANIFEST: &str = "manifest.json";
 
 #[derive(Deserialize)]
 struct Document {

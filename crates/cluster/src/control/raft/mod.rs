@@ -81,7 +81,9 @@ impl RaftNode {
         }
         self.leave(self.latest.send_replace(id));
         let (machine, state) = StateMachine::new();
-        let network = Network { node: Arc::downgrade(self), rpc: self.rpc.clone(), group: id };
+        let node = Arc::downgrade(self);
+        let on_superseded = Arc::new(move || node.upgrade().map_or((), |node| node.leave(id)));
+        let network = Network { rpc: self.rpc.clone(), group: id, call_limit: failover_time(id), on_superseded };
         let raft = openraft::Raft::new(self.id, Arc::new(config(id)), network, LogStore::default(), machine).await;
         let group = Arc::new(Group { id, raft: raft.expect("Raft starts on an empty log"), state });
         self.current.send_replace(Some(group.clone()));

@@ -1,6 +1,7 @@
 //! Carries Raft's messages as calls between nodes. Each names its group and the voter that it is for.
 
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
+use std::time::Duration;
 
 use openraft::alias::{SnapshotOf, VoteOf};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
@@ -11,16 +12,17 @@ use openraft::raft::{
 };
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
 
-use super::{RaftNode, failover_time};
 use crate::protocol::raft::{GroupId, RaftRequest, RaftResponse, Types, VoterId};
 use crate::protocol::{Request, Response};
 use crate::rpc::RpcClient;
 
 #[derive(Clone)]
 pub(super) struct Network {
-    pub node: Weak<RaftNode>,
     pub rpc: Arc<RpcClient>,
     pub group: GroupId,
+    pub call_limit: Duration,
+    /// It is called if a voter answers that it has moved on to a later group.
+    pub on_superseded: Arc<dyn Fn() + Send + Sync>,
 }
 
 impl RaftNetworkFactory<Types> for Network {
@@ -38,13 +40,13 @@ pub(super) struct Connection {
 
 impl Connection {
     async fn call(&self, request: RaftRequest) -> Option<RaftResponse> {
-        let Network { node, rpc, group } = &self.network;
+        let Network { rpc, group, call_limit, on_superseded } = &self.network;
         let request = Request::Raft { group: *group, to: self.to, request: Box::new(request) };
-        let Ok(Response::Raft(response)) = rpc.call_within(failover_time(*group), self.to.node, &request).await else {
+        let Ok(Response::Raft(response)) = rpc.call_within(*call_limit, self.to.node, &request).await else {
             return None;
         };
         if let RaftResponse::Superseded = *response {
-            node.upgrade()?.leave(*group);
+            on_superseded();
         }
         Some(*response)
     }
