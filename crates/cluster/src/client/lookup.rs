@@ -9,7 +9,8 @@ use std::sync::Arc;
 use futures_util::future::join_all;
 use thresh_dna::Kmer;
 
-use super::{Client, ClientError, QUICK_CALL_LIMIT, no_older_than};
+use super::requests::{Client, QUICK_CALL_LIMIT, no_older_than};
+use super::retries::ClientError;
 use crate::protocol::directory::{Directory, write_key};
 use crate::protocol::{Request, Response};
 

@@ -10,7 +10,8 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use thresh_reads::Batch;
 
-use super::{Client, ClientError};
+use super::requests::Client;
+use super::retries::ClientError;
 use crate::protocol::messages::heartbeat_interval;
 use crate::protocol::{Request, Response, primary};
 use crate::source::{BatchDigests, BatchId, Source};

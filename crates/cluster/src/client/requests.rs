@@ -1,0 +1,192 @@
+//! The client itself, and its requests that any node or the leader answers.
+
+use std::io::ErrorKind;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use super::retries::{ClientError, Retries};
+use super::routes::Routes;
+use crate::platform::Network;
+use crate::protocol::directory::Directory;
+use crate::protocol::job_state::Outcome;
+use crate::protocol::messages::JobUpdate;
+use crate::protocol::status::Status;
+use crate::protocol::view::LEAST_LINK_TIMEOUT;
+use crate::protocol::{Request, Response};
+use crate::source::list_numbers;
+
+/// The first time limit on a call that needs no disk.
+pub(super) const QUICK_CALL_LIMIT: Duration = Duration::from_millis(1500);
+/// After a node has been silent, the client looks for one that answers among this many that follow it.
+const SKIPPED_AT_ONCE: usize = 64;
+
+/// Talks to the nodes of one job.
+pub struct Client {
+    pub(super) routes: Routes,
+    pub(super) nodes: usize,
+    timeout: Duration,
+    /// The node to ask next, which is the leader if that is known.
+    contact: AtomicUsize,
+    /// The latest answers to the two questions that say where other requests must go.
+    job_update: Mutex<Option<Arc<JobUpdate>>>,
+    pub(super) directory: Mutex<Option<Arc<Directory>>>,
+}
+
+impl Client {
+    /// `peers` is the list that the job's nodes were given. Connections are made when they are first needed.
+    pub fn new(network: Arc<dyn Network>, peers: &[String], timeout: Duration) -> Self {
+        let (contact, job_update, directory) = Default::default();
+        Self { routes: Routes::new(network, peers), nodes: peers.len(), timeout, contact, job_update, directory }
+    }
+
+    /// Asks the leader how the job stands.
+    pub async fn status(&self) -> Result<Status, ClientError> {
+        let accept = |answer: &Response| match answer {
+            Response::Status(status) => Some(Status::clone(status)),
+            _ => None,
+        };
+        self.ask(&Request::Status, accept).await
+    }
+
+    /// Ends the job. It succeeds if it has published its contigs, and fails if not.
+    pub async fn stop(&self) -> Result<(), ClientError> {
+        self.tell(&Request::Stop).await
+    }
+
+    /// Tells a node that a command with `--force` and this OUT names other reads for it, and gives whether its job will
+    /// therefore end. It does if the node has the same two arguments, since the job would then take the new commands on
+    /// other hosts for restarts.
+    pub async fn supersede(&self, node: usize, out: PathBuf) -> bool {
+        let answer = self.routes.call_by_known_route(LEAST_LINK_TIMEOUT, node, &Request::Supersede { out }).await;
+        matches!(answer, Ok(Response::Done))
+    }
+
+    /// Says why the job cannot go on, and what to do about it, if it is paused or not running. This takes a few seconds
+    /// at most, and needs no leader.
+    pub async fn reason_for_pause(&self) -> Option<String> {
+        let ask = |node| self.routes.call_by_known_route(QUICK_CALL_LIMIT, node, &Request::Status);
+        let mut answers = vec![ask(self.contact.load(Relaxed)).await];
+        if !matches!(answers[0], Ok(Response::Status(_))) {
+            answers = join_all((0..self.nodes).map(ask)).await;
+        }
+        for answer in &answers {
+            match answer {
+                Ok(Response::Status(status)) => {
+                    return status.pause.as_ref().map(|pause| format!("the job is paused: {}", pause.reason));
+                }
+                Ok(Response::NotLeader(Some(leader))) => {
+                    // The leader may be running, and only out of this client's reach.
+                    if self.routes.call(QUICK_CALL_LIMIT, *leader, &Request::Ping).await.is_ok() {
+                        return None;
+                    }
+                    break;
+                }
+                _ => {}
+            }
+        }
+        let silent: Vec<u64> = (0..).zip(&answers).filter(|(_, it)| it.is_err()).map(|(node, _)| node).collect();
+        Some(match silent.len() {
+            0 => "the job is paused: it has no leader; see that its nodes can reach each other".to_owned(),
+            all if all == self.nodes => {
+                "no node answers, so the job has ended or is not running; see its log".to_owned()
+            }
+            _ => format!(
+                "the job is paused: it has no leader, and nodes {} do not answer; start them again",
+                list_numbers(silent)
+            ),
+        })
+    }
+
+    pub(super) async fn tell(&self, request: &Request) -> Result<(), ClientError> {
+        self.ask(request, |answer| matches!(answer, Response::Done).then_some(())).await
+    }
+
+    /// Goes from node to node, and to any leader that one names, until `accept` takes an answer.
+    pub(super) async fn ask<T>(
+        &self,
+        request: &Request,
+        accept: impl Fn(&Response) -> Option<T>,
+    ) -> Result<T, ClientError> {
+        let mut retries = self.retries();
+        let mut next = self.contact.load(Relaxed);
+        let (mut node, mut is_leader) = (next, false);
+        loop {
+            let limit = retries.limit(QUICK_CALL_LIMIT);
+            let answer = if is_leader {
+                self.routes.call(limit, node, request).await
+            } else {
+                self.routes.call_by_known_route(limit, node, request).await
+            };
+            if let Some(accepted) = answer.as_ref().ok().and_then(&accept) {
+                self.contact.store(node, Relaxed);
+                return Ok(accepted);
+            }
+            (node, is_leader) = match answer {
+                Ok(Response::NotLeader(Some(leader))) if !is_leader => (leader, true),
+                // Neighbours often fall silent together, and waiting for each in turn would use up the time-out.
+                Err(ref error) if error.kind() == ErrorKind::TimedOut => {
+                    let steps = SKIPPED_AT_ONCE.min(self.nodes - 1);
+                    let following = (1..=steps).map(|step| (next + step) % self.nodes);
+                    next = self.routes.first_to_answer(limit, following).await.unwrap_or((next + steps) % self.nodes);
+                    (next, false)
+                }
+                _ => {
+                    next = (next + 1) % self.nodes;
+                    (next, false)
+                }
+            };
+            retries.after(answer).await?;
+        }
+    }
+
+    /// Returns the job's team and sources, once it has a team, or an error if the job has failed. The last answer is
+    /// used again, unless the caller has found it to be `stale`.
+    pub(super) async fn job_update(&self, stale: Option<&Arc<JobUpdate>>) -> Result<Arc<JobUpdate>, ClientError> {
+        let known = self.job_update.lock().clone();
+        if let Some(fresh) = self.unless_stale(&known, stale) {
+            return Ok(fresh);
+        }
+        let is_recent = no_older_than(known.map_or(0, |known| known.view.epoch));
+        // A job that is run again after it has ended keeps its epoch, and has no members at first.
+        let has_team =
+            |it: &JobUpdate| it.view.epoch > 0 && is_recent(it.view.epoch) && it.view.absent.len() < self.nodes;
+        let accept = |answer: &Response| match answer {
+            Response::JobUpdate(it) if has_team(it) || it.outcome.is_some() => Some(Arc::new(JobUpdate::clone(it))),
+            _ => None,
+        };
+        let latest = self.ask(&Request::JobUpdate, accept).await?;
+        if let Some(Outcome::Failed(reason) | Outcome::Refused(reason) | Outcome::BadInput(reason)) = &latest.outcome {
+            return Err(ClientError::Refused(format!("the job has failed: {reason}")));
+        }
+        Ok(self.job_update.lock().insert(latest).clone())
+    }
+
+    /// Returns the `known` answer, unless it is the one that has proved `stale`. In that case the next question goes to
+    /// another node, because the last one may have been cut off from the others and know no more than this client does.
+    pub(super) fn unless_stale<T>(&self, known: &Option<Arc<T>>, stale: Option<&Arc<T>>) -> Option<Arc<T>> {
+        let fresh = known.clone().filter(|known| stale.is_none_or(|stale| !Arc::ptr_eq(known, stale)));
+        if fresh.is_none() && stale.is_some() {
+            self.contact.store((self.contact.load(Relaxed) + 1) % self.nodes, Relaxed);
+        }
+        fresh
+    }
+
+    pub(super) fn retries(&self) -> Retries {
+        Retries::new(self.timeout)
+    }
+}
+
+/// Returns a test of whether to accept an answer from some epoch, given that the client has already seen the epoch `known`.
+///
+/// An earlier epoch usually comes from a node that is cut off, so it is passed over at first. It is accepted after a
+/// while, because old disks can set the whole job back, and acting on a stale answer only costs time.
+pub(super) fn no_older_than(known: u64) -> impl Fn(u64) -> bool {
+    let began = Instant::now();
+    move |epoch| epoch >= known || began.elapsed() > LEAST_LINK_TIMEOUT
+}
