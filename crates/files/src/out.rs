@@ -144,10 +144,9 @@ fn finished_receipt(out: &Folder) -> io::Result<Option<Receipt>> {
 }
 
 fn ensure_unfinished_in(out: &Folder, may_replace: impl FnOnce(u64) -> bool) -> io::Result<()> {
-    if finished_receipt(out)?.is_none_or(|receipt| may_replace(receipt.id)) {
-        return Ok(());
-    }
-    let message = format!("{} holds a finished assembly; choose another OUT, or add --force", out.path().display());
+    let Some(receipt) = finished_receipt(out)?.filter(|receipt| !may_replace(receipt.id)) else { return Ok(()) };
+    let kind = if receipt.files.iter().any(|it| it.name == ERRORS) { "evaluation" } else { "assembly" };
+    let message = format!("{} holds a finished {kind}; choose another OUT, or add --force", out.path().display());
     Err(io::Error::new(ErrorKind::AlreadyExists, message))
 }
 

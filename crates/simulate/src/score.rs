@@ -36,7 +36,7 @@ const SEPARATOR: u8 = 0;
 const DETAILS: &str = "\
 Each contig of 200 bases or more is cut into the longest pieces that occur exactly in the genome. The figures are:
   genome_fraction  the percentage of the genome that pieces of 100 bases or more cover
-  exact_ng50       the median, over the genome's bases, of the length of the longest piece that covers the base
+  exact_ng50       the median, over the genome's bases, of the length of their longest piece
   exact_aung       the mean of the same lengths
   cuts_per_mb      the cuts in each megabase of contigs; wrong bases, misjoins and Ns cause them
   duplication      the bases in contigs for each base that is covered

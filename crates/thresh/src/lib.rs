@@ -74,10 +74,12 @@ Examples:
   Any assembly:
     thresh evaluate --assembly genome.fa.gz -o judged reads/*.fq.gz
   Contigs and alternates, with the reads that `thresh assemble --keep-state -o out` has saved:
-    thresh evaluate --assembly out/contigs.fa --assembly out/alternates.fa --state-dir out/state -o judged reads/*.fq.gz
+    thresh evaluate --assembly out/contigs.fa --assembly out/alternates.fa \\
+      --state-dir out/state -o judged reads/*.fq.gz
 
-It runs under srun and with --peers as `assemble` does. All nodes give the same --assembly, and one that can read it is
-enough. An assembly that was left in --parts is named as if it were one file, as in out/contigs.fa.";
+Mates count as single reads. It runs under srun and with --peers as `assemble` does. All nodes give \
+the same --assembly, and one that can read it is enough. An assembly that was left in --parts is \
+named as if it were one file, as in out/contigs.fa.";
 
 /// Assembles short reads into contigs on a cluster, and gives the same bytes despite faults, or fails and says why.
 #[derive(Parser)]
