@@ -224,7 +224,7 @@ pub struct Evaluate {
     #[arg(long, value_name = "N|auto", default_value = "auto", value_parser = parse_min_count)]
     min_count: MinCount,
 
-    /// Replace a finished evaluation once the new one is complete, and discard this job's state if it had other reads
+    /// Replace a finished evaluation (not under --peers), and discard this job's state if it had other reads
     #[arg(long)]
     force: bool,
 

@@ -4,6 +4,7 @@
 //! that sees a file reads it, and the team keeps its batches in a checkpoint. Only the memory of the members holds the key
 //! of that checkpoint, so a command that is started again reads the file again, and never judges an older version of it.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use thresh_assembly::{Checkpoint, Context, Role, Tables};
@@ -26,28 +27,31 @@ pub(super) struct Evaluator<'a> {
 }
 
 impl Evaluator<'_> {
-    /// Evaluates the assemblies, and publishes the result. `key` is what this member remembers of their checkpoint.
+    /// Evaluates the assemblies, and publishes the result. `keys` are those under which they may have been saved.
     pub fn run(
         &self,
         publisher: &Publisher,
         reads: &Reads,
         stages: &Context,
         tables: &Tables,
-        key: &mut Option<u64>,
+        keys: &mut BTreeSet<u64>,
     ) -> Result<()> {
-        let saved = self.find_or_save(stages, key)?;
+        let saved = self.find_or_save(stages, keys)?;
         let names: Vec<_> = self.spec.assemblies.iter().map(|path| path.display().to_string()).collect();
         let (comparison, places) = thresh_evaluate::evaluate(stages, tables, &saved, &names)?
             .map_err(|refusal| self.reporter.fail(Outcome::Refused(refusal)))?;
         publisher.publish_evaluation(reads, &names, &comparison, &places)
     }
 
-    fn find_or_save(&self, stages: &Context, remembered: &mut Option<u64>) -> Result<Checkpoint> {
-        let (earlier, fresh) =
-            self.member.team.all_reduce((*remembered, self.member.unique_id), |a, b| (a.0.max(b.0), a.1))?;
+    fn find_or_save(&self, stages: &Context, remembered: &mut BTreeSet<u64>) -> Result<Checkpoint> {
+        let own = (remembered.clone(), self.member.unique_id);
+        let (earlier, fresh) = self.member.team.all_reduce(own, |a, b| (&a.0 | &b.0, a.1))?;
         *remembered = earlier;
-        if let Some(found) = earlier.map_or(Ok(None), |key| stages.checkpoints.find(key, Role::Supplement))? {
-            return Ok(found);
+        // Some keys may be of teams that were interrupted before they had saved everything.
+        for &key in &*remembered {
+            if let Some(found) = stages.checkpoints.find(key, Role::Supplement)? {
+                return Ok(found);
+            }
         }
         let files = loop {
             match self.assign_readers()? {
@@ -57,7 +61,7 @@ impl Evaluator<'_> {
             self.member.pause()?;
         };
         self.reporter.set_state(State::Working);
-        *remembered = Some(fresh);
+        remembered.insert(fresh);
         thresh_evaluate::save(stages, fresh, &files, self.spec.batch_letters)?
             .map_err(|refusal| self.reporter.fail(Outcome::Refused(refusal)))
     }

@@ -16,6 +16,7 @@ mod preflight;
 mod publish;
 mod reads;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -40,8 +41,8 @@ pub(crate) struct Cache {
     tails: TailCache,
     tables: Tables,
     pairs: PairsMemo,
-    /// The key under which the assemblies that are evaluated have been saved.
-    assemblies: Option<u64>,
+    /// The keys under which a team has begun to save the assemblies that are evaluated.
+    assemblies: BTreeSet<u64>,
 }
 
 /// Runs the job as far as this team can take it.
