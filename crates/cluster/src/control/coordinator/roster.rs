@@ -171,9 +171,9 @@ impl Roster {
     ///
     /// A node has links to at least about the square root of the team, and one witness is not enough. But once one of
     /// its links has been given up, there will be a new epoch anyway. A link to the leader's host does not count, since the
-    /// fault may be with that.
+    /// fault may be with that. Nor does one to a member that is lost.
     pub fn is_missed(&self, node: usize) -> Option<bool> {
-        let is_elsewhere = |&other: &usize| self.host_of(other) != self.config.location.host;
+        let is_elsewhere = |&other: &usize| self.stays(other) && self.host_of(other) != self.config.location.host;
         let has_lost_link = |&member: &usize| {
             let accused = self.complaint_of(member).map_or(&[][..], |it| it.0);
             if member == node {
