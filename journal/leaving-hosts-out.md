@@ -209,13 +209,14 @@ host, against 12 s undisturbed. That is why a third is tolerated now.
 
 | Without tests, comments or blank lines | `8f81d83` | `bb507ec` | `4640ed9` | Now |
 |---|---|---|---|---|
-| Lines of the coordinator with its measuring, also that in the exchange | 1,301 | 1,719 | 1,958 | **about 1,840** |
-| Lines of its folder alone | 1,215 | | 1,793 | 1,664 |
-| Lines of all of `control` | 2,674 | | 3,413 | 3,304 |
+| Lines of the coordinator with its measuring, also that in the exchange | 1,301 | 1,719 | 1,958 | **about 1,845** |
+| Lines of its folder alone | 1,215 | | 1,793 | 1,691 |
+| Lines of all of `control` | 2,674 | | 3,413 | 3,334 |
 | Fields of `Coordinator`, and files that change them | 25, 9 | 11, 1 | 11, 1 | 10, 1 |
 | Time constants | 12 | 8 | 9 | 8 |
 
 The aim was fewer lines than at `8f81d83`, and it is missed. These simplifications took out 180 lines, and the mending below put some back.
+The folder had 1,664 lines at `d6e08db`. Of those that it has gained since, 17 are for seeds from 700402 on.
 
 - All links in question are checked as one round, whose result counts once their ends have been heard again. That replaced the lists of
   probes and checks under way, and the separate rechecking (`3c4f1b6`).
@@ -227,6 +228,7 @@ The aim was fewer lines than at `8f81d83`, and it is missed. These simplificatio
 | Silence is a debt like any other | The cost of an epoch grows with the job, so a dead host would be waited for ever longer |
 | Debts replace the deadline | They take one host at a time, and each doubles the cost. Many hosts that hang on one file server would fail the job |
 | A standstill is trouble like a pause, with no failure of its own | A retry that works for a while before it hangs again would go on for ever |
+| No excuse for a partner that serves many | It saves 5 lines, but [sound hosts run up more debt](#how-soon-a-lossy-host-can-be-left-out) |
 | No new connection for a single slow link | The wait before it is also what tells the link's ends apart |
 
 About 600 of the lines say which job a group runs, which processes belong to it and what they are told. No rule on waiting can replace those.
@@ -234,7 +236,9 @@ About 600 of the lines say which job a group runs, which processes belong to it 
 ## Seeds that failed
 
 None gave a wrong result. At `461a9d3`, 7 of 23,000 fresh random runs failed. Of 103,000 more, from seed 500000 and run while the code was changing, 10 failed, one of them among the last 44,000.
-A run takes 0.18 s of processor time. All but that one are regression seeds.
+At `3330f39`, 4 of the 50,000 from seed 760000 failed, and so they did at `d6e08db`. With three of those mended, 1 of the 20,000 from seed 810000 failed,
+which is mended too. No 50,000 in a row have passed yet.
+A run takes 0.18 s of processor time. Each seed that has been mended is a regression seed.
 
 | Seed | Cause | Now |
 |---|---|---|
@@ -251,19 +255,49 @@ A run takes 0.18 s of processor time. All but that one are regression seeds.
 | 553795 and 555703, pairs | My own first rule on lost links let a leader that had been cut off give up the other end | Links to the leader's host do not count |
 | 61, congested | Pings queued at sound hosts while all waited for the root of a reduction | Nobody is blamed while the team waits longer for one that is excused |
 | 1087, congested | A client took a primary whose news of the leader was late for lost, and sent its batches again | It asks any node for the epoch |
+| 700402 | One link was all that was slow. The sound end had other links, which were a little busy because they worked, so it came out the worse | In a near tie, the end that moves less data is blamed |
+| 9085, slow disks | Reading a batch took two calls of up to 6 s each, and the deadline is 10 s | It takes one. None of 600 seeds fails, where 1 of 200 did |
+| 3453, 3517 and 4064, congested | A batch was counted when its last byte had come. That gave a host a best speed of 2.5 times what its link carries, which it then fell short of | Bytes are counted as they arrive |
+| 1049, a sick host under load | A partner with many to serve excused all of a lossy host's links | It excuses only its own |
+| 761266 | The pause limit ran out just as the second broken link showed which end was at fault | Finding a node that is cut off starts the limit afresh, once for each node |
+| 762677 | Two deaf nodes recovered just after their links to the leader had failed a check, so the leader was left out | If an end has been silent during a check, it is repeated |
+| 792710, pairs | With a slow disk left out, two hosts remained, and nothing could show which of them was lossy | Two hosts with a slow link take a third back, once its quarantine is over |
+| 821533 | After the leader had been mute, a sound node's heartbeats were late. It had lost its link to a dead node, and so was given up at the first time-out | A link to a member that is lost does not count |
 | 330900, 351929 and 553706 | See below | **The test is replaced** |
 
 A node that was away while most voters were killed cannot tell that from the end of the job, after which it must exit within 15 s. The
 simulator kills for up to 15 s, and failed any node that gave up, so it demanded two answers to the same observations. It now lets such a node
 exit only if most voters have really just been down, one of them for 12 s (`6cd241f`, `e0aa9ed`). The node is started again, and the job must finish.
 
+### How soon a lossy host can be left out
+
+Two scenarios miss their time limits in one or two seeds of a hundred. Every way that we found to be quicker also blames sound hosts more.
+The seeds are those from 1000 for the two scenarios, and from 3000 for `links_that_the_job_itself_fills_cost_no_host`. They are the ones that we studied, so they flatter the changes.
+
+| Rule | Under load, over 10 s, of 600 | In the assembly, over 20 s, of 400 | Congested, of 1,200: a debt of a fifth of the cost | Of those, a sound host left out |
+|---|---|---|---|---|
+| Before | 12 | 8 | 65 | 5 |
+| **Bytes are counted as they arrive, and a busy partner excuses only its own link** | 8 | 8 | 37 | 1 |
+| Instead, it excuses all links, if its own have been a third as slow | 9 | 6 | 45 | 1 |
+| Instead, it excuses none | 7 | 3 | 84 | 1 |
+
+On 500 fresh seeds under load there was no gain in number: 4 missed before and after, the worst with 21 s before and 15 s after.
+We also took a usual host's links to be busy side by side, which raises the speed of which it seems capable. With the last rule, no assembly of 300
+was then late, and 400 congested seeds showed no harm. But those have 16 hosts at most. By our reckoning it would overrate 64 hosts more than twofold, which is all
+the margin that a sound one has, so it was not kept.
+
 ## What remains
 
-- A lossy host that still moves data at half of the usual speed cannot be told from one whose link is merely full. In 160 seeds from 1000,
-  `a_host_that_falls_sick_during_the_assembly_is_left_out_once` missed its 20 s in 8 at `9724e99`, and
-  `a_sick_host_is_named_and_left_out_until_it_recovers` its 10 s in 8. Each now misses it in 2 of the first 100, taking up to 27 and 16 s.
+- A lossy host that still moves data at half of the usual speed cannot be told from one whose link is merely full. On fresh seeds at `3330f39`,
+  `a_host_that_falls_sick_during_the_assembly_is_left_out_once` misses its 20 s in 6 of 400, taking up to 32 s, and
+  `a_sick_host_is_named_and_left_out_until_it_recovers` its 10 s in 4 of 500, taking up to 15 s. In the latter, a leader with a thin link first costs
+  an election, or all waiting is on one link, which first gets a new connection.
   Doubting excuses from a debt of half of the cost, in place of two thirds, did a little better, but helped to leave out a sound host (seed 9031).
-- In 1 of 100 seeds of `slow_disks_of_all_followers_do_not_unseat_a_fast_leader` (9085), the leader waits 10 s for its disk and is left out by the deadline.
+- On 16 hosts with links of 30 KB/s, a sound one is left out in about 1 of 1,000 congested seeds. Its 15 pings wait behind the same batch, and their delays are added up.
+  Seeds 3785 and 4192 of that scenario lose no host, but miss its time limit while they sample the reads, as they did at `d6e08db`.
+- **Seed 799484 with pairs still fails.** Two of a team of three are lost for good, and the third is restarted, so most voters and most of the team are gone.
+  The job then waits for them, as the guide says. The simulator counts only the lost among the voters and among all nodes, and demands progress. We think that the test is wrong there, but have not changed it.
+- If the same slow link is all that the team waits for, even after a new connection, and its ends move as much data, either may be left out.
 - The time-out for silence cannot be shorter. In one run on 240 sound hosts, over 30 gaps between heartbeats were of 1.5 s or more, and the longest was 4.2 s
   against the time-out of 4.4. Those hosts were flooded with frames, and ran up debts of 2 s as if they were stopped, which moving data now excuses.
 - If the same slow link is all that the team waits for, even after a new connection, either of its ends may be left out. **Seed 700402 still fails** for that
