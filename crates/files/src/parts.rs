@@ -1,13 +1,14 @@
 //! Finds and checks the parts that a manifest lists, as far as they belong in one folder.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
 
 use serde::Deserialize;
 
 use crate::folder::Folder;
-use crate::receipt::holds;
+use crate::receipt::{crc32_of, holds};
 
 /// The list of parts, which takes the place of the contigs under `--parts`.
 pub const MANIFEST: &str = "manifest.json";
@@ -42,6 +43,13 @@ pub fn locate(whole: &Path) -> Option<(u32, Vec<Option<PathBuf>>)> {
         paths.find(|path| path.metadata().is_ok_and(|it| it.len() == part.bytes))
     };
     Some((document.crc32, document.parts.iter().filter(|part| part.bytes > 0).map(find).collect()))
+}
+
+/// Reads a copy of a part through, and says whether it is as the manifest beside it lists it.
+pub fn is_sound(path: &Path) -> io::Result<bool> {
+    let documents: BTreeMap<String, Document> = serde_json::from_slice(&std::fs::read(path.with_file_name(MANIFEST))?)?;
+    let (mut parts, crc32) = (documents.values().flat_map(|document| &document.parts), crc32_of(File::open(path)?)?);
+    Ok(parts.any(|part| part.crc32 == crc32 && part.copies.iter().any(|copy| path.ends_with(&copy.file))))
 }
 
 /// Names a part that is missing or changed. Hosts may each have a folder of their own, or share one. So a folder must

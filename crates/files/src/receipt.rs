@@ -93,7 +93,7 @@ fn modified(metadata: &Metadata) -> (i64, i64) {
     (metadata.mtime(), metadata.mtime_nsec())
 }
 
-fn crc32_of(file: File) -> io::Result<u32> {
+pub(crate) fn crc32_of(file: File) -> io::Result<u32> {
     let (mut reader, mut crc32) = (BufReader::with_capacity(256 << 10, file), crc32fast::Hasher::new());
     while let block @ [_, ..] = reader.fill_buf()? {
         crc32.update(block);

@@ -192,6 +192,13 @@ fn an_assembly_in_parts_is_evaluated_into_parts() {
     sandbox.run(&format!("assemble --nodes 4 -t 4 --parts -o parts {PAIRS}"));
     join_parts(&sandbox, "parts", ".");
     let assemblies = "--assembly parts/contigs.fa --assembly parts/alternates.fa";
+    // A copy whose bases have changed is refused though its size is right, and the other copy then serves.
+    let damaged = &sandbox.json("parts/manifest.json")["contigs.fa"]["parts"][0]["copies"][0]["file"];
+    let damaged = format!("parts/{}", damaged.as_str().unwrap());
+    sandbox.write(&damaged, sandbox.read(&damaged).replace("ACGTA", "ACCTA"));
+    let complaint = sandbox.fail(&format!("evaluate {assemblies} -t 3 -o refused {PAIRS}"));
+    assert!(complaint.contains(&damaged) && complaint.contains("is damaged"), "{complaint}");
+    fs::remove_file(sandbox.path(&damaged)).unwrap();
     sandbox.run(&format!("evaluate {assemblies} --nodes 3 -t 3 --batch-size 16K --parts -o out {PAIRS}"));
     join_parts(&sandbox, "out", "out");
     assert_is(&sandbox, "out", &twin(&sandbox, &assemblies.replace("parts/", "")), "in parts");

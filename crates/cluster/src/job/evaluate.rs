@@ -61,9 +61,24 @@ impl Evaluator<'_> {
             self.member.pause()?;
         };
         self.reporter.set_state(State::Working);
+        self.check_parts(&files)?;
         remembered.insert(fresh);
         thresh_evaluate::save(stages, fresh, &files, self.spec.batch_letters)?
             .map_err(|refusal| self.reporter.fail(Outcome::Refused(refusal)))
+    }
+
+    /// Ends the job if this member is to read a part whose bases have changed, which would look like errors of the assembly.
+    fn check_parts(&self, files: &[FastaFile]) -> Result<()> {
+        let parts =
+            files.iter().filter_map(|it| it.path.as_ref().filter(|&path| *path != self.spec.assemblies[it.assembly]));
+        let check = |path: &PathBuf| {
+            let (name, host) = (path.display(), &self.member.locations[self.member.team.rank()].host);
+            let complaint = || format!("{name} on {host} is damaged; remove it, and its other copy will be read");
+            thresh_files::parts::is_sound(path)?
+                .then_some(())
+                .ok_or_else(|| self.reporter.fail(Outcome::Refused(complaint())))
+        };
+        self.member.team.map(parts.collect(), check).map(drop)
     }
 
     /// Gives each file to the member that sees it and has the fewest. If no member sees some file, it says which.
