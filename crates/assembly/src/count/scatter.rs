@@ -1,88 +1,22 @@
 //! Cuts the batches into super-k-mers, and delivers each to the owner of its shard exactly once.
 //!
-//! An [`Inbox`] receives the super-k-mers of some shards of one node. A node has one inbox at first, or one for each of
-//! the [`waves`](super::waves), and gets more each time that it takes over shards from a node that was lost.
-//!
-//! Each batch sends exactly one message to each inbox, even if it is empty. The inbox keeps one bit for each batch. It
-//! ignores a message from a batch that it has already heard from, and it is complete when it has heard from all. So after
+//! Each batch sends exactly one message to each [`Inbox`], which ignores a batch that it has already heard from. So after
 //! a fault the scatter is simply run again, by whichever node now holds each batch. A batch that has reached all of the
 //! old inboxes is cut only for the new ones, from the reads that [touch them](super::notes). If there are no new ones, it is
 //! not read at all.
 
 use std::collections::BTreeMap;
-use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed, Ordering::SeqCst};
 
 use fixedbitset::FixedBitSet;
-use parking_lot::Mutex;
-use thresh_exchange::{Post, Result, Sink};
-use thresh_pool::Pool;
-use thresh_table::{Bins, Counter, Cutter, Plan, Routes, Sieve};
-use tokio::sync::SetOnce;
+use thresh_exchange::{Post, Result};
+use thresh_table::{Counter, Cutter, Plan, Routes, Sieve};
 
+use super::inbox::{self, Inbox, Inboxes};
 use super::input::Input;
 use super::notes::Notes;
 use super::placement::{Inventory, ShardSource};
 use super::waves::{Held, LaterMessages, WAVES};
-
-/// The low bits of a message's tag are the number of its batch. The high bits are the index of the inbox.
-const BATCH_BITS: u32 = 48;
-
-pub(super) struct Inbox {
-    pub bins: Bins,
-    /// The batches whose message has arrived.
-    had: Mutex<FixedBitSet>,
-    /// The number of batches whose message is not yet wholly in the bins.
-    unbinned: AtomicUsize,
-    /// Set when that is zero, so that the shards can be counted.
-    pub filled: SetOnce<()>,
-    /// Set when a write has failed. Part of a message may have been added, so this inbox must not be counted.
-    is_spoilt: AtomicBool,
-}
-
-impl Inbox {
-    pub fn new(plan: &Plan, shards: &[u32], batches: usize, pool: &Arc<Pool>) -> Self {
-        let had = Mutex::new(FixedBitSet::with_capacity(batches));
-        let (unbinned, filled) = (AtomicUsize::new(batches), SetOnce::new());
-        Self { bins: Bins::new(plan, shards, pool), had, unbinned, filled, is_spoilt: AtomicBool::new(false) }
-    }
-
-    /// Saves memory by merging equal super-k-mers that have arrived so far, in the bins where that pays.
-    fn condense<const W: usize>(&self, counter: &mut Counter<W>) -> io::Result<()> {
-        counter.condense(&self.bins).inspect_err(|_| self.is_spoilt.store(true, Relaxed))
-    }
-
-    /// Says which of its shards it is still to receive. The others have been placed elsewhere after a fault.
-    pub fn expect(&self, shards: &[u32]) -> io::Result<()> {
-        self.bins.expect(shards).inspect_err(|_| self.is_spoilt.store(true, Relaxed))
-    }
-
-    pub fn is_complete(&self) -> bool {
-        self.had.lock().is_full()
-    }
-
-    pub fn is_spoilt(&self) -> bool {
-        self.is_spoilt.load(Relaxed)
-    }
-}
-
-struct Inboxes(Vec<Arc<Inbox>>);
-
-impl Sink for Inboxes {
-    fn accept(&self, _: usize, tag: u64, message: &[u8]) -> io::Result<()> {
-        let (inbox, batch) = (&self.0[(tag >> BATCH_BITS) as usize], tag & ((1 << BATCH_BITS) - 1));
-        if inbox.had.lock().put(batch as usize) {
-            return Ok(());
-        }
-        inbox.bins.add(message).inspect_err(|_| inbox.is_spoilt.store(true, Relaxed))?;
-        if inbox.unbinned.fetch_sub(1, SeqCst) == 1 {
-            inbox.bins.flush().inspect_err(|_| inbox.is_spoilt.store(true, Relaxed))?;
-            inbox.filled.set(()).expect("one message is the last");
-        }
-        Ok(())
-    }
-}
 
 /// Where the messages of one batch go.
 struct Destinations {
@@ -149,7 +83,7 @@ impl Deliveries {
         if to_all.ends.len() > to_new.ends.len() {
             for &(owner, inbox) in &to_all.ends {
                 if owner == team.rank() && is_old(owner, inbox) {
-                    lacking.extend(inboxes[inbox].had.lock().zeroes());
+                    inboxes[inbox].add_lacking(&mut lacking);
                 }
             }
             lacking = team.all_reduce(lacking, |a, b| &a | &b)?;
@@ -185,7 +119,7 @@ pub(super) fn scatter<const W: usize>(
             let sifted = notes.get(number).map(|notes| sieve.sift(whole, plan.k(), &notes, &destinations.routes));
             cutter.cut(sifted.unwrap_or(whole), origin, &destinations.routes, |destination, message| {
                 let (owner, inbox) = destinations.ends[destination as usize];
-                let tag = (inbox as u64) << BATCH_BITS | number as u64;
+                let tag = inbox::tag(inbox, number);
                 match destinations.waves[destination as usize] {
                     wave @ 1.. if in_waves => later.add(wave, (owner, tag, message)),
                     _ => post.send(owner, tag, message)?,

@@ -9,7 +9,8 @@ use thresh_exchange::Result;
 use thresh_rules::RoundSpec;
 use thresh_table::{Plan, Shard};
 
-use super::{Input, Table};
+use super::input::Input;
+use super::table::Table;
 use crate::context::Context;
 use crate::stage::digest;
 

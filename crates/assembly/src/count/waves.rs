@@ -20,7 +20,7 @@ use thresh_exchange::{Interrupted, Post, Result};
 use thresh_pool::Buckets;
 use thresh_table::Plan;
 
-use super::scatter::Inbox;
+use super::inbox::Inbox;
 use crate::context::Context;
 
 pub(super) const WAVES: usize = 6;

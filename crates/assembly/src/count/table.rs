@@ -1,0 +1,312 @@
+//! One node's part of the k-mer table, and the order of the steps by which the team fills it.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use thresh_dna::with_width;
+use thresh_exchange::{Post, Result};
+use thresh_graph::{Compactor, Fragments};
+use thresh_rules::{Options, RoundSpec, Rules};
+use thresh_table::{Counter, Plan, Shard, Tally};
+use tokio::time::Instant;
+
+use super::inbox::Inbox;
+use super::input::Input;
+use super::notes::Notes;
+use super::placement::{self, FULL_SHARE, InboxInventory, Inventory, ShardSource};
+use super::scatter::{self, Deliveries};
+use super::seal::{Sealed, Sealer};
+use super::waves::{Held, WAVE_OF_SHARD};
+use super::{pace, sample};
+use crate::context::Context;
+use crate::progress::Phase;
+use crate::stage::digest;
+
+/// One node's part of the k-mer table.
+#[derive(Default)]
+pub(crate) struct Table {
+    /// The digest of the input, and k. Asking for another input or k empties the table.
+    pub(super) subject: (u64, usize),
+    pub(super) plan: Option<Arc<Plan>>,
+    /// They are of that plan, and are dropped with it.
+    notes: Option<Arc<Notes>>,
+    /// Each inbox, with those of its shards that have not been counted yet.
+    inboxes: Vec<(Vec<u32>, Arc<Inbox>)>,
+    sealed: BTreeMap<u32, Sealed>,
+}
+
+/// The result of counting, which is the same on every node.
+pub(crate) struct Counted {
+    pub rules: Rules,
+    pub tally: Tally,
+    /// The rank that owns each shard.
+    pub owners: Vec<usize>,
+}
+
+impl Table {
+    /// Counts whatever the team does not hold yet. The whole team must call this. When it returns on any
+    /// node, every k-mer has been counted.
+    pub fn count(&mut self, input: &Input, spec: RoundSpec) -> Result<Counted> {
+        with_width!(spec.k, W => self.count_with::<W>(input, spec))
+    }
+
+    /// Does the same for a table that is only looked up in. Gives the totals, and the rank that owns each shard.
+    pub(super) fn count_without_graph(&mut self, input: &Input, k: usize) -> Result<(Tally, Vec<usize>)> {
+        let sealer = Sealer::without_graph(input.context.options, k, input.context.team.pool());
+        with_width!(k, W => self.count_and_check::<W>(input, k, &sealer))
+    }
+
+    fn count_and_check<const W: usize>(
+        &mut self,
+        input: &Input,
+        k: usize,
+        sealer: &Sealer,
+    ) -> Result<(Tally, Vec<usize>)> {
+        // The table of the round before goes first, so that its memory is free when the scatter begins.
+        let (context, subject) = (input.context, (input.digest(), k));
+        if self.subject != subject {
+            *self = Self { subject, ..Self::default() };
+        }
+        let owners = self.scatter_and_seal::<W>(input, k, sealer)?;
+        let tally = self.add_up(context)?;
+        context.verify("the counts", tally.spectrum.occurrences(), context.reads.summary.kmers(k))?;
+        Ok((tally, owners))
+    }
+
+    fn count_with<const W: usize>(&mut self, input: &Input, spec: RoundSpec) -> Result<Counted> {
+        let (context, k) = (input.context, spec.k);
+        let options = &Options { min_count: spec.min_count, ..context.options.clone() };
+        let sealer = Sealer::new(options, k, context.team.pool(), input.is_served());
+        let (mut tally, owners) = self.count_and_check::<W>(input, k, &sealer)?;
+        let rules = Rules::of_round(options, spec, &tally.spectrum);
+        if options.min_count.is_none() {
+            self.settle::<W>(context, &sealer, &rules)?;
+            tally = self.add_up(context)?;
+        }
+        Ok(Counted { rules, tally, owners })
+    }
+
+    /// The pieces of unitigs in this node's shards.
+    pub fn fragments(&self) -> Vec<&Fragments> {
+        self.sealed.values().map(|sealed| sealed.fragments.as_ref().expect("counting is over")).collect()
+    }
+
+    pub fn plan(&self) -> &Plan {
+        self.plan.as_ref().expect("counting is over")
+    }
+
+    /// The counts of one of this node's shards. They are kept only in a job that cleans the graph or serves lookups.
+    pub fn resident(&self, shard: u32) -> &Shard {
+        self.sealed[&shard].resident.as_ref().expect("it was kept for rescue")
+    }
+
+    /// The counts of all of this node's shards, as far as they are kept.
+    pub(super) fn residents(&self) -> BTreeMap<u32, Arc<Shard>> {
+        self.sealed.iter().filter_map(|(&shard, sealed)| Some((shard, sealed.resident.clone()?))).collect()
+    }
+
+    /// Places the shards, scatters the input, and seals every shard of this node. Gives the rank of each owner.
+    fn scatter_and_seal<const W: usize>(&mut self, input: &Input, k: usize, sealer: &Sealer) -> Result<Vec<usize>> {
+        let (context, team) = (input.context, input.context.team);
+        context.enter(k, Phase::SCATTER);
+        let (plan, inventories) = self.take_inventory(input, k)?;
+        let weights: Vec<u64> = (0..plan.shards() as u32).map(|shard| plan.weight(shard)).collect();
+        // The jobs that are worth a trial are also those that gain from waves, and have the memory for them.
+        let shares = pace::shares(context, &plan, &inventories)?;
+        let placement = match &shares {
+            Some(shares) => placement::place(&inventories, &weights, shares, &WAVE_OF_SHARD),
+            None => placement::place(&inventories, &weights, &vec![FULL_SHARE; team.size()], &[0]),
+        };
+        context.progress.note_room(context.node.workload.room(context.node.memory));
+        self.take_on(input, &plan, &placement)?;
+
+        let notes = self.notes.get_or_insert_with(|| Arc::new(Notes::new(context, &placement))).clone();
+        let inboxes: Vec<_> = self.inboxes.iter().map(|(_, inbox)| inbox.clone()).collect();
+        let binned = || inboxes.iter().map(|inbox| inbox.bins.bytes()).sum::<u64>();
+        let (binned_before, sent_before) = (binned(), team.gauges().sent());
+        let sealing = Sealing::<W> {
+            context,
+            plan: &plan,
+            sealer,
+            table: Mutex::new(self),
+            timings: Mutex::default(),
+            is_scatter_over: AtomicBool::new(false),
+        };
+        let send_held = |post: &Post, held| sealing.seal_while_sending(post, held);
+        let deliveries = Deliveries::agree(input, &plan, &inventories, &placement, &inboxes, &notes)?;
+        let scattered = deliveries.map_or(Ok(()), |deliveries| {
+            scatter::scatter::<W>(input, &plan, &deliveries, &notes, inboxes.clone(), shares.is_some(), send_held)
+        });
+        let sent = team.gauges().sent();
+        context.progress.note_scatter(binned() - binned_before, sent.0 - sent_before.0, sent.1 - sent_before.1);
+        scattered?;
+
+        let timings = sealing.seal_the_rest()?;
+        self.inboxes.clear();
+        context.progress.note_inserts(self.sealed.values().map(|sealed| sealed.tally.inserts).sum());
+        pace::share_hashes(context, timings)?;
+        Ok(placement.into_iter().map(|(owner, _)| owner).collect())
+    }
+
+    /// Agrees on a plan, and gives what each node holds under it. If faults have left the nodes with different plans,
+    /// the one under which they hold the most shards is kept, and the work done under the others is dropped.
+    fn take_inventory(&mut self, input: &Input, k: usize) -> Result<(Arc<Plan>, Vec<Inventory>)> {
+        let (context, team, subject) = (input.context, input.context.team, self.subject);
+        self.inboxes.retain(|(shards, inbox)| !shards.is_empty() && !inbox.is_spoilt());
+        let mut inventories = team.all_gather(self.inventory())?;
+
+        let mut shards_by_plan = BTreeMap::<Option<u64>, usize>::new();
+        inventories
+            .iter()
+            .for_each(|inventory| *shards_by_plan.entry(inventory.plan).or_default() += inventory.shards());
+        let chosen = shards_by_plan.into_iter().max_by_key(|&(_, shards)| shards).and_then(|(plan, _)| plan);
+        if inventories[team.rank()].plan != chosen {
+            *self = Self { subject, ..Self::default() };
+        }
+        if chosen.is_none() {
+            self.plan = Some(Arc::new(sample::plan(context, k, input.least_kmers)?));
+        } else if inventories.iter().any(|inventory| inventory.plan != chosen) {
+            self.plan = team.all_reduce(self.plan.clone(), Option::or)?;
+        }
+        inventories
+            .iter_mut()
+            .filter(|inventory| inventory.plan != chosen)
+            .for_each(|inventory| *inventory = Inventory::default());
+        Ok((self.plan.clone().expect("some member had the plan"), inventories))
+    }
+
+    fn inventory(&self) -> Inventory {
+        let inbox = |(shards, inbox): &(Vec<u32>, Arc<Inbox>)| InboxInventory {
+            shards: shards.clone(),
+            is_complete: inbox.is_complete(),
+        };
+        Inventory {
+            plan: self.plan.as_ref().map(digest),
+            counted: self.sealed.keys().copied().collect(),
+            inboxes: self.inboxes.iter().map(inbox).collect(),
+        }
+    }
+
+    /// Keeps the shards that are placed here, and opens inboxes for those among them that are new.
+    fn take_on(&mut self, input: &Input, plan: &Plan, placement: &[(usize, ShardSource)]) -> Result<()> {
+        let context = input.context;
+        let own = |shard: u32| {
+            Some(placement[shard as usize]).filter(|&(owner, _)| owner == context.team.rank()).map(|(_, source)| source)
+        };
+        self.sealed.retain(|&shard, _| own(shard).is_some());
+        for (index, (shards, inbox)) in self.inboxes.iter_mut().enumerate() {
+            shards.retain(
+                |&shard| matches!(own(shard), Some(ShardSource::Complete(at) | ShardSource::Incomplete(at)) if at == index),
+            );
+            inbox.expect(shards)?;
+        }
+        loop {
+            let is_new = |&shard: &u32| own(shard) == Some(ShardSource::Incomplete(self.inboxes.len()));
+            let new: Vec<u32> = (0..plan.shards() as u32).filter(is_new).collect();
+            if new.is_empty() {
+                return Ok(());
+            }
+            let inbox = Inbox::new(plan, &new, input.batches(), context.team.pool());
+            self.inboxes.push((new, Arc::new(inbox)));
+        }
+    }
+
+    /// Finishes the shards that were sealed before the threshold was known.
+    fn settle<const W: usize>(&mut self, context: &Context, sealer: &Sealer, rules: &Rules) -> Result<()> {
+        let work: Vec<_> = self.sealed.values_mut().filter(|sealed| !sealed.is_settled).map(Mutex::new).collect();
+        let settle = |compactor: &mut _, index: usize| Ok(sealer.settle(compactor, &mut work[index].lock(), rules)?);
+        context.team.for_each(work.len(), || Compactor::<W>::new(rules.k), settle).map(drop)
+    }
+
+    /// Adds up the tallies of all shards in the team.
+    fn add_up(&self, context: &Context) -> Result<Tally> {
+        let mut own = Tally::default();
+        self.sealed.values().for_each(|sealed| own.merge(&sealed.tally));
+        context.team.all_reduce(own, |mut all, more| {
+            all.merge(&more);
+            all
+        })
+    }
+}
+
+/// Counts the shards in a table's inboxes, on all of the node's threads.
+struct Sealing<'a, const W: usize> {
+    context: &'a Context<'a>,
+    plan: &'a Plan,
+    sealer: &'a Sealer<'a>,
+    table: Mutex<&'a mut Table>,
+    /// The inserts and the time of each shard so far.
+    timings: Mutex<Vec<(u64, Duration)>>,
+    is_scatter_over: AtomicBool,
+}
+
+impl<const W: usize> Sealing<'_, W> {
+    /// Sends the later waves, and counts the shards of each inbox as soon as it is complete.
+    fn seal_while_sending(&self, post: &Post, held: Held) -> Result<()> {
+        let (context, work) = (self.context, self.uncounted());
+        context.progress.expect(work.len());
+        held.send_while(
+            context,
+            post,
+            work.len(),
+            || self.tools(),
+            |tools, index| {
+                let (shard, inbox) = &work[index];
+                let is_over = async {
+                    tokio::select! { biased; () = post.finished() => true, _ = inbox.filled.wait() => false }
+                };
+                if context.team.wait(is_over)? {
+                    self.end_scatter(work.len() - index);
+                }
+                self.seal(tools, *shard, inbox)
+            },
+        )
+    }
+
+    /// Counts the shards that are left after the scatter. Gives the timings of all.
+    fn seal_the_rest(self) -> Result<Vec<(u64, Duration)>> {
+        let work = self.uncounted();
+        self.end_scatter(work.len());
+        let seal = |tools: &mut _, index: usize| self.seal(tools, work[index].0, &work[index].1);
+        self.context.team.for_each(work.len(), || self.tools(), seal)?;
+        Ok(self.timings.into_inner())
+    }
+
+    /// Reports that only counting is left, of so many shards, unless that has been reported.
+    fn end_scatter(&self, shards: usize) {
+        if !self.is_scatter_over.swap(true, Relaxed) {
+            self.context.enter(self.plan.k(), Phase::COUNT);
+            self.context.progress.expect(shards);
+        }
+    }
+
+    /// The shards that have not been counted, inbox by inbox, and within each the heaviest first.
+    fn uncounted(&self) -> Vec<(u32, Arc<Inbox>)> {
+        let mut work = Vec::new();
+        for (shards, inbox) in &mut self.table.lock().inboxes {
+            shards.sort_by_key(|&shard| Reverse(self.plan.weight(shard)));
+            work.extend(shards.iter().map(|&shard| (shard, inbox.clone())));
+        }
+        work
+    }
+
+    fn tools(&self) -> (Counter<W>, Compactor<W>) {
+        (Counter::new(self.plan), Compactor::new(self.plan.k()))
+    }
+
+    fn seal(&self, tools: &mut (Counter<W>, Compactor<W>), shard: u32, inbox: &Inbox) -> Result<()> {
+        assert!(inbox.is_complete(), "every batch has reached the inbox");
+        // Counting takes the shard out of its bins, even if it fails.
+        self.table.lock().inboxes.iter_mut().for_each(|(shards, _)| shards.retain(|&other| other != shard));
+        let began = Instant::now();
+        let sealed = self.sealer.seal(tools, &inbox.bins, shard)?;
+        self.timings.lock().push((sealed.tally.inserts, began.elapsed()));
+        self.table.lock().sealed.insert(shard, sealed);
+        self.context.progress.advance();
+        Ok(())
+    }
+}
