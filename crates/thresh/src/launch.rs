@@ -29,10 +29,11 @@ use crate::args::Job;
 use crate::client::progress;
 use crate::exit::Transient;
 use crate::lock::FolderLock;
+use crate::node::{self, PlatformHook};
 use crate::resources::Resources;
 use crate::resume::{self, Attempt, FirstAttempt};
 use crate::state::{LAUNCH, PEERS, StateDir, read_json};
-use crate::{PlatformHook, machine, memory, node, output, setup};
+use crate::{machine, memory, output, setup};
 
 const MOST_RESTARTS: usize = 3;
 /// How often the launcher looks whether the job is standing still.

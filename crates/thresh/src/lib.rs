@@ -7,7 +7,9 @@
 //! | `args`, `lanes`, `inputs`, `setup` | From the command line to a node's configuration |
 //! | `state`, `output`, `lock` | The two folders of a job, and the locks on them |
 //! | `resume` | Whether the state folder holds this job, and may be resumed or discarded |
-//! | `machine`, `allocation`, `memory`, `input_size`, `demand` | The resources of this machine, and the size and needs of the input |
+//! | `machine`, `allocation`, `slurm_step` | What this machine has, and what Slurm has given to this process |
+//! | `input_size`, `demand`, `resources` | The size and needs of the input, and the share of each node |
+//! | `memory`, `allocator` | Keeping a process within its memory |
 //! | `log`, `exit` | Messages on standard error, and exit codes |
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
@@ -34,6 +36,7 @@ mod resources;
 mod resume;
 mod setup;
 mod slurm;
+mod slurm_step;
 mod state;
 
 use std::ffi::OsString;
@@ -41,13 +44,10 @@ use std::io::Write;
 
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
-use thresh_cluster::Platform;
 use tracing::Level;
 
 pub use crate::allocator::Allocator;
-
-/// Replaces parts of the platform that a node runs on. The fault tests give it a network and a disk that can fail.
-pub type PlatformHook = fn(Platform) -> Platform;
+pub use crate::node::PlatformHook;
 
 const FIRST_STEPS: &str = "\
 A first run:
@@ -174,7 +174,7 @@ fn run(command: Command, log: Level, hook: PlatformHook) -> Result<()> {
 
 fn run_job(job: &args::Job, log: Level, hook: PlatformHook) -> Result<()> {
     inputs::check_assemblies(job)?;
-    match slurm::Step::current() {
+    match slurm_step::Step::current() {
         _ if job.cluster.peers.is_some() => peers::run(job, hook),
         Some(step) if job.cluster.nodes.is_none() => slurm::run(job, &step, hook),
         _ => launch::run(job, log),

@@ -9,7 +9,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 
-/// A process that has been killed keeps its locks until its memory has been freed, which a script does not wait for.
+/// How long to wait for a lock that another process holds. A killed process keeps its locks until its memory has been
+/// freed, and a script may run the command again before that.
 const TIME_TO_DIE: Duration = Duration::from_secs(2);
 
 /// Holds locks on folders until it is dropped.

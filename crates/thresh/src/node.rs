@@ -15,10 +15,13 @@ use crate::client::pipes::Pipes;
 use crate::client::progress;
 use crate::exit::Transient;
 use crate::lock::FolderLock;
+use crate::machine;
 use crate::memory::AllocatorTuning;
 use crate::resume::Cleanup;
 use crate::state::StateDir;
-use crate::{PlatformHook, machine};
+
+/// Replaces parts of the platform that a node runs on. The fault tests give it a network and a disk that can fail.
+pub type PlatformHook = fn(Platform) -> Platform;
 
 /// A node that the user or Slurm has started, so that no launcher cleans up after it.
 pub struct StandaloneNode {

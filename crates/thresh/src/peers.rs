@@ -10,12 +10,11 @@ use thresh_transport::{Endpoint, Secret};
 
 use crate::args::{Job, peer_list};
 use crate::lock::FolderLock;
-use crate::node::{self, StandaloneNode};
+use crate::node::{self, PlatformHook, StandaloneNode};
 use crate::resources::Resources;
 use crate::resume::{self, Attempt};
 use crate::state::{PEERS, StateDir};
-use crate::{PlatformHook, output};
-use crate::{machine, setup};
+use crate::{machine, output, setup};
 
 /// Runs the node until the job ends.
 pub fn run(job: &Job, hook: PlatformHook) -> Result<()> {

@@ -9,7 +9,7 @@ use thresh_exchange::Routing;
 
 use crate::args::Job;
 use crate::resources::Resources;
-use crate::slurm::Step;
+use crate::slurm_step::Step;
 use crate::{machine, output};
 
 /// Work stealing is used from this many batches for each node. With fewer, its messages cost more time than it saves.

@@ -6,8 +6,8 @@
 use std::process::Command;
 use std::thread::JoinHandle;
 
-use super::Step;
 use crate::machine;
+use crate::slurm_step::Step;
 
 /// A flag of Slurm that keeps the job alive after a fault: its two spellings, and the environment variable that sets it.
 struct Flag {

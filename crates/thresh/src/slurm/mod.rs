@@ -4,7 +4,6 @@
 
 mod flags;
 mod rendezvous;
-mod step;
 
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -14,13 +13,13 @@ use anyhow::{Context, Result, ensure};
 use thresh_cluster::{Config, Declared, SourceKind};
 
 use self::rendezvous::{PeerList, Registration, Rendezvous};
-pub use self::step::Step;
 use crate::args::Job;
-use crate::node::{self, StandaloneNode};
+use crate::node::{self, PlatformHook, StandaloneNode};
 use crate::resources::Resources;
 use crate::resume::{self, Attempt};
+use crate::slurm_step::Step;
 use crate::state::{PEERS, STATE, StateDir, read_json};
-use crate::{PlatformHook, machine, output, setup};
+use crate::{machine, output, setup};
 
 /// The file in a node's folder that says which series of attempts its state belongs to.
 const LINEAGE: &str = "lineage.json";

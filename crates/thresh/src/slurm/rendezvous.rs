@@ -16,9 +16,9 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use thresh_files::{Mark, MarkedFolder, NodeFiles};
 
-use super::Step;
 use crate::args::NOWHERE;
 use crate::exit::Transient;
+use crate::slurm_step::Step;
 use crate::state::{StateDir, read_json};
 
 const FOLDER_PREFIX: &str = "rendezvous-";

@@ -1,25 +1,25 @@
 //! The options of the commands that assemble and evaluate.
 
+mod values;
+
 use std::collections::BTreeSet;
 use std::num::NonZeroUsize;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use bytesize::ByteSize;
 use clap::Args;
 use clap::builder::NonEmptyStringValueParser;
 use thresh_reads::{Lane, ReadFiles};
 use thresh_rules::evaluation::MOST_ASSEMBLIES;
 use thresh_rules::{Haplotypes, Options};
 
+use self::values::{MinCount, parse_haplotypes, parse_k, parse_min_count, parse_prefix, parse_two_files};
+pub use self::values::{NOWHERE, parse_size, peer_list};
 use crate::lanes;
 
 /// The limit on `--nodes`. It is four times the largest job that has been tested.
 pub const MOST_NODES: usize = 4096;
-
-/// The address that is listed for a node that was never started. Connections to it are refused at once.
-pub const NOWHERE: &str = "127.0.0.1:0";
 
 /// The files of reads.
 #[derive(Args)]
@@ -103,9 +103,6 @@ pub struct Assembly {
     #[arg(long)]
     pub force: bool,
 }
-
-#[derive(Clone, Copy)]
-struct MinCount(Option<u64>);
 
 /// Where and how a job runs. None of this changes the result.
 #[derive(Args)]
@@ -366,68 +363,4 @@ fn listed_paths(list: &Path) -> Result<Vec<PathBuf>> {
     let text = std::fs::read_to_string(list);
     let text = text.with_context(|| format!("cannot read {} as a list of paths, one on each line", list.display()))?;
     Ok(text.lines().map(str::trim).filter(|line| !line.is_empty() && !line.starts_with('#')).map(Into::into).collect())
-}
-
-/// Reads the value of `--peers`.
-pub fn peer_list(given: &str) -> Result<Vec<String>> {
-    let text = match given.strip_prefix('@') {
-        Some(path) => {
-            std::fs::read_to_string(path).with_context(|| format!("cannot read the list of peers, {path}"))?
-        }
-        None => given.replace(',', "\n"),
-    };
-    let peers: Vec<String> = text.split_whitespace().map(str::to_owned).collect();
-    for peer in &peers {
-        let has_port = peer.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
-        ensure!(has_port, "the peer `{peer}` has no port; write it as host:port");
-    }
-    let mut seen = BTreeSet::new();
-    ensure!(
-        !peers.is_empty() && peers.iter().all(|peer| peer == NOWHERE || seen.insert(peer)),
-        "list each peer once, as host:port"
-    );
-    Ok(peers)
-}
-
-fn parse_k(text: &str) -> Result<usize, String> {
-    match text.parse::<usize>() {
-        Ok(k) if (15..=127).contains(&k) && k % 2 == 1 => Ok(k),
-        Ok(k) if (16..=128).contains(&k) => {
-            Err(format!("k must be odd, so that no k-mer is its own reverse complement; try {}", k - 1))
-        }
-        _ => Err("k must be an odd number from 15 to 127".to_owned()),
-    }
-}
-
-fn parse_two_files(text: &str) -> Result<[PathBuf; 2], &'static str> {
-    let files: Vec<_> = text.split(',').filter(|file| !file.is_empty()).map(PathBuf::from).collect();
-    files.try_into().map_err(|_| "give the two files of one library, as in mates_R1.fq,mates_R2.fq")
-}
-
-fn parse_prefix(text: &str) -> Result<String, &'static str> {
-    thresh_rules::format::Names::check_prefix(text).map(|()| text.to_owned())
-}
-
-fn parse_haplotypes(text: &str) -> Result<Haplotypes, String> {
-    match text {
-        "auto" => Ok(Haplotypes::Auto),
-        "collapse" => Ok(Haplotypes::Collapse),
-        "keep" => Ok(Haplotypes::Keep),
-        _ => Err("give auto, collapse or keep".to_owned()),
-    }
-}
-
-fn parse_min_count(text: &str) -> Result<MinCount, String> {
-    match text.parse() {
-        Ok(count @ 1..) => Ok(MinCount(Some(count))),
-        _ if text == "auto" => Ok(MinCount(None)),
-        _ => Err("give a number from 1 up, or `auto`".to_owned()),
-    }
-}
-
-/// Parses a size in bytes. A bare K, M, G or T is a power of 1024, as it is for Slurm.
-pub fn parse_size(text: &str) -> Result<u64, String> {
-    let unit = if text.to_uppercase().ends_with(['K', 'M', 'G', 'T']) { "iB" } else { "" };
-    let size = format!("{text}{unit}").parse::<ByteSize>().ok().filter(|size| size.0 > 0);
-    size.map(|size| size.0).ok_or_else(|| "give a size such as 512M or 60G".to_owned())
 }

@@ -1,4 +1,4 @@
-//! What Slurm tells a process through its environment.
+//! This process's place in a step of a Slurm job, as its environment says.
 
 use crate::allocation::{self, variable};
 use crate::machine;

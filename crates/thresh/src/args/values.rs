@@ -1,0 +1,79 @@
+//! Parses the values of single options, and says what is wrong with one in the user's terms.
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
+use thresh_rules::Haplotypes;
+
+/// The address that is listed for a node that was never started. Connections to it are refused at once.
+pub const NOWHERE: &str = "127.0.0.1:0";
+
+/// The value of `--min-count`, which is `None` for `auto`.
+#[derive(Clone, Copy)]
+pub struct MinCount(pub Option<u64>);
+
+/// Reads the value of `--peers`.
+pub fn peer_list(given: &str) -> Result<Vec<String>> {
+    let text = match given.strip_prefix('@') {
+        Some(path) => {
+            std::fs::read_to_string(path).with_context(|| format!("cannot read the list of peers, {path}"))?
+        }
+        None => given.replace(',', "\n"),
+    };
+    let peers: Vec<String> = text.split_whitespace().map(str::to_owned).collect();
+    for peer in &peers {
+        let has_port = peer.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
+        ensure!(has_port, "the peer `{peer}` has no port; write it as host:port");
+    }
+    let mut seen = BTreeSet::new();
+    ensure!(
+        !peers.is_empty() && peers.iter().all(|peer| peer == NOWHERE || seen.insert(peer)),
+        "list each peer once, as host:port"
+    );
+    Ok(peers)
+}
+
+pub fn parse_k(text: &str) -> Result<usize, String> {
+    match text.parse::<usize>() {
+        Ok(k) if (15..=127).contains(&k) && k % 2 == 1 => Ok(k),
+        Ok(k) if (16..=128).contains(&k) => {
+            Err(format!("k must be odd, so that no k-mer is its own reverse complement; try {}", k - 1))
+        }
+        _ => Err("k must be an odd number from 15 to 127".to_owned()),
+    }
+}
+
+pub fn parse_two_files(text: &str) -> Result<[PathBuf; 2], &'static str> {
+    let files: Vec<_> = text.split(',').filter(|file| !file.is_empty()).map(PathBuf::from).collect();
+    files.try_into().map_err(|_| "give the two files of one library, as in mates_R1.fq,mates_R2.fq")
+}
+
+pub fn parse_prefix(text: &str) -> Result<String, &'static str> {
+    thresh_rules::format::Names::check_prefix(text).map(|()| text.to_owned())
+}
+
+pub fn parse_haplotypes(text: &str) -> Result<Haplotypes, String> {
+    match text {
+        "auto" => Ok(Haplotypes::Auto),
+        "collapse" => Ok(Haplotypes::Collapse),
+        "keep" => Ok(Haplotypes::Keep),
+        _ => Err("give auto, collapse or keep".to_owned()),
+    }
+}
+
+pub fn parse_min_count(text: &str) -> Result<MinCount, String> {
+    match text.parse() {
+        Ok(count @ 1..) => Ok(MinCount(Some(count))),
+        _ if text == "auto" => Ok(MinCount(None)),
+        _ => Err("give a number from 1 up, or `auto`".to_owned()),
+    }
+}
+
+/// Parses a size in bytes. A bare K, M, G or T is a power of 1024, as it is for Slurm.
+pub fn parse_size(text: &str) -> Result<u64, String> {
+    let unit = if text.to_uppercase().ends_with(['K', 'M', 'G', 'T']) { "iB" } else { "" };
+    let size = format!("{text}{unit}").parse::<ByteSize>().ok().filter(|size| size.0 > 0);
+    size.map(|size| size.0).ok_or_else(|| "give a size such as 512M or 60G".to_owned())
+}
