@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BinaryHeap};
 use std::ops::Range;
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use thresh_reads::slices::Chunk;
 use thresh_reads::{Batch, BatchBuilder, Lane, PackedRead};
 
@@ -70,12 +71,13 @@ pub(crate) fn choose_owners(
     }
 }
 
-/// Why a batch cannot be made.
+/// Why a batch cannot be made. Of several reasons in one lane, the least is reported.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Refusal {
-    /// The pair that begins with this record, counted from 0, has two different names.
-    Names(u64),
     /// It would hold more letters than a batch can.
     TooLong,
+    /// The pair that begins with this record, counted from 0, has two different names.
+    Names(u64),
 }
 
 /// Makes a batch. `chunks` has, for each file, chunks in ascending order among which are all of the batch's records.

@@ -6,7 +6,7 @@ use std::ops::Range;
 use thresh_reads::slices::{Packing, Position, SliceFailure, SliceSummary};
 use thresh_reads::{Cause, InputError, Lane, MateError};
 
-use crate::{Outcome, Task};
+use crate::task::{Outcome, Task};
 
 /// Only hashes of names travel between nodes. Where mates go out of step within this many records, one reader reaches
 /// the place in a second or two, and its error shows the names too.

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use thresh_exchange::{Result, Team};
 use thresh_reads::slices::{Carry, Position};
 
-use crate::Task;
+use crate::task::Task;
 
 /// That is 4 MiB at most, and several supersteps even for a node with many threads.
 const MOST_KEPT: usize = 128;

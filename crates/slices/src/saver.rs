@@ -11,7 +11,7 @@ use thresh_reads::BatchBuilder;
 
 use crate::batches::{NumberedChunk, Refusal, assemble};
 use crate::lane::CompleteBatch;
-use crate::{Node, Task};
+use crate::task::{Node, Task};
 
 /// Chunks in ascending order, by the index of their lane and of their file within it.
 type Chunks = BTreeMap<(usize, usize), Vec<NumberedChunk>>;
@@ -23,7 +23,7 @@ pub(crate) struct Saver<'a> {
     /// The batches that are yet to be saved, and the chunks that hold their records.
     queued: Mutex<(Vec<CompleteBatch>, Chunks)>,
     idle_builders: Mutex<Vec<BatchBuilder>>,
-    refusals: Mutex<Vec<(usize, Option<u64>)>>,
+    refusals: Mutex<Vec<(usize, Refusal)>>,
 }
 
 enum Work<I> {
@@ -71,9 +71,8 @@ impl<'a> Saver<'a> {
         self.map_and_save(vec![()], Ok).map(drop)
     }
 
-    /// Returns the lanes in which a batch could not be made since the last call, each with the record at which the
-    /// mates' names differ, if that was the reason.
-    pub fn take_refusals(&mut self) -> Vec<(usize, Option<u64>)> {
+    /// Returns the lanes in which a batch could not be made since the last call, each with the reason.
+    pub fn take_refusals(&mut self) -> Vec<(usize, Refusal)> {
         std::mem::take(self.refusals.get_mut())
     }
 
@@ -84,8 +83,7 @@ impl<'a> Saver<'a> {
         self.idle_builders.lock().push(builder);
         match made {
             Ok(made) => return self.node.save(batch.lane, batch.ordinal, made),
-            Err(Refusal::Names(record)) => self.refusals.lock().push((batch.lane, Some(record))),
-            Err(Refusal::TooLong) => self.refusals.lock().push((batch.lane, None)),
+            Err(refusal) => self.refusals.lock().push((batch.lane, refusal)),
         }
         Ok(())
     }

@@ -7,12 +7,12 @@ use thresh_exchange::{Interrupted, Message, Result, Team};
 use thresh_reads::slices::{Carry, Chunk, SliceFailure, SliceReader, SliceSummary};
 use thresh_reads::{Cause, Input, InputError};
 
-use crate::batches::{NumberedChunk, choose_owners, overlapping};
+use crate::batches::{NumberedChunk, Refusal, choose_owners, overlapping};
 use crate::lane::{CompleteBatch, FileState, LaneState};
 use crate::plan::{Slice, plan};
 use crate::resume::{AccessPoint, AccessPoints};
 use crate::saver::Saver;
-use crate::{Node, Outcome, Task};
+use crate::task::{Node, Outcome, Task};
 
 /// A thread holds two units of text, and with its compressed bytes, chunks and batches about this many in all.
 const UNITS_IN_MEMORY: u64 = 8;
@@ -276,13 +276,13 @@ impl<'a> Reading<'a> {
         Ok(batches)
     }
 
-    fn apply_refusals(&mut self, mut refusals: Vec<(usize, Option<u64>)>) {
+    fn apply_refusals(&mut self, mut refusals: Vec<(usize, Refusal)>) {
         refusals.sort_unstable();
         refusals.dedup_by_key(|&mut (lane, _)| lane);
-        for (lane, record) in refusals {
-            match record {
-                Some(record) => self.lanes[lane].refuse_names(record),
-                None => self.lanes[lane].outcome = Some(Outcome::NeedsOneReader { is_unexpected: false }),
+        for (lane, refusal) in refusals {
+            match refusal {
+                Refusal::Names(record) => self.lanes[lane].refuse_names(record),
+                Refusal::TooLong => self.lanes[lane].outcome = Some(Outcome::NeedsOneReader { is_unexpected: false }),
             }
         }
     }
@@ -302,13 +302,14 @@ impl<'a> Reading<'a> {
             for ((_, file, _), (owner, chunk)) in outgoing {
                 match owner == rank {
                     true => chunks.entry(file).or_default().push(chunk.clone()),
-                    false => post.send(owner, tag(file, false), &chunk.encode())?,
+                    false => post.send(owner, Tag { file_id: file, is_carry: false }.encode(), &chunk.encode())?,
                 }
             }
             for slice in next.iter().filter(|slice| slice.is_first && slice.rank != rank) {
                 if self.carry_holders.get(&slice.file_id()) == Some(&rank) {
                     let carry = postcard::to_stdvec(&self.local[slice.lane][slice.file].carry);
-                    post.send(slice.rank, tag(slice.file_id(), true), &carry.expect("a carry can be encoded"))?;
+                    let tag = Tag { file_id: slice.file_id(), is_carry: true };
+                    post.send(slice.rank, tag.encode(), &carry.expect("a carry can be encoded"))?;
                 }
             }
             Ok(())
@@ -316,8 +317,8 @@ impl<'a> Reading<'a> {
 
         for Message { from, tag, bytes } in messages {
             let malformed = || Interrupted::Link { peer: from, cause: "a malformed piece of a file".into() };
-            let (lane, file) = ((tag >> 2) as usize, (tag >> 1 & 1) as usize);
-            if tag & 1 == 1 {
+            let Tag { file_id: (lane, file), is_carry } = Tag::decode(tag);
+            if is_carry {
                 self.local[lane][file].carry = postcard::from_bytes(&bytes).map_err(|_| malformed())?;
             } else {
                 chunks
@@ -338,8 +339,21 @@ impl<'a> Reading<'a> {
     }
 }
 
-fn tag((lane, file): FileId, is_carry: bool) -> u64 {
-    (lane as u64) << 2 | (file as u64) << 1 | u64::from(is_carry)
+/// What a message holds: a chunk of this file, or its carry.
+struct Tag {
+    file_id: FileId,
+    is_carry: bool,
+}
+
+impl Tag {
+    fn encode(self) -> u64 {
+        let (lane, file) = self.file_id;
+        (lane as u64) << 2 | (file as u64) << 1 | u64::from(self.is_carry)
+    }
+
+    fn decode(tag: u64) -> Self {
+        Self { file_id: ((tag >> 2) as usize, (tag >> 1 & 1) as usize), is_carry: tag & 1 == 1 }
+    }
 }
 
 impl Slice {

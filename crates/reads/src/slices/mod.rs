@@ -18,12 +18,11 @@ mod position;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 
-use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::carry::Carry;
 use self::inflated::InflatedText;
-pub use self::position::{Position, SliceSummary};
+pub use self::position::{Position, SliceFailure, SliceSummary};
 use crate::batch::Batch;
 use crate::builder::BatchBuilder;
 use crate::compression::Codec;
@@ -37,18 +36,6 @@ use crate::window::{Text, Window, sized_buffer};
 
 /// Real compressors start a block at least every few hundred kilobytes, and slices are sized for 32 MiB of text or less.
 const LIMITS: Limits = Limits { search_bytes: 4 << 20, text_bytes: 128 << 20 };
-
-/// Why a file cannot be read in slices beyond some point.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum SliceFailure {
-    /// The file is damaged, or has very long records or an unusual compression. A reader that starts at the beginning
-    /// of the file can tell which, and can read it unless it is damaged.
-    Unusual,
-    /// The file ends in the middle of a gzip member.
-    CutOff,
-    /// The text of a gzip member does not match its CRC or its length.
-    WrongChecksum,
-}
 
 /// The outer error is this host's failure to read the file, and the inner one is a property of the file.
 pub type SliceResult<T> = io::Result<Result<T, SliceFailure>>;

@@ -9,7 +9,17 @@ use std::ops::Range;
 use crc32fast::Hasher;
 use serde::{Deserialize, Serialize};
 
-use super::SliceFailure;
+/// Why a file cannot be read in slices beyond some point.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SliceFailure {
+    /// The file is damaged, or has very long records or an unusual compression. A reader that starts at the beginning
+    /// of the file can tell which, and can read it unless it is damaged.
+    Unusual,
+    /// The file ends in the middle of a gzip member.
+    CutOff,
+    /// The text of a gzip member does not match its CRC or its length.
+    WrongChecksum,
+}
 
 /// What a slice holds, without its reads.
 #[derive(Clone, Debug, Serialize, Deserialize)]
