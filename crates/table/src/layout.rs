@@ -228,11 +228,23 @@ pub fn least_of(lanes: [u32; LANES]) -> u32 {
     least
 }
 
-/// An estimate of the size of all records, if reads have 150 bases.
+/// An estimate of the size of all records. It only sizes shards and buffers, so no count depends on it.
+///
+/// It takes reads to have the usual length. At k = 31, reads of 100 to 300 bases would change it by less than a
+/// twentieth. At k = 127 it is twice too high for reads of 250 bases, and it is too low for reads hardly longer than k.
 pub fn wire_bytes(k: usize, total_kmers: u64) -> u64 {
-    let (read_kmers, run_junctions) = (151.0 - k as f64, (k as f64 - 10.0) / 2.0);
+    const USUAL_READ_BASES: f64 = 150.0;
+    const USUAL_MINIMIZER_BASES: f64 = 11.0;
+    /// The room that a record's header and padding take, in bases, beyond the k - 1 that it shares with the next.
+    const RECORD_OVERHEAD_BASES: f64 = 11.0;
+    const BASES_PER_BYTE: f64 = 4.0;
+    let k = k as f64;
+    let read_kmers = USUAL_READ_BASES - k + 1.0;
+    // A minimizer lasts for about half of its window.
+    let run_junctions = (k - USUAL_MINIMIZER_BASES + 1.0) / 2.0;
     let records_per_read = 1.0 + read_kmers / run_junctions;
-    (total_kmers as f64 / read_kmers * (records_per_read * (k as f64 + 10.0) + read_kmers) / 4.0) as u64
+    let bases_per_read = records_per_read * (k - 1.0 + RECORD_OVERHEAD_BASES) + read_kmers;
+    (total_kmers as f64 / read_kmers * bases_per_read / BASES_PER_BYTE) as u64
 }
 
 #[cfg(test)]

@@ -7,7 +7,7 @@
 use bytemuck::Pod;
 use thresh_pool::Pages;
 
-use super::{Slot, Staged, State, difference, hash, merged, prefetch_slot};
+use super::slot::{Slot, Staged, State, difference, hash, merged, prefetch_slot};
 use thresh_dna::prefetch;
 
 const NUMBERS_PER_KEY: usize = 4;

@@ -5,7 +5,7 @@
 use bytemuck::Pod;
 use thresh_pool::Pages;
 
-use super::{Slot, Staged, State, difference, hash, merged, prefetch_slot};
+use super::slot::{Slot, Staged, State, difference, hash, merged, prefetch_slot};
 
 pub struct Inline<K> {
     /// Only the first `1 << bits` slots are in use, and at most half of those are filled. The rest are empty.

@@ -16,12 +16,14 @@ mod avx512;
 
 use std::hint::black_box;
 
+use super::runs::{Runs, SLACK};
 use super::strands::{BLOCK, Strands};
 use crate::layout::Layout;
 use thresh_dna::Instructions;
 
 /// The number of columns that are handled at a time. They fill a few vectors, which spreads the cost of indexing.
 const LANES: usize = 32;
+const _: () = assert!(2 * LANES <= SLACK);
 const ROWS: usize = 16;
 const COLUMNS: usize = BLOCK / ROWS;
 /// The length of a row, which has room beyond the block for the windows that start in it.
@@ -53,16 +55,6 @@ impl Grid {
     }
 }
 
-/// The runs of a block in order, where a run is a series of consecutive junctions with one home. The first and the last
-/// run have the home [`Layout::nowhere`].
-pub struct Runs {
-    pub starts: [u32; BLOCK + 2 * LANES],
-    /// The home of each run, shifted up by one bit. The lowest bit says on which strand the run's first minimizer is
-    /// the lesser.
-    pub marks: [u32; BLOCK + 2 * LANES],
-    pub len: usize,
-}
-
 /// One thread's working arrays.
 pub struct Kernel {
     hashes: Grid,
@@ -84,7 +76,9 @@ impl Kernel {
         #[cfg(target_arch = "x86_64")]
         if instructions.has_avx512() && layout.window() >= avx512::LANES {
             // SAFETY: the set was detected.
-            return unsafe { avx512::find_runs(self, layout, strands, bytemuck::cast_slice(junctions)) };
+            return unsafe {
+                avx512::find_runs(&mut self.hashes.0, &mut self.runs, layout, strands, bytemuck::cast_slice(junctions))
+            };
         }
         instructions.run(
             #[inline(always)]

@@ -10,6 +10,7 @@
 //! records. If a tie allows both strands, the two records are not merged, which costs time and changes no count.
 
 mod kernel;
+mod runs;
 mod strands;
 
 use std::ops::Range;

@@ -4,8 +4,9 @@ use std::arch::x86_64::*;
 
 use bytemuck::cast;
 
-use super::{Kernel, Strands};
 use crate::layout::{HOME_FACTOR, Layout, MMER_HASH_FACTOR, MMER_HASH_SALT};
+use crate::scan::runs::Runs;
+use crate::scan::strands::Strands;
 
 pub const LANES: usize = 16;
 /// The windows that start in one vector reach at most this many positions from its first.
@@ -13,10 +14,15 @@ const OVERHANG: usize = 128 + LANES;
 
 type Lanes = [u32; LANES];
 
-/// Does the work of [`Kernel::find_runs`], for windows of at least [`LANES`] m-mers.
+/// Does the work of `Kernel::find_runs`, for windows of at least [`LANES`] m-mers. `hashes` is room to work in.
 #[target_feature(enable = "popcnt,avx512vbmi2")]
-pub fn find_runs(kernel: &mut Kernel, layout: Layout, strands: &Strands, junctions: &[u16]) {
-    let (hashes, runs) = (&mut kernel.hashes.0, &mut kernel.runs);
+pub fn find_runs<const N: usize>(
+    hashes: &mut [u32; N],
+    runs: &mut Runs,
+    layout: Layout,
+    strands: &Strands,
+    junctions: &[u16],
+) {
     least_of_sixteen(layout, strands, &mut hashes.as_chunks_mut().0[..junctions.len()]);
     let (nowhere, one, last) = (splat(layout.nowhere() << 1), splat(1), (layout.window() - LANES) % 128);
     let (mut len, mut previous, mut positions) = (1, nowhere, multiples(1));
