@@ -42,6 +42,7 @@ mod scheduler;
 mod sequence;
 mod setup;
 mod shares;
+mod sink;
 mod steps;
 mod switch;
 mod team;
@@ -54,6 +55,7 @@ pub use grid::{Grid, Routing};
 pub use scheduler::{Scheduler, Threads};
 pub use setup::Setup;
 pub use shares::Shares;
+pub use sink::{Message, Sink};
 pub use team::{Interrupter, Post, Team};
 pub use transit::Inflow;
 
@@ -63,23 +65,6 @@ use tokio::io::{AsyncRead, AsyncWrite};
 pub trait Connection: AsyncRead + AsyncWrite + Send + Unpin + 'static {}
 
 impl<T: AsyncRead + AsyncWrite + Send + Unpin + 'static> Connection for T {}
-
-/// A message that has arrived.
-#[derive(Debug)]
-pub struct Message {
-    /// The sender's rank.
-    pub from: usize,
-    /// A number that the sender attached to the message, for instance to name a bucket.
-    pub tag: u64,
-    /// The content.
-    pub bytes: Vec<u8>,
-}
-
-/// Takes the messages of one step as they arrive, on several threads at once.
-pub trait Sink: Send + Sync {
-    /// Takes one message from the node of rank `from`. A slow sink slows its senders, and an error interrupts the team.
-    fn accept(&self, from: usize, tag: u64, bytes: &[u8]) -> std::io::Result<()>;
-}
 
 /// Why a team cannot go on.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

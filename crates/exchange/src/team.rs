@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
-use thresh_pool::{Buckets, Pool};
+use thresh_pool::Pool;
 use tokio::runtime::{EnterGuard, Handle};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -36,24 +36,6 @@ pub struct Team {
     runtime: Handle,
     steps: Steps,
     _tasks: JoinSet<()>,
-}
-
-impl Sink for Mutex<Vec<Message>> {
-    fn accept(&self, from: usize, tag: u64, bytes: &[u8]) -> std::io::Result<()> {
-        let message = Message { from, tag, bytes: bytes.to_vec() };
-        self.lock().push(message);
-        Ok(())
-    }
-}
-
-/// Appends each message to the bucket that its tag names.
-impl Sink for Buckets {
-    fn accept(&self, _: usize, tag: u64, bytes: &[u8]) -> std::io::Result<()> {
-        if tag >= self.count() as u64 {
-            return Err(std::io::Error::other(format!("a message came for bucket {tag}, which does not exist")));
-        }
-        self.append(tag as usize, bytes)
-    }
 }
 
 /// Sends the messages of one exchange step. Any of the node's threads may use it.
@@ -201,7 +183,7 @@ impl Team {
         Ok(std::mem::take(&mut inbox.lock()))
     }
 
-    /// Like [`Team::exchange`], but it hands each message to `sink` as it arrives. Use this, with [`Buckets`] as the
+    /// Like [`Team::exchange`], but it hands each message to `sink` as it arrives. Use this, with [`Buckets`](thresh_pool::Buckets) as the
     /// sink, for any data that grows with the input.
     #[track_caller]
     pub fn exchange_into<T>(&self, sink: Arc<dyn Sink>, produce: impl FnOnce(&Post) -> Result<T>) -> Result<T> {
