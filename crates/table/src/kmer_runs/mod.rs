@@ -20,7 +20,6 @@ use thresh_pool::Pages;
 
 use self::bases::{LANES, hash, hashes, shared_kmers};
 use self::bucket::{Bucket, NO_NUMBER};
-use self::sift::{BLOCK, Marks};
 use crate::hash_table::STAGE;
 use crate::record::{CARRIED, HEADER_BASES, READ_AHEAD, RecordSlice};
 
@@ -90,6 +89,18 @@ impl Waiting {
     fn take(&mut self) -> &[u8] {
         &self.records[..std::mem::take(&mut self.len)]
     }
+}
+
+/// The counts are read in blocks of as many k-mers as a word has bits.
+const BLOCK: usize = 64;
+
+/// A bit for each k-mer of a block.
+#[derive(Clone, Copy, Default)]
+struct Marks {
+    /// Whether it was seen often enough to be solid.
+    frequent: u64,
+    /// Whether its count differs from that of the k-mer before it.
+    changed: u64,
 }
 
 /// The distinct k-mers of one slice of records, with their counts.

@@ -5,21 +5,9 @@ use std::ops::Range;
 use thresh_dna::Solid;
 
 use super::bases::is_flipped;
-use super::{KmerRun, KmerRuns};
+use super::{BLOCK, KmerRun, KmerRuns, Marks};
 use crate::record::{CARRIED, Header, Record, RecordSlice, bases_at, kmers_max};
 use crate::tally::Tallier;
-
-/// The counts are read in blocks of as many k-mers as a word has bits.
-pub const BLOCK: usize = 64;
-
-/// A bit for each k-mer of a block.
-#[derive(Clone, Copy, Default)]
-pub struct Marks {
-    /// Whether it was seen often enough to be solid.
-    frequent: u64,
-    /// Whether its count differs from that of the k-mer before it.
-    changed: u64,
-}
 
 impl<const W: usize> KmerRuns<W> {
     /// At least the number of k-mers that [`KmerRuns::sift`] would give.
