@@ -1,0 +1,185 @@
+//! The steps that all nodes of a team take together: exchanges of messages, and reductions.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+
+use parking_lot::Mutex;
+use serde::{Serialize, de::DeserializeOwned};
+
+use super::{Team, decode};
+use crate::frame::Envelope;
+use crate::light::LightRouter;
+use crate::termination::Event;
+use crate::{Interrupted, Message, Result, Sink};
+
+/// Sends the messages of one exchange step. Any of the node's threads may use it.
+pub struct Post<'a> {
+    team: &'a Team,
+    step: u32,
+    bytes: AtomicU64,
+    has_ended: AtomicBool,
+}
+
+impl Post<'_> {
+    /// Sends a message to the node of rank `to`. It first waits if the send budget is used up.
+    pub fn send(&self, to: usize, tag: u64, bytes: &[u8]) -> Result<()> {
+        assert!(to < self.team.size(), "there is no member {to}");
+        assert!(!self.has_ended.load(Relaxed), "no message follows the end marks");
+        self.bytes.fetch_add(bytes.len() as u64, Relaxed);
+        self.team
+            .poll_or_wait(self.team.switch.route(self.step, Envelope { from: self.team.rank(), to, tag, bytes }))?
+    }
+
+    /// Sends off the small messages that are waiting to fill a frame. Returns whether that makes sure that they arrive
+    /// before the step ends, which is the same on every node. It does not if a relay may keep them waiting in turn.
+    pub fn flush(&self) -> bool {
+        self.team.switch.flush();
+        self.team.switch.is_direct()
+    }
+
+    /// Says that this node has sent its last message. That goes without saying when it stops producing, but a node
+    /// that calls this can go on with other work, and holds up nobody.
+    pub fn end(&self) {
+        if !self.has_ended.swap(true, Relaxed) {
+            self.team.switch.advance(self.step, Event::Posted(self.bytes.load(Relaxed)));
+        }
+    }
+
+    /// Resolves when all nodes have ended, and every message for this node has been delivered.
+    pub async fn finished(&self) {
+        drop(self.team.switch.finished.subscribe().wait_for(|&finished| finished == self.step).await);
+    }
+}
+
+impl Team {
+    /// One all-to-all step, which is also a barrier. Gives the messages sent to this node, in no particular order.
+    #[track_caller]
+    pub fn exchange(&self, produce: impl FnOnce(&Post) -> Result<()>) -> Result<Vec<Message>> {
+        let inbox = Arc::new(Mutex::new(Vec::new()));
+        self.exchange_into(inbox.clone(), produce)?;
+        Ok(std::mem::take(&mut inbox.lock()))
+    }
+
+    /// Like [`Team::exchange`], but it hands each message to `sink` as it arrives. Use this, with [`Buckets`](thresh_pool::Buckets) as the
+    /// sink, for any data that grows with the input.
+    #[track_caller]
+    pub fn exchange_into<T>(&self, sink: Arc<dyn Sink>, produce: impl FnOnce(&Post) -> Result<T>) -> Result<T> {
+        Ok(self.exchange_counted(false, sink, produce)?.0)
+    }
+
+    /// Like [`Team::exchange_into`], and also gives the number of bytes that the whole team has sent. All nodes
+    /// must agree on whether it [`is_small`](Team::is_small). If that is wrong, it costs only time.
+    #[track_caller]
+    pub fn exchange_counted<T>(
+        &self,
+        is_small: bool,
+        sink: Arc<dyn Sink>,
+        produce: impl FnOnce(&Post) -> Result<T>,
+    ) -> Result<(T, u64)> {
+        let step = self.begin_step()?;
+        self.poll_or_wait(self.switch.choose_paths(is_small))?;
+        self.switch.open(step, sink);
+        let post = Post { team: self, step, bytes: AtomicU64::new(0), has_ended: AtomicBool::new(false) };
+        let result = produce(&post).and_then(|produced| {
+            post.end();
+            self.wait_at_barrier(post.finished())?;
+            Ok((produced, self.switch.team_bytes()))
+        });
+        self.switch.close();
+        self.end_step(if is_small { "small" } else { "full" });
+        result.inspect_err(|cause| self.switch.interrupt(cause.clone()))
+    }
+
+    /// Whether an exchange of so many bytes, from all nodes together, is faster in two hops over a few links.
+    pub fn is_small(&self, bytes: u64) -> bool {
+        bytes <= self.switch.grid.small_bytes()
+    }
+
+    /// Whether an exchange of so many bytes, from all nodes together, is faster by [`Team::exchange_light`].
+    /// The bytes must come from all nodes and go to all nodes about evenly, unless they are [`Team::is_light_for_one`].
+    pub fn is_light(&self, bytes: u64) -> bool {
+        bytes <= self.switch.grid.light_bytes_of_team()
+    }
+
+    /// Whether one node can handle so many bytes in less time than a full exchange takes.
+    pub fn is_light_for_one(&self, bytes: u64) -> bool {
+        bytes <= self.switch.grid.light_bytes() as u64
+    }
+
+    /// An all-to-all step that costs hardly more frames than a reduction, and is a barrier too. Each message is given with
+    /// the rank of its receiver. One node holds the messages of a whole row of the grid, so they must be few.
+    ///
+    /// Gives the messages sent to this node, and the number of bytes that the whole team has sent.
+    #[track_caller]
+    pub fn exchange_light(&self, messages: Vec<(usize, Vec<u8>)>) -> Result<(Vec<Message>, u64)> {
+        let step = self.begin_step()?;
+        let (grid, rank) = (self.switch.grid.in_step(step), self.rank());
+        let receive = |router: &mut LightRouter, peer| {
+            let unpacked = router.unpack(peer, &self.receive_value(peer)?);
+            unpacked.ok_or_else(|| Interrupted::Link { peer, cause: "a malformed message".into() })
+        };
+        let mut router = LightRouter::new(grid, rank);
+        messages.into_iter().for_each(|(to, bytes)| router.post(to, &bytes));
+        if grid.head(rank) == rank {
+            let other_heads = || grid.heads().filter(|&head| head != rank);
+            grid.rest_of_row(rank).try_for_each(|peer| receive(&mut router, peer))?;
+            other_heads().for_each(|head| self.send_value(head, step, &router.pack(head)));
+            other_heads().try_for_each(|head| receive(&mut router, head))?;
+            grid.rest_of_row(rank).for_each(|peer| self.send_value(peer, step, &router.pack(peer)));
+        } else {
+            self.send_value(grid.head(rank), step, &router.pack(grid.head(rank)));
+            receive(&mut router, grid.head(rank))?;
+        }
+        self.end_step("light");
+        Ok((router.arrived, router.posted_bytes))
+    }
+
+    /// An all-to-all step for messages that are already in memory, each given with the rank of its receiver. It adds up
+    /// their sizes, and then uses whichever kind of exchange is cheaper.
+    #[track_caller]
+    pub fn exchange_listed(&self, messages: Vec<(usize, Vec<u8>)>) -> Result<Vec<Message>> {
+        let own_bytes: usize = messages.iter().map(|(_, bytes)| bytes.len()).sum();
+        let team_bytes = self.all_reduce(own_bytes as u64, |a, b| a + b)?;
+        if self.is_light_for_one(team_bytes) {
+            return Ok(self.exchange_light(messages)?.0);
+        }
+        let inbox = Arc::new(Mutex::new(Vec::new()));
+        let produce = |post: &Post| messages.iter().try_for_each(|(to, bytes)| post.send(*to, 0, bytes));
+        self.exchange_counted(self.is_small(team_bytes), inbox.clone(), produce)?;
+        Ok(std::mem::take(&mut inbox.lock()))
+    }
+
+    /// Merges one value from each node, in the order of their ranks, and gives every node the result. It is a barrier.
+    #[track_caller]
+    pub fn all_reduce<T: Serialize + DeserializeOwned>(&self, value: T, merge: impl Fn(T, T) -> T) -> Result<T> {
+        let step = self.begin_step()?;
+        let (grid, rank) = (self.switch.grid.in_step(step), self.rank());
+        let value_of = |child| decode(child, &self.receive_value(child)?);
+        let mut before = None;
+        for child in grid.children(rank).filter(|&child| child < rank) {
+            before = before.into_iter().chain([value_of(child)?]).reduce(&merge);
+        }
+        let mut value = before.into_iter().chain([value]).reduce(&merge).expect("this node has a value");
+        for child in grid.children(rank).filter(|&child| child > rank) {
+            value = merge(value, value_of(child)?);
+        }
+        let mut encoded = postcard::to_stdvec(&value).expect("values can be encoded");
+        if let Some(parent) = grid.parent(rank) {
+            self.send_value(parent, step, &encoded);
+            encoded = self.receive_value(parent)?;
+            value = decode(parent, &encoded)?;
+        }
+        grid.children(rank).for_each(|child| self.send_value(child, step, &encoded));
+        self.end_step("reduce");
+        Ok(value)
+    }
+
+    /// Gives every node the value of every node, in the order of their ranks.
+    #[track_caller]
+    pub fn all_gather<T: Serialize + DeserializeOwned>(&self, value: T) -> Result<Vec<T>> {
+        self.all_reduce(vec![value], |mut first, rest| {
+            first.extend(rest);
+            first
+        })
+    }
+}
