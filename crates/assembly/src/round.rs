@@ -7,7 +7,7 @@ use std::io;
 use serde::Serialize;
 use thresh_dna::{Kmer, with_width};
 use thresh_exchange::Result;
-use thresh_graph::{Changes, EditableGraph, Filter, KmerChecksum, KmerTable, Lookup, UnitigGraph};
+use thresh_graph::{Changes, EditableGraph, Filter, KmerChecksum, KmerTable, Lookup};
 use thresh_report::Round;
 use thresh_rules::pairs::{DepthSurvey, PairRules};
 use thresh_rules::{Haplotypes, Options, RoundSpec, Rules};
@@ -15,7 +15,7 @@ use thresh_table::{Locator, Place, Plan};
 
 use crate::carry::Carried;
 use crate::context::Context;
-use crate::contigs::{Assembly, Surveyed};
+use crate::contigs::{Assembly, Statistics, Surveyed};
 use crate::count::{Counted, Input, Table, Tables};
 use crate::progress::Phase;
 
@@ -58,23 +58,21 @@ pub(crate) fn run(
     let input = Input { context, carried: carried.contigs.as_ref(), least_kmers: 0 };
     let mut table = tables.for_input(&input);
     let counted = table.count(&input, spec)?;
-    let (graph, kmers, surveyed, round) = with_width!(spec.k, W => build_graph::<W>(context, &table, &counted, used))?;
-
     let mut statistics = carried.statistics;
     if statistics.rounds.is_empty() {
-        statistics.tally = counted.tally;
+        statistics.tally = counted.tally.clone();
     }
-    statistics.rounds.push(round);
-    Ok(Assembly { graph, rules: counted.rules, kmers, surveyed, statistics })
+    with_width!(spec.k, W => build_graph::<W>(context, &table, &counted, used, statistics))
 }
 
-/// Returns the graph, the checksum of its k-mers on all nodes together, any survey, and the round's figures for the report.
+/// Builds the graph from the counted table, and adds the round's figures to `statistics`.
 fn build_graph<const W: usize>(
     context: &Context,
     table: &Table,
     counted: &Counted,
     used: Use,
-) -> Result<(UnitigGraph, KmerChecksum, Option<Surveyed>, Round)> {
+    mut statistics: Statistics,
+) -> Result<Assembly> {
     let (team, Counted { rules, tally, .. }) = (context.team, counted);
     context.enter(rules.k, Phase::LINK);
     let counts = CountedTable { table, plan: table.plan(), counted };
@@ -103,7 +101,7 @@ fn build_graph<const W: usize>(
         kmers + changes.removed + changes.merged,
         solid + changes.rescued,
     )?;
-    let round = Round {
+    statistics.rounds.push(Round {
         k: rules.k,
         min_count: rules.min_count,
         kmers_solid: tally.spectrum.at_least(rules.min_count),
@@ -111,13 +109,13 @@ fn build_graph<const W: usize>(
         kmers_removed: changes.removed.kmers,
         join_rounds,
         contigs: survey.as_ref().map_or(graph.ids().total(), |(survey, _)| survey.unitigs),
-    };
+    });
     let surveyed = survey.map(|(survey, rules)| Surveyed {
         rules,
         substitutions: survey.substitutions(rules.copy_tenths),
         merged_bubbles: changes.merged_arms,
     });
-    Ok((graph, kmers, surveyed, round))
+    Ok(Assembly { graph, rules: *rules, kmers, surveyed, statistics })
 }
 
 /// Derives the rules for the pairs from the depths of the unitigs, and merges alleles if those rules collapse them.
@@ -156,7 +154,7 @@ impl<const W: usize> KmerTable<W> for CountedTable<'_> {
     }
 
     fn holder_of(&self, partition: u64) -> usize {
-        self.counted.owners[(partition >> 32) as usize]
+        self.counted.owners[place_of(partition).shard as usize]
     }
 
     fn open(&self, partition: u64, visit: &mut dyn FnMut(&mut Lookup<W>)) -> io::Result<()> {
