@@ -90,7 +90,7 @@ pub struct Remedies {
     pub split: bool,
     /// Shards are placed on nodes by their sampled weights, instead of being taken as equal.
     pub weigh: bool,
-    /// Replaces [`Layout::group_shards`], so that a test's small job can send its shards as the largest jobs do.
+    /// The number of shards whose records travel together, so that a test's small job can send as the largest jobs do.
     pub group_shards: Option<usize>,
 }
 
