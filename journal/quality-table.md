@@ -43,6 +43,12 @@ and are written as short contigs. Leaving out every such contig gave 6.0 on seed
 The other assemblers were not run again. K-mer completeness, reported and true, is 100.0% and 100.0% for `wheat` at 150x, 99.95% and
 99.97% for `noisy` at 2x300, and 92.1% and 92.0% for `wheat` at 2x75. That last assembly covers 69% of the genome, and warns.
 
+## By QUAST, beside the others
+
+Later, all assemblers were run again by `bench/run genomes`, for [the README's table](../README.md#how-good-and-how-fast). Our figures were those above.
+**By NGA50 we lose on *S. aureus* by more than the exact auNG shows:** 185,576, against 243,755 for SPAdes and 246,679 for ABySS. Our contigs also cover only 91.0% of
+the hybrid's first parent, where MEGAHIT's cover 98.0%, since the alternates are not counted.
+
 ## The floors that were lowered
 
 [`quality.rs`](../crates/thresh/tests/quality.rs) fails when a figure falls. Five changes of the rules traded one figure for
