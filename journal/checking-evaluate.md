@@ -39,6 +39,7 @@ On real reads of HG002 it found one flaw in thresh's own contig that MEGAHIT's d
 | `plant` at 100 Mb on 1, 8 and 1,000 nodes | The same bytes in all four tables |
 | The seeded simulator, seeds 2,900,000 to 2,903,999, with 13,229 faults of which 3,022 struck while comparing | All kept every promise. 3,749 published the twin's bytes, and the rest had lost too much and failed loudly |
 | Random schedules on 8 to 64 real processes, seeds 29,000 to 29,039 without partitions and 29,100 to 29,159 with them | All 100 gave the twin's bytes |
+| After the changes to memory below: 1,500 more seeds of the simulator, and schedules 29,200 to 29,229 | The simulator's passed. Three schedules were refused at the start, since the harness still asked `plan` for the least memory. It now adds the assembly's share, and all 30 pass |
 | Six defects that were planted in the command, such as batches that overlap by one letter too few | The named tests caught each |
 
 ## A chromosome of 1.1 Gb
@@ -50,10 +51,12 @@ The runs gave the same bytes.
 |---|---|---|
 | 512M | 485M | One run of three took 219 s instead of about 70: see below |
 | 58M, the least that was accepted at first | **82M** | The least memory was worked out from the reads alone |
-| 124M, the least that is accepted now | PEAK | |
+| 124M, with the assembly counted | **139M** | The pool grew to take the further memory |
+| The same, with the tallies of the buckets added up at once | **136M** | We had wrongly guessed that those were most of the excess |
+| The same, with some of the pool set aside, as it is now | 107M | |
 
 A node has a bucket for every 10,000 to 20,000 k-mers of its share, and each needs a write buffer once it spills. The least memory now allows
-half a byte for each letter of that share. Fewer and larger buckets would need larger hash tables instead. A host that does not have the
+half a byte for each letter of that share, and a quarter of a byte is set aside for what the pool does not count. Fewer and larger buckets would need larger hash tables instead. A host that does not have the
 assembly cannot see its size, and so cannot refuse on its account.
 
 Four other hostile assemblies stayed within 55M for each of three nodes: 100 Mb of one letter, four million sequences of 25 bases,

@@ -7,6 +7,7 @@
 use std::ops::Range;
 
 use foldhash::HashMap;
+use parking_lot::Mutex;
 use thresh_assembly::{Context, CountedReads};
 use thresh_dna::{Kmer, Stretches};
 use thresh_exchange::Result;
@@ -75,14 +76,18 @@ pub(crate) fn compare<const W: usize>(context: &Context, table: &CountedReads, b
     })?;
 
     let shards: Vec<_> = table.shards.iter().collect();
-    let (tallies, answers) =
-        shuffle::all_to_all(team, batches.layout, (0..own_buckets).collect(), |bucket, outbox| {
-            let (&number, shard) = shards[bucket / routes.buckets_per_shard];
-            let task = Task { context, batches, k, shard, number, runs: runs.buckets(), bucket };
-            task.answer::<W>(outbox).inspect(|_| context.progress.advance())
-        })?;
-    let mut copies = CopySpectrum::default();
-    tallies.into_iter().flatten().for_each(|((count, of_kmer), kmers)| copies.add(count, of_kmer, kmers));
+    let copies = Mutex::new(CopySpectrum::default());
+    let (_, answers) = shuffle::all_to_all(team, batches.layout, (0..own_buckets).collect(), |bucket, outbox| {
+        let (&number, shard) = shards[bucket / routes.buckets_per_shard];
+        let task = Task { context, batches, k, shard, number, runs: runs.buckets(), bucket };
+        let tally = task.answer::<W>(outbox)?;
+        context.progress.advance();
+        // Tallies that were kept until the end would take memory that the pool does not count.
+        let mut copies = copies.lock();
+        tally.into_iter().for_each(|((count, of_kmer), kmers)| copies.add(count, of_kmer, kmers));
+        Ok(())
+    })?;
+    let copies = copies.into_inner();
     let (kmers, copies) = team.all_reduce((sent.iter().sum::<u64>(), copies), |(kmers, mut copies), more| {
         more.1.rows().for_each(|(count, of_kmer, kmers)| copies.add(count, of_kmer, kmers));
         (kmers + more.0, copies)

@@ -26,6 +26,9 @@ pub use crate::batches::{FastaFile, Refusal, save};
 pub use crate::places::Places;
 
 const COMPARE: Phase = Phase::named("compare");
+/// Thousands of buckets take memory that the pool does not count, in their lists of spills and in what the allocator
+/// wastes. A node sets aside a byte of its pool for that, for so many letters of its share of the assemblies.
+const LETTERS_PER_UNCOUNTED_BYTE: u64 = 4;
 
 /// Compares the assemblies that have been [saved](save) with the reads. `names` are what messages call them.
 pub fn evaluate(
@@ -45,6 +48,8 @@ pub fn evaluate(
     let table = thresh_assembly::count_for_comparison(context, tables, k, batches.letters.iter().sum())?;
 
     context.enter(k, COMPARE);
+    let (pool, own_letters) = (team.pool(), batches.letters.iter().sum::<u64>() / team.size() as u64);
+    let _uncounted = pool.reserve((own_letters / LETTERS_PER_UNCOUNTED_BYTE).min(pool.limit() / 2) as usize)?;
     let compared = with_width!(k, W => compare::compare::<W>(context, &table, &batches))?;
     let (places, assemblies) = places::find(team, k, &batches, compared.answers)?;
     let answered: u64 = assemblies.iter().map(|totals| totals.support.kmers).sum();

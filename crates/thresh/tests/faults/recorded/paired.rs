@@ -63,7 +63,9 @@ impl Lanes {
         plan.args(words(&format!("plan --json --gfa --threads 1 --memory 1G --nodes {nodes}")))
             .args(as_options(&self.files));
         let plan: serde_json::Value = serde_json::from_slice(&plan.output().unwrap().stdout).unwrap();
-        plan["least_memory_bytes"].as_u64().unwrap().next_multiple_of(1 << 20)
+        // A plan is for an assembly. An evaluation asks besides for half a byte for each letter, here of plain files.
+        let letters: u64 = self.assemblies.iter().map(|path| std::fs::metadata(path).unwrap().len()).sum();
+        (plan["least_memory_bytes"].as_u64().unwrap() + letters / nodes as u64 / 2).next_multiple_of(1 << 20)
     }
 
     pub fn run(&self, seed: u64, has_namespaces: bool, keeps: bool) -> Outcome {
