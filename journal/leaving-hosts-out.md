@@ -264,10 +264,17 @@ A run takes 0.18 s of processor time. Each seed that has been mended is a regres
 | 792710, pairs | With a slow disk left out, two hosts remained, and nothing could show which of them was lossy | Two hosts with a slow link take a third back, once its quarantine is over |
 | 821533 | After the leader had been mute, a sound node's heartbeats were late. It had lost its link to a dead node, and so was given up at the first time-out | A link to a member that is lost does not count |
 | 330900, 351929 and 553706 | See below | **The test is replaced** |
+| 799484, pairs | See below | **The test is replaced** |
 
 A node that was away while most voters were killed cannot tell that from the end of the job, after which it must exit within 15 s. The
 simulator kills for up to 15 s, and failed any node that gave up, so it demanded two answers to the same observations. It now lets such a node
 exit only if most voters have really just been down, one of them for 12 s (`6cd241f`, `e0aa9ed`). The node is started again, and the job must finish.
+
+In seed 799484, two of five nodes had been left out. Two of the other three were then lost for good, and the third was restarted, so most voters and most of
+the team were gone. The guide says that a job then waits for the lost nodes, since the others cannot know what that team has done. The simulator counted the lost only
+among the voters and among all nodes, and demanded a result within 60 s. Somebody who had written neither the coordinator nor that rule found the rule wrong.
+If those 60 s run out, most voters have died together, and most of the last team is lost for good, the simulator now starts the lost nodes with empty folders.
+The job must publish within another 60 s, and every other check still holds. No run that passed before takes this path.
 
 ### How soon a lossy host can be left out
 
@@ -295,8 +302,6 @@ the margin that a sound one has, so it was not kept.
   Doubting excuses from a debt of half of the cost, in place of two thirds, did a little better, but helped to leave out a sound host (seed 9031).
 - On 16 hosts with links of 30 KB/s, a sound one is left out in about 1 of 1,000 congested seeds. Its 15 pings wait behind the same batch, and their delays are added up.
   Seeds 3785 and 4192 of that scenario lose no host, but miss its time limit while they sample the reads, as they did at `d6e08db`.
-- **Seed 799484 with pairs still fails.** Two of a team of three are lost for good, and the third is restarted, so most voters and most of the team are gone.
-  The job then waits for them, as the guide says. The simulator counts only the lost among the voters and among all nodes, and demands progress. We think that the test is wrong there, but have not changed it.
 - If the same slow link is all that the team waits for, even after a new connection, and its ends move as much data, either may be left out.
 - The time-out for silence cannot be shorter. In one run on 240 sound hosts, over 30 gaps between heartbeats were of 1.5 s or more, and the longest was 4.2 s
   against the time-out of 4.4. Those hosts were flooded with frames, and ran up debts of 2 s as if they were stopped, which moving data now excuses.

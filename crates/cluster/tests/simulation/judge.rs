@@ -161,6 +161,11 @@ impl Judge {
         self.record.lock().teams.entry(epoch).or_default().insert(node);
     }
 
+    /// The nodes that have begun their program in the latest epoch.
+    pub fn last_team(&self) -> Vec<usize> {
+        self.record.lock().teams.values().next_back().into_iter().flatten().copied().collect()
+    }
+
     /// Promise 2: other reads are refused at once under an acknowledged name, unless some team has lacked two nodes or
     /// their disks. The true reads must finish the job all the same, which the checks of progress and output show.
     pub fn took_other_reads(&self, which: &str) {

@@ -160,6 +160,13 @@ fn seeds_that_once_blamed_the_wrong_host_pass() {
     }
 }
 
+/// Two of a team of three are lost for good, and the third is restarted, while two more nodes are left out.
+#[test]
+fn a_job_that_has_lost_most_voters_and_most_of_its_team_goes_on_once_they_are_replaced() {
+    let tally = campaign::run_all(vec![799_484], &Run::Paired);
+    assert_eq!(tally.get(world::REPLACEMENTS), Some(&1), "this seed no longer loses most of its team");
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     let runs = |seed| [(); 2].map(|()| campaign::run(seed, &Run::Random));

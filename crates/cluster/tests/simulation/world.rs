@@ -28,6 +28,8 @@ const LONG_OUTAGE: Duration = Duration::from_secs(12);
 const AGE_OF_NEWS: Duration = Duration::from_secs(3);
 const RESUBMISSION: Duration = Duration::from_secs(20);
 const BACKUP_INTERVAL: Duration = Duration::from_millis(100);
+/// An entry in the tally.
+pub const REPLACEMENTS: &str = "jobs that waited until most of their team was replaced";
 
 pub struct World {
     cluster: Cluster,
@@ -51,6 +53,9 @@ pub struct World {
     gone: BTreeSet<Port>,
     /// Each set of voters that a leader has had, and that some node may therefore take for the latest.
     voters: BTreeSet<Vec<Port>>,
+    /// The voters of the latest leader, and the nodes that have been down since a leader last had all of its voters.
+    last_voters: Vec<Port>,
+    down_since_whole: BTreeSet<Port>,
     /// When each node was last running.
     last_up: BTreeMap<Port, Duration>,
     /// When most voters were last down, one of them for a [`LONG_OUTAGE`].
@@ -81,6 +86,8 @@ impl World {
             done: BTreeSet::new(),
             gone: BTreeSet::new(),
             voters: BTreeSet::new(),
+            last_voters: Vec::new(),
+            down_since_whole: BTreeSet::new(),
             last_up: BTreeMap::new(),
             last_outage: None,
             ended_in_outage: BTreeMap::new(),
@@ -248,8 +255,13 @@ impl World {
             let is_at_work =
                 |node| self.cluster.place_of(node).is_some_and(|it| it.0 == status.epoch && it.2 != Phase::START);
             self.exited.retain(|&node| !is_at_work(node));
+            if status.is_raft_group_whole {
+                self.down_since_whole.clear();
+            }
+            self.last_voters.clone_from(&status.voters);
             self.voters.insert(status.voters);
         }
+        self.down_since_whole.extend(self.nodes().filter(|&node| !self.cluster.is_running(node)));
         self.last_up.extend(self.nodes().filter(|&node| self.cluster.is_running(node)).map(|node| (node, now)));
         let is_out = |voters: &Vec<Port>| {
             let down = Vec::from_iter(voters.iter().filter_map(|it| self.last_up.get(it)).filter(|&&up| up < now));
@@ -301,16 +313,34 @@ impl World {
         false
     }
 
-    fn demand_progress(&self) {
+    fn demand_progress(&mut self) {
         let waited = self.judge.now() - self.last_disturbed;
         match self.judge.excuse() {
             _ if !self.in_force.is_empty() => {}
+            None if waited >= RECOVERY_LIMIT && self.may_wait_for_lost_nodes() => self.replace_lost_nodes(),
             None => assert!(waited < RECOVERY_LIMIT, "no progress: stuck at {:?}", self.place()),
             Some(excuse) => {
                 let limit = RECOVERY_LIMIT + 2 * self.judge.workload.pause_limit;
                 assert!(waited < limit, "promise 5: {excuse}, and the job hangs at {:?}", self.place());
             }
         }
+    }
+
+    /// Whether most voters have died together, and most of the last team is lost for good. A team that has left nodes
+    /// out can lose most of its members though most of all nodes are alive.
+    fn may_wait_for_lost_nodes(&self) -> bool {
+        let are_most = |nodes: &[Port], these: &BTreeSet<Port>| {
+            2 * nodes.iter().filter(|node| these.contains(node)).count() > nodes.len()
+        };
+        are_most(&self.last_voters, &self.down_since_whole) && are_most(&self.judge.last_team(), &self.gone)
+    }
+
+    /// Starts them with empty folders, as the guide advises. The job has no excuse, and so must then publish.
+    fn replace_lost_nodes(&mut self) {
+        let now = self.judge.now();
+        self.judge.count(REPLACEMENTS, 1);
+        self.starts.extend(self.gone.extract_if(self.nodes(), |_| true).map(|node| (node, now)));
+        self.last_disturbed = now;
     }
 
     /// A node has exited with success.
