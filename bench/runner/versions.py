@@ -21,7 +21,7 @@ from .runs import CORES, ROOT, call, debian, digest_of, unitigs
 FIRST = "cfd9efd"
 EARLIER = ["8f81d83", FIRST]
 LATE_LOSSES = [Loss("clean", 0.9), Loss("spell", 0.5)]
-LATE_LOSSES_OF_FIRST = [Loss("publish", 0.5)]
+LATE_LOSSES_OF_FIRST = [Loss("link", 0), Loss("publish", 0.5)]
 PEERS = ["minia", "megahit", "abyss", "spades"]
 
 
