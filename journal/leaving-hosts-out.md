@@ -237,7 +237,9 @@ About 600 of the lines say which job a group runs, which processes belong to it 
 
 None gave a wrong result. At `461a9d3`, 7 of 23,000 fresh random runs failed. Of 103,000 more, from seed 500000 and run while the code was changing, 10 failed, one of them among the last 44,000.
 At `3330f39`, 4 of the 50,000 from seed 760000 failed, and so they did at `d6e08db`. With three of those mended, 1 of the 20,000 from seed 810000 failed,
-which is mended too. No 50,000 in a row have passed yet.
+which is mended too. At `e912bd9`, on which the final measurements were made, **1 of the 50,000 from seed 840000 failed,** which is 848079 below. They were 28,000 with single
+reads, 10,000 with pairs, 7,500 aimed at pairs, 2,500 with mate pairs and 2,000 evaluations. Of the others, 47,132 published and 2,867 failed loudly after too great a loss.
+No 50,000 in a row have passed yet.
 A run takes 0.18 s of processor time. Each seed that has been mended is a regression seed.
 
 | Seed | Cause | Now |
@@ -263,6 +265,7 @@ A run takes 0.18 s of processor time. Each seed that has been mended is a regres
 | 762677 | Two deaf nodes recovered just after their links to the leader had failed a check, so the leader was left out | If an end has been silent during a check, it is repeated |
 | 792710, pairs | With a slow disk left out, two hosts remained, and nothing could show which of them was lossy | Two hosts with a slow link take a third back, once its quarantine is over |
 | 821533 | After the leader had been mute, a sound node's heartbeats were late. It had lost its link to a dead node, and so was given up at the first time-out | A link to a member that is lost does not count |
+| 848079 | The network split 40 ms after the start, and [each side drew a job](one-assembly-for-each-job.md#two-groups-at-the-start), which only a job with streams is kept from. When they met, the six nodes of one side were refused as left over from an earlier job | **It still fails** |
 | 330900, 351929 and 553706 | See below | **The test is replaced** |
 | 799484, pairs | See below | **The test is replaced** |
 
@@ -305,8 +308,6 @@ the margin that a sound one has, so it was not kept.
 - If the same slow link is all that the team waits for, even after a new connection, and its ends move as much data, either may be left out.
 - The time-out for silence cannot be shorter. In one run on 240 sound hosts, over 30 gaps between heartbeats were of 1.5 s or more, and the longest was 4.2 s
   against the time-out of 4.4. Those hosts were flooded with frames, and ran up debts of 2 s as if they were stopped, which moving data now excuses.
-- If the same slow link is all that the team waits for, even after a new connection, either of its ends may be left out. **Seed 700402 still fails** for that
-  at `886537f`: of three hosts that relay, the lossy one is slow towards only one other, and that one is left out.
 - A program that spins for ever counts as computing. It is named each time that half of the pause limit has passed, but neither left out nor timed out.
 - The cost of an epoch is a guess from the time worked. It does not know which checkpoint is the latest, or that the job is about to end.
 - A node with a slow disk once took 34 s to join on 64 hosts. With a warm page cache it takes 2 s, so that was probably the reading of its own program and folders.
