@@ -3,7 +3,70 @@
 **These were final only for the version that used no pairs.** [The benchmarks](../docs/benchmarks.md) have replaced them.
 
 Against [the baseline](baseline.md), commit `cfd9efd`, in turns, on fresh and otherwise idle virtual machines of 32 AMD EPYC cores. The inputs
-are the yardstick's, on tmpfs. Times are from launch to exit, and every run that was made is here.
+are on tmpfs. They are the simulator's in the first section, and the yardstick's in the others, whose versions used no pairs. Times are from
+launch to exit, and every timed run that was made is here.
+
+## At `e912bd9`
+
+    bench/run versions assemblers --seed 3107 --inputs /dev/shm/inputs
+
+The seed had not been used before, and all figures are from one machine. Every run of `e912bd9` equals `thresh reference`. Each older version gave
+the same contigs in all its runs of an input, with or without a loss; they were not compared with a reference. Each cell has wall seconds / CPU seconds / GB.
+Our memory is the sum of the nodes' peaks, without a node that was killed. Files on tmpfs are counted for no tool. The first and third tables
+followed one untimed run of each row.
+
+| `plant` at 100 Mb in 16 gzip files, default options, 8 nodes | Run 1 | Run 2 | Run 3 | Median, s |
+|---|---|---|---|---|
+| `e912bd9` | 5.11 / 123 / 4.83 | 5.45 / 132 / 4.79 | 5.17 / 123 / 4.82 | 5.17 |
+| `8f81d83` | 7.84 / 187 / 5.52 | 7.87 / 191 / 5.50 | 7.59 / 179 / 5.62 | 7.84 |
+| `cfd9efd` | 11.98 / 315 / 13.4 | 12.54 / 332 / 13.3 | 11.15 / 289 / 13.3 | 11.98 |
+
+That is 0.66 of the time of `8f81d83`, against an aim of 0.85, and 0.43 of that of `cfd9efd`, which counted the reads three times and used no pairs.
+
+In the next table a node that is not the leader gets SIGKILL and loses its folder. Each ratio is against the undisturbed run of the same turn.
+
+| The same on 16 nodes | Run 1 | Run 2 | Run 3 | Median, s | Ratios |
+|---|---|---|---|---|---|
+| `e912bd9` | 5.50 / 115 / 5.54 | 5.06 / 109 / 5.78 | 5.83 / 126 / 5.56 | 5.50 | |
+| lost at 90% of cleaning | 6.47 / 128 / 5.46 | 5.21 / 106 / 5.43 | 7.02 / 145 / 5.50 | 6.47 | 1.18, 1.03, 1.20 |
+| lost at 50% of spelling | 6.30 / 125 / 5.39 | 5.95 / 122 / 5.43 | 6.86 / 146 / 5.20 | 6.30 | 1.15, 1.18, 1.18 |
+| `8f81d83` | 7.66 / 172 / 5.84 | 7.57 / 170 / 5.87 | 8.48 / 199 / 5.88 | 7.66 | |
+| lost at 90% of cleaning | 10.04 / 209 / 5.74 | 9.60 / 202 / 5.81 | 10.44 / 227 / 5.75 | 10.04 | 1.31, 1.27, 1.23 |
+| lost at 50% of spelling | 11.28 / 256 / 6.05 | 10.31 / 227 / 6.08 | 11.31 / 253 / 6.01 | 11.28 | 1.47, 1.36, 1.33 |
+| `cfd9efd` | 11.18 / 289 / 13.4 | 12.25 / 321 / 13.8 | 11.78 / 302 / 13.5 | 11.78 | |
+| lost as its first count ends | 10.78 / 261 / 14.3 | 13.26 / 332 / 14.3 | 12.86 / 319 / 14.0 | 12.86 | 0.96, 1.08, 1.09 |
+| lost at 50% of publishing | 11.63 / 285 / 12.7 | 13.38 / 336 / 12.5 | 13.92 / 347 / 12.8 | 13.38 | 1.04, 1.09, 1.18 |
+
+- **The 1.03 is not of the worst moment.** That kill came just after cleaning had ended. The other two runs give 1.18 and 1.20, so the aim of 1.2 has nothing to spare.
+- **The machine drifted.** Undisturbed runs of one version differ by up to 15%, which is how a loss can seem to gain time.
+- **Nobody has searched for the worst moment of `cfd9efd`,** so its ratios may flatter it. Taken as they are, a loss adds a smaller share to its time than to ours.
+
+| `wheat` at 100 Mb, plain, `--unitigs -k 31 --min-count 2`, 8 nodes | Run 1 | Run 2 | Run 3 | Median, s |
+|---|---|---|---|---|
+| `e912bd9` | 2.26 / 56 / 5.41 | 2.15 / 54 / 5.40 | 2.21 / 54 / 5.37 | 2.21 |
+| `8f81d83` | 2.25 / 55 / 4.99 | 2.19 / 55 / 5.00 | 2.23 / 55 / 5.05 | 2.23 |
+| `cfd9efd` | 2.59 / 67 / 5.86 | 2.49 / 64 / 5.92 | 2.52 / 64 / 5.91 | 2.52 |
+| Cuttlefish 3.1 | 16.53 / 224 / 1.79 | 16.67 / 230 / 1.80 | 16.46 / 227 / 1.79 | 16.53 |
+
+**Unitigs are no faster than at `8f81d83`, and take 8% more memory.** They take 12% less time than at `cfd9efd`. Cuttlefish takes 7.5 times as long and
+4.2 times the CPU time, in a third of the memory.
+
+| `plant`, 10 Mb, one run each | Seconds | CPU s | GB | Genome covered, % | Exact auNG | Cuts per Mb | Duplication |
+|---|---|---|---|---|---|---|---|
+| `e912bd9` | 1.27 | 16.7 | 1.80 | 96.7 | 14,294 | 4.5 | 1.06 |
+| `8f81d83` | 1.42 | 20.2 | 1.44 | 95.0 | 5,593 | 14.9 | 1.11 |
+| `cfd9efd` | 1.85 | 32.9 | 4.13 | 94.3 | 424 | 11.1 | 1.85 |
+| Minia 3.2.6, k=95 | 32.3 | 423 | 1.95 | 61.7 | 750 | 49.6 | 1.23 |
+| ABySS 2.3.5, k=96 | 85.3 | 2,064 | 1.77 | 80.8 | 1,630 | 331 | 1.19 |
+| MEGAHIT 1.2.9 | 277 | 7,762 | 0.44 | 89.2 | 1,699 | 1,230 | 1.63 |
+| SPAdes 3.15.5, `--isolate` | 408 | 5,005 | 6.31 | 60.6 | 830 | 184 | 1.12 |
+
+- thresh read two gzip files. The others were given plain text that fastp had trimmed, and fastp's 3 s are not counted. All had 32 threads, and all but Minia and `cfd9efd` use the pairs.
+- The memory of another tool is that of its largest process. At this size thresh takes a quarter more than `8f81d83`, and four times MEGAHIT's.
+- The others were not tuned, and thresh was developed on other seeds of this very profile.
+  [Real genomes](../docs/benchmarks.md#the-contigs) are the fairer test of quality, and the lead is smaller there.
+- A rehearsal at 2 Mb, with seed 7 and a slightly earlier commit, gave exact auNGs of 16,578, 5,991 and 452 for the three versions, and 685, 1,512 and 638
+  for Minia, ABySS and SPAdes. MEGAHIT was stopped there after about half a minute.
 
 ## At `a8e951e`
 
