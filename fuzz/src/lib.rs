@@ -11,7 +11,6 @@ use thresh_dna::Kmer;
 use thresh_exchange::{Routing, Threads};
 use thresh_files::{Mark, MarkedFolder, NodeFiles};
 use thresh_rules::Options;
-use thresh_table::Remedies;
 use thresh_transport::{Stream, read_frame, write_frame};
 use tokio::io::duplex;
 use tokio::runtime::{Builder, Runtime};
@@ -134,9 +133,8 @@ pub fn configure(folder: &Path) -> Config {
             serve: true,
             parts: false,
             routing: Routing::Auto,
-            remedies: Remedies::default(),
-            work_stealing_from: None,
-            replicate_shards: true,
+            group_shards: None,
+            work_stealing_from: 64,
         },
         node: 0,
         incarnation: 1,
