@@ -50,4 +50,11 @@ not yet saved, or the assembly or one of its parts, in some cases behind a lasti
 The judge was at first wrong about two jobs of round 3. Each evaluation began before `--force` had replaced the earlier assembly, and rightly judged that one. The judge now accepts that in this case
 alone, and only if the result is byte for byte that of the earlier assembly.
 
+## Again, at `e912bd9`
+
+With fresh seeds, 157 jobs ran on these hosts, and 131 met a fault. None was wrong, and 145 were right. Eleven had lost an input, and one refused an assembly that differed between two hosts.
+The audit on one machine was repeated too: 458 of 458 schedules, with 851 faults, kept every promise.
+
+## What was not audited
+
 No bug was planted to try the driver. Slurm, full disks, `--memory`, more than 12 hosts and real disks' honouring of a sync were not audited.

@@ -115,6 +115,10 @@ bar follows from the median of that job's own hosts. Every run gave the checksum
 
 **The slow disk and the lossy host meet their bars on 8 hosts with nothing to spare.** Each is left out near the end of the job, when that gains little.
 
+The rule was then [mended for some seeds](#seeds-that-failed), and ran again at `ea6f68c`, once or twice for each row (`tidied-064*`). On 64 hosts the job took 26.4 s, and 37.8 at 1 Gbit/s, with no
+eviction. With the lossy host it took 60.6 against a bar of 62.8; that host was named, and not left out. On 8 hosts the stutterer cost 19.0 and 21.2 s, the lossy host 24.0 and the slow disk 24.0, and the other rows came out as above.
+[Six jobs on 240 hosts](full-job.md) left out no sound host either.
+
 ## Tests that had been eased, and are put back
 
 While the first design was built, these tests were changed after they had failed. That is against the project's rules.

@@ -1,5 +1,7 @@
 # 16 Gb on 240 hosts, and where the time still goes
 
+[A later entry](full-job.md) has the last runs of the full job.
+
 **The problem.** At `8f81d83` the full job took 278 s, or 147 s without needless evictions, and sent about 4.5 bytes for each base. The
 aim was 75 s and 2 bytes. [The bytes before the pairs](bytes-before-pairs.md), [those of the pairs](bytes-of-the-pairs.md) and
 [the rule for leaving hosts out](leaving-hosts-out.md) say what was changed. This entry is the account of the whole.
