@@ -4,8 +4,8 @@
 //! lets the nodes gather. And it draws a job with streams only when it hears from two hosts, if there are two, because
 //! after the loss of one host, only the other has the manifest.
 //!
-//! It must also hear from most nodes. A founder has seen that many, but the network may have split since, and the other side
-//! may have a group of its own. Both jobs would acknowledge reads, and only one would survive their meeting.
+//! For any job it must hear from most nodes. A founder has seen that many, but the network may have split since, and the other
+//! side may have a group of its own. Only one job would survive their meeting, and the other's nodes would be refused.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -229,8 +229,8 @@ fn new_job(roster: &Roster) -> Result<JobManifest, String> {
         Err(format!("nodes {missing} have not joined and named their inputs; start them"))
     } else if has_stream && lacks_second_host {
         Err(format!("nodes {missing} have not joined, and a stream's batches need a second host; start them"))
-    } else if has_stream && !majority::may_begin(&[], &spec.peers, is_here) {
-        Err(format!("nodes {missing} have not joined, and a job with streams needs most nodes to begin; start them"))
+    } else if !majority::may_begin(&[], &spec.peers, is_here) {
+        Err(format!("nodes {missing} have not joined, and a job needs most nodes to begin; start them"))
     } else {
         let job = hash_of(&roster.config.incarnation).max(1);
         Ok(JobManifest::new(job, named().map(|(&node, it)| (roster.naming_node(node), &it.hello.inputs[..]))))
