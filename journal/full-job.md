@@ -50,7 +50,7 @@ By their own account the nodes took 2.6 GB each, and at most 3.1. **One assembly
 | Each copy of each part, against the manifest | Equal |
 | Contigs | 5,465,595, of 15.89 Gb, with an N50 of 8,405 |
 | Random places of the genome that are in the contigs | 1,949 of 2,000. The contigs of another genome have 7 |
-| Sampled contigs against the genome | SAMPLE |
+| Sampled contigs against the genome | 3,187 of 3,215 are exact. The others have 35 cuts, which is 3.6 a Mb. About 40 kb were drawn from each part but the first |
 | `evaluate`, with the alternates | QV 64.5, from 130,585 unsupported k-mers; completeness 88.8% |
 | Its estimates | 34 Mb missing, 680 Mb more of the other haplotype, 259 Mb duplicated and 27 Mb collapsed |
 

@@ -243,7 +243,7 @@ None gave a wrong result. At `461a9d3`, 7 of 23,000 fresh random runs failed. Of
 At `3330f39`, 4 of the 50,000 from seed 760000 failed, and so they did at `d6e08db`. With three of those mended, 1 of the 20,000 from seed 810000 failed,
 which is mended too. At `e912bd9`, on which the final measurements were made, **1 of the 50,000 from seed 840000 failed,** which is 848079 below. They were 28,000 with single
 reads, 10,000 with pairs, 7,500 aimed at pairs, 2,500 with mate pairs and 2,000 evaluations. Of the others, 47,132 published and 2,867 failed loudly after too great a loss.
-With a trial mend of that seed, **5 of the next 50,000 failed, and all five fail at `e912bd9` too.** So about 6 in 100,000 fail, and no 50,000 in a row have passed yet.
+With that seed mended, **5 of the next 50,000 failed, and all five fail at `e912bd9` too.** So about 6 in 100,000 fail, and no 50,000 in a row have passed yet.
 A run takes 0.18 s of processor time. Each seed that has been mended is a regression seed.
 
 | Seed | Cause | Now |
@@ -269,7 +269,7 @@ A run takes 0.18 s of processor time. Each seed that has been mended is a regres
 | 762677 | Two deaf nodes recovered just after their links to the leader had failed a check, so the leader was left out | If an end has been silent during a check, it is repeated |
 | 792710, pairs | With a slow disk left out, two hosts remained, and nothing could show which of them was lossy | Two hosts with a slow link take a third back, once its quarantine is over |
 | 821533 | After the leader had been mute, a sound node's heartbeats were late. It had lost its link to a dead node, and so was given up at the first time-out | A link to a member that is lost does not count |
-| 848079 | The network split 40 ms after the start, and [each side drew a job](one-assembly-for-each-job.md#two-groups-at-the-start), which only a job with streams is kept from. When they met, the six nodes of one side were refused as left over from an earlier job | **It still fails.** It passes if every job needs most nodes to be drawn, but the code was frozen for the measurements |
+| 848079 | The network split 40 ms after the start, and [each side drew a job](one-assembly-for-each-job.md#two-groups-at-the-start), which only a job with streams was kept from. When they met, the six nodes of one side were refused as left over from an earlier job | Every job needs most nodes to be drawn. This came after the final measurements. With it, 64 hosts took 26.1 and 27.4 s, and 38.4 with a host frozen late in cleaning |
 | 895613 and 908342 | Two of three nodes came back with empty disks while the third was cut off, and began a new job. The third was then refused as left over | **They still fail.** Such a split is [not promised against](../docs/promises.md#what-is-not-promised), so the simulator seems to demand too much |
 | 936968, mate pairs | A host with a thin link held up ingest for 56 s and ran up no debt in that time, probably because it was excused as the reader of a source | **It still fails.** Without the limit of 60 s, the right result comes after 68 s |
 | 937213, mate pairs | One of two hosts has a slow disk, and the job has a stream of 228 batches, so that host must stay | **It still fails.** Without the limit, the right result comes after 131 s. The guide says that such a host stays, so the simulator seems to demand too much |

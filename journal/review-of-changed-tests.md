@@ -37,3 +37,12 @@ Both were seen on `motif` at 12 Mb, with one thread for each node and the least 
 - With batches of 300K, a node that restores lost replicas took 1.2 to 1.7 times its limit (1.6 to 2.3 at `8f81d83`). Up to 64 small batches are
   on their way at once, and such a node had 43 threads. The likely cause is that each batch is written on a thread of its own.
 - With the default batches, the fullest node took 1.01 to 1.03 times its share in 3 of 10 runs. The nodes together stayed below the limit.
+
+## Later changes, each checked by someone who had not made it
+
+| Change | Verdict |
+|---|---|
+| `1681ea0` judges a node at the moment when it gives up, and `3eba5df` injects faults up to the true end of spelling | Both are stricter than before |
+| `7d64b55` gives simulated nodes 12 MiB more, as the allowance for the process rose by as much | As strict, since their pools are unchanged. `tests/memory.rs` follows the program's own minimum, and so allows 12 MiB more |
+| `c68be44` adds an assembly's share to the least memory of the random schedules | As strict. It is again exactly what the program asks for |
+| `811bf8e` replaces the lost nodes of a job that has lost most voters and most of its team | The old rule demanded what is not promised. The new one applies only there, and demands the result |
