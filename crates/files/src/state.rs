@@ -7,6 +7,9 @@ use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use parking_lot::{RwLock, RwLockReadGuard};
 
 use crate::drafts::is_draft;
 use crate::folder::{Folder, PRIVATE, split};
@@ -87,7 +90,7 @@ impl MarkedFolder {
     /// Opens the folder for a node, and makes its name survive a power cut, which the files in it depend on.
     pub fn open(&self) -> io::Result<NodeFiles> {
         let found = self.find_marked()?;
-        found.parent.sync().map(|()| NodeFiles(found.folder))
+        found.parent.sync().map(|()| NodeFiles { folder: found.folder, is_closed: false.into() })
     }
 
     /// The names of the files in it.
@@ -176,7 +179,11 @@ struct Found {
 }
 
 /// What a node may do to its own files. Its folder stays open, so it does not matter what becomes of the folder's name.
-pub struct NodeFiles(Folder);
+pub struct NodeFiles {
+    folder: Folder,
+    /// Whoever makes a name in the folder holds this for reading.
+    is_closed: RwLock<bool>,
+}
 
 impl NodeFiles {
     /// Whether a node gives its files such names.
@@ -186,33 +193,47 @@ impl NodeFiles {
 
     /// The names of the node's files.
     pub fn list(&self) -> io::Result<Vec<String>> {
-        Ok(self.0.list()?.into_iter().filter(|name| Self::is_ours(name)).collect())
+        Ok(self.folder.list()?.into_iter().filter(|name| Self::is_ours(name)).collect())
     }
 
     /// Opens a file for reading and writing. It is made if it is not there, and keeps its content if it is.
     pub fn open(&self, name: &str) -> io::Result<File> {
         debug_assert!(Self::is_ours(name), "`{name}` would never be deleted; add it to NODE_FILES in {}", file!());
-        self.0.open(name, File::options().read(true).write(true).create(true).mode(PRIVATE), REMEDY)
+        let _open = self.keep_open()?;
+        self.folder.open(name, File::options().read(true).write(true).create(true).mode(PRIVATE), REMEDY)
     }
 
     /// Replaces `to` in one step.
     pub fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        destructive::rename((&self.0, from), (&self.0, to))
+        let _open = self.keep_open()?;
+        destructive::rename((&self.folder, from), (&self.folder, to))
     }
 
     /// Deletes a file, if it is there.
     pub fn remove(&self, name: &str) -> io::Result<()> {
-        destructive::remove_file(&self.0, name)
+        destructive::remove_file(&self.folder, name)
     }
 
     /// Makes the creating, renaming and deleting of files durable.
     pub fn sync(&self) -> io::Result<()> {
-        self.0.sync()
+        self.folder.sync()
     }
 
     /// Cuts an open file to a length.
     pub fn truncate(file: &File, bytes: u64) -> io::Result<()> {
         destructive::truncate(file, bytes)
+    }
+
+    /// Lets no more files be made. A node's threads can outlive its work, and a file that one of them made while the
+    /// folder is being removed would stay there without a mark. It does not wait for a disk that hangs.
+    pub fn close(&self) {
+        if let Some(mut is_closed) = self.is_closed.try_write_for(Duration::from_secs(5)) {
+            *is_closed = true;
+        }
+    }
+
+    fn keep_open(&self) -> io::Result<RwLockReadGuard<'_, bool>> {
+        Some(self.is_closed.read()).filter(|it| !**it).ok_or_else(|| io::Error::other("the node has ended"))
     }
 }
 

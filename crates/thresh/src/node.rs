@@ -75,16 +75,18 @@ pub async fn run(
 ) -> Result<Outcome> {
     let own = state.node(node);
     let _lock = FolderLock::exclusive(&[own.path()])?;
-    let files = own.open()?;
+    let files = Arc::new(own.open()?);
     own.write_json("pid", &std::process::id())?;
     let config = Config { node, incarnation: fastrand::u64(..), spill_dir: own.path().to_owned(), ..config };
-    let platform = Platform::new(endpoint.clone(), Arc::new(files), Arc::new(Threads));
+    let platform = Platform::new(endpoint.clone(), files.clone(), Arc::new(Threads));
     let platform = hook(Platform { observer: Arc::new(AllocatorTuning::new(&config)), ..platform });
     let node = Node::start(config, platform).await.with_context(|| format!("cannot use {}", own.path().display()))?;
-    tokio::select! {
+    let outcome = tokio::select! {
         outcome = node.run(on_end) => Ok(outcome),
         Err(error) = endpoint.serve(listener, |stream| drop(tokio::spawn(node.clone().accept(stream)))) => Err(error.into()),
-    }
+    };
+    files.close();
+    outcome
 }
 
 /// Turns any outcome but success into an error.

@@ -51,6 +51,18 @@ fn torn_copies_are_repaired_during_a_run() {
 }
 
 #[test]
+fn a_write_that_outlasts_a_success_leaves_no_folder() {
+    let mut job = Setup::nodes(3).without_stream().prepare();
+    job.change(|script| script.disks = (0..3).map(|node| (node, DiskFault::WritesLinger)).collect());
+    job.start_all();
+    job.await_first_team();
+    job.release_all();
+    job.succeeds();
+    assert!(job.has_seen(&Event::DiskFailed(DiskFault::WritesLinger)));
+    job.all().for_each(|node| assert!(!job.path(&format!("state/node-{node}")).exists(), "node {node} left a folder"));
+}
+
+#[test]
 fn a_node_that_cannot_read_its_disk_is_done_without() {
     let mut job = Setup::nodes(3).start();
     job.run_until([1], Spot::SCATTER);

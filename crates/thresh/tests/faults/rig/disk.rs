@@ -7,7 +7,7 @@ use thresh_cluster::{Disk, File};
 
 use super::{DiskFault, Event, POLL, RIG};
 
-pub struct Unreliable(pub Arc<dyn Disk>);
+pub struct Unreliable(Arc<dyn Disk>);
 
 struct UnreliableFile {
     sound: Arc<dyn File>,
@@ -20,6 +20,16 @@ fn unless(fault: DiskFault) -> io::Result<()> {
     }
     RIG.record(Event::DiskFailed(fault));
     Err(if fault == DiskFault::Full { ErrorKind::StorageFull.into() } else { io::Error::from_raw_os_error(libc::EIO) })
+}
+
+impl Unreliable {
+    pub fn new(sound: Arc<dyn Disk>) -> Self {
+        if unless(DiskFault::WritesLinger).is_err() {
+            let disk = sound.clone();
+            std::thread::spawn(move || while disk.open("manifest-1").is_ok() {});
+        }
+        Self(sound)
+    }
 }
 
 impl Disk for Unreliable {

@@ -76,7 +76,7 @@ fn hook(sound: Platform) -> Platform {
     let stepper = Arc::new(stepper::Stepper::new(sound.scheduler));
     Platform {
         network: Arc::new(network::Unreliable::new(sound.network)),
-        disk: Arc::new(disk::Unreliable(sound.disk)),
+        disk: Arc::new(disk::Unreliable::new(sound.disk)),
         scheduler: stepper.clone(),
         observer: stepper,
     }

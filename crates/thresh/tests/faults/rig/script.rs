@@ -78,6 +78,8 @@ pub enum DiskFault {
     ReadsFail,
     /// Each sync takes 0.4 s, as on a disk that does 20 operations a second.
     SyncsCrawl,
+    /// Writes of the manifest go on for as long as the process lives, like one that is slow to begin.
+    WritesLinger,
 }
 
 /// What is wrong with all of a node's connections to other nodes.
