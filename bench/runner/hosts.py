@@ -50,6 +50,7 @@ def run(rank, peers, secret, reads, work, start_at, *options):
         print("the reads may be in the page cache", file=sys.stderr)
     time.sleep(max(0, -since_start()))
     late, job = since_start(), ["--peers", peers, "--rank", rank, "--secret-file", secret, "--state-dir", state]
+    job += ["--job-name", f"bench-{start_at}"]
     status = subprocess.call([THRESH, "assemble", *job, "-o", out, *options, *sorted(Path(reads).glob("*.fq*"))])
     print(f"exit={status} late={late:.2f} seconds={since_start():.2f}")
     sys.exit(status)

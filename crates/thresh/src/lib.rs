@@ -64,7 +64,7 @@ Examples:
   Under Slurm, with one node in each task:
     srun --no-kill --kill-on-bad-exit=0 --wait=0 thresh assemble -o out --list files.txt
   On each of three hosts that share nothing, with its own rank and its own reads:
-    thresh assemble --peers a:7000,b:7000,c:7000 --rank 0 --secret-file secret -o out lane0.fq.gz
+    thresh assemble --peers a:7000,b:7000,c:7000 --rank 0 --job-name s1 --secret-file secret -o out lane0.fq.gz
 
 If a job is interrupted, run the same command again: it resumes. The exit code is 75 if that is worth trying, and 1 or
 2 if the input or the options have to be changed first.";

@@ -18,6 +18,11 @@ use crate::{machine, output, setup};
 
 /// Runs the node until the job ends.
 pub fn run(job: &Job, hook: PlatformHook) -> Result<()> {
+    ensure!(
+        job.cluster.job_name.is_some(),
+        "--peers needs --job-name, since two samples can have the same command line; give all nodes of this job one \
+         name that no other job has, such as the sample's"
+    );
     let peers = peer_list(job.cluster.peers.as_deref().unwrap_or_default())?;
     let node_id = job.cluster.rank.filter(|&node_id| node_id < peers.len());
     let node_id = node_id.with_context(|| format!("--rank must be below {}, the number of peers", peers.len()))?;

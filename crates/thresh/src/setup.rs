@@ -38,7 +38,7 @@ pub fn configure(
         "--send-buffer must be from 4K to 1G"
     );
     // A name is part of the job's identity, so a named command finds no other sample's state.
-    let means_saved_streams = cluster.use_saved_pipes || cluster.job_name.is_some();
+    let are_streams_confirmed = cluster.use_saved_pipes || cluster.job_name.is_some();
     let files = inputs.iter().filter(|input| input.kind != SourceKind::Stream).map(|it| it.files().map(PathBuf::from));
     let input_warnings = crate::inputs::warn_of_overlooked_mates(&job.assembly, files);
     let mut config = Config {
@@ -50,8 +50,8 @@ pub fn configure(
         request: output::request(job, &inputs)?,
         inputs,
         input_warnings,
-        unconfirmed_streams: if means_saved_streams { Vec::new() } else { cluster.stream.clone() },
-        means_saved_streams,
+        unconfirmed_streams: if are_streams_confirmed { Vec::new() } else { cluster.stream.clone() },
+        means_saved_streams: cluster.use_saved_pipes,
         out: std::path::absolute(&job.assembly.out)?,
         force: job.assembly.force,
         spill_dir: PathBuf::new(),

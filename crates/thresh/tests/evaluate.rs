@@ -239,7 +239,10 @@ fn only_one_host_needs_to_have_each_assembly() {
     let start = |(rank, file): (usize, &str)| {
         let folder = sandbox.path(&format!("host{rank}"));
         fs::create_dir(&folder).and_then(|()| fs::rename(sandbox.path(file), folder.join(file))).unwrap();
-        let place = format!("--peers {} --rank {rank} --host host{rank} --secret-file ../secret", peers.join(","));
+        let place = format!(
+            "--peers {} --job-name job --rank {rank} --host host{rank} --secret-file ../secret",
+            peers.join(",")
+        );
         let reads = ["reads_1.fq", "", "../reads_2.fq"][rank];
         sandbox
             .spawn(sandbox.command(&format!("evaluate {place} {assemblies} -t 1 -o out {reads}")).current_dir(folder))

@@ -74,7 +74,7 @@ fn a_new_job_does_not_take_the_batches_that_an_old_one_saved_of_a_file_since_cha
 fn a_running_job_keeps_others_out_of_its_folders_even_if_they_use_force() {
     let sandbox = sandbox();
     let [peers, other_peers] = [(); 2].map(|()| peer_addresses(2).join(","));
-    let (local, node) = ("assemble --nodes 2", format!("node --peers {peers} --rank"));
+    let (local, node) = ("assemble --nodes 2", format!("node --peers {peers} --job-name job --rank"));
     for commands in [vec![local.to_owned()], vec![format!("{node} 0"), format!("{node} 1")]] {
         let start = |command| sandbox.start(&format!("{command} {OPTIONS} --force --stream reads -o out"));
         let job: Vec<_> = commands.iter().map(start).collect();
@@ -85,7 +85,9 @@ fn a_running_job_keeps_others_out_of_its_folders_even_if_they_use_force() {
         for intruder in [
             format!("{local} --state-dir elsewhere -o out"),
             format!("{local} --state-dir out/state -o other"),
-            format!("node --peers {other_peers} --rank 0 --pause-limit 1 --state-dir out/state -o other"),
+            format!(
+                "node --peers {other_peers} --job-name job --rank 0 --pause-limit 1 --state-dir out/state -o other"
+            ),
             "reference -o out".to_owned(),
         ] {
             let complaint = sandbox.fail(&format!("{intruder} {OPTIONS} --force 1.fq"));
@@ -102,7 +104,7 @@ fn a_running_job_keeps_others_out_of_its_folders_even_if_they_use_force() {
 #[test]
 fn a_node_that_slept_through_the_end_of_its_job_does_not_bring_its_reads_into_the_next() {
     let (sandbox, peers) = (sandbox(), peer_addresses(3).join(","));
-    let contact = format!("--peers {peers} --secret-file secret");
+    let contact = format!("--peers {peers} --job-name job --secret-file secret");
     let start = |rank, job, reads| {
         let args = format!("node {OPTIONS} {contact} --rank {rank} -o {job}{rank} {reads}");
         sandbox.start_logged(&args, &format!("{job}{rank}.log"))
@@ -128,7 +130,8 @@ fn jobs_may_follow_each_other_at_once_at_the_same_addresses() {
     let other_options = OPTIONS.replace("-k 21", "-k 23");
     std::thread::scope(|scope| {
         for rank in 0..6 {
-            let (sandbox, contact) = (&sandbox, format!("--peers {peers} --secret-file secret --rank {rank}"));
+            let (sandbox, contact) =
+                (&sandbox, format!("--peers {peers} --job-name job --secret-file secret --rank {rank}"));
             let jobs = [("first", OPTIONS), ("other", &other_options), ("third", OPTIONS), ("same", OPTIONS)];
             scope.spawn(move || {
                 for (job, options) in jobs {
@@ -146,7 +149,7 @@ fn jobs_may_follow_each_other_at_once_at_the_same_addresses() {
 fn a_node_of_the_next_job_does_not_take_the_place_of_one_that_has_died_in_this_one() {
     for serve in ["", "--serve"] {
         let (sandbox, peers) = (sandbox(), peer_addresses(3).join(","));
-        let contact = format!("--peers {peers} --secret-file secret");
+        let contact = format!("--peers {peers} --job-name job --secret-file secret");
         let node = |rank, out| format!("node {OPTIONS} {contact} {serve} --stream s --rank {rank} -o {out}{rank}");
         let mut job = Vec::from([0, 1, 2].map(|rank| sandbox.start(&node(rank, "this"))));
         sandbox.wait_for_members(&contact, 3);
@@ -207,7 +210,7 @@ fn force_replaces_what_another_serving_job_has_left_but_not_what_this_one_has_pu
     drop(earlier);
     until("the node to die", || sandbox.processes().is_empty());
 
-    let contact = format!("--peers {peers} --secret-file secret");
+    let contact = format!("--peers {peers} --job-name job --secret-file secret");
     let start =
         |rank| sandbox.start(&format!("node {OPTIONS} {contact} --serve --force --stream s --rank {rank} -o out"));
     let old = sandbox.read("out/contigs.fa");

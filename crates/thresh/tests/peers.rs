@@ -9,7 +9,8 @@ const OPTIONS: &str = "-k 21 --min-count 2 --unitigs -t 1";
 
 /// Each host has its own output folder, and logs to `logN`.
 fn start_host(sandbox: &Sandbox, peers: &[String], rank: usize, args: &str) -> Running {
-    let place = format!("--peers {} --rank {rank} --host host{rank} --secret-file secret", peers.join(","));
+    let place =
+        format!("--peers {} --job-name job --rank {rank} --host host{rank} --secret-file secret", peers.join(","));
     sandbox.start_logged(&format!("assemble {place} --batch-size 4K -o out{rank} {args}"), &format!("log{rank}"))
 }
 
@@ -39,7 +40,7 @@ fn hosts_that_share_the_output_folder_write_their_own_text_into_the_one_file() {
     let options = "-k 31 --min-count 1 --unitigs --gfa -t 1 reads.fa";
     sandbox.run(&format!("reference -o expected {options}"));
     let sent_in_publish = |outs: [&str; 4]| {
-        let place = format!("--peers {} --secret-file secret", peer_addresses(4).join(","));
+        let place = format!("--peers {} --job-name job --secret-file secret", peer_addresses(4).join(","));
         let start = |rank: usize| {
             let own = format!("--rank {rank} --host host{rank} --state-dir state-{}-{rank} -o {}", outs[0], outs[rank]);
             sandbox.start(&format!("assemble {place} {own} {options}"))
@@ -60,7 +61,7 @@ fn a_leftover_in_another_folder_of_the_same_host_is_not_taken_for_the_draft() {
     sandbox.run(&format!("reference {OPTIONS} -o expected 0.fq 1.fq 2.fq"));
     std::fs::create_dir(sandbox.path("out1")).unwrap();
     sandbox.write("out1/.draft-1-contigs.fa", "");
-    let place = format!("--peers {} --secret-file secret", peers.join(","));
+    let place = format!("--peers {} --job-name job --secret-file secret", peers.join(","));
     let start = |rank| sandbox.start(&format!("assemble {place} --rank {rank} {OPTIONS} -o out{rank} {rank}.fq"));
     for mut node in [0, 1, 2].map(start) {
         assert!(node.0.wait().unwrap().success());
@@ -89,6 +90,14 @@ fn a_host_with_other_options_is_refused_by_name_and_may_try_again() {
     sandbox.assert_same("out0", "expected", "after two refusals");
 }
 
+/// Nothing else tells two samples apart, whose commands may be the same on a host that names no reads.
+#[test]
+fn a_node_without_a_job_name_is_refused_before_it_makes_any_file() {
+    let (sandbox, peers) = (Sandbox::new(), peer_addresses(2).join(","));
+    let complaint = sandbox.fail(&format!("assemble --peers {peers} --rank 0 --pause-limit 1 -o out"));
+    assert!(complaint.contains("--peers needs --job-name") && !sandbox.path("out").exists(), "{complaint}");
+}
+
 #[test]
 fn another_version_is_refused_by_name() {
     let (sandbox, peers) = (Sandbox::new(), peer_addresses(2));
@@ -105,7 +114,9 @@ fn another_version_is_refused_by_name() {
     runtime.spawn(async move { endpoint.serve(listener, greet_as_old).await });
 
     let complaint = format!("{} runs thresh 0.0.1, but this is {}", peers[0], thresh_cluster::VERSION);
-    assert!(sandbox.fail(&format!("status --peers {} --secret-file secret", peers[0])).contains(&complaint));
+    assert!(
+        sandbox.fail(&format!("status --peers {} --job-name job --secret-file secret", peers[0])).contains(&complaint)
+    );
     assert_eq!(start_host(&sandbox, &peers, 1, "0.fq").0.wait().unwrap().code(), Some(1));
     assert!(sandbox.read("log1").contains(&complaint), "{}", sandbox.read("log1"));
 }

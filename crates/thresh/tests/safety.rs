@@ -33,7 +33,7 @@ fn plant(sandbox: &Sandbox, name: &str, content: &str) {
 fn run_peers(sandbox: &Sandbox, common: &str, own: &[&str]) -> (bool, String) {
     let peers = peer_addresses(own.len()).join(",");
     let start = |rank: usize| {
-        let place = format!("--peers {peers} --rank {rank} --secret-file key");
+        let place = format!("--peers {peers} --job-name job --rank {rank} --secret-file key");
         sandbox.start_logged(&format!("assemble {OPTIONS} {place} {common} {}", own[rank]), &format!("log{rank}"))
     };
     let nodes: Vec<_> = (0..own.len()).map(start).collect();
@@ -265,7 +265,7 @@ fn force_removes_the_old_assembly_from_hosts_that_do_not_get_the_new_one() {
 fn a_node_that_no_longer_names_its_reads_is_not_given_their_contigs() {
     let sandbox = sandbox();
     assert!(run_peers(&sandbox, "--keep-state -o out", &["0.fq", "1.fq"]).0);
-    let place = format!("--peers {} --rank 1 --secret-file key", peer_addresses(2).join(","));
+    let place = format!("--peers {} --job-name job --rank 1 --secret-file key", peer_addresses(2).join(","));
     assert!(sandbox.fail(&format!("assemble {OPTIONS} {place} --force -o out")).contains("now names none"));
 }
 
@@ -276,7 +276,7 @@ fn a_node_of_a_job_with_another_name_is_refused() {
     let node =
         |rank, name, reads| format!("node {OPTIONS} {contact} --rank {rank} --job-name {name} -o {name}{rank} {reads}");
     let mut job = Vec::from([0, 1].map(|rank| sandbox.start(&node(rank, "this", ""))));
-    until("a leader", || sandbox.status(&contact).is_some());
+    until("a leader", || sandbox.status(&format!("{contact} --job-name this")).is_some());
     assert!(sandbox.fail(&format!("{} --pause-limit 10", node(2, "next", "1.fq"))).contains("job_name"));
     job.push(sandbox.start(&node(2, "this", "0.fq")));
     job.iter_mut().for_each(|node| assert!(node.0.wait().unwrap().success()));
@@ -319,7 +319,7 @@ fn peers_do_not_resume_the_old_job_without_a_node_whose_reads_have_changed() {
 #[test]
 fn a_pipe_is_not_taken_for_the_saved_one_after_the_loss_of_a_folder() {
     let peers = peer_addresses(3).join(",");
-    let as_peer = |rank| format!("--peers {peers} --rank {rank} {}", if rank == 0 { "-" } else { "" });
+    let as_peer = |rank| format!("--peers {peers} --job-name job --rank {rank} {}", if rank == 0 { "-" } else { "" });
     for processes in [vec!["--nodes 3 -".to_owned()], [0, 1, 2].map(as_peer).into()] {
         let sandbox = sandbox();
         let count_successes = |out: &str, reads: &str| {

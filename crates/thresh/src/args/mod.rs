@@ -132,7 +132,7 @@ pub struct Cluster {
     #[arg(long)]
     pub use_saved_pipes: bool,
 
-    /// A name for the job. Nodes and saved state of jobs with different names are never mixed
+    /// A name that no other job has. --peers needs one. Jobs with different names are never mixed
     #[arg(long, value_name = "NAME", env = "THRESH_JOB_NAME", value_parser = NonEmptyStringValueParser::new())]
     pub job_name: Option<String>,
 

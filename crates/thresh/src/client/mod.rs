@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use clap::builder::NonEmptyStringValueParser;
 use thresh_cluster::{Client, ClientError};
 use thresh_transport::{Endpoint, Secret};
 
@@ -39,6 +40,10 @@ pub struct Contact {
     #[arg(long, value_name = "LIST")]
     peers: Option<String>,
 
+    /// Its name, if it was given one. It is needed unless OUT or the state folder is given
+    #[arg(long, value_name = "NAME", env = "THRESH_JOB_NAME", value_parser = NonEmptyStringValueParser::new())]
+    job_name: Option<String>,
+
     /// Its secret
     #[arg(long, value_name = "FILE")]
     secret_file: Option<PathBuf>,
@@ -52,8 +57,11 @@ impl Contact {
     pub fn with_client(&self, command: impl AsyncFnOnce(Arc<Client>) -> Result<()>) -> Result<()> {
         machine::raise_descriptor_limit();
         let state = self.state_dir.clone().or_else(|| Some(self.out.as_ref()?.join(STATE)));
-        let is_named = state.is_some() || self.peers.is_some() && self.secret_file.is_some();
-        ensure!(is_named, "say which job: give its -o OUT, its --state-dir, or both its --peers and its --secret-file");
+        let is_named = state.is_some() || self.peers.is_some() && self.secret_file.is_some() && self.job_name.is_some();
+        ensure!(
+            is_named,
+            "say which job: give its -o OUT, its --state-dir, or its --peers, --job-name and --secret-file"
+        );
         let in_state = |name| state.clone().unwrap_or_default().join(name);
         let listed = || -> Result<String> {
             await_file(&in_state(PEERS), START_UP.min(Duration::from_secs(self.timeout)));

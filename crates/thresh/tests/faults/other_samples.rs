@@ -17,7 +17,7 @@ fn write_other_lane(job: &Job) {
 }
 
 fn start(job: &mut Job, nodes: impl IntoIterator<Item = usize>, args: &[&'static str]) {
-    (job.setup.args, job.setup.resumes_streams) = (args.to_vec(), false);
+    job.setup.args = args.to_vec();
     nodes.into_iter().for_each(|node| job.start_node(node));
 }
 
@@ -190,58 +190,56 @@ fn a_node_with_other_reads_that_misses_the_whole_job_gets_advice_that_works() {
 }
 
 /// A job that was killed after its stream had been closed.
-fn interrupted_after_closing(args: &[&'static str]) -> Job {
-    let mut job = Setup { args: args.to_vec(), resumes_streams: false, ..Setup::nodes(3) }.start();
+fn interrupted_after_closing() -> Job {
+    let mut job = Setup::nodes(3).start();
     job.run_until(job.all(), Spot::SCATTER);
     job.kill(job.all());
     job
 }
 
 #[test]
-fn a_closed_stream_is_resumed_only_when_that_is_asked_for() {
-    let mut job = interrupted_after_closing(&[FILE, "--stream", STREAM]);
-    for force in [&[][..], &["--force"]] {
-        start(&mut job, 0..3, &[&[FILE, "--stream", STREAM], force].concat());
-        job.fails_saying(&[STREAM, "--use-saved-pipes"]);
-    }
-    start(&mut job, 0..3, &[FILE, "--stream", STREAM, "--use-saved-pipes"]);
+fn a_closed_stream_is_resumed_under_the_same_job_name() {
+    let mut job = interrupted_after_closing();
+    job.start_all();
     job.succeeds();
 }
 
 #[test]
-fn a_closed_stream_is_not_resumed_because_the_only_node_that_names_it_is_late() {
+fn a_closed_stream_is_not_resumed_under_another_job_name() {
+    let mut job = interrupted_after_closing();
+    (job.setup.name, job.setup.pause_limit) = ("next", 3);
+    job.start_all();
+    job.gives_up_saying(&[STREAM]);
+}
+
+#[test]
+fn a_closed_stream_that_no_command_names_is_resumed_only_when_that_is_asked_for() {
     let mut job = in_scatter(&["--stream", STREAM]);
     job.kill(job.all());
+    job.wipe(LAST);
     start(&mut job, 0..LAST, &[FILE]);
-    assert_waits(&job, STREAM);
-    start(&mut job, [LAST], &["--stream", STREAM]);
-    job.fails_saying(&[STREAM, "--use-saved-pipes"]);
+    start(&mut job, [LAST], &[]);
+    job.fails_saying(&[STREAM, "does not name"]);
 
     start(&mut job, 0..LAST, &[FILE, "--use-saved-pipes"]);
+    start(&mut job, [LAST], &["--use-saved-pipes"]);
     job.succeeds();
 }
 
-/// The other fault tests give `--use-saved-pipes` once half of the nodes have been down.
+/// One host may have most of the nodes, and after a power cut all restart.
 #[test]
-fn up_to_half_of_the_nodes_may_restart_after_a_closing_without_any_option() {
-    for nodes in [2, 3, 4, 5] {
-        let mut job = Setup { resumes_streams: false, ..Setup::nodes(nodes) }.start();
+fn any_number_of_nodes_may_restart_after_a_closing_without_any_option() {
+    for (nodes, restarted) in [(2, 1), (3, 1), (3, 2), (4, 2), (5, 2), (5, 4)] {
+        let mut job = Setup::nodes(nodes).start();
         job.run_until(job.all(), Spot::SCATTER);
         let leader = job.leader();
-        let victims = Vec::from_iter((0..nodes / 2).map(|after| (leader + after) % nodes));
+        let victims = Vec::from_iter((0..restarted).map(|after| (leader + after) % nodes));
         job.kill(victims.clone());
         victims.iter().for_each(|&node| job.start_node(node));
         victims.iter().for_each(|&node| drop(job.await_role(node, Role::Member)));
         job.release_all();
         job.succeeds();
     }
-}
-
-#[test]
-fn a_closed_stream_is_resumed_under_the_same_job_name() {
-    let mut job = interrupted_after_closing(&[FILE, "--stream", STREAM, "--job-name", "sample"]);
-    job.start_all();
-    job.succeeds();
 }
 
 /// Puts an assembly of [`OTHER_LANE`] into the OUT of host 0, and gives its contigs.

@@ -162,8 +162,17 @@ impl Command {
     }
 
     pub fn passes_check(&self, sandbox: &Sandbox) -> bool {
+        // All jobs of --peers have one name here, which would vouch for any pipe.
+        let is_named = matches!(self.start, Start::Peers(_)) && self.input != Input::EmptyPipe;
+        let name = if is_named { "--job-name job" } else { "" };
         let passes = |arguments: &String| {
-            sandbox.command(&format!("check {arguments}")).stdin(Stdio::null()).output().unwrap().status.success()
+            sandbox
+                .command(&format!("check {name} {arguments}"))
+                .stdin(Stdio::null())
+                .output()
+                .unwrap()
+                .status
+                .success()
         };
         self.arguments().iter().any(passes)
     }
@@ -211,7 +220,7 @@ impl Command {
             let verb = match self.start {
                 Start::Reference => "reference".to_owned(),
                 Start::Local(nodes) => format!("{assemble} --nodes {nodes}"),
-                Start::Peers(_) => format!("{assemble} --peers {peers} --rank {rank}"),
+                Start::Peers(_) => format!("{assemble} --peers {peers} --job-name job --rank {rank}"),
             };
             let mut command = sandbox.command(&format!("{verb} {} {arguments}", flag(self.force, "--force")));
             // A shell that runs the tests in the background has them ignore Ctrl-C, and the job would inherit that.

@@ -37,8 +37,8 @@ pub struct Setup {
     pub shares_state_dir: bool,
     /// The inputs, and any further options.
     pub args: Vec<&'static str>,
-    /// Whether nodes get `--use-saved-pipes` once half of them have been down together, as a user would then give it.
-    pub resumes_streams: bool,
+    /// The `--job-name` of nodes and clients.
+    pub name: &'static str,
 }
 
 impl Setup {
@@ -54,13 +54,13 @@ impl Setup {
             pause_limit: PATIENCE.as_secs(),
             shares_state_dir: true,
             args,
-            resumes_streams: true,
+            name: "job",
         }
     }
 
     /// Gives the nodes all reads as files, so that no client is needed.
     pub fn without_stream(self) -> Self {
-        Self { args: vec![FILE, STREAM], resumes_streams: false, ..self }
+        Self { args: vec![FILE, STREAM], ..self }
     }
 
     pub fn with(mut self, arg: &'static str) -> Self {
@@ -99,8 +99,6 @@ pub struct Job {
     submitter: Option<Process>,
     /// Processes that have ended are kept, so that their logs can be shown.
     killed: Vec<Process>,
-    /// Whether a node has been started again while at most half were running.
-    is_resumed: bool,
     peers: Vec<String>,
     pub(super) runtime: Runtime,
     pub(super) endpoint: Arc<Endpoint>,
@@ -131,7 +129,6 @@ impl Job {
             nodes: BTreeMap::new(),
             submitter: None,
             killed: Vec::new(),
-            is_resumed: false,
             runtime: tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap(),
             endpoint: Arc::new(Endpoint::new(&Secret::load_or_create(&folder.path().join("secret")).unwrap())),
             _claim,
@@ -171,7 +168,6 @@ impl Job {
     // Processes
 
     pub fn start_node(&mut self, node: usize) {
-        self.is_resumed |= !self.killed.is_empty() && 2 * self.nodes.len() <= self.peers.len();
         self.start_node_as(node, &mut self.command(node));
     }
 
@@ -181,11 +177,10 @@ impl Job {
     }
 
     fn command(&self, node: usize) -> Command {
-        let use_saved = (self.is_resumed && self.setup.resumes_streams).then_some("--use-saved-pipes");
-        let Setup { hosts, racks, assembly, threads, pause_limit, args, .. } = &self.setup;
+        let Setup { hosts, racks, assembly, threads, pause_limit, args, name, .. } = &self.setup;
         // The send buffer is small so that messages are under way in the middle of a phase.
         let common = format!(
-            "thresh {} --rank {node} --peers {} --host host-{} --threads {threads} --pause-limit {pause_limit} \
+            "thresh {} --rank {node} --peers {} --job-name {name} --host host-{} --threads {threads} --pause-limit {pause_limit} \
              --batch-size {BATCH_BYTES} --send-buffer 64K --secret-file secret --state-dir {} --log debug -o",
             if *assembly == Assembly::Evaluation { "evaluate" } else { "node" },
             self.peers.join(","),
@@ -193,7 +188,7 @@ impl Job {
             self.state_dir(node),
         );
         let out = self.out(hosts[node]);
-        let rest = out.to_str().into_iter().chain(assembly.args().iter().chain(args).copied()).chain(use_saved);
+        let rest = out.to_str().into_iter().chain(assembly.args().iter().chain(args).copied());
         let rack = racks.get(hosts[node]).map(|rack| format!("--rack=rack-{rack}"));
         let args = common.split_whitespace().chain(rest).map(str::to_owned).chain(rack).collect();
         Rig { board: self.path(""), node, peers: self.peers.clone(), args }.command()
@@ -262,6 +257,7 @@ impl Job {
         let (name, args) = words.split_once(' ').unwrap_or((words, ""));
         let mut command = thresh(name);
         command.args(args.split_whitespace()).args(["--secret-file", "secret", "--peers", &peers.join(",")]);
+        command.args(["--job-name", self.setup.name]);
         let log = (0..).map(|number| self.path(&format!("{name}-{number}.log"))).find(|log| !log.exists());
         Process::start(command.current_dir(&self.folder), &log.unwrap())
     }

@@ -106,6 +106,8 @@ struct Record {
     #[arg(long)]
     peers: String,
     #[arg(long)]
+    job_name: String,
+    #[arg(long)]
     secret_file: String,
     /// The nodes' assembly options, as in --assembly='-k 21,33'
     #[arg(long, default_value = "")]
@@ -223,7 +225,11 @@ fn run_large(thresh: &str, keep: bool, args: Large) -> bool {
 fn record(thresh: &str, args: Record) -> bool {
     let reads = simulate(args.seed, args.reads, args.streams);
     let expected = Expected { serves: true, ..answers_for_streams(thresh, &words(&args.assembly), &reads) };
-    let contact = vec![format!("--peers={}", args.peers), format!("--secret-file={}", args.secret_file)];
+    let contact = vec![
+        format!("--peers={}", args.peers),
+        format!("--job-name={}", args.job_name),
+        format!("--secret-file={}", args.secret_file),
+    ];
     let (clients, began) =
         (Clients::new(&args.history, expected, reads, [vec![thresh.into()], contact]), Instant::now());
     for stream in 0..args.streams {

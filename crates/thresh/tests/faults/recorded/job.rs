@@ -75,12 +75,12 @@ impl RecordedJob {
         let job = Setup { hosts: expected.hosts.clone(), shares_state_dir: false, ..Setup::nodes(size) }.prepare();
         let namespaces = has_namespaces.then(|| Namespaces::new(size));
         let peers = namespaces.as_ref().map_or_else(|| job.peers().to_vec(), Namespaces::peers).join(",");
-        let contact = vec![format!("--peers={peers}"), format!("--secret-file={}", job.path("secret").display())];
+        let secret = format!("--secret-file={}", job.path("secret").display());
+        let contact = vec![format!("--peers={peers}"), format!("--job-name={}", job.setup.name), secret];
 
         let verb = if options.iter().any(|it| it == "--assembly") { "evaluate" } else { "node" };
         let mut command = [vec![thresh.clone()], words(verb), contact.clone(), options].concat();
         command.extend((0..expected.streams.len()).map(|stream| format!("--stream={stream}")));
-        command.push("--use-saved-pipes".to_owned());
         command.extend(expected.serves.then(|| "--serve".to_owned()));
         let client = namespaces.iter().flat_map(|it| it.prefix(None)).chain([thresh]).collect();
         let clients = Clients::new(&job.path("history.jsonl"), expected, reads, [client, contact]);

@@ -309,7 +309,9 @@ fn other_jobs(run: &mut Run) -> Waited {
     let peers = (0..run.input.nodes).map(|node| format!("127.0.0.2:{}", 20_000 + node)).collect::<Vec<_>>().join(",");
     for node in 0..=2 * NODES_PER_HOST {
         run.job.record_fault("another job", &[]);
-        let args = format!("node --peers {peers} --rank {node} --secret-file secret --force --pause-limit 0 -o other");
+        let args = format!(
+            "node --peers {peers} --job-name other --rank {node} --secret-file secret --force --pause-limit 0 -o other"
+        );
         let mut other = Command::new(&run.input.thresh);
         other.args(words(&args)).args(["other.fa", "--state-dir"]).arg(run.job.with_job(|job| job.state_dir(node)));
         assert_ne!(other.current_dir(run.path("")).output().unwrap().status.code(), Some(2), "{other:?} is malformed");
