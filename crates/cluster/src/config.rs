@@ -130,8 +130,10 @@ pub struct Config {
     pub means_saved_streams: bool,
     /// Where results go.
     pub out: PathBuf,
-    /// Whether another job's results may be overwritten there.
+    /// Whether the command has `--force`.
     pub force: bool,
+    /// The id of the one assembly that it may then replace: the one that OUT held when the command began.
+    pub forfeited: Option<u64>,
     /// What the command has asked for. It is recorded with the results, for `thresh check`.
     pub request: serde_json::Value,
     /// Where data goes that does not fit in memory. Nothing in it outlives the process.

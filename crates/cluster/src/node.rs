@@ -59,14 +59,12 @@ pub struct Node {
     batch_forwarder: RpcClient,
     /// One permit for each of the node's threads, since its memory allows for no more lookups at a time.
     lookup_threads: Arc<Semaphore>,
-    /// See [`out::forfeited`].
-    forfeited: Option<u64>,
 }
 
 impl Node {
     /// Reads and checks what is on the node's disk.
     pub async fn start(config: Config, platform: Platform) -> io::Result<Arc<Self>> {
-        let (forfeited, config) = (out::forfeited(&config), Arc::new(config));
+        let config = Arc::new(config);
         let (own, incarnation, job_id) = (platform.clone(), config.incarnation, config.job_id);
         let open = move || io::Result::Ok((Store::open(own.clone(), incarnation)?, ManifestFile::open(own, job_id)?));
         let (store, manifest) = platform.scheduler.offload(open).await?;
@@ -132,7 +130,6 @@ impl Node {
             pending_links,
             batch_forwarder,
             lookup_threads,
-            forfeited,
         }))
     }
 
@@ -163,7 +160,7 @@ impl Node {
         if let Outcome::Published(place) = outcome {
             let _ = timeout(LINGER, self.follower.manifest.note_success(peers.len())).await;
             let job = self.context.job_update.borrow().job;
-            outcome = out::finish(config, job, self.forfeited, place);
+            outcome = out::finish(config, job, place);
         }
         on_end(&outcome);
         let is_voter = self.raft.group().is_some_and(|group| group.voters().0.iter().any(|id| id.node == config.node));

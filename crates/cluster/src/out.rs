@@ -20,33 +20,36 @@ pub(crate) fn is_published_here(config: &Config, job: u64) -> bool {
     out::finished(&config.out).is_ok_and(|found| found == Some(assembly_id(config, job)))
 }
 
-/// Fails if OUT holds another job's finished assembly, and there is no `--force`.
+/// Fails if OUT holds another job's finished assembly, and `--force` has not given that up.
 ///
 /// The command checks this before it starts a node, with one exception. A job that serves queries outlives publishing,
 /// so a node of it that is restarted finds OUT finished. It can tell whose assembly that is only once it has joined.
 pub(crate) fn ensure_replaceable(config: &Config, job: u64) -> io::Result<()> {
-    out::ensure_unfinished(&config.out, |found| config.force || found == assembly_id(config, job))
-}
-
-/// The id of the finished assembly that `--force` allows this process to replace: the one that OUT holds at its start.
-pub(crate) fn forfeited(config: &Config) -> Option<u64> {
-    out::finished(&config.out).ok()?.filter(|_| config.force)
+    out::ensure_unfinished(&config.out, |found| config.forfeited == Some(found) || found == assembly_id(config, job))
 }
 
 /// Leaves OUT as it should be after `job` has succeeded, with its contigs in `place`, and gives this node's outcome.
 ///
 /// A node that was not in the team that published may still have another assembly in an OUT of its own, which would be
-/// taken for this job's. It removes that as the members did theirs, but only if it is the one that was `forfeited`. Any
+/// taken for this job's. It removes that as the members did theirs, but only if it is the one that was forfeited. Any
 /// other may be newer than this job's, so it stays, and the node fails.
-pub(crate) fn finish(config: &Config, job: u64, forfeited: Option<u64>, place: String) -> Outcome {
+pub(crate) fn finish(config: &Config, job: u64, place: String) -> Outcome {
     let id = assembly_id(config, job);
     out::end_serving(&config.out, id);
-    let Some(other) = out::finished(&config.out).ok().flatten().filter(|&found| found != id) else {
-        return Outcome::Published(place);
+    let other = match out::held(&config.out) {
+        Ok(Some(other)) if other != id => other,
+        Ok(_) => return Outcome::Published(place),
+        Err(error) => {
+            return Outcome::Failed(format!(
+                "the job has put its contigs in {place}, but {} cannot be read, and may hold another assembly: \
+                 {error}; do not take that for this job's",
+                describe_place(config, &config.out)
+            ));
+        }
     };
-    let removed = if forfeited == Some(other) {
+    let removed = if config.forfeited == Some(other) {
         let drafts = Drafts::new(&config.out, id, 0, config.incarnation);
-        drafts.prepare_swap(&[]).and_then(|()| drafts.remove_old_assembly(true))
+        drafts.make_private_folder().and_then(|()| drafts.remove_old_assembly(config.forfeited))
     } else {
         Err(io::Error::other("it has appeared since this command began"))
     };

@@ -8,12 +8,10 @@
 //! - A file counts only if it is *own*: this user owns it, and no other can write to it. That is asked of the open file,
 //!   not of its name.
 
-use std::ffi::OsString;
 use std::fs::{self, DirBuilder, File, Metadata, OpenOptions};
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::fd::AsRawFd;
-use std::os::unix::ffi::OsStringExt;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
@@ -27,9 +25,7 @@ pub(crate) const PRIVATE: u32 = 0o600;
 
 const OTHERS_WRITE: u32 = 0o022;
 const OTHERS_ENTER: u32 = 0o011;
-const ROOT: u32 = 0;
-/// The most symbolic links in a row that are followed. Linux has the same limit.
-const MOST_LINKS: usize = 40;
+pub(crate) const ROOT: u32 = 0;
 
 pub(crate) struct Folder {
     file: File,
@@ -40,17 +36,6 @@ pub(crate) struct Folder {
 }
 
 impl Folder {
-    /// Opens a folder that the user has named. It may be anybody's, and it may be a link of the user's own or of root's.
-    pub fn named(path: &Path) -> io::Result<Self> {
-        Self::open_at(&follow_own_links(path)?, path.to_owned(), OFlags::NOFOLLOW)
-    }
-
-    /// The same, but the folder is made if it is not there.
-    pub fn named_or_new(path: &Path) -> io::Result<Self> {
-        fs::create_dir_all(follow_own_links(path)?)?;
-        Self::named(path)
-    }
-
     /// Opens the folder that holds `path`, by whatever links, and gives the name that `path` has in it.
     pub fn above(path: &Path) -> io::Result<(Self, String)> {
         let (parent, name) = split(path)?;
@@ -76,7 +61,7 @@ impl Folder {
         self.file.set_permissions(fs::Permissions::from_mode(0o700))
     }
 
-    fn open_at(place: &Path, path: PathBuf, flags: OFlags) -> io::Result<Self> {
+    pub fn open_at(place: &Path, path: PathBuf, flags: OFlags) -> io::Result<Self> {
         let file = rustix::fs::open(place, OFlags::DIRECTORY | OFlags::CLOEXEC | flags, Mode::empty())?.into();
         Ok(Self { file, path, new_file: OnceLock::new() })
     }
@@ -102,27 +87,29 @@ impl Folder {
         fs::read_dir(self.locate("."))?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
     }
 
-    /// The names that `is_chosen` accepts and that are own files or folders. A folder that cannot be listed has none,
-    /// so nothing in it is deleted.
-    pub fn own_names(&self, is_chosen: impl Fn(&str) -> bool) -> Vec<String> {
-        let is_own = |name: &str| self.look_at(name).is_ok_and(|it| !it.is_symlink() && self.is_own(&it));
-        self.list().into_iter().flatten().filter(|name| is_chosen(name) && is_own(name)).collect()
+    /// The names that `is_chosen` accepts and that are own files or folders.
+    pub fn own_names(&self, is_chosen: impl Fn(&str) -> bool) -> io::Result<Vec<String>> {
+        let mut names = Vec::new();
+        for name in self.list()?.into_iter().filter(|name| is_chosen(name)) {
+            names.extend(self.find(&name)?.filter(|it| !it.is_symlink() && self.is_own(it)).map(|_| name));
+        }
+        Ok(names)
     }
 
     /// Whether anything has this name, even a link that leads nowhere.
-    pub fn has(&self, name: &str) -> bool {
-        self.look_at(name).is_ok()
+    pub fn has(&self, name: &str) -> io::Result<bool> {
+        Ok(self.find(name)?.is_some())
     }
 
     /// Describes the file of this name, if it is an own, plain file.
-    pub fn own_file(&self, name: &str) -> Option<Metadata> {
-        self.look_at(name).ok().filter(|it| it.is_file() && self.is_own(it))
+    pub fn own_file(&self, name: &str) -> io::Result<Option<Metadata>> {
+        Ok(self.find(name)?.filter(|it| it.is_file() && self.is_own(it)))
     }
 
     /// Fails if anything but an own, plain file has this name.
     pub fn ensure_free_or_own(&self, name: &str, remedy: &str) -> io::Result<()> {
-        match self.look_at(name) {
-            Ok(found) if !found.is_file() || !self.is_own(&found) => Err(self.refusal(name, remedy)),
+        match self.find(name)? {
+            Some(found) if !found.is_file() || !self.is_own(&found) => Err(self.refusal(name, remedy)),
             _ => Ok(()),
         }
     }
@@ -154,6 +141,14 @@ impl Folder {
     pub fn create(&self, name: &str, mode: u32, content: &[u8]) -> io::Result<File> {
         let mut file = File::options().read(true).write(true).create_new(true).mode(mode).open(self.locate(name))?;
         file.write_all(content).map(|()| file)
+    }
+
+    /// Makes a result in that way, syncs it, and reads it back.
+    pub fn create_checked(&self, name: &str, content: &[u8]) -> io::Result<File> {
+        let (file, mut found) = (self.create(name, READABLE, content)?, vec![0; content.len()]);
+        file.sync_data().and_then(|()| file.read_exact_at(&mut found, 0))?;
+        let damage = || io::Error::other(format!("{} does not hold what was written", self.path.join(name).display()));
+        (found == content && file.metadata()?.len() == content.len() as u64).then_some(file).ok_or_else(damage)
     }
 
     /// Makes a folder that only this user can enter, under a name that must be free.
@@ -208,6 +203,15 @@ impl Folder {
             && self.look_at(name).is_ok_and(|it| !has_right_type(&it) || !self.is_own(&it))
     }
 
+    /// Gives `None` only if nothing has this name. Any other error is no answer.
+    fn find(&self, name: &str) -> io::Result<Option<Metadata>> {
+        match self.look_at(name) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            Err(error) => Err(io::Error::new(error.kind(), format!("{}: {error}", self.path.join(name).display()))),
+            Ok(found) => Ok(Some(found)),
+        }
+    }
+
     fn look_at(&self, name: &str) -> io::Result<Metadata> {
         self.locate(name).symlink_metadata()
     }
@@ -219,7 +223,7 @@ impl Folder {
         self.has_own_uid(found) && (found.mode() & OTHERS_WRITE == 0 || is_out_of_reach() || has_no_modes())
     }
 
-    fn has_own_uid(&self, found: &Metadata) -> bool {
+    pub fn has_own_uid(&self, found: &Metadata) -> bool {
         found.uid() == geteuid().as_raw() || self.new_file().is_some_and(|it| it.uid() == found.uid())
     }
 
@@ -241,29 +245,4 @@ pub(crate) fn split(path: &Path) -> io::Result<(&Path, String)> {
     let name = path.file_name().and_then(|name| name.to_str());
     let name = name.ok_or_else(|| io::Error::other(format!("{} does not end in a name in UTF-8", path.display())))?;
     Ok((path.parent().filter(|it| !it.as_os_str().is_empty()).unwrap_or(Path::new(".")), name.to_owned()))
-}
-
-/// Follows the link that a path ends in, and any that this leads to. Fails at one that another user has made, since they
-/// could have chosen any of this user's files or folders.
-pub(crate) fn follow_own_links(path: &Path) -> io::Result<PathBuf> {
-    // A slash or a dot at the end would make the system follow the link.
-    let mut path: PathBuf = path.components().collect();
-    for _ in 0..MOST_LINKS {
-        if !path.is_symlink() {
-            break;
-        }
-        // The owner and the target are both read from one open link, which cannot be exchanged in between.
-        let link = rustix::fs::open(&path, OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty())?;
-        let target = PathBuf::from(OsString::from_vec(rustix::fs::readlinkat(&link, "", Vec::new())?.into_bytes()));
-        let link = File::from(link).metadata()?;
-        let is_own = || Folder::above(&path).is_ok_and(|(folder, _)| folder.has_own_uid(&link));
-        if ![ROOT, geteuid().as_raw()].contains(&link.uid()) && !is_own() {
-            let (path, uid, target) = (path.display(), link.uid(), target.display());
-            let message =
-                format!("{path} is a link that another user (uid {uid}) has made; if you mean {target}, name that");
-            return Err(io::Error::new(ErrorKind::PermissionDenied, message));
-        }
-        path = path.with_file_name(target).components().collect();
-    }
-    Ok(path)
 }

@@ -20,19 +20,25 @@
 mod destructive;
 mod drafts;
 mod folder;
+mod links;
 mod name;
 pub mod out;
 pub mod parts;
+mod private;
 mod receipt;
+mod results;
 mod secret;
 mod shared;
 mod simulation;
 mod state;
+mod swap;
 
 pub use destructive::scratch_file;
-pub use drafts::{DRAFT_PREFIX, Drafts};
+pub use drafts::Drafts;
+pub use private::DRAFT_PREFIX;
 pub use receipt::Entry;
 pub use secret::read_secret;
 pub use shared::{SharedFolder, read_own};
 pub use simulation::SimulatedFiles;
 pub use state::{Mark, MarkedFolder, NodeFiles};
+pub use swap::recover;

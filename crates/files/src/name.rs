@@ -21,6 +21,11 @@ pub(crate) fn parse<const N: usize>(prefix: &str, name: &str) -> Option<[u64; N]
     (checked(prefix, numbers, fields.nth(1)?) == name).then_some(numbers)
 }
 
+/// Gives the plain ending of such a name.
+pub(crate) fn ending<'a, const N: usize>(prefix: &str, name: &'a str) -> Option<&'a str> {
+    parse::<N>(prefix, name).and(name.strip_prefix(prefix)?.splitn(N + 2, '-').last())
+}
+
 /// Whether a name is like a pattern in which `#` stands for 16 hexadecimal digits and `N` for a number.
 pub(crate) fn fits(name: &str, pattern: &str) -> bool {
     let mut rest = name;

@@ -9,9 +9,7 @@ use serde::Deserialize;
 
 use crate::folder::Folder;
 use crate::receipt::{crc32_of, holds};
-
-/// The list of parts, which takes the place of the contigs under `--parts`.
-pub const MANIFEST: &str = "manifest.json";
+use crate::results::MANIFEST;
 
 #[derive(Deserialize)]
 struct Document {
@@ -28,7 +26,6 @@ struct Part {
 
 #[derive(Deserialize)]
 struct Replica {
-    host: String,
     file: String,
 }
 
@@ -52,13 +49,16 @@ pub fn is_sound(path: &Path) -> io::Result<bool> {
     Ok(parts.any(|part| part.crc32 == crc32 && part.copies.iter().any(|copy| path.ends_with(&copy.file))))
 }
 
-/// Names a part that is missing or changed. Hosts may each have a folder of their own, or share one. So a folder must
-/// have all parts of each host of which it has any, and must have some.
-pub(crate) fn first_damaged(folder: &Folder, manifest: &[u8]) -> io::Result<Option<String>> {
+/// Names a part that is missing or changed, among those that were `written` in this folder.
+pub(crate) fn first_damaged(folder: &Folder, manifest: &[u8], written: &[String]) -> io::Result<Option<String>> {
     let documents: BTreeMap<String, Document> = serde_json::from_slice(manifest)?;
-    let parts = documents.values().flat_map(|document| &document.parts);
-    let copies = || parts.clone().flat_map(|part| part.copies.iter().map(move |copy| (part, copy)));
-    let hosts: BTreeSet<_> = copies().filter(|(_, copy)| folder.has(&copy.file)).map(|(_, copy)| &copy.host).collect();
-    let mut due = copies().filter(|(_, copy)| hosts.is_empty() || hosts.contains(&copy.host));
-    Ok(due.find(|(part, copy)| !holds(folder, &copy.file, part.bytes, part.crc32)).map(|(_, copy)| copy.file.clone()))
+    let written = BTreeSet::from_iter(written);
+    for part in documents.values().flat_map(|document| &document.parts) {
+        for copy in part.copies.iter().filter(|copy| written.contains(&copy.file)) {
+            if !holds(folder, &copy.file, part.bytes, part.crc32)? {
+                return Ok(Some(copy.file.clone()));
+            }
+        }
+    }
+    Ok(None)
 }

@@ -10,6 +10,7 @@ use std::os::unix::fs::MetadataExt;
 use serde::{Deserialize, Serialize};
 
 use crate::folder::Folder;
+use crate::results::is_last;
 
 const FORMAT: &str = "thresh receipt 1";
 /// What the user can do about a file that is in the way of a result.
@@ -24,6 +25,12 @@ pub(crate) struct Receipt {
     pub request: serde_json::Value,
     /// A name is listed twice if its file is being replaced. Either content is then ours.
     pub files: Vec<Entry>,
+    /// The parts that were written in this folder. The manifest has their checksums.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub parts: Vec<String>,
+    /// The epoch, the id and the number of the writer, while that is giving the files their names.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pending: Option<[u64; 3]>,
 }
 
 /// What a file was like when thresh finished writing it.
@@ -38,12 +45,19 @@ pub struct Entry {
 
 impl Receipt {
     pub fn new(id: u64, request: serde_json::Value, files: Vec<Entry>) -> Self {
-        Self { format: FORMAT.to_owned(), id, request, files }
+        Self { format: FORMAT.to_owned(), id, request, files, parts: Vec::new(), pending: None }
     }
 
     /// Gives `None` if there is no such file, and fails if the file is not a receipt of this user's.
     pub fn read(folder: &Folder, name: &str) -> io::Result<Option<Self>> {
-        let text = match folder.read(name, REMEDY) {
+        let mut text = folder.read(name, REMEDY);
+        // NFS says this if another host has replaced the file while it was open.
+        for _ in 0..3 {
+            if text.as_ref().is_err_and(|error| error.kind() == ErrorKind::StaleNetworkFileHandle) {
+                text = folder.read(name, REMEDY);
+            }
+        }
+        let text = match text {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             text => text?,
         };
@@ -52,13 +66,27 @@ impl Receipt {
     }
 
     /// Whether the file of this name is there, and is as thresh wrote it.
-    pub fn covers(&self, folder: &Folder, name: &str) -> bool {
-        self.files.iter().any(|entry| entry.name == name && entry.matches(folder))
+    pub fn covers(&self, folder: &Folder, name: &str) -> io::Result<bool> {
+        self.covers_as(folder, name, name)
+    }
+
+    /// The same for a file that is listed under another name than it has now.
+    pub fn covers_as(&self, folder: &Folder, name: &str, listed: &str) -> io::Result<bool> {
+        let mut entries = self.files.iter().filter(|entry| entry.name == listed);
+        entries.try_fold(false, |found, entry| Ok(found || entry.matches(folder, name)?))
     }
 
     /// The entries whose files are still as thresh wrote them.
-    pub fn intact(&self, folder: &Folder) -> Vec<Entry> {
-        self.files.iter().filter(|entry| entry.matches(folder)).cloned().collect()
+    pub fn intact(&self, folder: &Folder) -> io::Result<Vec<Entry>> {
+        let if_intact = |entry: &Entry| Ok(entry.matches(folder, &entry.name)?.then(|| entry.clone()));
+        self.files.iter().map(if_intact).filter_map(Result::transpose).collect()
+    }
+
+    /// Whether the folder has the file that gets its name last.
+    pub fn has_last_file(&self, folder: &Folder) -> io::Result<bool> {
+        let Some(last) = self.files.iter().find(|entry| is_last(&entry.name)) else { return Ok(false) };
+        // Until the swap is decided, the name is free for anybody.
+        if self.pending.is_some() { self.covers(folder, &last.name) } else { folder.has(&last.name) }
     }
 }
 
@@ -72,21 +100,27 @@ impl Entry {
         Self { name: name.to_owned(), bytes: metadata.len(), crc32, modified: modified(metadata) }
     }
 
-    fn matches(&self, folder: &Folder) -> bool {
+    fn matches(&self, folder: &Folder, name: &str) -> io::Result<bool> {
         let is_untouched = |found: Metadata| found.len() == self.bytes && modified(&found) == self.modified;
-        folder.own_file(&self.name).is_some_and(is_untouched) || self.has_same_content(folder)
+        Ok(folder.own_file(name)?.is_some_and(is_untouched) || holds(folder, name, self.bytes, self.crc32)?)
     }
 
     /// Reads the file through.
-    pub(crate) fn has_same_content(&self, folder: &Folder) -> bool {
+    pub(crate) fn has_same_content(&self, folder: &Folder) -> io::Result<bool> {
         holds(folder, &self.name, self.bytes, self.crc32)
     }
 }
 
 /// Whether a file of the user's has this length and this checksum.
-pub(crate) fn holds(folder: &Folder, name: &str, bytes: u64, crc32: u32) -> bool {
-    let read = || folder.open(name, File::options().read(true), REMEDY).and_then(crc32_of).ok();
-    folder.own_file(name).is_some_and(|found| found.len() == bytes) && read() == Some(crc32)
+pub(crate) fn holds(folder: &Folder, name: &str, bytes: u64, crc32: u32) -> io::Result<bool> {
+    if folder.own_file(name)?.is_none_or(|found| found.len() != bytes) {
+        return Ok(false);
+    }
+    match folder.open(name, File::options().read(true), REMEDY) {
+        // It has gone or been exchanged since.
+        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::AlreadyExists) => Ok(false),
+        file => Ok(crc32_of(file?)? == crc32),
+    }
 }
 
 fn modified(metadata: &Metadata) -> (i64, i64) {

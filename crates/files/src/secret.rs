@@ -5,7 +5,8 @@ use std::io::{self, ErrorKind, Read};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use crate::folder::{Folder, follow_own_links};
+use crate::folder::Folder;
+use crate::links::follow_own_links;
 
 const LONGEST: u64 = 4096;
 

@@ -1,7 +1,7 @@
 //! The folder that `--state-dir` names. It may be anything, even the user's home or a folder that everybody writes to,
 //! so thresh claims only single files in it.
 
-use std::fs::{self, DirBuilder};
+use std::fs::DirBuilder;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
@@ -25,8 +25,9 @@ impl SharedFolder {
     /// Makes the folder if it is not there. Only then will [`SharedFolder::remove`] delete it.
     pub fn create(path: &Path) -> io::Result<Self> {
         let path = std::path::absolute(path)?;
-        path.parent().map_or(Ok(()), fs::create_dir_all)?;
-        match DirBuilder::new().mode(0o700).create(&path) {
+        let parent = path.parent().map(Folder::named_or_new).transpose()?;
+        let place = parent.as_ref().zip(path.file_name()).map_or(path.clone(), |(it, name)| it.locate(".").join(name));
+        match DirBuilder::new().mode(0o700).create(place) {
             Ok(()) => drop(Folder::named(&path)?.touch(&mark_of(".", &[]), REMEDY)?),
             Err(error) if error.kind() == ErrorKind::AlreadyExists || path.is_dir() => drop(Folder::named(&path)?),
             Err(error) => return Err(error),
@@ -54,7 +55,7 @@ impl SharedFolder {
     /// Writes a small file unless the user has one of that name. Of several nodes that try at once, the first succeeds.
     pub fn write_once(&self, name: &str, content: &[u8]) -> io::Result<()> {
         let folder = &Folder::named(&self.0)?;
-        if !folder.has(name) {
+        if !folder.has(name)? {
             let draft = mark_and_draft(folder, name, content)?;
             let linked = folder.link(&draft, name);
             destructive::remove_file(folder, &draft).and(linked)?;
@@ -65,12 +66,15 @@ impl SharedFolder {
     /// Deletes those of the named files that are ours, and the folder too if thresh made it and nothing else is in it.
     pub fn remove(&self, names: &[&str]) -> io::Result<()> {
         let folder = &Folder::named(&self.0)?;
-        let is_folder_ours = folder.own_file(&mark_of(".", &[])).is_some();
-        let ours = names.iter().filter(|name| is_ours(folder, name)).map(|&name| name.to_owned());
+        let is_folder_ours = folder.own_file(&mark_of(".", &[]))?.is_some();
         let is_helper = |it: &str| {
             name::parse::<1>(FILE_MARK, it).is_some() || matches!(name::parse(DRAFT_PREFIX, it), Some([0, 0, _]))
         };
-        let doomed: Vec<_> = ours.chain(folder.own_names(is_helper)).collect();
+        let mut doomed = Vec::new();
+        for &name in names {
+            doomed.extend(is_ours(folder, name)?.then(|| name.to_owned()));
+        }
+        doomed.extend(folder.own_names(is_helper)?);
         doomed.iter().try_for_each(|name| destructive::remove_file(folder, name))?;
         if is_folder_ours {
             let _ = Folder::above(&self.0).and_then(|(parent, name)| destructive::remove_folder(&parent, &name));
@@ -86,7 +90,7 @@ pub fn read_own(folder: &Path, name: &str) -> io::Result<Vec<u8>> {
 
 fn ensure_replaceable(folder: &Folder, name: &str) -> io::Result<()> {
     // Another node may write or delete the file between two looks.
-    let is_free = is_ours(folder, name) || !folder.has(name) || is_ours(folder, name);
+    let is_free = is_ours(folder, name)? || !folder.has(name)? || is_ours(folder, name)?;
     if is_free { Ok(()) } else { Err(folder.refusal(name, REMEDY)) }
 }
 
@@ -98,9 +102,13 @@ fn mark_and_draft(folder: &Folder, name: &str, content: &[u8]) -> io::Result<Str
     Ok(draft)
 }
 
-fn is_ours(folder: &Folder, name: &str) -> bool {
-    folder.own_file(name).is_some_and(|it| it.len() <= LARGEST_FILE)
-        && folder.read(name, REMEDY).is_ok_and(|content| folder.own_file(&mark_of(name, &content)).is_some())
+fn is_ours(folder: &Folder, name: &str) -> io::Result<bool> {
+    if folder.own_file(name)?.is_none_or(|it| it.len() > LARGEST_FILE) {
+        return Ok(false);
+    }
+    // A file that cannot be read is left alone. Another node may just have replaced it.
+    let Ok(content) = folder.read(name, REMEDY) else { return Ok(false) };
+    Ok(folder.own_file(&mark_of(name, &content))?.is_some())
 }
 
 fn mark_of(name: &str, content: &[u8]) -> String {

@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use parking_lot::{RwLock, RwLockReadGuard};
 
-use crate::drafts::is_draft;
 use crate::folder::{Folder, PRIVATE, split};
+use crate::private::is_draft;
 use crate::{DRAFT_PREFIX, destructive, name};
 
 const JOB_MARK: &str = ".thresh-job-";
@@ -73,7 +73,7 @@ impl MarkedFolder {
     pub fn create(&self, mark: Mark) -> io::Result<()> {
         let (parent, name) = split(&self.0)?;
         let parent = Folder::named_or_new(parent)?;
-        parent.create_folder(&name).or_else(|error| if parent.has(&name) { Ok(()) } else { Err(error) })?;
+        parent.create_folder(&name).or_else(|error| if parent.has(&name)? { Ok(()) } else { Err(error) })?;
         let mut found = self.find()?;
         // The user may have made it empty, with a umask that lets the group write. Others may have done so meanwhile.
         if !found.parent.protects(&found.folder)? {
@@ -133,7 +133,7 @@ impl MarkedFolder {
     pub fn remove(&self, is_ours: impl Fn(&str) -> bool) -> io::Result<()> {
         let Ok(Found { parent, name, folder, mark: Some(mark) }) = &self.find() else { return Ok(()) };
         let mark = job_mark(*mark);
-        let names = folder.own_names(|name| name != mark && (is_draft(name) || is_ours(name)));
+        let names = folder.own_names(|name| name != mark && (is_draft(name) || is_ours(name)))?;
         // Deleting saved batches takes a while, since the system has to free all of their pages.
         std::thread::scope(|scope| {
             let remove = |names: &[String]| names.iter().try_for_each(|it| destructive::remove_file(folder, it));
@@ -151,10 +151,12 @@ impl MarkedFolder {
         let parent = Folder::named(parent)?;
         let folder = parent.users_folder(&name, REMEDY)?;
         let names = folder.list()?;
-        let mut marks = names.iter().filter_map(|name| name::parse(JOB_MARK, name).zip(folder.own_file(name)));
-        let mark = marks.next().map(|([build, job], _)| Mark { build, job });
+        let mut mark = None;
+        for (name, [build, job]) in names.iter().filter_map(|name| Some((name, name::parse(JOB_MARK, name)?))) {
+            mark = mark.or(folder.own_file(name)?.map(|_| Mark { build, job }));
+        }
         // A mark that has gone since the listing belongs to a folder that another node is deleting.
-        if mark.is_none() && names.iter().any(|name| folder.has(name)) {
+        if mark.is_none() && names.iter().try_fold(false, |any, name| io::Result::Ok(any || folder.has(name)?))? {
             return Err(parent.not_ours(&name, REMEDY));
         }
         if mark.is_some() && !parent.protects(&folder)? {

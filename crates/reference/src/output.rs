@@ -74,9 +74,9 @@ impl Assembly {
         ]
     }
 
-    /// Writes the files into a folder, where a finished assembly is replaced only under `force`. `contigs.fa` appears
-    /// last, and whole or not at all.
-    pub fn write(&self, out_dir: &Path, force: bool) -> Result<()> {
+    /// Writes the files into a folder, where no assembly is replaced but the one that is `forfeited`. `contigs.fa`
+    /// appears last, and whole or not at all.
+    pub fn write(&self, out_dir: &Path, forfeited: Option<u64>) -> Result<()> {
         let write = || {
             out::ensure_writable(out_dir)?;
             let drafts = Drafts::of_lone_writer(out_dir);
@@ -84,8 +84,8 @@ impl Assembly {
             for (name, text) in self.texts() {
                 files.extend(text.map(|text| drafts.write(name, text)).transpose()?);
             }
-            drafts.prepare_swap(&files)?;
-            drafts.publish(&files, "thresh reference".into(), force)
+            drafts.make_private_folder()?;
+            drafts.publish(&files, &[], "thresh reference".into(), forfeited)
         };
         write().with_context(|| format!("cannot write in {}", out_dir.display()))
     }

@@ -223,7 +223,8 @@ fn write(simulation: &Simulation, args: &Args, dir: &Path, threads: usize) -> Re
     names.extend(GENOME_FILES.iter().filter(|_| with_genome).map(|&name| name.to_owned()));
     names.extend((args.checks.probes > 0).then(|| PROBES.to_owned()));
     let cannot_write = || format!("cannot write in {}", dir.display());
-    let mut folder = SimulatedFiles::begin(dir, &layout.prefix(), &names).with_context(cannot_write)?;
+    let whole = serde_json::json!({"recipe": simulation.recipe(), "shards": layout.shard.count});
+    let mut folder = SimulatedFiles::begin(dir, &layout.prefix(), whole, &names).with_context(cannot_write)?;
 
     if with_genome {
         write_genome(simulation.genome(), &mut folder, threads)?;

@@ -69,16 +69,16 @@ pub struct ChildArgs {
 /// Runs a whole job on this machine.
 pub fn run(job: &Job, log: Level) -> Result<()> {
     machine::raise_descriptor_limit();
-    output::check_for_job(job)?;
+    let forfeited = output::check_for_job(job)?;
     let state = StateDir::of(job)?;
     let _lock = FolderLock::exclusive(&[&job.assembly.out, state.path()])?;
-    let result = run_nodes(job, &state, log);
+    let result = run_nodes(job, forfeited, &state, log);
     state.remove_if_unused();
     thresh_files::out::remove_all_drafts(&job.assembly.out);
     result
 }
 
-fn run_nodes(job: &Job, state: &StateDir, log: Level) -> Result<()> {
+fn run_nodes(job: &Job, forfeited: Option<u64>, state: &StateDir, log: Level) -> Result<()> {
     state.ensure_replaceable(&[PEERS, LAUNCH])?;
     let secret_file = state.secret_file(job)?;
     let mark = resume::identity(job, &[b"local", &thresh_files::read_secret(&secret_file)?]);
@@ -95,6 +95,7 @@ fn run_nodes(job: &Job, state: &StateDir, log: Level) -> Result<()> {
     let peers: Vec<_> = ports.iter().map(PortReservation::address).collect::<Result<_, _>>()?;
     let listeners: Vec<_> = peers.iter().map(thresh_transport::listen).collect::<Result<_, _>>()?;
     let config = setup::configure(job, peers.clone(), attempt.inputs.clone(), mark.job, &resources)?;
+    let config = Config { forfeited, ..config };
     let endpoint = Arc::new(Endpoint::new(&Secret::load(&secret_file)?));
     let client = Arc::new(Client::new(endpoint, &peers, config.pause_limit));
     memory::prepare_children(&config);

@@ -186,7 +186,7 @@ fn reference(args: &args::Reference) -> Result<()> {
     inputs::ensure_any(&lanes)?;
     lanes::log(&lanes, args.assembly.mate_libraries());
     inputs::warn_of_overlooked_mates(&args.assembly, lanes.clone());
-    output::check_for_reference(&args.assembly)?;
+    let forfeited = output::check_for_reference(&args.assembly)?;
     let _lock = lock::FolderLock::exclusive(&[&args.assembly.out])?;
     rayon::ThreadPoolBuilder::new().num_threads(args.threads.map_or(0, usize::from)).build_global()?;
     let (libraries, lanes) = lanes.split_at(args.assembly.mate_libraries());
@@ -201,5 +201,5 @@ fn reference(args: &args::Reference) -> Result<()> {
         measured.as_ref().err().inspect(|reason| tracing::warn!("{}", reason.warning(library)));
     }
     assembly.ensure_contigs(&options)?;
-    assembly.write(&args.assembly.out, args.assembly.force)
+    assembly.write(&args.assembly.out, forfeited)
 }

@@ -1,6 +1,6 @@
 //! Checks OUT before a job starts, and tells scripts afterwards whether it holds their command's result.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::{Map, Value, json};
@@ -14,8 +14,11 @@ use crate::allocation::variable;
 use crate::args::{Assembly, Job};
 use crate::inputs;
 
-/// Makes sure that the results of `job` can and may be written. It changes nothing that is in OUT.
-pub fn check_for_job(job: &Job) -> Result<()> {
+/// Makes sure that the results of `job` can and may be written. Gives the id of the assembly that `--force` gives up.
+///
+/// It changes nothing in OUT, except that it puts back an assembly which a killed command was about to replace.
+pub fn check_for_job(job: &Job) -> Result<Option<u64>> {
+    recover(&job.assembly.out)?;
     let parts = job.cluster.parts.then_some(MANIFEST);
     if job.evaluated.is_empty() {
         return check_for_assembly(&job.assembly, thresh_report::FILES.into_iter().chain(parts), job.cluster.serve);
@@ -24,7 +27,7 @@ pub fn check_for_job(job: &Job) -> Result<()> {
     let has_contigs = out::replaceable(folder)?.iter().any(|path| path.to_string_lossy().ends_with(CONTIGS));
     ensure!(!has_contigs, "{place} holds an assembly, which an evaluation never replaces; choose another OUT");
     ensure!(
-        job.cluster.peers.is_none() || out::finished(folder)?.is_none(),
+        job.cluster.peers.is_none() || out::held(folder)?.is_none(),
         "{place} holds a finished evaluation, which is not replaced under --peers; choose another OUT"
     );
     let files = [ERRORS, SEQUENCES, COPIES, SPECTRUM].into_iter().chain(thresh_report::EVALUATION_FILES);
@@ -32,7 +35,8 @@ pub fn check_for_job(job: &Job) -> Result<()> {
 }
 
 /// The same for `thresh reference`, which writes no reports.
-pub fn check_for_reference(assembly: &Assembly) -> Result<()> {
+pub fn check_for_reference(assembly: &Assembly) -> Result<Option<u64>> {
+    recover(&assembly.out)?;
     check_for_assembly(assembly, [], false)
 }
 
@@ -40,15 +44,15 @@ fn check_for_assembly(
     assembly: &Assembly,
     other_files: impl IntoIterator<Item = &'static str>,
     serves: bool,
-) -> Result<()> {
+) -> Result<Option<u64>> {
     let (folder, graph) = (&assembly.out, assembly.options()?.gfa.then_some(GRAPH));
     let beside_contigs = if assembly.options()?.unitigs { &[][..] } else { &[ALTERNATES, TABLE, SCAFFOLDS, AGP] };
     let files = [CONTIGS, SPECTRUM].into_iter().chain(beside_contigs.iter().copied()).chain(graph);
-    check(assembly, files.chain(other_files), &[], serves)?;
+    let forfeited = check(assembly, files.chain(other_files), &[], serves)?;
     if graph.is_none() && out::is_foreign(folder, GRAPH)? {
         tracing::warn!("{} stays as it is, and is not the graph of this assembly", folder.join(GRAPH).display());
     }
-    Ok(())
+    Ok(forfeited)
 }
 
 fn check(
@@ -56,7 +60,7 @@ fn check(
     files: impl IntoIterator<Item = &'static str>,
     other_inputs: &[PathBuf],
     serves: bool,
-) -> Result<()> {
+) -> Result<Option<u64>> {
     let folder = &assembly.out;
     out::ensure_writable(folder)
         .with_context(|| format!("cannot write in {}; choose another OUT", folder.display()))?;
@@ -69,7 +73,11 @@ fn check(
         let name = input.display();
         ensure!(!replaced.contains(&input), "{name} is an input, and would be replaced; choose another OUT");
     }
-    Ok(())
+    Ok(if assembly.force { out::held(folder)? } else { None })
+}
+
+fn recover(folder: &Path) -> Result<()> {
+    thresh_files::recover(folder).with_context(|| format!("cannot use {}", folder.display()))
 }
 
 /// Describes what a command asks for. It is kept in OUT with the results, and [`check_result`] compares it.
@@ -105,6 +113,7 @@ fn contents(inputs: &[Declared]) -> Map<String, Value> {
 
 /// `thresh check`: succeeds if OUT holds the whole, unchanged result of `thresh assemble` with these arguments.
 pub fn check_result(job: &Job) -> Result<()> {
+    recover(&job.assembly.out)?;
     let (found, place) = (out::verify(&job.assembly.out)?, job.assembly.out.display());
     let wanted = request(job, &inputs::declare_as_found(job)?)?;
     for key in ["version", "evaluated", "options", "parts", "inputs", "streams", "job_name"] {

@@ -26,7 +26,7 @@ pub fn run(job: &Job, hook: PlatformHook) -> Result<()> {
     let peers = peer_list(job.cluster.peers.as_deref().unwrap_or_default())?;
     let node_id = job.cluster.rank.filter(|&node_id| node_id < peers.len());
     let node_id = node_id.with_context(|| format!("--rank must be below {}, the number of peers", peers.len()))?;
-    output::check_for_job(job)?;
+    let forfeited = output::check_for_job(job)?;
     let state = StateDir::of(job)?;
     if job.assembly.force {
         end_run_with_other_reads(job, &state, &peers, node_id)?;
@@ -44,6 +44,7 @@ pub fn run(job: &Job, hook: PlatformHook) -> Result<()> {
     state.ensure_room(&attempt.inputs, 1, peers.len())?;
     let resources = Resources::of_one_node(job, machine::cores() / neighbours, neighbours)?;
     let mut config = setup::configure(job, peers, attempt.inputs.clone(), mark.job, &resources)?;
+    config.forfeited = forfeited;
 
     let cleanup = attempt.cleanup();
     let (_, pipes) = attempt.begin(&state)?;

@@ -54,6 +54,7 @@ pub fn configure(
         means_saved_streams: cluster.use_saved_pipes,
         out: std::path::absolute(&job.assembly.out)?,
         force: job.assembly.force,
+        forfeited: None,
         spill_dir: PathBuf::new(),
         threads: 0,
         memory: 0,

@@ -244,9 +244,14 @@ fn no_file_of_an_earlier_assembly_stays_beside_new_contigs() {
     let sandbox = sandbox();
     for (parts, last) in [("", "contigs.fa"), ("--parts", "manifest.json")] {
         sandbox.run(&format!("assemble {OPTIONS} --nodes 3 --gfa {parts} -o out 1.fq"));
-        // Without its last file the assembly is unfinished, so no --force is needed.
+        // The user may have compressed the last file. The rest is still a finished assembly.
         fs::remove_file(sandbox.path("out").join(last)).unwrap();
-        sandbox.run(&format!("reference {OPTIONS} -o out 0.fq"));
+        let rest = sandbox.list("out");
+        for command in COMMANDS {
+            assert!(sandbox.fail(&format!("{command} {OPTIONS} -o out 0.fq")).contains("holds a finished assembly"));
+            assert_eq!(sandbox.list("out"), rest);
+        }
+        sandbox.run(&format!("reference {OPTIONS} --force -o out 0.fq"));
         sandbox.assert_same("out", "expected", parts);
         assert_eq!(sandbox.list("out").len(), sandbox.list("expected").len());
         fs::remove_dir_all(sandbox.path("out")).unwrap();

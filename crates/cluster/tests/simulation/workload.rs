@@ -153,6 +153,7 @@ impl Workload {
             memory: self.memory,
             send_budget: self.send_budget,
             force: false,
+            forfeited: None,
             request: Default::default(),
             input_warnings: Vec::new(),
             unconfirmed_streams: Vec::new(),

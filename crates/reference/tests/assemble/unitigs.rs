@@ -125,7 +125,7 @@ fn files_give_the_same_assembly_as_letters() {
     assert_eq!(assembly, assemble(&Reads::from_letters(&reads), &options(31, 1)));
 
     let out = folder.path().join("out");
-    assembly.write(&out, false).unwrap();
+    assembly.write(&out, None).unwrap();
     let names: BTreeSet<_> = out.read_dir().unwrap().map(|entry| entry.unwrap().file_name()).collect();
     assert_eq!(names, ["contigs.fa", "graph.gfa", "spectrum.tsv", "thresh-assembly.json"].map(Into::into).into());
     assert_eq!(std::fs::read(out.join("contigs.fa")).unwrap(), assembly.contigs);

@@ -26,7 +26,7 @@ const LINEAGE: &str = "lineage.json";
 
 /// Runs this task's node until the job ends.
 pub fn run(job: &Job, step: &Step, hook: PlatformHook) -> Result<()> {
-    output::check_for_job(job)?;
+    let forfeited = output::check_for_job(job)?;
     let shared = StateDir::create(&job.assembly.out.join(STATE))?;
     let state = job.cluster.state_dir.as_deref().map_or_else(|| scratch(shared.path()), StateDir::create)?;
     let _lock = state.lock_for(step.task, &job.assembly.out)?;
@@ -66,6 +66,7 @@ pub fn run(job: &Job, step: &Step, hook: PlatformHook) -> Result<()> {
 
     let mut config = configure(job, step, list, inputs, &secret)?;
     config.location.host = host_name;
+    config.forfeited = forfeited;
     let node = StandaloneNode { config, node_id: step.task, state, cleanup, listener, secret_file, shows_progress };
     let outcome = node.run(no_pipes, hook)?;
     rendezvous.clear();

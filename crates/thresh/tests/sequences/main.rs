@@ -121,6 +121,8 @@ struct Sequence {
     leftovers: BTreeSet<Job>,
     commands: Vec<Command>,
     neighbour: Option<Neighbour>,
+    /// What was left of an assembly when the user took its contigs, until another takes its place.
+    rest: Option<Files>,
 }
 
 impl Sequence {
@@ -131,7 +133,7 @@ impl Sequence {
         let state_dir = rng.choice(["out/state", "out/state", "scratch", "out", "."]).unwrap();
         let neighbour = users.map(|_| Neighbour::move_in(&sandbox, state_dir, seed));
         let (leftovers, commands) = Default::default();
-        let mut sequence = Self { sandbox, state_dir, users_files, leftovers, commands, neighbour };
+        let mut sequence = Self { sandbox, state_dir, users_files, leftovers, commands, neighbour, rest: None };
         let plants = rng.bool() && users.is_none();
         for step in 0..rng.usize(4..8) {
             if plants && (step == 0 || rng.u8(..4) == 0) {
@@ -139,9 +141,10 @@ impl Sequence {
             }
             let command = Command::random(&mut rng, sequence.commands.last());
             sequence.step(command, &format!("seed {seed}, step {step}"));
-            // The user may take the contigs out of OUT, which is then unfinished.
+            // The user may take the contigs out of OUT. The rest is then still replaced only under --force.
             if rng.u8(..4) == 0 && sequence.result("contigs.fa").is_some() {
                 fs::remove_file(sequence.sandbox.path("out/contigs.fa")).unwrap();
+                sequence.rest = Some(sequence.results());
             }
             if rng.bool() {
                 sequence.move_away_files_in_the_way_of(&command);
@@ -187,7 +190,7 @@ impl Sequence {
             None => context,
         };
         let before = self.assembly();
-        let must_succeed = command.input.is_sound() && !self.clashes(&command, before.is_some());
+        let must_succeed = command.input.is_sound() && !self.clashes(&command, before.is_some() || self.rest.is_some());
         let run = || command.run(&self.sandbox, self.state_dir);
         let ending = match &self.neighbour {
             Some(neighbour) => neighbour.lurk_during(&self.sandbox, run, &context),
@@ -205,6 +208,12 @@ impl Sequence {
         assert!(before.is_none() || command.force || before == after && !ending.any_succeeded, "no --force: {context}");
         assert!(ending.any_succeeded || ending.was_killed || before == after, "a failure changed OUT: {context}");
         assert!(ending.all_succeeded || ending.was_killed || !must_succeed, "it should have succeeded: {context}");
+        if let Some(rest) = &self.rest {
+            // A job that has kept its state may publish its own assembly again.
+            let is_kept = rest[1..] == self.results()[1..];
+            assert!(is_kept || command.force, "no --force for the rest of an assembly: {context}");
+            self.rest.take_if(|_| after.is_some());
+        }
         if command.start != Start::Reference && command.input != Input::Pipe {
             let passes = command.passes_check(&self.sandbox);
             assert!(if passes { is_right } else { !ending.all_succeeded }, "`check` says {passes}: {context}");
@@ -254,10 +263,14 @@ impl Sequence {
         is_thresh.then(|| fs::read(self.sandbox.path(&name)).ok())?
     }
 
+    fn results(&self) -> Files {
+        RESULTS.map(|name| self.result(name))
+    }
+
     /// What OUT holds, if it looks finished.
     fn assembly(&self) -> Option<Files> {
         let Some(manifest) = self.result("manifest.json") else {
-            return self.result("contigs.fa").map(|_| RESULTS.map(|name| self.result(name)));
+            return self.result("contigs.fa").map(|_| self.results());
         };
         assert!(
             RESULTS.iter().all(|&name| name == "spectrum.tsv" || self.result(name).is_none()),

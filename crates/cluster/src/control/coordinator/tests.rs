@@ -47,6 +47,7 @@ fn config() -> Config {
         memory: 0,
         send_budget: 0,
         force: false,
+        forfeited: None,
         request: Default::default(),
         unconfirmed_streams: Vec::new(),
         means_saved_streams: true,

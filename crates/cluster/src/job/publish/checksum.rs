@@ -5,7 +5,9 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
 use crc32fast::Hasher;
-use thresh_exchange::{Result, Team};
+use thresh_exchange::Result;
+
+use super::folder::OutFolder;
 
 /// The bytes that one thread reads at a time. Such a block is still in the second-level cache when it is summed.
 const BLOCK_BYTES: u64 = 256 << 10;
@@ -18,13 +20,13 @@ pub(super) fn combined(pieces: impl Iterator<Item = (u32, u64)>) -> u32 {
 }
 
 /// The CRC-32 of a range of a file, which is read on all of this node's threads.
-pub(super) fn of_range(team: &Team, file: &File, range: Range<u64>) -> Result<u32> {
+pub(super) fn of_range(out: &OutFolder, file: &File, range: Range<u64>) -> Result<u32> {
     let blocks = (range.end - range.start).div_ceil(BLOCK_BYTES) as usize;
-    let sums = team.for_each(blocks, <(Vec<u8>, Vec<_>)>::default, |(buffer, sums), block| {
+    let sums = out.member.team.for_each(blocks, <(Vec<u8>, Vec<_>)>::default, |(buffer, sums), block| {
         let start = range.start + block as u64 * BLOCK_BYTES;
         let bytes = BLOCK_BYTES.min(range.end - start);
         buffer.resize(bytes as usize, 0);
-        file.read_exact_at(buffer, start)?;
+        file.read_exact_at(buffer, start).map_err(|error| out.cannot_write(error))?;
         sums.push((block, (crc32fast::hash(buffer), bytes)));
         Ok(())
     })?;

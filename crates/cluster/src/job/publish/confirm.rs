@@ -29,7 +29,7 @@ pub(super) fn list_published(member: &Member, config: &Config, job: u64, manifes
         FileVersion::of(&path).map(|version| PublishedFile { number, path, version })
     };
     let (file_count, files) = if config.spec.parts {
-        // Every host of the team has just written the manifest, and each part counts for the members that hold it.
+        // Every folder of the team has just got the manifest, and each part counts for the members that hold it.
         let parts: Vec<_> = manifest.values().flat_map(|document| &document.parts).collect();
         let own_parts = parts.iter().zip(1..).filter_map(|(part, number)| {
             look_at(number, &part.copies.iter().find(|copy| copy.holder == member.rank())?.file)

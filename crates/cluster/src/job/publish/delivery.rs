@@ -9,6 +9,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use parking_lot::Mutex;
 use thresh_exchange::{Post, Result, Scheduler, Sink};
 use thresh_graph::Text;
 
@@ -32,24 +33,15 @@ struct Span {
     offset: u64,
     bytes: u64,
     crc32: u32,
-    /// Whether the member has written it by itself.
-    is_direct: bool,
 }
 
-/// The checksums of one member's range of one result.
-pub(super) struct Checksums {
-    pub whole: u32,
-    /// That of the text that the member has written by itself.
-    pub direct: u32,
-}
-
-/// Writes or sends all of this member's pieces, as their routes say.
+/// Writes or sends all of this member's pieces, as their routes say. Gives the checksum of its range of each result.
 pub(super) fn deliver(
     out: &OutFolder,
     scheduler: Arc<dyn Scheduler>,
     texts: &[(&'static str, Text)],
     routes: &[Route],
-) -> Result<Vec<Checksums>> {
+) -> Result<Vec<u32>> {
     let mut pieces = Vec::new();
     for (number, ((_, text), route)) in texts.iter().zip(routes).enumerate() {
         let offsets =
@@ -61,8 +53,8 @@ pub(super) fn deliver(
     out.reporter.expect(pieces.len());
     let by_result = routes.iter().map(|route| route.made.clone()).collect();
     let received = (!out.config.spec.parts).then(AtomicU64::default);
-    let files = Arc::new(Files { by_result, received, scheduler });
-    let delivered = out.member.team.exchange_into(files, |post| {
+    let files = Arc::new(Files { by_result, received, scheduler, failure: Mutex::default() });
+    let delivered = out.member.team.exchange_into(files.clone(), |post| {
         out.member.team.for_each(pieces.len(), <(Vec<u8>, Vec<_>)>::default, |(buffer, spans), task| {
             let ((number, piece, offset), route) = (pieces[task], &routes[pieces[task].0]);
             buffer.clear();
@@ -76,30 +68,25 @@ pub(super) fn deliver(
                 if bytes.is_empty() {
                     continue;
                 }
-                let (crc32, is_direct) = (crc32fast::hash(bytes), draft.is_some());
-                spans.push(Span { result: number, offset: at, bytes: bytes.len() as u64, crc32, is_direct });
+                let crc32 = crc32fast::hash(bytes);
+                spans.push(Span { result: number, offset: at, bytes: bytes.len() as u64, crc32 });
                 assert!(at < 1 << OFFSET_BITS, "an offset fits into a tag");
                 let tag = (number as u64) << OFFSET_BITS | at;
                 match draft {
-                    Some((draft, _)) => write_out(draft, bytes, at)?,
+                    Some((draft, _)) => write_out(draft, bytes, at).map_err(|error| out.cannot_write(error))?,
                     None => route.holders.iter().try_for_each(|&holder| send(out.member, post, holder, tag, bytes))?,
                 }
             }
             Ok(())
         })
     });
-    let delivered = delivered.map_err(|cause| out.blame(cause))?;
+    let delivered =
+        delivered.map_err(|cause| files.failure.lock().take().map_or(cause, |error| out.cannot_write(error)))?;
     let mut spans: Vec<_> = delivered.into_iter().flat_map(|(_, spans)| spans).collect();
     spans.sort_unstable_by_key(|span| (span.result, span.offset));
-    let checksums = |number| {
-        let of_result = || spans.iter().filter(move |span| span.result == number);
-        let direct = of_result().filter(|span| span.is_direct);
-        Checksums {
-            whole: combined(of_result().map(|span| (span.crc32, span.bytes))),
-            direct: combined(direct.map(|span| (span.crc32, span.bytes))),
-        }
-    };
-    Ok((0..texts.len()).map(checksums).collect())
+    let of_result =
+        |number| spans.iter().filter(move |span| span.result == number).map(|span| (span.crc32, span.bytes));
+    Ok((0..texts.len()).map(|number| combined(of_result(number))).collect())
 }
 
 /// Sends some text to a member that writes it.
@@ -116,8 +103,10 @@ fn send(member: &Member, post: &Post, to: usize, tag: u64, text: &[u8]) -> Resul
 struct Files {
     by_result: Vec<BTreeMap<usize, Arc<File>>>,
     scheduler: Arc<dyn Scheduler>,
-    /// The bytes that have come, unless the drafts are parts, which are read back whole.
+    /// The bytes that have come, unless the drafts are parts, which are small enough to stay in the cache.
     received: Option<AtomicU64>,
+    /// Why a draft could not be written. Any other local error, such as one in reading a spill, is not OUT's.
+    failure: Mutex<Option<io::Error>>,
 }
 
 impl Files {
@@ -146,7 +135,7 @@ impl Sink for Files {
             written = write_out(file, &text, offset);
             self.note_received(text.len() as u64);
         });
-        written
+        written.map_err(|error| io::Error::other(self.failure.lock().insert(error).to_string()))
     }
 }
 

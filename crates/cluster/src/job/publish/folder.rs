@@ -1,13 +1,14 @@
-//! Moves the team's finished drafts into place, in the order that [`thresh_files::out`] requires.
+//! Moves the team's finished drafts into place, in each output folder by one publisher.
 
-use std::io;
+use std::io::{self, ErrorKind};
 
 use thresh_exchange::{Interrupted, Result};
 use thresh_files::out::MANIFEST;
 use thresh_files::{Drafts, Entry};
 
+use super::folders::Folders;
 use super::manifest::Manifest;
-use crate::config::Config;
+use crate::config::{Config, Location};
 use crate::control::progress::Reporter;
 use crate::job::context::{JobUpdates, Member};
 use crate::out;
@@ -15,7 +16,7 @@ use crate::protocol::job_state::Outcome;
 
 /// What is published beside the large results, and what the log says then.
 pub(super) struct SmallFiles {
-    /// The names and texts of the files that every publishing host writes.
+    /// The names and texts of the files that every member has made.
     pub tables: Vec<(&'static str, String)>,
     /// Those of the reports, which only rank 0 has.
     pub reports: Vec<(&'static str, String)>,
@@ -39,72 +40,79 @@ impl OutFolder<'_> {
         Drafts::new(&config.out, out::assembly_id(config, job), self.member.view.epoch, config.incarnation)
     }
 
-    /// Replaces whatever assembly OUT holds. The whole team must call this, once the contigs and the graph are synced.
-    pub(super) fn put_in_place(&self, drafts: &Drafts, manifest: &Manifest, small: &SmallFiles) -> Result<()> {
+    /// Replaces the assembly that OUT holds. The whole team must call this, once the large results are synced.
+    ///
+    /// Rank 0 goes first. Only when the new assembly is finished there is the old one touched in any other folder.
+    pub(super) fn put_in_place(
+        &self,
+        (drafts, folders): (&Drafts, &Folders),
+        manifest: &Manifest,
+        small: &SmallFiles,
+    ) -> Result<()> {
         let (team, config) = (&*self.member.team, self.config);
-        let (out, host, is_first) = (&config.out, &config.location.host, team.rank() == 0);
-        let is_first_on_host = self.member.locations.iter().position(|other| other.host == *host) == Some(team.rank());
-        // Under --parts every host gets a manifest. Under --peers every node may have an OUT of its own, where an older
-        // assembly must not stay to be taken for this one.
-        let publishes = is_first || config.spec.parts && is_first_on_host;
-        let swaps = publishes || config.spec.own_inputs && config.force;
-        let fail = |error: io::Error| self.cannot_write(error);
+        let (rank, parts) = (team.rank(), config.spec.parts);
+        let publishes = rank == 0 || parts && folders.is_publisher(rank);
         let step = |takes_part: bool, action: &dyn Fn() -> io::Result<()>| {
             if takes_part {
-                action().map_err(fail)?;
+                action().map_err(|error| self.cannot_write(error))?;
             }
             self.member.barrier()
         };
-        let files = if publishes { draft_small_files(config, drafts, manifest, small) } else { Ok(Vec::new()) };
-        let files = files.map_err(fail)?;
+        let mut reports = Vec::from_iter(small.reports.iter().map(|(name, text)| (name.to_string(), text.clone())));
+        if parts && folders.are_several() {
+            reports = team.all_reduce(reports, |a, b| if a.is_empty() { b } else { a })?;
+        }
+        let files =
+            if publishes { draft_small_files(config, drafts, manifest, small, &reports) } else { Ok(Vec::new()) };
+        let files = files.map_err(|error| self.cannot_write(error))?;
+        let parts_of = |is_holder: &dyn Fn(usize) -> bool| {
+            let copies = manifest.values().flat_map(|document| &document.parts).flat_map(|part| &part.copies);
+            Vec::from_iter(copies.filter(|copy| is_holder(copy.holder)).map(|copy| copy.file.as_str()))
+        };
         let publish = || {
             if config.spec.serve {
                 drafts.begin_serving()?;
             }
-            drafts.publish(&files, config.request.clone(), config.force)
+            let parts_here = parts_of(&|holder| folders.publisher_of(holder) == rank);
+            drafts.publish(&files, &parts_here, config.request.clone(), config.forfeited)
         };
 
-        // After this barrier all that the members need exists, so a later epoch is sure to find it and fence them off.
-        step(swaps, &|| drafts.prepare_swap(&files))?;
-        if config.spec.own_inputs || config.spec.parts {
-            step(swaps, &|| drafts.remove_old_assembly(config.force))?;
+        step(publishes, &|| drafts.ensure_publishable(&files, config.forfeited))?;
+        if parts {
+            step(true, &|| drafts.install_parts(&parts_of(&|holder| holder == rank)))?;
         }
-        if config.spec.parts {
-            let copies = manifest.values().flat_map(|document| &document.parts).flat_map(|part| &part.copies);
-            let own: Vec<_> = copies.filter(|copy| copy.holder == team.rank()).map(|copy| copy.file.as_str()).collect();
-            step(true, &|| drafts.install_parts(&own))?;
-        }
-        step(is_first, &|| {
+        step(rank == 0, &|| {
             publish()?;
             small.summary.iter().for_each(|line| tracing::info!("{line}"));
             small.warnings.iter().for_each(|warning| tracing::warn!("{warning}"));
             let names: Vec<_> = files.iter().rev().map(Entry::name).collect();
-            tracing::info!("wrote {} in {} on {host}", names.join(", "), out.display());
+            tracing::info!("wrote {} in {} on {}", names.join(", "), config.out.display(), config.location.host);
             Ok(())
         })?;
-        if config.spec.parts {
-            // Other hosts go second. If they share the folder, they then add to the receipt that lists the reports.
-            step(publishes && !is_first, &publish)?;
-            // A host that is not in the team may hold an earlier manifest, whose parts must then stay.
-            if publishes && self.member.view.absent.is_empty() {
-                drafts.remove_earlier_parts().map_err(fail)?;
-            }
+        if folders.are_several() {
+            // An older assembly must not stay in another folder, to be taken for this one.
+            let has_work = rank != 0 && folders.is_publisher(rank) && (publishes || config.forfeited.is_some());
+            step(has_work, &|| if publishes { publish() } else { drafts.remove_old_assembly(config.forfeited) })?;
+        }
+        // A host that is not in the team may hold an earlier manifest, whose parts must then stay.
+        if parts && publishes && self.member.view.absent.is_empty() {
+            drafts.remove_earlier_parts().map_err(|error| self.cannot_write(error))?;
         }
         Ok(())
     }
 
-    /// Reports a local I/O error as a problem with OUT. It would otherwise be blamed on the state folder.
-    pub(super) fn blame(&self, cause: Interrupted) -> Interrupted {
-        if let Interrupted::Local(error) = cause { self.cannot_write(error) } else { cause }
-    }
-
-    /// Ends the job, which can then be resumed. Leaving this node out would not help, since every member would meet the
-    /// same trouble with a shared folder. The leader ignores the complaint of a member that a later epoch has fenced off.
-    pub(super) fn cannot_write(&self, error: impl std::fmt::Display) -> Interrupted {
-        let (out, host) = (self.config.out.display(), &self.config.location.host);
-        self.reporter.fail(Outcome::Failed(format!(
-            "cannot write in {out} on {host}: {error}; once that is put right, run the same command again"
-        )))
+    /// A broken disk or mount may be this host's alone, so the others get the chance to go on without it.
+    ///
+    /// Anything else, such as a full folder, ends the job, which can then be resumed. The leader ignores the complaint of
+    /// a member that a later epoch has fenced off.
+    pub(super) fn cannot_write(&self, error: io::Error) -> Interrupted {
+        let complaint =
+            format!("cannot write in {} on {}: {error}", self.config.out.display(), self.config.location.host);
+        let is_broken = error.kind() == ErrorKind::StaleNetworkFileHandle || error.raw_os_error() == Some(libc::EIO);
+        if is_broken && Location::span_hosts(&self.member.locations) {
+            return Interrupted::Local(complaint);
+        }
+        self.reporter.fail(Outcome::Failed(format!("{complaint}; once that is put right, run the same command again")))
     }
 }
 
@@ -114,8 +122,12 @@ fn draft_small_files(
     drafts: &Drafts,
     manifest: &Manifest,
     small: &SmallFiles,
+    reports: &[(String, String)],
 ) -> io::Result<Vec<Entry>> {
-    let written = small.tables.iter().chain(&small.reports).map(|(name, text)| drafts.write(name, text.as_bytes()));
+    let tables = small.tables.iter().map(|(name, text)| (*name, text));
+    let written = tables
+        .chain(reports.iter().map(|(name, text)| (name.as_str(), text)))
+        .map(|(name, text)| drafts.write(name, text.as_bytes()));
     let (mut files, last) = (written.collect::<io::Result<Vec<_>>>()?, config.spec.last_file());
     if config.spec.parts {
         files.push(drafts.write(MANIFEST, &serde_json::to_vec_pretty(manifest)?)?);

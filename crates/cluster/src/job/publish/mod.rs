@@ -10,6 +10,7 @@ mod checksum;
 mod confirm;
 mod delivery;
 mod folder;
+mod folders;
 mod manifest;
 mod packing;
 mod record;
@@ -33,6 +34,7 @@ use thresh_rules::{NoContigs, Options};
 pub(super) use self::confirm::Confirmed;
 pub(super) use self::folder::OutFolder;
 use self::folder::SmallFiles;
+use self::folders::Folders;
 use self::manifest::Manifest;
 pub(super) use self::record::Recorder;
 use self::writing::DraftWriter;
@@ -62,6 +64,7 @@ impl Publisher<'_> {
     pub fn publish(&self, reads: &Reads, trimming: Option<thresh_report::Trimming>, finished: &Finished) -> Result<()> {
         let (drafts, config, team) = (self.begin(finished.graph.k()), self.out.config, &*self.out.member.team);
         let texts = texts(team, &config.spec.options, finished)?;
+        let folders = Folders::survey(&self.out, &drafts)?;
         let (manifest, measured) = self.write(&drafts, &texts, || record::measure(team, finished))?;
         let (run, measurements) =
             self.recorder.describe(reads, trimming, finished, measured, manifest[CONTIGS].crc32)?;
@@ -75,7 +78,7 @@ impl Publisher<'_> {
             summary: run.summary(),
             warnings: run.warnings,
         };
-        self.put_in_place(&drafts, &manifest, &small)
+        self.put_in_place((&drafts, &folders), &manifest, &small)
     }
 
     /// Does the same for the evaluation of the assemblies with these names.
@@ -88,6 +91,7 @@ impl Publisher<'_> {
     ) -> Result<()> {
         let (drafts, config, team) = (self.begin(comparison.k), self.out.config, &*self.out.member.team);
         let texts = Vec::from_iter([SEQUENCES, ERRORS].into_iter().zip(places.texts(team)?));
+        let folders = Folders::survey(&self.out, &drafts)?;
         let (manifest, ()) = self.write(&drafts, &texts, || Ok(()))?;
         let job = self.recorder.describe_job(reads)?;
         let evaluation = Evaluation::new(job, names, comparison, config.input_warnings.clone());
@@ -99,7 +103,7 @@ impl Publisher<'_> {
             summary: evaluation.summary(),
             warnings: evaluation.warnings,
         };
-        self.put_in_place(&drafts, &manifest, &small)
+        self.put_in_place((&drafts, &folders), &manifest, &small)
     }
 
     /// Looks whether the result that was last published still exists.
@@ -127,8 +131,8 @@ impl Publisher<'_> {
         Ok(written)
     }
 
-    fn put_in_place(&self, drafts: &Drafts, manifest: &Manifest, small: &SmallFiles) -> Result<()> {
-        self.out.put_in_place(drafts, manifest, small)?;
+    fn put_in_place(&self, place: (&Drafts, &Folders), manifest: &Manifest, small: &SmallFiles) -> Result<()> {
+        self.out.put_in_place(place, manifest, small)?;
         let published = confirm::list_published(self.out.member, self.out.config, self.out.updates.job(), manifest);
         *self.publication.lock() = Some(published);
         Ok(())

@@ -1,5 +1,9 @@
 //! The swap of an assembly when it is interrupted or overtaken, and the formats that other builds must understand.
 
+mod calls;
+mod faults;
+mod history;
+
 use std::fs;
 use std::path::Path;
 
@@ -10,13 +14,13 @@ use thresh_files::{DRAFT_PREFIX, Drafts, Entry, Mark, MarkedFolder};
 fn draft(out: &Path, id: u64, epoch: u64, names: &[&str], text: &str) -> (Drafts, Vec<Entry>) {
     let drafts = Drafts::new(out, id, epoch, 0);
     let files: Vec<_> = names.iter().map(|name| drafts.write(name, text.as_bytes()).unwrap()).collect();
-    drafts.prepare_swap(&files).unwrap();
+    drafts.make_private_folder().unwrap();
     (drafts, files)
 }
 
 fn publish(out: &Path, id: u64, epoch: u64, names: &[&str], text: &str, force: bool) -> std::io::Result<()> {
     let (drafts, files) = draft(out, id, epoch, names, text);
-    drafts.publish(&files, text.into(), force)
+    drafts.publish(&files, &[], text.into(), out::held(out)?.filter(|_| force))
 }
 
 fn assert_holds_only(out: &Path, text: &str) {
@@ -33,14 +37,14 @@ fn a_writer_that_wakes_after_a_later_attempt_can_harm_nothing() {
         publish(out, 1, 1, &[GRAPH, SPECTRUM, CONTIGS], "old", false).unwrap();
         let (sleeper, files) = draft(out, 2, 1, &[SPECTRUM, CONTIGS], "stale");
         publish(out, later_id, later_epoch, &[SPECTRUM, CONTIGS], "new", true).unwrap();
-        assert!(sleeper.publish(&files, "stale".into(), true).is_err());
+        assert!(sleeper.publish(&files, &[], "stale".into(), Some(later_id)).is_err());
         drop(sleeper);
         assert_holds_only(out, "new");
     }
 }
 
 #[test]
-fn a_swap_that_stops_at_any_new_file_leaves_no_contigs_and_needs_no_force_to_complete() {
+fn a_swap_that_stops_at_any_new_file_leaves_the_old_assembly() {
     let names = [GRAPH, SPECTRUM, CONTIGS];
     for stop in names {
         let folder = tempfile::tempdir().unwrap();
@@ -53,11 +57,11 @@ fn a_swap_that_stops_at_any_new_file_leaves_no_contigs_and_needs_no_force_to_com
         let is_its_draft = |name: &str| name.starts_with(DRAFT_PREFIX) && name.ends_with(stop);
         let draft = fs::read_dir(out).unwrap().flatten().find(|it| is_its_draft(&it.file_name().to_string_lossy()));
         fs::remove_file(draft.unwrap().path()).unwrap();
-        assert!(drafts.publish(&files, "interrupted".into(), true).is_err());
+        assert!(drafts.publish(&files, &[], "interrupted".into(), Some(1)).is_err());
         // A process that is killed cleans nothing up.
         std::mem::forget(drafts);
-        assert!(!out.join(CONTIGS).exists() && out::verify(out).is_err());
-        publish(out, 3, 1, &[SPECTRUM, CONTIGS], "new", false).unwrap();
+        assert_eq!(out::verify(out).unwrap(), "old");
+        publish(out, 3, 1, &[SPECTRUM, CONTIGS], "new", true).unwrap();
         assert_holds_only(out, "new");
     }
 }
@@ -113,7 +117,9 @@ fn another_file_under_the_name_of_a_draft_is_neither_written_to_nor_published() 
     let is_its_draft = |name: &str| name.starts_with(DRAFT_PREFIX) && name.ends_with(CONTIGS);
     let draft = fs::read_dir(out).unwrap().flatten().find(|it| is_its_draft(&it.file_name().to_string_lossy()));
     fs::rename(out.join(CONTIGS), draft.unwrap().path()).unwrap();
-    for error in [open().err(), drafts.entry(CONTIGS, 0).err(), drafts.publish(&files, "new".into(), true).err()] {
+    for error in
+        [open().err(), drafts.entry(CONTIGS, 0).err(), drafts.publish(&files, &[], "new".into(), Some(1)).err()]
+    {
         assert!(error.unwrap().to_string().contains("has been exchanged"));
     }
     assert!(!out.join(CONTIGS).exists());

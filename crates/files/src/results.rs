@@ -1,0 +1,45 @@
+//! The names of the files in OUT.
+
+use crate::name;
+
+/// The contigs.
+pub const CONTIGS: &str = "contigs.fa";
+/// The list of parts, which takes the place of the contigs under `--parts`.
+pub const MANIFEST: &str = "manifest.json";
+/// The sequence that only the other haplotype has.
+pub const ALTERNATES: &str = "alternates.fa";
+/// The table of the contigs.
+pub const TABLE: &str = "contigs.tsv";
+/// The scaffolds.
+pub const SCAFFOLDS: &str = "scaffolds.fa";
+/// The contigs and the gaps of each scaffold.
+pub const AGP: &str = "scaffolds.agp";
+/// The graph.
+pub const GRAPH: &str = "graph.gfa";
+/// The k-mer spectrum.
+pub const SPECTRUM: &str = "spectrum.tsv";
+/// The figures of each sequence of an assembly that has been evaluated.
+pub const SEQUENCES: &str = "sequences.tsv";
+/// The stretches of that assembly whose k-mers are in no read. It is the last file of an evaluation.
+pub const ERRORS: &str = "errors.bed";
+/// The k-mer spectrum, split by the copies in that assembly.
+pub const COPIES: &str = "copies.tsv";
+/// The list of the files that thresh has written in OUT.
+pub const RECEIPT: &str = "thresh-assembly.json";
+
+pub(crate) const PART_PREFIX: &str = "part-";
+const SERVING_PREFIX: &str = ".serving-";
+
+/// Whether a result gets this name only when all of its other files are in place.
+pub(crate) fn is_last(name: &str) -> bool {
+    [CONTIGS, ERRORS, MANIFEST].contains(&name)
+}
+
+/// The id of the assembly that a file of this name is a part of.
+pub(crate) fn id_of_part(name: &str) -> Option<u64> {
+    name::parse(PART_PREFIX, name).map(|[_, id, _]| id)
+}
+
+pub(crate) fn serving_mark(id: u64) -> String {
+    name::checked(SERVING_PREFIX, [id], "job")
+}

@@ -1,0 +1,178 @@
+//! How a new assembly takes the place of an old one. The old one is deleted last:
+//!
+//! 1. All new files, and their receipts, are written and synced as drafts, while the old assembly is untouched.
+//! 2. The old last file, the other old files and then their receipt are set aside in the writer's private folder.
+//! 3. A pending receipt gets its name, then the new files, and then the new last file. That decides the swap.
+//! 4. The final receipt takes the place of the pending one, and the private folder is [cleared](crate::private).
+//!
+//! So at every moment an assembly whose last file is in OUT is whole, and each of its files is listed. Until the swap is
+//! decided, clearing the private folder undoes it. A writer that fails does that itself. If it is killed, the next
+//! writer does, or the next command, by [`recover`].
+
+use std::fs::{File, TryLockError};
+use std::io::{self, ErrorKind};
+use std::path::Path;
+
+use serde_json::Value;
+
+use crate::drafts::Drafts;
+use crate::folder::Folder;
+use crate::out::{ensure_no_clash_in, ensure_replaceable_in, open};
+use crate::private::{self, FINAL_RECEIPT, FIRST_RECEIPT, Private, SWAP, Writer, draft_name, is_gone, remove_drafts};
+use crate::receipt::{Entry, REMEDY, Receipt};
+use crate::results::{PART_PREFIX, RECEIPT, id_of_part, is_last, serving_mark};
+use crate::{destructive, name};
+
+/// The draft that a writer keeps locked from the start of its swap, to show that it is alive.
+const LOCK: &str = "lock";
+
+/// Puts back the old assembly in `out`, if a writer has died in the midst of replacing it.
+///
+/// Where locks do not reach, a writer that is alive may be taken for dead. It then fails, and nothing is lost.
+pub fn recover(out: &Path) -> io::Result<()> {
+    let Some(out) = &open(out)? else { return Ok(()) };
+    for writer in private::writers(out)? {
+        match has_died_in_swap(out, writer) {
+            Ok(true) => remove_drafts(out, |it| it == writer).map_err(|error| not_undone(out, writer, &error))?,
+            Err(error) if !is_gone(&error) && error.kind() != ErrorKind::AlreadyExists => return Err(error),
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
+fn has_died_in_swap(out: &Folder, writer: Writer) -> io::Result<bool> {
+    if Private::open(out, writer)?.names()?.is_empty() {
+        return Ok(false);
+    }
+    match out.open(&draft_name(writer, LOCK), File::options().read(true), REMEDY) {
+        Err(error) if is_gone(&error) => Ok(true),
+        lock => Ok(!matches!(lock?.try_lock_shared(), Err(TryLockError::WouldBlock))),
+    }
+}
+
+fn not_undone(out: &Folder, writer: Writer, error: &io::Error) -> io::Error {
+    let folder = out.path().join(draft_name(writer, SWAP));
+    let message =
+        format!("files of the old assembly may wait in {} for the next command to put back: {error}", folder.display());
+    io::Error::new(error.kind(), message)
+}
+
+impl Drafts {
+    /// Fails if publishing these files would overwrite one of the user's, or replace another assembly than the one that
+    /// is `forfeited`. The user may have put either here while the job was running.
+    pub fn ensure_publishable(&self, files: &[Entry], forfeited: Option<u64>) -> io::Result<()> {
+        ensure_no_clash_in(self.folder()?, files.iter().map(Entry::name))?;
+        self.ensure_replaceable(forfeited)
+    }
+
+    /// Replaces the assembly that is `forfeited`, or an earlier attempt at this one, or else fails and leaves that in
+    /// place. `files` must end with the last file, and `parts` are those that have been installed in this folder.
+    pub fn publish(&self, files: &[Entry], parts: &[&str], request: Value, forfeited: Option<u64>) -> io::Result<()> {
+        self.swap(forfeited, |private, old| {
+            let (out, (last, others)) = (self.folder()?, files.split_last().expect("a result has at least one file"));
+            // Another job that has published here has deleted them.
+            files.iter().try_for_each(|entry| self.find(&entry.name).map(drop))?;
+            parts.iter().try_for_each(|part| out.open(part, File::options().read(true), REMEDY).map(drop))?;
+            ensure_no_clash_in(out, files.iter().map(Entry::name))?;
+
+            let mut receipt = Receipt::new(self.id, request, files.to_vec());
+            receipt.parts = parts.iter().map(|&part| part.to_owned()).collect();
+            private.draft_receipt(FINAL_RECEIPT, &receipt)?;
+            // An earlier attempt has the same contigs, so its files stay until each is replaced.
+            let (earlier, old) =
+                if old.as_ref().is_some_and(|it| it.id == self.id) { (old, None) } else { (None, old) };
+            match earlier {
+                Some(earlier) => {
+                    receipt.files.extend(earlier.intact(out)?);
+                    receipt.parts.extend(earlier.parts);
+                }
+                None => receipt.pending = Some(self.writer()),
+            }
+            private.draft_receipt(FIRST_RECEIPT, &receipt)?;
+
+            self.set_old_aside(private, old)?;
+            private.install_receipt(FIRST_RECEIPT, RECEIPT)?;
+            others.iter().try_for_each(|entry| self.rename_into_place(&entry.name))?;
+            out.sync()?;
+            self.rename_into_place(&last.name)?;
+            out.sync()?;
+            private.install_receipt(FINAL_RECEIPT, RECEIPT)
+        })
+    }
+
+    /// Removes the assembly that is `forfeited`, once its replacement has been published in another folder.
+    pub fn remove_old_assembly(&self, forfeited: Option<u64>) -> io::Result<()> {
+        self.swap(forfeited, |private, old| {
+            self.set_old_aside(private, old.filter(|old| old.id != self.id))?;
+            // Without its receipt, nothing of it comes back.
+            let Some((hidden, _)) = private.old_receipt()? else { return Ok(()) };
+            destructive::remove_file(&private.folder, &hidden).and_then(|()| private.sync())
+        })
+    }
+
+    /// Fences off earlier attempts and other jobs, and calls `change` with the receipt that OUT then has. If that fails,
+    /// it is undone.
+    fn swap(
+        &self,
+        forfeited: Option<u64>,
+        change: impl FnOnce(&Private, Option<Receipt>) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let (out, private) = (self.folder()?, self.private_folder()?);
+        self.hold_lock(LOCK)?;
+        remove_drafts(out, |[epoch, id, _]| id != self.id || epoch < self.epoch)?;
+        let old = Receipt::read(out, RECEIPT)?;
+        self.ensure_replaceable(forfeited)?;
+        change(&private, old).map_err(|error| match self.withdraw() {
+            Ok(()) => error,
+            Err(again) => io::Error::new(error.kind(), format!("{error}; {}", not_undone(out, self.writer(), &again))),
+        })
+    }
+
+    fn ensure_replaceable(&self, forfeited: Option<u64>) -> io::Result<()> {
+        let remedy = "it has appeared since this command began; choose another OUT, or run it again with --force";
+        ensure_replaceable_in(self.folder()?, |id| id == self.id || Some(id) == forfeited, remedy)
+    }
+
+    /// Step 2 of the swap. The parts that unfinished jobs have left go with the old assembly.
+    fn set_old_aside(&self, private: &Private, old: Option<Receipt>) -> io::Result<()> {
+        let out = self.folder()?;
+        let listed = old.as_ref().map_or(Ok(Vec::new()), |old| old.intact(out))?;
+        let (last, mut others): (Vec<_>, Vec<_>) = listed.into_iter().map(|it| it.name).partition(|it| is_last(it));
+        let mark = old.as_ref().map(|old| serving_mark(old.id));
+        let is_old = |it: &str| id_of_part(it).is_some_and(|id| id != self.id) || mark.as_deref() == Some(it);
+        others.extend(out.own_names(is_old)?);
+        private.sync()?;
+        for names in [last, others, Vec::from_iter(old.map(|_| RECEIPT.to_owned()))] {
+            if !names.is_empty() {
+                names.iter().try_for_each(|name| private.set_aside(name)).and_then(|()| private.sync())?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes [`is_serving`](crate::out::is_serving) true of this assembly.
+    pub fn begin_serving(&self) -> io::Result<()> {
+        self.folder()?.touch(&serving_mark(self.id), REMEDY)?.sync_all()
+    }
+
+    /// The name of a part of the file `whole`. It differs from the name of every other attempt's parts.
+    pub fn part_name(&self, rank: usize, whole: &str) -> String {
+        name::checked(PART_PREFIX, [self.epoch, self.id, rank as u64], whole)
+    }
+
+    /// Renames drafts of parts into place. Until a manifest lists them, they are not yet a result.
+    pub fn install_parts(&self, names: &[&str]) -> io::Result<()> {
+        names.iter().try_for_each(|name| self.rename_into_place(name))?;
+        self.folder()?.sync()
+    }
+
+    /// Deletes the parts that earlier attempts at this assembly have left.
+    pub fn remove_earlier_parts(&self) -> io::Result<()> {
+        let is_earlier = |[epoch, id, _]: [u64; 3]| id == self.id && epoch < self.epoch;
+        let out = self.folder()?;
+        let parts = out.own_names(|it| name::parse(PART_PREFIX, it).is_some_and(is_earlier))?;
+        // No later attempt needs them either, so this is harmless even if the writer has been fenced off.
+        parts.iter().try_for_each(|name| destructive::remove_file(out, name))
+    }
+}
