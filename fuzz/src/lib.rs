@@ -47,7 +47,7 @@ impl Job {
         let (folder, wire) = (tempfile::tempdir().unwrap(), Arc::new(Wire::default()));
         let platform = Platform::new(wire.clone(), Arc::new(node_files(folder.path(), &[])), Arc::new(Threads));
         let config = configure(folder.path());
-        let client = Client::new(wire.clone(), &config.spec.peers, config.pause_limit);
+        let client = Client::new(wire.clone(), None, &config.spec.peers, config.pause_limit);
         let node = Node::start(config, platform).await.unwrap();
         wire.node.get_or_init(|| Arc::downgrade(&node));
         let runner = node.clone();

@@ -29,8 +29,8 @@ async fn main() -> Result<()> {
     let [state, reads, kind, victim @ ..] = &args[..] else { bail!("usage: lookups STATE_DIR READS solid|rare [PID]") };
     let endpoint = Arc::new(Endpoint::new(&Secret::load(&Path::new(state).join("secret"))?));
     let peers = std::fs::read_to_string(Path::new(state).join("peers"))?;
-    let peers: Vec<String> = peers.lines().map(str::to_owned).collect();
-    let connect = || Client::new(endpoint.clone(), &peers, Duration::from_secs(120));
+    let peers: Vec<String> = peers.lines().take_while(|line| !line.starts_with('#')).map(str::to_owned).collect();
+    let connect = || Client::new(endpoint.clone(), None, &peers, Duration::from_secs(120));
 
     let pool = Arc::new(pool(&connect(), reads, kind == "solid").await?);
     let began = Instant::now();

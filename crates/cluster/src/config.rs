@@ -51,6 +51,11 @@ pub struct EvaluationSpec {
 }
 
 impl JobSpec {
+    /// The name that nodes and clients greet each other with. A job that the user has not named has ports of its own.
+    pub fn name(&self) -> String {
+        self.job_name.clone().unwrap_or_else(|| format!("unnamed-{:016x}", hash_of(&self.peers)))
+    }
+
     /// The large result that appears last, unless it is left in parts.
     pub(crate) fn last_file(&self) -> &'static str {
         if self.evaluation.is_some() { ERRORS } else { CONTIGS }

@@ -16,12 +16,12 @@ use tokio::time::timeout;
 
 use crate::control::manifest::ManifestFile;
 use crate::control::progress::{Progress, Reporter};
+use crate::greeting::Greeting;
 use crate::job::context::NodeContext;
 use crate::job::{self, Cache, EpochContext};
 use crate::platform::Network;
 use crate::protocol::Purpose;
 use crate::protocol::messages::{JobUpdate, State};
-use crate::rpc;
 
 /// Matches the links that peers dial with this node's wait for them. Either may come first.
 #[derive(Default)]
@@ -129,12 +129,13 @@ impl Epochs {
         let (config, epoch, link_timeout) =
             (&self.node_context.config, job_update.view.epoch, job_update.view.link_timeout);
         let rank = members.binary_search(&config.node).expect("this node is admitted");
-        let grid = config.spec.grid(members.len());
+        let (grid, greeting) = (config.spec.grid(members.len()), &Greeting::of_node(&config.spec));
         let link = |node: usize| async move {
             let linked = async {
                 if node > config.node {
                     let purpose = Purpose::Link { job: job_update.job, epoch, from: config.node };
-                    return rpc::connect(&*self.network, &config.spec.peers[node], purpose)
+                    return greeting
+                        .connect(&*self.network, &config.spec.peers[node], purpose)
                         .await
                         .map_err(|it| it.to_string());
                 }

@@ -9,7 +9,7 @@
 //! | `job` | What every member of a team runs: save the reads, call the `assembly` crate, publish |
 //! | `control` | Who is in the team, and whether the job is over |
 //! | `store` | Saved batches, on this node and on a second |
-//! | `rpc`, `platform` | Calls between nodes, and the network, disk and threads beneath them |
+//! | `rpc`, `greeting`, `platform` | Calls between the processes of one job, and the network, disk and threads beneath them |
 //! | `protocol` | What is said, and the job state |
 //! | `out` | The output folder, and whose assembly it holds |
 //! | `config`, `source`, `duplicates` | What a job is, where its reads come from, and whether a file is named twice |
@@ -21,6 +21,7 @@ mod config;
 mod control;
 mod duplicates;
 mod epochs;
+mod greeting;
 mod job;
 mod node;
 mod out;
@@ -32,11 +33,11 @@ mod store;
 
 pub use client::{Client, ClientError, Submission};
 pub use config::{Config, EvaluationSpec, JobSpec, Location};
+pub use greeting::VERSION;
 pub use node::Node;
 pub use platform::{Disk, File, Network, Observer, Platform};
 pub use protocol::job_state::Outcome;
 pub use protocol::status::{NodeStatus, Pause, Role, Status};
-pub use rpc::VERSION;
 pub use source::FileIdentity;
 pub use source::{BatchDigests, Declared, FileFacts, Pairing, Source, SourceChecksum, SourceKind, likely_text_bytes};
 pub use thresh_assembly::{Course, LocalSample, Phase, Room, Workload, mebibytes};

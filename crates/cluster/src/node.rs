@@ -23,6 +23,7 @@ use crate::control::manifest::ManifestFile;
 use crate::control::progress::Progress;
 use crate::control::raft::RaftNode;
 use crate::epochs::{Epochs, PendingLinks};
+use crate::greeting::Greeting;
 use crate::job::context::{NodeContext, QueryIndex, RunStats};
 use crate::out;
 use crate::platform::Platform;
@@ -50,6 +51,7 @@ const MOST_BATCHES: u64 = 1 << 26;
 pub struct Node {
     context: Arc<NodeContext>,
     platform: Platform,
+    greeting: Greeting,
     raft: Arc<RaftNode>,
     discovery: Arc<Discovery>,
     leader: Arc<Leader>,
@@ -89,7 +91,7 @@ impl Node {
             run_stats: Mutex::new(RunStats::new()),
             leader_messages: Arc::default(),
         });
-        let rpc = Arc::new(RpcClient::new(platform.network.clone(), &config.spec.peers));
+        let rpc = Arc::new(RpcClient::of_node(platform.network.clone(), &config.spec));
         let raft = Arc::new(RaftNode::new(VoterId { node: config.node, incarnation }, rpc.clone()));
         let (contact, messages) = (watch::Sender::default(), context.leader_messages.clone());
         let leader = Arc::new(Leader::new(config.clone(), raft.clone(), rpc.clone(), contact.subscribe(), messages));
@@ -118,11 +120,13 @@ impl Node {
             heartbeats_sent: 0.into(),
             is_superseded: false.into(),
         };
-        let batch_forwarder = RpcClient::new(platform.network.clone(), &context.config.spec.peers);
+        let batch_forwarder = follower.rpc.unconnected();
+        let greeting = Greeting::of_node(&context.config.spec);
         let (pending_links, lookup_threads) = (Arc::default(), Arc::new(Semaphore::new(context.config.threads)));
         Ok(Arc::new(Self {
             context,
             platform,
+            greeting,
             raft,
             discovery,
             leader,
@@ -217,7 +221,8 @@ impl Node {
 
     /// Serves a connection from another node or a client.
     pub async fn accept(self: Arc<Self>, mut stream: Stream) {
-        match rpc::greet(&mut stream).await {
+        let has_ended = self.follower.contact.borrow().has_ended;
+        match self.greeting.answer(&mut stream, has_ended).await {
             Ok(Purpose::Link { job, epoch, from }) => self.pending_links.arrive(job, epoch, from, stream),
             Ok(Purpose::Calls) => {
                 rpc::serve(stream, &self.context.traffic.received, |request| self.clone().answer(request)).await;
@@ -258,6 +263,10 @@ impl Node {
             Request::Steal { scan, batch, rank } => self.give_away(scan, batch, rank).await,
             Request::Directory | Request::Lookup { .. } if !context.config.spec.serve => {
                 Response::Refused("this job keeps no table for lookups; start it with --serve".to_owned())
+            }
+            // A client that comes now may mean the next job of this name.
+            Request::Directory if context.job_update.borrow().is_stopping => {
+                Response::Later("the job has been stopped".to_owned())
             }
             Request::Directory => self
                 .query_index()

@@ -1,8 +1,7 @@
 //! Remote procedure calls between nodes, and from clients to nodes.
 //!
-//! Both ends of a connection first send their version, and the end that dialled also sends the connection's [`Purpose`].
-//! After that, each frame holds the number of a call and its request or response. Many calls share one connection, and
-//! their responses may come in any order.
+//! After a connection's [`Greeting`], each frame holds the number of a call and its request or response. Many calls share
+//! one connection, and their responses may come in any order.
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
@@ -20,15 +19,13 @@ use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
+use crate::config::JobSpec;
+use crate::greeting::{Greeting, Stranger};
 use crate::platform::Network;
 use crate::protocol::{Purpose, Request, Response};
 
-/// The version number and a digest of the source code (see `build.rs`). Nodes that differ in it refuse each other.
-pub const VERSION: &str = env!("THRESH_VERSION");
-
 /// No message may be larger. A batch that holds the longest known chromosome as one read still fits.
 const LARGEST_MESSAGE: usize = 1 << 30;
-const LARGEST_GREETING: usize = 256;
 /// A server reads no more from a connection while it is working on this many bytes of its requests. Each request counts
 /// as at least `LEAST_REQUEST_BYTES`, which bounds their number too.
 const SERVED_BYTES: usize = 8 << 20;
@@ -37,25 +34,6 @@ const LEAST_REQUEST_BYTES: usize = 32 << 10;
 /// partition heals, a new connection works long before TCP retries on the old one. So no heartbeat and no forwarded
 /// request is waited for any longer.
 pub(crate) const CALL_LIMIT: Duration = Duration::from_secs(10);
-
-/// Opens a connection, and checks that the other end runs this version.
-pub(crate) async fn connect(network: &dyn Network, address: &str, purpose: Purpose) -> io::Result<Stream> {
-    let mut stream = network.dial(address).await?;
-    send(&mut stream, &(VERSION, purpose)).await?;
-    let theirs: String = receive(&mut stream, LARGEST_GREETING).await?.0;
-    if theirs != VERSION {
-        let complaint = format!("{address} runs thresh {theirs}, but this is {VERSION}; use one version everywhere");
-        return Err(io::Error::new(ErrorKind::Unsupported, complaint));
-    }
-    Ok(stream)
-}
-
-/// Answers the greeting that [`connect`] sends, and returns what the connection is for.
-pub(crate) async fn greet(stream: &mut Stream) -> io::Result<Purpose> {
-    send(stream, &VERSION).await?;
-    let ((theirs, purpose), _): ((String, Purpose), _) = receive(stream, LARGEST_GREETING).await?;
-    if theirs == VERSION { Ok(purpose) } else { Err(ErrorKind::Unsupported.into()) }
-}
 
 /// Answers a connection's requests until it closes. Requests that have begun by then are still carried out. Their bytes are
 /// added to `received` as they arrive, since one batch may take longer than the time over which speeds are measured.
@@ -95,6 +73,7 @@ impl<R: AsyncRead + Unpin> AsyncRead for Counted<'_, R> {
 /// Calls nodes by their numbers. It keeps one connection to each, which it makes when that is first needed.
 pub(crate) struct RpcClient {
     network: Arc<dyn Network>,
+    greeting: Arc<Greeting>,
     peers: Arc<[String]>,
     connections: Mutex<BTreeMap<usize, Arc<Connection>>>,
     calls: AtomicU64,
@@ -113,17 +92,22 @@ struct ConnectionState {
     awaited: BTreeMap<u64, oneshot::Sender<Response>>,
     /// When the first call was made that came after the latest response, if there has been one.
     silent_since: Option<Instant>,
-    failure: Option<(ErrorKind, String)>,
+    failure: Option<io::Error>,
 }
 
 impl RpcClient {
-    pub fn new(network: Arc<dyn Network>, peers: &[String]) -> Self {
-        Self { network, peers: peers.into(), connections: Mutex::default(), calls: AtomicU64::new(0) }
+    pub fn new(network: Arc<dyn Network>, greeting: Arc<Greeting>, peers: &[String]) -> Self {
+        Self { network, greeting, peers: peers.into(), connections: Mutex::default(), calls: AtomicU64::new(0) }
+    }
+
+    /// The client with which a node calls the others of its job.
+    pub fn of_node(network: Arc<dyn Network>, spec: &JobSpec) -> Self {
+        Self::new(network, Arc::new(Greeting::of_node(spec)), &spec.peers)
     }
 
     /// A client for the same nodes that shares none of this one's connections.
     pub fn unconnected(&self) -> Self {
-        Self::new(self.network.clone(), &self.peers)
+        Self::new(self.network.clone(), self.greeting.clone(), &self.peers)
     }
 
     /// Sends a request and waits for its response, for as long as the connection lasts.
@@ -144,11 +128,9 @@ impl RpcClient {
         if let Ok(room) = connection.requests.reserve().await {
             room.send(encode(&(number, request)));
         }
-        response.await.map_err(|_| {
-            let (kind, cause) =
-                connection.state.lock().failure.clone().unwrap_or((ErrorKind::Other, "shut down".into()));
-            io::Error::new(kind, cause)
-        })
+        response
+            .await
+            .map_err(|_| connection.state.lock().failure.as_ref().map_or_else(|| io::Error::other("shut down"), copy))
     }
 
     pub async fn call_within(&self, limit: Duration, node: usize, request: &Request) -> io::Result<Response> {
@@ -166,34 +148,31 @@ impl RpcClient {
         if let Some(connection) = connections.get(&node).filter(is_sound) {
             return Ok(connection.clone());
         }
-        let connection = Arc::new(Connection::open(self.network.clone(), address.clone()));
+        let connection = Arc::new(Connection::open(self.network.clone(), self.greeting.clone(), address.clone()));
         connections.insert(node, connection.clone());
         Ok(connection)
     }
 }
 
 impl Connection {
-    fn open(network: Arc<dyn Network>, address: String) -> Self {
+    fn open(network: Arc<dyn Network>, greeting: Arc<Greeting>, address: String) -> Self {
         let (requests, queue) = mpsc::channel(1);
         let state = Arc::<Mutex<ConnectionState>>::default();
         let mut task = JoinSet::new();
         let shared = state.clone();
         task.spawn(async move {
-            let Err(error) = Self::run(&*network, &address, queue, &shared).await else { return };
+            let run =
+                async { Self::run(greeting.connect(&*network, &address, Purpose::Calls).await?, queue, &shared).await };
+            let Err(error) = run.await else { return };
             let mut state = shared.lock();
-            state.failure = Some((error.kind(), error.to_string()));
+            state.failure = Some(error);
             state.awaited.clear();
         });
         Self { requests, state, _task: task }
     }
 
-    async fn run(
-        network: &dyn Network,
-        address: &str,
-        mut queue: mpsc::Receiver<Vec<u8>>,
-        state: &Mutex<ConnectionState>,
-    ) -> io::Result<()> {
-        let (mut reader, mut writer) = tokio::io::split(connect(network, address, Purpose::Calls).await?);
+    async fn run(stream: Stream, mut queue: mpsc::Receiver<Vec<u8>>, state: &Mutex<ConnectionState>) -> io::Result<()> {
+        let (mut reader, mut writer) = tokio::io::split(stream);
         let write = async {
             while let Some(request) = queue.recv().await {
                 write_frame(&mut writer, &[&request]).await?;
@@ -212,6 +191,13 @@ impl Connection {
             }
         };
         tokio::select! { biased; ended = read => ended, ended = write => ended }
+    }
+}
+
+fn copy(error: &io::Error) -> io::Error {
+    match Stranger::of(error) {
+        Some(stranger) => io::Error::new(error.kind(), stranger.clone()),
+        None => io::Error::new(error.kind(), error.to_string()),
     }
 }
 

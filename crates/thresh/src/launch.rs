@@ -97,7 +97,7 @@ fn run_nodes(job: &Job, forfeited: Option<u64>, state: &StateDir, log: Level) ->
     let config = setup::configure(job, peers.clone(), attempt.inputs.clone(), mark.job, &resources)?;
     let config = Config { forfeited, ..config };
     let endpoint = Arc::new(Endpoint::new(&Secret::load(&secret_file)?));
-    let client = Arc::new(Client::new(endpoint, &peers, config.pause_limit));
+    let client = Arc::new(Client::new(endpoint, Some(&config.spec.name()), &peers, config.pause_limit));
     memory::prepare_children(&config);
 
     let (cleanup, is_resuming) = (attempt.cleanup(), attempt.is_resuming());
@@ -105,7 +105,7 @@ fn run_nodes(job: &Job, forfeited: Option<u64>, state: &StateDir, log: Level) ->
     let threads = resources.threads_of_nodes(config.threads);
     let launch = Launch { config, threads, secret_file, launcher: std::process::id(), mark, first_attempt };
     state.write(LAUNCH, &serde_json::to_string(&launch)?)?;
-    state.write(PEERS, &peers.join("\n"))?;
+    state.write_peers(&launch.config.spec)?;
     let (mut children, outcome) = Children::start(state, peers, listeners, log, !is_resuming)?;
     let outcome = machine::runtime(2)?.block_on(pipes.feed_beside(&client, children.supervise(&client, outcome)))?;
     drop(children);

@@ -39,7 +39,8 @@ impl StandaloneNode {
     pub fn run(self, own_pipes: Pipes, hook: PlatformHook) -> Result<Outcome> {
         let Self { config, node_id, state, cleanup, listener, secret_file, shows_progress } = self;
         let endpoint = Arc::new(Endpoint::new(&Secret::load(&secret_file)?).for_links(config.workload(0).links));
-        let client = Arc::new(Client::new(endpoint.clone(), &config.spec.peers, config.pause_limit));
+        let client =
+            Arc::new(Client::new(endpoint.clone(), Some(&config.spec.name()), &config.spec.peers, config.pause_limit));
         let outcome = runtime_for(&config)?.block_on(async {
             let working =
                 own_pipes.feed_beside(&client, run(config, node_id, &state, listener, endpoint, hook, |_| ()));

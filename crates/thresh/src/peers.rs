@@ -49,7 +49,7 @@ pub fn run(job: &Job, hook: PlatformHook) -> Result<()> {
     let cleanup = attempt.cleanup();
     let (_, pipes) = attempt.begin(&state)?;
     config.unconfirmed_streams.extend(pipes.unread());
-    state.write(PEERS, &config.spec.peers.join("\n"))?;
+    state.write_peers(&config.spec)?;
     let node = StandaloneNode { config, node_id, state, cleanup, listener, secret_file, shows_progress: node_id == 0 };
     node::into_result(job, node.run(pipes, hook)?)
 }
@@ -61,7 +61,8 @@ fn end_run_with_other_reads(job: &Job, state: &StateDir, peers: &[String], node_
     let is_running = own.path().is_dir() && FolderLock::exclusive_at_once(&[own.path()]).is_err();
     if is_running && resume::names_other_reads(job, state, node_id, &setup::host(job))? {
         let endpoint = Arc::new(Endpoint::new(&Secret::load(&state.secret_file(job)?)?));
-        let (client, out) = (Client::new(endpoint, peers, Duration::ZERO), std::path::absolute(&job.assembly.out)?);
+        let client = Client::new(endpoint, job.cluster.job_name.as_deref(), peers, Duration::ZERO);
+        let out = std::path::absolute(&job.assembly.out)?;
         ensure!(
             !machine::runtime(1)?.block_on(client.supersede(node_id, out)),
             "node {node_id} was still running with other reads, and its job has been told to end; once it has, run the \

@@ -65,11 +65,12 @@ pub fn earlier_nodes(state: &StateDir, mark: Mark) -> Option<usize> {
     own.find_map(|(id, _)| read_json::<FirstAttempt>(state.node(id).path(), FIRST_ATTEMPT)).map(|first| first.nodes)
 }
 
-/// Whether a node of `--peers` has state here that it began with other reads than this command names.
+/// Whether a node of `--peers` has state here that it began with other reads than this command names. Nothing
+/// shows that a pipe brings the same.
 pub fn names_other_reads(job: &Job, state: &StateDir, node_id: usize, host: &str) -> Result<bool> {
     let Some(earlier) = read_json::<FirstAttempt>(state.node(node_id).path(), FIRST_ATTEMPT) else { return Ok(false) };
-    let (inputs, _) = inputs::declare(job, &earlier.inputs, &format!(" of node {node_id}"), host)?;
-    Ok(!inputs::are_same(&earlier.inputs, &inputs, false))
+    let (inputs, pipes) = inputs::declare(job, &earlier.inputs, &format!(" of node {node_id}"), host)?;
+    Ok(!pipes.is_empty() || !inputs::are_same(&earlier.inputs, &inputs, false))
 }
 
 /// Deals with the state of a job once it has ended.

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! secret        the job's secret, unless it was given in another file
-//! peers         every node's address, for clients
+//! peers         every node's address and the job's name, for clients
 //! launch.json   what `assemble` gave the nodes that it started
 //! rendezvous-*/ where the tasks of `srun` find each other
 //! node-N/       one node's saved batches and checkpoints, its `pid`, and notes on what it was started with
@@ -21,7 +21,7 @@ use bytesize::ByteSize;
 use rayon::prelude::*;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use thresh_cluster::{Declared, SourceKind};
+use thresh_cluster::{Declared, JobSpec, SourceKind};
 use thresh_files::{Mark, MarkedFolder, NodeFiles, SharedFolder};
 use thresh_transport::Secret;
 
@@ -33,6 +33,8 @@ use crate::lock::FolderLock;
 pub const STATE: &str = "state";
 pub const SECRET: &str = "secret";
 pub const PEERS: &str = "peers";
+/// In [`PEERS`], this comes between the addresses and the name. They are in one file so that they change together.
+pub const BEFORE_NAME: &str = "\n# job ";
 pub const LAUNCH: &str = "launch.json";
 
 const NODE_PREFIX: &str = "node-";
@@ -102,6 +104,11 @@ impl StateDir {
     /// Replaces a file in one step, even if other nodes do so at the same time.
     pub fn write(&self, name: &str, content: &str) -> Result<()> {
         self.0.write(name, content.as_bytes()).map_err(|error| cannot_write(&self.path().join(name), error))
+    }
+
+    /// Tells clients how to reach the job.
+    pub fn write_peers(&self, spec: &JobSpec) -> Result<()> {
+        self.write(PEERS, &format!("{}{BEFORE_NAME}{}", spec.peers.join("\n"), spec.name()))
     }
 
     /// Refuses a new job if the saved batches of the nodes `here`, out of `nodes` that share the inputs, cannot fit.

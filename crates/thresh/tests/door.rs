@@ -28,7 +28,8 @@ impl Target {
         let args = format!("assemble {OPTIONS} --log trace --nodes 3 --serve -o out 0.fq --stream rest");
         let job = sandbox.start_logged(&args, "log");
         sandbox.wait_for_members("-o out", 3);
-        let peers = sandbox.read("out/state/peers").lines().map(str::to_owned).collect();
+        let peers =
+            sandbox.read("out/state/peers").lines().filter(|it| !it.starts_with('#')).map(str::to_owned).collect();
         Self { sandbox, job, peers }
     }
 
@@ -97,7 +98,8 @@ fn garbage_huge_frames_and_idle_connections_neither_crash_nor_stall_a_job() {
     // Nor does it harm if a holder of the secret talks nonsense.
     let endpoint = Endpoint::new(&Secret::load(&target.sandbox.path("out/state/secret")).unwrap());
     let version = thresh_cluster::VERSION;
-    let greeting = [&[version.len() as u8], version.as_bytes(), &[0]].concat();
+    // It is the greeting of a client that takes any job.
+    let greeting = [&[version.len() as u8], version.as_bytes(), &[0, 0, 0]].concat();
     let (runtime, mut admitted) = (tokio::runtime::Runtime::new().unwrap(), Vec::new());
     runtime.block_on(async {
         let sequels: [&[u8]; 4] = [&noise, &[0xff; 64], &[0, 0, 0, 0x3f, 1], &[2, 0, 0, 0, 0, 0x7f]];

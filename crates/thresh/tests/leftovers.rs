@@ -228,3 +228,37 @@ fn force_replaces_what_another_serving_job_has_left_but_not_what_this_one_has_pu
     assert!(survivor.0.wait().unwrap().success() && successor.0.wait().unwrap().success());
     sandbox.assert_same("out", "expected", "after a restart with --force");
 }
+
+#[test]
+fn a_client_that_is_given_an_out_talks_only_to_the_job_of_that_out() {
+    let (sandbox, peers) = (sandbox(), peer_addresses(3).join(","));
+    let start = |rank, name| {
+        let place = format!("--peers {peers} --rank {rank} --job-name {name} --secret-file secret");
+        sandbox.start(&format!("node {OPTIONS} {place} --stream s -o {name}{rank}"))
+    };
+    let [first, others @ ..] = [0, 1, 2].map(|rank| start(rank, "this"));
+    sandbox.wait_for_members("-o this1 --secret-file secret", 3);
+    drop(first);
+    let _next = start(0, "next");
+    until("the next job's list of peers", || sandbox.path("next0/state/peers").exists());
+    sandbox.fail("submit -o next0 --secret-file secret --timeout 5 --stream s 1.fq");
+    sandbox.run("submit -o this1 --secret-file secret --stream s 0.fq");
+    others.into_iter().for_each(|mut node| assert!(node.0.wait().unwrap().success()));
+    sandbox.assert_same("this1", "expected", "after the next job's client");
+}
+
+#[test]
+fn a_client_that_is_started_before_its_job_is_resumed_finds_the_new_addresses() {
+    let (sandbox, command) = (sandbox(), format!("assemble {OPTIONS} --nodes 3 --stream s -o out"));
+    let job = sandbox.start(&command);
+    until("the list of peers", || sandbox.path("out/state/peers").exists());
+    sandbox.run("submit -o out --stream s --no-close 0.fq");
+    drop(job);
+    until("the nodes to die", || sandbox.processes().is_empty());
+
+    let mut client = sandbox.start_logged("submit -o out --stream s --timeout 30 0.fq", "client.log");
+    until("the client to try the old addresses", || sandbox.read("client.log").contains("no node answers"));
+    let mut job = sandbox.start(&command);
+    assert!(client.0.wait().unwrap().success() && job.0.wait().unwrap().success());
+    sandbox.assert_same("out", "expected", "after the resumption");
+}

@@ -51,18 +51,24 @@ impl Client {
         }
     }
 
-    /// Returns the directory. The last one is used again, unless the caller has found it to be `stale`.
+    /// Returns the directory. The last one is used again, unless the caller has found it to be `stale`. A client never
+    /// changes over to a table of other counts.
     async fn directory(&self, stale: Option<&Arc<Directory>>) -> Result<Arc<Directory>, ClientError> {
         let known = self.directory.lock().clone();
         if let Some(fresh) = self.unless_stale(&known, stale) {
             return Ok(fresh);
         }
-        let is_recent = no_older_than(known.map_or(0, |known| known.epoch));
+        let is_recent = no_older_than(known.as_ref().map_or(0, |known| known.epoch));
         let accept = |answer: &Response| match answer {
             Response::Directory(directory) if is_recent(directory.epoch) => Some(Arc::new(directory.clone())),
             _ => None,
         };
         let latest = self.ask(&Request::Directory, accept).await?;
+        if known.is_some_and(|known| (known.reads, known.plan.k()) != (latest.reads, latest.plan.k())) {
+            let complaint =
+                "the job has ended, and another of the same name has other counts; give each job its own name";
+            return Err(ClientError::Refused(complaint.to_owned()));
+        }
         Ok(self.directory.lock().insert(latest).clone())
     }
 }

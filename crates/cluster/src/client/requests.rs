@@ -12,6 +12,7 @@ use tokio::time::Instant;
 
 use super::retries::{ClientError, Retries};
 use super::routes::Routes;
+use crate::greeting::Stranger;
 use crate::platform::Network;
 use crate::protocol::directory::Directory;
 use crate::protocol::job_state::Outcome;
@@ -40,9 +41,16 @@ pub struct Client {
 
 impl Client {
     /// `peers` is the list that the job's nodes were given. Connections are made when they are first needed.
-    pub fn new(network: Arc<dyn Network>, peers: &[String], timeout: Duration) -> Self {
+    ///
+    /// It talks only to the job with this [name](crate::JobSpec::name). Without one, it takes whichever job answers.
+    pub fn new(network: Arc<dyn Network>, job: Option<&str>, peers: &[String], timeout: Duration) -> Self {
         let (contact, job_update, directory) = Default::default();
-        Self { routes: Routes::new(network, peers), nodes: peers.len(), timeout, contact, job_update, directory }
+        Self { routes: Routes::new(network, job, peers), nodes: peers.len(), timeout, contact, job_update, directory }
+    }
+
+    /// Waits until any node of the job answers.
+    pub async fn reach(&self) -> Result<(), ClientError> {
+        self.tell(&Request::Ping).await
     }
 
     /// Asks the leader how the job stands.
@@ -94,7 +102,9 @@ impl Client {
         Some(match silent.len() {
             0 => "the job is paused: it has no leader; see that its nodes can reach each other".to_owned(),
             all if all == self.nodes => {
-                "no node answers, so the job has ended or is not running; see its log".to_owned()
+                let stranger = answers.iter().find_map(|it| Stranger::of(it.as_ref().err()?));
+                let stranger = stranger.map_or_else(String::new, |it| format!(" ({it})"));
+                format!("no node answers, so the job has ended or is not running{stranger}; see its log")
             }
             _ => format!(
                 "the job is paused: it has no leader, and nodes {} do not answer; start them again",

@@ -15,6 +15,7 @@ use futures_util::stream::{FuturesOrdered, FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
+use crate::greeting::{Greeting, Stranger};
 use crate::platform::Network;
 use crate::protocol::{Request, Response};
 use crate::rpc::RpcClient;
@@ -39,8 +40,9 @@ pub(super) struct Routes {
 }
 
 impl Routes {
-    pub fn new(network: Arc<dyn Network>, peers: &[String]) -> Self {
-        let [small, bulk] = [(); 2].map(|()| RpcClient::new(network.clone(), peers));
+    pub fn new(network: Arc<dyn Network>, job: Option<&str>, peers: &[String]) -> Self {
+        let greeting = Arc::new(Greeting::of_client(job));
+        let [small, bulk] = [(); 2].map(|()| RpcClient::new(network.clone(), greeting.clone(), peers));
         let (relays, searches, reported) = Default::default();
         Self { peers: peers.to_vec(), small, bulk, relays, searches, reported }
     }
@@ -80,7 +82,10 @@ impl Routes {
         if relay.is_some() && matches!(answer, Err(_) | Ok(Response::Later(_))) {
             self.relays.lock().remove(&node);
         }
-        answer.map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", self.name(relay.unwrap_or(node)))))
+        answer.map_err(|error| match Stranger::of(&error) {
+            Some(_) => error,
+            None => io::Error::new(error.kind(), format!("{}: {error}", self.name(relay.unwrap_or(node)))),
+        })
     }
 
     /// Pings these nodes all at once, and returns the first of them in order that answers in time.

@@ -20,6 +20,7 @@ use super::manifest::ManifestFile;
 use super::progress::Progress;
 use super::raft::voters::seeds;
 use crate::config::Config;
+use crate::greeting::Stranger;
 use crate::out;
 use crate::protocol::job_state::{Out, Outcome};
 use crate::protocol::messages::{Heartbeat, Hello, JobUpdate, Report, State, heartbeat_interval};
@@ -38,6 +39,8 @@ const STAGGER: Duration = Duration::from_millis(250);
 const REMINDER_SECONDS: u64 = 10;
 /// Voters that have gone unseen get this long to be started again, before the job is taken to have ended.
 const TIME_TO_RESTART: Duration = Duration::from_secs(12);
+/// A node that has yet to find its job gives up once another job has had the voters' addresses for this long.
+const PATIENCE_WITH_STRANGERS: Duration = Duration::from_secs(5);
 /// A node that is elected in the usual way has heard from the former leader within this time.
 const TROUBLE_VALID_FOR: Duration = LEAST_LINK_TIMEOUT.saturating_mul(2);
 
@@ -124,6 +127,8 @@ struct Search {
     unanswered: BTreeMap<usize, Instant>,
     /// Since when each node has refused connections, because its process has ended.
     ended: BTreeMap<usize, Instant>,
+    /// Since when a running process of another job has had each node's address, and how that job differs.
+    strangers: BTreeMap<usize, (Instant, String)>,
 }
 
 impl Search {
@@ -135,6 +140,26 @@ impl Search {
             && !contact.knows_of_crash
             && 2 * gone.len() > self.voters.len()
             && gone.iter().any(|since| since.elapsed() >= TIME_TO_RESTART)
+    }
+
+    /// Notes what a node has answered that was asked directly.
+    fn note_answer(&mut self, node: usize, answer: Result<&Response, &io::Error>) {
+        let is_refused = answer.is_err_and(|error| error.kind() == ErrorKind::ConnectionRefused);
+        if is_refused || answer.is_ok() {
+            self.unanswered.remove(&node);
+            let since = self.ended.remove(&node).unwrap_or_else(Instant::now);
+            self.ended.extend(is_refused.then_some((node, since)));
+            let since = self.strangers.remove(&node).map_or_else(Instant::now, |(since, _)| since);
+            let stranger = answer.err().and_then(Stranger::of).filter(|it| !it.has_ended);
+            self.strangers.extend(stranger.map(|it| (node, (since, it.difference.clone()))));
+        }
+    }
+
+    /// How this node differs from the job that has the addresses of half of the voters, if one has had them for a while.
+    fn displacement(&self) -> Option<&str> {
+        let strangers = self.voters.iter().filter_map(|voter| self.strangers.get(voter));
+        let settled = Vec::from_iter(strangers.filter(|(since, _)| since.elapsed() >= PATIENCE_WITH_STRANGERS));
+        settled.first().filter(|_| 2 * settled.len() >= self.voters.len()).map(|(_, difference)| &**difference)
     }
 
     /// Takes the word of `from` that `leader` leads.
@@ -201,23 +226,22 @@ impl Follower {
             other: self.config.node,
             unanswered,
             ended: BTreeMap::new(),
+            strangers: BTreeMap::new(),
         };
 
         let (mut reports, mut syncs) = (self.progress.state_changes(), self.manifest.watch_synced());
         let mut calls: FuturesUnordered<_> = usual.iter().map(|&route| self.send_heartbeat(route, false)).collect();
         let mut asked = usual.clone();
         let mut next_try = began + last.map_or(Duration::ZERO, |_| answer_limit(&self.config));
-        let (mut retry, mut other_version, mut has_met_stranger) = (STAGGER / 128, None, false);
+        let (mut retry, mut other_version, mut has_met_other_secret) = (STAGGER / 128, None, false);
         let (mut seconds, mut next_second) = (0, began + Duration::from_secs(1));
         loop {
             tokio::select! {
                 biased;
                 Some((route, answer)) = calls.next() => {
                     let is_refused = answer.as_ref().is_err_and(|error| error.kind() == ErrorKind::ConnectionRefused);
-                    if route.via.is_none() && (is_refused || answer.is_ok()) {
-                        search.unanswered.remove(&route.to);
-                        let since = search.ended.remove(&route.to).unwrap_or_else(Instant::now);
-                        search.ended.extend(is_refused.then_some((route.to, since)));
+                    if route.via.is_none() {
+                        search.note_answer(route.to, answer.as_ref());
                     }
                     let is_in_touch = self.contact.borrow().asked.is_some_and(|asked| asked.elapsed() <= 2 * OVERDUE);
                     if is_refused && is_in_touch || matches!(answer, Ok(Response::LeaderCrashed)) {
@@ -241,9 +265,9 @@ impl Follower {
                             self.contact.send_modify(|contact| contact.is_leader_gone = true);
                         }
                         Err(error) if error.kind() == ErrorKind::Unsupported => other_version = Some(error.to_string()),
-                        Err(error) if error.kind() == ErrorKind::PermissionDenied && !has_met_stranger => {
+                        Err(error) if error.kind() == ErrorKind::PermissionDenied && !has_met_other_secret => {
                             tracing::warn!("{error}; give every node the same --secret-file");
-                            has_met_stranger = true;
+                            has_met_other_secret = true;
                         }
                         Ok(_) | Err(_) => {}
                     }
@@ -278,6 +302,13 @@ impl Follower {
         search: &Search,
         other_version: Option<&str>,
     ) -> Result<(), Outcome> {
+        if let Some(difference) = search.displacement().filter(|_| self.contact.borrow().asked.is_none()) {
+            let remedy = "give all the same options, or if it is meant for another job, wait for that one to end";
+            return Err(Outcome::Refused(format!(
+                "node {} cannot join, since {difference}; {remedy}",
+                self.config.node
+            )));
+        }
         if seconds < REMINDER_SECONDS {
             return Ok(());
         }
@@ -304,12 +335,11 @@ impl Follower {
     }
 
     async fn send_heartbeat(&self, route: Route, with_hello: bool) -> (Route, io::Result<Response>) {
-        let Config { spec, location, inputs, node, incarnation, out, .. } = &*self.config;
+        let Config { location, inputs, node, incarnation, out, .. } = &*self.config;
         let known = self.job_update.borrow().clone();
         let hello = with_hello.then(|| Hello {
             unconfirmed_streams: self.config.unconfirmed_streams.clone(),
             means_saved_streams: self.config.means_saved_streams,
-            spec: spec.by_name(),
             location: location.clone(),
             inputs: inputs.clone(),
             out: Out { digest: hash_of(&out.as_os_str().as_encoded_bytes()), force: self.config.force },
@@ -363,12 +393,13 @@ impl Follower {
         } else {
             format!("it also says where the contigs are: stop this node and delete {}", self.config.spill_dir.display())
         };
+        let stranger = search.strangers.values().next().map_or_else(String::new, |(_, it)| format!(", and {it}"));
         let giving_up = match search.has_missed_the_end(&self.contact.borrow()) {
             true => "since most voters have exited while it was out of touch".to_owned(),
             false => format!("after {} s", self.leaderless_limit()),
         };
         format!(
-            "node {} has found no leader for {seconds} s, and gives up {giving_up}; {knowledge}. If another host's log ends \
+            "node {} has found no leader for {seconds} s, and gives up {giving_up}; {knowledge}{stranger}. If another host's log ends \
              by saying that the job has succeeded, {if_succeeded}. If not, most of nodes {:?} must be up and within \
              reach, and so must most of the team; start them, with empty state folders if theirs are lost, or run \
              the same command again on all",

@@ -27,7 +27,7 @@ impl EpochContext {
     /// The whole team must call this.
     pub fn new(node: Arc<NodeContext>, team: Arc<Team>, view: View, reporter: Reporter) -> Result<Self> {
         let member = Member::new(&node.config, team, view)?;
-        let [caller, prober] = [(); 2].map(|()| RpcClient::new(node.network.clone(), &node.config.spec.peers));
+        let [caller, prober] = [(); 2].map(|()| RpcClient::of_node(node.network.clone(), &node.config.spec));
         let replicator = Arc::new(Replicator {
             caller,
             prober,

@@ -13,6 +13,8 @@ pub(crate) struct Directory {
     pub plan: Arc<Plan>,
     /// Of the plan and the reads.
     pub digest: u64,
+    /// A digest of the reads. With k, it decides every count.
+    pub reads: u64,
     /// The node number of each shard's owner.
     pub owners: Vec<u32>,
 }

@@ -1,6 +1,5 @@
 //! What a node and its leader tell each other: heartbeats, and the job updates that answer them.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,7 +23,6 @@ pub(crate) fn heartbeat_interval(nodes: usize) -> Duration {
 /// What a process says of itself to each leader that it meets.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Hello {
-    pub spec: BTreeMap<String, String>,
     pub location: Location,
     pub inputs: Vec<Declared>,
     pub out: Out,

@@ -29,7 +29,7 @@ pub(crate) fn primary(id: BatchId, size: usize) -> usize {
     (hash_of(&id.source).wrapping_add(id.ordinal) % size as u64) as usize
 }
 
-/// What a connection is for. It is the dialler's second frame, after its version.
+/// What a connection is for. The dialler says so in its greeting.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Purpose {
     Calls,

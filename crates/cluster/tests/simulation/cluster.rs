@@ -6,10 +6,11 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use thresh_cluster::{Client, ClientError, Node, Observer, Outcome, Phase, Platform, Status};
+use thresh_cluster::{Client, ClientError, Config, Node, Observer, Outcome, Phase, Platform, Status};
 
 use crate::clients;
-use crate::entropy::pick;
+use crate::disk::Disk;
+use crate::entropy::{one_in, pick};
 use crate::judge::Judge;
 use crate::network::{Dialler, Network, Port};
 use crate::process::{Coroutines, Process, programs_have_run};
@@ -101,26 +102,39 @@ impl Cluster {
         self.running.contains_key(&port)
     }
 
+    /// Starts a node of another job at this port, on a disk of its own.
+    pub fn start_stranger(&mut self, port: Port) {
+        tracing::info!("a stranger starts at {port}");
+        let mut config = self.judge.workload.config(port);
+        match one_in(2) {
+            true => config.spec.job_name = Some("next".to_owned()),
+            false => config.spec.options.min_contig_len += 1,
+        }
+        self.start_node(config, Disk::default());
+    }
+
+    fn start_node(&mut self, config: Config, disk: Disk) {
+        let (port, window) = (config.node, Arc::<Mutex<Window>>::default());
+        self.running.insert(port, (Process::start(self.judge.now(), self.node(config, disk, window.clone())), window));
+    }
+
     pub fn start(&mut self, port: Port) {
         tracing::info!("{:?} {port} starts", self.roles[port]);
         self.network.lock().unpowered.remove(&port);
         let is_calm = self.is_calm.clone();
         match self.roles[port] {
-            Role::Node => {
-                let window = Arc::<Mutex<Window>>::default();
-                self.running.insert(port, (Process::start(self.judge.now(), self.node(port, window.clone())), window));
-            }
+            Role::Node => self.start_node(self.judge.workload.config(port), self.judge.disk(port)),
             Role::Submitter(input) => self.start_client(port, |client, judge| clients::submit(client, judge, input)),
             Role::Forger => self.start_client(port, clients::forge),
             Role::Querier => self.start_client(port, |client, judge| clients::query(client, judge, is_calm)),
         }
     }
 
-    fn node(&self, port: Port, window: Arc<Mutex<Window>>) -> impl Future<Output = ()> + use<> {
-        let (config, mut incoming) = (self.judge.workload.config(port), self.network.lock().listen(port));
+    fn node(&self, config: Config, disk: Disk, window: Arc<Mutex<Window>>) -> impl Future<Output = ()> + use<> {
+        let (port, mut incoming) = (config.node, self.network.lock().listen(config.node));
         let platform = Platform {
             network: Arc::new(Dialler(self.network.clone(), port)),
-            disk: Arc::new(self.judge.disk(port)),
+            disk: Arc::new(disk),
             scheduler: Arc::new(Coroutines),
             observer: Arc::new(Watcher(window.clone(), self.judge.clone(), port)),
         };
@@ -147,7 +161,8 @@ impl Cluster {
         F: Future<Output = Result<(), ClientError>> + Send + 'static,
     {
         let dialler = Arc::new(Dialler(self.network.clone(), port));
-        let client = Arc::new(Client::new(dialler, &self.judge.workload.spec.peers, CLIENT_PATIENCE));
+        let spec = &self.judge.workload.spec;
+        let client = Arc::new(Client::new(dialler, Some(&spec.name()), &spec.peers, CLIENT_PATIENCE));
         let (program, window) = (program(client, self.judge.clone()), Arc::<Mutex<Window>>::default());
         let own = window.clone();
         let main = async move {

@@ -112,6 +112,10 @@ impl Script {
         }
     }
 
+    pub fn start_stranger(&mut self, node: Port) {
+        self.cluster.start_stranger(node);
+    }
+
     pub fn start_all(&mut self) {
         self.start(self.nodes());
     }

@@ -22,7 +22,8 @@ pub fn peer_list(given: &str) -> Result<Vec<String>> {
         }
         None => given.replace(',', "\n"),
     };
-    let peers: Vec<String> = text.split_whitespace().map(str::to_owned).collect();
+    let peers: Vec<String> =
+        text.lines().filter(|line| !line.starts_with('#')).flat_map(str::split_whitespace).map(str::to_owned).collect();
     for peer in &peers {
         let has_port = peer.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
         ensure!(has_port, "the peer `{peer}` has no port; write it as host:port");

@@ -14,13 +14,16 @@ use anyhow::{Context, Result, anyhow, ensure};
 use clap::builder::NonEmptyStringValueParser;
 use thresh_cluster::{Client, ClientError};
 use thresh_transport::{Endpoint, Secret};
+use tokio::task::JoinSet;
 
 use crate::args::peer_list;
 use crate::machine;
-use crate::state::{PEERS, SECRET, STATE};
+use crate::state::{BEFORE_NAME, PEERS, SECRET, STATE};
 
 /// A script may start a client right after its job, before that has written down its addresses.
 const START_UP: Duration = Duration::from_secs(3);
+/// Until a node answers, a client looks this often whether the job has been started again at other addresses.
+const ADDRESS_POLL: Duration = Duration::from_millis(100);
 /// While a command runs, it asks this often whether the job is paused.
 const PAUSE_POLL: Duration = Duration::from_secs(2);
 
@@ -40,7 +43,7 @@ pub struct Contact {
     #[arg(long, value_name = "LIST")]
     peers: Option<String>,
 
-    /// Its name, if it was given one. It is needed unless OUT or the state folder is given
+    /// Its name. No other job is talked to [default: the one in OUT or in the state folder]
     #[arg(long, value_name = "NAME", env = "THRESH_JOB_NAME", value_parser = NonEmptyStringValueParser::new())]
     job_name: Option<String>,
 
@@ -55,33 +58,78 @@ pub struct Contact {
 
 impl Contact {
     pub fn with_client(&self, command: impl AsyncFnOnce(Arc<Client>) -> Result<()>) -> Result<()> {
-        machine::raise_descriptor_limit();
-        let state = self.state_dir.clone().or_else(|| Some(self.out.as_ref()?.join(STATE)));
-        let is_named = state.is_some() || self.peers.is_some() && self.secret_file.is_some() && self.job_name.is_some();
         ensure!(
-            is_named,
+            self.state().is_some() || self.job_name.is_some(),
             "say which job: give its -o OUT, its --state-dir, or its --peers, --job-name and --secret-file"
         );
-        let in_state = |name| state.clone().unwrap_or_default().join(name);
-        let listed = || -> Result<String> {
-            await_file(&in_state(PEERS), START_UP.min(Duration::from_secs(self.timeout)));
-            let text = thresh_files::read_own(&state.clone().unwrap_or_default(), PEERS);
-            let text = text.with_context(|| format!("cannot read the list of peers, {}", in_state(PEERS).display()))?;
-            Ok(String::from_utf8(text)?)
-        };
-        let peers = self.peers.clone().map_or_else(listed, Ok).and_then(|peers| peer_list(&peers));
-        let peers = peers.context("no job is found; give the -o OUT or the --state-dir of one that is running")?;
-        let endpoint = Endpoint::new(&Secret::load(&self.secret_file.clone().unwrap_or_else(|| in_state(SECRET)))?);
-        let client = Client::new(Arc::new(endpoint), &peers, Duration::from_secs(self.timeout));
-        machine::runtime(machine::cores().min(8))?.block_on(explaining_pauses(Arc::new(client), command))
+        self.with_client_of_any_job(command)
+    }
+
+    /// This needs no name, and so suits only a command that neither changes a job nor gives its results.
+    pub fn with_client_of_any_job(&self, command: impl AsyncFnOnce(Arc<Client>) -> Result<()>) -> Result<()> {
+        machine::raise_descriptor_limit();
+        let is_found = self.state().is_some() || self.peers.is_some() && self.secret_file.is_some();
+        ensure!(is_found, "say which job: give its -o OUT, its --state-dir, or both its --peers and its --secret-file");
+        if self.state().is_some() {
+            await_file(&self.in_state(PEERS), START_UP.min(Duration::from_secs(self.timeout)));
+        }
+        machine::runtime(machine::cores().min(8))?
+            .block_on(async { explaining_pauses(self.reach().await?, command).await })
+    }
+
+    fn state(&self) -> Option<PathBuf> {
+        self.state_dir.clone().or_else(|| Some(self.out.as_ref()?.join(STATE)))
+    }
+
+    fn in_state(&self, name: &str) -> PathBuf {
+        self.state().unwrap_or_default().join(name)
+    }
+
+    /// What the state folder says of the job's addresses and its name, if a folder is given.
+    fn listing(&self) -> Result<Option<String>> {
+        let Some(state) = self.state() else { return Ok(None) };
+        let text = thresh_files::read_own(&state, PEERS);
+        let text =
+            text.with_context(|| format!("cannot read the list of peers, {}", self.in_state(PEERS).display()))?;
+        Ok(Some(String::from_utf8(text)?))
+    }
+
+    /// The state folder may still describe a run that was interrupted, so it is read again until a node has answered.
+    async fn reach(&self) -> Result<Arc<Client>> {
+        loop {
+            let listing = match self.listing() {
+                Err(_) if self.peers.is_some() && self.job_name.is_some() => None,
+                listing => {
+                    listing.context("no job is found; give the -o OUT or the --state-dir of one that is running")?
+                }
+            };
+            let Some(listing) = listing else { return self.client("") };
+            let client = self.client(&listing)?;
+            let change = async {
+                while self.listing().ok().flatten().is_none_or(|latest| latest == listing) {
+                    tokio::time::sleep(ADDRESS_POLL).await;
+                }
+            };
+            let answer = explaining_pauses(client.clone(), async |client| Ok(client.reach().await?));
+            tokio::select! { biased; answer = answer => return answer.map(|()| client), () = change => {} }
+        }
+    }
+
+    fn client(&self, listing: &str) -> Result<Arc<Client>> {
+        let (addresses, name) = listing.split_once(BEFORE_NAME).map_or((listing, None), |(list, it)| (list, Some(it)));
+        let peers = peer_list(self.peers.as_deref().unwrap_or(addresses))?;
+        let secret = Secret::load(&self.secret_file.clone().unwrap_or_else(|| self.in_state(SECRET)))?;
+        let (name, timeout) = (self.job_name.as_deref().or(name), Duration::from_secs(self.timeout));
+        Ok(Arc::new(Client::new(Arc::new(Endpoint::new(&secret)), name, &peers, timeout)))
     }
 }
 
 /// Runs a command. If the job pauses meanwhile, the log says why, and so does the error if the command gives up.
 async fn explaining_pauses(client: Arc<Client>, command: impl AsyncFnOnce(Arc<Client>) -> Result<()>) -> Result<()> {
-    let watcher = tokio::spawn(log_pauses(client.clone()));
+    let mut watcher = JoinSet::new();
+    watcher.spawn(log_pauses(client.clone()));
     let result = command(client.clone()).await;
-    watcher.abort();
+    drop(watcher);
     let Err(error) = result else { return Ok(()) };
     let is_unanswered = matches!(error.downcast_ref(), Some(ClientError::Unanswered(..)));
     match if is_unanswered { client.reason_for_pause().await } else { None } {

@@ -19,7 +19,7 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> Result<()> {
-    args.contact.with_client(async |client| {
+    args.contact.with_client_of_any_job(async |client| {
         let status = client.status().await?;
         let text = if args.json { serde_json::to_string_pretty(&status)? } else { describe(&status) };
         Ok(stdout().write_all(format!("{text}\n").as_bytes())?)

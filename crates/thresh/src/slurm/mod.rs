@@ -59,14 +59,14 @@ pub fn run(job: &Job, step: &Step, hook: PlatformHook) -> Result<()> {
     own.write_json(LINEAGE, &list.lineage)?;
     let shows_progress = list.first_present() == step.task;
     let warning = shows_progress.then(|| flags::warn_if_missing(step));
-    if shows_progress {
-        shared.write(PEERS, &list.peers.join("\n"))?;
-        tracing::info!("tasks keep their state in {}", state.path().display());
-    }
 
     let mut config = configure(job, step, list, inputs, &secret)?;
     config.location.host = host_name;
     config.forfeited = forfeited;
+    if shows_progress {
+        shared.write_peers(&config.spec)?;
+        tracing::info!("tasks keep their state in {}", state.path().display());
+    }
     let node = StandaloneNode { config, node_id: step.task, state, cleanup, listener, secret_file, shows_progress };
     let outcome = node.run(no_pipes, hook)?;
     rendezvous.clear();

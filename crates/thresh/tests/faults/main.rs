@@ -15,7 +15,7 @@
 //! | 3. Lookups see every insert | [`lookups`] |
 //! | 4. The contigs are the reference's | [`crashes`], [`stalls`], [`partitions`], [`resuming`], [`launcher`], [`evaluation`] |
 //! | 5. Too great a loss is loud | [`losses`], [`publishing`] |
-//! | 6. Exit 0 is true | [`other_samples`], [`lost_contigs`] |
+//! | 6. Exit 0 is true | [`other_samples`], [`other_jobs`], [`lost_contigs`] |
 
 #[macro_use]
 mod harness;
@@ -33,6 +33,7 @@ mod losses;
 mod lost_contigs;
 mod messages;
 mod old_disks;
+mod other_jobs;
 mod other_samples;
 mod pairs;
 mod partitions;

@@ -1,25 +1,18 @@
-//! Turns away the processes that do not belong to this job.
+//! Turns away the processes that do not belong to this job, though they have its name and its options.
 
 use super::adoption::Adoption;
 use super::events::Rejection;
 use super::roster::Roster;
 use crate::protocol::job_state::Outcome;
-use crate::protocol::messages::{Heartbeat, Hello};
+use crate::protocol::messages::Heartbeat;
 
 /// Checks a process that introduces itself.
-pub(super) fn check_newcomer(roster: &Roster, heartbeat: &Heartbeat, hello: &Hello) -> Result<(), Rejection> {
+pub(super) fn check_newcomer(roster: &Roster, heartbeat: &Heartbeat) -> Result<(), Rejection> {
     let &Heartbeat { node, incarnation, ref report, .. } = heartbeat;
     let has_predecessor = roster.followers.contains_key(&node)
         || roster.members.contains(&node) && roster.state.incarnations.get(&node) != Some(&incarnation);
     if report.job.is_none() && has_predecessor && matches!(roster.state.outcome, Some(Outcome::Published(_))) {
         return Err(Rejection::Early);
-    }
-    if let Some((name, ours)) =
-        roster.config.spec.by_name().iter().find(|&(name, ours)| hello.spec.get(name) != Some(ours))
-    {
-        let theirs = hello.spec.get(name).map_or("not set", String::as_str);
-        let difference = format!("its `{name}` is {theirs}, but node {}'s is {ours}", roster.config.node);
-        return Err(Rejection::Refused(format!("node {node} cannot join: {difference}; give all the same options")));
     }
     Ok(())
 }

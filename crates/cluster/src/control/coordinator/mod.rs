@@ -114,7 +114,7 @@ impl Coordinator {
         let (node, is_new) = (heartbeat.node, !self.roster.knows(heartbeat.node, heartbeat.incarnation));
         if is_new {
             let hello = heartbeat.hello.take().filter(|_| node < self.roster.nodes()).ok_or(Rejection::Unknown)?;
-            admission::check_newcomer(&self.roster, &heartbeat, &hello)?;
+            admission::check_newcomer(&self.roster, &heartbeat)?;
             let manifest = self.roster.add(&heartbeat, hello);
             self.adoption.note_arrival(&self.roster, manifest);
             self.check_membership(node);

@@ -77,11 +77,10 @@ impl Leader {
     }
 
     fn heartbeat(&mut self, node: usize, report: Report, manifest: Option<JobManifest>) -> Vec<Effect> {
-        let (spec, location) = (config().spec.by_name(), Location { host: format!("host{node}"), rack: None });
+        let location = Location { host: format!("host{node}"), rack: None };
         let hello = Some(Hello {
             unconfirmed_streams: Vec::new(),
             means_saved_streams: true,
-            spec,
             location,
             inputs: Vec::new(),
             out: Default::default(),

@@ -26,8 +26,8 @@ use thresh_exchange::{Post, Result, Sink};
 use self::file::{DESCRIPTION, Name, Record, Writer};
 use super::context::Member;
 use crate::config::Location;
+use crate::greeting::VERSION;
 use crate::platform::Disk;
-use crate::rpc::VERSION;
 use crate::source::hash_of;
 
 /// The version of every checkpoint that has only a summary.

@@ -11,9 +11,9 @@ use thresh_report::{Job, Measurements, NodeLoad, Run, Trimming};
 use tokio::time::Instant;
 
 use crate::config::Config;
+use crate::greeting::VERSION;
 use crate::job::context::{JobUpdates, Member, Phases, resources_used};
 use crate::job::ingest::Reads;
-use crate::rpc::VERSION;
 use crate::store::Store;
 
 /// What the sequences of all members are like.

@@ -7,6 +7,7 @@
 mod endurance;
 mod latency;
 mod leaders;
+mod other_jobs;
 mod partitions;
 mod restarts;
 mod sick_hosts;
@@ -46,6 +47,8 @@ scenarios! {
     leaders::slow_disks_cause_no_elections: 6,
     leaders::slow_disks_of_all_followers_do_not_unseat_a_fast_leader: 6,
     leaders::delays_longer_than_the_election_time_out_cause_no_storm: 3,
+    other_jobs::a_stranger_at_the_address_of_any_node_is_refused_and_ends_nothing: 30,
+    other_jobs::a_stranger_that_is_there_from_the_start_turns_nobody_away: 12,
     partitions::a_node_that_was_cut_off_while_its_job_ended_does_not_lead_the_next: 15,
     partitions::a_group_that_is_founded_as_a_partition_heals_is_not_slow: 12,
     partitions::only_one_side_of_a_partition_has_a_leader: 12,

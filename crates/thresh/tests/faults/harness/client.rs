@@ -25,7 +25,8 @@ impl Job {
     pub fn stream_reaching(&self, nodes: &[usize]) -> Stream {
         let address = |node| if nodes.contains(&node) { self.peers()[node].clone() } else { "127.0.0.1:1".to_owned() };
         let peers: Vec<String> = self.all().map(address).collect();
-        let [patient, hasty] = [PATIENCE, BRIEFLY].map(|timeout| Client::new(self.endpoint.clone(), &peers, timeout));
+        let [patient, hasty] = [PATIENCE, BRIEFLY]
+            .map(|timeout| Client::new(self.endpoint.clone(), Some(self.setup.name), &peers, timeout));
         Stream { patient, hasty, runtime: self.runtime.handle().clone() }
     }
 
@@ -50,12 +51,19 @@ impl Job {
     /// Gives a function that stops the job. Its client is given 2,000 more peers, all with the address of `outsider`.
     pub fn stop_among_many(&self, outsider: usize) -> impl FnOnce() + Send + use<> {
         let peers = [self.peers(), &vec![self.peers()[outsider].clone(); 2000]].concat();
-        let (client, runtime) = (Client::new(self.endpoint.clone(), &peers, PATIENCE), self.runtime.handle().clone());
+        let (client, runtime) = (
+            Client::new(self.endpoint.clone(), Some(self.setup.name), &peers, PATIENCE),
+            self.runtime.handle().clone(),
+        );
         move || runtime.block_on(client.stop()).unwrap()
     }
 
-    fn client(&self, patience: Duration) -> Client {
-        Client::new(self.endpoint.clone(), self.peers(), patience)
+    pub fn block_on<T>(&self, request: impl Future<Output = T>) -> T {
+        self.runtime.block_on(request)
+    }
+
+    pub fn client(&self, patience: Duration) -> Client {
+        Client::new(self.endpoint.clone(), Some(self.setup.name), self.peers(), patience)
     }
 }
 

@@ -320,7 +320,7 @@ impl Job {
 
     fn status(&self) -> Option<Status> {
         // A client that has found a leader stays with it, even if that has been cut off.
-        let client = Client::new(self.endpoint.clone(), &self.peers, PATIENCE / 20);
+        let client = Client::new(self.endpoint.clone(), Some(self.setup.name), &self.peers, PATIENCE / 20);
         self.runtime.block_on(client.status()).ok()
     }
 

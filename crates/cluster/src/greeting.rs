@@ -1,0 +1,130 @@
+//! The first words on every connection, which keep other builds and other jobs out.
+//!
+//! Both ends send their version, and digests of their job's name and options. The end that dialled also sends the
+//! connection's [`Purpose`]. If the digests differ, the other end spells out its name and options, so that the user can be
+//! told what differs, and hangs up. So a process of another job can neither vote, lead, submit, look up nor stop.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use thresh_transport::{Stream, read_frame, write_frame};
+
+use crate::config::JobSpec;
+use crate::platform::Network;
+use crate::protocol::Purpose;
+use crate::source::hash_of;
+
+/// The version number and a digest of the source code (see `build.rs`). Nodes that differ in it refuse each other.
+pub const VERSION: &str = env!("THRESH_VERSION");
+
+const LARGEST_GREETING: usize = 256;
+const LARGEST_TERMS: usize = 1 << 20;
+const NAME: &str = "job_name";
+
+/// Which job a process belongs to, or means to talk to.
+pub(crate) struct Greeting {
+    digests: Digests,
+    /// The name and the options, each as text.
+    terms: BTreeMap<String, String>,
+}
+
+/// A client knows no options. One that only asks how a job stands need not know its name either.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Digests {
+    name: Option<u64>,
+    terms: Option<u64>,
+}
+
+/// What answers at an address belongs to another job. To this job, that is as if no process were there, so it comes as an
+/// error of the kind [`ErrorKind::ConnectionRefused`].
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{difference}")]
+pub(crate) struct Stranger {
+    pub difference: String,
+    /// Whether its job is over, so that the address will soon be free.
+    pub has_ended: bool,
+}
+
+impl Stranger {
+    pub fn of(error: &io::Error) -> Option<&Self> {
+        error.get_ref()?.downcast_ref()
+    }
+}
+
+impl Greeting {
+    pub fn of_node(spec: &JobSpec) -> Self {
+        let mut greeting = Self::of_client(Some(&spec.name()));
+        greeting.terms = spec.by_name().into_iter().chain(greeting.terms).collect();
+        greeting.digests.terms = Some(hash_of(&greeting.terms));
+        greeting
+    }
+
+    pub fn of_client(name: Option<&str>) -> Self {
+        let terms = name.map(|name| (NAME.to_owned(), format!("{name:?}"))).into_iter().collect();
+        Self { digests: Digests { name: name.map(|name| hash_of(&name)), terms: None }, terms }
+    }
+
+    /// Opens a connection, and checks that the other end runs this version and this job.
+    pub async fn connect(&self, network: &dyn Network, address: &str, purpose: Purpose) -> io::Result<Stream> {
+        let mut stream = network.dial(address).await?;
+        send(&mut stream, &(VERSION, purpose, self.digests)).await?;
+        let answer = receive(&mut stream, LARGEST_GREETING).await?;
+        // Other versions have only this much in common with ours.
+        let theirs: String = decode(&answer)?;
+        if theirs != VERSION {
+            let complaint =
+                format!("{address} runs thresh {theirs}, but this is {VERSION}; use one version everywhere");
+            return Err(io::Error::new(ErrorKind::Unsupported, complaint));
+        }
+        if self.digests.fit(decode::<(String, Digests)>(&answer)?.1) {
+            return Ok(stream);
+        }
+        let (terms, has_ended) = decode(&receive(&mut stream, LARGEST_TERMS).await?)?;
+        let difference = format!("this command does not fit the job at {address}: {}", self.difference_from(&terms));
+        Err(io::Error::new(ErrorKind::ConnectionRefused, Stranger { difference, has_ended }))
+    }
+
+    /// Answers the greeting that [`Self::connect`] sends, and returns what the connection is for.
+    pub async fn answer(&self, stream: &mut Stream, has_ended: bool) -> io::Result<Purpose> {
+        send(stream, &(VERSION, self.digests)).await?;
+        let (version, purpose, digests): (String, _, Digests) = decode(&receive(stream, LARGEST_GREETING).await?)?;
+        if version != VERSION {
+            return Err(ErrorKind::Unsupported.into());
+        }
+        if !digests.fit(self.digests) {
+            send(stream, &(&self.terms, has_ended)).await?;
+            return Err(io::Error::other("it is meant for another job"));
+        }
+        Ok(purpose)
+    }
+
+    fn difference_from(&self, theirs: &BTreeMap<String, String>) -> String {
+        let mut terms = self.terms.get_key_value(NAME).into_iter().chain(&self.terms);
+        terms.find(|&(name, ours)| theirs.get(name) != Some(ours)).map_or_else(String::new, |(name, ours)| {
+            format!("its `{name}` is {ours}, but that job's is {}", theirs.get(name).map_or("not set", String::as_str))
+        })
+    }
+}
+
+impl Digests {
+    /// Whether a node's are the same, as far as these are known.
+    fn fit(self, node: Self) -> bool {
+        self.name.or(node.name) == node.name && self.terms.or(node.terms) == node.terms
+    }
+}
+
+async fn send(stream: &mut Stream, message: &impl Serialize) -> io::Result<()> {
+    write_frame(stream, &[&postcard::to_stdvec(message).expect("a greeting can be encoded")]).await
+}
+
+async fn receive(stream: &mut Stream, limit: usize) -> io::Result<Vec<u8>> {
+    let mut frame = Vec::new();
+    read_frame(stream, limit, &mut frame).await?;
+    Ok(frame)
+}
+
+fn decode<T: DeserializeOwned>(frame: &[u8]) -> io::Result<T> {
+    postcard::from_bytes(frame).map_err(|error| io::Error::new(ErrorKind::InvalidData, error))
+}

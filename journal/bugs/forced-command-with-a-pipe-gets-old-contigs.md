@@ -1,0 +1,12 @@
+# A forced command with a pipe did not end the run that it was meant to replace
+
+**How it showed.** One old process survived, the user started the next sample under the same name with `--force`, and the other hosts exited with 0 and the old contigs:
+`known/forced-command-with-a-pipe-gets-old-contigs`.
+
+**Cause.** A forced command ends the run of its own old process if it names other reads, but of a pipe it compared only the name.
+
+**Fix.** There, any pipe counts as other reads. With a name for each sample, the new nodes never meet the old run at all.
+
+**Test.** `a_forced_run_ends_if_a_forced_command_with_a_pipe_finds_one_of_its_nodes_running`. Without the fix, the command is told only that the folder is in use.
+
+**Cost.** Giving a forced command with a pipe twice by mistake ends the job. Its state stays.
