@@ -20,9 +20,9 @@ const END_BITS: u32 = 26;
 
 /// What the owner of a junction is told about one unitig end that is there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct EndRecord {
-    /// The [fingerprint](JunctionSide::fingerprint) of the junction.
-    pub junction: u64,
+pub(crate) struct EndRecord<const W: usize> {
+    /// The [key](JunctionSide::key) of the junction.
+    pub junction: [u64; W],
     /// Which [side](JunctionSide) of it the end is on.
     pub enters: bool,
     palindrome: bool,
@@ -40,13 +40,13 @@ pub(crate) struct EndRecord {
     pub far_junction: u8,
 }
 
-impl EndRecord {
+impl<const W: usize> EndRecord<W> {
     /// The length of a record in words, unless its unitig is extremely long or deep.
-    pub const WORDS: usize = 3;
+    pub const WORDS: usize = 2 + W;
 
     /// Sends the records of both ends of a unitig to their junctions. It has this `position` in its bucket.
     #[inline]
-    pub fn send_both<const W: usize>(
+    pub fn send_both(
         unitig: &Piece,
         k: usize,
         reply_to: BucketId,
@@ -56,7 +56,7 @@ impl EndRecord {
     ) -> Result<()> {
         assert!(reply_to >> BUCKET_BITS == 0 && (2 * position) >> END_BITS == 0, "a graph has less than a terabyte");
         let sides = [0, 1].map(|end| JunctionSide::<W>::at_end(unitig.sequence, end, k));
-        let (junctions, coverage) = (sides.map(|side| side.fingerprint()), unitig.coverage(k));
+        let (junctions, coverage) = (sides.map(|side| side.key()), unitig.coverage(k));
         let gc_bin = GcBin::of(coverage, unitig.sequence.gc_bases(), k);
         (0..2).try_for_each(|end| {
             let record = Self {
@@ -69,7 +69,7 @@ impl EndRecord {
                 end: (2 * position + end) as u32,
                 coverage,
                 gc_bin,
-                far_junction: junctions[end ^ 1] as u8 & 31,
+                far_junction: junctions[end ^ 1][0] as u8 & 31,
             };
             outbox.send_by_hash(sides[end].junction.digest(), &record)
         })
@@ -79,7 +79,11 @@ impl EndRecord {
     pub fn sorted(bucket: &Bucket) -> Vec<Self> {
         let mut ends = Vec::with_capacity(bucket.words() / Self::WORDS);
         bucket.records::<Self>().for_each(|end| ends.push(end));
-        sorted_by_hash(ends, |end| end.junction)
+        let mut ends = sorted_by_hash(ends, |end| end.junction[0]);
+        if !ends.is_sorted_by_key(|end| end.junction) {
+            ends.sort_by_key(|end| end.junction);
+        }
+        ends
     }
 
     #[inline]
@@ -103,7 +107,7 @@ impl EndRecord {
     }
 }
 
-impl Record<'_> for EndRecord {
+impl<const W: usize> Record<'_> for EndRecord<W> {
     #[inline]
     fn write(&self, out: &mut Vec<Word>) {
         let Self { junction, enters, palindrome, base, is_removed, reply_to, end, coverage, gc_bin, far_junction } =
@@ -136,14 +140,14 @@ impl Record<'_> for EndRecord {
 pub(crate) fn for_each_junction<const W: usize>(
     team: &Team,
     graph: &UnitigGraph,
-    reply: impl Fn(&[EndRecord], &mut Outbox) -> Result<()> + Sync,
+    reply: impl Fn(&[EndRecord<W>], &mut Outbox) -> Result<()> + Sync,
 ) -> Result<Inbox> {
-    let words = 2 * graph.ids().total() * EndRecord::WORDS as u64;
+    let words = 2 * graph.ids().total() * EndRecord::<W>::WORDS as u64;
     let (_, ends) =
         shuffle::all_to_all(team, BucketLayout::for_words(team, words), graph.buckets(), |bucket, outbox| {
             let reply_to = graph.ids().local_bucket_id(bucket);
             graph.bucket(bucket)?.pieces().enumerate().try_for_each(|(at, (_, unitig))| {
-                EndRecord::send_both::<W>(&unitig, graph.k(), reply_to, at, false, outbox)
+                EndRecord::<W>::send_both(&unitig, graph.k(), reply_to, at, false, outbox)
             })
         })?;
     let (_, replies) =
@@ -163,7 +167,7 @@ mod tests {
     fn the_greatest_numbers_come_back_as_they_were_written() {
         for (kmers, total_count) in [(1, 0), ((1 << 24) - 1, (1 << 40) - 1), (1 << 24, 5), (7, 1 << 40)] {
             let record = EndRecord {
-                junction: u64::MAX,
+                junction: [u64::MAX, 7],
                 enters: true,
                 palindrome: false,
                 base: 2,

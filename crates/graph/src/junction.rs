@@ -34,12 +34,17 @@ impl<const W: usize> JunctionSide<W> {
         Self::before(outermost.replaced_if(end == 1, other), other.replaced_if(end == 1, outermost), k)
     }
 
-    /// A hash of the junction, and another one than [`Kmer::digest`], which chooses its bucket. A bucket has some
-    /// thousands of junctions, so even in a graph of 16 Gb the odds that any two of them are confused are less than one
-    /// in ten million.
+    /// A hash of the junction, and another one than [`Kmer::digest`], which chooses its bucket.
     #[inline]
     pub fn fingerprint(&self) -> u64 {
         Kmer(self.junction.0.map(|word| !word)).digest()
+    }
+
+    /// The fingerprint, followed by all words of the junction but the last. Given those, the hash is one-to-one, so no
+    /// two junctions have the same key.
+    #[inline]
+    pub fn key(&self) -> [u64; W] {
+        std::array::from_fn(|at| if at == 0 { self.fingerprint() } else { self.junction.0[at - 1] })
     }
 
     /// Whether a path can pass from this side of the junction to `other`, which must be at the same junction.

@@ -63,7 +63,7 @@ impl BucketLinks<'_> {
 }
 
 fn send_links<const W: usize>(team: &Team, graph: &UnitigGraph) -> Result<Inbox> {
-    let number = |end: &EndRecord| 2 * graph.ids().first_in(end.reply_to) + u64::from(end.end);
+    let number = |end: &EndRecord<W>| 2 * graph.ids().first_in(end.reply_to) + u64::from(end.end);
     for_each_junction::<W>(team, graph, |ends, outbox| {
         for from in ends {
             from.neighbours(ends).try_for_each(|to| outbox.send(from.reply_to, &(number(from), number(to))))?;

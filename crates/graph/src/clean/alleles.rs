@@ -45,7 +45,7 @@ struct Fork {
 }
 
 /// Describes a junction to both of its arms if it is a fork, unless their other ends are known to be apart.
-pub(super) fn report_fork(ends: &[EndRecord], rules: &PairRules, outbox: &mut Outbox) -> Result<()> {
+pub(super) fn report_fork<const W: usize>(ends: &[EndRecord<W>], rules: &PairRules, outbox: &mut Outbox) -> Result<()> {
     let [a, b, c] = ends else { return Ok(()) };
     let (arms, flank) = match (a.enters == b.enters, a.enters == c.enters) {
         (true, true) => return Ok(()),
@@ -56,7 +56,7 @@ pub(super) fn report_fork(ends: &[EndRecord], rules: &PairRules, outbox: &mut Ou
     if arms[0].far_junction != arms[1].far_junction {
         return Ok(());
     }
-    let describe = |end: &EndRecord| End {
+    let describe = |end: &EndRecord<W>| End {
         store: end.reply_to,
         number: end.end,
         coverage: rules.gc_bias.correct_in(end.gc_bin, end.coverage),

@@ -34,17 +34,17 @@ impl Purpose<'_> {
 
 /// The unitig ends at the junctions that one bucket owns.
 #[derive(Default)]
-pub(super) struct JunctionTable {
+pub(super) struct JunctionTable<const W: usize> {
     /// The ends, sorted by junction.
-    ends: Vec<EndRecord>,
+    ends: Vec<EndRecord<W>>,
 }
 
-impl JunctionTable {
+impl<const W: usize> JunctionTable<W> {
     /// Applies changes that are sorted by junction, and sends replies for each junction that they affect.
     ///
     /// An end is identified by its k-mer. When unitigs have been glued, the two ends of the new unitig therefore
     /// replace the outer ends of the old ones, whose removal need not be announced.
-    pub fn update(&mut self, changes: &[EndRecord], purpose: Purpose, outbox: &mut Outbox) -> Result<()> {
+    pub fn update(&mut self, changes: &[EndRecord<W>], purpose: Purpose, outbox: &mut Outbox) -> Result<()> {
         let mut updated = Vec::with_capacity(self.ends.len() + changes.iter().filter(|end| !end.is_removed).count());
         let mut old = &self.ends[..];
         for changes in changes.chunk_by(EndRecord::is_at_same_junction) {
@@ -52,7 +52,7 @@ impl JunctionTable {
             updated.extend_from_slice(take_while(&mut old, |end| end.junction < junction));
             let start = updated.len();
             let is_unchanged =
-                |old: &&EndRecord| changes.iter().all(|new| (new.enters, new.base) != (old.enters, old.base));
+                |old: &&EndRecord<W>| changes.iter().all(|new| (new.enters, new.base) != (old.enters, old.base));
             updated.extend(take_while(&mut old, |end| end.junction == junction).iter().filter(is_unchanged));
             updated.extend(changes.iter().filter(|new| !new.is_removed));
             match (&updated[start..], purpose) {
@@ -76,40 +76,40 @@ impl JunctionTable {
     }
 }
 
-impl Spill for JunctionTable {
+impl<const W: usize> Spill for JunctionTable<W> {
     fn heap_bytes(&self) -> usize {
-        self.ends.capacity() * size_of::<EndRecord>()
+        self.ends.capacity() * size_of::<EndRecord<W>>()
     }
 
     fn to_bytes(&self) -> Cow<'_, [u8]> {
-        let mut words = Vec::with_capacity(self.ends.len() * EndRecord::WORDS);
+        let mut words = Vec::with_capacity(self.ends.len() * EndRecord::<W>::WORDS);
         self.ends.iter().for_each(|end| end.write(&mut words));
         words.into_flattened().into()
     }
 
     fn from_bytes(bytes: &[u8]) -> Self {
-        let mut ends = Vec::with_capacity(bytes.len() / size_of::<Word>() / EndRecord::WORDS);
-        ends.extend(EndRecord::read_all(bytes.as_chunks().0));
+        let mut ends = Vec::with_capacity(bytes.len() / size_of::<Word>() / EndRecord::<W>::WORDS);
+        ends.extend(EndRecord::<W>::read_all(bytes.as_chunks().0));
         Self { ends }
     }
 }
 
 /// Tells the ends at one junction what kind they are. A unitig that could not be an error is never removed, so it is
 /// not told.
-fn classify(ends: &[EndRecord], rules: &Rules, outbox: &mut Outbox) -> Result<()> {
+fn classify<const W: usize>(ends: &[EndRecord<W>], rules: &Rules, outbox: &mut Outbox) -> Result<()> {
     for end in ends.iter().filter(|end| rules.could_be_error(end.coverage)) {
         send(end, Reply::Kind(EndKind::of(end.coverage, end.is_dead_end(ends), end.branches(ends))), outbox)?;
     }
     Ok(())
 }
 
-fn report_errors(ends: &[EndRecord], rules: &Rules, outbox: &mut Outbox) -> Result<()> {
+fn report_errors<const W: usize>(ends: &[EndRecord<W>], rules: &Rules, outbox: &mut Outbox) -> Result<()> {
     ends.iter()
         .filter(|end| rules.is_likely_error(end.coverage, end.is_dead_end(ends), end.branches(ends)))
         .try_for_each(|end| send(end, Reply::LikelyError, outbox))
 }
 
-fn send(to: &EndRecord, reply: Reply, outbox: &mut Outbox) -> Result<()> {
+fn send<const W: usize>(to: &EndRecord<W>, reply: Reply, outbox: &mut Outbox) -> Result<()> {
     outbox.send(to.reply_to, &ReplyRecord { end: to.end, reply })
 }
 

@@ -99,7 +99,7 @@ pub struct EditableGraph<'a, const W: usize> {
     stores: Vec<StoreCell>,
     store_layout: BucketLayout,
     /// One table for each of this node's buckets in `junction_layout`.
-    junctions: Vec<SpillCell<JunctionTable>>,
+    junctions: Vec<SpillCell<JunctionTable<W>>>,
     junction_layout: BucketLayout,
     /// At least the number of ends in the team's next announcement. This is known without a reduction, because only a
     /// unitig that has had a reply can be glued or removed.
@@ -127,7 +127,7 @@ impl<'a, const W: usize> EditableGraph<'a, W> {
         })?;
         // A unitig's record has a header and at least one k-mer.
         let changed_ends_max = 2 * words / (1 + W as u64);
-        let junction_layout = BucketLayout::for_words(team, changed_ends_max * EndRecord::WORDS as u64);
+        let junction_layout = BucketLayout::for_words(team, changed_ends_max * EndRecord::<W>::WORDS as u64);
         let junctions = (0..junction_layout.buckets_per_node)
             .map(|_| SpillCell::new(JunctionTable::default(), team.pool()))
             .collect::<Result<_, _>>()?;
@@ -213,7 +213,7 @@ impl<'a, const W: usize> EditableGraph<'a, W> {
     /// Tells the junction tables which unitigs have been added or removed, and gives what they send to the stores.
     fn update_junctions(&mut self, purpose: Purpose) -> Result<Inbox> {
         let (team, k) = (self.team, self.k);
-        let layout = self.junction_layout.with_volume(team, self.changed_ends_max * EndRecord::WORDS as u64);
+        let layout = self.junction_layout.with_volume(team, self.changed_ends_max * EndRecord::<W>::WORDS as u64);
         let stores = self.stores.iter_mut().filter(|store| store.unannounced > 0).collect();
         let (_, ends) = shuffle::all_to_all(team, layout, stores, |store, outbox| {
             store.update(|store| store.announce::<W>(k, outbox))?

@@ -86,7 +86,7 @@ impl UnitigStore {
     pub fn announce<const W: usize>(&mut self, k: usize, outbox: &mut Outbox) -> Result<()> {
         for index in std::mem::take(&mut self.removed).into_iter().chain(self.announced..self.entries.len()) {
             let is_removed = !self.entries[index].is_present;
-            EndRecord::send_both::<W>(&self.piece(index), k, self.bucket_id, index, is_removed, outbox)?;
+            EndRecord::<W>::send_both(&self.piece(index), k, self.bucket_id, index, is_removed, outbox)?;
         }
         self.announced = self.entries.len();
         Ok(())

@@ -1,7 +1,7 @@
 //! Tests that rescue, cleaning and the filter give the reference's contigs, however the work is spread.
 
 use fastrand::Rng;
-use thresh_dna::{Kmer, LETTERS, Spectrum, with_width};
+use thresh_dna::{Kmer, LETTERS, Spectrum, mix, with_width};
 use thresh_graph::Changes;
 use thresh_reference::Reads;
 use thresh_rules::{Options, RoundSpec, Rules};
@@ -81,6 +81,35 @@ fn hostile_graphs_are_cleaned_as_the_reference_cleans_them() {
         removals += usize::from(changes.removed.kmers > 0);
     }
     assert!(rescues > 50 && removals > 50, "only {rescues} graphs had a rescue and {removals} a removal");
+}
+
+/// Two 62-mers with one fingerprint, whose digests choose one bucket as well. The hash can be inverted.
+fn colliding_junctions() -> [Vec<u8>; 2] {
+    const SEED: u64 = 0x9e37_79b9_7f4a_7c15;
+    let mut rng = Rng::with_seed(1);
+    let is_canonical = |junction: &Kmer<2>| junction.0[1] >> 60 == 0 && junction.canonical(62) == *junction;
+    let one = std::iter::repeat_with(|| Kmer([rng.u64(..), rng.u64(..)])).find(is_canonical).unwrap();
+    let with_first_word = |word: u64| Kmer([word, one.0[1] ^ mix(SEED ^ !one.0[0]) ^ mix(SEED ^ !word)]);
+    let is_alike = |other: &Kmer<2>| is_canonical(other) && other.digest() >> 54 == one.digest() >> 54;
+    let other = std::iter::repeat_with(|| with_first_word(rng.u64(..))).find(is_alike).unwrap();
+    [one, other].map(|junction| junction.letters(62))
+}
+
+#[test]
+fn junctions_with_one_fingerprint_are_told_apart() {
+    let (mut rng, [one, other]) = (Rng::with_seed(2), colliding_junctions());
+    let [left, before, right, tip] = [500, 500, 500, 20].map(|len| random_letters(&mut rng, len));
+    let ending = [&left[..], &one].concat();
+    let facing = vec![(ending.clone(), 30), ([&other[..], &right].concat(), 30)];
+    let with_tip = vec![
+        (ending, 30),
+        ([&before[..], b"A", &other, &right].concat(), 30),
+        ([&tip[..], b"C", &other, &right[..50]].concat(), 2),
+    ];
+    for sequences in [with_tip, facing] {
+        let reads: Vec<_> = sequences.into_iter().flat_map(|(read, depth)| vec![read; depth]).collect();
+        check(&reads, &options(&[63], Some(2), 0), Layout { partitions: 5, nodes: 3, threads: 1, seed: 1 });
+    }
 }
 
 #[test]
