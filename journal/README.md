@@ -4,6 +4,8 @@ One file for each decision: the problem, the options with their numbers, and wha
 An entry tells how things stood when it was written, so it may name files that have since moved, or use
 [older words](names.md). If its subject is gone or replaced, its first line says so, and links to what there is now.
 
+[The bugs](bugs/README.md) have a folder and an index of their own.
+
 ## Ten to read first
 
 1. [Partitioning by junction](partitioning.md): why one exchange is enough to count the k-mers and to compact them.

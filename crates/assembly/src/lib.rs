@@ -17,6 +17,7 @@
 //!    that input, the reads and its options: the result may not depend on the number of nodes, on threads or on timing.
 //!    Begin it with [`Context::enter`], and read the reads with [`Context::scan_reads`].
 //! 2. Add `.then(name, options, function)` to [`assemble`]. `options` are all the options that affect its output.
+//!    Take them from a pattern that names every field of `Options`, so that a new option does not compile until it is dealt with.
 //! 3. Add `.checkpoint(save, load)` after it, if saving its output costs less than computing it again.
 //! 4. If it changes the contigs, put its rules in the `rules` crate, and write a plain version of it for the `reference`
 //!    crate. The tests compare the two byte for byte.

@@ -50,7 +50,7 @@ impl PairsMemo {
 /// Keeps each pass of extension as a supplement to the checkpoint of the graph.
 struct PassCheckpoints<'a> {
     context: &'a Context<'a>,
-    /// The key of the stage.
+    /// Stands for the stage, and for one of its two joins.
     key: u64,
 }
 
@@ -82,7 +82,19 @@ impl PassStore for PassCheckpoints<'_> {
 
 /// The options that the contigs depend on, apart from those of the graph.
 pub(crate) fn options(options: &Options) -> impl Serialize {
-    (options.haplotypes, options.min_contig_len)
+    let Options {
+        haplotypes,
+        min_contig_len,
+        ks: _,
+        min_count: _,
+        unitigs: _,
+        gfa: _,
+        trim: _,
+        single: _,
+        genome_size: _,
+        prefix: _,
+    } = *options;
+    (haplotypes, min_contig_len)
 }
 
 /// Gives this node's share of the contigs and alternates, or the reason why the pairs cannot be used. The whole team must call this.
@@ -170,7 +182,7 @@ fn join(
 ) -> Result<Result<Joined, Unusable>> {
     let ordinary_batches = context.reads.share.iter().filter(|&&it| !context.reads.has_mate_pairs(it)).count();
     context.progress.expect(ordinary_batches);
-    let store = PassCheckpoints { context, key };
+    let [first, second] = [0, 1].map(|join| PassCheckpoints { context, key: digest(&(key, join)) });
     let enter = |step| match step {
         Step::Recruit => {
             context.enter(rules.k, RECRUIT);
@@ -181,7 +193,7 @@ fn join(
     };
     with_batches(
         context,
-        |batches| with_width!(rules.k, W => thresh_pairs::contigs::<W>(context.team, graph, rules, batches, memo, &store, enter)),
+        |batches| with_width!(rules.k, W => thresh_pairs::contigs::<W>(context.team, graph, rules, batches, memo, [&first, &second], enter)),
     )
 }
 

@@ -28,6 +28,7 @@ pub(crate) fn options(options: &Options) -> impl Serialize + Copy {
         ks: _,
         gfa: _,
         trim: _,
+        single: _,
         haplotypes: _,
         genome_size: _,
         prefix: _,

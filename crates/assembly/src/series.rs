@@ -54,11 +54,26 @@ pub(crate) fn choose(context: &Context) -> Result<(Series, Option<Sample>)> {
         return Ok(choose(Default::default()));
     }
     Stage::first(context, ())
-        .then("choose the rounds", (&options.ks, options.min_count, options.genome_size), |()| {
-            sample(context).map(choose)
-        })
+        .then("choose the rounds", key_options(options), |()| sample(context).map(choose))
         .checkpoint(save_value, |_, saved| Ok(Some(saved.summary())))
         .run()
+}
+
+/// The options that the choice depends on. Trimming and pairing are in the digest of the reads.
+fn key_options(options: &Options) -> impl Serialize {
+    let Options {
+        ks,
+        min_count,
+        unitigs,
+        haplotypes,
+        genome_size,
+        min_contig_len: _,
+        gfa: _,
+        trim: _,
+        single: _,
+        prefix: _,
+    } = options;
+    (ks, min_count, unitigs, haplotypes, genome_size)
 }
 
 fn choose_from(options: &Options, summary: &Summary, pairs: u64, spectra: &Spectra, sketch: &Sketch) -> Series {

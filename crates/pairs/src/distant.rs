@@ -7,11 +7,10 @@ use thresh_exchange::{Result, Team};
 use thresh_graph::Contigs;
 use thresh_pool::SpillCell;
 use thresh_reads::Batch;
+use thresh_rules::pairs::PairRules;
 use thresh_rules::pairs::distant::DistantPairs;
 use thresh_rules::pairs::mate_pairs::SeedRules;
-use thresh_rules::pairs::{MOST_LATER_EXTENSIONS, PairRules};
 
-use crate::evidence::{PassStore, SavedPass};
 use crate::placing::{Batches, ContigIndex};
 use crate::totals::Totals;
 
@@ -43,24 +42,5 @@ impl Distant {
         let Some(places) = self.pairs.get(&number) else { return Ok(batch) };
         let places = places.read()?;
         Ok(batch.with_emptied(|read| places.binary_search(&(read as u32 / 2)).is_ok()))
-    }
-}
-
-/// Keeps the passes that are made without the distant pairs, under numbers that follow those of the passes made with them.
-pub(crate) struct LaterPasses<'a>(pub &'a dyn PassStore);
-
-impl PassStore for LaterPasses<'_> {
-    fn save(
-        &self,
-        pass: usize,
-        open_before: Option<u64>,
-        parts: usize,
-        part: &(dyn Fn(usize) -> Result<Vec<u8>> + Sync),
-    ) -> Result<()> {
-        self.0.save(MOST_LATER_EXTENSIONS + 1 + pass, open_before, parts, part)
-    }
-
-    fn find(&self, pass: usize) -> Result<Option<SavedPass>> {
-        self.0.find(MOST_LATER_EXTENSIONS + 1 + pass)
     }
 }

@@ -39,7 +39,7 @@ use thresh_exchange::{Result, Team};
 use thresh_graph::{Sequences, UnitigGraph};
 use thresh_rules::pairs::{Library, MOST_LATER_EXTENSIONS, PairRules, Unusable, is_worth_extending_again};
 
-use crate::distant::{Distant, LaterPasses};
+use crate::distant::Distant;
 use crate::evidence::{Evidence, ExtensionMemo, Recruiter};
 pub use crate::evidence::{PassStore, SavedPass};
 pub use crate::layout::Figures;
@@ -95,17 +95,18 @@ pub enum Step {
 }
 
 /// Joins the unitigs of a graph into contigs, or says why the pairs cannot be used. If the team is interrupted,
-/// each node should pass the same `memo` and `store` to the next attempt.
+/// each node should pass the same `memo` and `stores` to the next attempt. If there are mate pairs among the pairs, the
+/// unitigs are joined again without those, and each join has its own store.
 pub fn contigs<const W: usize>(
     team: &Team,
     graph: &UnitigGraph,
     rules: &PairRules,
     batches: &Batches,
     memo: &Memo,
-    store: &dyn PassStore,
+    stores: [&dyn PassStore; 2],
     announce: impl Fn(Step),
 ) -> Result<Result<Joined, Unusable>> {
-    let first = match join::<W>(team, graph, rules, batches, memo, store, &announce)? {
+    let first = match join::<W>(team, graph, rules, batches, memo, stores[0], &announce)? {
         Ok(first) if first.library.may_hold_mate_pairs() => first,
         other => return Ok(other),
     };
@@ -113,7 +114,7 @@ pub fn contigs<const W: usize>(
     let Joined { lanes_of_mate_pairs, mut totals, sequences, .. } = first;
     drop(sequences);
     let batches = Batches { get: &|number| distant.hide(number, (batches.get)(number)?), ..*batches };
-    let second = join::<W>(team, graph, rules, &batches, &Memo::default(), &LaterPasses(store), &announce)?;
+    let second = join::<W>(team, graph, rules, &batches, &Memo::default(), stores[1], &announce)?;
     Ok(second.map(|second| {
         totals.extend(&second.totals);
         Joined { mate_pair_percent: Some(distant.percent), lanes_of_mate_pairs, totals, ..second }

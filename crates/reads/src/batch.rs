@@ -70,6 +70,14 @@ impl Batch {
         self.without_tails(tails.filter(|tail| !tail.is_empty()).collect())
     }
 
+    /// Returns the same reads as single reads. A batch of pairs is copied for that, and must not be a view.
+    pub fn unpaired(self) -> Self {
+        assert!(self.tails.is_empty(), "reads are unpaired before they are trimmed");
+        let parts = self.parts();
+        let packed = &parts.packed[..parts.packed.len() - Stretches::PADDING];
+        if parts.paired { Self::from_parts(&Parts { paired: false, packed, ..parts }) } else { self }
+    }
+
     /// Returns the encoded batch, as it is saved and sent.
     pub fn bytes(&self) -> &Bytes {
         &self.bytes

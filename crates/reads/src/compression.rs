@@ -6,6 +6,7 @@ use std::ops::Range;
 use sirocco::Format;
 use sirocco::inflate::Decoder;
 
+use crate::bgzf;
 use crate::error::Cause;
 use crate::window::{Text, refill_by_reading};
 
@@ -40,8 +41,18 @@ impl Codec {
     }
 }
 
+/// Refuses a file without a byte if its name says that it is compressed. A compressor always writes some.
+pub fn ensure_may_be_empty(name: &str) -> Result<(), Cause> {
+    let codec = match name.rsplit_once('.') {
+        Some((_, "gz" | "bgz")) => "gzip",
+        Some((_, "zst")) => "zstd",
+        _ => return Ok(()),
+    };
+    Err(Cause::Compression { codec, offset: 0, detail: "the file is empty".into() })
+}
+
 /// The decompressed text of a stream. It reports its end only after every gzip member or zstd frame has passed its
-/// checksum.
+/// checksum, and BGZF has had its closing block.
 pub enum Decompressed<'a> {
     Plain(Box<dyn Read + Send + 'a>),
     Gzip(Inflater<'a>),
@@ -73,6 +84,9 @@ impl Text for Decompressed<'_> {
             Self::Gzip(inflater) => inflater.read(offset, buffer),
             Self::Plain(reader) | Self::Zstd(reader) => reader.read(buffer).map_err(|error| match error.downcast() {
                 Ok(RawError(error)) => Cause::Unreadable(error),
+                Err(error) if error.to_string().contains("too much memory") => {
+                    Cause::Unsupported { format: "zstd with a window of over 128 MiB", command: "zstd -dc --long=31" }
+                }
                 Err(error) => Cause::Compression { codec: "zstd", offset, detail: error.to_string() },
             }),
         }
@@ -93,6 +107,8 @@ pub struct Inflater<'a> {
     decoder: Box<Decoder>,
     /// Where the decoder's part of the buffer begins, or `None` between members.
     member_start: Option<usize>,
+    /// The first bytes of the current member, or of the last one, and whether it has any text.
+    member: (Vec<u8>, bool),
     buffer_bytes: usize,
     /// The buffer for [`Text::read`], and its unread part.
     own: (Vec<u8>, Range<usize>),
@@ -101,7 +117,8 @@ pub struct Inflater<'a> {
 impl<'a> Inflater<'a> {
     fn new(stream: Box<dyn BufRead + Send + 'a>) -> Self {
         let decoder = Box::new(Decoder::new(Format::Gzip));
-        Self { stream, decoder, member_start: None, buffer_bytes: FIRST_INFLATED_BYTES, own: Default::default() }
+        let (member, own) = Default::default();
+        Self { stream, decoder, member_start: None, member, buffer_bytes: FIRST_INFLATED_BYTES, own }
     }
 }
 
@@ -131,8 +148,14 @@ impl Text for Inflater<'_> {
                     start
                 }
                 Some(start) => start,
-                None if input.is_empty() => return Ok(unread),
+                None if input.is_empty() => {
+                    let (head, has_text) = &self.member;
+                    let is_unclosed = *has_text && bgzf::block_bytes(head).is_some();
+                    return if is_unclosed { Err(Cause::UnclosedBgzf) } else { Ok(unread) };
+                }
+                None if input[0] == 0 => return Err(Cause::PaddedGzip),
                 None => {
+                    self.member = Default::default();
                     buffer.copy_within(unread.clone(), 0);
                     unread = 0..unread.len();
                     unread.end
@@ -141,6 +164,9 @@ impl Text for Inflater<'_> {
             let progress = self.decoder.decompress(input, &mut buffer[start..], input.is_empty());
             let progress =
                 progress.map_err(|it| Cause::Compression { codec: "gzip", offset, detail: it.to_string() })?;
+            let (head, has_text) = &mut self.member;
+            head.extend_from_slice(&input[..progress.consumed.min(bgzf::HEADER_BYTES - head.len())]);
+            *has_text |= !progress.output.is_empty();
             self.stream.consume(progress.consumed);
             self.member_start = (!progress.done).then_some(start);
             if !progress.output.is_empty() {

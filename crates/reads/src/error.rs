@@ -39,6 +39,21 @@ pub enum Cause {
     )]
     #[allow(missing_docs)]
     Compression { codec: &'static str, offset: u64, detail: String },
+    /// BGZF ends with an empty block, so that a cut between two blocks can be seen.
+    #[error(
+        "is BGZF without its closing block, so it was cut short. Make or copy it again; if you know it to be whole, \
+         pipe it in through `zcat`"
+    )]
+    UnclosedBgzf,
+    /// Zeros follow a gzip member. A tape drive may have added them, but an unfinished download looks the same.
+    #[error(
+        "has zero bytes after its gzip stream, as an unfinished download has. Copy it again; if you know it to be \
+         whole, pipe it in through `zcat`"
+    )]
+    PaddedGzip,
+    /// A pipe has ended without a byte.
+    #[error("holds no reads: the pipe ended without a byte. Check the command that writes to it, or leave it out")]
+    EmptyPipe,
     /// The text is not well-formed.
     #[error("{place}: {damage}. {}", damage.remedy())]
     #[allow(missing_docs)]
@@ -127,6 +142,8 @@ pub enum Damage {
     NotALetter(u8),
     #[error("it holds a zero byte")]
     ZeroByte,
+    #[error("its header holds a carriage return")]
+    CarriageReturn,
     #[error("its third line does not start with '+'")]
     NoSeparator,
     #[error("it has {letters} letters but {qualities} quality scores")]
@@ -144,6 +161,7 @@ impl Damage {
             Self::NoSeparator => {
                 "If sequences span several lines, unwrap them with `seqkit seq -w 0`; if not, copy the file again"
             }
+            Self::CarriageReturn => "If its lines end in those alone, convert it with `tr '\\r' '\\n'`",
             Self::TooLong => "Split the sequence into overlapping pieces with `seqkit sliding`",
             Self::CutOff | Self::ZeroByte => "The file is incomplete: copy or download it again",
             _ => "Copy or download the file again, or remove its broken records with `seqkit sana`",

@@ -14,15 +14,16 @@ use std::path::Path;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::batch::Batch;
+use crate::bgzf;
 use crate::builder::BatchBuilder;
-use crate::compression::{Codec, Decompressed};
+use crate::compression::{Codec, Decompressed, ensure_may_be_empty};
 use crate::direct::{AlignedBuffer, Direct, Reader};
 use crate::error::{Cause, InputError};
 use crate::parse::{Format, Limit, Parser};
 use crate::read_ahead::ReadAhead;
 use crate::window::{Text, Window, sized_buffer};
 
-/// The bytes at either end of a file that make its fingerprint.
+/// The bytes at either end of a file that make its fingerprint. They also hold the last block of BGZF.
 const FINGERPRINT_BYTES: u64 = 64 << 10;
 /// The text from which a compression ratio is estimated.
 const SAMPLE_BYTES: u64 = 8 << 20;
@@ -69,6 +70,11 @@ impl Input {
         let (codec, head_hash) = (Codec::detect(&sample)?, xxh3_64_with_seed(&sample, size));
         file.read_exact_at(&mut sample, size.saturating_sub(FINGERPRINT_BYTES))?;
         let fingerprint = xxh3_64_with_seed(&sample, head_hash);
+        if size == 0 {
+            ensure_may_be_empty(&name)?;
+        } else if codec == Codec::Gzip && bgzf::is_unclosed(&sample) {
+            return Err(Cause::UnclosedBgzf);
+        }
         let text = Decompressed::new(FromStart::new(&file))?;
         let format = Format::detect(&mut Window::new(text, 0, sized_buffer(&mut sample, size.min(SHORT_READ_BYTES))))?;
         Ok(Self { name, file, direct: Direct::default(), size, fingerprint, codec, format })

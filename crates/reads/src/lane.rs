@@ -3,12 +3,27 @@
 use std::fmt;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader};
+use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Cause, InputError};
 use crate::read_ahead::ReadAhead;
+
+/// The path that stands for standard input.
+pub const STANDARD_INPUT: &str = "/dev/stdin";
+
+/// Opens a file or a pipe. Standard input is taken as it is: opening it anew would go back to the start of a file, fail
+/// for a socket, and wait for ever for the writer of a named pipe that has finished.
+pub fn open_file(path: &Path) -> io::Result<File> {
+    if path == STANDARD_INPUT { io::stdin().as_fd().try_clone_to_owned().map(File::from) } else { File::open(path) }
+}
+
+/// Whether a path leads to a file that can be read from its start, again and again.
+pub fn is_regular_file(path: &Path) -> bool {
+    path != STANDARD_INPUT && path.is_file()
+}
 
 /// The files, or the streams, that are read together as one source of batches.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,12 +114,14 @@ pub struct Stream<'a> {
     pub name: String,
     /// Its bytes, which may be compressed.
     pub reader: Box<dyn BufRead + Send + 'a>,
+    /// This is set for a pipe, since a writer that has failed to start leaves one without a byte.
+    pub must_have_bytes: bool,
 }
 
 impl<'a> Stream<'a> {
     /// Names a reader.
     pub fn new(name: impl Into<String>, reader: impl BufRead + Send + 'a) -> Self {
-        Self { name: name.into(), reader: Box::new(reader) }
+        Self { name: name.into(), reader: Box::new(reader), must_have_bytes: false }
     }
 
     /// Waits for the first byte, and returns whether the stream ends without one.
@@ -121,12 +138,14 @@ impl<T: AsRef<Path>> Lane<T> {
         self.as_ref().try_map(|path| {
             let (path, name) = (path.as_ref(), path.as_ref().display().to_string());
             let unreadable = |error| Cause::from(error).in_file(&name);
-            Ok(if self.second().is_some() && !path.metadata().map_err(unreadable)?.is_file() {
+            let is_pipe = path == STANDARD_INPUT || !path.metadata().map_err(unreadable)?.is_file();
+            let stream = if self.second().is_some() && is_pipe {
                 let path = path.to_owned();
-                Stream::new(name, ReadAhead::start(|| File::open(path), most_ahead))
+                Stream::new(name, ReadAhead::start(move || open_file(&path), most_ahead))
             } else {
-                Stream::new(&name, BufReader::new(File::open(path).map_err(unreadable)?))
-            })
+                Stream::new(&name, BufReader::new(open_file(path).map_err(unreadable)?))
+            };
+            Ok(Stream { must_have_bytes: is_pipe, ..stream })
         })
     }
 }

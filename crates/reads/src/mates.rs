@@ -7,28 +7,26 @@ use crate::error::InputError;
 use crate::names::template_name;
 use crate::stream::for_each_record;
 
-/// Returns whether two regular files hold each other's mates, judging by the read names at their starts.
+/// Returns whether two regular files may hold each other's mates, judging by the read names at their starts.
 ///
-/// One shared name is enough, wherever it stands. Mates that are out of step are thus still taken for mates, and are
-/// refused when they are read, instead of being assembled as single reads unnoticed.
-pub fn share_read_names(first: &Path, second: &Path) -> bool {
-    let names = |path| HashSet::<_>::from_iter(first_template_names(path, 2000));
-    !names(first).is_disjoint(&names(second))
+/// One shared name is enough, wherever it stands, and so is a file without reads. Mates that are out of step or cut
+/// short are thus still taken for mates, and are refused when they are read, instead of being assembled as single reads.
+pub fn may_be_mates(first: &Path, second: &Path) -> Result<bool, InputError> {
+    let names = |path| first_template_names(path, 2000).map(HashSet::<_>::from_iter);
+    let (first, second) = (names(first)?, names(second)?);
+    Ok(first.is_empty() || second.is_empty() || !first.is_disjoint(&second))
 }
 
 /// Returns the names of the first reads in a regular file, without the endings that tell mates apart.
-pub fn first_template_names(path: &Path, most: usize) -> Vec<Vec<u8>> {
-    struct Stop;
-    impl From<InputError> for Stop {
-        fn from(_: InputError) -> Self {
-            Self
-        }
-    }
+pub fn first_template_names(path: &Path, most: usize) -> Result<Vec<Vec<u8>>, InputError> {
     let mut names = Vec::new();
-    // Damage only ends the sample early. It is reported when the file is read.
-    let _ = for_each_record(path, |name, _| {
+    let end = for_each_record(path, |name, _| {
         names.push(template_name(name.as_bytes()).to_vec());
-        if names.len() < most { Ok(()) } else { Err(Stop) }
+        if names.len() < most { Ok(()) } else { Err(None::<InputError>) }
     });
-    names
+    match end {
+        // Damage only ends the sample early. It is the same for every reader, and is reported when the file is read.
+        Err(Some(error)) if !error.is_bad_content() => Err(error),
+        _ => Ok(names),
+    }
 }

@@ -2,7 +2,8 @@
 //!
 //! A FASTQ record is four lines: `@name`, letters, `+anything`, and a quality score for each letter. A FASTA record
 //! is `>name` and any number of lines of letters. Blank lines may stand between records. A letter is one of the
-//! alphabet or of `.-*?`. No line may hold a zero byte, since those are the holes of an unfinished download.
+//! alphabet or of `.-*?`. No line may hold a zero byte, since those are the holes of an unfinished download. Lines end in
+//! LF or CR LF. A FASTA header may hold no other CR, or a file with CR alone would pass for one empty read.
 
 use crate::builder::BatchBuilder;
 use crate::error::{Cause, Damage, Place};
@@ -270,6 +271,9 @@ impl<'a, T: Text> Parser<'a, T> {
         loop {
             let (piece, then) = self.window.piece_of_line()?;
             self.header.extend_from_slice(&piece[..piece.len().min(MAX_HEADER_BYTES - self.header.len())]);
+            if self.format == Format::Fasta && piece.contains(&b'\r') {
+                return Err(self.damaged(Damage::CarriageReturn));
+            }
             match then {
                 Then::MoreOfLine => {}
                 Then::ZeroByte => return Err(self.damaged(Damage::ZeroByte)),

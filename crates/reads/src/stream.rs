@@ -5,20 +5,19 @@
 //! batch that it has made while the next thread parses. There is no queue, so a thread holds one batch at most.
 //! Only two files of mates that have several threads go through short queues.
 
-use std::fs::File;
-use std::io::{BufReader, Read};
+use std::io::{BufReader, ErrorKind, Read};
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 
 use crate::batch::Batch;
-use crate::compression::{Codec, Decompressed};
+use crate::compression::{Codec, Decompressed, ensure_may_be_empty};
 use crate::cut::Cutter;
 use crate::error::{Cause, InputError};
 use crate::gzip::{ParallelGzip, SLICE_BYTES};
 use crate::input::{FromStart, Input, Scratch};
-use crate::lane::{Lane, Stream};
+use crate::lane::{Lane, Stream, is_regular_file, open_file};
 use crate::parse::Parser;
 use crate::window::{Text, WINDOW_BYTES, Window, sized_buffer};
 
@@ -48,7 +47,7 @@ impl<P: AsRef<Path>> Lane<P> {
         on_rereading: impl Fn() + Sync,
         deliver: impl Fn(u64, Batch) -> Result<(), E> + Sync,
     ) -> Result<u64, E> {
-        if !self.files().all(|path| path.as_ref().is_file()) {
+        if !self.files().all(|path| is_regular_file(path.as_ref())) {
             return self.open(batch_bytes)?.cut(batch_bytes, threads, deliver);
         }
         let inputs = self.as_ref().try_map(Input::open)?;
@@ -89,9 +88,15 @@ impl Lane<Stream<'_>> {
         threads: usize,
         deliver: impl Fn(u64, Batch) -> Result<(), E> + Sync,
     ) -> Result<u64, E> {
-        let texts = self.try_map(|Stream { name, reader }| match Decompressed::of_buffered(reader) {
-            Ok(text) => Ok((name, Box::new(text) as Box<dyn Text + Send>)),
-            Err(cause) => Err(cause.in_file(&name)),
+        let texts = self.try_map(|Stream { name, mut reader, must_have_bytes }| {
+            let text = match reader.fill_buf().map(<[u8]>::is_empty) {
+                Ok(true) if must_have_bytes => Err(Cause::EmptyPipe),
+                Ok(true) => ensure_may_be_empty(&name).and_then(|()| Decompressed::of_buffered(reader)),
+                Err(error) if error.kind() != ErrorKind::Interrupted => Err(error.into()),
+                _ => Decompressed::of_buffered(reader),
+            };
+            let text = text.map_err(|cause| cause.in_file(&name))?;
+            Ok((name, Box::new(text) as Box<dyn Text + Send>))
         })?;
         cut_texts(texts, batch_bytes, threads, deliver)
     }
@@ -170,7 +175,7 @@ pub fn for_each_record<E: From<InputError>>(
     visit: impl FnMut(&str, &[u8]) -> Result<(), E>,
 ) -> Result<(), E> {
     let name = path.as_ref().display().to_string();
-    for_each_record_of(&name, File::open(path).map_err(|error| Cause::from(error).in_file(&name))?, visit)
+    for_each_record_of(&name, open_file(path.as_ref()).map_err(|error| Cause::from(error).in_file(&name))?, visit)
 }
 
 /// Does the same as [`for_each_record`] for a stream, which errors will call `name`.

@@ -19,6 +19,8 @@ pub struct Options {
     pub gfa: bool,
     /// Whether adapters, low-quality tails and poly-G tails are [trimmed](crate::trim) from the reads before all else.
     pub trim: bool,
+    /// Whether all reads are taken as single reads, even those that came as pairs.
+    pub single: bool,
     /// What is done with the alleles of a heterozygous sample. It needs pairs.
     pub haplotypes: Haplotypes,
     /// The bases in one haplotype of the genome, if the user knows them. This decides which peak is that of one copy.
@@ -36,6 +38,7 @@ impl Options {
         min_contig_len: 200,
         gfa: false,
         trim: true,
+        single: false,
         haplotypes: Haplotypes::Auto,
         genome_size: None,
         prefix: Cow::Borrowed("ctg"),

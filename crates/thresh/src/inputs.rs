@@ -15,6 +15,8 @@ pub struct Pipe {
     /// One pipe, or two of mates. If one of two is a regular file, it is read like a pipe too.
     pub files: ReadFiles,
     pub batch_size: u64,
+    /// Whether the job has no other reads. It then fails by itself if the pipe is empty, and clears its state away.
+    pub is_only_input: bool,
 }
 
 /// Gives the inputs, and the pipes that feed some of them.
@@ -74,7 +76,7 @@ fn declare_all(
     let kind_of =
         |name: &str| earlier.iter().find(|it| it.name == name && it.batch_size == batch_size).map(|it| &it.kind);
     let mut inputs: Vec<_> = job.cluster.stream.iter().map(|name| stream(name.clone(), Pairing::Single)).collect();
-    let mut pipes = Vec::new();
+    let (mut pipes, is_only_input) = (Vec::new(), job.cluster.peers.is_none() && inputs.len() + lanes.len() == 1);
     for (index, files) in lanes.into_iter().enumerate() {
         let names = files.as_ref().try_map(|path| {
             path.to_str()
@@ -87,7 +89,7 @@ fn declare_all(
             }
             _ => (names.first().clone(), Pairing::of(&names)),
         };
-        let pipe = Pipe { stream: format!("{name}{reader}"), files, batch_size };
+        let pipe = Pipe { stream: format!("{name}{reader}"), files, batch_size, is_only_input };
         let (mut has_pipe, mut has_absent) = (false, false);
         for path in pipe.files.files() {
             match path.metadata() {

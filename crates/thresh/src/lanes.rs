@@ -1,9 +1,24 @@
 //! Groups the files on the command line into lanes: pairs of files, interleaved files, and files of single reads.
 
 use std::collections::{BTreeSet, HashMap};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use thresh_reads::{Lane, ReadFiles, first_template_names, mate_file_names, share_read_names};
+use anyhow::{Result, ensure};
+use thresh_reads::{Lane, ReadFiles, STANDARD_INPUT, first_template_names, mate_file_names, may_be_mates};
+
+/// Makes the given paths absolute, with `-` for standard input, and refuses a file that comes twice.
+pub fn distinct_paths<'a>(given: impl IntoIterator<Item = &'a Path>) -> Result<Vec<PathBuf>> {
+    let (mut paths, mut seen) = (Vec::new(), BTreeSet::new());
+    for given in given {
+        let path = std::path::absolute(if given == "-" { Path::new(STANDARD_INPUT) } else { given })?;
+        // Links and mounts can give one file many paths. A file that is gone is known only by its path.
+        let is_new = seen.insert(path.metadata().map(|it| (it.dev(), it.ino())).map_err(|_| path.clone()));
+        ensure!(is_new, "{} is given twice, so its reads would count twice; name it once", given.display());
+        paths.push(path);
+    }
+    Ok(paths)
+}
 
 /// The result of pairing files by their names.
 #[derive(Default)]
@@ -17,7 +32,7 @@ pub struct PairedByName {
 ///
 /// The result does not depend on the order of `paths`. A name may hold several such marks, as `S_1_R1.fq` does, so all
 /// files first try their likeliest mark, then the next, and so on.
-pub fn pair_by_name(paths: &[PathBuf]) -> PairedByName {
+pub fn pair_by_name(paths: &[PathBuf]) -> Result<PairedByName> {
     let (mut unpaired, mut result) = (BTreeSet::from_iter(paths.iter().cloned()), PairedByName::default());
     let mut candidates = Vec::new();
     for first in &unpaired {
@@ -31,7 +46,7 @@ pub fn pair_by_name(paths: &[PathBuf]) -> PairedByName {
         }
         // The names inside a pipe, or inside a file that only other hosts have, cannot be looked at beforehand.
         // They are still checked when the lane is read.
-        if !(first.is_file() && second.is_file()) || share_read_names(&first, &second) {
+        if !(first.is_file() && second.is_file()) || may_be_mates(&first, &second)? {
             unpaired.remove(&first);
             unpaired.remove(&second);
             result.lanes.push(Lane::Paired(first, second));
@@ -41,7 +56,7 @@ pub fn pair_by_name(paths: &[PathBuf]) -> PairedByName {
     }
     result.unrelated.retain(|files| files.iter().all(|file| unpaired.contains(file)));
     result.lanes.extend(paths.iter().filter(|path| unpaired.contains(*path)).cloned().map(Lane::Single));
-    result
+    Ok(result)
 }
 
 /// Looks for mates among regular files that are taken as single reads. Gives a warning for files that share read
@@ -51,7 +66,7 @@ pub fn overlooked_mates<'a>(singles: impl IntoIterator<Item = &'a Path>) -> Vec<
     const RECORDS: usize = 200;
     let (mut first_holders, mut couples, mut interleaved) = (HashMap::new(), Vec::new(), Vec::new());
     for path in BTreeSet::from_iter(singles) {
-        let names = first_template_names(path, RECORDS);
+        let names = first_template_names(path, RECORDS).unwrap_or_default();
         let doubled = names.chunk_by(|a, b| a == b).filter(|run| run.len() == 2).count();
         // The first two reads of an SRA run, `SRR1.1` and `SRR1.2`, look like mates by themselves.
         if doubled > 1 && 4 * doubled > names.len() {
@@ -108,10 +123,21 @@ mod tests {
         let [a1, a2, b1, b2] = ["s_1_R1.fa", "s_1_R2.fa", "s_2_R1.fa", "s_2_R2.fa"].map(|name| file(name, "r"));
         let [c1, c2, lone] =
             [("c_1.fa", "x/1"), ("c_2.fa", "y/2"), ("d_R1.fa", "r")].map(|(name, read)| file(name, read));
-        let found = pair_by_name(&[&b2, &c1, &a2, &lone, &b1, &a1, &c2].map(PathBuf::clone));
+        let found = pair_by_name(&[&b2, &c1, &a2, &lone, &b1, &a1, &c2].map(PathBuf::clone)).unwrap();
         assert_eq!(found.unrelated, [[c1.clone(), c2.clone()]]);
         let singles = [c1, lone, c2].map(Lane::Single);
         assert_eq!(found.lanes, [&[Lane::Paired(a1, a2), Lane::Paired(b1, b2)][..], &singles].concat());
+    }
+
+    /// Reading this file of the kernel's from its start gives EIO.
+    #[test]
+    fn a_file_that_cannot_be_read_is_not_taken_for_one_with_other_read_names() {
+        let folder = tempfile::tempdir().unwrap();
+        let paths = ["s_R1.fa", "s_R2.fa"].map(|name| folder.path().join(name));
+        std::os::unix::fs::symlink("/proc/self/mem", &paths[0]).unwrap();
+        std::fs::write(&paths[1], ">r\nACGT\n").unwrap();
+        let error = pair_by_name(&paths).err().expect("the files were taken as they are").to_string();
+        assert!(error.contains("s_R1.fa: cannot be read"), "{error}");
     }
 
     #[test]
@@ -134,7 +160,7 @@ mod tests {
             let folder = tempfile::tempdir().unwrap();
             let lanes = ["1", "2"].map(|lane| style.map(|name| folder.path().join(name.replace('L', lane))));
             lanes.as_flattened().iter().for_each(|path| std::fs::write(path, ">r\nACGT\n").unwrap());
-            let found = pair_by_name(lanes.as_flattened()).lanes;
+            let found = pair_by_name(lanes.as_flattened()).unwrap().lanes;
             assert_eq!(found, lanes.map(|[first, second]| Lane::Paired(first, second)));
         }
     }

@@ -102,6 +102,25 @@ fn a_library_is_part_of_what_a_job_is() {
     sandbox.assert_same("again", "first", "from the saved batches");
 }
 
+/// These reads take every pass of extension, in both joins. The state is left as by a kill in the second join.
+#[test]
+fn the_passes_without_the_mate_pairs_are_not_taken_for_passes_with_them() {
+    let (sandbox, genome) = (Sandbox::new(), "--genome-size 1M --read-length 100");
+    sandbox.run(&format!("simulate -t 2 -o mates {genome} --mate-pairs 3k --coverage 10 --no-genome"));
+    let reads = sandbox.simulate(&format!("{genome} --insert-size 800")).join(" ") + " mates/L1_R1.fq mates/L1_R2.fq";
+    let command = format!("assemble --nodes 1 -t 4 --keep-state --state-dir state {reads}");
+    sandbox.run(&format!("{command} -o fresh"));
+    assert!(sandbox.json("fresh/run.json")["warnings"].to_string().contains("mate pairs"));
+    for unsaved in [2, 4, 5] {
+        let names = sandbox.list("state/node-0").into_iter().filter(|name| name.starts_with("checkpoint-"));
+        let mut files = Vec::from_iter(names.map(|name| sandbox.path("state/node-0").join(name)));
+        files.sort_by_key(|file| file.metadata().unwrap().modified().unwrap());
+        files.iter().rev().take(unsaved).for_each(|file| std::fs::remove_file(file).unwrap());
+        sandbox.run(&format!("{command} --force -o resumed"));
+        sandbox.assert_same("resumed", "fresh", &format!("without the last {unsaved} passes"));
+    }
+}
+
 #[test]
 fn short_pairs_that_are_given_as_mate_pairs_are_named() {
     let sandbox = Sandbox::new();

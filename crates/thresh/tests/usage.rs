@@ -275,6 +275,24 @@ fn kept_state_gives_no_stage_the_output_that_it_had_under_other_options() {
     }
 }
 
+/// Only in so heterozygous a sample does `--haplotypes` bear on k.
+#[test]
+fn kept_state_does_not_keep_the_k_of_another_haplotypes() {
+    let sandbox = Sandbox::new();
+    let sample = "--profile plant --ploidy 1 --heterozygosity 0.012 --genome-size 300k --coverage 100";
+    let reads = sandbox.simulate(sample).join(" ");
+    for (options, out) in
+        [("--keep-state --state-dir state", "first"), ("--haplotypes keep --state-dir state", "second")]
+    {
+        sandbox.run(&format!("assemble --nodes 2 -t 2 {options} -o {out} {reads}"));
+    }
+    sandbox.run(&format!("assemble --nodes 2 -t 2 --haplotypes keep -o fresh {reads}"));
+    let ks =
+        |out: &str| sandbox.json(&format!("{out}/run.json"))["rounds"].as_array().unwrap().last().unwrap()["k"].clone();
+    assert_ne!(ks("first"), ks("fresh"));
+    sandbox.assert_same("second", "fresh", "on the state of another --haplotypes");
+}
+
 #[test]
 fn a_log_on_a_full_disk_does_not_change_the_exit_code() {
     let sandbox = sandbox();

@@ -52,6 +52,7 @@ pub(crate) fn run(context: &EpochContext, cache: &mut Cache) -> Result<()> {
     preflight::check(&member.team, &node.config, updates, reporter)?;
     phases.enter(0, Phase::INGEST);
     let reads = context.ingest().run(&mut cache.files, &cache.tails)?;
+    let reads = if spec.options.single { reads.unpaired() } else { reads };
     let (saved_reads, checkpoints) = (context.saved_reads(&reads), DiskCheckpoints::open(member, &*node.disk)?);
     let untrimmed = context.for_stages(&saved_reads, &checkpoints, &phases);
     if let Some(spec) = &spec.evaluation {

@@ -77,7 +77,7 @@ impl<'a> SavedReads<'a> {
 
 impl BatchStore for SavedReads<'_> {
     fn get(&self, number: usize) -> io::Result<Batch> {
-        self.store.get(self.ids[&number])
+        self.store.get(self.ids[&number]).map(|batch| if self.reads.is_unpaired { batch.unpaired() } else { batch })
     }
 
     fn begin_scan(&self, is_wanted: &dyn Fn(usize) -> bool) -> Box<dyn WorkStealing + '_> {

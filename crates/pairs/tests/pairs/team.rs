@@ -42,7 +42,7 @@ pub fn join_with_memos(
     are_readable: bool,
     options: &Options,
 ) -> Result<[Vec<u8>; 6], Unusable> {
-    let nodes = memos.len();
+    let (nodes, passes_of_second_join) = (memos.len(), Passes::default());
     let (k, mut summary) = (graph.k, Summary::default());
     batches.iter().for_each(|batch| summary.merge(&batch.summary()));
     let texts = Team::run_with_own_pools(
@@ -74,7 +74,7 @@ pub fn join_with_memos(
                 lane_starts: &[0],
                 get: &get,
             };
-            let Joined { sequences, figures, totals, .. } = match with_width!(k, W => thresh_pairs::contigs::<W>(team, &graph, &rules, &batches, &memos[team.rank()], &Store(team, passes), drop))?
+            let Joined { sequences, figures, totals, .. } = match with_width!(k, W => thresh_pairs::contigs::<W>(team, &graph, &rules, &batches, &memos[team.rank()], [&Store(team, passes), &Store(team, &passes_of_second_join)], drop))?
             {
                 Ok(joined) => joined,
                 Err(unusable) => return Ok(Err(unusable)),

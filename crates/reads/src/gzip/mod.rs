@@ -9,7 +9,7 @@
 //! 3. waits for the true history from the worker before it, hands on the next, and fills in those bytes.
 //!
 //! The first worker instead waits for its history and inflates once, so it does twice as much as each other in the same
-//! time. Members may start anywhere: BGZF needs no code of its own, and hardly any second pass.
+//! time. Members may start anywhere: BGZF is inflated like any other gzip, and needs hardly any second pass.
 //!
 //! The reader checks every member's CRC. When a worker cannot go on, for damage or because the stream is unusual, the
 //! reader starts again with the serial decoder, which has the last word on what is valid.

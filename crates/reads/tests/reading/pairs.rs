@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io::Write;
 
 use fastrand::Rng;
-use thresh_reads::{Batch, Cause, InputError, Lane, MateError, share_read_names};
+use thresh_reads::{Batch, Cause, InputError, Lane, MateError, may_be_mates};
 
 use crate::texts::*;
 
@@ -100,7 +100,9 @@ fn one_program_may_write_both_pipes_in_turn() {
 
 #[test]
 fn files_hold_mates_if_they_share_a_name_even_out_of_step() {
-    let share = |first: Vec<u8>, second: Vec<u8>| share_read_names(file(&first).path(), file(&gzip(&second)).path());
+    let share =
+        |first: Vec<u8>, second: Vec<u8>| may_be_mates(file(&first).path(), file(&gzip(&second)).path()).unwrap();
     assert!(share(fastq(0..10), fastq(0..10)) && share(fastq(0..10), fastq(9..20)));
-    assert!(!share(fastq(0..10), fastq(10..20)) && !share(Vec::new(), Vec::new()));
+    assert!(!share(fastq(0..10), fastq(10..20)));
+    assert!(share(Vec::new(), fastq(0..10)) && share(fastq(0..10), Vec::new()));
 }

@@ -1,6 +1,6 @@
 //! Bad input is refused, with the file, the place and the remedy.
 
-use std::io::{self, Read};
+use std::io::{self, Read, Write};
 
 use fastrand::Rng;
 use thresh_reads::{Cause, Damage, Input, Scratch};
@@ -75,6 +75,53 @@ fn every_cut_and_every_wrong_checksum_of_a_compressed_stream_is_caught() {
             for error in [from_stream(&content[..], 200, 1).unwrap_err(), from_file(&content, 200, 4).unwrap_err()] {
                 assert!(matches!(error.cause, Cause::Compression { .. }), "{error}");
             }
+        }
+    }
+}
+
+#[test]
+fn bgzf_that_is_cut_between_blocks_is_caught() {
+    let cut = |text: &str| {
+        let blocks = bgzf(text.as_bytes(), 50 * GOOD.len());
+        blocks[..blocks.len() - bgzf(b"", 1).len()].to_vec()
+    };
+    let (text, plain) = (GOOD.repeat(200), gzip(GOOD.as_bytes()));
+    let whole = bgzf(text.as_bytes(), 1000);
+    for content in [cut(GOOD), cut(&text), [whole.clone(), cut(&text)].concat(), [plain.clone(), cut(GOOD)].concat()] {
+        let bytewise =
+            content.chunks(1).fold(Box::new(io::empty()) as Box<dyn Read + Send>, |a, b| Box::new(a.chain(b)));
+        let streamed = [from_stream(&content[..], 200, 1), from_stream(bytewise, 200, 1)];
+        for error in streamed.into_iter().chain([from_file(&content, 200, 4)]).map(Result::unwrap_err) {
+            assert!(error.is_bad_content() && error.to_string().contains("closing block"), "{error}");
+        }
+        // Nodes that read a file in slices each open it first.
+        Input::open(file(&content).path()).unwrap_err();
+    }
+    for content in [[&whole[..], &whole].concat(), [&whole[..], &plain].concat(), [&plain[..], &whole].concat()] {
+        assert_eq!(from_stream(&content[..], 200, 1).unwrap(), from_file(&content, 200, 4).unwrap());
+    }
+}
+
+#[test]
+fn fasta_whose_lines_end_in_carriage_returns_alone_is_refused() {
+    let long_header = format!(">{}\rACGT\r", "a".repeat(5000));
+    for text in [">a\rACGT\r>b\rACGT\r", ">a\rACGT", ">a\nACGT\n>b\rACGT\r\n", &long_header] {
+        for error in [from_stream(text.as_bytes(), 100, 1).unwrap_err(), from_file(text.as_bytes(), 3, 1).unwrap_err()]
+        {
+            assert!(error.is_bad_content() && error.to_string().contains("tr '\\r' '\\n'"), "{error}");
+        }
+    }
+}
+
+#[test]
+fn sound_compressed_files_that_are_not_read_are_not_called_corrupt() {
+    let mut encoder = zstd::Encoder::new(Vec::new(), 1).unwrap();
+    encoder.window_log(31).and_then(|()| encoder.write_all(GOOD.as_bytes())).and_then(|()| encoder.flush()).unwrap();
+    let padded = [gzip(GOOD.as_bytes()), vec![0; 512]].concat();
+    for (content, remedy) in [(encoder.finish().unwrap(), "zstd -dc --long=31"), (padded, "zero bytes")] {
+        for error in [from_stream(&content[..], 200, 1).unwrap_err(), from_file(&content, 200, 4).unwrap_err()] {
+            let text = error.to_string();
+            assert!(error.is_bad_content() && text.contains(remedy) && !text.contains("corrupt"), "{error}");
         }
     }
 }

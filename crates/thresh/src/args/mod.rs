@@ -2,19 +2,19 @@
 
 mod values;
 
-use std::collections::BTreeSet;
 use std::num::NonZeroUsize;
-use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
-use clap::Args;
-use clap::builder::NonEmptyStringValueParser;
+use anyhow::{Result, ensure};
+use clap::builder::{NonEmptyStringValueParser, PathBufValueParser, TypedValueParser};
+use clap::{Args, ValueHint};
 use thresh_reads::{Lane, ReadFiles};
 use thresh_rules::evaluation::MOST_ASSEMBLIES;
 use thresh_rules::{Haplotypes, Options};
 
-use self::values::{MinCount, parse_haplotypes, parse_k, parse_min_count, parse_prefix, parse_two_files};
+use self::values::{
+    List, MinCount, parse_haplotypes, parse_k, parse_min_count, parse_prefix, parse_two_files, read_list,
+};
 pub use self::values::{NOWHERE, parse_size, peer_list};
 use crate::lanes;
 
@@ -41,8 +41,9 @@ struct Files {
     interleaved: Vec<PathBuf>,
 
     /// A file that names more READS, one on each line
-    #[arg(short, long, value_name = "FILE")]
-    list: Option<PathBuf>,
+    #[arg(short, long, value_name = "FILE", value_hint = ValueHint::FilePath)]
+    #[arg(value_parser = PathBufValueParser::new().try_map(read_list))]
+    list: Option<List>,
 }
 
 /// The options that say what to assemble. The result depends on no others.
@@ -285,6 +286,7 @@ impl Assembly {
             min_contig_len,
             gfa,
             trim: !self.no_trim && !unitigs,
+            single: self.pairs_nothing(),
             haplotypes: self.haplotypes,
             genome_size: self.genome_size,
             prefix: self.prefix.clone().into(),
@@ -327,7 +329,7 @@ impl Assembly {
         let (firsts, rest) = rest.split_at(self.files.first_mates.len());
         let (seconds, rest) = rest.split_at(self.files.second_mates.len());
         let (interleaved, others) = rest.split_at(self.files.interleaved.len());
-        let by_name = lanes::pair_by_name(others);
+        let by_name = lanes::pair_by_name(others)?;
         for [first, second] in by_name.unrelated.iter().map(|files| files.each_ref().map(|file| file.display())) {
             tracing::warn!(
                 "{first} and {second} are named like mates, but their read names differ; taking them as single reads"
@@ -344,23 +346,8 @@ impl Assembly {
     pub fn paths(&self) -> Result<Vec<PathBuf>> {
         let (first, second) = (self.files.first_mates.len(), self.files.second_mates.len());
         ensure!(first == second, "-1 names {first} files and -2 names {second}; give unpaired files without either");
-        let listed = self.files.list.as_deref().map_or(Ok(Vec::new()), listed_paths)?;
-        let (mut paths, mut seen) = (Vec::new(), BTreeSet::new());
-        let others =
-            [&self.files.first_mates, &self.files.second_mates, &self.files.interleaved, &self.files.reads, &listed];
-        for given in self.mate_pairs.iter().flatten().chain(others.into_iter().flatten()) {
-            let path = std::path::absolute(if given == "-" { Path::new("/dev/stdin") } else { given })?;
-            // Links and mounts can give one file many paths. A file that is gone is known only by its path.
-            let is_new = seen.insert(path.metadata().map(|it| (it.dev(), it.ino())).map_err(|_| path.clone()));
-            ensure!(is_new, "{} is given twice, so its reads would count twice; name it once", given.display());
-            paths.push(path);
-        }
-        Ok(paths)
+        let Files { first_mates, second_mates, interleaved, reads, list } = &self.files;
+        let others = [first_mates, second_mates, interleaved, reads].into_iter().chain(list.as_ref().map(|it| &it.0));
+        lanes::distinct_paths(self.mate_pairs.iter().flatten().chain(others.flatten()).map(PathBuf::as_path))
     }
-}
-
-fn listed_paths(list: &Path) -> Result<Vec<PathBuf>> {
-    let text = std::fs::read_to_string(list);
-    let text = text.with_context(|| format!("cannot read {} as a list of paths, one on each line", list.display()))?;
-    Ok(text.lines().map(str::trim).filter(|line| !line.is_empty() && !line.starts_with('#')).map(Into::into).collect())
 }

@@ -14,6 +14,21 @@ pub const NOWHERE: &str = "127.0.0.1:0";
 #[derive(Clone, Copy)]
 pub struct MinCount(pub Option<u64>);
 
+/// The paths that `--list` names.
+#[derive(Clone)]
+pub struct List(pub Vec<PathBuf>);
+
+/// Reads a list of paths. That is done once, with the command line, since the list may come from a pipe.
+pub fn read_list(list: PathBuf) -> Result<List, String> {
+    let text = thresh_reads::open_file(&list).and_then(std::io::read_to_string);
+    let text = text.map_err(|error| format!("cannot read it as a list of paths, one on each line: {error}"))?;
+    if text.is_empty() && !thresh_reads::is_regular_file(&list) {
+        return Err("it names no files; check the command that writes it".to_owned());
+    }
+    let paths = text.lines().map(str::trim).filter(|line| !line.is_empty() && !line.starts_with('#'));
+    Ok(List(paths.map(Into::into).collect()))
+}
+
 /// Reads the value of `--peers`.
 pub fn peer_list(given: &str) -> Result<Vec<String>> {
     let text = match given.strip_prefix('@') {

@@ -130,7 +130,8 @@ impl Feeder {
     }
 
     fn open(&mut self) -> Result<Lane<Stream<'static>>> {
-        Ok(self.opened.take().map_or_else(|| self.pipe.files.open(self.pipe.batch_size), Ok)?)
+        let streams = self.opened.take().map_or_else(|| self.pipe.files.open(self.pipe.batch_size), Ok)?;
+        Ok(streams.map(|it| Stream { must_have_bytes: it.must_have_bytes && !self.pipe.is_only_input, ..it }))
     }
 
     /// Waits for the first byte. A pipe that is gone has no reads, and neither has a terminal.

@@ -1,16 +1,17 @@
 //! `thresh submit`, which cuts reads into batches and streams them into a running job.
 
-use std::io::{BufReader, Write, stdout};
-use std::path::{Path, PathBuf};
+use std::io::{Write, stdout};
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use thresh_cluster::{BatchDigests, Submission};
-use thresh_reads::{Batch, Lane, Stream};
+use thresh_reads::{Batch, Lane, ReadFiles, STANDARD_INPUT, Stream};
 use tokio::runtime::Handle;
 
 use super::Contact;
+use crate::lanes::distinct_paths;
 
 /// This many batches may await their acknowledgement at once.
 const IN_FLIGHT: usize = 8;
@@ -53,32 +54,28 @@ pub struct Args {
 }
 
 impl Args {
-    fn files(&self) -> Lane<&Path> {
-        match [&self.reads, &self.interleaved, &self.first_mates, &self.second_mates].map(Option::as_deref) {
+    fn files(&self) -> Result<ReadFiles> {
+        let given = match [&self.reads, &self.interleaved, &self.first_mates, &self.second_mates].map(Option::as_deref)
+        {
             [Some(file), ..] => Lane::Single(file),
             [_, Some(file), ..] => Lane::Interleaved(file),
             [.., Some(first), Some(second)] => Lane::Paired(first, second),
             _ => unreachable!("the parser of the command line demands one of these"),
-        }
-    }
-
-    fn open(&self, batch_size: u64) -> Result<Lane<Stream<'static>>> {
-        let files = self.files();
-        if files.second().is_none() && *files.first() == "-" {
-            return Ok(files.map(|_| Stream::new("-", BufReader::new(std::io::stdin()))));
-        }
-        Ok(files.map(|path| if path == "-" { Path::new("/dev/stdin") } else { path }).open(batch_size)?)
+        };
+        let mut paths = distinct_paths(given.files().copied())?.into_iter();
+        Ok(given.map(|_| paths.next().expect("there is a path for each file")))
     }
 }
 
 pub fn run(args: &Args) -> Result<()> {
-    for path in args.files().into_files().filter(|&path| path != "-") {
+    let files = args.files()?;
+    for path in files.files().filter(|&path| path != STANDARD_INPUT) {
         path.metadata().with_context(|| format!("cannot read {}; check the path", path.display()))?;
     }
     args.contact.with_client(async |client| {
         tokio::spawn(client.clone().keep_job_waiting());
         let (stream, runtime) = (client.stream(&args.stream).await?, Handle::current());
-        let reads = args.open(stream.source().declared.batch_size)?;
+        let reads = files.open(stream.source().declared.batch_size)?;
         let saved = |ordinal, batch: &Batch| Ok(writeln!(stdout(), "saved {ordinal} {}", batch.summary().reads)?);
         let digests = tokio::task::block_in_place(|| submit_all(&runtime, &stream, reads, saved))?;
         if !args.no_close {

@@ -28,6 +28,19 @@ pub(in crate::job) struct Reads {
     pub to_scan: Vec<NumberedBatch>,
     /// Batches of other members' shares that it holds too, each with the rank that scans it.
     pub to_assist: Vec<(NumberedBatch, usize)>,
+    /// Whether batches of pairs are among them, which are to be taken as single reads.
+    pub is_unpaired: bool,
+}
+
+impl Reads {
+    /// The same reads without their pairing. A client may submit pairs to any job, and an earlier job may have saved some.
+    pub fn unpaired(mut self) -> Self {
+        if self.summary.pairs > 0 {
+            (self.manifest, self.is_unpaired) = (hash_of(&(self.manifest, "unpaired")), true);
+            (self.summary.pairs, self.mate_pairs, self.mate_libraries) = (0, 0, Vec::new());
+        }
+        self
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -77,5 +90,5 @@ pub(super) fn number_batches(
     let to_scan = reconciled.to_scan.into_iter().map(numbered).collect();
     let to_assist = reconciled.to_assist.into_iter().map(|(id, scanner)| (numbered(id), scanner)).collect();
     let manifest = hash_of(&(&reconciled.totals.checksums, library_ids));
-    Ok(Reads { manifest, summary, batches, lanes, mate_libraries, mate_pairs, to_scan, to_assist })
+    Ok(Reads { manifest, summary, batches, lanes, mate_libraries, mate_pairs, to_scan, to_assist, is_unpaired: false })
 }

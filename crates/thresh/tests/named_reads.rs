@@ -1,0 +1,153 @@
+//! Exactly the reads that a command names are counted, or the command is refused.
+
+mod common;
+
+use std::fs::{self, File};
+use std::io::{Seek, SeekFrom, Write};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::process::{Output, Stdio};
+
+use common::{Sandbox, gzip, peer_addresses};
+
+const COMMANDS: [&str; 2] = ["assemble --nodes 2 -t 2 --force -o out", "reference -t 1 --force -o out"];
+const EXACT: &str = "--unitigs -k 21 --min-count 1";
+const MATES: &str = "reads/L1_R1.fq reads/L1_R2.fq";
+
+fn with_shares() -> Sandbox {
+    let sandbox = Sandbox::new();
+    sandbox.write_shares_of_reads(2);
+    sandbox
+}
+
+fn with_mates() -> Sandbox {
+    let sandbox = Sandbox::new();
+    sandbox.simulate("--profile wheat --genome-size 60k");
+    sandbox
+}
+
+/// Runs a command whose standard input is a pipe that brings these bytes.
+fn run_piped(sandbox: &Sandbox, args: &str, bytes: &[u8]) -> Output {
+    let (reader, mut writer) = std::io::pipe().unwrap();
+    writer.write_all(bytes).unwrap();
+    drop(writer);
+    sandbox.command(args).stdin(reader).output().unwrap()
+}
+
+#[track_caller]
+fn assert_refused(output: Output, saying: &str) {
+    let complaint = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        matches!(output.status.code(), Some(1 | 2)) && complaint.contains(saying),
+        "{}: {complaint}",
+        output.status
+    );
+}
+
+#[test]
+fn a_list_may_come_from_a_pipe_unless_that_brings_nothing() {
+    let sandbox = with_shares();
+    sandbox.run(&format!("reference {EXACT} -o expected 0.fq 1.fq"));
+    for command in COMMANDS {
+        let args = format!("{command} {EXACT} 0.fq --list /dev/stdin");
+        assert!(run_piped(&sandbox, &args, b"1.fq\n").status.success());
+        sandbox.assert_same("out", "expected", command);
+        assert_refused(run_piped(&sandbox, &args, b""), "names no files");
+    }
+}
+
+#[test]
+fn a_pipe_that_brings_nothing_is_refused_beside_other_reads() {
+    let sandbox = with_shares();
+    sandbox.run(&format!("reference {EXACT} -o expected 0.fq"));
+    for command in COMMANDS {
+        let args = format!("{command} {EXACT} 0.fq -");
+        assert_refused(run_piped(&sandbox, &args, b""), "/dev/stdin: holds no reads");
+        // An empty gzip stream shows that its writer has finished.
+        assert!(run_piped(&sandbox, &args, &gzip(b"")).status.success());
+        sandbox.assert_same("out", "expected", command);
+    }
+}
+
+#[test]
+fn standard_input_is_read_from_where_it_stands_whatever_it_is() {
+    let sandbox = with_shares();
+    sandbox.run(&format!("reference {EXACT} -o expected 1.fq"));
+    let [first, second] = ["0.fq", "1.fq"].map(|name| sandbox.read(name));
+    sandbox.write("both.fq", [first.as_str(), &second].concat());
+    for command in COMMANDS {
+        let mut file = File::open(sandbox.path("both.fq")).unwrap();
+        file.seek(SeekFrom::Start(first.len() as u64)).unwrap();
+        let (mut ours, socket) = UnixStream::pair().unwrap();
+        ours.write_all(second.as_bytes()).unwrap();
+        drop(ours);
+        for input in [Stdio::from(file), OwnedFd::from(socket).into()] {
+            assert!(sandbox.command(&format!("{command} {EXACT} -")).stdin(input).status().unwrap().success());
+            sandbox.assert_same("out", "expected", command);
+        }
+    }
+}
+
+#[test]
+fn an_empty_file_is_refused_beside_its_mates_or_if_it_should_be_compressed() {
+    let sandbox = with_mates();
+    ["a_R1.fq", "b_R2.fq", "c_R1.fq.gz", "c_R2.fq.gz"].iter().for_each(|name| sandbox.write(name, ""));
+    ["a_R2.fq", "b_R1.fq"].iter().for_each(|name| sandbox.write(name, sandbox.read("reads/L1_R2.fq")));
+    for command in COMMANDS {
+        for (lane, saying) in [
+            ("a_R1.fq a_R2.fq", "first file ends after 0 records"),
+            ("b_R1.fq b_R2.fq", "second file ends after 0 records"),
+            ("c_R1.fq.gz c_R2.fq.gz reads/L1_R1.fq", "c_R1.fq.gz: the gzip stream is cut off"),
+        ] {
+            assert_refused(sandbox.command(&format!("{command} {lane}")).output().unwrap(), saying);
+        }
+    }
+}
+
+#[test]
+fn submit_refuses_one_file_as_both_mates_and_an_empty_pipe_and_leaves_the_stream_open() {
+    let sandbox = with_mates();
+    fs::hard_link(sandbox.path("reads/L1_R1.fq"), sandbox.path("link.fq")).unwrap();
+    let mut job = sandbox.start("assemble --nodes 2 -t 2 --stream s -o out");
+    sandbox.wait_for("out/state/peers", &mut job);
+    let submit = |reads: &str| run_piped(&sandbox, &format!("submit -o out --stream s {reads}"), b"");
+    assert_refused(submit("-1 reads/L1_R1.fq -2 link.fq"), "is given twice");
+    assert_refused(submit("-1 - -2 -"), "is given twice");
+    assert_refused(submit("-"), "holds no reads");
+    assert!(submit("-1 reads/L1_R1.fq -2 reads/L1_R2.fq").status.success() && job.0.wait().unwrap().success());
+    sandbox.run(&format!("reference -t 2 -o expected {MATES}"));
+    sandbox.assert_same("out", "expected", "after the refusals");
+}
+
+#[test]
+fn single_takes_the_pairs_of_a_stream_as_single_reads() {
+    let sandbox = with_mates();
+    let command = "assemble --nodes 2 -t 2 --stream s --job-name sample --keep-state --force -o out";
+    let mut job = sandbox.start(&format!("{command} --single"));
+    sandbox.wait_for("out/state/peers", &mut job);
+    sandbox.run("submit -o out --stream s -1 reads/L1_R1.fq -2 reads/L1_R2.fq");
+    assert!(job.0.wait().unwrap().success());
+    sandbox.run(&format!("reference -t 2 --single -o single {MATES}"));
+    sandbox.assert_same("out", "single", "with --single");
+    assert_eq!(sandbox.json("out/run.json")["pairs"], 0);
+
+    // The saved reads are still pairs, and nothing that was made of them as single reads is taken for theirs.
+    sandbox.run(&format!("{command} --use-saved-pipes"));
+    sandbox.run(&format!("reference -t 2 -o paired {MATES}"));
+    sandbox.assert_same("out", "paired", "without --single");
+    assert_ne!(sandbox.read("single/contigs.fa"), sandbox.read("paired/contigs.fa"));
+}
+
+#[test]
+fn hosts_may_not_differ_in_single() {
+    let sandbox = with_shares();
+    thresh_transport::Secret::load_or_create(&sandbox.path("secret")).unwrap();
+    let peers = peer_addresses(2).join(",");
+    let common = format!("assemble --peers {peers} --secret-file secret --job-name sample -t 1 -k 21 --pause-limit 5");
+    let mut nodes = [(0, ""), (1, "--single")].map(|(rank, single)| {
+        sandbox.start_logged(&format!("{common} --rank {rank} {single} -o out{rank} {rank}.fq"), &format!("log{rank}"))
+    });
+    assert!(nodes.iter_mut().all(|node| !node.0.wait().unwrap().success()));
+    let errors = [0, 1].map(|rank| sandbox.read(&format!("log{rank}")).lines().last().unwrap().to_owned());
+    assert!(errors.iter().any(|error| error.contains("single")), "{errors:?}");
+}

@@ -1,0 +1,13 @@
+# Standard input was opened anew
+
+**How it showed.** A file that had been partly consumed was read from its start, a socket was refused, and a named pipe
+whose writer had finished hung (`inputs/standard-input-is-opened-again`).
+
+**Cause.** `-` was turned into `/dev/stdin`, which Linux opens afresh.
+
+**Fix.** One function opens files and pipes, and it duplicates descriptor 0 for that path.
+
+**Test.** `standard_input_is_read_from_where_it_stands_whatever_it_is`. Without the fix its contigs differed from the
+reference's.
+
+**Cost.** None.
