@@ -114,7 +114,7 @@ pub fn node_files(folder: &Path, contents: &[(&str, &[u8])]) -> NodeFiles {
 pub fn configure(folder: &Path) -> Config {
     let (path, batch_size) = (folder.join("reads.fa"), 4096);
     std::fs::write(&path, READS).unwrap();
-    let kind = SourceKind::File(FileFacts::of(&thresh_reads::Lane::Single(&path), batch_size, None).unwrap());
+    let kind = SourceKind::File(FileFacts::of(&thresh_reads::Lane::Single(&path), batch_size, thresh_reads::Stamp::of).unwrap());
     Config {
         spec: JobSpec {
             evaluation: None,
@@ -146,6 +146,7 @@ pub fn configure(folder: &Path) -> Config {
             kind,
             batch_size,
             identities: Vec::new(),
+            ignores_mates: false,
         }],
         input_warnings: Vec::new(),
         out: folder.into(),

@@ -1,8 +1,11 @@
 //! Finds a file that would be counted twice because different nodes have named it differently.
 //!
-//! | Two inputs with the same content | What happens |
+//! Files count as copies if they begin with the same reads. So one may be compressed otherwise, or have been added to.
+//!
+//! | Two copies | What happens |
 //! |---|---|
-//! | The same path, on any hosts | They are one source, and count once |
+//! | The same path, size and ends, on any hosts | They are one source, and count once. Ingest compares their middles |
+//! | The same path otherwise | Refused: nothing tells which of them is meant |
 //! | One host, the same device and inode | Refused: it is one file under two names |
 //! | One host, distinct files | They count twice, with a warning |
 //! | Different hosts, different paths | Refused: nothing tells one file mounted in two places from a copy |
@@ -15,15 +18,19 @@ use crate::source::{Declared, FileIdentity};
 pub(crate) fn check<'a>(sources: impl IntoIterator<Item = &'a Declared>) -> Result<Vec<String>, String> {
     let (mut seen, mut warnings) = (BTreeMap::<u64, Vec<(&str, &FileIdentity)>>::new(), Vec::new());
     for (name, file) in sources.into_iter().flat_map(|it| &it.identities).map(|file| (file.path.as_str(), file)) {
-        let alike = seen.entry(file.content).or_default();
+        let alike = seen.entry(file.start).or_default();
         for &(other_name, other) in alike.iter() {
             let both = format!("`{other_name}` and `{name}`");
             if other_name == name {
-                return Err(format!("`{name}` would count twice; give all nodes the same --batch-size and pairing"));
+                return Err(format!(
+                    "`{name}` would count twice, since nodes see copies of it that differ, or read it differently; give \
+                     all the same --batch-size, pairing and file, or name it on one host only"
+                ));
             } else if other.host != file.host {
                 return Err(format!(
-                    "{both}, named on different hosts, have the same content and would count twice; if they are one \
-                     file, name it on one host only or by the same path on both; to count both, name both on one host"
+                    "{both}, named on different hosts, begin with the same content and would count twice; if they \
+                     are one file, name it on one host only or by the same path on both; to count both, name both on \
+                     one host"
                 ));
             } else if other.device_and_inode == file.device_and_inode {
                 return Err(format!(

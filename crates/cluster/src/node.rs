@@ -84,6 +84,7 @@ impl Node {
             scheduler: platform.scheduler.clone(),
             pool: config.workload(0).pool(config.memory, &config.spill_dir),
             observer: platform.observer.clone(),
+            stamper: platform.stamper,
             submit_handler: watch::Sender::new(None),
             backlog: watch::Sender::new(None),
             query_index: Mutex::default(),

@@ -11,6 +11,7 @@ use futures_util::future::BoxFuture;
 use thresh_assembly::Room;
 use thresh_exchange::Scheduler;
 use thresh_files::NodeFiles;
+use thresh_reads::{Stamp, Stamper};
 use thresh_transport::{Endpoint, Stream};
 
 use crate::protocol::messages::Phase;
@@ -80,12 +81,14 @@ pub struct Platform {
     pub scheduler: Arc<dyn Scheduler>,
     /// Is told of the node's progress.
     pub observer: Arc<dyn Observer>,
+    /// Tells the versions of an input file apart.
+    pub stamper: Stamper,
 }
 
 impl Platform {
     /// Makes a platform without an observer.
     pub fn new(network: Arc<dyn Network>, disk: Arc<dyn Disk>, scheduler: Arc<dyn Scheduler>) -> Self {
-        Self { network, disk, scheduler, observer: Arc::new(()) }
+        Self { network, disk, scheduler, observer: Arc::new(()), stamper: Stamp::of }
     }
 }
 

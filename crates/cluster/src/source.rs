@@ -4,13 +4,13 @@
 //! numbered from 0. A batch is the unit that is saved on two nodes and later scanned for k-mers.
 
 use std::fmt;
+use std::io::ErrorKind;
 use std::ops::RangeInclusive;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::time::{Duration, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
-use thresh_reads::{Input, InputError, Lane};
+use thresh_reads::{Input, InputError, Lane, Stamp, Stamper, for_each_record};
 
 /// FASTQ text is typically this many times the size of its compressed file.
 const TYPICAL_COMPRESSION: u64 = 5;
@@ -43,6 +43,8 @@ pub(crate) struct BatchVersion {
     pub epoch: u64,
     /// Whether it was saved while absent nodes may have held another version. If so, it keeps no other version out.
     pub is_provisional: bool,
+    /// The [`FileFacts::stamp`] of the files from which it was read. It means nothing for a stream.
+    pub origin: Stamp,
 }
 
 /// The digest of each batch of a stream, in order. A client closes its stream with this list.
@@ -110,9 +112,8 @@ impl SourceChecksum {
 pub struct FileFacts {
     /// The total size in bytes.
     pub size: u64,
-    /// The time of modification, or the sum of the two. It is only ever compared for equality. If it has changed and
-    /// nothing else has, the files are read through to see whether their reads have.
-    pub modified: Duration,
+    /// The stamp of each file. If only these have changed, the files are read through to see whether their reads have.
+    pub stamps: [Stamp; 2],
     /// A digest of the size and of both ends of each file.
     pub fingerprint: u64,
     /// The number of batches, for an uncompressed file of single reads. Any node that sees such a file can make any of
@@ -130,16 +131,14 @@ pub fn likely_text_bytes(input: &Input) -> u64 {
 }
 
 impl FileFacts {
-    /// Looks at both ends of each file, unless the size and time of modification are still those of `earlier`.
-    pub fn of(files: &Lane<impl AsRef<Path>>, batch_size: u64, earlier: Option<FileFacts>) -> Result<Self, InputError> {
-        let seen = size_and_time(files);
-        if let Some(earlier) = earlier.filter(|earlier| seen == Some((earlier.size, earlier.modified))) {
-            return Ok(earlier);
-        }
+    /// Looks at both ends of each file.
+    pub fn of(files: &Lane<impl AsRef<Path>>, batch_size: u64, stamper: Stamper) -> Result<Self, InputError> {
+        // The stamps come first, so that a change at any later moment outdates them.
+        let stamps = stamps_of(files, stamper)?;
         let inputs = files.as_ref().try_map(Input::open)?;
         Ok(Self {
             size: inputs.files().map(Input::size).sum(),
-            modified: seen.unwrap_or_default().1,
+            stamps,
             fingerprint: hash_of(&inputs.files().map(Input::fingerprint).collect::<Vec<_>>()),
             batches: inputs.first().batches(batch_size).filter(|_| !inputs.has_pairs()),
             is_compressed: inputs.files().any(Input::is_compressed),
@@ -147,19 +146,24 @@ impl FileFacts {
         })
     }
 
-    /// Whether a file has been written to or replaced since these facts were taken. Removing it does not count,
+    /// The stamp of the source's files together.
+    pub fn stamp(&self) -> Stamp {
+        self.stamps[0].with(self.stamps[1])
+    }
+
+    /// Whether a file may have been written to or replaced since these facts were taken. Removing it does not count,
     /// because a reader that has it open still gets the same bytes.
-    pub(crate) fn are_outdated(&self, files: &Lane<impl AsRef<Path>>) -> bool {
-        size_and_time(files).is_some_and(|seen| seen != (self.size, self.modified))
+    pub(crate) fn are_outdated(&self, files: &Lane<&str>, stamper: Stamper) -> bool {
+        files.files().zip(self.stamps).any(|(path, then)| {
+            stamper(path.as_ref()).map_or_else(|error| error.kind() != ErrorKind::NotFound, |now| now != then)
+        })
     }
 }
 
-fn size_and_time(files: &Lane<impl AsRef<Path>>) -> Option<(u64, Duration)> {
-    files.files().try_fold((0, Duration::ZERO), |(size, times), path| {
-        let metadata = path.as_ref().metadata().ok()?;
-        let modified = metadata.modified().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-        Some((size + metadata.len(), times.saturating_add(modified.unwrap_or_default())))
-    })
+fn stamps_of(files: &Lane<impl AsRef<Path>>, stamper: Stamper) -> Result<[Stamp; 2], InputError> {
+    let stamp = |path: &Path| stamper(path).map_err(|error| InputError::unreadable(path, error));
+    let stamps = files.as_ref().try_map(|path| stamp(path.as_ref()))?;
+    Ok([*stamps.first(), stamps.second().copied().unwrap_or_default()])
 }
 
 /// Whether the reads of a source have mates, and where those are.
@@ -204,29 +208,40 @@ pub enum SourceKind {
     Stream,
 }
 
-/// A file of at most this many bytes is taken to hold no reads. Even an empty gzip file has a header.
-const LARGEST_EMPTY_FILE: u64 = 64;
+/// Files that begin with so many equal records are taken for copies. A single one may well be all N.
+const TELLING_RECORDS: usize = 4;
 
 /// What a file is, whatever its path, as seen by the node that named it first.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FileIdentity {
     pub(crate) path: String,
-    /// A digest of its size and of both its ends.
-    pub(crate) content: u64,
+    /// A digest of its first records, which its copies share however they are compressed or added to.
+    pub(crate) start: u64,
     /// A digest of the host's name.
     pub(crate) host: u64,
     pub(crate) device_and_inode: (u64, u64),
 }
 
 impl FileIdentity {
-    /// Leaves out files that are gone or empty, since counting those twice changes nothing.
-    pub fn of_all<'a>(paths: impl IntoIterator<Item = &'a str>, host: &str) -> Vec<Self> {
-        let identity = |path: &str| {
-            let metadata = std::fs::metadata(path).ok().filter(|it| it.len() > LARGEST_EMPTY_FILE)?;
-            let (content, device_and_inode) = (Input::open(path).ok()?.fingerprint(), (metadata.dev(), metadata.ino()));
-            Some(Self { path: path.to_owned(), content, host: hash_of(&host), device_and_inode })
-        };
-        paths.into_iter().filter_map(identity).collect()
+    /// Gives `None` for a file without reads, since counting that twice changes nothing.
+    pub fn of(path: &str, host: &str) -> Result<Option<Self>, InputError> {
+        let metadata = std::fs::metadata(path).map_err(|error| InputError::unreadable(path.as_ref(), error))?;
+        let mut records = Vec::new();
+        let read = for_each_record(path, |name, letters| {
+            records.push(hash_of(&(name, letters)));
+            if records.len() < TELLING_RECORDS { Ok(()) } else { Err(None::<InputError>) }
+        });
+        // Damage ends the job when the file is read.
+        if let Some(error) = read.err().flatten().filter(|error| !error.is_bad_content()) {
+            return Err(error);
+        }
+        let (path, device_and_inode) = (path.to_owned(), (metadata.dev(), metadata.ino()));
+        Ok((!records.is_empty()).then(|| Self {
+            path,
+            start: hash_of(&records),
+            host: hash_of(&host),
+            device_and_inode,
+        }))
     }
 }
 
@@ -243,6 +258,8 @@ pub struct Declared {
     pub batch_size: u64,
     /// Tells whether another input names one of its files too. It is empty for a stream.
     pub identities: Vec<FileIdentity>,
+    /// Whether the command pairs no reads at all, so that these may have mates although they are taken as single.
+    pub ignores_mates: bool,
 }
 
 impl Declared {
@@ -252,6 +269,21 @@ impl Declared {
             Pairing::Single => Lane::Single(&self.name),
             Pairing::Interleaved => Lane::Interleaved(&self.name),
             Pairing::WithFile(second) | Pairing::MatePairs(second) => Lane::Paired(&self.name, second),
+        }
+    }
+
+    /// Takes the facts of its files anew, unless they are as they were. A failure to look leaves the facts as they are,
+    /// since it does not show that the files have gone.
+    pub(crate) fn look_again(&mut self, stamper: Stamper) {
+        let files = self.files();
+        if matches!(self.kind, SourceKind::File(facts) if stamps_of(&files, stamper).is_ok_and(|it| it == facts.stamps))
+        {
+            return;
+        }
+        match FileFacts::of(&files, self.batch_size, stamper) {
+            Ok(facts) => self.kind = SourceKind::File(facts),
+            Err(error) if error.is_not_found() || error.is_bad_content() => self.kind = SourceKind::AbsentFile,
+            Err(_) => {}
         }
     }
 
@@ -265,8 +297,7 @@ impl Declared {
     /// Returns the id of the source, or `None` if its file is absent.
     ///
     /// The id includes the job's, so that no job uses batches that another has saved. It could not tell whether they
-    /// are still right: a change in the middle of a file is noticed only by the time of modification that the other job
-    /// recorded, and the content of a stream is not known in advance.
+    /// are still right, since the content of a stream is not known in advance.
     pub(crate) fn id(&self, job: u64) -> Option<SourceId> {
         match &self.kind {
             SourceKind::File(facts) => {
@@ -299,6 +330,10 @@ impl Source {
         self.is_stream() && self.closed.is_none()
     }
 
+    pub(crate) fn is_compressed(&self) -> bool {
+        self.facts().is_some_and(|facts| facts.is_compressed)
+    }
+
     pub(crate) fn facts(&self) -> Option<&FileFacts> {
         if let SourceKind::File(facts) = &self.declared.kind { Some(facts) } else { None }
     }
@@ -325,4 +360,21 @@ pub(crate) fn list_numbers(numbers: impl IntoIterator<Item = u64>) -> String {
     };
     let shown = runs.iter().take(MOST_RUNS).map(text).collect::<Vec<_>>().join(", ");
     if runs.len() > MOST_RUNS { format!("{shown}, ... ({} in all)", numbers.len()) } else { shown }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_that_cannot_be_read_is_not_taken_for_one_without_reads() {
+        let folder = tempfile::tempdir().unwrap();
+        let [empty, gone] = ["empty.fq", "gone.fq"].map(|name| folder.path().join(name).display().to_string());
+        std::fs::write(&empty, "").unwrap();
+        assert_eq!(FileIdentity::of(&empty, "host").unwrap(), None);
+        // A folder can be opened, and reading it then fails.
+        for path in [&gone, folder.path().to_str().unwrap()] {
+            assert!(FileIdentity::of(path, "host").is_err(), "{path}");
+        }
+    }
 }

@@ -90,7 +90,7 @@ pub fn save(
     let team = context.team;
     let read = |post: &Post, file: usize, path: &PathBuf| {
         let mut extent = Extent { assembly: files[file].assembly, ..Extent::default() };
-        let version = || path.metadata().and_then(|it| Ok((it.len(), it.modified()?))).ok();
+        let version = || thresh_reads::Stamp::of(path).ok();
         let before = version();
         let read = for_each_fasta_batch(path, batch_letters.clamp(1, MOST_LETTERS), |labels, batch| {
             let ordinal = extent.batches;

@@ -1,5 +1,6 @@
 //! What can be wrong with an input, where, and what the user can do about it.
 
+use std::path::Path;
 use std::{fmt, io};
 
 /// An input that cannot be turned into batches.
@@ -13,6 +14,16 @@ pub struct InputError {
 }
 
 impl InputError {
+    /// Says that the operating system has failed to deliver a file.
+    pub fn unreadable(file: &Path, error: io::Error) -> Self {
+        Self { file: file.display().to_string(), cause: error.into() }
+    }
+
+    /// Whether there is no such file. Any other failure says nothing about that.
+    pub fn is_not_found(&self) -> bool {
+        matches!(&self.cause, Cause::Unreadable(error) if error.kind() == io::ErrorKind::NotFound)
+    }
+
     /// Whether the input itself is at fault. If not, this machine failed to read it, and another might succeed.
     pub fn is_bad_content(&self) -> bool {
         !matches!(self.cause, Cause::Unreadable(_))

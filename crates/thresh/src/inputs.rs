@@ -1,10 +1,11 @@
 //! Turns the paths on the command line into the inputs that a node declares to its job.
 
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use thresh_cluster::{Declared, FileFacts, FileIdentity, Pairing, SourceKind};
-use thresh_reads::{Input, Lane, ReadFiles};
+use thresh_reads::{Input, Lane, ReadFiles, Stamp};
 
 use crate::args::{Assembly, Job};
 
@@ -30,25 +31,31 @@ pub fn declare(job: &Job, earlier: &[Declared], reader: &str, host: &str) -> Res
     declare_all(job, lanes, earlier, reader, host, job.cluster.peers.is_some())
 }
 
-/// Gives the inputs as they are now, including those that are gone.
-pub fn declare_as_found(job: &Job) -> Result<Vec<Declared>> {
-    declare_all(job, job.assembly.lanes()?, &[], "", "", true).map(|(inputs, _)| inputs)
+/// Gives the inputs of a node of `--peers` as they are now, including those that are gone.
+pub fn declare_as_found(job: &Job, node_id: usize) -> Result<Vec<Declared>> {
+    declare_all(job, job.assembly.lanes()?, &[], &format!(" of node {node_id}"), "", true).map(|(inputs, _)| inputs)
 }
 
 /// Groups the files into lanes. Pairing makes no difference to unitigs, so those can use batches of pairs that an
 /// earlier run has saved.
 fn lanes_of(job: &Job, earlier: &[Declared]) -> Result<Vec<ReadFiles>> {
     // Files that are only named like mates have been taken as single reads. Once they are gone, only the state knows that.
-    let was_single = |path: &PathBuf| {
-        !path.exists() && earlier.iter().any(|it| it.pairing == Pairing::Single && Path::new(&it.name) == path)
+    let saved_singly = |path: &PathBuf| {
+        earlier.iter().find(|it| it.pairing == Pairing::Single && Path::new(&it.name) == path && is_gone(path))
     };
     let mut lanes = Vec::new();
     for (index, lane) in job.assembly.lanes()?.into_iter().enumerate() {
-        if index >= job.assembly.given_mates() && lane.second().is_some() && lane.files().all(was_single) {
-            lanes.extend(lane.into_files().map(Lane::Single));
-        } else {
+        let saved: Vec<_> = lane.files().filter_map(saved_singly).collect();
+        if saved.len() < 2 {
             lanes.push(lane);
+            continue;
         }
+        ensure!(
+            index >= job.assembly.given_mates() && !saved.iter().any(|it| it.ignores_mates),
+            "{lane} are gone, and their reads were saved without pairing them; restore them and start afresh with \
+             --force, or do without the pairs by giving --single"
+        );
+        lanes.extend(lane.into_files().map(Lane::Single));
     }
     for saved in
         earlier.iter().filter(|it| job.assembly.options().is_ok_and(|it| it.unitigs) && it.kind != SourceKind::Stream)
@@ -71,8 +78,20 @@ fn declare_all(
     may_be_absent: bool,
 ) -> Result<(Vec<Declared>, Vec<Pipe>)> {
     let batch_size = job.cluster.batch_size;
-    let stream =
-        |name, pairing| Declared { name, pairing, kind: SourceKind::Stream, batch_size, identities: Vec::new() };
+    let declared = |name, pairing, kind| Declared {
+        name,
+        pairing,
+        kind,
+        batch_size,
+        identities: Vec::new(),
+        ignores_mates: job.assembly.pairs_nothing(),
+    };
+    let stream = |name, pairing| declared(name, pairing, SourceKind::Stream);
+    // A command that pairs nothing has a lane of pairs only because that is saved, and takes it as it was saved.
+    let is_library = |index, names: &Lane<String>| match job.assembly.pairs_nothing() {
+        true => earlier.iter().any(|it| it.name == *names.first() && it.pairing.has_mate_pairs()),
+        false => index < job.assembly.mate_libraries(),
+    };
     let kind_of =
         |name: &str| earlier.iter().find(|it| it.name == name && it.batch_size == batch_size).map(|it| &it.kind);
     let mut inputs: Vec<_> = job.cluster.stream.iter().map(|name| stream(name.clone(), Pairing::Single)).collect();
@@ -84,7 +103,7 @@ fn declare_all(
                 .with_context(|| format!("{} is not valid UTF-8; rename it", path.display()))
         })?;
         let (name, pairing) = match &names {
-            Lane::Paired(first, second) if index < job.assembly.mate_libraries() => {
+            Lane::Paired(first, second) if is_library(index, &names) => {
                 (first.clone(), Pairing::MatePairs(second.clone()))
             }
             _ => (names.first().clone(), Pairing::of(&names)),
@@ -95,6 +114,9 @@ fn declare_all(
             match path.metadata() {
                 Ok(metadata) if metadata.is_dir() => bail!("{} is a folder; name the files in it", path.display()),
                 Ok(metadata) => has_pipe |= !metadata.is_file() || is_descriptor(path),
+                Err(error) if error.kind() != ErrorKind::NotFound => {
+                    bail!("cannot read {}: {error}; check the path, and that this host can reach it", path.display())
+                }
                 Err(_) if kind_of(&pipe.stream) == Some(&SourceKind::Stream) => has_pipe = true,
                 Err(_) if kind_of(&name).is_some() || may_be_absent => has_absent = true,
                 Err(error) => bail!("cannot read {}: {error}; check the path", path.display()),
@@ -105,16 +127,15 @@ fn declare_all(
             pipes.push(pipe);
         } else if has_absent {
             // A lane is compared with its saved reads as a whole, so nothing would show that this half has changed.
-            if let Some(mate) = pipe.files.files().find(|path| path.exists()) {
+            if let Some(mate) = pipe.files.files().find(|path| !is_gone(path)) {
                 bail!("cannot find the mates of {}; restore them, or remove this file too", mate.display());
             }
-            inputs.push(Declared { name, pairing, kind: SourceKind::AbsentFile, batch_size, identities: Vec::new() });
+            inputs.push(declared(name, pairing, SourceKind::AbsentFile));
         } else {
-            let is_same_lane = earlier.iter().any(|it| it.name == name && it.pairing == pairing);
-            let known = if let Some(&SourceKind::File(facts)) = kind_of(&name) { Some(facts) } else { None };
-            let kind = SourceKind::File(FileFacts::of(&names, batch_size, known.filter(|_| is_same_lane))?);
-            let identities = FileIdentity::of_all(names.files().map(String::as_str), host);
-            inputs.push(Declared { name, pairing, kind, batch_size, identities });
+            let kind = SourceKind::File(FileFacts::of(&names, batch_size, Stamp::of)?);
+            let identities = names.files().filter_map(|path| FileIdentity::of(path, host).transpose());
+            let identities = identities.collect::<Result<_, _>>()?;
+            inputs.push(Declared { identities, ..declared(name, pairing, kind) });
         }
     }
     Ok((inputs, pipes))
@@ -134,7 +155,7 @@ pub fn warn_of_overlooked_mates(assembly: &Assembly, lanes: impl IntoIterator<It
 /// another host.
 pub fn check_assemblies(job: &Job) -> Result<()> {
     for path in &job.evaluated {
-        if !path.exists() && (job.cluster.peers.is_some() || thresh_files::parts::locate(path).is_some()) {
+        if is_gone(path) && (job.cluster.peers.is_some() || thresh_files::parts::locate(path).is_some()) {
             continue;
         }
         let metadata = path.metadata().with_context(|| format!("cannot read {}; check the path", path.display()))?;
@@ -151,7 +172,15 @@ pub fn check_assemblies(job: &Job) -> Result<()> {
 pub fn likely_letters(assembly: &Path) -> u64 {
     let parts = thresh_files::parts::locate(assembly).filter(|_| !assembly.exists()).map(|(_, parts)| parts);
     let files = parts.unwrap_or_else(|| vec![Some(assembly.to_owned())]).into_iter().flatten();
-    files.filter_map(|file| FileFacts::of(&Lane::Single(file), 1 << 20, None).ok()).map(|it| it.likely_text_bytes).sum()
+    files
+        .filter_map(|file| FileFacts::of(&Lane::Single(file), 1 << 20, Stamp::of).ok())
+        .map(|it| it.likely_text_bytes)
+        .sum()
+}
+
+/// Whether there is known to be no such file. One that cannot be looked at may well be there.
+pub fn is_gone(path: &Path) -> bool {
+    path.try_exists().is_ok_and(|exists| !exists)
 }
 
 /// Whether a path means something only to this process, even if it leads to a regular file.
@@ -165,14 +194,15 @@ pub fn ensure_any<T>(inputs: &[T]) -> Result<()> {
     Ok(())
 }
 
-/// Whether a job begun with `earlier` can go on with `inputs`. A file with a new time of modification would have to be
-/// read through to know, and counts as the same only if `ignores_times` is set.
-pub fn are_same(earlier: &[Declared], inputs: &[Declared], ignores_times: bool) -> bool {
-    // A file is still the same if another host sees it, or it has been restored under another inode.
+/// Whether a job begun with `earlier` can go on with `inputs`. A file with a new stamp would have to be read through to
+/// know. It counts as the same only if `ignores_stamps` is set, or if another is gone, so that no new job could read all.
+pub fn are_same(earlier: &[Declared], inputs: &[Declared], ignores_stamps: bool) -> bool {
+    let ignores_stamps = ignores_stamps || inputs.iter().any(|input| input.kind == SourceKind::AbsentFile);
+    // A file is still the same if another host sees it, or another kind of command names it.
     let is_same = |old: &Declared, new: &Declared| {
-        let mut new = Declared { identities: old.identities.clone(), ..new.clone() };
-        if let (SourceKind::File(then), SourceKind::File(now), true) = (&old.kind, &mut new.kind, ignores_times) {
-            now.modified = then.modified;
+        let mut new = Declared { identities: old.identities.clone(), ignores_mates: old.ignores_mates, ..new.clone() };
+        if let (SourceKind::File(then), SourceKind::File(now), true) = (&old.kind, &mut new.kind, ignores_stamps) {
+            now.stamps = then.stamps;
         }
         *old == new || old.name == new.name && new.kind == SourceKind::AbsentFile
     };

@@ -1,18 +1,17 @@
 //! Checks OUT before a job starts, and tells scripts afterwards whether it holds their command's result.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use serde_json::{Map, Value, json};
-use thresh_cluster::{Declared, FileFacts, SourceKind, VERSION};
+use serde_json::{Value, json};
+use thresh_cluster::{Provenance, ReadLane, VERSION, digest_of_names};
 use thresh_files::out::{
     self, AGP, ALTERNATES, CONTIGS, COPIES, ERRORS, GRAPH, MANIFEST, SCAFFOLDS, SEQUENCES, SPECTRUM, TABLE,
 };
-use thresh_reads::Lane;
 
-use crate::allocation::variable;
 use crate::args::{Assembly, Job};
-use crate::inputs;
+use crate::{inputs, machine};
 
 /// Makes sure that the results of `job` can and may be written. Gives the id of the assembly that `--force` gives up.
 ///
@@ -81,7 +80,7 @@ fn recover(folder: &Path) -> Result<()> {
 }
 
 /// Describes what a command asks for. It is kept in OUT with the results, and [`check_result`] compares it.
-pub fn request(job: &Job, inputs: &[Declared]) -> Result<Value> {
+pub fn request(job: &Job) -> Result<Value> {
     Ok(json!({
         "version": VERSION,
         "options": job.options()?,
@@ -89,48 +88,81 @@ pub fn request(job: &Job, inputs: &[Declared]) -> Result<Value> {
         "parts": job.cluster.parts,
         "inputs": job.assembly.describe_reads()?,
         "streams": job.cluster.stream,
-        "contents": contents(inputs),
         "job_name": job.cluster.job_name,
-        "slurm_job": variable::<u64>("SLURM_JOB_ID"),
     }))
-}
-
-/// Describes each file by itself, since the same command may or may not pair them, depending on what it has saved. What
-/// cannot be looked at is null.
-fn contents(inputs: &[Declared]) -> Map<String, Value> {
-    let mut contents = Map::new();
-    for input in inputs {
-        for path in input.files().into_files() {
-            let facts = match input.kind {
-                SourceKind::File(facts) => FileFacts::of(&Lane::Single(path), input.batch_size, Some(facts)).ok(),
-                SourceKind::AbsentFile | SourceKind::Stream => None,
-            };
-            contents.insert(path.to_owned(), json!(facts.map(|it| (it.size, it.modified, it.fingerprint))));
-        }
-    }
-    contents
 }
 
 /// `thresh check`: succeeds if OUT holds the whole, unchanged result of `thresh assemble` with these arguments.
 pub fn check_result(job: &Job) -> Result<()> {
     recover(&job.assembly.out)?;
-    let (found, place) = (out::verify(&job.assembly.out)?, job.assembly.out.display());
-    let wanted = request(job, &inputs::declare_as_found(job)?)?;
-    for key in ["version", "evaluated", "options", "parts", "inputs", "streams", "job_name"] {
+    let (found, wanted, place) = (out::verify(&job.assembly.out)?, request(job)?, job.assembly.out.display());
+    let ensure_same = |key: &str| {
         let (found, wanted) = (&found[key], &wanted[key]);
-        ensure!(found == wanted, "{place} is the result of another command: its `{key}` is {found}, not {wanted}");
+        ensure!(found == wanted, "{place} is the result of another command: {}", difference(key, found, wanted));
+        Ok(())
+    };
+    ["version", "evaluated", "options", "parts", "job_name"].into_iter().try_for_each(ensure_same)?;
+    let reads: Provenance = serde_json::from_value(found["reads"].clone())
+        .with_context(|| format!("{place} does not say which reads it was made of; assemble again"))?;
+    // The request is that of the node that has published. Any other node of `--peers` is known by what it has named.
+    let is_another_node = match job.cluster.rank.filter(|_| found["inputs"]["single"] == wanted["inputs"]["single"]) {
+        Some(node) => reads.names.get(&node) == Some(&digest_of_names(&inputs::declare_as_found(job, node)?)),
+        None => false,
+    };
+    if !is_another_node {
+        ["inputs", "streams"].into_iter().try_for_each(ensure_same)?;
     }
-    // A pipe, a stream or a file that is gone cannot be compared. The job's name then has to vouch for it.
-    let is_named = ["job_name", "slurm_job"].iter().any(|key| !wanted[key].is_null() && found[key] == wanted[key]);
-    for (path, now) in wanted["contents"].as_object().into_iter().flatten() {
-        match (&found["contents"][path], now) {
-            (Value::Null, _) | (_, Value::Null) if is_named => {}
-            (Value::Null, _) | (_, Value::Null) => bail!(
-                "cannot tell whether {place} is of these reads, since some came from a pipe or a stream, or are gone; \
-                 give both `assemble` and `check` a --job-name that no other job has"
-            ),
-            (then, now) => ensure!(then == now, "{path} has changed since {place} was assembled"),
+
+    // What cannot be compared, the job's name has to vouch for. A Slurm job cannot, since it may assemble many samples.
+    let unseen = compare_files(&reads.files, job)?.or(reads.streams.first().map(|name| format!("`{name}`")));
+    match (unseen, &job.cluster.job_name) {
+        (Some(unseen), None) => bail!(
+            "cannot tell whether {place} is of these reads, since {unseen} was a pipe or a stream, is gone, or is on \
+             another host; give both `assemble` and `check` a --job-name that no other job has"
+        ),
+        _ => Ok(()),
+    }
+}
+
+/// Fails if this host sees a file of the job, whichever node has named it, that no longer holds the same reads. Gives the
+/// name of one that it does not see, if there is any.
+fn compare_files(lanes: &[ReadLane], job: &Job) -> Result<Option<String>> {
+    // Different hosts may have had different reads at one path.
+    let (mut by_path, mut unseen) = (BTreeMap::<_, Vec<_>>::new(), None);
+    lanes.iter().for_each(|lane| by_path.entry(lane.paths.to_string()).or_default().push(lane));
+    for (name, lanes) in by_path {
+        let is_gone = lanes[0].paths.files().all(|path| inputs::is_gone(path.as_ref()));
+        if !is_gone {
+            let mut answers = lanes.iter().map(|lane| lane.is_unchanged(machine::cores()));
+            let is_unchanged = answers.find(|answer| !matches!(answer, Ok(false))).transpose()?.is_some();
+            let files = Vec::from_iter(lanes[0].paths.files().map(String::as_str)).join(" or ");
+            ensure!(is_unchanged, "{files} has changed since {} was assembled", job.assembly.out.display());
         }
+        unseen = unseen.or((is_gone || lanes.len() > 1).then_some(name));
     }
-    Ok(())
+    Ok(unseen)
+}
+
+/// Says in words how a term of two requests differs.
+fn difference(name: &str, found: &Value, wanted: &Value) -> String {
+    let text = |value: &Value| match value {
+        Value::Null => "not given".to_owned(),
+        Value::String(text) => format!("`{text}`"),
+        other => other.to_string(),
+    };
+    let lacking = |all: &[Value], others: &[Value]| all.iter().find(|it| !others.contains(it)).map(text);
+    let described = match (found, wanted) {
+        (Value::Object(found), Value::Object(_)) => {
+            // A file that is missing says more than the counts that differ with it.
+            let mut differing = found.iter().filter(|&(key, value)| *value != wanted[key]);
+            let first = differing.clone().find(|(_, value)| value.is_array()).or(differing.next());
+            first.map(|(key, value)| difference(key, value, &wanted[key]))
+        }
+        (Value::Array(found), Value::Array(wanted)) => lacking(wanted, found)
+            .map(|it| format!("its {name} did not include {it}"))
+            .or(lacking(found, wanted).map(|it| format!("its {name} also included {it}")))
+            .or(Some(format!("its {name} were in another order"))),
+        _ => None,
+    };
+    described.unwrap_or_else(|| format!("its `{name}` was {}, and this one's is {}", text(found), text(wanted)))
 }

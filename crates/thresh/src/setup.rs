@@ -47,7 +47,7 @@ pub fn configure(
         node: 0,
         incarnation: 0,
         location: Location { host: host(job), rack: cluster.rack.clone() },
-        request: output::request(job, &inputs)?,
+        request: output::request(job)?,
         inputs,
         input_warnings,
         unconfirmed_streams: if are_streams_confirmed { Vec::new() } else { cluster.stream.clone() },

@@ -51,7 +51,17 @@ impl EpochContext {
     pub(super) fn ingest(&self) -> Ingest<'_> {
         let Self { node, member, updates, reporter, replicator } = self;
         let NodeContext { config, store, submit_handler, observer, .. } = &**node;
-        Ingest { member, config, updates, store, replicator, submit_handler, reporter, observer: &**observer }
+        Ingest {
+            member,
+            config,
+            updates,
+            store,
+            replicator,
+            submit_handler,
+            reporter,
+            observer: &**observer,
+            stamper: node.stamper,
+        }
     }
 
     pub(super) fn saved_reads<'a>(&'a self, reads: &'a Reads) -> SavedReads<'a> {

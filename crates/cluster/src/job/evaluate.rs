@@ -5,12 +5,16 @@
 //! of that checkpoint, so a command that is started again reads the file again, and never judges an older version of it.
 
 use std::collections::BTreeSet;
+use std::fs::File;
+use std::io::{BufRead, BufReader, ErrorKind};
 use std::path::{Path, PathBuf};
 
+use serde::{Deserialize, Serialize};
 use thresh_assembly::{Checkpoint, Context, Role, Tables};
 use thresh_evaluate::FastaFile;
-use thresh_exchange::Result;
-use thresh_reads::Input;
+use thresh_exchange::{Interrupted, Result};
+use thresh_reads::{InputError, Stamp, Stamper};
+use xxhash_rust::xxh3::Xxh3;
 
 use super::context::Member;
 use super::ingest::Reads;
@@ -24,6 +28,16 @@ pub(super) struct Evaluator<'a> {
     pub member: &'a Member,
     pub reporter: &'a Reporter,
     pub spec: &'a EvaluationSpec,
+    pub stamper: Stamper,
+}
+
+/// Tells the versions of an assembly apart.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+enum Version {
+    /// It is one file. Copies with different stamps may yet be equal.
+    File(Stamp),
+    /// It is in parts, and their manifest has this checksum.
+    Parts(u32),
 }
 
 impl Evaluator<'_> {
@@ -86,14 +100,15 @@ impl Evaluator<'_> {
         let (team, mut files) = (&*self.member.team, Vec::new());
         let mut loads = vec![0; team.size()];
         for (assembly, path) in self.spec.assemblies.iter().enumerate() {
-            let own = find_files(path);
+            let own = self.find_files(path);
             let seen =
                 own.as_ref().map(|(version, paths)| (*version, Vec::from_iter(paths.iter().map(Option::is_some))));
             let seen: Vec<_> = (0..).zip(team.all_gather(seen)?).filter_map(|(rank, it)| Some((rank, it?))).collect();
-            let Some((first, (version, parts))) = seen.first() else {
+            let Some((first, (_, parts))) = seen.first() else {
                 return Ok(Err(format!("no node can read {}: bring back a host that has it", path.display())));
             };
-            if let Some((other, _)) = seen.iter().find(|(_, (other, _))| other != version) {
+            let versions: Vec<_> = seen.iter().map(|&(rank, (version, _))| (rank, version)).collect();
+            if let Some(other) = &self.find_other_copy(path, &versions)? {
                 let [first, other] = [first, other].map(|&rank: &usize| &self.member.locations[rank].host);
                 let complaint = format!("{} differs on {first} and on {other}; remove the wrong one", path.display());
                 return Err(self.reporter.fail(Outcome::Refused(complaint)));
@@ -110,14 +125,45 @@ impl Evaluator<'_> {
         }
         Ok(Ok(files))
     }
-}
 
-/// Gives a digest that tells versions of an assembly apart, and the path of each of its files that this host has.
-fn find_files(path: &Path) -> Option<(u64, Vec<Option<PathBuf>>)> {
-    match Input::open(path) {
-        Ok(input) => Some((input.fingerprint(), vec![Some(path.to_owned())])),
-        // Its reader will say what is wrong with it.
-        Err(error) if error.is_bad_content() => Some((0, vec![Some(path.to_owned())])),
-        Err(_) => thresh_files::parts::locate(path).map(|(crc32, paths)| (crc32.into(), paths)),
+    /// Gives the version of an assembly that this host can read, and the path of each of its files that it has.
+    fn find_files(&self, path: &Path) -> Option<(Version, Vec<Option<PathBuf>>)> {
+        match (self.stamper)(path) {
+            Ok(stamp) => File::open(path).ok().map(|_| (Version::File(stamp), vec![Some(path.to_owned())])),
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                thresh_files::parts::locate(path).map(|(crc32, paths)| (Version::Parts(crc32), paths))
+            }
+            // The file may well be there, and the parts beside it may be those of another assembly.
+            Err(_) => None,
+        }
+    }
+
+    /// Takes the version that each rank sees, and gives a rank whose assembly differs from that of the first. Files with
+    /// different stamps are read through, each by one member. The whole team must call this.
+    fn find_other_copy(&self, path: &Path, versions: &[(usize, Version)]) -> Result<Option<usize>> {
+        let (team, first) = (&self.member.team, versions[0].1);
+        let other = versions.iter().find(|(_, version)| *version != first).map(|&(rank, _)| rank);
+        if other.is_none() || versions.iter().any(|(_, version)| matches!(version, Version::Parts(_))) {
+            return Ok(other);
+        }
+        let own = versions.iter().find(|&&(rank, _)| rank == team.rank());
+        let is_reader = own.is_some_and(|own| versions.iter().find(|(_, version)| *version == own.1) == Some(own));
+        let digests = team.all_gather(is_reader.then(|| self.digest_of(path)).transpose()?)?;
+        Ok(digests.iter().position(|digest| digest.is_some() && *digest != digests[versions[0].0]))
+    }
+
+    fn digest_of(&self, path: &Path) -> Result<u64> {
+        let unreadable = |error| Interrupted::Local(InputError::unreadable(path, error).to_string());
+        let (mut file, mut digest) =
+            (BufReader::with_capacity(4 << 20, File::open(path).map_err(unreadable)?), Xxh3::new());
+        while let block @ [_, ..] = file.fill_buf().map_err(unreadable)? {
+            digest.update(block);
+            let bytes = block.len();
+            file.consume(bytes);
+            self.reporter.expect(1);
+            self.reporter.advance();
+            self.member.team.check()?;
+        }
+        Ok(digest.digest())
     }
 }

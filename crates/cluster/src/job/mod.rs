@@ -56,7 +56,7 @@ pub(crate) fn run(context: &EpochContext, cache: &mut Cache) -> Result<()> {
     let (saved_reads, checkpoints) = (context.saved_reads(&reads), DiskCheckpoints::open(member, &*node.disk)?);
     let untrimmed = context.for_stages(&saved_reads, &checkpoints, &phases);
     if let Some(spec) = &spec.evaluation {
-        let evaluator = Evaluator { member, reporter, spec };
+        let evaluator = Evaluator { member, reporter, spec, stamper: node.stamper };
         return finish(&publisher, || {
             evaluator.run(&publisher, &reads, &untrimmed, &cache.tables, &mut cache.assemblies)
         });

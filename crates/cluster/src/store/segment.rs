@@ -10,7 +10,7 @@ use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable};
 use bytes::Bytes;
-use thresh_reads::Batch;
+use thresh_reads::{Batch, Stamp};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::platform::File;
@@ -31,8 +31,8 @@ const PROVISIONAL: u64 = 4;
 #[repr(C)]
 struct Header {
     magic: [u8; 8],
-    /// The source, the ordinal, the epoch, the flags, and the length and digest of the body, each little-endian.
-    fields: [[u8; 8]; 6],
+    /// The source, the ordinal, the epoch, the flags, the origin, and the length and digest of the body, each little-endian.
+    fields: [[u8; 8]; 7],
     checksum: [u8; 8],
 }
 
@@ -62,18 +62,23 @@ pub(super) fn write_replica(
     is_first: bool,
     batch: &Batch,
 ) -> io::Result<u64> {
-    let BatchVersion { id, digest, epoch, is_provisional } = version;
+    let BatchVersion { id, digest, epoch, is_provisional, origin } = version;
     let flags = if is_first { FIRST_REPLICA } else { 0 } | if is_provisional { PROVISIONAL } else { 0 };
-    write(file, offset, [id.source, id.ordinal, epoch, flags, batch.bytes().len() as u64, digest], batch.bytes())
+    write(
+        file,
+        offset,
+        [id.source, id.ordinal, epoch, flags, origin.0, batch.bytes().len() as u64, digest],
+        batch.bytes(),
+    )
 }
 
 /// Writes a stream's list of digests at `offset`, and returns the offset of the next record.
 pub(super) fn write_digests(file: &dyn File, offset: u64, source: SourceId, digests: &BatchDigests) -> io::Result<u64> {
     let body = postcard::to_stdvec(digests).expect("plain data can be encoded");
-    write(file, offset, [source, 0, 0, DIGEST_LIST, body.len() as u64, xxh3_64(&body)], &body)
+    write(file, offset, [source, 0, 0, DIGEST_LIST, 0, body.len() as u64, xxh3_64(&body)], &body)
 }
 
-fn write(file: &dyn File, offset: u64, fields: [u64; 6], body: &[u8]) -> io::Result<u64> {
+fn write(file: &dyn File, offset: u64, fields: [u64; 7], body: &[u8]) -> io::Result<u64> {
     let mut header = Header { magic: MAGIC, fields: fields.map(u64::to_le_bytes), checksum: [0; 8] };
     header.checksum = header.expected_checksum();
     file.write_at(offset, bytemuck::bytes_of(&header))?;
@@ -101,13 +106,14 @@ fn read_with_length(file: &dyn File, offset: u64) -> io::Result<(Record, u64)> {
 }
 
 fn decode(header: &Header, body: Bytes) -> io::Result<Record> {
-    let [source, ordinal, epoch, flags, _, digest] = header.fields.map(u64::from_le_bytes);
+    let [source, ordinal, epoch, flags, origin, _, digest] = header.fields.map(u64::from_le_bytes);
     let record = if flags & DIGEST_LIST != 0 {
         let digests = postcard::from_bytes(&body).ok().filter(|_| xxh3_64(&body) == digest);
         digests.map(|digests| Record::Digests(source, digests))
     } else {
         let id = BatchId { source, ordinal };
-        let version = BatchVersion { id, digest, epoch, is_provisional: flags & PROVISIONAL != 0 };
+        let version =
+            BatchVersion { id, digest, epoch, is_provisional: flags & PROVISIONAL != 0, origin: Stamp(origin) };
         let batch = Batch::decode(body).ok().filter(|batch| batch.digest() == digest);
         batch.map(|batch| Record::Replica { version, is_first: flags & FIRST_REPLICA != 0, batch })
     };

@@ -81,7 +81,13 @@ impl SubmitHandler {
 
     /// Decides whether a batch with this digest may be saved under its name, and as which version.
     fn admit(&self, stream: &Source, id: BatchId, digest: u64) -> Result<BatchVersion, String> {
-        let new = BatchVersion { id, digest, epoch: self.replicator.epoch, is_provisional: false };
+        let new = BatchVersion {
+            id,
+            digest,
+            epoch: self.replicator.epoch,
+            is_provisional: false,
+            origin: Default::default(),
+        };
         if let Some(listed) = self.store.select_versions(stream) {
             return if listed.get(id.ordinal) == Some(digest) { Ok(new) } else { Err(other_reads(stream, id)) };
         }
@@ -170,8 +176,10 @@ mod tests {
     #[test]
     fn only_a_version_that_is_not_provisional_keeps_later_ones_out() {
         let id = BatchId { source: 7, ordinal: 0 };
-        let known = [(10, 1, true), (20, 2, false), (30, 3, true), (40, 4, false)]
-            .map(|(digest, epoch, is_provisional)| BatchVersion { id, digest, epoch, is_provisional });
+        let known =
+            [(10, 1, true), (20, 2, false), (30, 3, true), (40, 4, false)].map(|(digest, epoch, is_provisional)| {
+                BatchVersion { id, digest, epoch, is_provisional, origin: Default::default() }
+            });
         let ruled_out = [10, 20, 30, 40, 50].map(|digest| is_ruled_out(digest, &known));
         assert_eq!(ruled_out, [false, false, true, false, true]);
         assert!(!is_ruled_out(50, &known[..1]));

@@ -59,7 +59,8 @@ fn put(store: &Store, epoch: u64, read: &str) -> u64 {
     })
     .unwrap();
     let batch = batch.into_inner().unwrap();
-    let version = BatchVersion { id: ID, digest: batch.digest(), epoch, is_provisional: false };
+    let version =
+        BatchVersion { id: ID, digest: batch.digest(), epoch, is_provisional: false, origin: Default::default() };
     assert!(store.put(epoch, version, true, &batch).unwrap());
     batch.digest()
 }
@@ -106,5 +107,6 @@ fn stream_named(name: &str) -> Declared {
         batch_size: 1000,
         pairing: Pairing::Single,
         identities: Vec::new(),
+        ignores_mates: false,
     }
 }

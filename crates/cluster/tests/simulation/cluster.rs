@@ -133,6 +133,7 @@ impl Cluster {
     fn node(&self, config: Config, disk: Disk, window: Arc<Mutex<Window>>) -> impl Future<Output = ()> + use<> {
         let (port, mut incoming) = (config.node, self.network.lock().listen(config.node));
         let platform = Platform {
+            stamper: crate::workload::FIXED_STAMP,
             network: Arc::new(Dialler(self.network.clone(), port)),
             disk: Arc::new(disk),
             scheduler: Arc::new(Coroutines),

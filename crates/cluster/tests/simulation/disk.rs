@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use crate::entropy::{millis, one_in};
 use crate::process::stall;
 
-const HEADER_BYTES: usize = 64;
+const HEADER_BYTES: usize = 72;
 
 /// The content of each file.
 pub type Image = BTreeMap<String, Vec<u8>>;

@@ -2,7 +2,6 @@
 
 use std::fs::File;
 use std::io::Write;
-use std::time::SystemTime;
 
 use flate2::write::GzEncoder;
 use parking_lot::Mutex;
@@ -12,7 +11,7 @@ use thresh_reference::Reads;
 use thresh_rules::trim::JUNCTION_HALVES;
 
 use crate::entropy::{one_in, pick};
-use crate::workload::{Input, Workload, bases, reverse_complement};
+use crate::workload::{FIXED_STAMP, Input, Workload, bases, reverse_complement};
 
 type Pair = [Vec<u8>; 2];
 
@@ -111,7 +110,6 @@ fn draw_lane(number: usize, pairs: &[Pair], are_paired: bool, spec: &JobSpec) ->
         } else {
             file.write_all(&text).unwrap();
         }
-        file.set_modified(SystemTime::UNIX_EPOCH).unwrap();
         name
     };
     let files = match are_paired {
@@ -129,11 +127,11 @@ fn draw_lane(number: usize, pairs: &[Pair], are_paired: bool, spec: &JobSpec) ->
         files.for_each_batch(batch_size, 1, || (), keep).unwrap();
         SourceKind::Stream
     } else {
-        SourceKind::File(FileFacts::of(&files, batch_size, None).unwrap())
+        SourceKind::File(FileFacts::of(&files, batch_size, FIXED_STAMP).unwrap())
     };
     let (name, pairing) = (files.first().clone(), Pairing::of(&files));
     Input {
-        declared: Declared { name, pairing, kind, batch_size, identities: Vec::new() },
+        declared: Declared { name, pairing, kind, batch_size, identities: Vec::new(), ignores_mates: false },
         named_by: (spec.own_inputs && one_in(2)).then(|| fastrand::usize(..spec.peers.len())),
         batches: batches.into_inner(),
     }

@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::io::Write;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use flate2::write::GzEncoder;
 use parking_lot::Mutex;
 use thresh_cluster::{Config, Declared, FileFacts, JobSpec, Location, Pairing, SourceKind};
 use thresh_exchange::Routing;
-use thresh_reads::{Batch, InputError, Lane};
+use thresh_reads::{Batch, InputError, Lane, Stamp, Stamper};
 use thresh_reference::{Assembly, Evaluation, Reads};
 use thresh_rules::Options;
 
@@ -19,6 +19,8 @@ use crate::entropy::{one_in, pick};
 /// Longer than any series of faults, so a job that has it must ride them all out.
 pub const LONG_PAUSE_LIMIT: Duration = Duration::from_secs(150);
 const SHORT_PAUSE_LIMIT: Duration = Duration::from_secs(10);
+/// No file changes during a run. Their real stamps would differ each time that a seed is run.
+pub const FIXED_STAMP: Stamper = |path| path.metadata().map(|_| Stamp::default());
 
 pub struct Workload {
     pub spec: JobSpec,
@@ -188,11 +190,18 @@ impl Input {
             SourceKind::Stream
         } else {
             write_file(Path::new(&name), &text, one_in(3));
-            SourceKind::File(FileFacts::of(&Lane::Single(&name), batch_size, None).unwrap())
+            SourceKind::File(FileFacts::of(&Lane::Single(&name), batch_size, FIXED_STAMP).unwrap())
         };
         let named_by = (spec.own_inputs && one_in(2)).then(|| fastrand::usize(..spec.peers.len()));
         Self {
-            declared: Declared { name, pairing: Pairing::Single, kind, batch_size, identities: Vec::new() },
+            declared: Declared {
+                name,
+                pairing: Pairing::Single,
+                kind,
+                batch_size,
+                identities: Vec::new(),
+                ignores_mates: false,
+            },
             named_by,
             batches: batches.into_inner(),
         }
@@ -206,7 +215,6 @@ fn write_file(path: &Path, text: &[u8], is_compressed: bool) {
     } else {
         file.write_all(text).unwrap();
     }
-    file.set_modified(SystemTime::UNIX_EPOCH).unwrap();
 }
 
 pub fn assemble(reads: &[Vec<u8>], options: &Options) -> Assembly {

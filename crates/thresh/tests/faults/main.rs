@@ -11,7 +11,7 @@
 //! | Promise | Tests |
 //! |---|---|
 //! | 1. An acknowledged batch is synced on two nodes | [`saving`], [`disks`], [`rejoining`], [`forgeries`] |
-//! | 2. Each read counts once | [`clients`], [`messages`], [`slices`] |
+//! | 2. Each read counts once | [`clients`], [`messages`], [`slices`], [`changed_files`] |
 //! | 3. Lookups see every insert | [`lookups`] |
 //! | 4. The contigs are the reference's | [`crashes`], [`stalls`], [`partitions`], [`resuming`], [`launcher`], [`evaluation`] |
 //! | 5. Too great a loss is loud | [`losses`], [`publishing`] |
@@ -21,6 +21,7 @@
 mod harness;
 mod rig;
 
+mod changed_files;
 mod clients;
 mod crashes;
 mod disks;

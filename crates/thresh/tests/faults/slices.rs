@@ -6,14 +6,15 @@
 
 use std::fs::{self, File, Permissions};
 use std::io::Write;
-use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::ops::Range;
+use std::os::unix::fs::PermissionsExt;
 
 use flate2::Compression;
 use flate2::write::GzEncoder;
 use thresh_cluster::{Pause, Phase};
 
 use crate::harness::{Assembly, FILE, Job, SAMPLE, STREAM, Setup};
-use crate::rig::{Event, Spot};
+use crate::rig::{Damage, Event, Spot};
 
 /// About two thirds of the way through the files.
 const LATE: Spot = Spot::new(Phase::INGEST, 36);
@@ -43,16 +44,19 @@ fn a_node_dies_at_any_step_of_a_superstep() {
     }
 }
 
-/// The job could not finish if it read the part that is overwritten here.
+/// Has the nodes misread a part of a file, which is chosen from its size. Writing to the file would show in its stamp.
+fn damage(job: &Job, name: &str, part: impl Fn(u64) -> Range<u64>) {
+    let range = part(fs::metadata(job.path(name)).unwrap().len());
+    job.change(|script| script.damage.push(Damage { file: name.into(), range, byte: 0xff }));
+}
+
+/// The job could not finish if it read the part that is damaged here.
 #[test]
 fn slices_that_are_saved_are_not_read_again() {
     let mut job = start_on_gzip_files();
     job.run_until([2], LATE);
     for name in [FILE, STREAM] {
-        let (file, before) =
-            (File::options().write(true).open(job.path(name)).unwrap(), fs::metadata(job.path(name)).unwrap());
-        file.write_all_at(&vec![0xff; before.len() as usize / 8], before.len() / 8).unwrap();
-        file.set_modified(before.modified().unwrap()).unwrap();
+        damage(&job, name, |size| size / 8..size / 8 + size / 8);
     }
     job.destroy(2);
     job.survives_losing(&[2]);
@@ -69,10 +73,7 @@ fn a_file_that_is_damaged_after_some_of_it_was_saved_ends_the_job_at_once() {
     for eighths in [0, 7] {
         let mut job = start_on_gzip_files();
         let epoch = job.run_until([2], Spot::new(Phase::INGEST, 12));
-        let file = File::options().write(true).open(job.path(STREAM)).unwrap();
-        let before = file.metadata().unwrap();
-        file.write_all_at(&[0xff; 8000], before.len() * eighths / 8 + 10).unwrap();
-        file.set_modified(before.modified().unwrap()).unwrap();
+        damage(&job, STREAM, |size| size * eighths / 8 + 10..size * eighths / 8 + 8010);
         job.destroy(2);
         job.fails_saying(&[STREAM]);
         assert_eq!(last_epoch(&job), epoch + 1);
@@ -84,8 +85,12 @@ fn a_file_that_is_damaged_after_some_of_it_was_saved_ends_the_job_at_once() {
 fn a_file_that_no_node_can_read_any_more_pauses_the_job_without_epoch_after_epoch() {
     let mut job = start_on_gzip_files();
     let epoch = job.run_until([2], LATE);
-    fs::set_permissions(job.path(STREAM), Permissions::from_mode(0o000)).unwrap();
+    // A node that was still reading would see the change of the file's stamp, and end its epoch for that.
+    [0, 1, 3].into_iter().for_each(|node| job.hold(node, Spot::START.after_epoch(epoch)));
     job.destroy(2);
+    [0, 1, 3].into_iter().for_each(|node| _ = job.await_hold(node));
+    fs::set_permissions(job.path(STREAM), Permissions::from_mode(0o000)).unwrap();
+    job.release_all();
     job.await_pause(&format!("{STREAM}: cannot be read: Permission denied"));
     let is_late = |pause: &Pause| pause.seconds_left + 5 < job.setup.pause_limit;
     job.await_status("the pause has lasted", |status| status.pause.as_ref().is_some_and(is_late));

@@ -6,7 +6,7 @@ use thresh_exchange::{Result, Team};
 use thresh_report::Fault;
 use tokio::sync::watch;
 
-use crate::protocol::job_state::Outcome;
+use crate::protocol::job_state::{Arguments, Outcome};
 use crate::protocol::messages::JobUpdate;
 use crate::source::Source;
 
@@ -20,6 +20,10 @@ impl JobUpdates {
 
     pub fn sources(&self) -> Arc<Vec<Source>> {
         self.0.borrow().sources.clone().unwrap_or_default()
+    }
+
+    pub fn arguments(&self) -> Arc<Arguments> {
+        self.0.borrow().arguments.clone().unwrap_or_default()
     }
 
     pub fn faults(&self) -> Vec<Fault> {

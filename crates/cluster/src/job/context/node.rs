@@ -6,6 +6,7 @@ use std::sync::atomic::AtomicU64;
 use parking_lot::Mutex;
 use thresh_exchange::{Gauges, Scheduler};
 use thresh_pool::Pool;
+use thresh_reads::Stamper;
 use tokio::sync::watch;
 
 use super::backlog::Backlog;
@@ -33,6 +34,7 @@ pub(crate) struct NodeContext {
     pub scheduler: Arc<dyn Scheduler>,
     pub pool: Arc<Pool>,
     pub observer: Arc<dyn Observer>,
+    pub stamper: Stamper,
     /// Takes batches from clients, once the present team is ready for them.
     pub submit_handler: watch::Sender<Option<Arc<SubmitHandler>>>,
     /// The batches that this node is to read in the present pass, which others may ask to take over.

@@ -162,17 +162,17 @@ fn are_slices_faster(files: &[Readable], loads: &[Load], threads: usize) -> bool
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
+    use thresh_reads::Stamp;
 
     use super::*;
     use crate::source::{Declared, Pairing, SourceKind};
 
     /// Returns whether equal lanes of gzip files, which every node can see, are read in slices.
     fn are_sliced(lanes: u64, pairing: &Pairing, nodes: usize, threads: usize) -> bool {
-        let (size, modified) = (1 << 30, Duration::ZERO);
+        let size = 1 << 30;
         let facts = FileFacts {
             size,
-            modified,
+            stamps: Default::default(),
             fingerprint: 0,
             batches: None,
             is_compressed: true,
@@ -182,14 +182,21 @@ mod tests {
             let (name, pairing, kind) = (format!("{id}"), pairing.clone(), SourceKind::File(facts));
             Source {
                 id,
-                declared: Declared { name, pairing, kind, batch_size: 8 << 20, identities: Vec::new() },
+                declared: Declared {
+                    name,
+                    pairing,
+                    kind,
+                    batch_size: 8 << 20,
+                    identities: Vec::new(),
+                    ignores_mates: false,
+                },
                 closed: None,
             }
         };
         let sources: Vec<_> = (0..lanes).map(source).collect();
         let inventory = |source| {
             (0..nodes)
-                .map(|rank| BatchInventory::of(source, &[], false, rank, Some(modified)))
+                .map(|rank| BatchInventory::of(source, &[], false, rank, Some(Stamp::default())))
                 .reduce(BatchInventory::merge)
                 .unwrap()
         };

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use thresh_exchange::{Interrupted, Result};
-use thresh_reads::Batch;
+use thresh_reads::{Batch, Stamp};
 use tokio::sync::Semaphore;
 
 use crate::control::progress::Reporter;
@@ -55,9 +55,9 @@ impl<'a> BatchWriter<'a> {
     /// Writes the first replica here, and sends the second. Neither is synced yet.
     ///
     /// A supplier's own disk may be full or slow, so it only sends the batch. Its holder then makes the second replica.
-    pub fn save(&self, id: BatchId, batch: Batch) -> Result<()> {
+    pub fn save(&self, id: BatchId, origin: Stamp, batch: Batch) -> Result<()> {
         let epoch = self.member.view.epoch;
-        let version = BatchVersion { id, digest: batch.digest(), epoch, is_provisional: false };
+        let version = BatchVersion { id, digest: batch.digest(), epoch, is_provisional: false, origin };
         self.replicate(version, batch.clone(), Durability::Write)?;
         if self.member.view.only_supplies(self.member.node(), self.member.nodes.len()) {
             return Ok(());

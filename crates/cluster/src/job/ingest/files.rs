@@ -2,11 +2,11 @@
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
+use std::ops::{ControlFlow, Range};
 
 use thresh_assembly::TailCache;
 use thresh_exchange::{Interrupted, Result};
-use thresh_reads::{Batch, Input, InputError, Scratch};
+use thresh_reads::{Batch, Input, InputError, Scratch, Stamper};
 use thresh_slices::AccessPoints;
 
 use super::assign::ReadTask;
@@ -31,6 +31,7 @@ pub(super) struct FileReader<'a> {
     pub inventories: &'a [BatchInventory],
     /// This member's inputs, as it saw them when the inventories were taken.
     pub files: &'a [Declared],
+    pub stamper: Stamper,
     pub tails: &'a TailCache,
     pub read_failures: &'a ReadFailures,
     pub writer: BatchWriter<'a>,
@@ -114,12 +115,12 @@ impl FileReader<'_> {
             let stop = |error| self.interrupt(source, error, 0..u64::MAX);
             self.whole.read(&sources[source], threads, stop, |ordinal, batch| {
                 if !self.inventories[source].holds(ordinal) {
-                    return save(source, ordinal, batch);
+                    return save(source, ordinal, batch).map(ControlFlow::Continue);
                 }
                 // Reaching the first missing batch may take minutes. A member that showed no progress for so long
                 // would be taken for stuck, and dropped from the team.
                 self.reporter.advance();
-                Ok(())
+                Ok(ControlFlow::Continue(()))
             })
         })?;
         self.reporter.expect(batches.len());
@@ -139,7 +140,8 @@ impl FileReader<'_> {
     }
 
     fn save(&self, source: usize, ordinal: u64, batch: Batch) -> Result<()> {
-        self.writer.save(BatchId { source: self.sources[source].id, ordinal }, batch.clone())?;
+        let origin = self.inventories[source].stamp_to_read().expect("a file that is being read has readers");
+        self.writer.save(BatchId { source: self.sources[source].id, ordinal }, origin, batch.clone())?;
         self.observer.note_batch(batch.bytes().len());
         if self.config.spec.options.trim {
             self.tails.prepare(&batch, self.sources[source].declared.pairing.has_mate_pairs(), self.config.memory);
@@ -161,7 +163,7 @@ impl FileReader<'_> {
     fn ensure_unmodified(&self, source: usize) -> Result<()> {
         let source = &self.sources[source];
         match self.files.iter().find(|file| file.name == source.declared.name).map(|file| &file.kind) {
-            Some(SourceKind::File(facts)) if facts.are_outdated(&source.declared.files()) => {
+            Some(SourceKind::File(facts)) if facts.are_outdated(&source.declared.files(), self.stamper) => {
                 Err(Interrupted::Local(format!("{source} was modified while it was being read")))
             }
             _ => Ok(()),

@@ -1,11 +1,11 @@
 //! Records which batches of a source the team holds, and which members could read those that are missing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::time::Duration;
 
 use fixedbitset::FixedBitSet;
 use serde::{Deserialize, Serialize};
+use thresh_reads::Stamp;
 
 use crate::source::{Source, SourceChecksum, list_numbers};
 use crate::store::Replica;
@@ -24,50 +24,46 @@ pub(super) struct BatchInventory {
     /// Whether some member has the list of digests with which the stream was closed, and whether some member lacks it.
     has_digests: bool,
     lacks_digests: bool,
-    /// The ranks that can read the file.
-    readers: FixedBitSet,
+    /// The ranks that can read the file, by the stamp that they see. Hosts with copies of their own see different ones.
+    readers: BTreeMap<Stamp, FixedBitSet>,
     /// Why some member that sees the file cannot read it.
     pub read_error: Option<String>,
-    /// The file's times of modification that differ from the one that the job began with, each with the lowest rank
-    /// that sees it.
-    pub new_times: BTreeMap<Duration, usize>,
+    /// The stamps that the file had when the batches that are held were read.
+    origins: BTreeSet<Stamp>,
+    /// Whether the file is compressed, and no member has been reading it. The reading that saved its batches may then have
+    /// failed its checksum, or never have reached it.
+    pub is_abandoned: bool,
 }
 
 impl BatchInventory {
-    /// Makes the inventory of one rank. `seen_time` is the file's time of modification, if that rank can read the file.
-    pub fn of(
-        source: &Source,
-        replicas: &[Replica],
-        has_digests: bool,
-        rank: usize,
-        seen_time: Option<Duration>,
-    ) -> Self {
+    /// Makes the inventory of one rank. `stamp` is that of the file, if that rank can read the file.
+    pub fn of(source: &Source, replicas: &[Replica], has_digests: bool, rank: usize, stamp: Option<Stamp>) -> Self {
         let last_held = || replicas.iter().find(|held| held.is_last).map(|held| held.version.id.ordinal + 1);
-        let is_new = |modified: &Duration| source.facts().is_some_and(|facts| facts.modified != *modified);
         Self {
             held: replicas.iter().map(|held| held.version.id.ordinal as usize).collect(),
             batches: source.facts().and_then(|facts| facts.batches.or_else(last_held)),
             closed: source.closed,
             has_digests,
             lacks_digests: !has_digests,
-            readers: seen_time.map(|_| rank).into_iter().collect(),
+            readers: stamp.map(|stamp| (stamp, [rank].into_iter().collect())).into_iter().collect(),
             read_error: None,
-            new_times: seen_time.filter(is_new).map(|modified| (modified, rank)).into_iter().collect(),
+            origins: replicas.iter().map(|held| held.version.origin).collect(),
+            is_abandoned: false,
         }
     }
 
     /// Merges two inventories. `other` must come from higher ranks than `self`.
     pub fn merge(mut self, mut other: Self) -> Self {
         self.held.union_with(&other.held);
-        self.readers.union_with(&other.readers);
-        other.new_times.append(&mut self.new_times);
+        other.readers.iter().for_each(|(&stamp, ranks)| self.readers.entry(stamp).or_default().union_with(ranks));
+        self.origins.append(&mut other.origins);
         Self {
             batches: self.batches.or(other.batches),
             closed: self.closed.and(other.closed),
             has_digests: self.has_digests || other.has_digests,
             lacks_digests: self.lacks_digests || other.lacks_digests,
             read_error: self.read_error.or(other.read_error),
-            new_times: other.new_times,
+            is_abandoned: self.is_abandoned && other.is_abandoned,
             ..self
         }
     }
@@ -93,9 +89,34 @@ impl BatchInventory {
         self.batches.or(self.closed.map(|checksum| checksum.batches))
     }
 
-    /// Returns the ranks that can read the source's files, in ascending order.
+    /// Returns every stamp under which some member sees the file.
+    pub fn stamps(&self) -> impl Iterator<Item = Stamp> {
+        self.readers.keys().copied()
+    }
+
+    /// Chooses the one copy from which missing batches are read, since copies are not yet known to be equal.
+    pub fn stamp_to_read(&self) -> Option<Stamp> {
+        self.stamps().max_by_key(|stamp| (self.is_origin(*stamp), self.readers[stamp].count_ones(..)))
+    }
+
+    /// Returns the ranks that can read that copy, in ascending order.
     pub fn readers(&self) -> impl Iterator<Item = usize> {
-        self.readers.ones()
+        self.stamp_to_read().into_iter().flat_map(|stamp| self.readers[&stamp].ones())
+    }
+
+    /// Returns the copies that must be compared with the batches that are held, each with the ranks that can read it.
+    pub fn doubted(&self) -> impl Iterator<Item = (Stamp, Vec<usize>)> {
+        let (is_complete, to_read) = (self.is_complete(), self.stamp_to_read());
+        let is_doubted = move |&stamp: &Stamp| match is_complete {
+            true => !self.is_origin(stamp),
+            false => Some(stamp) == to_read && (!self.is_origin(stamp) || self.is_abandoned && !self.is_blank()),
+        };
+        self.stamps().filter(is_doubted).map(|stamp| (stamp, self.readers[&stamp].ones().collect()))
+    }
+
+    /// Whether all batches that are held were read from files with this stamp.
+    fn is_origin(&self, stamp: Stamp) -> bool {
+        self.origins.iter().all(|&origin| origin == stamp)
     }
 
     pub fn held_count(&self) -> u64 {
@@ -116,7 +137,7 @@ impl BatchInventory {
     /// Returns a message that says which batches the team lacks and cannot make, and what the user can do about it. A
     /// stream that is still open does not count as lacking any.
     pub fn shortfall(&self, source: &Source) -> Option<String> {
-        if self.is_complete() || !self.readers.is_clear() || source.is_stream() && self.closed.is_none() {
+        if self.is_complete() || !self.readers.is_empty() || source.is_stream() && self.closed.is_none() {
             return None;
         }
         let batches =

@@ -8,6 +8,7 @@
 
 mod assign;
 mod batch_writer;
+mod compare;
 mod files;
 mod inventory;
 mod numbering;
@@ -17,20 +18,21 @@ mod whole;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use thresh_assembly::TailCache;
 use thresh_exchange::{Result, Team};
+use thresh_reads::Stamper;
 use thresh_slices::AccessPoints;
 use tokio::sync::watch;
 
 use self::assign::{Assignment, Members};
 use self::batch_writer::BatchWriter;
+use self::compare::Unchanged;
 use self::files::FileReader;
 use self::inventory::BatchInventory;
 pub(super) use self::numbering::Reads;
-use self::numbering::number_batches;
+use self::numbering::{number_batches, provenance};
 use self::read_failures::ReadFailures;
 use self::reconcile::{Reconciled, reconcile_replicas};
 use self::whole::WholeReader;
@@ -38,23 +40,20 @@ use crate::config::Config;
 use crate::control::progress::Reporter;
 use crate::job::context::{JobUpdates, Member};
 use crate::platform::Observer;
-use crate::protocol::job_state::Outcome;
 use crate::protocol::messages::{JobUpdate, State};
-use crate::source::{Declared, FileFacts, Source, SourceId, SourceKind};
+use crate::source::{Declared, Source, SourceId, SourceKind};
 use crate::store::replicator::Replicator;
 use crate::store::submit::SubmitHandler;
 use crate::store::{Replica, Store};
 
 const MOST_SHORTFALLS_NAMED: usize = 8;
 
-/// Files that were touched during the job, read again, and found unchanged. Each comes with its new time of modification
-/// and the digest of the saved batches that it matched, so that a later epoch need not read it once more.
-type Unchanged = BTreeSet<(SourceId, Duration, u64)>;
-
 /// What a node remembers of the files from one epoch to the next, so that it need not read them again.
 #[derive(Default)]
 pub(super) struct FileCache {
     unchanged: Unchanged,
+    /// The sources that this node's teams have been reading without meeting any damage.
+    under_way: BTreeSet<SourceId>,
     access_points: AccessPoints,
     read_failures: ReadFailures,
 }
@@ -70,6 +69,7 @@ pub(super) struct Ingest<'a> {
     pub submit_handler: &'a watch::Sender<Option<Arc<SubmitHandler>>>,
     pub reporter: &'a Reporter,
     pub observer: &'a dyn Observer,
+    pub stamper: Stamper,
 }
 
 impl Ingest<'_> {
@@ -80,18 +80,19 @@ impl Ingest<'_> {
         let (threads, failed_places) = self.member.team.all_reduce(own, |a, b| (a.0.min(b.0), &a.1 | &b.1))?;
         cache.read_failures.extend(failed_places);
         let members = Members { count: self.member.team.size(), threads, suppliers: self.member.suppliers() };
-        let (team, store, job) = (&*self.member.team, &**self.store, self.updates.job());
+        let (team, store) = (&*self.member.team, &**self.store);
         let mut unsliceable = BTreeSet::new();
         loop {
             let sources = self.updates.sources();
-            let (replicas, inventories) = take_inventory(team, store, job, &sources, &mut files, &cache.read_failures)?;
+            let (replicas, inventories) = self.take_inventory(&sources, &mut files, cache)?;
             if share_digests(team, store, &sources, &inventories)? {
                 continue;
             }
             let is_complete = inventories.iter().all(BatchInventory::is_complete);
             let mut ambiguity = None;
+            let would_mix = inventories.iter().any(|it| !it.is_complete() && it.doubted().next().is_some());
             // Replicas are reconciled before anything is added to them, and again once nothing is missing.
-            if is_complete || !is_checked {
+            if is_complete || !is_checked || would_mix {
                 let mut reconciled = self.reconcile(&sources, &inventories, &replicas)?;
                 if !std::mem::replace(&mut is_accepting, true) {
                     self.accept_submissions(&mut reconciled);
@@ -101,19 +102,22 @@ impl Ingest<'_> {
                     self.reporter.set_state(State::Working);
                 }
                 self.batch_writer().restore(&reconciled.to_replicate, &sources)?;
-                if reconciled.totals.has_forgotten {
+                if reconciled.totals.has_forgotten || self.compare_files(&sources, &inventories, &reconciled, cache)? {
                     // The inventory counted replicas that have since been dropped.
                     continue;
                 }
-                self.check_touched_files(&sources, &inventories, &reconciled, &mut cache.unchanged)?;
                 is_checked = true;
                 if is_complete && ambiguity.is_none() {
-                    return number_batches(team, &sources, &replicas, reconciled).inspect(|_| self.start_sync());
+                    let provenance = provenance(&sources, &inventories, &reconciled, self.updates);
+                    return number_batches(team, &sources, &replicas, reconciled, provenance)
+                        .inspect(|_| self.start_sync());
                 }
             }
             let assignment = Assignment::new(&sources, &inventories, &unsliceable, &members);
             if !assignment.is_empty() {
                 self.reporter.set_state(State::Working);
+                let readable = sources.iter().zip(&inventories).filter(|(_, it)| it.stamp_to_read().is_some());
+                cache.under_way.extend(readable.map(|(source, _)| source.id));
                 let reader = FileReader {
                     member: self.member,
                     config: self.config,
@@ -123,11 +127,15 @@ impl Ingest<'_> {
                     sources: &sources,
                     inventories: &inventories,
                     files: &files,
+                    stamper: self.stamper,
                     tails,
                     read_failures: &cache.read_failures,
                     writer: self.batch_writer(),
                 };
-                unsliceable.extend(reader.read_together(&assignment.sliced, &mut cache.access_points)?);
+                for source in reader.read_together(&assignment.sliced, &mut cache.access_points)? {
+                    cache.under_way.remove(&source);
+                    unsliceable.insert(source);
+                }
                 reader.read_alone(&assignment.tasks[self.member.team.rank()])?;
                 reader.finish()?;
             } else {
@@ -165,32 +173,36 @@ impl Ingest<'_> {
         })));
     }
 
-    /// Fails the job if a file whose time of modification is new no longer gives the batches that were saved from it. This
-    /// comes before any more of the file is read, or the saved batches would be a mix of two versions.
-    fn check_touched_files(
+    /// Looks at this node's `files` again. Returns the replicas that it holds, and the team's inventory of each source.
+    fn take_inventory(
         &self,
         sources: &[Source],
-        inventories: &[BatchInventory],
-        reconciled: &Reconciled,
-        unchanged: &mut Unchanged,
-    ) -> Result<()> {
-        for (source, inventory) in sources.iter().zip(inventories) {
-            let held = reconciled.totals.checksums.get(&source.id).copied().unwrap_or_default();
-            let seen_here_first = inventory.new_times.iter().filter(|&(_, &rank)| rank == self.member.team.rank());
-            for (&modified, _) in seen_here_first.filter(|_| !inventory.is_blank()) {
-                let finding = (source.id, modified, held.digest);
-                if !unchanged.contains(&finding) && self.whole_reader().checksum_of(source, inventory)? != held {
-                    // For a file that merely looks touched, --force does not give up streamed reads.
-                    let means =
-                        if sources.iter().any(Source::is_stream) { "by removing the state" } else { "with --force" };
-                    let complaint =
-                        format!("{source} has changed since this job began; restore it, or start afresh {means}");
-                    return Err(self.reporter.fail(Outcome::Refused(complaint)));
-                }
-                unchanged.insert(finding);
+        files: &mut [Declared],
+        cache: &FileCache,
+    ) -> Result<(Vec<Replica>, Vec<BatchInventory>)> {
+        let (team, store, job, mut seen) = (&self.member.team, self.store, self.updates.job(), BTreeMap::new());
+        for file in files.iter_mut().filter(|file| file.kind != SourceKind::Stream) {
+            file.look_again(self.stamper);
+            if let SourceKind::File(facts) = file.kind {
+                seen.extend(file.id(job).map(|id| (id, facts.stamp())));
             }
         }
-        if inventories.iter().any(|inventory| !inventory.new_times.is_empty()) { self.member.barrier() } else { Ok(()) }
+        store.retry_unreadable();
+        let (mut replicas, mut own) = (Vec::new(), Vec::new());
+        for source in sources {
+            let has_digests = store.select_versions(source).is_some();
+            let held = store.replicas(source.id);
+            let stamp = seen.get(&source.id).copied();
+            let read_error = stamp.and_then(|_| cache.read_failures.try_again(&source.declared.files()).err());
+            let stamp = stamp.filter(|_| read_error.is_none());
+            let mut inventory = BatchInventory::of(source, &held, has_digests, team.rank(), stamp);
+            inventory.read_error = read_error.map(|error| error.to_string());
+            inventory.is_abandoned = source.is_compressed() && !cache.under_way.contains(&source.id);
+            own.push(inventory);
+            replicas.extend(held);
+        }
+        let all = team.all_reduce(own, |a, b| a.into_iter().zip(b).map(|(a, b)| a.merge(b)).collect())?;
+        Ok((replicas, all))
     }
 
     /// With nothing left to read, either pauses for what is lost or waits for clients to close their streams.
@@ -226,39 +238,6 @@ impl Ingest<'_> {
     fn whole_reader(&self) -> WholeReader<'_> {
         WholeReader { team: &self.member.team, reporter: self.reporter, updates: self.updates }
     }
-}
-
-/// Looks at this node's `files` again. Returns the replicas that it holds, and the team's inventory of each source.
-fn take_inventory(
-    team: &Team,
-    store: &Store,
-    job: u64,
-    sources: &[Source],
-    files: &mut [Declared],
-    read_failures: &ReadFailures,
-) -> Result<(Vec<Replica>, Vec<BatchInventory>)> {
-    let mut seen = BTreeMap::new();
-    for file in files.iter_mut().filter(|file| file.kind != SourceKind::Stream) {
-        let earlier = if let SourceKind::File(facts) = file.kind { Some(facts) } else { None };
-        let facts = FileFacts::of(&file.files(), file.batch_size, earlier).ok();
-        file.kind = facts.map_or(SourceKind::AbsentFile, SourceKind::File);
-        seen.extend(file.id(job).zip(facts.map(|facts| facts.modified)));
-    }
-    store.retry_unreadable();
-    let (mut replicas, mut own) = (Vec::new(), Vec::new());
-    for source in sources {
-        let has_digests = store.select_versions(source).is_some();
-        let held = store.replicas(source.id);
-        let seen_time = seen.get(&source.id).copied();
-        let read_error = seen_time.and_then(|_| read_failures.try_again(&source.declared.files()).err());
-        let seen_time = seen_time.filter(|_| read_error.is_none());
-        let mut inventory = BatchInventory::of(source, &held, has_digests, team.rank(), seen_time);
-        inventory.read_error = read_error.map(|error| error.to_string());
-        own.push(inventory);
-        replicas.extend(held);
-    }
-    let all = team.all_reduce(own, |a, b| a.into_iter().zip(b).map(|(a, b)| a.merge(b)).collect())?;
-    Ok((replicas, all))
 }
 
 /// Passes the list with which a stream was closed to the members that were not there to get it from the client.

@@ -6,7 +6,10 @@ use thresh_assembly::{Lane, MateLibrary};
 use thresh_exchange::{Result, Team};
 use thresh_reads::Summary;
 
+use super::inventory::BatchInventory;
 use super::reconcile::Reconciled;
+use crate::job::context::JobUpdates;
+use crate::provenance::{Provenance, ReadLane, digest_of_names};
 use crate::source::{BatchId, Source, hash_of};
 use crate::store::Replica;
 
@@ -28,6 +31,8 @@ pub(in crate::job) struct Reads {
     pub to_scan: Vec<NumberedBatch>,
     /// Batches of other members' shares that it holds too, each with the rank that scans it.
     pub to_assist: Vec<(NumberedBatch, usize)>,
+    /// What is recorded of them with the results.
+    pub provenance: Provenance,
     /// Whether batches of pairs are among them, which are to be taken as single reads.
     pub is_unpaired: bool,
 }
@@ -56,6 +61,7 @@ pub(super) fn number_batches(
     sources: &[Source],
     replicas: &[Replica],
     reconciled: Reconciled,
+    provenance: Provenance,
 ) -> Result<Reads> {
     let libraries = || sources.iter().filter(|source| source.declared.pairing.has_mate_pairs());
     let (library_ids, mut summary, mut mate_pairs) =
@@ -90,5 +96,41 @@ pub(super) fn number_batches(
     let to_scan = reconciled.to_scan.into_iter().map(numbered).collect();
     let to_assist = reconciled.to_assist.into_iter().map(|(id, scanner)| (numbered(id), scanner)).collect();
     let manifest = hash_of(&(&reconciled.totals.checksums, library_ids));
-    Ok(Reads { manifest, summary, batches, lanes, mate_libraries, mate_pairs, to_scan, to_assist, is_unpaired: false })
+    Ok(Reads {
+        manifest,
+        summary,
+        batches,
+        lanes,
+        mate_libraries,
+        mate_pairs,
+        to_scan,
+        to_assist,
+        provenance,
+        is_unpaired: false,
+    })
+}
+
+/// Describes the complete input, every copy of which has been compared with its batches.
+pub(super) fn provenance(
+    sources: &[Source],
+    inventories: &[BatchInventory],
+    reconciled: &Reconciled,
+    updates: &JobUpdates,
+) -> Provenance {
+    let lane = |(source, inventory): (&Source, &BatchInventory)| {
+        Some(ReadLane {
+            paths: source.declared.files().map(str::to_owned),
+            batch_size: source.declared.batch_size,
+            fingerprint: source.facts()?.fingerprint,
+            checksum: reconciled.totals.checksums.get(&source.id).copied().unwrap_or_default(),
+            stamps: inventory.stamps().collect(),
+        })
+    };
+    let declared: BTreeMap<_, _> = sources.iter().map(|source| (source.id, &source.declared)).collect();
+    let digest = |ids: &Vec<_>| digest_of_names(ids.iter().filter_map(|id| declared.get(id).copied()));
+    Provenance {
+        files: sources.iter().zip(inventories).filter_map(lane).collect(),
+        streams: sources.iter().filter(|it| it.is_stream()).map(|it| it.declared.name.clone()).collect(),
+        names: updates.arguments().inputs.iter().map(|(&node, ids)| (node, digest(ids))).collect(),
+    }
 }

@@ -213,8 +213,13 @@ mod tests {
     fn orders(is_stream: bool, replicas: &[(usize, u64, u64, u64)]) -> Vec<(usize, Order, u64)> {
         let locations = ["a", "a", "b"].map(|host| Location { host: host.to_owned(), rack: None });
         let holder = |&(rank, ordinal, digest, epoch)| {
-            let version =
-                BatchVersion { id: BatchId { source: SOURCE, ordinal }, digest, epoch, is_provisional: false };
+            let version = BatchVersion {
+                id: BatchId { source: SOURCE, ordinal },
+                digest,
+                epoch,
+                is_provisional: false,
+                origin: Default::default(),
+            };
             Holder { rank, version, is_first: rank == 0, is_last: false }
         };
         let streams = is_stream.then_some(SOURCE).into_iter().collect();

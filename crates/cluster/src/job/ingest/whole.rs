@@ -1,5 +1,7 @@
 //! Reads a source from its start to its end on one member, and shows progress meanwhile.
 
+use std::ops::ControlFlow;
+
 use parking_lot::Mutex;
 use thresh_exchange::{Interrupted, Result, Team};
 use thresh_reads::{Batch, Input, InputError};
@@ -20,35 +22,42 @@ pub(super) struct WholeReader<'a> {
 }
 
 impl WholeReader<'_> {
-    /// Reads a source from its start, and calls `take` with every batch, or `stop` with what is wrong.
+    /// Reads a source from its start, and calls `take` with every batch until that has enough, or `stop` with what is wrong.
     pub fn read(
         &self,
         source: &Source,
         threads: usize,
         stop: impl FnOnce(InputError) -> Interrupted,
-        take: impl Fn(u64, Batch) -> Result<()> + Sync,
+        take: impl Fn(u64, Batch) -> Result<ControlFlow<()>> + Sync,
     ) -> Result<()> {
         self.reporter.expect(estimate_batches(source) as usize);
-        let take = |ordinal, batch| self.team.check().and_then(|()| take(ordinal, batch)).map_err(ReadError::Team);
+        let take = |ordinal, batch| match self.team.check().and_then(|()| take(ordinal, batch)) {
+            Ok(ControlFlow::Continue(())) => Ok(()),
+            Ok(ControlFlow::Break(())) => Err(ReadError::Enough),
+            Err(cause) => Err(ReadError::Team(cause)),
+        };
         let on_rereading = || self.note_progress();
         let read = source.declared.files().for_each_batch(source.declared.batch_size, threads, on_rereading, take);
-        read.map(drop).map_err(|error| match error {
-            ReadError::Input(error) => stop(error),
-            ReadError::Team(cause) => cause,
-        })
+        match read {
+            Ok(_) | Err(ReadError::Enough) => Ok(()),
+            Err(ReadError::Input(error)) => Err(stop(error)),
+            Err(ReadError::Team(cause)) => Err(cause),
+        }
     }
 
     /// Reads a source's files as they are now, and returns the checksum of those batches that the team holds. If the team
     /// holds all, any further batches are included, so that a file that has grown gets another checksum.
     pub fn checksum_of(&self, source: &Source, inventory: &BatchInventory) -> Result<SourceChecksum> {
-        let checksum = Mutex::new(SourceChecksum::default());
+        let (checksum, is_complete) = (Mutex::new(SourceChecksum::default()), inventory.is_complete());
         let stop = |error| self.end_job_or_epoch(error);
         self.read(source, self.team.threads(), stop, |ordinal, batch| {
-            if inventory.holds(ordinal) || inventory.is_complete() {
-                checksum.lock().add(ordinal, batch.digest());
-            }
             self.reporter.advance();
-            Ok(())
+            let mut checksum = checksum.lock();
+            if inventory.holds(ordinal) || is_complete {
+                checksum.add(ordinal, batch.digest());
+            }
+            let has_enough = !is_complete && checksum.batches == inventory.held_count();
+            Ok(if has_enough { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
         })?;
         Ok(checksum.into_inner())
     }
@@ -89,4 +98,6 @@ enum ReadError {
     Input(#[from] InputError),
     #[error(transparent)]
     Team(Interrupted),
+    #[error("no more batches are needed")]
+    Enough,
 }

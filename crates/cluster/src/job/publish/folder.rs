@@ -13,15 +13,26 @@ use crate::control::progress::Reporter;
 use crate::job::context::{JobUpdates, Member};
 use crate::out;
 use crate::protocol::job_state::Outcome;
+use crate::provenance::Provenance;
 
 /// What is published beside the large results, and what the log says then.
-pub(super) struct SmallFiles {
+pub(super) struct SmallFiles<'a> {
     /// The names and texts of the files that every member has made.
     pub tables: Vec<(&'static str, String)>,
     /// Those of the reports, which only rank 0 has.
     pub reports: Vec<(&'static str, String)>,
     pub summary: Vec<String>,
     pub warnings: Vec<String>,
+    pub provenance: &'a Provenance,
+}
+
+impl SmallFiles<'_> {
+    /// What the receipt says was asked for: the command, and the reads of all nodes.
+    fn request(&self, config: &Config) -> serde_json::Value {
+        let mut request = config.request.clone();
+        request["reads"] = serde_json::json!(self.provenance);
+        request
+    }
 }
 
 /// The output folder, as one member of the team writes in it.
@@ -74,7 +85,7 @@ impl OutFolder<'_> {
                 drafts.begin_serving()?;
             }
             let parts_here = parts_of(&|holder| folders.publisher_of(holder) == rank);
-            drafts.publish(&files, &parts_here, config.request.clone(), config.forfeited)
+            drafts.publish(&files, &parts_here, small.request(config), config.forfeited)
         };
 
         step(publishes, &|| drafts.ensure_publishable(&files, config.forfeited))?;

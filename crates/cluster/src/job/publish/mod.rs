@@ -77,6 +77,7 @@ impl Publisher<'_> {
             reports: if team.rank() == 0 { render() } else { Vec::new() },
             summary: run.summary(),
             warnings: run.warnings,
+            provenance: &reads.provenance,
         };
         self.put_in_place((&drafts, &folders), &manifest, &small)
     }
@@ -102,6 +103,7 @@ impl Publisher<'_> {
             reports: if team.rank() == 0 { render() } else { Vec::new() },
             summary: evaluation.summary(),
             warnings: evaluation.warnings,
+            provenance: &reads.provenance,
         };
         self.put_in_place((&drafts, &folders), &manifest, &small)
     }

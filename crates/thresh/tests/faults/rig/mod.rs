@@ -5,6 +5,8 @@
 //! the moment that it is made. What the rig then does to a node, it appends to a log of [`Event`]s.
 
 mod disk;
+#[cfg(target_os = "linux")]
+mod input;
 mod network;
 #[cfg(target_os = "linux")]
 mod out;
@@ -16,7 +18,7 @@ use std::process::Command;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-pub use script::{Board, DiskFault, Event, LinkFault, OutEvent, Script, Spot};
+pub use script::{Board, Damage, DiskFault, Event, LinkFault, OutEvent, Script, Spot};
 use serde::{Deserialize, Serialize};
 use thresh_cluster::Platform;
 
@@ -79,5 +81,6 @@ fn hook(sound: Platform) -> Platform {
         disk: Arc::new(disk::Unreliable::new(sound.disk)),
         scheduler: stepper.clone(),
         observer: stepper,
+        stamper: sound.stamper,
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::Write;
+use std::ops::Range;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
@@ -91,6 +92,14 @@ pub enum LinkFault {
     Thin,
 }
 
+/// A part of an input that all nodes misread as one byte over and over.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Damage {
+    pub file: String,
+    pub range: Range<u64>,
+    pub byte: u8,
+}
+
 /// All faults that are in force at one time.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Script {
@@ -106,6 +115,7 @@ pub struct Script {
     pub is_garbling: bool,
     /// Wherever a frame contains the first bytes of a pair, they are replaced by the second.
     pub swaps: Vec<(Vec<u8>, Vec<u8>)>,
+    pub damage: Vec<Damage>,
     pub disks: BTreeMap<usize, DiskFault>,
     pub links: BTreeMap<usize, LinkFault>,
 }

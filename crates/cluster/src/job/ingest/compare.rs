@@ -1,0 +1,88 @@
+//! Compares files with the batches that have been saved of them, wherever they are not known to agree.
+//!
+//! Each saved batch of a file notes the stamp that the file had. A file with the stamp of all its batches needs no
+//! reading. With any other, it may have been touched, copied, edited or replaced, and one member that sees it reads it
+//! through. That happens before any more is read from it, so that two versions are never mixed. Once a source is complete,
+//! it also happens to every other copy that a member sees.
+//!
+//! The batches of a compressed file are sound only once its checksum has been passed, which the last batch shows. A run
+//! that finds such a file unfinished therefore compares it whatever its stamp. If it differs, the batches are taken to be
+//! of a damaged file that has since been mended, and are made anew.
+
+use std::collections::BTreeSet;
+
+use thresh_exchange::{Interrupted, Result};
+use thresh_reads::Stamp;
+
+use super::inventory::BatchInventory;
+use super::reconcile::Reconciled;
+use super::{FileCache, Ingest};
+use crate::protocol::job_state::Outcome;
+use crate::source::{Source, SourceId};
+
+/// Files that have been read through and found to agree. Each comes with its stamp and the digest of the saved batches
+/// that it matched, so that a later epoch need not read it once more.
+pub(super) type Unchanged = BTreeSet<(SourceId, Stamp, u64)>;
+
+impl Ingest<'_> {
+    /// Fails the job if a file no longer gives the batches that were saved of it. Returns whether some batches have been
+    /// dropped instead. The whole team must call this.
+    pub(super) fn compare_files(
+        &self,
+        sources: &[Source],
+        inventories: &[BatchInventory],
+        reconciled: &Reconciled,
+        cache: &mut FileCache,
+    ) -> Result<bool> {
+        if inventories.iter().all(|inventory| inventory.doubted().next().is_none()) {
+            return Ok(false);
+        }
+        let (mut unchanged, mut damaged) = (Unchanged::new(), BTreeSet::new());
+        for (index, (source, inventory)) in sources.iter().zip(inventories).enumerate() {
+            let held = reconciled.totals.checksums.get(&source.id).copied().unwrap_or_default();
+            for (stamp, ranks) in inventory.doubted() {
+                let finding = (source.id, stamp, held.digest);
+                if ranks[index % ranks.len()] != self.member.rank() || cache.unchanged.contains(&finding) {
+                    continue;
+                }
+                if self.whole_reader().checksum_of(source, inventory)? == held {
+                    unchanged.insert(finding);
+                } else if source.is_compressed() && !inventory.is_complete() {
+                    tracing::warn!("{source} no longer gives the reads that were saved of it, so all are read anew");
+                    damaged.insert(source.id);
+                } else {
+                    return Err(self.reporter.fail(Outcome::Refused(self.complaint(source, sources))));
+                }
+            }
+        }
+        let (unchanged, damaged) =
+            self.member.team.all_reduce((unchanged, damaged), |a, b| (&a.0 | &b.0, &a.1 | &b.1))?;
+        cache.unchanged.extend(unchanged);
+        for &source in &damaged {
+            cache.access_points = Default::default();
+            self.drop_batches(source)?;
+        }
+        Ok(!damaged.is_empty())
+    }
+
+    /// They stay on the disk. Those that are made in their place outrank them by being of a later epoch.
+    fn drop_batches(&self, source: SourceId) -> Result<()> {
+        let replicas = self.store.replicas(source);
+        if replicas.iter().any(|replica| replica.version.epoch == self.member.view.epoch) {
+            return Err(Interrupted::Local("a file gave other reads when it was read again".to_owned()));
+        }
+        replicas.iter().for_each(|replica| self.store.forget(replica.version));
+        Ok(())
+    }
+
+    fn complaint(&self, source: &Source, sources: &[Source]) -> String {
+        // For a file that merely looks touched, --force gives up neither streamed reads nor the state of other hosts.
+        let is_force_enough = !self.config.spec.own_inputs && !sources.iter().any(Source::is_stream);
+        let means = if is_force_enough { "with --force" } else { "by removing the state folder on every host" };
+        format!(
+            "{source} on {} has changed since this job began, or differs from another host's copy; restore it, or start \
+             afresh {means}",
+            self.config.location.host
+        )
+    }
+}

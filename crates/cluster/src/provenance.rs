@@ -1,0 +1,55 @@
+//! Records which reads a result was made of, on all nodes, so that `thresh check` can compare them with the files.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use thresh_reads::{InputError, Lane, Stamp};
+
+use crate::source::{Declared, FileFacts, SourceChecksum, hash_of};
+
+/// The reads of a whole job. It is kept in OUT with the results.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Provenance {
+    /// The sources that were files.
+    pub files: Vec<ReadLane>,
+    /// The names of the streams and pipes, which cannot be compared afterwards.
+    pub streams: Vec<String>,
+    /// The [`digest_of_names`] of each node that has named its own inputs.
+    pub names: BTreeMap<usize, u64>,
+}
+
+/// What a job has read from one file, or from two of mates.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadLane {
+    /// Their absolute paths.
+    pub paths: Lane<String>,
+    pub(crate) batch_size: u64,
+    pub(crate) fingerprint: u64,
+    pub(crate) checksum: SourceChecksum,
+    /// The stamps under which the files are known to have given those batches.
+    pub(crate) stamps: Vec<Stamp>,
+}
+
+impl ReadLane {
+    /// Whether this host's files at these paths hold these reads. Where that is in doubt, they are read through.
+    pub fn is_unchanged(&self, threads: usize) -> Result<bool, InputError> {
+        let (paths, checksum) = (self.paths.as_ref().map(Path::new), Mutex::new(SourceChecksum::default()));
+        let facts = FileFacts::of(&paths, self.batch_size, Stamp::of)?;
+        if facts.fingerprint != self.fingerprint || self.stamps.contains(&facts.stamp()) {
+            return Ok(facts.fingerprint == self.fingerprint);
+        }
+        let add = |ordinal, batch: thresh_reads::Batch| {
+            checksum.lock().add(ordinal, batch.digest());
+            Ok::<_, InputError>(())
+        };
+        paths.for_each_batch(self.batch_size, threads, || (), add)?;
+        Ok(checksum.into_inner() == self.checksum)
+    }
+}
+
+/// A digest of the names of some inputs and of how they are paired, whatever their order.
+pub fn digest_of_names<'a>(inputs: impl IntoIterator<Item = &'a Declared>) -> u64 {
+    inputs.into_iter().map(|input| hash_of(&(&input.name, &input.pairing))).fold(0, u64::wrapping_add)
+}

@@ -1,0 +1,34 @@
+//! Tells, without reading it, whether a file is still the one that it was.
+
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// A digest of a file's inode, its size, its time of modification and its time of change.
+///
+/// Equal stamps mean equal content, since no program can write to a file or replace it and keep its time of change.
+/// Different stamps mean nothing: a copy has another, and so has a file that was touched. Only reading tells then.
+///
+/// The device is left out, because hosts that share a filesystem give it different numbers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Stamp(pub u64);
+
+/// A way to get the stamp of a file. It is [`Stamp::of`], except in a simulation, which must be repeatable.
+pub type Stamper = fn(&Path) -> io::Result<Stamp>;
+
+impl Stamp {
+    /// Looks at the file that a path leads to now.
+    pub fn of(path: &Path) -> io::Result<Self> {
+        let it = path.metadata()?;
+        let fields = [it.ino() as i64, it.len() as i64, it.mtime(), it.mtime_nsec(), it.ctime(), it.ctime_nsec()];
+        Ok(Self(xxh3_64(fields.map(i64::to_le_bytes).as_flattened())))
+    }
+
+    /// Gives the stamp of two files of mates. It changes if they exchange their names.
+    pub fn with(self, second: Self) -> Self {
+        Self(self.0 ^ second.0.rotate_left(1))
+    }
+}

@@ -1,0 +1,87 @@
+//! Promises 2 and 4 when a file gives other reads than before, although its size, its ends and its time are the same.
+
+use std::fs::{self, File};
+use std::io::Write;
+
+use flate2::Compression;
+use flate2::write::GzEncoder;
+
+use crate::harness::{FILE, Job, SAMPLE, Setup, eventually};
+use crate::rig::{Damage, Event, Spot};
+
+/// Writes over the file, and gives it back its time of modification.
+fn rewrite(job: &Job, bytes: &[u8]) {
+    let mut file = File::options().write(true).open(job.path(FILE)).unwrap();
+    let time = file.metadata().unwrap().modified().unwrap();
+    file.write_all(bytes).and_then(|()| file.set_modified(time)).unwrap();
+}
+
+/// The places of the last bases of reads that end with A, where the fingerprint does not look.
+fn places_of_bases(bytes: &[u8]) -> impl Iterator<Item = usize> {
+    let middle = 64 << 10..bytes.len() - (64 << 10);
+    middle.filter(|&at| bytes[at..].starts_with(b"A\n+"))
+}
+
+fn with_other_bases(bytes: &[u8], count: usize) -> Vec<u8> {
+    let mut other = bytes.to_vec();
+    places_of_bases(bytes).take(count).for_each(|at| other[at] = b'C');
+    other
+}
+
+/// It is not deflated, so that a base can be damaged without any sign but the checksum.
+fn gzip_file() -> Vec<u8> {
+    let mut encoder = GzEncoder::new(Vec::new(), Compression::none());
+    encoder.write_all(SAMPLE.text(FILE)).and_then(|()| encoder.finish()).unwrap()
+}
+
+#[test]
+fn a_file_that_is_exchanged_while_it_is_read_is_not_mixed_with_its_former_self() {
+    let mut job = Setup::nodes(1).without_stream().start();
+    job.run_until([0], Spot::LATE_INGEST);
+    rewrite(&job, &with_other_bases(SAMPLE.text(FILE), usize::MAX));
+    job.release_all();
+    job.fails_saying(&[FILE, "has changed"]);
+}
+
+/// The stream's reads are acknowledged, so starting afresh would not be an answer.
+#[test]
+fn a_gzip_file_that_is_mended_before_its_checksum_was_reached_is_read_anew() {
+    let mut job = Setup::nodes(2).prepare();
+    fs::write(job.path(FILE), with_other_bases(&gzip_file(), 1)).unwrap();
+    job.start_all();
+    job.await_first_team();
+    job.hold(0, Spot::LATE_INGEST);
+    job.hold(1, Spot::LATE_INGEST);
+    eventually("the reader is held", || {
+        let is_held = |event| matches!(event, Event::Held(at) if Spot::LATE_INGEST.covers(&at));
+        job.events().into_iter().map(|(_, event)| event).any(is_held).then_some(())
+    });
+    job.kill(job.all());
+
+    rewrite(&job, &gzip_file());
+    job.release_all();
+    job.start_all();
+    job.supply_stream();
+    job.succeeds();
+}
+
+#[test]
+fn what_was_misread_from_a_sound_gzip_file_is_not_kept_after_its_checksum_has_failed() {
+    let mut job = Setup::nodes(1).without_stream().with("--keep-state").prepare();
+    fs::write(job.path(FILE), gzip_file()).unwrap();
+    let at = places_of_bases(&gzip_file()).next().unwrap() as u64;
+    job.change(|script| script.damage = vec![Damage { file: FILE.into(), range: at..at + 1, byte: b'C' }]);
+    job.release_all();
+    job.start_all();
+    job.fails_saying(&[FILE, "checksum"]);
+
+    job.change(|script| script.damage.clear());
+    job.start_all();
+    job.succeeds();
+
+    // The batches that were misread are still on the disk.
+    fs::remove_file(job.path(FILE)).and_then(|()| fs::remove_dir_all(job.out(0))).unwrap();
+    job.take_exits();
+    job.start_all();
+    job.succeeds();
+}

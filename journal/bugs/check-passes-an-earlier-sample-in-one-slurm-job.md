@@ -1,0 +1,13 @@
+# `thresh check` passed an earlier sample's contigs within one Slurm job
+
+**How it showed.** In a loop over piped samples, the second failed and its check exited with 0
+(`files/check-passes-an-earlier-sample-in-one-slurm-job`).
+
+**Cause.** The id of the Slurm job vouched for reads that cannot be compared, although one Slurm job may assemble many
+samples.
+
+**Fix.** Only `--job-name` vouches for them.
+
+**Test.** `a_slurm_job_does_not_vouch_for_the_reads_of_a_pipe`. Without the fix, the check without a name passed.
+
+**Cost.** A batch script that checks the result of a pipe, a stream or a file that is gone needs `--job-name`.

@@ -1,0 +1,13 @@
+# One failed open let a file count twice
+
+**How it showed.** Two hosts named one content by two paths, and one open failed on one of them. All reads counted twice
+(`state/one-read-error-lets-a-file-count-twice`).
+
+**Cause.** The error was dropped, and the file was left out of the search for copies, like an empty one.
+
+**Fix.** The error fails the command.
+
+**Test.** `a_file_that_cannot_be_read_is_not_taken_for_one_without_reads`. With the error dropped, it got no identity
+and no error.
+
+**Cost.** None.

@@ -1,0 +1,31 @@
+# Other reads with the same size and time passed for the file that had been read
+
+**How it showed.** Kept state gave the last sample's contigs, even under `--force`, and `thresh check` passed
+(`inputs/other-reads-of-the-same-size-and-time-are-not-read`, and the first half of
+`files/edit-that-keeps-size-and-time-is-not-seen`). Two files of mates that exchanged their names counted some reads
+twice (`inputs/exchanged-mate-files-count-reads-twice`). A file that was replaced during the run gave half of each
+sample (`files/file-exchanged-during-the-run-gives-a-mixture`).
+
+**Cause.** A file was known by its size and its time of modification, which any program can keep, and a pair by the sums
+of those. While they were equal, not even the ends were looked at.
+
+**Fix.** Each file has a stamp, a digest of its inode, size, time of modification and time of change. A command always
+looks at the ends. Each saved batch notes the stamp of the files that it came from, and a file with any other stamp is
+read through and compared before more is read from it. A reader looks at the stamps after every batch. The receipt
+records each source's checksum, so `thresh check` reads a file through if its stamp is new.
+
+**Test.** `other_reads_of_the_same_size_and_time_are_noticed`,
+`files_of_mates_that_have_exchanged_their_names_are_noticed` and
+`a_file_that_is_exchanged_while_it_is_read_is_not_mixed_with_its_former_self`. Without the fix, each job exited with 0.
+`a_copy_with_the_same_reads_resumes_and_passes_the_check` guards sound input.
+
+**Cost.** A file that is restored by `cp -p`, renamed, linked or given other permissions is read once more, and during
+the reading that costs an epoch. Under `--force` the job starts afresh, as after `touch`, unless that would lose reads.
+A saved batch has 8 more bytes.
+
+**Changed tests.** Three tests in `faults/slices.rs` relied on a change that went unseen.
+`slices_that_are_saved_are_not_read_again` and `a_file_that_is_damaged_after_some_of_it_was_saved_ends_the_job_at_once`
+overwrote a file and restored its time. The rig now damages the same bytes as they are read.
+`a_file_that_no_node_can_read_any_more_pauses_the_job_without_epoch_after_epoch` now removes the permissions while the
+nodes are held at the start of the next epoch. All their assertions are as they were. The simulator gives every file one
+stamp, so that a seed still replays exactly.

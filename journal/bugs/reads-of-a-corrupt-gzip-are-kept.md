@@ -1,0 +1,19 @@
+# The batches of a gzip file that had failed its checksum were assembled once the file was mended
+
+**How it showed.** A flipped bit was found only by the CRC at the file's end, after its batches had been saved. With the
+file copied again, the same command exited with 0 and wrong counts (`inputs/reads-of-a-corrupt-gzip-are-kept`).
+
+**Cause.** The mended file had the same size, ends and time. Reading it again passed over the saved batches without
+comparing them.
+
+**Fix.** Only its last batch shows that a compressed file has passed its checksum. If an unfinished one has a new stamp,
+or no member has been reading it, its saved batches are compared with it first. If they differ, they are dropped and
+made anew, and the job's other sources and streams stay.
+
+**Test.** `the_reads_of_a_gzip_file_that_has_failed_its_checksum_are_not_used_once_it_is_mended`,
+`a_gzip_file_that_is_mended_before_its_checksum_was_reached_is_read_anew` and
+`what_was_misread_from_a_sound_gzip_file_is_not_kept_after_its_checksum_has_failed`. Without the fix, each gave results
+that were not the reference's.
+
+**Cost.** After a restart of the whole job, one node inflates the saved part of each unfinished compressed file once
+more.
