@@ -57,7 +57,7 @@ pub fn replaceable(out: &Path) -> io::Result<Vec<PathBuf>> {
     Ok(listed.chain(unlisted).map(|name| out.join(name)).collect())
 }
 
-/// Whether `out` holds a finished assembly, all of whose files look unchanged.
+/// Whether `out` holds a finished assembly, all of whose files are unchanged.
 pub fn looks_whole(out: &Path) -> bool {
     let Ok(Some(out)) = open(out) else { return false };
     finished_receipt(&out)
@@ -72,8 +72,7 @@ pub fn verify(out: &Path) -> io::Result<Value> {
     let receipt = finished_receipt(&folder)?.ok_or_else(unfinished)?;
     let mut damaged = None;
     for name in receipt.files.iter().map(|entry| &entry.name) {
-        let mut entries = receipt.files.iter().filter(|entry| entry.name == *name);
-        if !entries.try_fold(false, |found, entry| io::Result::Ok(found || entry.has_same_content(&folder)?))? {
+        if !receipt.covers(&folder, name)? {
             damaged = Some(name.clone());
             break;
         }

@@ -5,7 +5,6 @@
 
 use std::fs::{File, Metadata};
 use std::io::{self, BufRead, BufReader, ErrorKind};
-use std::os::unix::fs::MetadataExt;
 
 use serde::{Deserialize, Serialize};
 
@@ -39,8 +38,6 @@ pub struct Entry {
     pub(crate) name: String,
     bytes: u64,
     crc32: u32,
-    /// Seconds and nanoseconds. While this is unchanged, a large file need not be read to recognise it.
-    modified: (i64, i64),
 }
 
 impl Receipt {
@@ -97,17 +94,12 @@ impl Entry {
     }
 
     pub(crate) fn new(name: &str, metadata: &Metadata, crc32: u32) -> Self {
-        Self { name: name.to_owned(), bytes: metadata.len(), crc32, modified: modified(metadata) }
+        Self { name: name.to_owned(), bytes: metadata.len(), crc32 }
     }
 
+    /// It reads the file through, since an edit may keep both its size and its time of modification.
     fn matches(&self, folder: &Folder, name: &str) -> io::Result<bool> {
-        let is_untouched = |found: Metadata| found.len() == self.bytes && modified(&found) == self.modified;
-        Ok(folder.own_file(name)?.is_some_and(is_untouched) || holds(folder, name, self.bytes, self.crc32)?)
-    }
-
-    /// Reads the file through.
-    pub(crate) fn has_same_content(&self, folder: &Folder) -> io::Result<bool> {
-        holds(folder, &self.name, self.bytes, self.crc32)
+        holds(folder, name, self.bytes, self.crc32)
     }
 }
 
@@ -121,10 +113,6 @@ pub(crate) fn holds(folder: &Folder, name: &str, bytes: u64, crc32: u32) -> io::
         Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::AlreadyExists) => Ok(false),
         file => Ok(crc32_of(file?)? == crc32),
     }
-}
-
-fn modified(metadata: &Metadata) -> (i64, i64) {
-    (metadata.mtime(), metadata.mtime_nsec())
 }
 
 pub(crate) fn crc32_of(file: File) -> io::Result<u32> {
