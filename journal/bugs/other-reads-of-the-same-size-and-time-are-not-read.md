@@ -29,3 +29,7 @@ overwrote a file and restored its time. The rig now damages the same bytes as th
 `a_file_that_no_node_can_read_any_more_pauses_the_job_without_epoch_after_epoch` now removes the permissions while the
 nodes are held at the start of the next epoch. All their assertions are as they were. The simulator gives every file one
 stamp, so that a seed still replays exactly.
+
+`a_job_that_has_lost_most_voters_and_most_of_its_team_goes_on_once_they_are_replaced` ran one random seed, which with the
+longer messages no longer loses most of its team. A script of that name now makes that loss in six seeds, and the old
+seed is still run among the others.

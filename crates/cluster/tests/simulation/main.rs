@@ -140,7 +140,7 @@ fn seeds_that_once_blamed_the_wrong_host_pass() {
             Run::Paired,
             &[
                 200_015, 200_529, 301_380, 311_518, 351_093, 351_929, 350_496, 352_077, 553_706, 553_795, 555_703,
-                792_710,
+                792_710, 799_484,
             ],
         ),
         (Run::MatePairs, &[743, 542_907]),
@@ -158,13 +158,6 @@ fn seeds_that_once_blamed_the_wrong_host_pass() {
     ] {
         campaign::run_all(seeds.to_vec(), &how);
     }
-}
-
-/// Two of a team of three are lost for good, and the third is restarted, while two more nodes are left out.
-#[test]
-fn a_job_that_has_lost_most_voters_and_most_of_its_team_goes_on_once_they_are_replaced() {
-    let tally = campaign::run_all(vec![799_484], &Run::Paired);
-    assert_eq!(tally.get(world::REPLACEMENTS), Some(&1), "this seed no longer loses most of its team");
 }
 
 #[test]

@@ -29,7 +29,7 @@ const AGE_OF_NEWS: Duration = Duration::from_secs(3);
 const RESUBMISSION: Duration = Duration::from_secs(20);
 const BACKUP_INTERVAL: Duration = Duration::from_millis(100);
 /// An entry in the tally.
-pub const REPLACEMENTS: &str = "jobs that waited until most of their team was replaced";
+const REPLACEMENTS: &str = "jobs that waited until most of their team was replaced";
 
 pub struct World {
     cluster: Cluster,

@@ -71,6 +71,7 @@ scenarios! {
     restarts::a_disk_of_an_earlier_job_changes_nothing: 30,
     restarts::either_of_two_nodes_may_return_with_any_disk: 4,
     restarts::the_rest_may_restart_soon_after_a_host_with_most_nodes_has_died: 12,
+    restarts::a_job_that_has_lost_most_voters_and_most_of_its_team_goes_on_once_they_are_replaced: 6,
     restarts::a_closing_is_not_acknowledged_until_full_disks_recover: 3,
     restarts::the_first_of_two_hosts_may_come_back_empty: 20,
     sick_hosts::a_sick_host_is_named_and_left_out_until_it_recovers: 18,

@@ -107,6 +107,23 @@ pub fn the_rest_may_restart_soon_after_a_host_with_most_nodes_has_died() -> Scri
     job
 }
 
+/// Two of a team of three are lost for good, and the third is restarted, while two more nodes are left out.
+pub fn a_job_that_has_lost_most_voters_and_most_of_its_team_goes_on_once_they_are_replaced() -> Script {
+    let mut job = Script::running(&[0, 1, 2, 3, 4]);
+    job.partition(&[3, 4]);
+    job.wait(seconds(20));
+    job.await_status("there is a leader", |status| status.leader < 3);
+    assert_eq!(job.members(), [0, 1, 2]);
+    job.kill([2]);
+    job.destroy([0, 1]);
+    job.heal();
+    job.start([2]);
+    job.wait(seconds(20));
+    job.start([0, 1]);
+    job.await_whole_team();
+    job
+}
+
 pub fn a_closing_is_not_acknowledged_until_full_disks_recover() -> Script {
     let mut job = Script::half_saved(&[0, 1, 2]);
     job.save_rest();
