@@ -34,6 +34,7 @@ mod store;
 
 pub use client::{Client, ClientError, Submission};
 pub use config::{Config, EvaluationSpec, JobSpec, Location};
+pub use control::manifest::SavedJob;
 pub use greeting::VERSION;
 pub use node::Node;
 pub use platform::{Disk, File, Network, Observer, Platform};

@@ -6,7 +6,7 @@
 //! | Evidence | Used for | Module |
 //! |---|---|---|
 //! | A receipt in the same folder lists its size and checksum | Results, simulated reads | `receipt` |
-//! | Its name contains a checksum of that name, which no other program would write | Drafts, parts, marks | `name` |
+//! | Its name contains a checksum of that name, which no other program would write | Drafts, parts, marks, locks | `name` |
 //! | A mark beside it names its content, or the job that its folder belongs to | State | `state`, `shared` |
 //!
 //! Another user who can write to the folder could forge all three. So both the evidence and the file must belong to this
@@ -21,6 +21,7 @@ mod destructive;
 mod drafts;
 mod folder;
 mod links;
+mod lock;
 mod name;
 pub mod out;
 pub mod parts;
@@ -35,6 +36,7 @@ mod swap;
 
 pub use destructive::scratch_file;
 pub use drafts::Drafts;
+pub use lock::{Access, Lock};
 pub use private::DRAFT_PREFIX;
 pub use receipt::Entry;
 pub use secret::read_secret;

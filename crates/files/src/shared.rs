@@ -1,14 +1,15 @@
 //! The folder that `--state-dir` names. It may be anything, even the user's home or a folder that everybody writes to,
 //! so thresh claims only single files in it.
 
-use std::fs::DirBuilder;
+use std::fs::{DirBuilder, File};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::folder::{Folder, PRIVATE};
+use crate::lock::{Lock, is_lock};
 use crate::state::{REMEDY, note_draft};
 use crate::{DRAFT_PREFIX, destructive, name};
 
@@ -28,7 +29,7 @@ impl SharedFolder {
         let parent = path.parent().map(Folder::named_or_new).transpose()?;
         let place = parent.as_ref().zip(path.file_name()).map_or(path.clone(), |(it, name)| it.locate(".").join(name));
         match DirBuilder::new().mode(0o700).create(place) {
-            Ok(()) => drop(Folder::named(&path)?.touch(&mark_of(".", &[]), REMEDY)?),
+            Ok(()) => Folder::named(&path)?.touch(&mark_of(".", &[]), REMEDY).and_then(|_| sync_names_above(&path))?,
             Err(error) if error.kind() == ErrorKind::AlreadyExists || path.is_dir() => drop(Folder::named(&path)?),
             Err(error) => return Err(error),
         }
@@ -59,16 +60,20 @@ impl SharedFolder {
             let draft = mark_and_draft(folder, name, content)?;
             let linked = folder.link(&draft, name);
             destructive::remove_file(folder, &draft).and(linked)?;
+            folder.sync()?;
         }
         folder.ensure_free_or_own(name, REMEDY)
     }
 
     /// Deletes those of the named files that are ours, and the folder too if thresh made it and nothing else is in it.
-    pub fn remove(&self, names: &[&str]) -> io::Result<()> {
+    /// `lock` must keep all others out of the folder, so the files of other locks are those of dead processes.
+    pub fn remove(&self, names: &[&str], lock: Lock) -> io::Result<()> {
         let folder = &Folder::named(&self.0)?;
         let is_folder_ours = folder.own_file(&mark_of(".", &[]))?.is_some();
         let is_helper = |it: &str| {
-            name::parse::<1>(FILE_MARK, it).is_some() || matches!(name::parse(DRAFT_PREFIX, it), Some([0, 0, _]))
+            is_lock(it) && it != lock.name
+                || name::parse::<1>(FILE_MARK, it).is_some()
+                || matches!(name::parse(DRAFT_PREFIX, it), Some([0, 0, _]))
         };
         let mut doomed = Vec::new();
         for &name in names {
@@ -76,6 +81,7 @@ impl SharedFolder {
         }
         doomed.extend(folder.own_names(is_helper)?);
         doomed.iter().try_for_each(|name| destructive::remove_file(folder, name))?;
+        drop(lock);
         if is_folder_ours {
             let _ = Folder::above(&self.0).and_then(|(parent, name)| destructive::remove_folder(&parent, &name));
         }
@@ -86,6 +92,20 @@ impl SharedFolder {
 /// Reads a file in a state folder or in a node's folder, if it is this user's and no other can change it.
 pub fn read_own(folder: &Path, name: &str) -> io::Result<Vec<u8>> {
     Folder::named(folder)?.read(name, REMEDY)
+}
+
+/// Makes the name of a new folder survive a power cut, and those of the folders above it, which may be as new.
+fn sync_names_above(path: &Path) -> io::Result<()> {
+    let device = path.metadata()?.dev();
+    for above in path.ancestors().skip(1) {
+        match File::open(above) {
+            Ok(folder) if folder.metadata()?.dev() == device => folder.sync_all()?,
+            // The rest are on another filesystem, or are not this user's work.
+            Err(error) if error.kind() != ErrorKind::PermissionDenied => return Err(error),
+            _ => break,
+        }
+    }
+    Ok(())
 }
 
 fn ensure_replaceable(folder: &Folder, name: &str) -> io::Result<()> {

@@ -31,6 +31,9 @@ const NODE_FILES: &[&str] = &[
     "pipe-#.json",
 ];
 
+/// The beginnings of the names that are deleted before the rest, in this order.
+const DELETED_FIRST: [&str; 3] = ["pipe-", "manifest-", "batches-"];
+
 /// Says whose a folder is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Mark {
@@ -67,6 +70,16 @@ impl MarkedFolder {
     pub fn seems_marked(&self) -> bool {
         let names = Folder::named(&self.0).and_then(|folder| folder.list());
         names.is_ok_and(|names| names.iter().any(|name| name::parse::<2>(JOB_MARK, name).is_some()))
+    }
+
+    /// Whether it is certain that there is no mark here, not even in a folder that [`MarkedFolder::mark`] refuses.
+    pub fn is_surely_unmarked(&self) -> bool {
+        match Folder::named(&self.0).and_then(|folder| folder.list()) {
+            Ok(names) => names.iter().all(|name| name::parse::<2>(JOB_MARK, name).is_none()),
+            // A link may lead to a disk that is not mounted.
+            Err(error) if error.kind() == ErrorKind::NotFound => !self.0.is_symlink(),
+            Err(error) => error.kind() == ErrorKind::NotADirectory,
+        }
     }
 
     /// Makes the folder and marks it, unless it has this mark already. Fails if it has another.
@@ -113,14 +126,31 @@ impl MarkedFolder {
             )));
         }
         let (new_parent, new_name) = split(&other.0)?;
-        destructive::rename((&parent, &name), (&Folder::named(new_parent)?, &new_name))
+        let new_parent = Folder::named(new_parent)?;
+        destructive::rename((&parent, &name), (&new_parent, &new_name))?;
+        new_parent.sync()
     }
 
-    /// Replaces a small file in one step.
+    /// Replaces a small file in one step. After a power cut or a full disk, it has its old content or its new.
     pub fn write(&self, name: &str, content: &[u8]) -> io::Result<()> {
+        let (folder, draft) = (&self.find_marked()?.folder, note_draft());
+        folder.create(&draft, PRIVATE, content)?.sync_data()?;
+        destructive::rename((folder, &draft), (folder, name))?;
+        folder.sync()
+    }
+
+    /// The same for a file that is of no use once its writer has ended. It is not synced, so it may be found empty.
+    pub fn write_unsynced(&self, name: &str, content: &[u8]) -> io::Result<()> {
         let (folder, draft) = (&self.find_marked()?.folder, note_draft());
         folder.create(&draft, PRIVATE, content)?;
         destructive::rename((folder, &draft), (folder, name))
+    }
+
+    /// Makes an empty file unless it is there, so that it survives a power cut.
+    pub fn touch(&self, name: &str) -> io::Result<()> {
+        let Found { parent, folder, .. } = self.find_marked()?;
+        folder.touch(name, REMEDY)?;
+        folder.sync().and_then(|()| parent.sync())
     }
 
     /// Gives a file a second name, unless that is taken. Of several processes that try at once, one is told `true`.
@@ -133,17 +163,28 @@ impl MarkedFolder {
     pub fn remove(&self, is_ours: impl Fn(&str) -> bool) -> io::Result<()> {
         let Ok(Found { parent, name, folder, mark: Some(mark) }) = &self.find() else { return Ok(()) };
         let mark = job_mark(*mark);
-        let names = folder.own_names(|name| name != mark && (is_draft(name) || is_ours(name)))?;
-        // Deleting saved batches takes a while, since the system has to free all of their pages.
-        std::thread::scope(|scope| {
-            let remove = |names: &[String]| names.iter().try_for_each(|it| destructive::remove_file(folder, it));
-            let shares = names.chunks(names.len().div_ceil(4).max(1));
-            let threads: Vec<_> = shares.map(|names| scope.spawn(move || remove(names))).collect();
-            threads.into_iter().try_for_each(|thread| thread.join().expect("deleting does not panic"))
-        })?;
+        let mut names = folder.own_names(|name| name != mark && (is_draft(name) || is_ours(name)))?;
+        // If this is cut short, nothing is left that promises batches which have gone.
+        let turn = |name: &String| DELETED_FIRST.iter().position(|it| name.starts_with(it)).unwrap_or(usize::MAX);
+        names.sort_by_key(turn);
+        for names in names.chunk_by(|a, b| turn(a) == turn(b)) {
+            // Deleting saved batches takes a while, since the system has to free all of their pages.
+            std::thread::scope(|scope| {
+                let remove = |names: &[String]| names.iter().try_for_each(|it| destructive::remove_file(folder, it));
+                let shares = names.chunks(names.len().div_ceil(4));
+                let threads: Vec<_> = shares.map(|names| scope.spawn(move || remove(names))).collect();
+                threads.into_iter().try_for_each(|thread| thread.join().expect("deleting does not panic"))
+            })?;
+        }
         destructive::remove_file(folder, &mark)?;
         let _ = destructive::remove_folder(parent, name);
         Ok(())
+    }
+
+    /// Deletes the files whose names `is_ours` accepts, and leaves the folder.
+    pub fn remove_files(&self, is_ours: impl Fn(&str) -> bool) -> io::Result<()> {
+        let folder = self.find_marked()?.folder;
+        folder.own_names(is_ours)?.iter().try_for_each(|name| destructive::remove_file(&folder, name))
     }
 
     fn find(&self) -> io::Result<Found> {

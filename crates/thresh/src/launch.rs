@@ -19,7 +19,7 @@ use rayon::prelude::*;
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 use serde::{Deserialize, Serialize};
 use thresh_cluster::{Client, Config, Outcome};
-use thresh_files::Mark;
+use thresh_files::{Access, Mark};
 use thresh_transport::{Endpoint, PortReservation, Secret};
 use tokio::sync::{oneshot, watch};
 use tokio::time::Instant;
@@ -28,11 +28,10 @@ use tracing::Level;
 use crate::args::Job;
 use crate::client::progress;
 use crate::exit::Transient;
-use crate::lock::FolderLock;
 use crate::node::{self, PlatformHook};
 use crate::resources::Resources;
-use crate::resume::{self, Attempt, FirstAttempt};
-use crate::state::{LAUNCH, PEERS, StateDir, read_json};
+use crate::resume::{self, Attempt};
+use crate::state::{FirstAttempt, LAUNCH, PEERS, StateDir, read_json};
 use crate::{machine, memory, output, setup};
 
 const MOST_RESTARTS: usize = 3;
@@ -71,18 +70,21 @@ pub fn run(job: &Job, log: Level) -> Result<()> {
     machine::raise_descriptor_limit();
     let forfeited = output::check_for_job(job)?;
     let state = StateDir::of(job)?;
-    let _lock = FolderLock::exclusive(&[&job.assembly.out, state.path()])?;
+    let lock = state.lock(&job.assembly.out, Access::Exclusive)?;
     let result = run_nodes(job, forfeited, &state, log);
-    state.remove_if_unused();
     thresh_files::out::remove_all_drafts(&job.assembly.out);
+    drop(lock);
+    state.remove_if_unused();
     result
 }
 
 fn run_nodes(job: &Job, forfeited: Option<u64>, state: &StateDir, log: Level) -> Result<()> {
     state.ensure_replaceable(&[PEERS, LAUNCH])?;
     let secret_file = state.secret_file(job)?;
-    let mark = resume::identity(job, &[b"local", &thresh_files::read_secret(&secret_file)?]);
-    let resources = Resources::of_local_job(job, resume::earlier_nodes(state, mark))?;
+    // A secret that thresh has made says nothing about the job, and its loss must not strand the saved reads.
+    let given_secret = job.cluster.secret_file.as_deref().map(thresh_files::read_secret).transpose()?;
+    let mark = resume::identity(job, &[b"local", &given_secret.unwrap_or_default()]);
+    let resources = Resources::of_local_job(job, resume::earlier_nodes(job, state, mark)?)?;
     let nodes = resources.nodes();
     let attempt = Attempt::check(job, state, mark, 0..nodes, nodes, &setup::host(job))?;
     state.ensure_room(&attempt.inputs, nodes, nodes)?;

@@ -6,7 +6,7 @@
 //! | `client`, `plan` | The commands that talk to a job, and the one that sizes it |
 //! | `args`, `lanes`, `inputs`, `setup` | From the command line to a node's configuration |
 //! | `state`, `output`, `lock` | The two folders of a job, and the locks on them |
-//! | `resume` | Whether the state folder holds this job, and may be resumed or discarded |
+//! | `resume`, `discard` | Whether the state folder holds this job, and whether what it holds may be deleted |
 //! | `machine`, `allocation`, `slurm_step` | What this machine has, and what Slurm has given to this process |
 //! | `input_size`, `demand`, `resources` | The size and needs of the input, and the share of each node |
 //! | `memory`, `allocator` | Keeping a process within its memory |
@@ -19,6 +19,7 @@ mod allocator;
 mod args;
 mod client;
 mod demand;
+mod discard;
 mod exit;
 mod input_size;
 mod inputs;

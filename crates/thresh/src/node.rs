@@ -14,46 +14,38 @@ use crate::args::Job;
 use crate::client::pipes::Pipes;
 use crate::client::progress;
 use crate::exit::Transient;
-use crate::lock::FolderLock;
+use crate::lock::TIME_TO_DIE;
 use crate::machine;
 use crate::memory::AllocatorTuning;
-use crate::resume::Cleanup;
 use crate::state::StateDir;
 
 /// Replaces parts of the platform that a node runs on. The fault tests give it a network and a disk that can fail.
 pub type PlatformHook = fn(Platform) -> Platform;
 
-/// A node that the user or Slurm has started, so that no launcher cleans up after it.
-pub struct StandaloneNode {
+/// A node that the user or Slurm has started, and no launcher.
+pub struct StandaloneNode<'a> {
     pub config: Config,
     pub node_id: usize,
-    pub state: StateDir,
-    pub cleanup: Cleanup,
+    pub state: &'a StateDir,
     pub listener: TcpListener,
     pub secret_file: PathBuf,
     pub shows_progress: bool,
 }
 
-impl StandaloneNode {
-    /// Works until the job ends, and clears away its state unless that is of further use.
+impl StandaloneNode<'_> {
+    /// Works until the job ends.
     pub fn run(self, own_pipes: Pipes, hook: PlatformHook) -> Result<Outcome> {
-        let Self { config, node_id, state, cleanup, listener, secret_file, shows_progress } = self;
+        let Self { config, node_id, state, listener, secret_file, shows_progress } = self;
         let endpoint = Arc::new(Endpoint::new(&Secret::load(&secret_file)?).for_links(config.workload(0).links));
         let client =
             Arc::new(Client::new(endpoint.clone(), Some(&config.spec.name()), &config.spec.peers, config.pause_limit));
-        let outcome = runtime_for(&config)?.block_on(async {
-            let working =
-                own_pipes.feed_beside(&client, run(config, node_id, &state, listener, endpoint, hook, |_| ()));
+        runtime_for(&config)?.block_on(async {
+            let working = own_pipes.feed_beside(&client, run(config, node_id, state, listener, endpoint, hook, |_| ()));
             tokio::select! {
                 outcome = working => outcome,
                 never = progress::show(&client, |_| ()), if shows_progress => match never {},
             }
-        })?;
-        cleanup.run(&state, &outcome);
-        if cleanup.removes_state(&outcome) {
-            state.remove_if_unused();
-        }
-        Ok(outcome)
+        })
     }
 }
 
@@ -75,9 +67,9 @@ pub async fn run(
     on_end: impl FnOnce(&Outcome),
 ) -> Result<Outcome> {
     let own = state.node(node);
-    let _lock = FolderLock::exclusive(&[own.path()])?;
+    let _lock = state.lock_node(node, TIME_TO_DIE)?;
     let files = Arc::new(own.open()?);
-    own.write_json("pid", &std::process::id())?;
+    own.note_process()?;
     let config = Config { node, incarnation: fastrand::u64(..), spill_dir: own.path().to_owned(), ..config };
     let platform = Platform::new(endpoint.clone(), files.clone(), Arc::new(Threads));
     let platform = hook(Platform { observer: Arc::new(AllocatorTuning::new(&config)), ..platform });

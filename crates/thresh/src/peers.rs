@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use thresh_cluster::Client;
+use thresh_files::Access;
 use thresh_transport::{Endpoint, Secret};
 
 use crate::args::{Job, peer_list};
-use crate::lock::FolderLock;
+use crate::lock::TIME_TO_DIE;
 use crate::node::{self, PlatformHook, StandaloneNode};
 use crate::resources::Resources;
 use crate::resume::{self, Attempt};
@@ -28,10 +29,11 @@ pub fn run(job: &Job, hook: PlatformHook) -> Result<()> {
     let node_id = node_id.with_context(|| format!("--rank must be below {}, the number of peers", peers.len()))?;
     let forfeited = output::check_for_job(job)?;
     let state = StateDir::of(job)?;
+    let lock = state.lock(&job.assembly.out, Access::Shared)?;
     if job.assembly.force {
         end_run_with_other_reads(job, &state, &peers, node_id)?;
     }
-    let _lock = state.lock_for(node_id, &job.assembly.out)?;
+    state.lock_node(node_id, TIME_TO_DIE)?;
     state.ensure_replaceable(&[PEERS])?;
     let secret_file = state.secret_file(job)?;
     // The addresses are left out, so that a job can be resumed after a host has been replaced.
@@ -50,15 +52,20 @@ pub fn run(job: &Job, hook: PlatformHook) -> Result<()> {
     let (_, pipes) = attempt.begin(&state)?;
     config.unconfirmed_streams.extend(pipes.unread());
     state.write_peers(&config.spec)?;
-    let node = StandaloneNode { config, node_id, state, cleanup, listener, secret_file, shows_progress: node_id == 0 };
-    node::into_result(job, node.run(pipes, hook)?)
+    let node = StandaloneNode { config, node_id, state: &state, listener, secret_file, shows_progress: node_id == 0 };
+    let outcome = node.run(pipes, hook)?;
+    cleanup.run(&state, &outcome);
+    drop(lock);
+    if cleanup.removes_state(&outcome) {
+        state.remove_if_unused();
+    }
+    node::into_result(job, outcome)
 }
 
 /// A forced run takes forced commands on other hosts for restarts of its nodes, and they would succeed with its contigs. So
 /// if it still runs this node, with other reads, it is made to fail.
 fn end_run_with_other_reads(job: &Job, state: &StateDir, peers: &[String], node_id: usize) -> Result<()> {
-    let own = state.node(node_id);
-    let is_running = own.path().is_dir() && FolderLock::exclusive_at_once(&[own.path()]).is_err();
+    let is_running = state.lock_node(node_id, Duration::ZERO).is_err();
     if is_running && resume::names_other_reads(job, state, node_id, &setup::host(job))? {
         let endpoint = Arc::new(Endpoint::new(&Secret::load(&state.secret_file(job)?)?));
         let client = Client::new(endpoint, job.cluster.job_name.as_deref(), peers, Duration::ZERO);

@@ -1,35 +1,33 @@
 //! Decides whether a command resumes the job in its state folder, starts afresh there, or is refused.
 //!
-//! A job's identity is a digest of how it was started, its secret, and its `--job-name`. Each node's folder is marked
-//! with that and with the build of thresh, and notes the inputs that the job began with.
+//! A job's identity is a digest of how it was started, its `--job-name` and any secret that the user gave it. Each node's
+//! folder is marked with that and with the build of thresh, and notes the inputs that the job began with.
 //!
 //! | The folder holds | Without `--force` | With `--force` |
 //! |---|---|---|
 //! | Something that thresh did not make | Refused | Refused |
-//! | The state of another build | Refused | Discarded |
+//! | The state of another build | Refused | Cleared away |
 //! | Another job | Set aside, and brought back when that job is resumed | The same |
-//! | This job, with other inputs | Refused by the leader, which can say what differs | Discarded |
+//! | This job, with other inputs | Refused by the leader, which can say what differs | Cleared away |
 //! | This job, with the same inputs | Resumed | Resumed |
 //!
-//! Saved batches may be the only copy of their reads. So they are not discarded for a command that needs them, and a
-//! command that fails does not delete state that an earlier one has left.
+//! Saved batches may be the only copy of their reads. So they are not cleared away for a command that needs them, and
+//! [`crate::discard`] decides whether that deletes them or sets them aside.
 
 use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Result, bail, ensure};
-use serde::{Deserialize, Serialize};
-use thresh_cluster::{Declared, Outcome, SourceKind, VERSION};
+use thresh_cluster::{Declared, SourceKind, VERSION};
 use thresh_files::{Mark, MarkedFolder};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::args::Job;
 use crate::client::pipes::Pipes;
+use crate::discard::{Cleanup, Reason, clear_away};
 use crate::inputs;
-use crate::lock::FolderLock;
-use crate::state::{NodeDir, StateDir, read_json};
-
-const FIRST_ATTEMPT: &str = "inputs.json";
+use crate::lock::TIME_TO_DIE;
+use crate::state::{FirstAttempt, NodeDir, STATE, StateDir};
 
 /// The mark of a job. `origin` must differ between jobs that the user has not given different names.
 pub fn identity(job: &Job, origin: &[&[u8]]) -> Mark {
@@ -38,77 +36,59 @@ pub fn identity(job: &Job, origin: &[&[u8]]) -> Mark {
     Mark { build: xxh3_64(VERSION.as_bytes()), job: xxh3_64(&digests) }
 }
 
-/// What a job began with. Its saved batches are of these inputs, whatever a later attempt has named.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct FirstAttempt {
-    nodes: usize,
-    inputs: Vec<Declared>,
-    /// Whether the job has run to its end, so that its state is here only because of `--keep-state`.
-    has_succeeded: bool,
+/// See [`FirstAttempt::command`].
+pub fn command_digest(job: &Job) -> Result<u64> {
+    let (mut paths, mut streams) = (job.assembly.paths()?, job.cluster.stream.clone());
+    paths.sort();
+    streams.sort();
+    Ok(xxh3_64(format!("{:?}", (job.assembly.out.canonicalize()?, paths, streams)).as_bytes()))
 }
 
-impl FirstAttempt {
-    /// Makes a node's folder if it is not there, and notes this in it.
-    pub fn create_folder(&self, state: &StateDir, node_id: usize, mark: Mark) -> Result<()> {
-        let folder = state.node(node_id);
-        folder.create(mark)?;
-        if read_json::<Self>(folder.path(), FIRST_ATTEMPT).is_none() {
-            folder.write_json(FIRST_ATTEMPT, self)?;
+/// A folder that a node has had in a job.
+#[derive(Clone)]
+pub struct Found {
+    pub node: usize,
+    pub folder: NodeDir,
+    /// It is `None` if the note is missing or damaged.
+    pub first: Option<FirstAttempt>,
+}
+
+/// The folders with this mark that a command may resume as one node, wherever they are.
+pub fn candidates(state: &StateDir, node: usize, mark: Mark, command: u64) -> Result<Vec<Found>> {
+    let mut found = Vec::new();
+    for folder in [state.node(node), state.waiting(node, mark, Some(command)), state.waiting(node, mark, None)] {
+        if folder.has_mark(mark)? {
+            found.push(Found { node, first: folder.first_attempt()?, folder });
         }
-        Ok(())
     }
+    Ok(found)
 }
 
-/// The number of nodes with which this job began, if it has state here.
-pub fn earlier_nodes(state: &StateDir, mark: Mark) -> Option<usize> {
-    let mut own = state.marked_nodes().into_iter().filter(|&(_, found)| found == mark);
-    own.find_map(|(id, _)| read_json::<FirstAttempt>(state.node(id).path(), FIRST_ATTEMPT)).map(|first| first.nodes)
+/// Finds the folders that these nodes have had. Of several jobs with this mark, it takes the one that this command began.
+pub fn find_folders(job: &Job, state: &StateDir, mark: Mark, nodes: impl Iterator<Item = usize>) -> Result<Vec<Found>> {
+    let command = command_digest(job)?;
+    let all = nodes.map(|node| candidates(state, node, mark, command)).collect::<Result<Vec<_>>>()?;
+    let notes = all.iter().flatten().filter_map(|found| found.first.as_ref());
+    let id = notes.min_by_key(|first| first.command != command).map(|first| first.id);
+    let is_of_job = |found: &Found| found.first.as_ref().is_none_or(|first| Some(first.id) == id);
+    Ok(all.into_iter().filter_map(|it| it.into_iter().filter(is_of_job).min_by_key(|it| it.first.is_none())).collect())
+}
+
+/// The number of nodes with which this job began, if it has state here. If no note says that, its folders do.
+pub fn earlier_nodes(job: &Job, state: &StateDir, mark: Mark) -> Result<Option<usize>> {
+    let found = find_folders(job, state, mark, state.node_numbers()?.into_iter())?;
+    if let Some(first) = found.iter().find_map(|it| it.first.as_ref()) {
+        return Ok(Some(first.nodes));
+    }
+    Ok(found.last().map(|last| last.node + 1).filter(|_| found.len() > 1))
 }
 
 /// Whether a node of `--peers` has state here that it began with other reads than this command names. Nothing
 /// shows that a pipe brings the same.
 pub fn names_other_reads(job: &Job, state: &StateDir, node_id: usize, host: &str) -> Result<bool> {
-    let Some(earlier) = read_json::<FirstAttempt>(state.node(node_id).path(), FIRST_ATTEMPT) else { return Ok(false) };
+    let Some(earlier) = state.node(node_id).first_attempt()? else { return Ok(false) };
     let (inputs, pipes) = inputs::declare(job, &earlier.inputs, &format!(" of node {node_id}"), host)?;
     Ok(!pipes.is_empty() || !inputs::are_same(&earlier.inputs, &inputs, false))
-}
-
-/// Deals with the state of a job once it has ended.
-#[derive(Clone, Copy)]
-pub struct Cleanup {
-    mark: Mark,
-    keep_state: bool,
-    is_resuming: bool,
-}
-
-impl Cleanup {
-    pub fn removes_state(self, outcome: &Outcome) -> bool {
-        match outcome {
-            Outcome::Published(_) => !self.keep_state,
-            Outcome::BadInput(_) => !self.keep_state && !self.is_resuming,
-            Outcome::Refused(_) | Outcome::Failed(_) => false,
-        }
-    }
-
-    /// Removes the job's folders unless they are of further use. That includes those of nodes that have died here.
-    pub fn run(self, state: &StateDir, outcome: &Outcome) {
-        if self.removes_state(outcome) {
-            state.remove_job(self.mark);
-        } else if matches!(outcome, Outcome::Published(_)) {
-            self.note_success(state).unwrap_or_else(|error| tracing::warn!("{error:#}"));
-        }
-    }
-
-    fn note_success(self, state: &StateDir) -> Result<()> {
-        for (id, _) in state.marked_nodes().into_iter().filter(|&(_, found)| found == self.mark) {
-            let folder = state.node(id);
-            let first = read_json::<FirstAttempt>(folder.path(), FIRST_ATTEMPT);
-            if let Some(first) = first.filter(|it| !it.has_succeeded) {
-                folder.write_json(FIRST_ATTEMPT, &FirstAttempt { has_succeeded: true, ..first })?;
-            }
-        }
-        Ok(())
-    }
 }
 
 /// One run of the command, which has passed the checks of its inputs and its state.
@@ -118,25 +98,41 @@ pub struct Attempt {
     first: FirstAttempt,
     mark: Mark,
     own: Range<usize>,
+    command: u64,
     keep_state: bool,
-    /// Whether this job has state here that it goes on from.
-    is_resuming: bool,
+    /// The folders that this job goes on from, and those that it has given up in order to start afresh.
+    resumed: Vec<Found>,
+    replaced: Vec<Found>,
     is_local: bool,
+    is_peer: bool,
 }
 
 impl Attempt {
     /// Examines the inputs and the folders of the nodes `own`, in a job of `nodes`. It changes nothing on disk.
     pub fn check(job: &Job, state: &StateDir, mark: Mark, own: Range<usize>, nodes: usize, host: &str) -> Result<Self> {
+        let found = find_folders(job, state, mark, own.clone())?;
+        Self::check_with(job, state, mark, (own, found), nodes, host)
+    }
+
+    /// The same, given the folders that the job has had here.
+    pub fn check_with(
+        job: &Job,
+        state: &StateDir,
+        mark: Mark,
+        (own, found): (Range<usize>, Vec<Found>),
+        nodes: usize,
+        host: &str,
+    ) -> Result<Self> {
         let (force, is_peer) = (job.assembly.force, job.cluster.peers.is_some());
         let is_local = !is_peer && own.len() == nodes;
-        let folders = own.clone().map(|id| find_folder(state, id, mark, force)).collect::<Result<Vec<_>>>()?;
-        let folders: Vec<_> = folders.into_iter().flatten().collect();
-        let earlier = folders.iter().find_map(|it| read_json::<FirstAttempt>(it.path(), FIRST_ATTEMPT));
+        ensure_out_is_apart(&job.assembly.out, state, nodes)?;
+        own.clone().try_for_each(|node| ensure_movable(&state.node(node), mark, force))?;
+        let folders: Vec<_> = found.iter().map(|it| it.folder.clone()).collect();
+        let earlier = found.iter().find_map(|it| it.first.clone());
 
         let reader = if is_peer { format!(" of node {}", own.start) } else { String::new() };
         let (inputs, pipes) = inputs::declare(job, earlier.as_ref().map_or(&[], |it| &it.inputs), &reader, host)?;
         ensure_none_in_state(&inputs)?;
-        ensure_out_is_apart(&job.assembly.out, state, nodes)?;
         if !is_peer {
             inputs::ensure_any(&inputs)?;
         }
@@ -151,8 +147,8 @@ impl Attempt {
                 "this node named reads when the job in {place} began, and now names none; name them again, or remove \
                  the state folder on every host to start afresh"
             );
-            let has_saved_reads = folders.iter().any(NodeDir::has_saved_reads);
-            // Slurm may give a job another number of tasks. It then starts a new job beside the old batches.
+            let has_saved_reads =
+                folders.iter().map(NodeDir::has_saved_reads).collect::<Result<Vec<_>>>()?.contains(&true);
             let is_resized = is_local && earlier.nodes != nodes;
             // A file that has only been touched is not worth the loss of reads that cannot be read again. The job then
             // reads that file through, and fails if it has really changed.
@@ -161,7 +157,16 @@ impl Attempt {
             // What a pipe brings is known only once it has been used up. So --force reads it anew, unless that would
             // cost reads that clients have submitted, or other hosts would keep their copies of the old reads.
             let may_reread_pipes = force && is_local && !has_streams;
-            starts_afresh = force && is_changed
+            // Other hosts keep their part of a stream, whichever node named it. So one node alone must not give it up.
+            let shares_stream =
+                !is_local && has_saved_reads && folders[0].saved_job()?.is_some_and(|it| it.has_stream());
+            ensure!(
+                is_peer || !(shares_stream && force && is_changed),
+                "the job in {place} has saved the reads of a stream, and began with other inputs; give those, or \
+                 remove {} to start afresh",
+                job.assembly.out.join(STATE).display()
+            );
+            starts_afresh = force && is_changed && !shares_stream
                 || !has_saved_reads && !inputs::have_same_names(&earlier.inputs, &inputs)
                 || may_reread_pipes && pipes.bring_reads();
             ensure!(
@@ -197,68 +202,69 @@ impl Attempt {
         if earlier.is_some() {
             pipes.check_against_saved(&folders)?;
         }
-        let is_resuming = !starts_afresh && !folders.is_empty();
-        let first = earlier.unwrap_or_else(|| FirstAttempt { nodes, inputs: inputs.clone(), has_succeeded: false });
-        Ok(Self { inputs, pipes, first, mark, own, keep_state: job.cluster.keep_state, is_resuming, is_local })
+        let (resumed, replaced) = if starts_afresh { (Vec::new(), found) } else { (found, Vec::new()) };
+        let (command, keep_state) = (command_digest(job)?, job.cluster.keep_state);
+        let first = earlier.unwrap_or_else(|| FirstAttempt::new(command, nodes, &inputs));
+        Ok(Self { inputs, pipes, first, mark, own, command, keep_state, resumed, replaced, is_local, is_peer })
+    }
+
+    /// Makes a task of `srun` the node that the others take it for, with a folder that may have had another number.
+    pub fn become_node(&mut self, node: usize, nodes: usize, folder: Option<Found>) {
+        let first = folder.as_ref().and_then(|it| it.first.clone());
+        self.first = first.unwrap_or_else(|| FirstAttempt::new(self.command, nodes, &self.inputs));
+        self.own = node..node + 1;
+        // Any other folder that this task has looked at may be another task's by now.
+        self.replaced.retain(|it| it.node == node && folder.is_none());
+        self.resumed = Vec::from_iter(folder.map(|it| Found { node, ..it }));
     }
 
     pub fn has_pipes(&self) -> bool {
         !self.pipes.is_empty()
     }
 
+    /// Whether this job has state here that it goes on from.
     pub fn is_resuming(&self) -> bool {
-        self.is_resuming
+        !self.resumed.is_empty()
     }
 
     pub fn cleanup(&self) -> Cleanup {
-        Cleanup { mark: self.mark, keep_state: self.keep_state, is_resuming: self.is_resuming }
+        let Self { mark, command, keep_state, .. } = *self;
+        let (id, is_resuming) = (self.first.id, self.is_resuming());
+        Cleanup { mark, command, id, keep_state, is_resuming, replaces_others: !self.is_peer }
     }
 
     /// Clears the way as was decided, and makes the folder of the first node. Call it only once nothing else can refuse
     /// the command.
     pub fn begin(self, state: &StateDir) -> Result<(FirstAttempt, Pipes)> {
-        for id in self.own.clone() {
-            let (folder, waiting) = (state.node(id), state.set_aside(id, self.mark));
-            let other = folder.mark()?.filter(|&found| found != self.mark);
-            // The other job may have started its node since this command looked.
-            let _lock = other.map(|_| FolderLock::exclusive(&[folder.path()])).transpose()?;
-            match other {
-                // Without --force, the command has been refused already.
-                Some(other) if other.build != self.mark.build => folder.remove()?,
-                Some(other) => {
-                    let (from, to) = (folder.path().display(), state.set_aside(id, other));
-                    folder.move_to(&to)?;
-                    let to = to.path().display();
-                    tracing::warn!("{from} belongs to another job, and waits in {to}; remove that if it is not needed");
-                }
-                None => {}
+        let reason = Reason::Unwanted(self.mark, self.command);
+        // A local job may have had more nodes before. In other jobs, each node sees to its own folder.
+        let others = if self.is_local { state.nodes_marked(self.mark)? } else { Vec::new() };
+        for node in self.own.clone().chain(others.into_iter().filter(|node| !self.own.contains(node))) {
+            // Another job may have started its node since this command looked.
+            let (place, _lock) = (state.node(node), state.lock_node(node, TIME_TO_DIE)?);
+            let resumed = self.resumed.iter().find(|it| it.node == node).map(|it| &it.folder);
+            if resumed.is_some_and(|it| it.path() == place.path()) {
+                continue;
             }
-            if folder.mark()?.is_none() && waiting.mark()? == Some(self.mark) {
-                waiting.move_to(&folder)?;
-            }
-        }
-        if !self.is_resuming {
-            // A local job may have had more nodes before. In other jobs, each node sees to its own folder.
-            let is_old = |&(id, found): &(usize, Mark)| found == self.mark && (self.is_local || self.own.contains(&id));
-            state.marked_nodes().into_iter().filter(is_old).try_for_each(|(id, _)| state.node(id).remove())?;
+            let mut replaced = self.replaced.iter().filter(|it| it.node == node);
+            replaced.try_for_each(|it| clear_away(state, node, &it.folder, reason))?;
+            clear_away(state, node, &place, reason)?;
+            resumed.map_or(Ok(()), |it| it.move_to(&place))?;
         }
         self.first.create_folder(state, self.own.start, self.mark)?;
         Ok((self.first, self.pipes))
     }
 }
 
-/// Finds the folder that a node has had in this job. Fails if something that may not be moved is in its way.
-fn find_folder(state: &StateDir, node_id: usize, mark: Mark, force: bool) -> Result<Option<NodeDir>> {
-    let (folder, waiting) = (state.node(node_id), state.set_aside(node_id, mark));
-    match folder.mark()? {
-        Some(found) if found == mark => Ok(Some(folder)),
-        Some(found) if found.build != mark.build && !force => bail!(
-            "{} was written by another build of thresh than this one, {VERSION}; finish that job with its own build, \
-             choose another --state-dir, or discard it and start afresh with --force",
-            folder.path().display()
-        ),
-        _ => Ok((waiting.mark()? == Some(mark)).then_some(waiting)),
-    }
+/// Fails if something that may not be moved has the name of a node's folder.
+pub fn ensure_movable(folder: &NodeDir, mark: Mark, force: bool) -> Result<()> {
+    ensure!(
+        folder.mark()?.is_none_or(|found| found.build == mark.build || force),
+        "{} was written by another build of thresh than this one, {VERSION}; finish that job with its own build, \
+         choose another --state-dir, or start afresh with --force",
+        folder.path().display()
+    );
+    Ok(())
 }
 
 /// A node's folder is moved when another job needs its name, and the results would go with it.

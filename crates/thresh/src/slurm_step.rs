@@ -16,6 +16,8 @@ pub struct Step {
     pub tasks: usize,
     /// The tasks on this machine, which share its memory and its disk.
     pub tasks_here: usize,
+    /// This task's place among those.
+    pub local_task: usize,
     /// The cores of this task alone.
     pub cores: usize,
     pub node_name: String,
@@ -33,6 +35,7 @@ impl Step {
             number,
             restarts: variable("SLURM_RESTART_COUNT").unwrap_or(0),
             task: variable("SLURM_PROCID")?,
+            local_task: variable("SLURM_LOCALID").or_else(|| variable("SLURM_PROCID"))?,
             tasks,
             tasks_here,
             cores: variable("SLURM_CPUS_PER_TASK").unwrap_or(share_of_cores),

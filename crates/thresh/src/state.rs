@@ -5,29 +5,33 @@
 //! peers         every node's address and the job's name, for clients
 //! launch.json   what `assemble` gave the nodes that it started
 //! rendezvous-*/ where the tasks of `srun` find each other
+//! lineage-*/    which of the folders on the hosts of `srun` are the job's
 //! node-N/       one node's saved batches and checkpoints, its `pid`, and notes on what it was started with
 //! node-N.of-*/  the same of another job, set aside until that job is resumed
-//! .thresh-*     marks, which say which of these thresh has made, and for which job
+//! node-N.old-*/ the same of a job that has been replaced, if its reads cannot be read again
+//! .thresh-*     locks, and marks that say which of these thresh has made, and for which job
 //! ```
 //!
 //! The user's own files may be here too, even under these names. [`thresh_files`] tells them apart.
 
+use std::collections::BTreeSet;
 use std::fs;
-use std::io;
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use rayon::prelude::*;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
-use thresh_cluster::{Declared, JobSpec, SourceKind};
-use thresh_files::{Mark, MarkedFolder, NodeFiles, SharedFolder};
+use serde::{Deserialize, Serialize};
+use thresh_cluster::{Declared, JobSpec, SavedJob, SourceKind};
+use thresh_files::{Access, Lock, Mark, MarkedFolder, NodeFiles, SharedFolder};
 use thresh_transport::Secret;
 
 use crate::args::Job;
 use crate::input_size::InputSize;
-use crate::lock::FolderLock;
+use crate::lock::{self, FolderLock};
 
 /// The name of the state folder in OUT, where it is unless the user says otherwise.
 pub const STATE: &str = "state";
@@ -36,7 +40,9 @@ pub const PEERS: &str = "peers";
 /// In [`PEERS`], this comes between the addresses and the name. They are in one file so that they change together.
 pub const BEFORE_NAME: &str = "\n# job ";
 pub const LAUNCH: &str = "launch.json";
+pub const LINEAGE_PREFIX: &str = "lineage-";
 
+const FIRST_ATTEMPT: &str = "inputs.json";
 const NODE_PREFIX: &str = "node-";
 const BATCHES: &str = "batches-";
 
@@ -62,28 +68,54 @@ impl StateDir {
     }
 
     pub fn node(&self, node_id: usize) -> NodeDir {
-        NodeDir(MarkedFolder::at(self.path().join(format!("{NODE_PREFIX}{node_id}"))))
+        self.folder(node_id, "")
     }
 
-    /// Where a node's folder waits while a job with another mark uses its name.
-    pub fn set_aside(&self, node_id: usize, mark: Mark) -> NodeDir {
-        NodeDir(MarkedFolder::at(self.path().join(format!("{NODE_PREFIX}{node_id}.of-{:016x}", mark.job))))
+    /// Where a node's folder waits while another job uses its name: for any command with its mark, or for only one.
+    pub fn waiting(&self, node_id: usize, mark: Mark, command: Option<u64>) -> NodeDir {
+        self.folder(node_id, &format!(".of-{:016x}", mark.job ^ mark.build ^ command.unwrap_or(0)))
     }
 
-    /// The numbers of the nodes whose folders here are marked, and their marks.
-    pub fn marked_nodes(&self) -> Vec<(usize, Mark)> {
-        let entries = fs::read_dir(self.path()).into_iter().flatten().flatten();
-        let ids = entries.filter_map(|entry| entry.file_name().to_str()?.strip_prefix(NODE_PREFIX)?.parse().ok());
-        ids.filter_map(|id| Some((id, self.node(id).mark().ok()??))).collect()
+    /// Where a node's folder is kept that no command will look for.
+    pub fn replaced(&self, node_id: usize, id: u64) -> NodeDir {
+        self.folder(node_id, &format!(".old-{id:016x}"))
     }
 
-    /// Locks this folder and `out` for one node of a job. Fails if a running node has that node's folder.
-    pub fn lock_for(&self, node_id: usize, out: &Path) -> Result<FolderLock> {
-        let own = self.node(node_id);
-        if own.path().is_dir() {
-            FolderLock::exclusive(&[own.path()])?;
+    fn folder(&self, node_id: usize, ending: &str) -> NodeDir {
+        NodeDir(MarkedFolder::at(self.path().join(format!("{NODE_PREFIX}{node_id}{ending}"))))
+    }
+
+    fn names(&self) -> Result<Vec<String>> {
+        let name = |entry: io::Result<fs::DirEntry>| Ok(entry?.file_name().to_string_lossy().into_owned());
+        let names = fs::read_dir(self.path()).and_then(|entries| entries.map(name).collect());
+        names.with_context(|| format!("cannot list {}", self.path().display()))
+    }
+
+    /// The numbers of the nodes that may have a folder here, in place or set aside.
+    pub fn node_numbers(&self) -> Result<BTreeSet<usize>> {
+        let number = |name: &String| name.strip_prefix(NODE_PREFIX)?.split('.').next()?.parse().ok();
+        Ok(self.names()?.iter().filter_map(number).collect())
+    }
+
+    /// The numbers of the nodes whose folders are in place and have this mark.
+    pub fn nodes_marked(&self, mark: Mark) -> Result<Vec<usize>> {
+        let marked = |node| self.node(node).has_mark(mark).map(|has_mark| has_mark.then_some(node)).transpose();
+        self.node_numbers()?.into_iter().filter_map(marked).collect()
+    }
+
+    /// Locks `out` and this folder for a command.
+    pub fn lock(&self, out: &Path, access: Access) -> Result<FolderLock> {
+        // The last process of the job before may be removing this folder.
+        let is_gone = |error: &anyhow::Error| error.downcast_ref().is_some_and(|it: &io::Error| is_absent(it));
+        match FolderLock::take(&[out, self.path()], access) {
+            Err(error) if is_gone(&error) => FolderLock::take(&[out, Self::create(self.path())?.path()], access),
+            taken => taken,
         }
-        FolderLock::shared(&[out, self.path()])
+    }
+
+    /// Locks the name of a node's folder. A running node holds this, and so does whoever moves or deletes its folder.
+    pub fn lock_node(&self, node_id: usize, patience: Duration) -> Result<Lock> {
+        lock::acquire(self.path(), &format!("{NODE_PREFIX}{node_id}"), Access::Exclusive, patience)
     }
 
     /// Gives the path of the job's secret, which is made if it is not there.
@@ -120,7 +152,7 @@ impl StateDir {
         let files: Vec<_> = files.collect();
         let share = |bytes: u64| bytes / nodes as u64 * here as u64;
         let free = rustix::fs::statvfs(self.path()).map_or(u64::MAX, |it| it.f_bavail.saturating_mul(it.f_frsize));
-        if share(files.iter().map(|(_, size)| size).sum()) < free / MOST_GROWTH || !self.marked_nodes().is_empty() {
+        if share(files.iter().map(|(_, size)| size).sum()) < free / MOST_GROWTH || self.has_node_folder()? {
             return Ok(());
         }
         let paths: Vec<_> = files.into_iter().flat_map(|(lane, _)| lane.into_files()).collect();
@@ -137,24 +169,51 @@ impl StateDir {
         Ok(())
     }
 
-    /// Removes the folders of the job with this mark, except those of nodes that are still running.
-    pub fn remove_job(&self, mark: Mark) {
-        self.marked_nodes().into_par_iter().filter(|&(_, found)| found == mark).for_each(|(id, _)| {
-            let node = self.node(id);
-            if let Ok(_lock) = FolderLock::exclusive_at_once(&[node.path()]) {
-                node.remove().unwrap_or_else(|error| tracing::warn!("{error:#}"));
-            }
-        });
+    fn has_node_folder(&self) -> Result<bool> {
+        Ok(self.node_numbers()?.into_iter().any(|node| matches!(self.node(node).mark(), Ok(Some(_)))))
     }
 
-    /// Once no node's folder is left, removes the other files that thresh has made here.
+    /// Removes the other files that thresh has made here, if it is certain that no job needs them. The caller must have
+    /// given up its own locks here.
     pub fn remove_if_unused(&self) {
-        let mut entries = fs::read_dir(self.path()).into_iter().flatten().flatten();
-        let is_marked = |path| matches!(MarkedFolder::at(path).mark(), Ok(Some(_)));
-        if !entries.any(|it| it.file_name().to_string_lossy().starts_with(NODE_PREFIX) && is_marked(it.path())) {
+        let Ok(lock) = lock::acquire(self.path(), lock::WHOLE, Access::Exclusive, Duration::ZERO) else { return };
+        let may_be_of_a_job = |name: &String| {
+            [NODE_PREFIX, LINEAGE_PREFIX].iter().any(|prefix| name.starts_with(prefix))
+                && !MarkedFolder::at(self.path().join(name)).is_surely_unmarked()
+        };
+        if self.names().is_ok_and(|names| !names.iter().any(may_be_of_a_job)) {
             // These are small, and the next job can use or replace them.
-            let _ = self.0.remove(&[SECRET, PEERS, LAUNCH]);
+            let _ = self.0.remove(&[SECRET, PEERS, LAUNCH], lock);
         }
+    }
+}
+
+/// What a job began with. Its saved batches are of these inputs, whatever a later attempt has named.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct FirstAttempt {
+    /// A random number that the folders share which one command has made.
+    pub id: u64,
+    /// A digest of that command's OUT, and of the names of its reads.
+    pub command: u64,
+    pub nodes: usize,
+    pub inputs: Vec<Declared>,
+    /// Whether the job has run to its end, so that its state is here only because of `--keep-state`.
+    pub has_succeeded: bool,
+}
+
+impl FirstAttempt {
+    pub fn new(command: u64, nodes: usize, inputs: &[Declared]) -> Self {
+        Self { id: fastrand::u64(..), command, nodes, inputs: inputs.to_vec(), has_succeeded: false }
+    }
+
+    /// Makes a node's folder if it is not there, and notes this in it.
+    pub fn create_folder(&self, state: &StateDir, node_id: usize, mark: Mark) -> Result<()> {
+        let folder = state.node(node_id);
+        folder.create(mark)?;
+        if folder.first_attempt()?.is_none() {
+            folder.note_first_attempt(self)?;
+        }
+        Ok(())
     }
 }
 
@@ -169,7 +228,15 @@ impl NodeDir {
 
     /// Gives `None` if the folder has not been made yet, and fails if the user has something else under its name.
     pub fn mark(&self) -> Result<Option<Mark>> {
-        Ok(self.0.mark()?)
+        self.0.mark().map_err(|error| cannot_read(self.path(), error))
+    }
+
+    /// The same, but what is the user's has no mark. It fails only if it cannot tell.
+    pub fn has_mark(&self, mark: Mark) -> Result<bool> {
+        match self.0.mark() {
+            Err(error) if is_refusal(&error) || error.kind() == ErrorKind::StaleNetworkFileHandle => Ok(false),
+            found => Ok(found.map_err(|error| cannot_read(self.path(), error))? == Some(mark)),
+        }
     }
 
     pub fn create(&self, mark: Mark) -> Result<()> {
@@ -184,14 +251,44 @@ impl NodeDir {
         self.0.write(name, &serde_json::to_vec(value)?).map_err(|error| cannot_write(&self.path().join(name), error))
     }
 
+    /// Gives `None` if the note is missing or damaged.
+    pub fn read_json<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
+        match thresh_files::read_own(self.path(), name) {
+            Err(error) if is_absent(&error) => Ok(None),
+            read => Ok(serde_json::from_slice(&read.map_err(|it| cannot_read(&self.path().join(name), it))?).ok()),
+        }
+    }
+
+    pub fn first_attempt(&self) -> Result<Option<FirstAttempt>> {
+        self.read_json(FIRST_ATTEMPT)
+    }
+
+    pub fn note_first_attempt(&self, first: &FirstAttempt) -> Result<()> {
+        self.write_json(FIRST_ATTEMPT, first)
+    }
+
+    /// Notes which process runs the node, for the user.
+    pub fn note_process(&self) -> Result<()> {
+        let noted = self.0.write_unsynced("pid", std::process::id().to_string().as_bytes());
+        noted.map_err(|error| cannot_write(&self.path().join("pid"), error))
+    }
+
+    /// What the node's manifest says, if it has a sound one.
+    pub fn saved_job(&self) -> Result<Option<SavedJob>> {
+        let Some(mark) = self.mark()? else { return Ok(None) };
+        SavedJob::read(&self.open()?, mark.job).with_context(|| format!("cannot use {}", self.path().display()))
+    }
+
     pub fn move_to(&self, other: &Self) -> Result<()> {
-        Ok(self.0.move_to(&other.0)?)
+        self.0.move_to(&other.0).map_err(|error| cannot_write(other.path(), error))
     }
 
-    pub fn has_saved_reads(&self) -> bool {
-        self.0.list().is_ok_and(|names| names.iter().any(|name| name.starts_with(BATCHES)))
+    pub fn has_saved_reads(&self) -> Result<bool> {
+        let names = self.0.list().map_err(|error| cannot_read(self.path(), error))?;
+        Ok(names.iter().any(|name| name.starts_with(BATCHES)))
     }
 
+    /// Only [`crate::discard::clear_away`] may call this.
     pub fn remove(&self) -> Result<()> {
         let removed = self.0.remove(NodeFiles::is_ours);
         removed.with_context(|| format!("cannot remove {}", self.path().display()))
@@ -203,9 +300,24 @@ pub fn read_json<T: DeserializeOwned>(folder: &Path, name: &str) -> Option<T> {
     serde_json::from_slice(&thresh_files::read_own(folder, name).ok()?).ok()
 }
 
+fn is_absent(error: &io::Error) -> bool {
+    error.kind() == ErrorKind::NotFound
+}
+
+/// A refusal names the file and the remedy by itself.
+fn is_refusal(error: &io::Error) -> bool {
+    error.kind() == ErrorKind::AlreadyExists
+}
+
+fn cannot_read(path: &Path, cause: io::Error) -> anyhow::Error {
+    if is_refusal(&cause) {
+        return cause.into();
+    }
+    anyhow::Error::new(cause).context(format!("cannot read {}; repair the disk, and try again", path.display()))
+}
+
 fn cannot_write(path: &Path, cause: io::Error) -> anyhow::Error {
-    // A refusal names the file and the remedy by itself.
-    if cause.kind() == io::ErrorKind::AlreadyExists {
+    if is_refusal(&cause) {
         return cause.into();
     }
     anyhow::Error::new(cause)

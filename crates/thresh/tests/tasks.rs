@@ -2,21 +2,142 @@
 
 mod common;
 
-use common::Sandbox;
+use std::fs;
+
+use common::{Running, Sandbox, until};
 
 const OPTIONS: &str = "-k 31 --min-count 1 --unitigs -t 1";
+const STREAMS: &str = "--job-name sample --stream early --stream late --batch-size 1K --pause-limit 20 -o out";
+
+/// Starts a task on each of these hosts, which have a TMPDIR of their own. A host that is named twice has two tasks.
+fn start_step(sandbox: &Sandbox, step: usize, hosts: &[usize], args: &str) -> Vec<Running> {
+    let per_host = Vec::from_iter(hosts.chunk_by(|a, b| a == b).map(|tasks| tasks.len().to_string())).join(",");
+    let start = |(task, host): (usize, &usize)| {
+        let (mut command, scratch) = (sandbox.command(args), sandbox.path(&format!("host-{host}")));
+        fs::create_dir_all(&scratch).unwrap();
+        let local = hosts[..task].iter().filter(|other| *other == host).count();
+        let host_number = hosts[..=task].chunk_by(|a, b| a == b).count() - 1;
+        let numbers = [("JOB_ID", 1), ("STEP_ID", step), ("STEP_NUM_TASKS", hosts.len()), ("NODEID", host_number)];
+        for (name, number) in numbers.into_iter().chain([("PROCID", task), ("LOCALID", local)]) {
+            command.env(format!("SLURM_{name}"), number.to_string());
+        }
+        command.env("SLURM_STEP_TASKS_PER_NODE", &per_host).env("SLURMD_NODENAME", format!("n{host}"));
+        command.env("TMPDIR", scratch).env("THRESH_ADDRESS", "127.0.0.1");
+        sandbox.spawn(sandbox.watch_syncs(&mut command))
+    };
+    hosts.iter().enumerate().map(start).collect()
+}
+
+fn codes(tasks: Vec<Running>) -> Vec<i32> {
+    tasks.into_iter().map(|mut task| task.0.wait().unwrap().code().unwrap()).collect()
+}
 
 fn run_step(sandbox: &Sandbox, step: usize, args: &str) {
-    let start = |task: usize| {
-        let mut command = sandbox.command(&format!("assemble {OPTIONS} {args}"));
-        command.envs([("SLURM_JOB_ID", "1"), ("SLURM_NODEID", "0")]);
-        command.envs([("SLURM_STEP_NUM_TASKS", "3"), ("SLURM_STEP_TASKS_PER_NODE", "3")]);
-        command.envs([("SLURM_STEP_ID", step.to_string()), ("SLURM_PROCID", task.to_string())]);
-        sandbox.spawn(&mut command)
-    };
-    for mut task in [0, 1, 2].map(start) {
-        assert!(task.0.wait().unwrap().success());
+    assert_eq!(codes(start_step(sandbox, step, &[0; 3], &format!("assemble {OPTIONS} {args}"))), [0; 3]);
+}
+
+/// Has `0.fq`, `1.fq` and `2.fq`, and what the first two assemble to in `expected`.
+fn sandbox() -> Sandbox {
+    let sandbox = Sandbox::new();
+    sandbox.write_shares_of_reads(3);
+    sandbox.run(&format!("reference {OPTIONS} -o expected 0.fq 1.fq"));
+    sandbox
+}
+
+/// Starts the job that has two streams, and waits for its team.
+fn start_streams(sandbox: &Sandbox, step: usize, hosts: &[usize]) -> Vec<Running> {
+    let tasks = start_step(sandbox, step, hosts, &format!("assemble {OPTIONS} {STREAMS}"));
+    sandbox.wait_for_members("-o out", hosts.len());
+    tasks
+}
+
+/// Leaves that job killed, with these reads acknowledged and closed as its first stream.
+fn interrupt(sandbox: &Sandbox, step: usize, hosts: &[usize], reads: &str) {
+    let _tasks = start_streams(sandbox, step, hosts);
+    sandbox.run(&format!("submit -o out --stream early {reads}"));
+}
+
+#[track_caller]
+fn assert_resumes(sandbox: &Sandbox, step: usize, hosts: &[usize]) {
+    let tasks = start_streams(sandbox, step, hosts);
+    sandbox.run("submit -o out --stream late 1.fq");
+    assert_eq!(codes(tasks), vec![0; hosts.len()]);
+    sandbox.assert_same("out", "expected", "after the requeue");
+    assert!(!sandbox.path("out/state").exists());
+}
+
+#[track_caller]
+fn assert_refused(sandbox: &Sandbox, step: usize, hosts: &[usize], args: &str, words: &str) {
+    let tasks = start_step(sandbox, step, hosts, &format!("assemble {OPTIONS} {STREAMS} {args}"));
+    assert_eq!(codes(tasks), vec![1; hosts.len()]);
+    let last = sandbox.list("").into_iter().filter(|name| name.starts_with("process-")).max().unwrap();
+    assert!(sandbox.read(&last).contains(words), "{}", sandbox.read(&last));
+}
+
+#[test]
+fn a_job_that_is_requeued_on_shifted_hosts_finds_its_acknowledged_reads() {
+    for (before, after) in [(&[1, 2, 3][..], &[2, 3, 4][..]), (&[1, 1, 2, 2, 3, 3], &[2, 2, 3, 3, 4, 4])] {
+        let sandbox = sandbox();
+        interrupt(&sandbox, 0, before, "0.fq");
+        assert_resumes(&sandbox, 1, after);
+        after.iter().for_each(|host| assert_eq!(sandbox.list(&format!("host-{host}")), [""; 0]));
     }
+}
+
+/// Hosts 1 and 4 have both been the same node, and the last attempt needs what each has saved.
+#[test]
+fn a_host_and_the_one_that_stood_in_for_it_both_bring_their_reads() {
+    let sandbox = sandbox();
+    drop(start_streams(&sandbox, 0, &[1, 2, 3]));
+    interrupt(&sandbox, 1, &[2, 3, 4], "0.fq");
+    assert_resumes(&sandbox, 2, &[1, 3, 4]);
+}
+
+#[test]
+fn a_mistaken_command_costs_a_job_of_srun_no_acknowledged_reads() {
+    let sandbox = sandbox();
+    interrupt(&sandbox, 0, &[1, 2, 3], "0.fq");
+    assert_refused(&sandbox, 1, &[1, 2, 3, 4], "", "began with 3 tasks");
+    assert_refused(&sandbox, 2, &[1, 2, 3], "--state-dir elsewhere", "with the --state-dir or TMPDIR that it had");
+    assert_refused(&sandbox, 3, &[1, 2, 3], "--force 2.fq", "began with other inputs");
+    assert_resumes(&sandbox, 4, &[1, 2, 3]);
+}
+
+#[test]
+fn a_local_command_that_is_refused_leaves_a_job_of_srun_resumable() {
+    let sandbox = sandbox();
+    interrupt(&sandbox, 0, &[1, 2, 3], "0.fq");
+    assert!(sandbox.fail(&format!("assemble {OPTIONS} {STREAMS} --memory 10M")).contains("--memory"));
+    assert_resumes(&sandbox, 1, &[1, 2, 3]);
+}
+
+#[test]
+fn a_job_of_srun_resumes_after_a_power_cut() {
+    let sandbox = sandbox();
+    interrupt(&sandbox, 0, &[1, 2, 3], "0.fq");
+    ["host-1", "host-2", "host-3", "out"].iter().for_each(|folder| sandbox.empty_unsynced_files(folder));
+    assert_resumes(&sandbox, 1, &[1, 2, 3]);
+}
+
+#[test]
+fn a_requeued_job_does_not_return_to_the_reads_of_one_that_was_abandoned() {
+    let sandbox = sandbox();
+    interrupt(&sandbox, 0, &[1, 2, 3], "2.fq");
+    assert_refused(&sandbox, 1, &[4, 5, 6], "", "resume it on n1,n2,n3");
+    fs::remove_dir_all(sandbox.path("out/state")).unwrap();
+    interrupt(&sandbox, 2, &[4, 5, 6], "0.fq");
+    assert_refused(&sandbox, 3, &[1, 2, 3], "", "resume it on n4,n5,n6");
+    assert_resumes(&sandbox, 4, &[1, 5, 6]);
+    let scratch = format!("host-1/{}", sandbox.list("host-1")[0]);
+    assert!(sandbox.list(&scratch).iter().any(|name| name.starts_with("node-0.old-")), "the other reads are gone");
+}
+
+#[test]
+fn a_task_that_is_run_again_in_its_step_does_not_succeed_without_contigs() {
+    let (sandbox, command) = (sandbox(), format!("assemble {OPTIONS} {STREAMS}"));
+    drop(start_streams(&sandbox, 0, &[1, 2, 3]));
+    until("the tasks to die", || sandbox.processes().is_empty());
+    assert_eq!(codes(start_step(&sandbox, 0, &[1, 2, 3], &command)), [75; 3]);
 }
 
 #[test]

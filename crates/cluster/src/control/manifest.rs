@@ -18,6 +18,7 @@ use crate::platform::{Disk, Platform};
 use crate::protocol::job_state::JobManifest;
 use crate::protocol::messages::heartbeat_interval;
 use crate::protocol::raft::LastTeam;
+use crate::source::Source;
 
 const FILES: [&str; 2] = ["manifest-0", "manifest-1"];
 
@@ -39,16 +40,7 @@ impl ManifestFile {
     ///
     /// A file that cannot be read is an error, since going on would write over what may be the last copy.
     pub fn open(platform: Platform, seed: u64) -> io::Result<Self> {
-        let mut found = Vec::new();
-        for name in platform.disk.list()?.iter().filter(|name| FILES.contains(&name.as_str())) {
-            found.extend(read(&*platform.disk, name, seed).map_err(|error| {
-                io::Error::new(
-                    error.kind(),
-                    format!("cannot read `{name}`: {error}; repair the disk, or remove that file"),
-                )
-            })?);
-        }
-        let (sequence, manifest) = found.into_iter().max_by_key(|&(sequence, _)| sequence).unzip();
+        let (sequence, manifest) = read_latest(&*platform.disk, seed)?.unzip();
         let (latest, synced) = (watch::Sender::new(manifest), watch::Sender::new(Ok(None)));
         Ok(Self { platform, seed, latest, synced, sequence: Mutex::new(sequence.unwrap_or(0)) })
     }
@@ -144,6 +136,36 @@ impl ManifestFile {
         };
         self.platform.scheduler.offload(write).await
     }
+}
+
+/// What the manifest in a node's folder says that the batches there belong to.
+pub struct SavedJob {
+    /// The job's id.
+    pub id: u64,
+    /// The sources of all of its nodes.
+    pub sources: Arc<Vec<Source>>,
+}
+
+impl SavedJob {
+    /// Gives `None` if there is no sound manifest of a job with this [`crate::Config::job_id`].
+    pub fn read(disk: &dyn Disk, job_id: u64) -> io::Result<Option<Self>> {
+        Ok(read_latest(disk, job_id)?.map(|(_, manifest)| Self { id: manifest.job, sources: manifest.sources }))
+    }
+
+    /// Whether any of its reads came from a client or a pipe.
+    pub fn has_stream(&self) -> bool {
+        self.sources.iter().any(Source::is_stream)
+    }
+}
+
+fn read_latest(disk: &dyn Disk, seed: u64) -> io::Result<Option<(u64, JobManifest)>> {
+    let mut found = Vec::new();
+    for name in disk.list()?.iter().filter(|name| FILES.contains(&name.as_str())) {
+        found.extend(read(disk, name, seed).map_err(|error| {
+            io::Error::new(error.kind(), format!("cannot read `{name}`: {error}; repair the disk, or remove that file"))
+        })?);
+    }
+    Ok(found.into_iter().max_by_key(|&(sequence, _)| sequence))
 }
 
 /// Gives the file's sequence number and manifest, or `None` if it is torn, damaged or another job's.

@@ -8,8 +8,9 @@ use std::fs::File;
 use std::io::IsTerminal;
 use std::os::unix::fs::FileTypeExt;
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, mpsc};
+use std::thread::JoinHandle;
 
 use anyhow::{Context, Result, ensure};
 use thresh_cluster::{BatchDigests, Client, ClientError, Outcome, SourceChecksum};
@@ -32,6 +33,8 @@ struct Feeder {
     use_saved: bool,
     /// Set if the pipe has been opened early. Closing it would end the program that writes to it.
     opened: Option<Lane<Stream<'static>>>,
+    /// The thread that is opening it early.
+    opening: Option<JoinHandle<Option<Lane<Stream<'static>>>>>,
     is_resuming: bool,
     /// What the note says, if an earlier attempt has saved the whole pipe.
     saved: Option<BatchDigests>,
@@ -44,7 +47,16 @@ impl Pipes {
     pub fn new(pipes: Vec<Pipe>, folders: Vec<NodeDir>, use_saved: bool) -> Self {
         let feeder = |pipe| {
             let (folders, is_confirmed) = (folders.clone(), Arc::default());
-            Feeder { pipe, folders, use_saved, opened: None, is_resuming: false, saved: None, is_confirmed }
+            Feeder {
+                pipe,
+                folders,
+                use_saved,
+                opened: None,
+                opening: None,
+                is_resuming: false,
+                saved: None,
+                is_confirmed,
+            }
         };
         Self(pipes.into_iter().map(feeder).collect())
     }
@@ -58,14 +70,23 @@ impl Pipes {
         self.0.iter().filter(|it| it.saved.is_none() && !it.use_saved).map(|it| it.pipe.stream.clone()).collect()
     }
 
-    /// Whether there are pipes to be read. A lone pipe is waited for, and does not count if it turns out empty. Waiting
-    /// for several could block a program that writes to one after the other.
+    /// Whether the pipes bring reads. They do not if one is gone, or if all turn out empty. All are waited for at once,
+    /// and only until one has reads, since a program may be writing to one after the other.
     pub fn bring_reads(&mut self) -> bool {
-        match &mut self.0[..] {
-            [] | [Feeder { use_saved: true, .. }, ..] => false,
-            [only] => only.has_reads(),
-            _ => true,
+        if self.0.iter().any(|it| it.use_saved || !it.pipe.files.files().all(|path| path.exists())) {
+            return false;
         }
+        let (sender, answers) = mpsc::channel();
+        for feeder in &mut self.0 {
+            let (pipe, sender) = (feeder.pipe.clone(), sender.clone());
+            feeder.opening = Some(std::thread::spawn(move || {
+                let mut opened = pipe.files.open(pipe.batch_size).ok();
+                let _ = sender.send(has_reads(&pipe, &mut opened));
+                opened
+            }));
+        }
+        drop(sender);
+        answers.iter().any(|has_reads| has_reads)
     }
 
     /// Prepares to resume a job. It reads the pipes that have been saved, in parallel because one program may be
@@ -130,17 +151,16 @@ impl Feeder {
     }
 
     fn open(&mut self) -> Result<Lane<Stream<'static>>> {
+        if let Some(thread) = self.opening.take() {
+            self.opened = thread.join().expect("a panic ends the process");
+        }
         let streams = self.opened.take().map_or_else(|| self.pipe.files.open(self.pipe.batch_size), Ok)?;
         Ok(streams.map(|it| Stream { must_have_bytes: it.must_have_bytes && !self.pipe.is_only_input, ..it }))
     }
 
-    /// Waits for the first byte. A pipe that is gone has no reads, and neither has a terminal.
     fn has_reads(&mut self) -> bool {
         self.opened = self.open().ok();
-        let Some(Lane::Single(first) | Lane::Interleaved(first) | Lane::Paired(first, _)) = &mut self.opened else {
-            return false;
-        };
-        !is_terminal(self.pipe.files.first()) && first.is_empty().is_ok_and(|is_empty| !is_empty)
+        has_reads(&self.pipe, &mut self.opened)
     }
 
     fn check(&mut self, folders: &[NodeDir]) -> Result<()> {
@@ -199,6 +219,12 @@ impl Feeder {
         self.is_confirmed.store(true, Relaxed);
         Ok(runtime.block_on(stream.close(&digests))?)
     }
+}
+
+/// Waits for the first byte. A pipe that is gone has no reads, and neither has a terminal.
+fn has_reads(pipe: &Pipe, opened: &mut Option<Lane<Stream<'static>>>) -> bool {
+    let Some(Lane::Single(first) | Lane::Interleaved(first) | Lane::Paired(first, _)) = opened else { return false };
+    !is_terminal(pipe.files.first()) && first.is_empty().is_ok_and(|is_empty| !is_empty)
 }
 
 /// Only a device is opened to find this out, because opening a named pipe once more would disturb its writer.

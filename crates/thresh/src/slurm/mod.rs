@@ -1,90 +1,123 @@
 //! Makes the tasks of one `srun` the nodes of one job.
 //!
 //! They meet in `OUT/state`, which also holds the secret. Their saved batches go to node-local scratch.
+//!
+//! A job that is requeued may get other hosts, or the same in another order. So a task is not the node of its own number.
+//! It claims a folder that its host has, and the list of peers numbers the nodes to match.
 
 mod flags;
+mod lineage;
+mod peer_list;
 mod rendezvous;
 
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::thread::JoinHandle;
 
-use anyhow::{Context, Result, ensure};
-use thresh_cluster::{Config, Declared, SourceKind};
+use anyhow::{Context, Result, bail, ensure};
+use thresh_cluster::SourceKind;
+use thresh_files::Access;
 
-use self::rendezvous::{PeerList, Registration, Rendezvous};
+use self::lineage::Lineages;
+use self::peer_list::{Needs, PeerList, Registration};
+use self::rendezvous::Rendezvous;
 use crate::args::Job;
+use crate::exit::Transient;
+use crate::lock::FolderLock;
 use crate::node::{self, PlatformHook, StandaloneNode};
 use crate::resources::Resources;
 use crate::resume::{self, Attempt};
 use crate::slurm_step::Step;
-use crate::state::{PEERS, STATE, StateDir, read_json};
+use crate::state::{PEERS, STATE, StateDir};
 use crate::{machine, output, setup};
-
-/// The file in a node's folder that says which series of attempts its state belongs to.
-const LINEAGE: &str = "lineage.json";
 
 /// Runs this task's node until the job ends.
 pub fn run(job: &Job, step: &Step, hook: PlatformHook) -> Result<()> {
     let forfeited = output::check_for_job(job)?;
-    let shared = StateDir::create(&job.assembly.out.join(STATE))?;
+    let (out, shared) = (&job.assembly.out, StateDir::create(&job.assembly.out.join(STATE))?);
     let state = job.cluster.state_dir.as_deref().map_or_else(|| scratch(shared.path()), StateDir::create)?;
-    let _lock = state.lock_for(step.task, &job.assembly.out)?;
+    let locks: [FolderLock; 2] = [shared.lock(out, Access::Shared)?, state.lock(out, Access::Shared)?];
     shared.ensure_replaceable(&[PEERS])?;
-    // The secret is left out, since it goes with OUT, while the hosts' scratch folders may stay behind.
     let mark = resume::identity(job, &[b"slurm", shared.path().as_os_str().as_encoded_bytes()]);
+    let lineages = Lineages::open(job, &shared, &state, mark)?;
+    let found = lineages.choose_folder(step)?;
+
     let host_name = job.cluster.host.clone().unwrap_or_else(|| step.node_name.clone());
-    let attempt = Attempt::check(job, &state, mark, step.task..step.task + 1, step.tasks, &host_name)?;
+    let own = (step.task..step.task + 1, Vec::from_iter(found.clone()));
+    let mut attempt = Attempt::check_with(job, &state, mark, own, step.tasks, &host_name)?;
     ensure!(
         !attempt.has_pipes(),
         "the tasks of srun cannot share a pipe; use --stream NAME, and `thresh submit` the reads"
     );
     state.ensure_room(&attempt.inputs, step.tasks_here, step.tasks)?;
-    let (inputs, own) = (attempt.inputs.clone(), state.node(step.task));
-    let lineage = read_json(own.path(), LINEAGE).filter(|_| attempt.is_resuming());
+    let (found, inputs) = (found.filter(|_| attempt.is_resuming()), attempt.inputs.clone());
+    let has = |kind| inputs.iter().any(|input| input.kind == kind);
+    let needs =
+        Needs { tasks: step.tasks, has_streams: has(SourceKind::Stream), lacks_files: has(SourceKind::AbsentFile) };
 
     let host = job.cluster.address.clone().unwrap_or_else(|| step.address());
     let listener = node::listen(&host, 0).with_context(|| format!("cannot listen on {host}; check --address"))?;
-    let registration = Registration { address: format!("{host}:{}", listener.local_addr()?.port()), lineage };
+    let address = format!("{host}:{}", listener.local_addr()?.port());
+    let disk = disk_name(job, step, &state);
+    let claim = found.as_ref().map(lineage::claim).transpose()?;
+    let registration = Registration { address, disk: disk.clone(), claim };
     let secret_file = shared.secret_file(job)?;
-    let secret = thresh_files::read_secret(&secret_file)?;
     let rendezvous = Rendezvous::new(&shared, mark, step, job.cluster.pause_limit)?;
-    let Some(list) = rendezvous.join(&registration, inputs.iter().any(|input| input.kind == SourceKind::Stream))?
-    else {
-        tracing::warn!("task {} has started too late, and the job goes on without it", step.task);
-        return Ok(());
-    };
+    let list = rendezvous.join(&registration, |all| PeerList::of(all, lineages.current(), needs))?;
+    if let Some(refusal) = &list.refusal {
+        bail!("{refusal}, or remove {} to start afresh", shared.path().display());
+    }
+    // Whoever judges the job by the exit codes of its tasks must not hear of a success from one that knows of none.
+    let place = list.tasks.get(&step.task).filter(|it| list.peers[it.node] == registration.address);
+    let place = *place.ok_or_else(|| {
+        Transient(format!(
+            "task {} has started too late or a second time, and any others go on without it; if `thresh check` fails \
+             once they have ended, run srun again",
+            step.task
+        ))
+    })?;
+
+    let node_id = place.node;
+    resume::ensure_movable(&state.node(node_id), mark, job.assembly.force)?;
+    let folder = lineages.folder_of(list.lineage, node_id)?.or(found.filter(|_| place.brings_folder));
+    attempt.become_node(node_id, step.tasks, folder);
+    let resources = Resources::of_one_node(job, step.cores.min(machine::cores()), step.tasks_here)?;
+    let mut config = setup::configure(job, list.peers.clone(), inputs, mark.job, &resources)?;
+    (config.location.host, config.forfeited) = (host_name, forfeited);
+    tracing::debug!("task {} has {} threads and {} MiB", step.task, config.threads, config.memory >> 20);
+
     let cleanup = attempt.cleanup();
     let (_, no_pipes) = attempt.begin(&state)?;
-    own.write_json(LINEAGE, &list.lineage)?;
-    let shows_progress = list.first_present() == step.task;
+    lineages.join(list.lineage, node_id, &disk)?;
+    let shows_progress = list.tasks.keys().next() == Some(&step.task);
     let warning = shows_progress.then(|| flags::warn_if_missing(step));
-
-    let mut config = configure(job, step, list, inputs, &secret)?;
-    config.location.host = host_name;
-    config.forfeited = forfeited;
     if shows_progress {
         shared.write_peers(&config.spec)?;
         tracing::info!("tasks keep their state in {}", state.path().display());
+        list.loss.iter().for_each(|loss| tracing::warn!("{loss}"));
     }
-    let node = StandaloneNode { config, node_id: step.task, state, cleanup, listener, secret_file, shows_progress };
+
+    let node = StandaloneNode { config, node_id, state: &state, listener, secret_file, shows_progress };
     let outcome = node.run(no_pipes, hook)?;
-    rendezvous.clear();
     if cleanup.removes_state(&outcome) {
-        shared.remove_if_unused();
+        lineages.end(list.lineage);
+    }
+    cleanup.run(&state, &outcome);
+    rendezvous.clear();
+    drop(locks);
+    if cleanup.removes_state(&outcome) {
+        [&state, &shared].into_iter().for_each(StateDir::remove_if_unused);
     }
     // A short job, such as a first trial of a script, can end before a busy controller has answered.
     drop(warning.map(JoinHandle::join));
     node::into_result(job, outcome)
 }
 
-/// The lineage is part of the job's identity, so that a job that starts afresh ignores the manifests of an earlier one.
-fn configure(job: &Job, step: &Step, list: PeerList, inputs: Vec<Declared>, secret: &[u8]) -> Result<Config> {
-    let identity = xxhash_rust::xxh3::xxh3_64_with_seed(secret, list.lineage ^ step.tasks as u64);
-    let resources = Resources::of_one_node(job, step.cores.min(machine::cores()), step.tasks_here)?;
-    let config = setup::configure(job, list.peers, inputs, identity, &resources)?;
-    tracing::debug!("task {} has {} threads and {} MiB", step.task, config.threads, config.memory >> 20);
-    Ok(config)
+/// See [`Registration::disk`]. Slurm gives each job another `SLURM_TMPDIR`, and removes the last.
+fn disk_name(job: &Job, step: &Step, state: &StateDir) -> String {
+    let is_slurms = job.cluster.state_dir.is_none() && std::env::var_os("SLURM_TMPDIR").is_some();
+    let path = if is_slurms { Path::new("") } else { state.path() };
+    format!("{}+{:x}", step.node_name, xxhash_rust::xxh3::xxh3_64(path.as_os_str().as_encoded_bytes()))
 }
 
 /// A folder on this machine's own disk, named so that a later attempt at the same output finds it again.

@@ -13,10 +13,9 @@ use std::fs;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use serde::{Deserialize, Serialize};
 use thresh_files::{Mark, MarkedFolder, NodeFiles};
 
-use crate::args::NOWHERE;
+use super::peer_list::{PeerList, Registration};
 use crate::exit::Transient;
 use crate::slurm_step::Step;
 use crate::state::{StateDir, read_json};
@@ -28,22 +27,6 @@ const PROPOSAL_PREFIX: &str = "proposal-";
 const LONGEST_GAP: Duration = Duration::from_secs(20);
 const SHORTEST_PAUSE: Duration = Duration::from_millis(10);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
-
-/// What one task tells the others.
-pub struct Registration {
-    pub address: String,
-    /// The lineage of its state folder, if that has survived from an earlier attempt.
-    pub lineage: Option<u64>,
-}
-
-/// What all tasks agree on.
-#[derive(Serialize, Deserialize)]
-pub struct PeerList {
-    /// The address of each task. One that has not arrived is [`NOWHERE`], so the others keep their numbers and their folders.
-    pub peers: Vec<String>,
-    /// A random number that attempts share if each resumes the one before. The state of other lineages is ignored.
-    pub lineage: u64,
-}
 
 pub struct Rendezvous {
     shared: StateDir,
@@ -61,18 +44,20 @@ impl Rendezvous {
         Ok(Self { shared: shared.clone(), folder, task: step.task, tasks: step.tasks, limit })
     }
 
-    /// Registers this task, and waits for the list of peers. Gives `None` if that was written without this task.
-    pub fn join(&self, registration: &Registration, has_streams: bool) -> Result<Option<PeerList>> {
+    /// Registers this task, and waits for the list of peers. If none is there yet, it may use `draw_up` to make one.
+    pub fn join(
+        &self,
+        registration: &Registration,
+        draw_up: impl Fn(&BTreeMap<usize, Registration>) -> PeerList,
+    ) -> Result<PeerList> {
         let place = self.folder.path().display();
-        let left = self.folder.write(&registration.file_name(self.task), b"");
+        let left = self.folder.write_unsynced(&registration.file_name(self.task), b"");
         left.with_context(|| format!("cannot write in {place}; make room, or choose another OUT"))?;
         let (began, mut last_arrival, mut present) = (Instant::now(), Instant::now(), 0);
         loop {
             let names = self.folder.list().with_context(|| format!("cannot list {place}"))?;
             if names.iter().any(|name| name == PEER_LIST) {
-                let list: PeerList =
-                    read_json(self.folder.path(), PEER_LIST).with_context(|| format!("cannot read {place}"))?;
-                return Ok((list.peers.get(self.task) == Some(&registration.address)).then_some(list));
+                return read_json(self.folder.path(), PEER_LIST).with_context(|| format!("cannot read {place}"));
             }
             let registrations: BTreeMap<_, _> =
                 names.iter().filter_map(|name| Registration::from_file_name(name)).collect();
@@ -81,7 +66,7 @@ impl Rendezvous {
             }
             let have_stopped_coming = last_arrival.elapsed() > LONGEST_GAP.min(self.limit / 2);
             if present == self.tasks || 2 * present > self.tasks && have_stopped_coming {
-                self.propose(&PeerList::of(&registrations, self.tasks, has_streams))?;
+                self.propose(&draw_up(&registrations))?;
                 continue;
             }
             ensure!(
@@ -98,12 +83,13 @@ impl Rendezvous {
 
     fn propose(&self, list: &PeerList) -> Result<()> {
         let (draft, folder) = (format!("{PROPOSAL_PREFIX}{}", self.task), self.folder.path());
-        self.folder.write(&draft, &serde_json::to_vec(list)?)?;
+        let written = self.folder.write(&draft, &serde_json::to_vec(list)?);
+        written.with_context(|| format!("cannot write in {}; make room, or choose another OUT", folder.display()))?;
         let is_first = self.folder.link(&draft, PEER_LIST);
         if !is_first.with_context(|| format!("cannot make a hard link in {}", folder.display()))? {
             return Ok(());
         }
-        let absent: Vec<_> = (0..self.tasks).filter(|&task| list.peers[task] == NOWHERE).collect();
+        let absent: Vec<_> = (0..self.tasks).filter(|&task| !list.tasks.contains_key(&task)).collect();
         if !absent.is_empty() {
             tracing::warn!("tasks {absent:?} have not started; going on without them");
         }
@@ -126,36 +112,6 @@ impl Rendezvous {
     }
 }
 
-impl Registration {
-    fn file_name(&self, task: usize) -> String {
-        format!("{task}@{}@{}", self.address, self.lineage.map_or(String::new(), |lineage| lineage.to_string()))
-    }
-
-    fn from_file_name(name: &str) -> Option<(usize, Self)> {
-        let (task, rest) = name.split_once('@')?;
-        let (address, lineage) = rest.split_once('@')?;
-        Some((task.parse().ok()?, Self { address: address.to_owned(), lineage: lineage.parse().ok() }))
-    }
-}
-
-impl PeerList {
-    /// An attempt resumes the last one if at most one task has lost its state. With more lost, the files must be read
-    /// again anyway, so it starts afresh. But streamed reads cannot be read again, so a job with streams always resumes.
-    fn of(registrations: &BTreeMap<usize, Registration>, tasks: usize, has_streams: bool) -> Self {
-        let holders = |lineage: &u64| {
-            registrations.values().filter(|registration| registration.lineage == Some(*lineage)).count()
-        };
-        let commonest = registrations.values().filter_map(|registration| registration.lineage).max_by_key(holders);
-        let survivor = commonest.filter(|lineage| has_streams || holders(lineage) + 1 >= tasks);
-        let address = |task| registrations.get(&task).map_or(NOWHERE, |registration| &registration.address).to_owned();
-        Self { peers: (0..tasks).map(address).collect(), lineage: survivor.unwrap_or_else(|| fastrand::u64(..)) }
-    }
-
-    pub fn first_present(&self) -> usize {
-        self.peers.iter().position(|peer| peer != NOWHERE).expect("the task that wrote it is on it")
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -169,24 +125,9 @@ mod tests {
             folder.create(mark).map(|()| folder).unwrap()
         });
         saved.write("batches-0000000000000001-0", b"reads").unwrap();
-        [PEER_LIST, "proposal-0", "0@host:1@"].iter().for_each(|name| earlier.write(name, b"").unwrap());
+        [PEER_LIST, "proposal-0", "0@host:1@host@null"].iter().for_each(|name| earlier.write(name, b"").unwrap());
         Rendezvous { shared, folder: own, task: 0, tasks: 1, limit: Duration::ZERO }.clear();
         assert_eq!((saved.mark().unwrap(), saved.list().unwrap().len()), (Some(mark), 2));
         assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 1);
-    }
-
-    #[test]
-    fn a_job_resumes_after_the_loss_of_two_state_folders_only_if_it_has_streams() {
-        let resumes = |lineages: &[Option<u64>], has_streams| {
-            let registrations = lineages.iter().map(|&lineage| Registration { address: "host:1".to_owned(), lineage });
-            PeerList::of(&registrations.enumerate().collect(), 4, has_streams).lineage == 7
-        };
-        assert!(resumes(&[None, None, Some(7), Some(7)], true));
-        let goes_on = |lineages: &[Option<u64>]| resumes(lineages, false);
-        assert!(goes_on(&[Some(7); 4]));
-        assert!(goes_on(&[Some(7); 3]));
-        assert!(goes_on(&[Some(8), Some(7), Some(7), Some(7)]));
-        assert!(!goes_on(&[None, Some(7), Some(7)]));
-        assert!(!goes_on(&[Some(7), None, Some(7), Some(8)]));
     }
 }

@@ -12,6 +12,7 @@ fn jobs_under_slurm() {
     let slurm = Slurm::start();
     slurm.run("thresh simulate -o reads --genome-size 200k; cat reads/*.fq | split --lines=100000 -d - part");
     slurm.run(&format!("thresh reference -o reference {ASSEMBLY} part00 part01"));
+    a_job_that_is_requeued_on_shifted_hosts_keeps_its_closed_stream(&slurm);
     a_job_outlives_a_task_and_then_a_node(&slurm);
     a_requeued_job_reads_its_files_again_if_the_scratch_is_wiped(&slurm);
     a_requeued_job_resumes_from_a_shared_state(&slurm);
@@ -19,30 +20,45 @@ fn jobs_under_slurm() {
     without_srun_the_job_is_local(&slurm);
 }
 
+fn a_job_that_is_requeued_on_shifted_hosts_keeps_its_closed_stream(slurm: &Slurm) {
+    let job = Job::start_example(slurm, "shifted", "", "--job-name shifted --stream early --stream late");
+    job.submit("early part00");
+    let first = slurm.run(&format!("scontrol show hostnames $(squeue -h -j {} -o %N) | head -n 1", job.id));
+    job.requeue(&format!("scontrol update NodeName={first} State=DRAIN Reason=test"));
+    job.submit("late part01");
+    job.succeeds();
+    slurm.run(&format!("rm -r scratch/{first}/thresh-*; scontrol update NodeName={first} State=RESUME"));
+    slurm.await_output("sinfo -h -t idle -o %T/%D", |idle| idle == "idle/4");
+}
+
 fn a_job_outlives_a_task_and_then_a_node(slurm: &Slurm) {
     let job = Job::start_example(slurm, "killed", "THRESH_LOG=debug", "part00 --stream late");
     job.submit("late --no-close part01");
-    slurm.run("kill -KILL $(cat scratch/thresh-*/node-0/pid)");
+    slurm.run("kill -KILL $(cat scratch/*/thresh-*/node-0/pid)");
     job.await_members(5);
     let node = slurm.run(&format!("scontrol show hostnames $(squeue -h -j {} -o %N) | tail -n 1", job.id));
     slurm.run(&format!("scontrol update NodeName={node} State=DOWN Reason=test"));
     job.await_members(3);
     job.submit("late part01");
     job.succeeds();
-    assert_eq!(slurm.run("find scratch"), "scratch");
+    // No task is left to clear the scratch of the host that is down.
+    slurm.run(&format!("rm -r scratch/{node}/thresh-*"));
+    assert_eq!(slurm.run("find scratch -mindepth 2"), "");
     let (log, threads) = (slurm.log("killed"), if slurm.run("nproc") == "1" { 1 } else { 2 });
     assert!(log.contains(&format!("task 3 has {threads} threads and 450 MiB")));
     assert!(!log.contains("--no-kill"), "the example draws a warning");
 }
 
 fn a_requeued_job_reads_its_files_again_if_the_scratch_is_wiped(slurm: &Slurm) {
-    for (out, wipe) in [("all-wiped", "rm -r scratch/thresh-*"), ("most-wiped", "rm -r scratch/thresh-*/node-[0-3]")] {
+    for (out, wipe) in
+        [("all-wiped", "rm -r scratch/*/thresh-*"), ("most-wiped", "rm -r scratch/*/thresh-*/node-[0-3]")]
+    {
         let job = Job::start_example(slurm, out, "", "part00 --stream late");
         job.submit("late --no-close part01");
         job.requeue(wipe);
         job.submit("late part01");
         job.succeeds();
-        assert_eq!(slurm.run("find scratch"), "scratch");
+        assert_eq!(slurm.run("find scratch -mindepth 2"), "");
     }
 }
 

@@ -24,6 +24,7 @@ StateSaveLocation=$PWD/slurm/controller
 SlurmdSpoolDir=$PWD/slurm/%n
 SlurmctldPidFile=$PWD/slurm/controller.pid
 SlurmdPidFile=$PWD/slurm/%n.pid
+TaskProlog=$PWD/slurm/prolog
 MailProg=/bin/true
 MpiDefault=none
 ProctrackType=proctrack/linuxproc
@@ -46,7 +47,11 @@ pub struct Slurm {
 impl Slurm {
     pub fn start() -> Self {
         let mut slurm = Self { daemons: Vec::new(), folder: tempfile::tempdir().unwrap() };
-        slurm.run("mkdir -p scratch slurm/{controller,n1,n2,n3,n4}");
+        slurm.run("mkdir -p scratch/n{1,2,3,4} slurm/{controller,n1,n2,n3,n4}");
+        // Each host has a TMPDIR of its own, as real hosts have.
+        let prolog = format!("#!/bin/sh\necho export TMPDIR={}/$SLURMD_NODENAME\n", slurm.path("scratch").display());
+        fs::write(slurm.path("slurm/prolog"), prolog).unwrap();
+        slurm.run("chmod +x slurm/prolog");
         let port = 20_000 + std::process::id() % 1000 * 10;
         slurm.run(&format!("port={port}; cat > slurm.conf <<END\n{CONFIGURATION}\nEND"));
         let daemons = ["slurmctld", "slurmd -N n1", "slurmd -N n2", "slurmd -N n3", "slurmd -N n4"];

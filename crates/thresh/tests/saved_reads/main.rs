@@ -1,6 +1,8 @@
 //! Saved batches may be the only copy of their reads. No command discards them by mistake, goes on without them, or
 //! takes them for another sample.
 
+mod clearing;
+#[path = "../common/mod.rs"]
 mod common;
 
 use std::fs::{self, File};

@@ -1,0 +1,135 @@
+//! The one place where a node's folder is deleted.
+//!
+//! Saved batches may be the only copy of their reads: those of a stream or a pipe, or of a file that is gone or has
+//! changed. Only success deletes such batches, and only those of the job that has published. Whatever else needs their
+//! folder out of the way moves it, and says where. [`clear_away`] decides that.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use rayon::prelude::*;
+use thresh_cluster::{FileFacts, Outcome, Source, SourceKind};
+use thresh_files::Mark;
+
+use crate::state::{FirstAttempt, NodeDir, StateDir};
+
+/// Why a folder has to go.
+#[derive(Clone, Copy)]
+pub enum Reason {
+    /// Its job has published, or has found that there are no reads.
+    Spent,
+    /// The command with this mark and this [`FirstAttempt::command`] has no use for it.
+    Unwanted(Mark, u64),
+}
+
+/// Deletes a folder of node number `node`, or sets it aside. The caller holds that node's lock.
+pub fn clear_away(state: &StateDir, node: usize, folder: &NodeDir, reason: Reason) -> Result<()> {
+    let Some(found) = folder.mark()? else { return Ok(()) };
+    let Reason::Unwanted(mark, command) = reason else { return folder.remove() };
+    // The files of another build cannot be read, so nothing is known of its batches.
+    let is_this_build = found.build == mark.build;
+    let must_stay = if is_this_build { found != mark || holds_only_copy(folder)? } else { folder.has_saved_reads()? };
+    if !must_stay {
+        return folder.remove();
+    }
+
+    // A job that its own command has replaced does not come back by itself, since that command now means other reads.
+    let first = if is_this_build { folder.first_attempt()? } else { None };
+    let own_command = first.as_ref().map(|it| it.command).filter(|&it| found != mark || it != command);
+    let for_job = (found != mark).then(|| state.waiting(node, found, None));
+    let from = folder.path().display();
+    for place in for_job.into_iter().chain(own_command.map(|it| state.waiting(node, found, Some(it)))) {
+        if place.mark()?.is_none() {
+            folder.move_to(&place)?;
+            let to = place.path().display();
+            tracing::warn!("{from} belongs to another job, and waits in {to}; remove that if it is not needed");
+            return Ok(());
+        }
+    }
+    let place = state.replaced(node, fastrand::u64(..));
+    folder.move_to(&place)?;
+    tracing::warn!(
+        "{from} holds saved reads that cannot be read again, and has been moved to {}; remove that if they are not \
+         needed, or move it back to resume their job",
+        place.path().display()
+    );
+    Ok(())
+}
+
+/// Whether a folder has batches that this host could not make again. Without a manifest, nobody can tell that it could.
+fn holds_only_copy(folder: &NodeDir) -> Result<bool> {
+    Ok(folder.has_saved_reads()? && folder.saved_job()?.is_none_or(|job| !job.sources.iter().all(can_be_read_again)))
+}
+
+fn can_be_read_again(Source { declared, .. }: &Source) -> bool {
+    let (SourceKind::File(then), files) = (declared.kind.clone(), declared.files()) else { return false };
+    let is_same = |now: FileFacts| (now.size, now.fingerprint) == (then.size, then.fingerprint);
+    files.files().all(|path| std::path::Path::new(path).is_file())
+        && FileFacts::of(&files, declared.batch_size, None).is_ok_and(is_same)
+}
+
+/// Deals with the state of a job once it has ended.
+#[derive(Clone, Copy)]
+pub struct Cleanup {
+    pub mark: Mark,
+    pub command: u64,
+    /// The [`FirstAttempt::id`] of the folders that this command has used.
+    pub id: u64,
+    pub keep_state: bool,
+    pub is_resuming: bool,
+    /// Whether every other folder with this mark is known to be of a job that this one has replaced.
+    pub replaces_others: bool,
+}
+
+impl Cleanup {
+    pub fn removes_state(self, outcome: &Outcome) -> bool {
+        match outcome {
+            Outcome::Published(_) => !self.keep_state,
+            Outcome::BadInput(_) => !self.keep_state && !self.is_resuming,
+            Outcome::Refused(_) | Outcome::Failed(_) => false,
+        }
+    }
+
+    /// Removes the job's folders unless they are of further use. That includes those of nodes that have died here, but
+    /// not those of nodes that are still running.
+    pub fn run(self, state: &StateDir, outcome: &Outcome) {
+        if self.removes_state(outcome) || matches!(outcome, Outcome::Published(_)) {
+            self.try_to_run(state, outcome).unwrap_or_else(|error| tracing::warn!("{error:#}"));
+        }
+    }
+
+    fn try_to_run(self, state: &StateDir, outcome: &Outcome) -> Result<()> {
+        let nodes = state.nodes_marked(self.mark)?;
+        // Other nodes that share the state folder are deleting their own folders, which may go at any moment.
+        let is_own = |folder: &NodeDir| folder.first_attempt().is_ok_and(|it| it.is_some_and(|it| it.id == self.id));
+        let mut own = nodes.iter().map(|&node| state.node(node)).filter(is_own);
+        // Two jobs of `--peers` can have one mark. Only the manifests tell them apart.
+        let job = own.find_map(|folder| folder.saved_job().ok()?).map(|job| job.id);
+        let tidy = |node: usize| {
+            let (folder, unwanted) = (state.node(node), Reason::Unwanted(self.mark, self.command));
+            let Ok(_lock) = state.lock_node(node, Duration::ZERO) else { return Ok(()) };
+            if folder.mark()? != Some(self.mark) {
+                return Ok(());
+            }
+            let saved = folder.saved_job()?;
+            let is_of_job = is_own(&folder) || saved.as_ref().is_some_and(|it| Some(it.id) == job);
+            // A job with a stream blames its input only if that holds no reads.
+            let is_spent = matches!(outcome, Outcome::Published(_)) || saved.is_some_and(|it| it.has_stream());
+            match (self.keep_state, is_of_job) {
+                (true, true) => note_success(&folder),
+                (false, true) => clear_away(state, node, &folder, if is_spent { Reason::Spent } else { unwanted }),
+                (false, false) if self.replaces_others || !folder.has_saved_reads()? => {
+                    clear_away(state, node, &folder, unwanted)
+                }
+                _ => Ok(()),
+            }
+        };
+        nodes.par_iter().for_each(|&node| tidy(node).unwrap_or_else(|error| tracing::warn!("{error:#}")));
+        Ok(())
+    }
+}
+
+fn note_success(folder: &NodeDir) -> Result<()> {
+    let first = folder.first_attempt()?.filter(|it| !it.has_succeeded);
+    first.map_or(Ok(()), |first| folder.note_first_attempt(&FirstAttempt { has_succeeded: true, ..first }))
+}

@@ -1,0 +1,52 @@
+// Loaded into a command, this makes one of its calls to the filesystem fail, and notes the files that it syncs.
+//
+//   SYNCED      a file to which the inode and the time of birth of each synced file are appended
+//   FAULT_AT    the number of the call that fails, counted in the first process only
+//   FAULT_KILLS if this is set, the process is killed there instead
+//   FAULT_MET   a file that is made once that call has come
+
+#define _GNU_SOURCE
+#include <dirent.h>
+#include <dlfcn.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <signal.h>
+#include <stdatomic.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#define REAL(name) ((typeof(name) *)dlsym(RTLD_NEXT, #name))
+
+static atomic_long calls_left;
+
+__attribute__((constructor)) static void begin(void) {
+    calls_left = getenv("FAULT_AT") ? atol(getenv("FAULT_AT")) : 0;
+    unsetenv("FAULT_AT");
+}
+
+static int fails(void) {
+    if (calls_left-- != 1) return 0;
+    close(creat(getenv("FAULT_MET"), 0600));
+    if (getenv("FAULT_KILLS")) raise(SIGKILL);
+    errno = EIO;
+    return 1;
+}
+
+static int note_sync(int file, int result) {
+    struct statx found;
+    if (result == 0 && getenv("SYNCED") && statx(file, "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &found) == 0) {
+        int log = open(getenv("SYNCED"), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0600);
+        dprintf(log, "%llu %u\n", (unsigned long long)found.stx_ino, found.stx_mask & STATX_BTIME ? found.stx_btime.tv_nsec : 0);
+        close(log);
+    }
+    return result;
+}
+
+int fsync(int file) { return fails() ? -1 : note_sync(file, REAL(fsync)(file)); }
+int fdatasync(int file) { return fails() ? -1 : note_sync(file, REAL(fdatasync)(file)); }
+int rename(const char *from, const char *to) { return fails() ? -1 : REAL(rename)(from, to); }
+int unlink(const char *path) { return fails() ? -1 : REAL(unlink)(path); }
+int rmdir(const char *path) { return fails() ? -1 : REAL(rmdir)(path); }
+DIR *opendir(const char *path) { return fails() ? NULL : REAL(opendir)(path); }

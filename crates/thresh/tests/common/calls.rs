@@ -1,0 +1,53 @@
+//! Makes a command's calls to the filesystem fail, and plays power cuts. `calls.c` does that inside the command.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::LazyLock;
+use std::time::UNIX_EPOCH;
+
+use super::Sandbox;
+
+/// It is built with the compiler that links the tests.
+static LIBRARY: LazyLock<PathBuf> = LazyLock::new(|| {
+    let folder = Path::new(env!("CARGO_TARGET_TMPDIR"));
+    let (draft, library) = (folder.join(format!("calls-{}.so", std::process::id())), folder.join("calls.so"));
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/common/calls.c");
+    assert!(
+        Command::new("cc").args(["-shared", "-fPIC", source, "-ldl", "-o"]).arg(&draft).status().unwrap().success()
+    );
+    fs::rename(draft, &library).unwrap();
+    library
+});
+
+impl Sandbox {
+    /// Has a command note what it syncs, for [`Sandbox::empty_unsynced_files`].
+    pub fn watch_syncs<'a>(&self, command: &'a mut Command) -> &'a mut Command {
+        command.env("LD_PRELOAD", &*LIBRARY).env("SYNCED", self.path("synced"))
+    }
+
+    /// Runs a command in which one call fails, or kills it. Gives `false` if it makes fewer calls than that.
+    pub fn run_with_fault(&self, args: &str, call: usize, kills: bool) -> bool {
+        let (mut command, met) = (self.command(args), self.path("fault-met"));
+        self.watch_syncs(&mut command).env("FAULT_AT", call.to_string()).env("FAULT_MET", &met);
+        command.envs(kills.then_some(("FAULT_KILLS", "1"))).output().unwrap();
+        fs::remove_file(met).is_ok()
+    }
+
+    /// Does what a power cut may do to the files in a folder: those that were never synced keep only their names.
+    pub fn empty_unsynced_files(&self, folder: &str) {
+        let log = self.read("synced");
+        let (synced, mut left) = (BTreeSet::from_iter(log.lines()), vec![self.path(folder)]);
+        while let Some(path) = left.pop() {
+            let found = path.metadata().unwrap();
+            let birth = found.created().map_or(0, |time| time.duration_since(UNIX_EPOCH).unwrap().subsec_nanos());
+            if found.is_dir() {
+                left.extend(fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path()));
+            } else if !synced.contains(&*format!("{} {birth}", found.ino())) {
+                File::create(path).unwrap();
+            }
+        }
+    }
+}

@@ -1,0 +1,209 @@
+//! Whatever clears a state folder, and whatever goes wrong meanwhile, reads that cannot be read again stay usable.
+
+use std::fs::{self, File};
+use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
+
+use crate::common::{Running, Sandbox, peer_addresses, until};
+use crate::{ASSEMBLE, OPTIONS, USUAL, assert_resumes, keep_a_pipe, sandbox, touch};
+
+const STREAMS: &str = "--min-count 2 --pause-limit 20 --job-name a --batch-size 1K --stream early --stream late";
+
+/// Leaves a local job killed, with `0.fq` acknowledged and closed as its first stream.
+fn interrupt(sandbox: &Sandbox, nodes: usize) {
+    let job =
+        sandbox.spawn(sandbox.watch_syncs(&mut sandbox.command(&format!("{ASSEMBLE} {STREAMS} --nodes {nodes}"))));
+    sandbox.wait_for_members("--state-dir kept", nodes);
+    sandbox.run("submit --state-dir kept --stream early 0.fq");
+    drop(job);
+    until("the nodes to die", || sandbox.processes().is_empty());
+}
+
+#[track_caller]
+fn assert_finishes(sandbox: &Sandbox, nodes: usize) {
+    let mut job = sandbox.start(&format!("{ASSEMBLE} {STREAMS} -t 2"));
+    sandbox.wait_for_members("--state-dir kept", nodes);
+    sandbox.run("submit --state-dir kept --stream late 1.fq");
+    assert!(job.0.wait().unwrap().success());
+    sandbox.assert_same("out", "expected", "after resuming");
+}
+
+#[test]
+fn a_job_whose_place_force_has_given_to_other_reads_comes_back_with_its_command() {
+    for out in ["out", "other"] {
+        let sandbox = sandbox();
+        interrupt(&sandbox, 3);
+        sandbox.run(&format!("assemble {OPTIONS} --job-name a --nodes 4 --state-dir kept --force -o {out} 2.fq"));
+        assert_finishes(&sandbox, 3);
+        assert!(!sandbox.path("kept").exists());
+    }
+}
+
+#[test]
+fn the_reads_of_a_pipe_that_force_reads_anew_are_set_aside_until_the_user_moves_them_back() {
+    let sandbox = sandbox();
+    keep_a_pipe(&sandbox, "");
+    let mut command = sandbox.command(&format!("{ASSEMBLE} {USUAL} - 1.fq"));
+    let log = command.stdin(File::open(sandbox.path("2.fq")).unwrap()).output().unwrap().stderr;
+    assert!(String::from_utf8_lossy(&log).contains("kept/node-0.old-"));
+    assert!(sandbox.fail(&format!("{ASSEMBLE} {USUAL} --use-saved-pipes - 1.fq")).contains("none have been saved"));
+
+    for name in sandbox.list("kept") {
+        if let Some((node, _)) = name.split_once(".old-") {
+            let place = sandbox.path("kept").join(node);
+            drop(fs::remove_dir_all(&place));
+            fs::rename(sandbox.path("kept").join(&name), place).unwrap();
+        }
+    }
+    assert_resumes(&sandbox, "--use-saved-pipes - 1.fq");
+}
+
+#[test]
+fn force_deletes_the_batches_of_files_only_if_those_are_still_there() {
+    let sandbox = sandbox();
+    sandbox.run(&format!("{ASSEMBLE} {USUAL} --keep-state 0.fq 1.fq"));
+    sandbox.run(&format!("{ASSEMBLE} {USUAL} 2.fq"));
+    assert!(!sandbox.path("kept").exists());
+
+    sandbox.run(&format!("{ASSEMBLE} {USUAL} --keep-state 0.fq 1.fq"));
+    fs::remove_file(sandbox.path("0.fq")).unwrap();
+    sandbox.run(&format!("{ASSEMBLE} {USUAL} 2.fq"));
+    assert_resumes(&sandbox, "0.fq 1.fq");
+}
+
+#[test]
+fn force_is_refused_if_two_saved_pipes_are_gone_or_empty() {
+    let (sandbox, args) = (sandbox(), format!("{ASSEMBLE} {USUAL} --keep-state one two"));
+    assert!(Command::new("mkfifo").args(["one", "two"]).current_dir(sandbox.path("")).status().unwrap().success());
+    let feed = |script: &str| sandbox.spawn(Command::new("sh").args(["-c", script]).current_dir(sandbox.path("")));
+    // The second time, one writer fills them in turn.
+    for script in ["cat 0.fq > one & cat 1.fq > two; wait", "cat 0.fq > one; cat 1.fq > two"] {
+        let _writer = feed(script);
+        sandbox.run(&args);
+    }
+    let _writer = feed(": > one & : > two; wait");
+    assert!(sandbox.fail(&args).contains("--use-saved-pipes"));
+    ["one", "two"].iter().for_each(|pipe| fs::remove_file(sandbox.path(pipe)).unwrap());
+    assert!(sandbox.fail(&args).contains("--use-saved-pipes"));
+    assert_resumes(&sandbox, "--use-saved-pipes one two");
+}
+
+#[test]
+fn a_resume_that_is_refused_leaves_the_job_resumable() {
+    let sandbox = sandbox();
+    interrupt(&sandbox, 2);
+    let secret = sandbox.read("kept/secret");
+    let set_mode = |state, nodes| {
+        for (name, mode) in [("kept", state), ("kept/node-0", nodes), ("kept/node-1", nodes)] {
+            fs::set_permissions(sandbox.path(name), fs::Permissions::from_mode(mode)).unwrap();
+        }
+    };
+    set_mode(0o750, 0o770);
+    assert!(sandbox.fail(&format!("{ASSEMBLE} {STREAMS} --nodes 2")).contains("can be changed by other users"));
+    set_mode(0o700, 0o700);
+    assert_eq!(sandbox.read("kept/secret"), secret);
+    assert_finishes(&sandbox, 2);
+}
+
+#[test]
+fn a_local_job_resumes_with_all_of_its_nodes_after_a_power_cut() {
+    let sandbox = sandbox();
+    interrupt(&sandbox, 4);
+    sandbox.empty_unsynced_files("kept");
+    assert!(sandbox.read("kept/node-0/inputs.json").contains("early"));
+    assert_finishes(&sandbox, 4);
+}
+
+/// The command with the fault sets the kept job aside, succeeds, and clears its own state away.
+#[test]
+fn an_error_or_a_power_cut_at_any_call_of_clearing_leaves_the_saved_reads_usable() {
+    const THREADS: usize = 2;
+    let sweep = |first_call: usize, cuts_power: bool| {
+        let (sandbox, args) = (sandbox(), format!("{ASSEMBLE} --min-count 2 -t 1"));
+        let kept = format!("{args} --keep-state --pause-limit 20 --use-saved-pipes - 1.fq");
+        let mut command = sandbox.command(&kept);
+        command.stdin(File::open(sandbox.path("0.fq")).unwrap());
+        assert!(sandbox.watch_syncs(&mut command).output().unwrap().status.success());
+        for call in (first_call..).step_by(THREADS) {
+            if !sandbox.run_with_fault(&format!("{args} 2.fq"), call, cuts_power) {
+                return assert!(call > 20);
+            }
+            until("the nodes to die", || sandbox.processes().is_empty());
+            if cuts_power && sandbox.path("kept").exists() {
+                sandbox.empty_unsynced_files("kept");
+            }
+            fs::remove_dir_all(sandbox.path("out")).unwrap();
+            let resumed = sandbox.watch_syncs(&mut sandbox.command(&kept)).output().unwrap();
+            assert!(resumed.status.success(), "call {call}: {}", String::from_utf8_lossy(&resumed.stderr));
+            sandbox.assert_same("out", "expected", &format!("call {call}"));
+        }
+    };
+    std::thread::scope(|scope| {
+        for first_call in 1..=THREADS {
+            [false, true].into_iter().for_each(|cuts_power| drop(scope.spawn(move || sweep(first_call, cuts_power))));
+        }
+    });
+}
+
+#[test]
+fn a_user_who_can_only_read_out_cannot_lock_a_job_out_of_it() {
+    let sandbox = sandbox();
+    let folders =
+        ["out", "kept"].map(|name| fs::create_dir(sandbox.path(name)).and_then(|()| File::open(sandbox.path(name))));
+    folders.iter().for_each(|folder| folder.as_ref().unwrap().lock().unwrap());
+    let _job = sandbox.start(&format!("{ASSEMBLE} {STREAMS} --nodes 2"));
+    sandbox.wait_for_members("--state-dir kept", 2);
+
+    // Only the lock of a file reaches the other clients of NFS.
+    let locks = sandbox.list("out").into_iter().map(|name| File::open(sandbox.path("out").join(name)).unwrap());
+    let is_private = |file: &File| file.metadata().is_ok_and(|it| it.is_file() && it.permissions().mode() & 0o077 == 0);
+    assert_eq!(locks.filter(|file| is_private(file) && file.try_lock().is_err()).count(), 1);
+}
+
+/// Starts a job of `--peers`, with each node on the host and with the arguments given. Gives how to reach it.
+fn start_peers(sandbox: &Sandbox, nodes: [(&str, &str); 3]) -> (Vec<Running>, String) {
+    let contact = format!("--peers {} --job-name a --secret-file secret", peer_addresses(3).join(","));
+    let start = |(rank, (host, args))| {
+        let place = format!("{contact} --rank {rank} --host {host} --state-dir {host}");
+        sandbox.start(&format!("assemble {OPTIONS} --min-count 2 -t 1 --batch-size 1K --pause-limit 20 {place} {args}"))
+    };
+    let nodes = nodes.into_iter().enumerate().map(start).collect();
+    until("the secret", || sandbox.path("secret").exists());
+    (nodes, contact)
+}
+
+#[test]
+fn force_does_not_cost_a_stream_its_copies_on_nodes_that_do_not_name_it() {
+    let sandbox = sandbox();
+    sandbox.write("empty.fq", "");
+    let nodes = [
+        ("a", "--force -o out --stream early --stream late"),
+        ("b", "--force -o out 1.fq"),
+        ("c", "--force -o out 1.fq"),
+    ];
+    let (job, contact) = start_peers(&sandbox, nodes);
+    sandbox.run(&format!("submit {contact} --stream early 0.fq"));
+    drop(job);
+
+    touch(&sandbox, "1.fq");
+    let (job, contact) = start_peers(&sandbox, nodes);
+    sandbox.run(&format!("submit {contact} --timeout 20 --stream late empty.fq"));
+    job.into_iter().for_each(|mut node| assert!(node.0.wait().unwrap().success()));
+    sandbox.assert_same("out", "expected", "after the touch");
+}
+
+#[test]
+fn success_does_not_delete_the_folders_of_another_job_of_the_same_name() {
+    let (sandbox, args) = (sandbox(), "-o out --stream early --stream late");
+    let (job, contact) = start_peers(&sandbox, [("a", args), ("b", args), ("c", args)]);
+    sandbox.run(&format!("submit {contact} --stream early 0.fq"));
+    drop(job);
+
+    let (other, _) = start_peers(&sandbox, ["b", "c", "a"].map(|host| (host, "-o other 2.fq")));
+    other.into_iter().for_each(|mut node| assert!(node.0.wait().unwrap().success()));
+    assert!(["a/node-0", "b/node-1", "c/node-2"].iter().all(|folder| sandbox.path(folder).exists()));
+    let (job, contact) = start_peers(&sandbox, [("a", args), ("b", args), ("c", args)]);
+    sandbox.run(&format!("submit {contact} --stream late 1.fq"));
+    job.into_iter().for_each(|mut node| assert!(node.0.wait().unwrap().success()));
+    sandbox.assert_same("out", "expected", "after the other job");
+}
