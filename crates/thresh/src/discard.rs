@@ -10,6 +10,7 @@ use anyhow::Result;
 use rayon::prelude::*;
 use thresh_cluster::{FileFacts, Outcome, Source, SourceKind};
 use thresh_files::Mark;
+use thresh_reads::Stamp;
 
 use crate::state::{FirstAttempt, NodeDir, StateDir};
 
@@ -65,7 +66,7 @@ fn can_be_read_again(Source { declared, .. }: &Source) -> bool {
     let (SourceKind::File(then), files) = (declared.kind.clone(), declared.files()) else { return false };
     let is_same = |now: FileFacts| (now.size, now.fingerprint) == (then.size, then.fingerprint);
     files.files().all(|path| std::path::Path::new(path).is_file())
-        && FileFacts::of(&files, declared.batch_size, None).is_ok_and(is_same)
+        && FileFacts::of(&files, declared.batch_size, Stamp::of).is_ok_and(is_same)
 }
 
 /// Deals with the state of a job once it has ended.
