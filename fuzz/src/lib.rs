@@ -151,6 +151,7 @@ pub fn configure(folder: &Path) -> Config {
         input_warnings: Vec::new(),
         out: folder.into(),
         force: false,
+        forfeited: None,
         request: Default::default(),
         unconfirmed_streams: Vec::new(),
         means_saved_streams: true,

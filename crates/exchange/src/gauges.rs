@@ -40,7 +40,8 @@ impl Gauges {
         self.tasks.load(Relaxed) + self.frames.load(Relaxed)
     }
 
-    pub(crate) fn count_task(&self) {
+    /// Counts a piece of work that has been done.
+    pub fn count_task(&self) {
         self.tasks.fetch_add(1, Relaxed);
     }
 

@@ -13,10 +13,10 @@ use std::fs::{File, Metadata};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::{Mutex, MutexGuard, OnceLock};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use crate::destructive;
-use crate::folder::{Folder, READABLE};
+use crate::folder::{Folder, Pulse, READABLE};
 use crate::private::{Private, SWAP, Writer, draft_name, remove_drafts};
 use crate::receipt::{Entry, REMEDY};
 
@@ -27,7 +27,9 @@ pub struct Drafts {
     folder: OnceLock<Folder>,
     /// The inode of each draft that this writer has made, by the name of its result.
     inodes: Mutex<BTreeMap<String, u64>>,
+    /// See [`Drafts::hold_lock`].
     lock: Mutex<Option<File>>,
+    pulse: Option<Pulse>,
     pub(crate) id: u64,
     pub(crate) epoch: u64,
     writer: u64,
@@ -37,8 +39,8 @@ impl Drafts {
     /// `id` names the result. Of two attempts at it, the one with the greater `epoch` prevails. `writer` must differ
     /// between the processes of one attempt. Nothing is made on disk yet.
     pub fn new(folder: &Path, id: u64, epoch: u64, writer: u64) -> Self {
-        let (inodes, lock) = Default::default();
-        Self { path: folder.to_owned(), folder: OnceLock::new(), inodes, lock, id, epoch, writer }
+        let (inodes, lock, pulse) = Default::default();
+        Self { path: folder.to_owned(), folder: OnceLock::new(), inodes, lock, pulse, id, epoch, writer }
     }
 
     /// The drafts of a result that one process makes in one attempt.
@@ -46,10 +48,18 @@ impl Drafts {
         Self::new(folder, fastrand::u64(..), 0, 0)
     }
 
+    /// Has `pulse` called at each step. Replacing thousands of parts on a file server takes long, and must not be taken for
+    /// a hang.
+    pub fn with_pulse(mut self, pulse: impl Fn() + Send + Sync + 'static) -> Self {
+        self.pulse = Some(Arc::new(pulse));
+        self
+    }
+
     pub(crate) fn folder(&self) -> io::Result<&Folder> {
         match self.folder.get() {
             Some(folder) => Ok(folder),
-            None => Folder::named(&self.path).map(|folder| self.folder.get_or_init(|| folder)),
+            None => Folder::named(&self.path)
+                .map(|folder| self.folder.get_or_init(|| folder.with_pulse(self.pulse.clone()))),
         }
     }
 

@@ -13,7 +13,7 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use rustix::fs::{Mode, OFlags};
 use rustix::process::geteuid;
@@ -27,12 +27,16 @@ const OTHERS_WRITE: u32 = 0o022;
 const OTHERS_ENTER: u32 = 0o011;
 pub(crate) const ROOT: u32 = 0;
 
+/// Is called whenever a file is about to be reached.
+pub(crate) type Pulse = Arc<dyn Fn() + Send + Sync>;
+
 pub(crate) struct Folder {
     file: File,
     /// Only messages use this.
     path: PathBuf,
     /// What a private file looks like when this user makes one here.
     new_file: OnceLock<Option<Metadata>>,
+    pulse: Option<Pulse>,
 }
 
 impl Folder {
@@ -45,7 +49,7 @@ impl Folder {
     /// Opens a folder inside this one that belongs to this user. Anything else under that name is refused with `remedy`.
     pub fn users_folder(&self, name: &str, remedy: &str) -> io::Result<Self> {
         match Self::open_at(&self.locate(name), self.path.join(name), OFlags::NOFOLLOW) {
-            Ok(inner) if self.has_own_uid(&inner.file.metadata()?) => Ok(inner),
+            Ok(inner) if self.has_own_uid(&inner.file.metadata()?) => Ok(inner.with_pulse(self.pulse.clone())),
             Err(error) if !self.is_refusal(name, &error, Metadata::is_dir) => Err(error),
             _ => Err(self.refusal(name, remedy)),
         }
@@ -63,7 +67,12 @@ impl Folder {
 
     pub fn open_at(place: &Path, path: PathBuf, flags: OFlags) -> io::Result<Self> {
         let file = rustix::fs::open(place, OFlags::DIRECTORY | OFlags::CLOEXEC | flags, Mode::empty())?.into();
-        Ok(Self { file, path, new_file: OnceLock::new() })
+        Ok(Self { file, path, new_file: OnceLock::new(), pulse: None })
+    }
+
+    /// The folders inside it get the same pulse.
+    pub fn with_pulse(self, pulse: Option<Pulse>) -> Self {
+        Self { pulse, ..self }
     }
 
     /// The path by which the user knows the folder.
@@ -74,6 +83,7 @@ impl Folder {
     /// A path that leads to this name in the open folder, whatever has become of the folder's own path.
     pub fn locate(&self, name: &str) -> PathBuf {
         debug_assert!(!name.contains('/'), "`{name}` is not a name in a folder");
+        self.pulse.iter().for_each(|pulse| pulse());
         PathBuf::from(format!("/proc/self/fd/{}/{name}", self.file.as_raw_fd()))
     }
 

@@ -153,6 +153,19 @@ fn out_and_the_state_may_be_links_of_the_users_but_not_of_another() {
 }
 
 #[test]
+fn another_users_link_above_out_or_the_state_is_refused() {
+    beside_a_neighbour(STICKY, |sandbox| {
+        link(sandbox, "out/theirs", "home", NEIGHBOUR);
+        link(sandbox, "mine", "out", USER);
+        for args in ["-o out/theirs/run", "-o mine/theirs/a/b", "--state-dir out/theirs/a/b -o out"] {
+            is_refused(sandbox, args, &["theirs is a link that another user", "name that"]);
+        }
+        sandbox.run(&format!("{ASSEMBLE} --state-dir mine/a/state -o mine/b/../run 0.fq"));
+        assert!(sandbox.path("out/run/contigs.fa").is_file());
+    });
+}
+
+#[test]
 fn a_groups_project_folder_works_and_its_members_can_read_the_results_but_not_change_them() {
     beside_a_neighbour(PROJECT, |sandbox| {
         for args in ["--keep-state -o out/run", "--force -o out/run", "--state-dir out -o out", "--force -o out"] {

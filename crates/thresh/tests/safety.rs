@@ -191,6 +191,23 @@ fn an_assembly_that_appears_after_the_start_is_not_overwritten() {
     sandbox.assert_same("out", "expected", "after the other job");
 }
 
+/// Whoever can write to the folder above OUT can do this, though they could not delete the assembly.
+#[test]
+fn force_does_not_replace_an_assembly_that_has_been_given_the_name_of_out() {
+    let sandbox = sandbox();
+    sandbox.run(&format!("reference {OPTIONS} -o out 1.fq"));
+    let contigs = sandbox.read("expected/contigs.fa");
+    let mut job =
+        sandbox.start_logged(&format!("assemble {OPTIONS} --nodes 3 --force --state-dir s --stream s -o out"), "log");
+    sandbox.wait_for_members("--state-dir s", 3);
+    for (from, to) in [("out", "aside"), ("expected", "out")] {
+        fs::rename(sandbox.path(from), sandbox.path(to)).unwrap();
+    }
+    sandbox.run("submit --state-dir s --stream s 1.fq");
+    assert!(!job.0.wait().unwrap().success() && sandbox.read("log").contains("has appeared since"));
+    assert_eq!(sandbox.read("out/contigs.fa"), contigs);
+}
+
 #[test]
 fn on_one_host_a_hard_link_is_the_same_file_and_a_copy_is_another() {
     let sandbox = sandbox();
@@ -355,6 +372,22 @@ fn no_reads_of_an_earlier_simulation_stay_beside_new_ones() {
     assert_eq!(sandbox.simulate("--genome-size 10k --files 3").len(), 3);
     sandbox.write("reads/L3.fq", "edited");
     assert_eq!(sandbox.simulate("--genome-size 10k --files 1 --seed 2"), ["reads/L1.fq", "reads/L3.fq"]);
+}
+
+#[test]
+fn a_simulation_is_refused_beside_the_shards_of_another() {
+    let (sandbox, simulate) = (Sandbox::new(), "simulate --genome-size 10k -o reads");
+    for shard in [0, 1, 0] {
+        sandbox.run(&format!("{simulate} --shard {shard}/2"));
+    }
+    let files = sandbox.list("reads");
+    for other in ["--seed 2", "--seed 2 --shard 0/2", "--shard 2/3", ""] {
+        assert!(sandbox.fail(&format!("{simulate} {other}")).contains("is of another simulation"), "{other}");
+    }
+    assert_eq!(sandbox.list("reads"), files);
+    let made = files.iter().filter(|name| !name.ends_with("thresh-simulation.json"));
+    made.for_each(|name| fs::remove_file(sandbox.path("reads").join(name)).unwrap());
+    sandbox.run(&format!("{simulate} --seed 2"));
 }
 
 #[test]

@@ -156,6 +156,10 @@ impl Reporter {
         self.update(|report| report.course = course);
     }
 
+    pub fn become_publisher(&self) {
+        self.update(|report| report.is_publisher = true);
+    }
+
     pub fn finish_at(&self, phase: Phase) {
         self.update(|report| (report.phase, report.done) = (phase, report.total));
     }

@@ -130,6 +130,8 @@ pub(crate) struct Report {
     pub activity: u64,
     /// Whether it is held up by other nodes at this moment.
     pub waiting: bool,
+    /// Whether it gathers or publishes results for other members, who would have to wait as long for any other node.
+    pub is_publisher: bool,
     /// The members from which not even a ping has come for half of the time that a link may be silent.
     pub unheard: Vec<usize>,
     pub effort: Effort,

@@ -112,6 +112,20 @@ fn an_error_at_any_call_of_a_swap_leaves_one_whole_assembly() {
     }
 }
 
+#[test]
+fn a_file_of_the_old_assembly_that_cannot_be_looked_at_is_not_left_beside_the_new() {
+    for failing in 0.. {
+        let (folder, mut calls) = (folder_with(Some(OLD)), 0..);
+        let mut watcher = |_| calls.next().filter(|call| (failing..failing + 2).contains(call)).map(|_| libc::EIO);
+        if watching(&mut watcher, || NEW.publish(folder.path(), 2, Some(OLD))).is_ok() {
+            assert_eq!(finished(folder.path()), Some(NEW));
+        }
+        if calls.start <= failing {
+            break;
+        }
+    }
+}
+
 /// Nothing can be put back until the disk is mended.
 #[test]
 fn errors_from_any_call_of_a_swap_on_leave_one_assembly_for_the_next_command() {

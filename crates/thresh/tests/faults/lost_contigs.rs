@@ -99,7 +99,20 @@ fn parts_are_published_again_once_both_copies_of_one_are_lost() {
 fn a_job_that_cannot_publish_again_fails_and_keeps_its_reads() {
     let mut job = serving(Setup { separate_outs: true, pause_limit: 10, ..Setup::nodes(2) });
     job.destroy(0);
-    fs::remove_dir_all(job.out(0)).unwrap();
+    (0..2).for_each(|host| fs::remove_dir_all(job.out(host)).unwrap());
     job.gives_up_saying(&[]);
     assert!(SAMPLE.batches.iter().all(|batch| job.holders(batch.bytes()) == [1]));
+}
+
+/// Success has deleted the only other trace of the stream.
+#[test]
+fn the_results_of_a_stream_outlast_any_host_that_is_lost_after_the_end() {
+    let mut job = Setup { separate_outs: true, hosts: vec![0, 0, 1, 2], ..Setup::nodes(4) }.run();
+    job.supply_stream();
+    job.ends_well();
+    for host in [0, 1] {
+        SAMPLE.check(job.setup.assembly, |name| fs::read(job.out(host).join(name)).unwrap());
+        assert!(thresh_files::out::verify(&job.out(host)).is_ok() && job.out(host).join("run.json").exists());
+    }
+    assert_eq!(fs::read_dir(job.out(2)).unwrap().count(), 0);
 }

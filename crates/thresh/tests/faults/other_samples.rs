@@ -287,3 +287,50 @@ fn a_node_that_was_left_out_keeps_an_assembly_that_has_appeared_since_and_fails(
     job.node(0).fails_saying(&["another assembly", "on host-1"]);
     assert!(fs::read(job.out(0).join(CONTIGS)).unwrap() == other);
 }
+
+#[test]
+fn a_node_that_was_left_out_fails_if_it_cannot_tell_what_its_out_holds() {
+    let mut job = forced_job_with_an_out_on_each_host();
+    assemble_other_sample(&job);
+    let forbid = |job: &Job| {
+        let receipt = job.out(0).join(thresh_files::out::RECEIPT);
+        fs::set_permissions(receipt, std::os::unix::fs::PermissionsExt::from_mode(0o000)).unwrap();
+    };
+    finish_without_node_0(&mut job, forbid);
+    job.node(0).exits_saying(75, &["may hold another assembly", "on host-1"]);
+}
+
+/// The other node takes the job's quorum with it.
+#[test]
+#[cfg(target_os = "linux")]
+fn a_peer_that_dies_during_the_swap_does_not_cost_both_assemblies() {
+    use crate::rig::{Event, OutFault};
+    let mut job =
+        Setup { separate_outs: true, pause_limit: 10, ..Setup::nodes(2) }.without_stream().with("--force").prepare();
+    assemble_other_sample(&job);
+    job.change(|script| script.outs = [(0, OutFault::HangsInSwap)].into());
+    job.start_all();
+    job.release_all();
+    eventually("the swap has begun", || job.has_seen(&Event::OutFailed(OutFault::HangsInSwap)).then_some(()));
+    job.kill([1]);
+    job.change(|script| script.outs.clear());
+    eventually("node 0 ends", || job.node(0).exit());
+    thresh_files::out::verify(&job.out(0)).unwrap();
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn the_next_command_puts_back_the_assembly_that_a_killed_job_was_replacing() {
+    use crate::rig::{Event, OutFault};
+    let mut job = Setup::nodes(3).without_stream().with("--force").prepare();
+    let old = assemble_other_sample(&job);
+    job.change(|script| script.outs = [(0, OutFault::HangsInSwap)].into());
+    job.start_all();
+    job.release_all();
+    eventually("the swap has begun", || job.has_seen(&Event::OutFailed(OutFault::HangsInSwap)).then_some(()));
+    job.kill(job.all());
+    let mut command = thresh("reference");
+    command.args(["--unitigs", "-t", "1", "-o", "out", OTHER_LANE]).current_dir(job.path(""));
+    Process::start(&mut command, &job.path("next.log")).fails_saying(&["holds a finished assembly"]);
+    assert!(fs::read(job.out(0).join(CONTIGS)).unwrap() == old);
+}

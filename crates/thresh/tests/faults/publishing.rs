@@ -1,15 +1,17 @@
 //! Promise 5 at the last step: what has gone wrong unseen is not published, and what is published is durable.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, PermissionsExt};
 
 use thresh_cluster::{CONTIGS, MANIFEST};
 use thresh_dna::{LETTERS, Spectrum};
 use thresh_files::DRAFT_PREFIX;
+use thresh_files::out::{self, RECEIPT};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::harness::{Assembly, SAMPLE, Setup, eventually};
-use crate::rig::{Event, OutEvent, Spot};
+use crate::rig::{Event, OutEvent, OutFault, Spot};
 
 /// Longer than any read, so that no batch holds the like.
 const LONG_CONTIG: usize = 200;
@@ -78,13 +80,13 @@ fn joined_contigs_that_are_damaged_as_they_are_sorted_are_not_published() {
 }
 
 /// Rank 0 is held in the midst of writing, so nobody has read anything back.
-fn a_changed_byte_is_noticed(setup: Setup) {
+fn a_changed_byte_is_noticed(setup: Setup, host: usize) {
     let mut job = setup.start();
     job.run_until([0], Spot::PUBLISH);
     let is_begun = |file: &fs::DirEntry| {
         file.file_name().to_string_lossy().ends_with(CONTIGS) && file.metadata().is_ok_and(|it| it.len() > 0)
     };
-    let draft = eventually("a node has written", || fs::read_dir(job.out(1)).unwrap().flatten().find(is_begun));
+    let draft = eventually("a node has written", || fs::read_dir(job.out(host)).unwrap().flatten().find(is_begun));
     let draft = File::options().write(true).open(draft.path()).unwrap();
     draft.write_all_at(b"?", draft.metadata().unwrap().len() - 1).unwrap();
     job.release_all();
@@ -93,12 +95,89 @@ fn a_changed_byte_is_noticed(setup: Setup) {
 
 #[test]
 fn a_draft_with_a_changed_byte_is_not_published_on_one_host() {
-    a_changed_byte_is_noticed(Setup { hosts: vec![0; 3], ..Setup::nodes(3) });
+    a_changed_byte_is_noticed(Setup { hosts: vec![0; 3], ..Setup::nodes(3) }, 1);
 }
 
 #[test]
 fn a_draft_with_a_changed_byte_is_not_published_in_parts() {
-    a_changed_byte_is_noticed(Setup::nodes(3).with("--parts"));
+    a_changed_byte_is_noticed(Setup::nodes(3).with("--parts"), 1);
+}
+
+#[test]
+fn a_draft_with_a_changed_byte_is_not_published_if_another_host_has_sent_it() {
+    a_changed_byte_is_noticed(Setup { separate_outs: true, ..Setup::nodes(3) }, 0);
+}
+
+/// The node reads its own text back, and leaves no hole.
+#[test]
+#[cfg(target_os = "linux")]
+fn a_draft_that_a_nodes_writes_have_not_reached_is_not_published() {
+    let mut job = Setup { hosts: vec![0; 3], ..Setup::nodes(3).without_stream() }.start();
+    job.change(|script| _ = script.outs.insert(1, OutFault::OwnView));
+    job.release_all();
+    job.gives_up_saying(&["does not hold what was written"]);
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_host_whose_mount_of_out_is_stale_is_left_out() {
+    let mut job = Setup { separate_outs: true, ..Setup::nodes(4).without_stream() }.start();
+    job.change(|script| _ = script.outs.insert(0, OutFault::Stale));
+    job.release_all();
+    (1..4).for_each(|node| job.node(node).succeeds());
+    assert!(job.has_seen(&Event::OutFailed(OutFault::Stale)));
+    SAMPLE.check(job.setup.assembly, |name| fs::read(job.out(1).join(name)).unwrap());
+}
+
+/// On NFS, a host that reads or deletes a file while another replaces it is told that the file is stale.
+#[test]
+#[cfg(target_os = "linux")]
+fn one_node_publishes_the_parts_of_all_hosts_that_share_a_folder() {
+    let mut job = Setup { shares_parts: true, ..Setup::nodes(4).without_stream().with("--parts") }.run();
+    job.ends_well();
+    let is_publishing =
+        |event: &Event| matches!(event, Event::Out(_, OutEvent::Naming(it)) if it == RECEIPT || it == MANIFEST);
+    let publishers = job.events().into_iter().filter(|(_, event)| is_publishing(event)).map(|(node, _)| node);
+    assert_eq!(publishers.collect::<BTreeSet<_>>(), [0].into());
+    out::verify(&job.out(0)).unwrap();
+}
+
+/// That takes longer than the leader waits for a node that shows no progress.
+#[test]
+#[cfg(target_os = "linux")]
+fn a_publisher_that_has_many_old_parts_to_move_is_not_left_out() {
+    let mut job = Setup { shares_parts: true, ..Setup::nodes(3).without_stream().with("--parts") }.start();
+    let old = thresh_files::Drafts::of_lone_writer(&job.out(0));
+    for part in (0..28).map(|rank| old.part_name(rank, CONTIGS)) {
+        old.write(&part, b"").and_then(|_| old.install_parts(&[&part])).unwrap();
+    }
+    job.change(|script| _ = script.outs.insert(0, OutFault::MovesCrawl));
+    job.release_all();
+    job.ends_well();
+    let run: thresh_report::Run = serde_json::from_slice(&fs::read(job.out(0).join("run.json")).unwrap()).unwrap();
+    assert!(run.job.faults.iter().all(|fault| fault.node != Some(0)), "{:?}", run.job.faults);
+}
+
+#[test]
+fn a_shared_folder_that_has_lost_all_parts_of_a_host_is_not_whole() {
+    let mut job = Setup { shares_parts: true, ..Setup::nodes(3).without_stream().with("--parts") }.run();
+    job.ends_well();
+    let manifest: serde_json::Value = serde_json::from_slice(&fs::read(job.out(0).join(MANIFEST)).unwrap()).unwrap();
+    let parts = manifest.as_object().unwrap().values().flat_map(|document| document["parts"].as_array().unwrap());
+    for copy in parts.flat_map(|part| part["copies"].as_array().unwrap()).filter(|copy| copy["host"] != "host-0") {
+        fs::remove_file(job.out(0).join(copy["file"].as_str().unwrap())).unwrap();
+    }
+    assert!(out::verify(&job.out(0)).unwrap_err().to_string().contains("is missing or changed"));
+}
+
+#[test]
+fn every_folder_of_parts_gets_the_reports() {
+    let mut job = Setup::nodes(3).without_stream().with("--parts").run();
+    job.ends_well();
+    for (host, name) in job.all().flat_map(|host| thresh_report::FILES.map(|name| (host, name))) {
+        assert!(fs::read(job.out(host).join(name)).ok() == fs::read(job.out(0).join(name)).ok(), "{name} on {host}");
+        out::verify(&job.out(host)).unwrap();
+    }
 }
 
 #[test]

@@ -5,7 +5,7 @@
 //! are waiting. Trouble that all hosts share is therefore blamed on none.
 //!
 //! Blame is *excused* as far as leaving the member out would not end the waiting: while it computes, or moves data as fast
-//! as a usual member can and as it has itself, and while it reads a source or gathers the contigs. A hot shard would be as hot elsewhere, and a
+//! as a usual member can and as it has itself, and while it reads a source or gathers or publishes the contigs. A hot shard would be as hot elsewhere, and a
 //! host at half speed is given less work instead.
 
 use std::collections::BTreeMap;
@@ -74,7 +74,7 @@ pub(super) fn blame(roster: &Roster, slow_links: &mut SlowLinks, passed: f32) ->
     let (mut blames, mut most_excused) = (BTreeMap::new(), 0f32);
     for (node, report) in roster.reports() {
         let (effort, host, network) = (report.effort, &hosts[&host_of[&node]], &networks[&host_of[&node]]);
-        let is_publishing = publisher == Some(&node) && report.phase == Phase::PUBLISH;
+        let is_publishing = (publisher == Some(&node) || report.is_publisher) && report.phase == Phase::PUBLISH;
         // One whole core excuses everything, since one thread may be all that can take a link's frames.
         let excuse_at = |usual: f32| {
             excuse((host.cores / 2.0).max(host.speed / usual.max(host.best_speed)).max(is_publishing.into()))

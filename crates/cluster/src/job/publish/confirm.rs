@@ -9,9 +9,11 @@ use fixedbitset::FixedBitSet;
 use thresh_exchange::{Result, Team};
 use thresh_files::out::MANIFEST;
 
+use super::folder::OutFolder;
+use super::folders::Folders;
 use super::manifest::Manifest;
 use crate::config::Config;
-use crate::job::context::{FileVersion, Member, Publication, PublishedFile};
+use crate::job::context::{FileVersion, Publication, PublishedFile};
 use crate::out;
 
 /// The team has just found the whole result.
@@ -22,8 +24,9 @@ pub(in crate::job) struct Confirmed {
     pub is_here: bool,
 }
 
-/// Looks at the files of `job` that have just been given their final names.
-pub(super) fn list_published(member: &Member, config: &Config, job: u64, manifest: &Manifest) -> Publication {
+/// Looks at the files that have just been given their final names.
+pub(super) fn list_published(out: &OutFolder, folders: &Folders, manifest: &Manifest) -> Publication {
+    let (member, config, job) = (out.member, out.config, out.updates.job());
     let look_at = |number: usize, name: &str| {
         let path = config.out.join(name);
         FileVersion::of(&path).map(|version| PublishedFile { number, path, version })
@@ -36,12 +39,15 @@ pub(super) fn list_published(member: &Member, config: &Config, job: u64, manifes
         });
         (1 + parts.len(), look_at(0, MANIFEST).into_iter().chain(own_parts).collect())
     } else {
-        // Rank 0 has written the files. A member that does not share its output folder may have older ones in its own.
-        let is_here = out::is_published_here(config, job);
+        // Rank 0 has written the files. Those of a second copy are numbered after them.
+        let publishers = Vec::from_iter([0].into_iter().chain(folders.second));
+        let copy = publishers.iter().position(|&rank| folders.publisher_of(member.rank()) == Some(rank));
+        let numbers =
+            copy.filter(|_| out::is_published_here(config, job)).into_iter().flat_map(|it| it * manifest.len()..);
         let last = config.spec.last_file();
         let names = [last].into_iter().chain(manifest.keys().copied().filter(|&name| name != last));
-        let files = names.zip(0..).filter(|_| is_here).filter_map(|(name, number)| look_at(number, name));
-        (manifest.len(), files.collect())
+        let files = names.zip(numbers).filter_map(|(name, number)| look_at(number, name));
+        (publishers.len() * manifest.len(), files.collect())
     };
     Publication { epoch: member.view.epoch, file_count, files }
 }

@@ -47,8 +47,9 @@ pub(in crate::job) struct OutFolder<'a> {
 impl OutFolder<'_> {
     /// This member's drafts. They are named for its process, because nodes of one host may or may not share a folder.
     pub(super) fn drafts(&self) -> Drafts {
-        let (config, job) = (self.config, self.updates.job());
+        let (config, job, team) = (self.config, self.updates.job(), self.member.team.clone());
         Drafts::new(&config.out, out::assembly_id(config, job), self.member.view.epoch, config.incarnation)
+            .with_pulse(move || team.gauges().count_task())
     }
 
     /// Replaces the assembly that OUT holds. The whole team must call this, once the large results are synced.
@@ -62,7 +63,10 @@ impl OutFolder<'_> {
     ) -> Result<()> {
         let (team, config) = (&*self.member.team, self.config);
         let (rank, parts) = (team.rank(), config.spec.parts);
-        let publishes = rank == 0 || parts && folders.is_publisher(rank);
+        let publishes = rank == 0 || parts && folders.is_publisher(rank) || folders.second == Some(rank);
+        if folders.is_publisher(rank) {
+            self.reporter.become_publisher();
+        }
         let step = |takes_part: bool, action: &dyn Fn() -> io::Result<()>| {
             if takes_part {
                 action().map_err(|error| self.cannot_write(error))?;
@@ -70,7 +74,7 @@ impl OutFolder<'_> {
             self.member.barrier()
         };
         let mut reports = Vec::from_iter(small.reports.iter().map(|(name, text)| (name.to_string(), text.clone())));
-        if parts && folders.are_several() {
+        if parts && folders.are_several() || folders.second.is_some() {
             reports = team.all_reduce(reports, |a, b| if a.is_empty() { b } else { a })?;
         }
         let files =
@@ -84,7 +88,7 @@ impl OutFolder<'_> {
             if config.spec.serve {
                 drafts.begin_serving()?;
             }
-            let parts_here = parts_of(&|holder| folders.publisher_of(holder) == rank);
+            let parts_here = parts_of(&|holder| folders.publisher_of(holder) == Some(rank));
             drafts.publish(&files, &parts_here, small.request(config), config.forfeited)
         };
 
@@ -100,6 +104,10 @@ impl OutFolder<'_> {
             tracing::info!("wrote {} in {} on {}", names.join(", "), config.out.display(), config.location.host);
             Ok(())
         })?;
+        if let Some(second) = folders.second.filter(|_| rank == 0) {
+            let host = &self.member.locations[second].host;
+            tracing::info!("{host} keeps a second copy of the results, since streamed reads cannot be read again");
+        }
         if folders.are_several() {
             // An older assembly must not stay in another folder, to be taken for this one.
             let has_work = rank != 0 && folders.is_publisher(rank) && (publishes || config.forfeited.is_some());

@@ -7,9 +7,18 @@ use thresh_exchange::Result;
 use thresh_files::Drafts;
 
 use super::folder::OutFolder;
+use crate::config::Location;
+use crate::source::Source;
 
-/// For each rank, the lowest rank that shares its output folder. That is the folder's publisher.
-pub(super) struct Folders(Vec<usize>);
+pub(super) struct Folders {
+    /// For each rank that has an output folder, the lowest rank that shares it. That is the folder's publisher.
+    publishers: Vec<Option<usize>>,
+    /// The publisher of a folder that gets a second copy of the whole results.
+    ///
+    /// Success deletes the saved reads, and those of a stream cannot be read again. So the results of such a job must
+    /// outlast any one host, as its reads did.
+    pub second: Option<usize>,
+}
 
 impl Folders {
     /// The whole team must call this. Afterwards only the publishers have a private folder. Those are made before any
@@ -21,7 +30,7 @@ impl Folders {
             if is_needed {
                 drafts.make_private_folder().map_err(|error| out.cannot_write(error))?;
             }
-            return Ok(Self(vec![0; team.size()]));
+            return Ok(Self { publishers: vec![Some(0); team.size()], second: None });
         }
         // A member that cannot use its folder need not have one, and leaves everything to rank 0.
         let unless_spared = |error| if is_needed { Err(out.cannot_write(error)) } else { Ok(None) };
@@ -36,7 +45,14 @@ impl Folders {
             Ok(Some(team.rank()))
         };
         let publisher = if made.is_some() { find_publisher().or_else(unless_spared)? } else { None };
-        let folders = Self(team.all_gather(publisher.unwrap_or(0))?);
+        let has_streams = out.updates.sources().iter().any(Source::is_stream);
+        let (publishers, have_streams): (Vec<_>, Vec<_>) =
+            team.all_gather((publisher, has_streams))?.into_iter().unzip();
+        let second = second_of(&publishers, &out.member.locations).filter(|_| have_streams[0] && !spec.parts);
+        let folders = Self { publishers, second };
+        if second == Some(team.rank()) {
+            out.reporter.become_publisher();
+        }
         if !folders.is_publisher(team.rank()) {
             // An empty folder that stays is in nobody's way.
             let _ = drafts.withdraw();
@@ -44,15 +60,23 @@ impl Folders {
         Ok(folders)
     }
 
-    pub fn publisher_of(&self, rank: usize) -> usize {
-        self.0[rank]
+    pub fn publisher_of(&self, rank: usize) -> Option<usize> {
+        self.publishers[rank]
     }
 
     pub fn is_publisher(&self, rank: usize) -> bool {
-        self.0[rank] == rank
+        self.publishers[rank] == Some(rank)
     }
 
     pub fn are_several(&self) -> bool {
-        self.0.iter().any(|&publisher| publisher != 0)
+        self.publishers.iter().flatten().any(|&publisher| publisher != 0)
     }
+}
+
+/// The first of the publishers that are farthest from rank 0, if the folder of rank 0 is seen from one host only.
+fn second_of(publishers: &[Option<usize>], locations: &[Location]) -> Option<usize> {
+    let distance = |rank: usize| locations[0].distance(&locations[rank]);
+    let elsewhere = || (0..publishers.len()).rev().filter(|&rank| distance(rank) > 0);
+    let is_shared = elsewhere().any(|rank| publishers[rank] == Some(0));
+    elsewhere().filter(|&rank| !is_shared && publishers[rank] == Some(rank)).max_by_key(|&rank| distance(rank))
 }

@@ -3,8 +3,8 @@
 //! Each member of the team holds a contiguous range of each file's text. Usually all ranges go into one draft, which
 //! rank 0 makes: members that can open it write there themselves, and the others send their text. Under `--parts`, each
 //! writes a part of its own, and a partner writes a copy of it. Drafts and parts are named for their epoch, so a node
-//! that has been left out of the team can harm none but its own. `contigs.fa`, or the manifest of the parts, appears
-//! last, when everything else is synced.
+//! that has been left out of the team can harm none but its own. Each output folder has one [publisher](folders), which
+//! alone replaces the assembly there. `contigs.fa`, or the manifest of the parts, appears last, when everything else is synced.
 
 mod checksum;
 mod confirm;
@@ -65,7 +65,7 @@ impl Publisher<'_> {
         let (drafts, config, team) = (self.begin(finished.graph.k()), self.out.config, &*self.out.member.team);
         let texts = texts(team, &config.spec.options, finished)?;
         let folders = Folders::survey(&self.out, &drafts)?;
-        let (manifest, measured) = self.write(&drafts, &texts, || record::measure(team, finished))?;
+        let (manifest, measured) = self.write((&drafts, &folders), &texts, || record::measure(team, finished))?;
         let (run, measurements) =
             self.recorder.describe(reads, trimming, finished, measured, manifest[CONTIGS].crc32)?;
         if run.contigs == 0 {
@@ -93,7 +93,7 @@ impl Publisher<'_> {
         let (drafts, config, team) = (self.begin(comparison.k), self.out.config, &*self.out.member.team);
         let texts = Vec::from_iter([SEQUENCES, ERRORS].into_iter().zip(places.texts(team)?));
         let folders = Folders::survey(&self.out, &drafts)?;
-        let (manifest, ()) = self.write(&drafts, &texts, || Ok(()))?;
+        let (manifest, ()) = self.write((&drafts, &folders), &texts, || Ok(()))?;
         let job = self.recorder.describe_job(reads)?;
         let evaluation = Evaluation::new(job, names, comparison, config.input_warnings.clone());
         let render = || thresh_report::render_evaluation(&config.out, &evaluation, comparison);
@@ -123,11 +123,11 @@ impl Publisher<'_> {
     /// Writes the drafts of the large results, and waits until they and the saved reads are synced.
     fn write<T>(
         &self,
-        drafts: &Drafts,
+        (drafts, folders): (&Drafts, &Folders),
         texts: &[(&'static str, Text)],
         meanwhile: impl FnOnce() -> Result<T>,
     ) -> Result<(Manifest, T)> {
-        let writer = DraftWriter { out: &self.out, scheduler: self.scheduler, store: self.store };
+        let writer = DraftWriter { out: &self.out, folders, scheduler: self.scheduler, store: self.store };
         let written = writer.write(drafts, texts, meanwhile)?;
         self.out.member.team.wait_for_self(self.store.sync())??;
         Ok(written)
@@ -135,7 +135,7 @@ impl Publisher<'_> {
 
     fn put_in_place(&self, place: (&Drafts, &Folders), manifest: &Manifest, small: &SmallFiles) -> Result<()> {
         self.out.put_in_place(place, manifest, small)?;
-        let published = confirm::list_published(self.out.member, self.out.config, self.out.updates.job(), manifest);
+        let published = confirm::list_published(&self.out, place.1, manifest);
         *self.publication.lock() = Some(published);
         Ok(())
     }

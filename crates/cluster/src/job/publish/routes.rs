@@ -31,10 +31,16 @@ pub(super) struct Route {
 }
 
 /// Sends all ranges of each result into one draft, which rank 0 makes. Its name is that of no other file, so a member
-/// that can open it shares a filesystem with rank 0.
-pub(super) fn to_whole(out: &OutFolder, drafts: &Drafts, texts: &[(&'static str, Text)]) -> Result<Vec<Route>> {
+/// that can open it shares a filesystem with rank 0. If a `second` rank makes a draft too, all text is sent to both.
+pub(super) fn to_whole(
+    out: &OutFolder,
+    drafts: &Drafts,
+    second: Option<usize>,
+    texts: &[(&'static str, Text)],
+) -> Result<Vec<Route>> {
     let (team, config) = (&*out.member.team, out.config);
-    let make = |(name, _): &(&str, _)| (team.rank() == 0).then(|| create(out, drafts, name)).transpose();
+    let holders = Vec::from_iter([0].into_iter().chain(second));
+    let make = |(name, _): &(&str, _)| holders.contains(&team.rank()).then(|| create(out, drafts, name)).transpose();
     let made = texts.iter().map(make).collect::<Result<Vec<_>>>()?;
     let own: Vec<u64> = texts.iter().map(|(_, text)| text.sizes.iter().sum()).collect();
     let inodes: Vec<u64> = texts.iter().filter_map(|(name, _)| drafts.inode_of(name)).collect();
@@ -46,11 +52,12 @@ pub(super) fn to_whole(out: &OutFolder, drafts: &Drafts, texts: &[(&'static str,
         let (name, end) = (texts[number].0, start + sizes[team.rank()][number]);
         let alignment = if out.member.shares_host_with(0) { 1 } else { BLOCK_BYTES };
         let direct = start.next_multiple_of(alignment)..end / alignment * alignment;
-        let draft = (!direct.is_empty()).then(|| drafts.open_by(*first_writer, name, inodes[number]).ok()).flatten();
+        let is_direct = second.is_none() && !direct.is_empty();
+        let draft = is_direct.then(|| drafts.open_by(*first_writer, name, inodes[number]).ok()).flatten();
         Route {
             range: start..end,
             direct: draft.map(|draft| (Arc::new(draft), direct)),
-            holders: vec![0],
+            holders: holders.clone(),
             made: (0..team.size()).filter_map(|rank| Some((rank, made.clone()?))).collect(),
             copies: vec![Vec::new(); team.size()],
         }

@@ -18,6 +18,7 @@ use tokio::time::timeout;
 use super::checksum::{self, combined};
 use super::delivery::deliver;
 use super::folder::OutFolder;
+use super::folders::Folders;
 use super::manifest::{Document, Manifest, Part};
 use super::routes::{self, Route};
 use crate::store::Store;
@@ -34,6 +35,7 @@ struct Written {
 
 pub(super) struct DraftWriter<'a> {
     pub out: &'a OutFolder<'a>,
+    pub folders: &'a Folders,
     pub scheduler: &'a Arc<dyn Scheduler>,
     /// It keeps the account of this node's work on disks, to which the syncs belong.
     pub store: &'a Store,
@@ -48,8 +50,10 @@ impl DraftWriter<'_> {
         texts: &[(&'static str, Text)],
         meanwhile: impl FnOnce() -> Result<T>,
     ) -> Result<(Manifest, T)> {
-        let route = if self.out.config.spec.parts { routes::to_parts } else { routes::to_whole };
-        let routes = route(self.out, drafts, texts)?;
+        let routes = match self.out.config.spec.parts {
+            true => routes::to_parts(self.out, drafts, texts)?,
+            false => routes::to_whole(self.out, drafts, self.folders.second, texts)?,
+        };
         let checksums = deliver(self.out, self.scheduler.clone(), texts, &routes)?;
 
         // Rank 0 syncs what its whole host has written.
@@ -79,9 +83,7 @@ impl DraftWriter<'_> {
     /// so the leader must not take it for a slow node meanwhile.
     fn sync<T>(&self, files: Vec<Arc<File>>, meanwhile: impl FnOnce() -> Result<T>) -> Result<T> {
         let bytes: u64 = files.iter().filter_map(|file| file.metadata().ok()).map(|metadata| metadata.len()).sum();
-        let limit = 2 * self.out.member.view.disk_timeout() + Duration::from_secs(bytes / SYNCED_BYTES_PER_SECOND_MIN);
-        // A user who allows a long pause may know that OUT is slow. The other half is left for going on without this node.
-        let limit = limit.max(self.out.config.pause_limit / 2);
+        let limit = sync_limit(bytes, self.out.member.view.disk_timeout(), self.out.config.pause_limit);
         // Files that are synced together can share the commits of the filesystem's journal.
         let syncs: Vec<_> = files.into_iter().map(|file| self.scheduler.offload(move || file.sync_data())).collect();
         let done_meanwhile = meanwhile()?;
@@ -119,10 +121,26 @@ impl DraftWriter<'_> {
     }
 }
 
+/// A user who allows a long pause may know that OUT is slow. Half of it is left for going on without this node.
+fn sync_limit(bytes: u64, disk_timeout: Duration, pause_limit: Duration) -> Duration {
+    (2 * disk_timeout + Duration::from_secs(bytes / SYNCED_BYTES_PER_SECOND_MIN)).max(pause_limit / 2)
+}
+
 /// Fails if a draft has another length than its text, or has a hole where a range is missing.
 fn ensure_filled(draft: &File, expected: u64) -> io::Result<()> {
     // An empty file has no hole to seek, and some filesystems cannot seek one.
     let filled = seek(draft, SeekFrom::Hole(0)).or_else(|_| draft.metadata().map(|it| it.len()))?;
     let damage = || io::Error::other(format!("a draft breaks off after {filled} of {expected} bytes"));
     (filled == expected).then_some(()).ok_or_else(damage)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_sync_may_take_longer_if_the_job_may_pause_for_longer() {
+        let limit = |pause_limit| sync_limit(0, Duration::from_secs(24), Duration::from_secs(pause_limit)).as_secs();
+        assert_eq!([10, 3600].map(limit), [48, 1800]);
+    }
 }

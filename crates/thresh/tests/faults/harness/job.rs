@@ -30,6 +30,8 @@ pub struct Setup {
     pub racks: Vec<usize>,
     /// Whether each host has an output folder that no other host sees.
     pub separate_outs: bool,
+    /// Whether hosts share an output folder even for parts.
+    pub shares_parts: bool,
     pub assembly: Assembly,
     pub threads: usize,
     pub pause_limit: u64,
@@ -49,6 +51,7 @@ impl Setup {
             hosts,
             racks: Vec::new(),
             separate_outs: false,
+            shares_parts: false,
             assembly: Assembly::Contigs,
             threads: 1,
             pause_limit: PATIENCE.as_secs(),
@@ -150,7 +153,7 @@ impl Job {
 
     /// Hosts share an output folder, unless the setup says otherwise or the output is left in parts.
     pub fn out(&self, host: usize) -> PathBuf {
-        let is_separate = self.setup.separate_outs || self.setup.args.contains(&"--parts");
+        let is_separate = self.setup.separate_outs || self.setup.args.contains(&"--parts") && !self.setup.shares_parts;
         self.path(&if is_separate { format!("out-{host}") } else { "out".to_owned() })
     }
 

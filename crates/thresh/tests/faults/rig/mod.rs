@@ -18,7 +18,7 @@ use std::process::Command;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-pub use script::{Board, Damage, DiskFault, Event, LinkFault, OutEvent, Script, Spot};
+pub use script::{Board, Damage, DiskFault, Event, LinkFault, OutEvent, OutFault, Script, Spot};
 use serde::{Deserialize, Serialize};
 use thresh_cluster::Platform;
 

@@ -1,15 +1,19 @@
-//! Records which files are synced and renamed in an output folder.
+//! Records which files are synced and renamed in an output folder, and injects the faults of such folders.
 //!
-//! It does so by replacing the C library's `fsync`, `fdatasync` and `rename`, which nodes call for that folder.
+//! It does so by replacing the C library's `fsync`, `fdatasync`, `pwrite64` and `rename`, which nodes call for that folder.
 
-use std::ffi::{CStr, OsStr, c_char, c_int, c_long};
-use std::fs;
+use std::collections::BTreeMap;
+use std::ffi::{CStr, OsStr, c_char, c_int, c_long, c_void};
+use std::fs::{self, File};
+use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
+use parking_lot::Mutex;
+use thresh_cluster::CONTIGS;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Event, OutEvent, RIG, VARIABLE};
+use super::{Event, OutEvent, OutFault, POLL, RIG, VARIABLE};
 
 /// Gives the name of the folder, if this process is a node and the folder is an output folder.
 fn watched(folder: &Path) -> Option<String> {
@@ -61,5 +65,59 @@ unsafe extern "C" fn rename(from: *const c_char, to: *const c_char) -> c_int {
         RIG.record(Event::Out(out, OutEvent::Naming(name.display().to_string())));
     }
     // SAFETY: the caller guarantees that both pointers are to strings that end in a zero.
-    unsafe { libc::renameat(libc::AT_FDCWD, from, libc::AT_FDCWD, to) }
+    let (result, from) = unsafe { (libc::renameat(libc::AT_FDCWD, from, libc::AT_FDCWD, to), CStr::from_ptr(from)) };
+    let from = Path::new(OsStr::from_bytes(from.to_bytes())).file_name().unwrap_or_default().to_string_lossy();
+    if from.starts_with("part-") && fault() == Some(OutFault::MovesCrawl) {
+        std::thread::sleep(std::time::Duration::from_millis(500));
+    }
+    let is_hanging = || fault() == Some(OutFault::HangsInSwap);
+    if result == 0 && from == CONTIGS && is_hanging() {
+        RIG.record(Event::OutFailed(OutFault::HangsInSwap));
+        while is_hanging() {
+            std::thread::sleep(POLL);
+        }
+    }
+    result
+}
+
+fn fault() -> Option<OutFault> {
+    std::env::var_os(VARIABLE).and_then(|_| RIG.script().outs.get(&RIG.node).copied())
+}
+
+/// The drafts that others see, by the descriptors that now lead to private files in their place.
+static SHARED_DRAFTS: Mutex<BTreeMap<c_int, File>> = Mutex::new(BTreeMap::new());
+
+/// # Safety
+///
+/// As for the C function: `bytes` points to `count` bytes.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pwrite64(descriptor: c_int, bytes: *const c_void, count: usize, offset: i64) -> isize {
+    // SAFETY: each caller gives a pointer to `count` bytes.
+    let write = |descriptor: c_int, bytes: *const c_void| unsafe {
+        libc::syscall(libc::SYS_pwrite64, descriptor, bytes, count, offset)
+    };
+    let link = format!("/proc/self/fd/{descriptor}");
+    let is_in_out = fs::read_link(&link).is_ok_and(|path| path.parent().and_then(watched).is_some());
+    match is_in_out.then(fault).flatten() {
+        Some(OutFault::Stale) => {
+            RIG.record(Event::OutFailed(OutFault::Stale));
+            // SAFETY: the pointer is to this thread's `errno`.
+            unsafe { *libc::__errno_location() = libc::ESTALE };
+            return -1;
+        }
+        Some(OutFault::OwnView) => {
+            let mut drafts = SHARED_DRAFTS.lock();
+            let shared = drafts.entry(descriptor).or_insert_with(|| {
+                let (shared, own) =
+                    (File::options().write(true).open(&link), tempfile::tempfile_in(RIG.board.join("out")));
+                // SAFETY: the call takes no pointer, and the descriptor stays open for its owner.
+                unsafe { libc::dup2(own.as_ref().unwrap().as_raw_fd(), descriptor) };
+                RIG.record(Event::OutFailed(OutFault::OwnView));
+                shared.unwrap()
+            });
+            write(shared.as_raw_fd(), vec![0_u8; count].as_ptr().cast());
+        }
+        Some(OutFault::HangsInSwap | OutFault::MovesCrawl) | None => {}
+    }
+    write(descriptor, bytes) as isize
 }

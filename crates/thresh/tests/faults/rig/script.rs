@@ -83,6 +83,19 @@ pub enum DiskFault {
     WritesLinger,
 }
 
+/// What is wrong with a node's output folder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OutFault {
+    /// Writes into drafts fail, as after a file server has been replaced.
+    Stale,
+    /// What it writes into a draft is seen only by itself. Others see zeros.
+    OwnView,
+    /// Once it has moved the old contigs away, it stands still.
+    HangsInSwap,
+    /// Moving a part away takes half a second.
+    MovesCrawl,
+}
+
 /// What is wrong with all of a node's connections to other nodes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LinkFault {
@@ -118,6 +131,7 @@ pub struct Script {
     pub damage: Vec<Damage>,
     pub disks: BTreeMap<usize, DiskFault>,
     pub links: BTreeMap<usize, LinkFault>,
+    pub outs: BTreeMap<usize, OutFault>,
 }
 
 /// Something that the rig saw or did.
@@ -134,6 +148,7 @@ pub enum Event {
     Doubled(Phase),
     Overtaken(Phase),
     DiskFailed(DiskFault),
+    OutFailed(OutFault),
     /// This much of a file would outlast a power cut.
     Synced {
         file: String,

@@ -1,0 +1,14 @@
+# One node's I/O error while publishing ended the whole job
+
+**How it showed.** A stale mount of OUT on one host failed every attempt (`disks/one-hosts-stale-mount-fails-the-job`).
+One failed read of a spill was reported as "cannot write in OUT" (`disks/spill-error-while-publishing-fails-the-job`).
+
+**Cause.** Every local error in writing the results was blamed on OUT, and every trouble with OUT was taken to be that
+of all hosts.
+
+**Fix.** Only errors of calls to OUT are blamed on it. `EIO` and `ESTALE` leave the node out, if the team spans hosts.
+
+**Test.** `a_host_whose_mount_of_out_is_stale_is_left_out`. Without the fix all nodes exited with 75. The failed read of
+a spill has only its script.
+
+**Cost.** If a shared OUT gives such errors to all hosts, the job fails later than it did.
