@@ -27,7 +27,7 @@ const OTHERS_WRITE: u32 = 0o022;
 const OTHERS_ENTER: u32 = 0o011;
 pub(crate) const ROOT: u32 = 0;
 
-/// Is called whenever a file is about to be reached.
+/// Is called whenever a file is about to be reached, and while a large one is read.
 pub(crate) type Pulse = Arc<dyn Fn() + Send + Sync>;
 
 pub(crate) struct Folder {
@@ -75,6 +75,11 @@ impl Folder {
         Self { pulse, ..self }
     }
 
+    /// Shows that the work in this folder goes on.
+    pub fn beat(&self) {
+        self.pulse.iter().for_each(|pulse| pulse());
+    }
+
     /// The path by which the user knows the folder.
     pub fn path(&self) -> &Path {
         &self.path
@@ -83,7 +88,7 @@ impl Folder {
     /// A path that leads to this name in the open folder, whatever has become of the folder's own path.
     pub fn locate(&self, name: &str) -> PathBuf {
         debug_assert!(!name.contains('/'), "`{name}` is not a name in a folder");
-        self.pulse.iter().for_each(|pulse| pulse());
+        self.beat();
         PathBuf::from(format!("/proc/self/fd/{}/{name}", self.file.as_raw_fd()))
     }
 

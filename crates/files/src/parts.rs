@@ -45,7 +45,8 @@ pub fn locate(whole: &Path) -> Option<(u32, Vec<Option<PathBuf>>)> {
 /// Reads a copy of a part through, and says whether it is as the manifest beside it lists it.
 pub fn is_sound(path: &Path) -> io::Result<bool> {
     let documents: BTreeMap<String, Document> = serde_json::from_slice(&std::fs::read(path.with_file_name(MANIFEST))?)?;
-    let (mut parts, crc32) = (documents.values().flat_map(|document| &document.parts), crc32_of(File::open(path)?)?);
+    let (mut parts, crc32) =
+        (documents.values().flat_map(|document| &document.parts), crc32_of(File::open(path)?, || ())?);
     Ok(parts.any(|part| part.crc32 == crc32 && part.copies.iter().any(|copy| path.ends_with(&copy.file))))
 }
 

@@ -111,16 +111,17 @@ pub(crate) fn holds(folder: &Folder, name: &str, bytes: u64, crc32: u32) -> io::
     match folder.open(name, File::options().read(true), REMEDY) {
         // It has gone or been exchanged since.
         Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::AlreadyExists) => Ok(false),
-        file => Ok(crc32_of(file?)? == crc32),
+        file => Ok(crc32_of(file?, || folder.beat())? == crc32),
     }
 }
 
-pub(crate) fn crc32_of(file: File) -> io::Result<u32> {
+pub(crate) fn crc32_of(file: File, after_block: impl Fn()) -> io::Result<u32> {
     let (mut reader, mut crc32) = (BufReader::with_capacity(256 << 10, file), crc32fast::Hasher::new());
     while let block @ [_, ..] = reader.fill_buf()? {
         crc32.update(block);
         let bytes = block.len();
         reader.consume(bytes);
+        after_block();
     }
     Ok(crc32.finalize())
 }

@@ -74,7 +74,9 @@ impl Drafts {
             // Another job that has published here has deleted them.
             files.iter().try_for_each(|entry| self.find(&entry.name).map(drop))?;
             parts.iter().try_for_each(|part| out.open(part, File::options().read(true), REMEDY).map(drop))?;
-            ensure_no_clash_in(out, files.iter().map(Entry::name))?;
+            let intact = old.as_ref().map_or(Ok(Vec::new()), |old| old.intact(out))?;
+            let is_taken_over = |name: &&str| intact.iter().any(|old| old.name == *name);
+            ensure_no_clash_in(out, files.iter().map(Entry::name).filter(|name| !is_taken_over(name)))?;
 
             let mut receipt = Receipt::new(self.id, request, files.to_vec());
             receipt.parts = parts.iter().map(|&part| part.to_owned()).collect();
@@ -84,14 +86,14 @@ impl Drafts {
                 if old.as_ref().is_some_and(|it| it.id == self.id) { (old, None) } else { (None, old) };
             match earlier {
                 Some(earlier) => {
-                    receipt.files.extend(earlier.intact(out)?);
+                    receipt.files.extend_from_slice(&intact);
                     receipt.parts.extend(earlier.parts);
                 }
                 None => receipt.pending = Some(self.writer()),
             }
             private.draft_receipt(FIRST_RECEIPT, &receipt)?;
 
-            self.set_old_aside(private, old)?;
+            self.set_old_aside(private, old.map(|old| (old.id, intact)))?;
             private.install_receipt(FIRST_RECEIPT, RECEIPT)?;
             others.iter().try_for_each(|entry| self.rename_into_place(&entry.name))?;
             out.sync()?;
@@ -104,7 +106,8 @@ impl Drafts {
     /// Removes the assembly that is `forfeited`, once its replacement has been published in another folder.
     pub fn remove_old_assembly(&self, forfeited: Option<u64>) -> io::Result<()> {
         self.swap(forfeited, |private, old| {
-            self.set_old_aside(private, old.filter(|old| old.id != self.id))?;
+            let old = old.filter(|old| old.id != self.id).map(|old| old.intact(self.folder()?).map(|it| (old.id, it)));
+            self.set_old_aside(private, old.transpose()?)?;
             // Without its receipt, nothing of it comes back.
             let Some((hidden, _)) = private.old_receipt()? else { return Ok(()) };
             destructive::remove_file(&private.folder, &hidden).and_then(|()| private.sync())
@@ -134,12 +137,12 @@ impl Drafts {
         ensure_replaceable_in(self.folder()?, |id| id == self.id || Some(id) == forfeited, remedy)
     }
 
-    /// Step 2 of the swap. The parts that unfinished jobs have left go with the old assembly.
-    fn set_old_aside(&self, private: &Private, old: Option<Receipt>) -> io::Result<()> {
+    /// Step 2 of the swap, given the old assembly's id and intact files. The parts that unfinished jobs have left go too.
+    fn set_old_aside(&self, private: &Private, old: Option<(u64, Vec<Entry>)>) -> io::Result<()> {
         let out = self.folder()?;
-        let listed = old.as_ref().map_or(Ok(Vec::new()), |old| old.intact(out))?;
-        let (last, mut others): (Vec<_>, Vec<_>) = listed.into_iter().map(|it| it.name).partition(|it| is_last(it));
-        let mark = old.as_ref().map(|old| serving_mark(old.id));
+        let listed = old.iter().flat_map(|(_, files)| files).map(|it| it.name.clone());
+        let (last, mut others): (Vec<_>, Vec<_>) = listed.partition(|it| is_last(it));
+        let mark = old.as_ref().map(|&(id, _)| serving_mark(id));
         let is_old = |it: &str| id_of_part(it).is_some_and(|id| id != self.id) || mark.as_deref() == Some(it);
         others.extend(out.own_names(is_old)?);
         private.sync()?;

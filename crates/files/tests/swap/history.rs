@@ -8,15 +8,14 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
 
 use crate::calls::watching;
 
 /// The inode that each path leads to.
 type Names = BTreeMap<PathBuf, u64>;
 
-/// A file's content and time, or `None` for a folder.
-type Content = Option<(Vec<u8>, SystemTime)>;
+/// A file's content, or `None` for a folder.
+type Content = Option<Vec<u8>>;
 
 #[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Image(BTreeMap<PathBuf, Content>);
@@ -28,9 +27,9 @@ impl Image {
             let path = folder.path().join(path);
             match content {
                 None => fs::DirBuilder::new().mode(0o700).create(path).unwrap(),
-                Some((bytes, time)) => {
+                Some(bytes) => {
                     let mut file = File::options().write(true).create_new(true).mode(0o644).open(path).unwrap();
-                    file.write_all(bytes).and_then(|()| file.set_modified(*time)).unwrap();
+                    file.write_all(bytes).unwrap();
                 }
             }
         }
@@ -89,8 +88,8 @@ impl History {
             let file = self.files.entry(found.ino()).or_insert_with(|| (File::open(entry.path()).unwrap(), None));
             if found.is_dir() {
                 names.extend(self.look(root, &path));
-            } else if file.1.as_ref().is_none_or(|(bytes, _)| bytes.len() as u64 != found.len()) {
-                file.1 = Some((fs::read(entry.path()).unwrap(), found.modified().unwrap()));
+            } else if file.1.as_ref().is_none_or(|bytes| bytes.len() as u64 != found.len()) {
+                file.1 = Some(fs::read(entry.path()).unwrap());
             }
             names.insert(path, found.ino());
         }
@@ -130,7 +129,7 @@ impl History {
         }
         let content = |inode: u64| {
             let is_kept = keeps_content || self.synced.contains(&inode);
-            self.files[&inode].1.clone().map(|(bytes, time)| (if is_kept { bytes } else { Vec::new() }, time))
+            self.files[&inode].1.clone().map(|bytes| if is_kept { bytes } else { Vec::new() })
         };
         Image(names.into_iter().map(|(path, inode)| (path, content(inode))).collect())
     }

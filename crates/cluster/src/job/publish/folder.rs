@@ -92,7 +92,8 @@ impl OutFolder<'_> {
             drafts.publish(&files, &parts_here, small.request(config), config.forfeited)
         };
 
-        step(publishes, &|| drafts.ensure_publishable(&files, config.forfeited))?;
+        // The swap looks at this again, but by then parts or the results of rank 0 have their names.
+        step(publishes && (parts || rank != 0), &|| drafts.ensure_publishable(&files, config.forfeited))?;
         if parts {
             step(true, &|| drafts.install_parts(&parts_of(&|holder| holder == rank)))?;
         }
