@@ -1,6 +1,7 @@
 //! The options of `thresh simulate`, and the steps of that command.
 
 use std::fs;
+use std::io::{Write, stderr, stdout};
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
 
@@ -40,7 +41,7 @@ pub struct Args {
     shard: Option<Shard>,
     /// Threads to use [default: all cores]
     #[arg(short, long)]
-    threads: Option<NonZero<usize>>,
+    threads: Option<NonZero<u16>>,
     #[command(flatten)]
     overrides: Overrides,
     #[command(flatten)]
@@ -191,17 +192,18 @@ struct Checks {
 pub fn run(args: Args) -> Result<()> {
     if !args.checks.sum_truth.is_empty() {
         let shards = args.checks.sum_truth.iter().map(|path| read_truth(path)).collect::<Result<_>>()?;
-        println!("{}", serde_json::to_string_pretty(&Truth::sum(shards)?)?);
+        writeln!(stdout(), "{}", serde_json::to_string_pretty(&Truth::sum(shards)?)?)?;
         return Ok(());
     }
     let recipe = args.overrides.clone().apply(Recipe::new(args.profile, args.genome_size, args.seed));
     let simulation = Simulation::new(&Recipe { plant: args.plant.apply(recipe.plant)?, ..recipe })?;
-    let threads = args.threads.or_else(|| std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
+    let threads =
+        args.threads.map(NonZero::from).or_else(|| std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
     match &args.out {
         Some(dir) => write(&simulation, &args, dir, threads),
         None if !args.checks.cover_genome.is_empty() => {
             let coverage = cover_genome(simulation.genome(), &args.checks.cover_genome, args.checks.sample)?;
-            println!("{}", serde_json::to_string(&coverage)?);
+            writeln!(stdout(), "{}", serde_json::to_string(&coverage)?)?;
             Ok(())
         }
         None => verify(&simulation, &args, threads),
@@ -237,14 +239,15 @@ fn write(simulation: &Simulation, args: &Args, dir: &Path, threads: usize) -> Re
     }
     write_file(&mut folder, &truth_name, &serde_json::to_vec_pretty(&truth)?)?;
     folder.install().with_context(cannot_write)?;
-    eprintln!("wrote {} reads ({} bases) to {}", truth.reads, truth.bases, dir.display());
+    // The files are whole, whether or not the log has room to say so.
+    let _ = writeln!(stderr(), "wrote {} reads ({} bases) to {}", truth.reads, truth.bases, dir.display());
     Ok(())
 }
 
 fn verify(simulation: &Simulation, args: &Args, threads: usize) -> Result<()> {
     let Checks { verify_contigs: ref files, sample, min_len, min_found, .. } = args.checks;
     let verification = verify_contigs(simulation.genome(), files, sample, min_len, threads)?;
-    println!("{}", serde_json::to_string_pretty(&verification)?);
+    writeln!(stdout(), "{}", serde_json::to_string_pretty(&verification)?)?;
     let (found, sampled) = (verification.found, verification.sampled);
     ensure!(sampled > 0, "no contig has {min_len} bases or more: lower --min-len");
     ensure!(

@@ -13,6 +13,7 @@
 //! lower-case letters in it is taken for bases that only one haplotype has. A contig may have all of a run or none.
 
 use std::fmt;
+use std::io::{Write, stdout};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -56,7 +57,7 @@ pub struct ScoreArgs {
 
 /// Runs the command.
 pub fn run_score(args: &ScoreArgs) -> Result<()> {
-    println!("{}", Score::of_files(&args.contigs, &args.genome)?);
+    writeln!(stdout(), "{}", Score::of_files(&args.contigs, &args.genome)?)?;
     Ok(())
 }
 
@@ -155,6 +156,16 @@ struct Match {
     span: usize,
 }
 
+/// Suffixes that all begin with the same `span` letters, which match `len` letters of a query.
+#[derive(Clone, Copy)]
+struct Branch<'a> {
+    suffixes: &'a [i64],
+    len: usize,
+    span: usize,
+    /// Leaving out an indel counts only if the match goes on after it, and so has at least this length.
+    least_len: usize,
+}
+
 /// A suffix array of both strands of a genome.
 pub(crate) struct GenomeIndex {
     /// The chromosomes with separators between them, another separator, and the reverse complement of the first half.
@@ -190,26 +201,40 @@ impl GenomeIndex {
     /// Cuts a contig into its longest exact pieces. A letter that matches nothing is a piece of length 0.
     fn split(&self, mut contig: &[u8]) -> impl Iterator<Item = Match> {
         std::iter::from_fn(move || {
-            let piece = (!contig.is_empty()).then(|| self.longest_prefix(contig, 0, 0, &self.suffixes))?;
+            let piece = (!contig.is_empty()).then(|| self.longest_prefix(contig))?;
             contig = &contig[piece.len.max(1)..];
             Some(piece)
         })
     }
 
-    /// Finds the longest prefix of `query` that one of the suffixes matches. They all begin with the same `span`
-    /// letters, which match `len` letters of the query.
-    fn longest_prefix(&self, query: &[u8], mut len: usize, mut span: usize, mut suffixes: &[i64]) -> Match {
-        let letter_at = |suffix: i64, span: usize| self.text.get(suffix as usize + span).copied().unwrap_or(SEPARATOR);
+    /// Finds the longest prefix of `query` that the genome matches.
+    fn longest_prefix(&self, query: &[u8]) -> Match {
+        let mut branches = vec![Branch { suffixes: &self.suffixes, len: 0, span: 0, least_len: 0 }];
         let mut best = Match::default();
+        while let Some(branch) = branches.pop() {
+            let found = self.follow(query, branch, &mut branches);
+            best = if found.len >= branch.least_len { best.max(found) } else { best };
+        }
+        best
+    }
+
+    /// Follows a branch for as long as it matches the query, and adds those that leave it to `others`.
+    fn follow<'a>(&self, query: &[u8], branch: Branch<'a>, others: &mut Vec<Branch<'a>>) -> Match {
+        let Branch { mut suffixes, mut len, mut span, least_len } = branch;
+        let letter_at = |suffix: i64, span: usize| self.text.get(suffix as usize + span).copied().unwrap_or(SEPARATOR);
         while let Some(&wanted) = query.get(len) {
             // Lower case sorts last, so the suffixes that have an indel here are at the end.
             let at_indel = suffixes.iter().rev().take_while(|&&suffix| letter_at(suffix, span).is_ascii_lowercase());
             if len >= MIN_LEN_BEFORE_INDEL && !letter_at(suffixes[0], span - 1).is_ascii_lowercase() {
-                for &suffix in at_indel {
+                for suffix in at_indel {
                     let after =
-                        (span..).find(|&at| !letter_at(suffix, at).is_ascii_lowercase()).expect("the text ends");
-                    let without = self.longest_prefix(query, len, after, &[suffix]);
-                    best = if without.len > len { best.max(without) } else { best };
+                        (span..).find(|&at| !letter_at(*suffix, at).is_ascii_lowercase()).expect("the text ends");
+                    others.push(Branch {
+                        suffixes: std::slice::from_ref(suffix),
+                        len,
+                        span: after,
+                        least_len: len + 1,
+                    });
                 }
             }
             // While the first and the last suffix agree on the next letter, all do, and no search is needed.
@@ -226,10 +251,10 @@ impl GenomeIndex {
             });
             let Some(first) = ranges.next() else { break };
             // If several letters of the genome match, such as a base and an IUPAC letter, each has to be followed.
-            best = ranges.map(|range| self.longest_prefix(query, len + 1, span + 1, range)).fold(best, Match::max);
+            others.extend(ranges.map(|suffixes| Branch { suffixes, len: len + 1, span: span + 1, least_len }));
             (suffixes, len, span) = (first, len + 1, span + 1);
         }
-        best.max(Match { len, start: suffixes[0] as usize, span })
+        Match { len, start: suffixes[0] as usize, span }
     }
 }
 
@@ -244,6 +269,14 @@ mod tests {
     }
 
     #[test]
+    fn a_contig_may_lack_any_number_of_indels() {
+        let rng = &mut Rng::new(1, "test");
+        let pieces = Vec::from_iter((0..50_000).map(|_| random_letters(rng, b"ACGT", 40)));
+        let index = GenomeIndex::new(&[pieces.join(&b"acgtacgt"[..])]).unwrap();
+        assert_eq!(index.cuts(&pieces.concat()), 0);
+    }
+
+    #[test]
     fn the_index_finds_as_long_a_match_as_trying_every_position() {
         let rng = &mut Rng::new(1, "test");
         let index = GenomeIndex::new(&[300, 500].map(|len| random_letters(rng, b"AAAACCCGTRYKMSWN", len))).unwrap();
@@ -254,7 +287,7 @@ mod tests {
                 let agree = |&(&one, &other): &(&u8, &u8)| bases(one).iter().any(|base| bases(other).contains(base));
                 index.text[start..].iter().zip(&query).take_while(agree).count()
             };
-            let found = index.longest_prefix(&query, 0, 0, &index.suffixes);
+            let found = index.longest_prefix(&query);
             assert_eq!([found.len, len_at(found.start)], [(0..index.text.len()).map(len_at).max().unwrap(); 2]);
         }
     }

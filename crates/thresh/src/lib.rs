@@ -144,7 +144,7 @@ pub fn main(args: impl IntoIterator<Item = OsString>, hook: PlatformHook) -> ! {
     }));
     let Err(error) = run(cli.command, cli.log, hook) else { std::process::exit(0) };
     // The exit code has to be right even if the log is on a full disk.
-    let _ = writeln!(std::io::stderr(), "error: {error:#}");
+    let _ = writeln!(std::io::stderr(), "error: {}", log::without_controls(&format!("{error:#}")));
     std::process::exit(exit::code(&error));
 }
 
@@ -189,7 +189,7 @@ fn reference(args: &args::Reference) -> Result<()> {
     inputs::warn_of_overlooked_mates(&args.assembly, lanes.clone());
     let forfeited = output::check_for_reference(&args.assembly)?;
     let _lock = lock::FolderLock::exclusive(&[&args.assembly.out])?;
-    rayon::ThreadPoolBuilder::new().num_threads(args.threads.map_or(0, usize::from)).build_global()?;
+    rayon::ThreadPoolBuilder::new().num_threads(args.threads.map_or(0, |it| it.get().into())).build_global()?;
     let (libraries, lanes) = lanes.split_at(args.assembly.mate_libraries());
     let mut reads = thresh_reference::Reads::from_files(lanes)?;
     for library in libraries {

@@ -15,6 +15,12 @@ pub fn start(level: Level) {
     tracing_subscriber::registry().with(lines).with(Targets::new().with_target("thresh", level)).init();
 }
 
+/// Spells out the control characters of a message, so that a file's name cannot give orders to the terminal.
+pub fn without_controls(message: &str) -> String {
+    let spell = |it: char| if it.is_control() && it != '\n' { it.escape_default().to_string() } else { it.into() };
+    message.chars().map(spell).collect()
+}
+
 /// Writes each message with its prefix in one system call, so that the messages of different nodes do not mix.
 struct Prefixed(&'static [u8]);
 

@@ -46,7 +46,7 @@ pub struct Args {
 
     /// Threads of each node
     #[arg(short, long, value_name = "T", default_value = "8")]
-    threads: std::num::NonZeroUsize,
+    threads: std::num::NonZeroU16,
 
     /// The most memory that each node can have [default: that of this machine]
     #[arg(short, long, value_name = "SIZE", value_parser = parse_size)]
@@ -87,7 +87,7 @@ pub fn run(args: &Args) -> Result<()> {
 impl Plan {
     fn new(args: &Args, sizes: &[InputSize], genome: Genome) -> Result<Self> {
         let (bases, options) = (sizes.iter().map(InputSize::bases).sum(), args.assembly.options()?);
-        let (threads, memory) = (args.threads.get(), args.memory.unwrap_or_else(machine::memory));
+        let (threads, memory) = (usize::from(args.threads.get()), args.memory.unwrap_or_else(machine::memory));
         let share_sent = 1.0 - share_spared(sizes, &options);
         let peak_bytes_per_base = share_sent * genome.memory_per_base(&options);
         let workload = |nodes| {

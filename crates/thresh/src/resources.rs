@@ -40,7 +40,7 @@ impl Resources {
             mebibytes(memory),
             available >> 20,
         );
-        let threads = job.cluster.threads.map(usize::from);
+        let threads = job.cluster.threads.map(|it| usize::from(it.get()));
         Ok(Self { threads: threads.unwrap_or(cores).max(1), are_threads_given: threads.is_some(), memory, nodes: 1 })
     }
 

@@ -294,6 +294,30 @@ fn kept_state_does_not_keep_the_k_of_another_haplotypes() {
 }
 
 #[test]
+fn extreme_options_odd_names_and_full_disks_are_refused_in_words() {
+    use std::os::unix::ffi::OsStrExt;
+    let sandbox = Sandbox::new();
+    sandbox.simulate("--profile haploid --genome-size 20k");
+    let code = |command: &mut std::process::Command| command.output().unwrap().status.code();
+    for args in ["score reads/genome.fa reads/genome.fa", "simulate --sum-truth reads/truth.json"] {
+        let full = std::fs::File::options().write(true).open("/dev/full").unwrap();
+        assert_eq!(code(sandbox.command(args).stdout(full)), Some(75), "{args}");
+    }
+    for option in [format!("--threads {}", 1u64 << 62), format!("--pause-limit {}", u64::MAX)] {
+        assert_eq!(code(&mut sandbox.command(&format!("assemble {option} -o out reads/L1_R1.fq"))), Some(2));
+    }
+    let latin1 = sandbox.path("").join(std::ffi::OsStr::from_bytes(b"g\xe9nome.fa"));
+    std::fs::copy(sandbox.path("reads/genome.fa"), &latin1).unwrap();
+    assert_eq!(code(sandbox.command("evaluate -o out reads/L1_R1.fq --assembly").arg(latin1)), Some(1));
+}
+
+#[test]
+fn escapes_in_the_name_of_a_file_do_not_reach_the_terminal() {
+    let complaint = Sandbox::new().fail("assemble -o out \x1b[2J.fq");
+    assert!(complaint.contains("[2J.fq") && !complaint.contains("\x1b[2J"), "{complaint:?}");
+}
+
+#[test]
 fn a_log_on_a_full_disk_does_not_change_the_exit_code() {
     let sandbox = sandbox();
     let code = |reads: &str| {

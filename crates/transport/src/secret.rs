@@ -5,8 +5,8 @@ use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
-use ring::hkdf;
 use ring::rand::{self, SystemRandom};
+use ring::{hkdf, hmac};
 
 const LENGTH_MIN: usize = 32;
 /// Changing this label changes every key, so that nodes of different versions refuse each other.
@@ -52,6 +52,12 @@ impl Secret {
             .map_err(|_| io::Error::other("the operating system gave no random bytes"))?
             .expose();
         Ok(random.iter().map(|byte| format!("{byte:02x}")).collect::<String>() + "\n")
+    }
+
+    /// A value that only holders of the secret can work out, and that tells nothing about it.
+    pub(crate) fn tag(&self) -> [u8; 16] {
+        let tag = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &self.seed), b"tag");
+        *tag.as_ref().first_chunk().expect("a digest has 32 bytes")
     }
 
     pub(crate) fn seed(&self) -> &[u8; 32] {

@@ -1,6 +1,9 @@
 //! Configures TLS 1.3 so that both ends must prove that they hold the Ed25519 key derived from the job's secret.
 //!
 //! The key travels as a raw public key (RFC 7250), so there is no certificate to expire and no name to match.
+//!
+//! A server has to do a key exchange and sign before it learns the client's key. So a client's first message also has a
+//! tag that follows from the secret, and without that the server does neither. The tag admits nobody by itself.
 
 use std::sync::Arc;
 
@@ -10,7 +13,7 @@ use rustls::crypto::ring::{self, cipher_suite, kx_group};
 use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms, verify_tls13_signature_with_raw_key};
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, SubjectPublicKeyInfoDer, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
-use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
+use rustls::server::{ClientHello, NoServerSessionStorage, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
 use rustls::{CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error};
 use rustls::{PeerIncompatible, ServerConfig, SignatureScheme};
@@ -40,14 +43,39 @@ pub(crate) fn configure(secret: &Secret) -> Result<(ClientConfig, ServerConfig),
         .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(key.clone())));
     client.resumption = Resumption::disabled();
     client.enable_sni = false;
+    client.alpn_protocols = vec![secret.tag().to_vec()];
 
     let mut server = ServerConfig::builder_with_provider(provider)
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .with_client_cert_verifier(verifier)
-        .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(key)));
+        .with_cert_resolver(Arc::new(KeyForTag { key, tag: secret.tag() }));
     server.session_storage = Arc::new(NoServerSessionStorage {});
     server.send_tls13_tickets = 0;
     Ok((client, server))
+}
+
+/// Gives the server's key only to a client that shows the tag.
+struct KeyForTag {
+    key: Arc<CertifiedKey>,
+    tag: [u8; 16],
+}
+
+impl std::fmt::Debug for KeyForTag {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        out.write_str("KeyForTag(..)")
+    }
+}
+
+impl ResolvesServerCert for KeyForTag {
+    fn resolve(&self, hello: ClientHello) -> Option<Arc<CertifiedKey>> {
+        // Two numbers are compared in a time that does not tell how many of their bytes agree.
+        let shown = u128::from_le_bytes(hello.alpn()?.next()?.try_into().ok()?);
+        (shown == u128::from_le_bytes(self.tag)).then(|| self.key.clone())
+    }
+
+    fn only_raw_public_keys(&self) -> bool {
+        true
+    }
 }
 
 /// Accepts a peer only if it shows our own public key and signs the handshake with it.
@@ -131,6 +159,7 @@ impl ClientCertVerifier for SameKey {
 
 #[cfg(test)]
 mod tests {
+    use rustls::server::AlwaysResolvesServerRawPublicKeys;
     use tokio_rustls::{TlsAcceptor, TlsConnector};
 
     use super::*;

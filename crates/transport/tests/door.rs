@@ -54,6 +54,18 @@ async fn a_stranger_and_an_absent_peer_are_told_apart() {
     assert_eq!(refusal.kind(), ErrorKind::ConnectionRefused);
 }
 
+/// The key exchange and the signature come before the server's first words, which are hundreds of bytes.
+#[tokio::test]
+async fn a_stranger_is_turned_away_before_the_key_exchange() {
+    let (server, listener) = (endpoint("job"), listen("127.0.0.1:0").unwrap());
+    let (stranger, address) = (endpoint("other"), listener.local_addr().unwrap().to_string());
+    tokio::select! {
+        _ = server.serve(listener, drop) => unreachable!(),
+        dialled = stranger.dial(&address) => assert_eq!(dialled.err().unwrap().kind(), ErrorKind::PermissionDenied),
+    }
+    assert!(server.sent_bytes() < 16, "the server sent {} bytes, which is more than an alert", server.sent_bytes());
+}
+
 #[tokio::test]
 async fn a_reserved_port_outlasts_its_listeners_and_refuses_dials_between_them() {
     let port = PortReservation::new().unwrap();

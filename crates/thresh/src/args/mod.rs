@@ -2,7 +2,7 @@
 
 mod values;
 
-use std::num::NonZeroUsize;
+use std::num::NonZeroU16;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
@@ -15,7 +15,7 @@ use thresh_rules::{Haplotypes, Options};
 use self::values::{
     List, MinCount, parse_haplotypes, parse_k, parse_min_count, parse_prefix, parse_two_files, read_list,
 };
-pub use self::values::{NOWHERE, parse_size, peer_list};
+pub use self::values::{NOWHERE, parse_seconds, parse_size, peer_list};
 use crate::lanes;
 
 /// The limit on `--nodes`. It is four times the largest job that has been tested.
@@ -115,7 +115,7 @@ pub struct Cluster {
 
     /// Threads for this command, shared by the nodes that it starts [default: all cores]
     #[arg(short, long, value_name = "T")]
-    pub threads: Option<NonZeroUsize>,
+    pub threads: Option<NonZeroU16>,
 
     /// Memory for this command, as in 60G, shared likewise [default: 90% of the allocation, the cgroup or the machine]
     #[arg(short, long, value_name = "SIZE", value_parser = parse_size)]
@@ -174,7 +174,7 @@ pub struct Cluster {
     pub parts: bool,
 
     /// How long to wait for what is missing before failing
-    #[arg(long, value_name = "SECONDS", default_value_t = 120)]
+    #[arg(long, value_name = "SECONDS", default_value_t = 120, value_parser = parse_seconds)]
     pub pause_limit: u64,
 
     /// Bytes of input text in each batch
@@ -236,6 +236,9 @@ impl Evaluate {
         let Self { assembly: evaluated, files, out, k, min_count, force, cluster } = self;
         ensure!(evaluated.len() <= MOST_ASSEMBLIES, "give --assembly at most twice; join the files of one with `cat`");
         ensure!(!cluster.serve, "only `thresh assemble` can stay up for lookups; leave out --serve");
+        for path in &evaluated {
+            ensure!(std::path::absolute(path)?.to_str().is_some(), "{} is not valid UTF-8; rename it", path.display());
+        }
         let Options { min_contig_len, haplotypes, prefix, .. } = Options::DEFAULT;
         let assembly = Assembly {
             files,
@@ -264,7 +267,7 @@ pub struct Reference {
 
     /// Threads [default: all cores]
     #[arg(short, long, value_name = "T")]
-    pub threads: Option<NonZeroUsize>,
+    pub threads: Option<NonZeroU16>,
 }
 
 impl Job {

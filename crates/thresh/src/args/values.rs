@@ -87,6 +87,11 @@ pub fn parse_min_count(text: &str) -> Result<MinCount, String> {
     }
 }
 
+/// Parses a time limit. Limits are added to each other and to the clock, so they must be far from overflowing.
+pub fn parse_seconds(text: &str) -> Result<u64, &'static str> {
+    text.parse::<u32>().map(u64::from).map_err(|_| "give a whole number of seconds, at most 4294967295")
+}
+
 /// Parses a size in bytes. A bare K, M, G or T is a power of 1024, as it is for Slurm.
 pub fn parse_size(text: &str) -> Result<u64, String> {
     let unit = if text.to_uppercase().ends_with(['K', 'M', 'G', 'T']) { "iB" } else { "" };

@@ -52,7 +52,7 @@ pub struct Contact {
     secret_file: Option<PathBuf>,
 
     /// How long to keep trying each request
-    #[arg(long, value_name = "SECONDS", default_value_t = 120)]
+    #[arg(long, value_name = "SECONDS", default_value_t = 120, value_parser = crate::args::parse_seconds)]
     timeout: u64,
 }
 
