@@ -18,8 +18,11 @@ records each source's checksum, so `thresh check` reads a file through if its st
 `files_of_mates_that_have_exchanged_their_names_are_noticed` and
 `a_file_that_is_exchanged_while_it_is_read_is_not_mixed_with_its_former_self`. Without the fix, each job exited with 0.
 `a_copy_with_the_same_reads_resumes_and_passes_the_check` guards sound input.
+`a_file_that_is_moved_while_it_is_read_and_then_written_to_is_read_no_further` never paused while a missing path counted
+as no change. `a_copy_beside_a_pipe_is_no_reason_for_force_to_start_afresh` keeps a new stamp from costing saved reads.
 
-**Cost.** A file that is restored by `cp -p`, renamed, linked or given other permissions is read once more, and during
+**Cost.** A file that is moved or removed while it is being read pauses the job, even if it is open.
+A file that is restored by `cp -p`, renamed, linked or given other permissions is read once more, and during
 the reading that costs an epoch. Under `--force` the job starts afresh, as after `touch`, unless that would lose reads.
 A saved batch has 8 more bytes.
 

@@ -37,7 +37,7 @@ impl ReadLane {
     pub fn is_unchanged(&self, threads: usize) -> Result<bool, InputError> {
         let (paths, checksum) = (self.paths.as_ref().map(Path::new), Mutex::new(SourceChecksum::default()));
         let facts = FileFacts::of(&paths, self.batch_size, Stamp::of)?;
-        if facts.fingerprint != self.fingerprint || self.stamps.contains(&facts.stamp()) {
+        if facts.fingerprint != self.fingerprint || self.stamps.contains(&facts.stamp) {
             return Ok(facts.fingerprint == self.fingerprint);
         }
         let add = |ordinal, batch: thresh_reads::Batch| {

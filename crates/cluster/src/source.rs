@@ -4,7 +4,6 @@
 //! numbered from 0. A batch is the unit that is saved on two nodes and later scanned for k-mers.
 
 use std::fmt;
-use std::io::ErrorKind;
 use std::ops::RangeInclusive;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -112,8 +111,8 @@ impl SourceChecksum {
 pub struct FileFacts {
     /// The total size in bytes.
     pub size: u64,
-    /// The stamp of each file. If only these have changed, the files are read through to see whether their reads have.
-    pub stamps: [Stamp; 2],
+    /// The stamp of the files together. If only this has changed, they are read through to see whether their reads have.
+    pub stamp: Stamp,
     /// A digest of the size and of both ends of each file.
     pub fingerprint: u64,
     /// The number of batches, for an uncompressed file of single reads. Any node that sees such a file can make any of
@@ -133,12 +132,12 @@ pub fn likely_text_bytes(input: &Input) -> u64 {
 impl FileFacts {
     /// Looks at both ends of each file.
     pub fn of(files: &Lane<impl AsRef<Path>>, batch_size: u64, stamper: Stamper) -> Result<Self, InputError> {
-        // The stamps come first, so that a change at any later moment outdates them.
-        let stamps = stamps_of(files, stamper)?;
+        // The stamp comes first, so that a change at any later moment outdates it.
+        let stamp = stamp_of(files, stamper)?;
         let inputs = files.as_ref().try_map(Input::open)?;
         Ok(Self {
             size: inputs.files().map(Input::size).sum(),
-            stamps,
+            stamp,
             fingerprint: hash_of(&inputs.files().map(Input::fingerprint).collect::<Vec<_>>()),
             batches: inputs.first().batches(batch_size).filter(|_| !inputs.has_pairs()),
             is_compressed: inputs.files().any(Input::is_compressed),
@@ -146,24 +145,17 @@ impl FileFacts {
         })
     }
 
-    /// The stamp of the source's files together.
-    pub fn stamp(&self) -> Stamp {
-        self.stamps[0].with(self.stamps[1])
-    }
-
-    /// Whether a file may have been written to or replaced since these facts were taken. Removing it does not count,
-    /// because a reader that has it open still gets the same bytes.
-    pub(crate) fn are_outdated(&self, files: &Lane<&str>, stamper: Stamper) -> bool {
-        files.files().zip(self.stamps).any(|(path, then)| {
-            stamper(path.as_ref()).map_or_else(|error| error.kind() != ErrorKind::NotFound, |now| now != then)
-        })
+    /// Whether the files are known to be as they were when these facts were taken. One that has lost its path is not,
+    /// since a reader that has it open would see what is written to it under another.
+    pub(crate) fn are_current(&self, files: &Lane<&str>, stamper: Stamper) -> bool {
+        stamp_of(files, stamper).is_ok_and(|stamp| stamp == self.stamp)
     }
 }
 
-fn stamps_of(files: &Lane<impl AsRef<Path>>, stamper: Stamper) -> Result<[Stamp; 2], InputError> {
+fn stamp_of(files: &Lane<impl AsRef<Path>>, stamper: Stamper) -> Result<Stamp, InputError> {
     let stamp = |path: &Path| stamper(path).map_err(|error| InputError::unreadable(path, error));
     let stamps = files.as_ref().try_map(|path| stamp(path.as_ref()))?;
-    Ok([*stamps.first(), stamps.second().copied().unwrap_or_default()])
+    Ok(stamps.first().with(stamps.second().copied().unwrap_or_default()))
 }
 
 /// Whether the reads of a source have mates, and where those are.
@@ -276,8 +268,7 @@ impl Declared {
     /// since it does not show that the files have gone.
     pub(crate) fn look_again(&mut self, stamper: Stamper) {
         let files = self.files();
-        if matches!(self.kind, SourceKind::File(facts) if stamps_of(&files, stamper).is_ok_and(|it| it == facts.stamps))
-        {
+        if matches!(self.kind, SourceKind::File(facts) if facts.are_current(&files, stamper)) {
             return;
         }
         match FileFacts::of(&files, self.batch_size, stamper) {

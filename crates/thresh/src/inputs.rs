@@ -195,14 +195,14 @@ pub fn ensure_any<T>(inputs: &[T]) -> Result<()> {
 }
 
 /// Whether a job begun with `earlier` can go on with `inputs`. A file with a new stamp would have to be read through to
-/// know. It counts as the same only if `ignores_stamps` is set, or if another is gone, so that no new job could read all.
+/// know. It counts as the same only if `ignores_stamps` is set, or if a new job might be unable to read another input.
 pub fn are_same(earlier: &[Declared], inputs: &[Declared], ignores_stamps: bool) -> bool {
-    let ignores_stamps = ignores_stamps || inputs.iter().any(|input| input.kind == SourceKind::AbsentFile);
+    let ignores_stamps = ignores_stamps || inputs.iter().any(|input| !matches!(input.kind, SourceKind::File(_)));
     // A file is still the same if another host sees it, or another kind of command names it.
     let is_same = |old: &Declared, new: &Declared| {
         let mut new = Declared { identities: old.identities.clone(), ignores_mates: old.ignores_mates, ..new.clone() };
         if let (SourceKind::File(then), SourceKind::File(now), true) = (&old.kind, &mut new.kind, ignores_stamps) {
-            now.stamps = then.stamps;
+            now.stamp = then.stamp;
         }
         *old == new || old.name == new.name && new.kind == SourceKind::AbsentFile
     };

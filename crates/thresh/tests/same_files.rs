@@ -90,6 +90,19 @@ fn a_copy_with_the_same_reads_resumes_and_passes_the_check() {
 }
 
 #[test]
+fn a_copy_beside_a_pipe_is_no_reason_for_force_to_start_afresh() {
+    let (sandbox, args) = (Sandbox::new(), format!("assemble {EXACT} {KEPT} --force -o out - a.fq"));
+    put(&sandbox, "a.fq", reads(1));
+    put(&sandbox, "b.fq", reads(2));
+    let piped = File::open(sandbox.path("b.fq")).unwrap();
+    assert!(sandbox.spawn(sandbox.command(&args).stdin(piped)).0.wait().unwrap().success());
+    put(&sandbox, "a.fq", reads(1));
+    assert_fails(&sandbox, &args, "--use-saved-pipes");
+    sandbox.run(&format!("{args} --use-saved-pipes"));
+    assert_eq!(sandbox.json("out/run.json")["reads"], 5000);
+}
+
+#[test]
 fn a_file_that_cannot_be_looked_at_is_not_taken_to_be_gone() {
     let (sandbox, args) = (Sandbox::new(), format!("{EXACT} {KEPT} --job-name a --force -o out reads.fq"));
     put(&sandbox, "reads.fq", reads(1));

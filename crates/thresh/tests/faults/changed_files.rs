@@ -43,6 +43,19 @@ fn a_file_that_is_exchanged_while_it_is_read_is_not_mixed_with_its_former_self()
     job.fails_saying(&[FILE, "has changed"]);
 }
 
+#[test]
+fn a_file_that_is_moved_while_it_is_read_and_then_written_to_is_read_no_further() {
+    let mut job = Setup::nodes(1).without_stream().start();
+    job.run_until([0], Spot::LATE_INGEST);
+    fs::rename(job.path(FILE), job.path("moved")).unwrap();
+    let mut moved = File::options().write(true).open(job.path("moved")).unwrap();
+    moved.write_all(&with_other_bases(SAMPLE.text(FILE), usize::MAX)).unwrap();
+    job.release_all();
+    job.await_pause(FILE);
+    fs::write(job.path("copy"), SAMPLE.text(FILE)).and_then(|()| fs::rename(job.path("copy"), job.path(FILE))).unwrap();
+    job.succeeds();
+}
+
 /// The stream's reads are acknowledged, so starting afresh would not be an answer.
 #[test]
 fn a_gzip_file_that_is_mended_before_its_checksum_was_reached_is_read_anew() {

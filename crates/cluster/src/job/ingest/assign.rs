@@ -172,7 +172,7 @@ mod tests {
         let size = 1 << 30;
         let facts = FileFacts {
             size,
-            stamps: Default::default(),
+            stamp: Stamp::default(),
             fingerprint: 0,
             batches: None,
             is_compressed: true,

@@ -163,8 +163,8 @@ impl FileReader<'_> {
     fn ensure_unmodified(&self, source: usize) -> Result<()> {
         let source = &self.sources[source];
         match self.files.iter().find(|file| file.name == source.declared.name).map(|file| &file.kind) {
-            Some(SourceKind::File(facts)) if facts.are_outdated(&source.declared.files(), self.stamper) => {
-                Err(Interrupted::Local(format!("{source} was modified while it was being read")))
+            Some(SourceKind::File(facts)) if !facts.are_current(&source.declared.files(), self.stamper) => {
+                Err(Interrupted::Local(format!("{source} was modified or moved while it was being read")))
             }
             _ => Ok(()),
         }

@@ -184,7 +184,7 @@ impl Ingest<'_> {
         for file in files.iter_mut().filter(|file| file.kind != SourceKind::Stream) {
             file.look_again(self.stamper);
             if let SourceKind::File(facts) = file.kind {
-                seen.extend(file.id(job).map(|id| (id, facts.stamp())));
+                seen.extend(file.id(job).map(|id| (id, facts.stamp)));
             }
         }
         store.retry_unreadable();
