@@ -36,12 +36,17 @@ pub fn identity(job: &Job, origin: &[&[u8]]) -> Mark {
     Mark { build: xxh3_64(VERSION.as_bytes()), job: xxh3_64(&digests) }
 }
 
-/// See [`FirstAttempt::command`].
-pub fn command_digest(job: &Job) -> Result<u64> {
+/// A digest of the names of a command's reads.
+pub fn reads_digest(job: &Job) -> Result<u64> {
     let (mut paths, mut streams) = (job.assembly.paths()?, job.cluster.stream.clone());
     paths.sort();
     streams.sort();
-    Ok(xxh3_64(format!("{:?}", (job.assembly.out.canonicalize()?, paths, streams)).as_bytes()))
+    Ok(xxh3_64(format!("{:?}", (paths, streams)).as_bytes()))
+}
+
+/// See [`FirstAttempt::command`].
+pub fn command_digest(job: &Job) -> Result<u64> {
+    Ok(xxh3_64(format!("{:?}", (job.assembly.out.canonicalize()?, reads_digest(job)?)).as_bytes()))
 }
 
 /// A folder that a node has had in a job.

@@ -90,7 +90,7 @@ fn a_host_and_the_one_that_stood_in_for_it_both_bring_their_reads() {
     let sandbox = sandbox();
     drop(start_streams(&sandbox, 0, &[1, 2, 3]));
     interrupt(&sandbox, 1, &[2, 3, 4], "0.fq");
-    assert_resumes(&sandbox, 2, &[1, 3, 4]);
+    assert_resumes(&sandbox, 2, &[1, 4, 3]);
 }
 
 #[test]
@@ -130,6 +130,20 @@ fn a_requeued_job_does_not_return_to_the_reads_of_one_that_was_abandoned() {
     assert_resumes(&sandbox, 4, &[1, 5, 6]);
     let scratch = format!("host-1/{}", sandbox.list("host-1")[0]);
     assert!(sandbox.list(&scratch).iter().any(|name| name.starts_with("node-0.old-")), "the other reads are gone");
+}
+
+#[test]
+fn a_command_with_another_out_uses_the_kept_reads_and_only_if_it_names_them() {
+    let sandbox = sandbox();
+    run_step(&sandbox, 0, "--keep-state --state-dir kept -o out 0.fq 1.fq");
+    ["0.fq", "1.fq"].iter().for_each(|name| fs::remove_file(sandbox.path(name)).unwrap());
+    let evaluate = |step, args: &str| {
+        let command = format!("evaluate -t 1 --assembly out/contigs.fa --state-dir kept {args}");
+        codes(start_step(&sandbox, step, &[0; 3], &command))
+    };
+    assert_eq!(evaluate(1, "-o fewer 0.fq"), [1; 3]);
+    assert_eq!(evaluate(2, "-o judged 0.fq 1.fq"), [0; 3]);
+    assert!(sandbox.path("judged/errors.bed").exists() && !sandbox.path("kept").exists());
 }
 
 #[test]

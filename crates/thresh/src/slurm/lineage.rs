@@ -4,8 +4,14 @@
 //! folder notes its [`Lineage`], and `OUT/state` has a record of the current one. Before its node starts, a task adds an
 //! empty file to that record, whose name gives the lineage and the host. Such a file cannot be found half written, and
 //! no task replaces what another has written.
+//!
+//! A job is known by the folder that has its record, its *home*. A command with another OUT takes up only a job that has
+//! succeeded and kept its state, and only if it names the same reads.
+
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
 use thresh_files::{Mark, MarkedFolder};
 
 use super::peer_list::{Claim, Current, Lineage};
@@ -14,27 +20,59 @@ use crate::resume::{self, Found};
 use crate::slurm_step::Step;
 use crate::state::{LINEAGE_PREFIX, StateDir};
 
-/// The note in a node's folder.
 const NOTE: &str = "lineage.json";
+
+/// What a node's folder notes.
+#[derive(Serialize, Deserialize)]
+struct Note {
+    lineage: Lineage,
+    /// It is `None` if the path is not UTF-8.
+    home: Option<String>,
+    /// The [`resume::reads_digest`] of the command.
+    reads: u64,
+}
 
 pub struct Lineages<'a> {
     record: MarkedFolder,
     current: Option<Current>,
     state: &'a StateDir,
-    mark: Mark,
+    pub home: PathBuf,
+    pub mark: Mark,
     command: u64,
+    reads: u64,
 }
 
 impl<'a> Lineages<'a> {
-    /// Reads the record in `shared`, for the folders in `state`.
-    pub fn open(job: &Job, shared: &StateDir, state: &'a StateDir, mark: Mark) -> Result<Self> {
-        let record = MarkedFolder::at(shared.path().join(format!("{LINEAGE_PREFIX}{:016x}", mark.job ^ mark.build)));
+    /// Those of the command's own job or, if that has not begun, of a job that has kept the same reads in `state`.
+    pub fn find(job: &Job, shared: &StateDir, state: &'a StateDir) -> Result<Self> {
+        let own = Self::open(job, shared.path(), state)?;
+        if own.current.is_some() || job.cluster.state_dir.is_none() {
+            return Ok(own);
+        }
+        for folder in state.node_numbers()?.into_iter().map(|node| state.node(node)) {
+            // The folder may be anybody's. If it is this job's and cannot be read, the reads are taken from their files.
+            let Ok(Some(Note { lineage, home: Some(home), reads })) = folder.read_json(NOTE) else { continue };
+            if reads == own.reads && folder.first_attempt()?.is_some_and(|first| first.has_succeeded) {
+                let kept = Self::open(job, Path::new(&home), state)?;
+                if kept.current().is_some_and(|current| current.lineage == lineage) {
+                    return Ok(kept);
+                }
+            }
+        }
+        Ok(own)
+    }
+
+    /// Reads the record in `home`, for the folders in `state`.
+    pub fn open(job: &Job, home: &Path, state: &'a StateDir) -> Result<Self> {
+        let mark = resume::identity(job, &[b"slurm", home.as_os_str().as_encoded_bytes()]);
+        let record = MarkedFolder::at(home.join(format!("{LINEAGE_PREFIX}{:016x}", mark.job ^ mark.build)));
         let entries = read(&record).with_context(|| format!("cannot read {}", record.path().display()))?;
         let current = entries.iter().map(|(lineage, _)| *lineage).max().map(|lineage| {
             let disks = entries.into_iter().filter(|(of, _)| *of == lineage).map(|(_, disk)| disk).collect();
-            Current { lineage, disks }
+            Current { lineage, disks, home: home.to_owned() }
         });
-        Ok(Self { record, current, state, mark, command: resume::command_digest(job)? })
+        let (command, reads) = (resume::command_digest(job)?, resume::reads_digest(job)?);
+        Ok(Self { record, current, state, home: home.to_owned(), mark, command, reads })
     }
 
     pub fn current(&self) -> Option<&Current> {
@@ -44,7 +82,7 @@ impl<'a> Lineages<'a> {
     /// The folder that a node has had in a lineage, if this host sees one.
     pub fn folder_of(&self, lineage: Lineage, node: usize) -> Result<Option<Found>> {
         for found in resume::candidates(self.state, node, self.mark, self.command)? {
-            if found.folder.read_json(NOTE)? == Some(lineage) {
+            if found.folder.read_json(NOTE)?.is_some_and(|note: Note| note.lineage == lineage) {
                 return Ok(Some(found));
             }
         }
@@ -64,8 +102,9 @@ impl<'a> Lineages<'a> {
     /// Makes a node's folder part of a lineage, and that the current one. Both are synced.
     pub fn join(&self, lineage: Lineage, node: usize, disk: &str) -> Result<()> {
         let folder = self.state.node(node);
-        if folder.read_json(NOTE)? != Some(lineage) {
-            folder.write_json(NOTE, &lineage)?;
+        if folder.read_json::<Note>(NOTE)?.is_none() {
+            let home = self.home.to_str().map(str::to_owned);
+            folder.write_json(NOTE, &Note { lineage, home, reads: self.reads })?;
         }
         let Lineage { generation, id, tasks, has_streams } = lineage;
         let name = format!("{generation}@{id}@{tasks}@{has_streams}@{disk}");

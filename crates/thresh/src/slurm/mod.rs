@@ -22,6 +22,7 @@ use self::lineage::Lineages;
 use self::peer_list::{Needs, PeerList, Registration};
 use self::rendezvous::Rendezvous;
 use crate::args::Job;
+use crate::discard::Cleanup;
 use crate::exit::Transient;
 use crate::lock::FolderLock;
 use crate::node::{self, PlatformHook, StandaloneNode};
@@ -38,20 +39,21 @@ pub fn run(job: &Job, step: &Step, hook: PlatformHook) -> Result<()> {
     let state = job.cluster.state_dir.as_deref().map_or_else(|| scratch(shared.path()), StateDir::create)?;
     let locks: [FolderLock; 2] = [shared.lock(out, Access::Shared)?, state.lock(out, Access::Shared)?];
     shared.ensure_replaceable(&[PEERS])?;
-    let mark = resume::identity(job, &[b"slurm", shared.path().as_os_str().as_encoded_bytes()]);
-    let lineages = Lineages::open(job, &shared, &state, mark)?;
-    let found = lineages.choose_folder(step)?;
-
     let host_name = job.cluster.host.clone().unwrap_or_else(|| step.node_name.clone());
-    let own = (step.task..step.task + 1, Vec::from_iter(found.clone()));
-    let mut attempt = Attempt::check_with(job, &state, mark, own, step.tasks, &host_name)?;
+    let examine = |lineages: &Lineages| -> Result<_> {
+        let found = lineages.choose_folder(step)?;
+        let own = (step.task..step.task + 1, Vec::from_iter(found.clone()));
+        let attempt = Attempt::check_with(job, &state, lineages.mark, own, step.tasks, &host_name)?;
+        Ok((found.filter(|_| attempt.is_resuming()), attempt))
+    };
+    let mut lineages = Lineages::find(job, &shared, &state)?;
+    let (mut found, mut attempt) = examine(&lineages)?;
     ensure!(
         !attempt.has_pipes(),
         "the tasks of srun cannot share a pipe; use --stream NAME, and `thresh submit` the reads"
     );
     state.ensure_room(&attempt.inputs, step.tasks_here, step.tasks)?;
-    let (found, inputs) = (found.filter(|_| attempt.is_resuming()), attempt.inputs.clone());
-    let has = |kind| inputs.iter().any(|input| input.kind == kind);
+    let has = |kind| attempt.inputs.iter().any(|input| input.kind == kind);
     let needs =
         Needs { tasks: step.tasks, has_streams: has(SourceKind::Stream), lacks_files: has(SourceKind::AbsentFile) };
 
@@ -62,10 +64,10 @@ pub fn run(job: &Job, step: &Step, hook: PlatformHook) -> Result<()> {
     let claim = found.as_ref().map(lineage::claim).transpose()?;
     let registration = Registration { address, disk: disk.clone(), claim };
     let secret_file = shared.secret_file(job)?;
-    let rendezvous = Rendezvous::new(&shared, mark, step, job.cluster.pause_limit)?;
+    let rendezvous = Rendezvous::new(&shared, resume::identity(job, &[b"rendezvous"]), step, job.cluster.pause_limit)?;
     let list = rendezvous.join(&registration, |all| PeerList::of(all, lineages.current(), needs))?;
     if let Some(refusal) = &list.refusal {
-        bail!("{refusal}, or remove {} to start afresh", shared.path().display());
+        bail!("{refusal}, or remove {} to start afresh", lineages.home.display());
     }
     // Whoever judges the job by the exit codes of its tasks must not hear of a success from one that knows of none.
     let place = list.tasks.get(&step.task).filter(|it| list.peers[it.node] == registration.address);
@@ -77,16 +79,22 @@ pub fn run(job: &Job, step: &Step, hook: PlatformHook) -> Result<()> {
         ))
     })?;
 
-    let node_id = place.node;
+    let home = list.resumed_from.as_deref().map_or(shared.path(), Path::new);
+    if home != lineages.home {
+        lineages = Lineages::open(job, home, &state)?;
+        (found, attempt) = (None, examine(&lineages)?.1);
+    }
+
+    let (node_id, mark) = (place.node, lineages.mark);
     resume::ensure_movable(&state.node(node_id), mark, job.assembly.force)?;
     let folder = lineages.folder_of(list.lineage, node_id)?.or(found.filter(|_| place.brings_folder));
     attempt.become_node(node_id, step.tasks, folder);
     let resources = Resources::of_one_node(job, step.cores.min(machine::cores()), step.tasks_here)?;
-    let mut config = setup::configure(job, list.peers.clone(), inputs, mark.job, &resources)?;
+    let mut config = setup::configure(job, list.peers.clone(), attempt.inputs.clone(), mark.job, &resources)?;
     (config.location.host, config.forfeited) = (host_name, forfeited);
     tracing::debug!("task {} has {} threads and {} MiB", step.task, config.threads, config.memory >> 20);
 
-    let cleanup = attempt.cleanup();
+    let cleanup = Cleanup { is_resuming: list.resumed_from.is_some(), ..attempt.cleanup() };
     let (_, no_pipes) = attempt.begin(&state)?;
     lineages.join(list.lineage, node_id, &disk)?;
     let shows_progress = list.tasks.keys().next() == Some(&step.task);
@@ -106,7 +114,8 @@ pub fn run(job: &Job, step: &Step, hook: PlatformHook) -> Result<()> {
     rendezvous.clear();
     drop(locks);
     if cleanup.removes_state(&outcome) {
-        [&state, &shared].into_iter().for_each(StateDir::remove_if_unused);
+        let other_home = (home != shared.path() && home.exists()).then(|| StateDir::create(home).ok()).flatten();
+        [&state, &shared].into_iter().chain(&other_home).for_each(StateDir::remove_if_unused);
     }
     // A short job, such as a first trial of a script, can end before a busy controller has answered.
     drop(warning.map(JoinHandle::join));

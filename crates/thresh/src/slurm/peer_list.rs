@@ -1,6 +1,8 @@
 //! What the tasks of `srun` agree on: whether they resume a job, and which node each of them is.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsString;
+use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +23,8 @@ pub struct Lineage {
 pub struct Current {
     pub lineage: Lineage,
     pub disks: BTreeSet<String>,
+    /// The `OUT/state` that has its record.
+    pub home: PathBuf,
 }
 
 /// What the command asks for.
@@ -63,6 +67,8 @@ pub struct PeerList {
     pub peers: Vec<String>,
     pub tasks: BTreeMap<usize, Place>,
     pub lineage: Lineage,
+    /// If that is resumed, the `OUT/state` that has its record.
+    pub resumed_from: Option<OsString>,
     /// Why the job cannot start, and the remedy.
     pub refusal: Option<String>,
     /// What the user has to be told, if the job starts afresh without having been asked to.
@@ -98,17 +104,18 @@ impl PeerList {
         let places = number_nodes(&Vec::from_iter(all.keys().copied()), claims.collect(), tasks);
         let mut peers = vec![NOWHERE.to_owned(); tasks];
         places.iter().for_each(|(task, place)| peers[place.node].clone_from(&all[task].address));
-        Self { peers, tasks: places, lineage, refusal, loss }
+        let resumed_from = resumed.and(current).map(|it| it.home.clone().into());
+        Self { peers, tasks: places, lineage, resumed_from, refusal, loss }
     }
 }
 
 /// Gives the current lineage if it goes on, or else the reason why it can neither go on nor be given up.
 ///
 /// With more than one folder lost, files must be read again anyway, so the job starts afresh. Reads that cannot be read
-/// again are given up only if every host that may have had them is here, and has them no more.
+/// again are given up only if all tasks are here, on every host that may have had them, and none has them.
 fn resumed_lineage(
     all: &BTreeMap<usize, Registration>,
-    Current { lineage, disks }: &Current,
+    Current { lineage, disks, .. }: &Current,
     needs: Needs,
 ) -> Result<Option<Lineage>, String> {
     let (claims, tasks) = (all.values().filter_map(|it| it.claim), lineage.tasks);
@@ -121,12 +128,13 @@ fn resumed_lineage(
     let absent = Vec::from_iter(absent.map(|disk| disk.rsplit_once('+').map_or(&**disk, |(host, _)| host)));
     let trouble = "the job may have saved reads that cannot be read again";
     match claims.into_iter().any(|it| it.has_manifest) {
-        false if absent.is_empty() && !needs.lacks_files => Ok(None),
+        false if absent.is_empty() && all.len() == needs.tasks && !needs.lacks_files => Ok(None),
         _ if tasks != needs.tasks => Err(format!("{trouble}, and began with {tasks} tasks; give it {tasks}")),
         false if !absent.is_empty() => Err(format!(
             "{trouble}, and no task finds any; resume it on {} with the --state-dir or TMPDIR that it had",
             absent.join(",")
         )),
+        false if all.len() < tasks => Err(format!("{trouble}, and only absent tasks can have any; start them all")),
         _ => Ok(Some(*lineage)),
     }
 }
@@ -161,7 +169,7 @@ mod tests {
         };
         let names = hosts.iter().map(register).enumerate().map(|(task, it)| it.file_name(task));
         let lineage = Lineage { generation: 0, id: 7, tasks: 4, has_streams };
-        let current = Current { lineage, disks: (0..4).map(|host| host.to_string()).collect() };
+        let current = Current { lineage, disks: (0..4).map(|host| host.to_string()).collect(), home: PathBuf::new() };
         let needs = Needs { tasks: 4, has_streams, lacks_files: false };
         PeerList::of(&names.filter_map(|name| Registration::from_file_name(&name)).collect(), Some(&current), needs)
     }
@@ -179,6 +187,18 @@ mod tests {
         assert!(goes_on(&[false, true, true, true]));
         assert!(!goes_on(&[false, true, true]));
         assert!(!goes_on(&[true, false, true, false]));
+    }
+
+    #[test]
+    fn a_stream_is_not_given_up_while_a_task_is_absent_whose_host_is_here() {
+        let lineage = Lineage { generation: 0, id: 7, tasks: 3, has_streams: true };
+        let current = Current { lineage, disks: ["host".to_owned()].into(), home: PathBuf::new() };
+        let refuses = |present: usize| {
+            let blank = |task| (task, Registration { address: String::new(), disk: "host".to_owned(), claim: None });
+            let needs = Needs { tasks: 3, has_streams: true, lacks_files: false };
+            PeerList::of(&(0..present).map(blank).collect(), Some(&current), needs).refusal.is_some()
+        };
+        assert!(refuses(2) && !refuses(3));
     }
 
     #[test]
