@@ -160,9 +160,11 @@ fn a_job_that_starts_afresh_does_not_use_the_batches_of_a_file_that_has_changed_
     let file = &sandbox.simulate("--genome-size 50k")[0];
     let args = format!("--keep-state --state-dir scratch --batch-size 64K -o out {file}");
     run_step(&sandbox, 0, &args);
-    std::fs::remove_file(sandbox.path("out/contigs.fa")).unwrap();
+    for result in sandbox.list("out").into_iter().filter(|name| name != "state") {
+        fs::remove_file(sandbox.path("out").join(result)).unwrap();
+    }
     for task in [1, 2] {
-        std::fs::remove_dir_all(sandbox.path(&format!("scratch/node-{task}"))).unwrap();
+        fs::remove_dir_all(sandbox.path(&format!("scratch/node-{task}"))).unwrap();
     }
 
     let mut lines: Vec<_> = sandbox.read(file).lines().map(str::to_owned).collect();
