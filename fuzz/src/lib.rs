@@ -138,6 +138,8 @@ pub fn configure(folder: &Path) -> Config {
         },
         node: 0,
         incarnation: 1,
+        is_first_process: true,
+        gone: Default::default(),
         job_id: 1,
         location: Default::default(),
         inputs: vec![Declared {

@@ -1,6 +1,6 @@
 //! What a node is started with.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -120,6 +120,10 @@ pub struct Config {
     pub node: usize,
     /// A random number that tells this process from any earlier or later process of the same node.
     pub incarnation: u64,
+    /// Whether it is certain that this node has had no earlier process in this job. An empty folder does not show that.
+    pub is_first_process: bool,
+    /// The nodes that are gone for good, by the user's word.
+    pub gone: BTreeSet<usize>,
     /// Tells this job's Raft state from that of other jobs.
     pub job_id: u64,
     /// Where it runs.

@@ -344,13 +344,18 @@ impl fmt::Display for Source {
 pub(crate) fn list_numbers(numbers: impl IntoIterator<Item = u64>) -> String {
     const MOST_RUNS: usize = 12;
     let numbers: Vec<u64> = numbers.into_iter().collect();
-    let runs: Vec<_> = numbers.chunk_by(|&a, &b| a + 1 == b).collect();
-    let text = |run: &&[u64]| match run {
+    let runs = runs_of(numbers.iter().copied());
+    let shown = runs[..runs.len().min(MOST_RUNS)].join(", ");
+    if runs.len() > MOST_RUNS { format!("{shown}, ... ({} in all)", numbers.len()) } else { shown }
+}
+
+/// Each run of consecutive numbers as text, such as `3` or `5-8`.
+pub(crate) fn runs_of(numbers: impl IntoIterator<Item = u64>) -> Vec<String> {
+    let text = |run: &[u64]| match run {
         [first, .., last] => format!("{first}-{last}"),
         single => single[0].to_string(),
     };
-    let shown = runs.iter().take(MOST_RUNS).map(text).collect::<Vec<_>>().join(", ");
-    if runs.len() > MOST_RUNS { format!("{shown}, ... ({} in all)", numbers.len()) } else { shown }
+    Vec::from_iter(numbers).chunk_by(|&a, &b| a + 1 == b).map(text).collect()
 }
 
 #[cfg(test)]

@@ -63,6 +63,9 @@ pub struct ChildArgs {
     /// Whether whatever the nodes have saved is known to be this command's.
     #[arg(long)]
     owns_state: bool,
+    /// Whether this launcher has started the node before.
+    #[arg(long)]
+    restarted: bool,
 }
 
 /// Runs a whole job on this machine.
@@ -97,7 +100,7 @@ fn run_nodes(job: &Job, forfeited: Option<u64>, state: &StateDir, log: Level) ->
     let peers: Vec<_> = ports.iter().map(PortReservation::address).collect::<Result<_, _>>()?;
     let listeners: Vec<_> = peers.iter().map(thresh_transport::listen).collect::<Result<_, _>>()?;
     let config = setup::configure(job, peers.clone(), attempt.inputs.clone(), mark.job, &resources)?;
-    let config = Config { forfeited, ..config };
+    let config = Config { forfeited, is_first_process: !attempt.is_resuming(), ..config };
     let endpoint = Arc::new(Endpoint::new(&Secret::load(&secret_file)?));
     let client = Arc::new(Client::new(endpoint, Some(&config.spec.name()), &peers, config.pause_limit));
     memory::prepare_children(&config);
@@ -121,6 +124,7 @@ pub fn run_child(args: &ChildArgs, hook: PlatformHook) -> Result<()> {
     let Launch { mut config, threads, secret_file, launcher, mark, first_attempt } =
         read_json(&args.state_dir, LAUNCH).with_context(|| format!("cannot read {LAUNCH} in the state folder"))?;
     config.threads = threads[args.rank];
+    config.is_first_process &= !args.restarted;
     if args.owns_state {
         config.unconfirmed_streams.clear();
     }
@@ -189,7 +193,8 @@ impl Children {
         command
             .args(["launched-node", "--log", self.log.as_str(), "--rank", &node.to_string(), "--state-dir"])
             .arg(self.state.path())
-            .args(self.owns_state.then_some("--owns-state"));
+            .args(self.owns_state.then_some("--owns-state"))
+            .args(self.processes.get(node).map(|_| "--restarted"));
         let started = command.stdin(OwnedFd::from(listener)).stdout(self.outcome_pipe.try_clone()?).spawn();
         started.with_context(|| format!("cannot start node {node}; use fewer --nodes, or raise the limit on processes"))
     }

@@ -41,11 +41,19 @@ pub fn configure(
     let are_streams_confirmed = cluster.use_saved_pipes || cluster.job_name.is_some();
     let files = inputs.iter().filter(|input| input.kind != SourceKind::Stream).map(|it| it.files().map(PathBuf::from));
     let input_warnings = crate::inputs::warn_of_overlooked_mates(&job.assembly, files);
+    let gone = cluster.gone.clone().unwrap_or_default();
+    ensure!(
+        gone.iter().all(|&node| node < peers.len()),
+        "--gone takes ranks below {}, the number of nodes",
+        peers.len()
+    );
     let mut config = Config {
         job_id,
         spec: spec(job, peers)?,
         node: 0,
         incarnation: 0,
+        is_first_process: false,
+        gone,
         location: Location { host: host(job), rack: cluster.rack.clone() },
         request: output::request(job)?,
         inputs,

@@ -199,7 +199,7 @@ impl Follower {
     fn take(&self, mut latest: JobUpdate) -> Result<(), Outcome> {
         let known = self.job_update.borrow().clone();
         // The leader of a new Raft group is behind until it has heard from enough nodes.
-        let is_behind = latest.view.epoch < known.view.epoch;
+        let is_behind = !latest.view.follows(&known.view);
         if latest.version == known.version || is_behind {
             return latest.outcome.map_or(Ok(()), Err);
         }
@@ -344,6 +344,9 @@ impl Follower {
             inputs: inputs.clone(),
             out: Out { digest: hash_of(&out.as_os_str().as_encoded_bytes()), force: self.config.force },
             manifest: self.manifest.latest(),
+            view: known.view.clone(),
+            is_first_process: self.config.is_first_process,
+            gone: self.config.gone.clone(),
             is_stopping: known.is_stopping,
         });
         let report = Report {
@@ -362,6 +365,7 @@ impl Follower {
             report,
             version: self.contact.borrow().version,
             sources_version: known.sources.map(|_| known.sources_version),
+            foreign_version: (known.job != 0 && known.leader != route.to).then_some(known.version),
         };
         let request = Request::Heartbeat(Box::new(heartbeat));
         let request = if route.via.is_some() { request.forwarded_to(route.to) } else { request };
@@ -402,7 +406,7 @@ impl Follower {
             "node {} has found no leader for {seconds} s, and gives up {giving_up}; {knowledge}{stranger}. If another host's log ends \
              by saying that the job has succeeded, {if_succeeded}. If not, most of nodes {:?} must be up and within \
              reach, and so must most of the team; start them, with empty state folders if theirs are lost, or run \
-             the same command again on all",
+             the same command again on all, with --gone for any that are lost for good",
             self.config.node, search.voters,
         )
     }

@@ -1,40 +1,89 @@
 //! Says whether some nodes are most of a team. Two sets that have no node in common never both are.
 //!
-//! Founding a Raft group takes such a majority. So a leader that leaves out no such majority has no rival.
+//! Every member counts, and every host weighs the same. So a team on three hosts outlives any one of them, even one that
+//! has most of its nodes.
 
 use std::cmp::Ordering;
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use super::raft::voters::seeds;
+use crate::config::host_part;
+use crate::source::hash_of;
 
-/// A sample of this many nodes stands for a larger team. Polling a thousand nodes would cost as many handshakes, just
-/// when the founder is busy with theirs.
-const SAMPLE_SIZE: usize = 32;
+/// The weight of a host, which its members share.
+const HOST_WEIGHT: i64 = 1 << 32;
 
-/// Up to [`SAMPLE_SIZE`] numbers below `end`, evenly spread.
-pub(super) fn sample_below(end: usize) -> BTreeSet<usize> {
-    (0..SAMPLE_SIZE).map(|place| place * end / SAMPLE_SIZE).filter(|&number| number < end).collect()
+/// The members of a team, by host.
+pub(super) struct Electorate<'a> {
+    hosts: BTreeMap<u64, Vec<usize>>,
+    peers: &'a [String],
 }
 
-/// The members that stand for a team. Every node takes the same, so two majorities of them have a node in common.
-pub(super) fn sample_of(members: &[usize]) -> Vec<usize> {
-    sample_below(members.len()).into_iter().map(|rank| members[rank]).collect()
+impl<'a> Electorate<'a> {
+    /// `hosts` has a digest of the name of each node's host, as far as they are known. If there are no members, as
+    /// before the first team, all nodes stand in for them.
+    pub fn new(members: &[usize], peers: &'a [String], hosts: &BTreeMap<usize, u64>) -> Self {
+        let mut by_host = BTreeMap::<_, Vec<_>>::new();
+        for node in (0..peers.len()).filter(|node| members.is_empty() || members.binary_search(node).is_ok()) {
+            let host = hosts.get(&node).copied().unwrap_or_else(|| hash_of(&host_part(&peers[node])));
+            by_host.entry(host).or_default().push(node);
+        }
+        Self { hosts: by_host, peers }
+    }
+
+    /// Whether the nodes that count outweigh the others. A tie is broken by the number of members, then by that of all
+    /// nodes, and then by the seeds.
+    pub fn is_won(&self, counts: impl Fn(usize) -> bool) -> bool {
+        let lead_on = |nodes: &Vec<usize>| HOST_WEIGHT * lead(nodes.iter().copied(), &counts) / nodes.len() as i64;
+        let by_weight = self.hosts.values().map(lead_on).sum::<i64>().cmp(&0);
+        let by_seeds = || lead(seeds(self.peers), &counts).cmp(&0);
+        let by_nodes = || lead(0..self.peers.len(), &counts).cmp(&0);
+        by_weight.then(self.by_members(&counts)).then_with(by_nodes).then_with(by_seeds).is_gt()
+    }
+
+    /// Compares the number of members that count with that of the others.
+    pub fn by_members(&self, counts: impl Fn(usize) -> bool) -> Ordering {
+        lead(self.hosts.values().flatten().copied(), counts).cmp(&0)
+    }
+
+    /// Whether the members that do not count are all on one host, of two or more.
+    pub fn lacks_only_one_host(&self, counts: impl Fn(usize) -> bool) -> bool {
+        let lacking = self.hosts.values().filter(|nodes| !nodes.iter().all(|&node| counts(node)));
+        self.hosts.len() > 1 && lacking.count() <= 1
+    }
 }
 
-/// Compares the number of nodes that count with that of the others: among the members of a team, and if that is a tie,
-/// among all `nodes` of the job.
-pub(super) fn of_team(members: &[usize], nodes: usize, counts: impl Fn(usize) -> bool) -> Ordering {
-    among(&sample_of(members), &counts).then(among(&Vec::from_iter(sample_below(nodes)), &counts))
+/// By how many the nodes that count outnumber the others.
+fn lead(nodes: impl IntoIterator<Item = usize>, counts: impl Fn(usize) -> bool) -> i64 {
+    nodes.into_iter().map(|node| if counts(node) { 1 } else { -1 }).sum()
 }
 
-/// Whether the nodes that count may run a job with streams after this team. If there has been none, and they are just half of
-/// all nodes, the seeds decide.
-pub(super) fn may_begin(members: &[usize], peers: &[String], counts: impl Fn(usize) -> bool) -> bool {
-    let tie = || if members.is_empty() { among(&seeds(peers), &counts) } else { Ordering::Equal };
-    of_team(members, peers.len(), &counts).then_with(tie).is_gt()
-}
+#[cfg(test)]
+mod tests {
+    use super::*;
 
-/// Compares the number of these nodes that count with that of those that do not.
-pub(super) fn among(nodes: &[usize], counts: impl Fn(usize) -> bool) -> Ordering {
-    (2 * nodes.iter().filter(|&&node| counts(node)).count()).cmp(&nodes.len())
+    fn peers(hosts: impl IntoIterator<Item = usize>) -> Vec<String> {
+        hosts.into_iter().enumerate().map(|(node, host)| format!("host{host}:{node}")).collect()
+    }
+
+    #[test]
+    fn any_one_host_of_three_may_be_lost_however_the_nodes_are_dealt_out() {
+        for hosts in [vec![0, 0, 0, 0, 0, 1, 2], Vec::from_iter((0..96).map(|node| node % 3))] {
+            let peers = peers(hosts.clone());
+            let team = Electorate::new(&[], &peers, &BTreeMap::new());
+            assert!((0..3).all(|lost| team.is_won(|node| hosts[node] != lost)));
+        }
+    }
+
+    #[test]
+    fn of_two_sides_exactly_one_wins() {
+        for hosts in [&[0, 0, 0, 0, 0, 1, 2, 3][..], &[0, 0, 0, 1, 1, 1, 2, 2], &[0; 8], &[0, 1, 2, 3, 4, 5, 6, 7]] {
+            let peers = peers(hosts.iter().copied());
+            for (team, side) in (0..256).flat_map(|team| (0..128).map(move |side| (team, side))) {
+                let members = Vec::from_iter((0..8).filter(|node| team >> node & 1 == 1));
+                let team = Electorate::new(&members, &peers, &BTreeMap::new());
+                assert_ne!(team.is_won(|node| side >> node & 1 == 1), team.is_won(|node| side >> node & 1 == 0));
+            }
+        }
+    }
 }

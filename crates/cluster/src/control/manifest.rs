@@ -57,6 +57,11 @@ impl ManifestFile {
         LastTeam { epoch: view.epoch, voters: voters.clone(), members }
     }
 
+    /// Reads the latest manifest, if there is one, without copying it.
+    pub fn inspect<T>(&self, read: impl FnOnce(&JobManifest) -> T) -> Option<T> {
+        self.latest.borrow().as_ref().map(read)
+    }
+
     /// The nodes that were voters when a leader was last heard.
     pub fn last_voters(&self) -> Vec<usize> {
         self.latest.borrow().as_ref().map(|it| it.voters.clone()).unwrap_or_default()

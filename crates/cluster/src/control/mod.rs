@@ -17,5 +17,6 @@ pub mod follower;
 pub mod leader;
 mod majority;
 pub mod manifest;
+mod poll;
 pub mod progress;
 pub mod raft;

@@ -1,5 +1,6 @@
 //! What a node and its leader tell each other: heartbeats, and the job updates that answer them.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -32,6 +33,12 @@ pub(crate) struct Hello {
     pub means_saved_streams: bool,
     /// What it knows of the job, from earlier leaders or from its disk.
     pub manifest: Option<JobManifest>,
+    /// The latest view that this process has been sent, if any.
+    pub view: View,
+    /// See [`crate::Config::is_first_process`].
+    pub is_first_process: bool,
+    /// See [`crate::Config::gone`].
+    pub gone: BTreeSet<usize>,
     /// Whether an earlier leader has told it that a client has asked the job to end.
     pub is_stopping: bool,
 }
@@ -161,6 +168,9 @@ pub(crate) struct Heartbeat {
     /// The version of the last job update. The answer is held back while it would be the same.
     pub version: u64,
     pub sources_version: Option<u64>,
+    /// The version of the job update that it goes by, if another leader has sent that. If this has changed since its
+    /// hello, it knows what this leader may not, and must introduce itself again.
+    pub foreign_version: Option<u64>,
 }
 
 /// What the leader tells a node.

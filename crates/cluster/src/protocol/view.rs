@@ -1,6 +1,6 @@
 //! The team of an epoch, and how epochs are numbered.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -35,9 +35,8 @@ pub(crate) struct View {
     pub epoch: u64,
     /// The nodes that are not members, in ascending order. They are usually far fewer than those that are.
     pub absent: Vec<usize>,
-    /// The absent nodes of each earlier team that a member of this one may still take for the latest. Once the members
-    /// have all met, none does.
-    pub predecessors: BTreeSet<Vec<usize>>,
+    /// The absent nodes of the earlier teams that its leader knew of, by epoch, from the latest that was known to have met.
+    pub predecessors: BTreeMap<u64, Vec<usize>>,
     /// Members that are unfit, and are there only for reads that no other node has. They are given no other work.
     pub suppliers: Vec<usize>,
     /// How long a link between members may be silent.
@@ -47,6 +46,17 @@ pub(crate) struct View {
 }
 
 impl View {
+    /// The epoch and the absent nodes of each predecessor, and then those of this team.
+    pub fn teams(&self) -> impl Iterator<Item = (u64, &Vec<usize>)> {
+        self.predecessors.iter().map(|(&epoch, absent)| (epoch, absent)).chain([(self.epoch, &self.absent)])
+    }
+
+    /// Whether this view was made in the knowledge of another, or of a later team that has met. A process takes no
+    /// other view in place of the one that it has, so two leaders cannot both count on it.
+    pub fn follows(&self, other: &Self) -> bool {
+        self.teams().all(|(epoch, _)| epoch > other.epoch) || self.teams().any(|(epoch, _)| epoch == other.epoch)
+    }
+
     /// How long saving a batch may take. A busy disk is slower than any link.
     pub fn disk_timeout(&self) -> Duration {
         6 * self.link_timeout.max(LEAST_LINK_TIMEOUT)

@@ -1,6 +1,6 @@
 //! The processes of a job, its nodes and its clients, and the turns in which they run.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
@@ -41,6 +41,10 @@ pub struct Cluster {
     pub is_calm: Arc<AtomicBool>,
     /// The nodes for which the job has ended in the latest turn. They may stay a while before they exit.
     pub just_ended: Vec<Port>,
+    /// The value of `--gone` for the nodes that are started from now on.
+    pub said_to_be_gone: BTreeSet<Port>,
+    /// The nodes that have had a process. A launcher knows that, but a command of `--peers` does not.
+    pub started: BTreeSet<Port>,
     running: BTreeMap<Port, (Process, Arc<Mutex<Window>>)>,
     busy_turn: Duration,
     idle_turn: Duration,
@@ -85,6 +89,8 @@ impl Cluster {
             roles,
             is_calm: Arc::default(),
             just_ended: Vec::new(),
+            said_to_be_gone: BTreeSet::new(),
+            started: BTreeSet::new(),
             running: BTreeMap::new(),
             busy_turn: Duration::from_millis(pick(&[1, 2, 5])),
             idle_turn: IDLE_TURN,
@@ -123,7 +129,12 @@ impl Cluster {
         self.network.lock().unpowered.remove(&port);
         let is_calm = self.is_calm.clone();
         match self.roles[port] {
-            Role::Node => self.start_node(self.judge.workload.config(port), self.judge.disk(port)),
+            Role::Node => {
+                let mut config = self.judge.workload.config(port);
+                config.is_first_process = self.started.insert(port) && !config.spec.own_inputs;
+                config.gone = self.said_to_be_gone.clone();
+                self.start_node(config, self.judge.disk(port));
+            }
             Role::Submitter(input) => self.start_client(port, |client, judge| clients::submit(client, judge, input)),
             Role::Forger => self.start_client(port, clients::forge),
             Role::Querier => self.start_client(port, |client, judge| clients::query(client, judge, is_calm)),

@@ -146,6 +146,8 @@ impl Workload {
             spec: self.spec.clone(),
             node,
             incarnation,
+            is_first_process: false,
+            gone: Default::default(),
             job_id: 1,
             out: self.out_of(&host),
             location: Location { host, rack: None },

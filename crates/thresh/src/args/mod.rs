@@ -13,7 +13,7 @@ use thresh_rules::evaluation::MOST_ASSEMBLIES;
 use thresh_rules::{Haplotypes, Options};
 
 use self::values::{
-    List, MinCount, parse_haplotypes, parse_k, parse_min_count, parse_prefix, parse_two_files, read_list,
+    List, MinCount, parse_haplotypes, parse_k, parse_min_count, parse_prefix, parse_ranks, parse_two_files, read_list,
 };
 pub use self::values::{NOWHERE, parse_seconds, parse_size, peer_list};
 use crate::lanes;
@@ -144,6 +144,10 @@ pub struct Cluster {
     /// This node's place among the peers, from 0
     #[arg(long, value_name = "I", requires = "peers")]
     pub rank: Option<usize>,
+
+    /// Your word that these nodes, as in 2,5-7, are gone for good, so that a job is resumed without them
+    #[arg(long, value_name = "RANKS", conflicts_with = "nodes", value_parser = parse_ranks)]
+    pub gone: Option<BTreeSet<usize>>,
 
     /// The job's secret, for hosts that share no folder [default: DIR/secret, made if it is not there]
     #[arg(long, value_name = "FILE")]

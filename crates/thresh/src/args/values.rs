@@ -51,6 +51,16 @@ pub fn peer_list(given: &str) -> Result<Vec<String>> {
     Ok(peers)
 }
 
+pub fn parse_ranks(text: &str) -> Result<BTreeSet<usize>, &'static str> {
+    let run = |run: &str| {
+        let (first, last) = run.split_once('-').unwrap_or((run, run));
+        let (first, last) = (first.parse::<u16>().ok()?, last.parse::<u16>().ok()?);
+        (first <= last).then_some(usize::from(first)..=usize::from(last))
+    };
+    let runs: Option<Vec<_>> = text.split(',').map(run).collect();
+    Ok(runs.ok_or("give ranks and ranges of them, as in 2,5-7")?.into_iter().flatten().collect())
+}
+
 pub fn parse_k(text: &str) -> Result<usize, String> {
     match text.parse::<usize>() {
         Ok(k) if (15..=127).contains(&k) && k % 2 == 1 => Ok(k),

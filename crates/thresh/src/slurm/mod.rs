@@ -56,6 +56,8 @@ pub fn run(job: &Job, step: &Step, hook: PlatformHook) -> Result<()> {
     let has = |kind| attempt.inputs.iter().any(|input| input.kind == kind);
     let needs =
         Needs { tasks: step.tasks, has_streams: has(SourceKind::Stream), lacks_files: has(SourceKind::AbsentFile) };
+    // An earlier attempt has left its lineage in OUT, whatever has become of this host's disk. This one has yet to write it.
+    let is_first_attempt = !attempt.is_resuming() && lineages.current().is_none();
 
     let host = job.cluster.address.clone().unwrap_or_else(|| step.address());
     let listener = node::listen(&host, 0).with_context(|| format!("cannot listen on {host}; check --address"))?;
@@ -92,6 +94,7 @@ pub fn run(job: &Job, step: &Step, hook: PlatformHook) -> Result<()> {
     let resources = Resources::of_one_node(job, step.cores.min(machine::cores()), step.tasks_here)?;
     let mut config = setup::configure(job, list.peers.clone(), attempt.inputs.clone(), mark.job, &resources)?;
     (config.location.host, config.forfeited) = (host_name, forfeited);
+    config.is_first_process = is_first_attempt;
     tracing::debug!("task {} has {} threads and {} MiB", step.task, config.threads, config.memory >> 20);
 
     let cleanup = Cleanup { is_resuming: list.resumed_from.is_some(), ..attempt.cleanup() };

@@ -1,18 +1,17 @@
 //! Gives a new Raft group its job: the one in the nodes' manifests or, if they have none, a new one.
 //!
-//! Drawing a new job by mistake would strand the streamed reads that the old one has acknowledged. So the leader first
-//! lets the nodes gather. And it draws a job with streams only when it hears from two hosts, if there are two, because
-//! after the loss of one host, only the other has the manifest.
+//! Drawing a new job by mistake would strand the streamed reads that the old one has acknowledged, and resuming one without
+//! a node that now names other reads would give the contigs of the old. So the leader first lets the nodes gather, and in
+//! both cases waits for those that [`succession`] cannot do without.
 //!
 //! For any job it must hear from most nodes. A founder has seen that many, but the network may have split since, and the other
 //! side may have a group of its own. Only one job would survive their meeting, and the other's nodes would be refused.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::roster::{Follower, Roster};
-use crate::config::host_part;
-use crate::control::majority;
+use super::succession;
 use crate::protocol::job_state::{Command, JobManifest, Outcome};
 use crate::protocol::messages::{GATHERING, Hello};
 use crate::source::{Source, SourceKind, hash_of, list_numbers};
@@ -121,8 +120,12 @@ impl Adoption {
                 Err(format!("the nodes' state folders belong to two different jobs; {remedy}"))
             }
             [.., first] if is_superseded(roster, first) => new_job(roster).map(Command::Adopt),
-            [.., first] if is_being_resumed(roster) => resumption(roster, first),
-            [.., first] => Ok(Command::Adopt(first.clone())),
+            [.., first] => {
+                if first.has_stream() || roster.config.spec.own_inputs && is_being_resumed(roster) {
+                    succession::await_absent(roster, first)?;
+                }
+                if is_being_resumed(roster) { resumption(roster, first) } else { Ok(Command::Adopt(first.clone())) }
+            }
         }
     }
 
@@ -164,13 +167,6 @@ fn is_being_resumed(roster: &Roster) -> bool {
 /// on without a node that names others would give the contigs of the old ones. The error says whom it waits for.
 fn resumption(roster: &Roster, manifest: &JobManifest) -> Result<Command, String> {
     let own_inputs = roster.config.spec.own_inputs;
-    if let Some(unheard) = roster.unheard_commands().filter(|_| roster.followers.values().any(|it| it.hello.out.force))
-    {
-        return Err(format!(
-            "nodes {unheard} have not been started again, and --force says that their reads may have changed; start \
-                 them, or leave out --force to go on with the reads that the job began with"
-        ));
-    }
     let closed = || manifest.sources.iter().filter(|source| source.closed.is_some());
     let objection = |(&node, it): (&usize, &Follower)| {
         let is_unconfirmed = |source: &&Source| it.hello.unconfirmed_streams.contains(&source.declared.name);
@@ -219,19 +215,18 @@ fn new_job(roster: &Roster) -> Result<JobManifest, String> {
     let present = || roster.followers.iter().filter(|(_, it)| is_usable(it));
     let named = || present().take(if spec.own_inputs { usize::MAX } else { 1 });
     let has_stream = named().any(|(_, it)| it.hello.inputs.iter().any(|input| input.kind == SourceKind::Stream));
-    let hosts: BTreeSet<_> = present().map(|(&node, _)| host_part(&spec.peers[node])).collect();
-    let lacks_second_host = hosts.len() < 2 && spec.peers.iter().any(|peer| !hosts.contains(host_part(peer)));
     let is_here = |node| roster.followers.get(&node).is_some_and(is_usable);
 
     let missing = (0..roster.nodes()).filter(|&node| !is_here(node));
     let missing = list_numbers(missing.map(|node| node as u64));
     if present().count() < if spec.own_inputs { roster.nodes() } else { spec.copies() } {
         Err(format!("nodes {missing} have not joined and named their inputs; start them"))
-    } else if has_stream && lacks_second_host {
-        Err(format!("nodes {missing} have not joined, and a stream's batches need a second host; start them"))
-    } else if !majority::may_begin(&[], &spec.peers, is_here) {
+    } else if !succession::are_most(roster, &JobManifest::default(), is_here) {
         Err(format!("nodes {missing} have not joined, and a job needs most nodes to begin; start them"))
     } else {
+        if has_stream {
+            succession::await_absent(roster, &JobManifest::default())?;
+        }
         let job = hash_of(&roster.config.incarnation).max(1);
         Ok(JobManifest::new(job, named().map(|(&node, it)| (roster.naming_node(node), &it.hello.inputs[..]))))
     }

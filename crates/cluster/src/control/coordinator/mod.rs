@@ -13,7 +13,8 @@
 //! | `quarantine` | When a node that was left out alive may come back |
 //!
 //! The other modules only read: `admission` says which processes belong to the job, `blame` what time the team loses to whom,
-//! `view_change` who is in the next team or why the job pauses, and `status` what nodes, clients and Raft are told.
+//! `view_change` who is in the next team or why the job pauses, `succession` whether a job may go on without the absent nodes,
+//! and `status` what nodes, clients and Raft are told.
 
 mod admission;
 mod adoption;
@@ -27,6 +28,7 @@ mod quarantine;
 mod roster;
 mod slow_links;
 mod status;
+mod succession;
 #[cfg(test)]
 mod tests;
 mod view_change;
@@ -111,7 +113,7 @@ impl Coordinator {
 
     pub fn on_heartbeat(&mut self, now: Duration, mut heartbeat: Heartbeat) -> Result<Vec<Effect>, Rejection> {
         let now = self.advance(now);
-        let (node, is_new) = (heartbeat.node, !self.roster.knows(heartbeat.node, heartbeat.incarnation));
+        let (node, is_new) = (heartbeat.node, !self.roster.is_introduced(&heartbeat));
         if is_new {
             let hello = heartbeat.hello.take().filter(|_| node < self.roster.nodes()).ok_or(Rejection::Unknown)?;
             admission::check_newcomer(&self.roster, &heartbeat)?;

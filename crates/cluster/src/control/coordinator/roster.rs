@@ -4,11 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::config::{Config, host_part};
-use crate::control::majority;
+use crate::config::Config;
 use crate::protocol::job_state::{JobManifest, JobState, Outcome};
 use crate::protocol::messages::{Heartbeat, Hello, Phase, Report, State};
-use crate::protocol::view::all_but;
 use crate::source::{Declared, SourceKind, list_numbers};
 
 /// A longer gap between events means that the leader itself did not run. That time is held against nobody.
@@ -24,6 +22,8 @@ pub(super) struct Follower {
     /// Why its inputs do not fit the job, if they do not. It is told at its next heartbeat.
     pub misfit: Option<String>,
     heartbeat_number: u64,
+    /// The [`Heartbeat::foreign_version`] that came with its hello.
+    foreign_version: Option<u64>,
     pub report: Report,
 }
 
@@ -89,10 +89,13 @@ impl Roster {
 
     /// Lists a new process, and gives the manifest that it has brought.
     pub fn add(&mut self, heartbeat: &Heartbeat, mut hello: Hello) -> Option<JobManifest> {
-        let (&Heartbeat { node, incarnation, ref report, .. }, manifest) = (heartbeat, hello.manifest.take());
+        let &Heartbeat { node, incarnation, ref report, foreign_version, .. } = heartbeat;
+        let manifest = hello.manifest.take();
         let misfit = self.misfit(self.manifest(), node, &hello.inputs);
         let (manifest_job, report) = (manifest.as_ref().map(|it| it.job), report.clone());
-        self.followers.insert(node, Follower { incarnation, hello, manifest_job, misfit, heartbeat_number: 0, report });
+        let follower =
+            Follower { incarnation, hello, manifest_job, misfit, heartbeat_number: 0, foreign_version, report };
+        self.followers.insert(node, follower);
         manifest
     }
 
@@ -192,6 +195,13 @@ impl Roster {
         self.followers.get(&node).is_some_and(|known| known.incarnation == incarnation)
     }
 
+    /// Whether this leader has heard all that the sender knows of the job.
+    pub fn is_introduced(&self, heartbeat: &Heartbeat) -> bool {
+        let &Heartbeat { node, incarnation, foreign_version, .. } = heartbeat;
+        self.knows(node, incarnation)
+            && (foreign_version.is_none() || foreign_version == self.followers[&node].foreign_version)
+    }
+
     /// Whether the process of this follower is the one that the present team counts on.
     pub fn is_admitted(&self, node: usize) -> bool {
         let is_listed =
@@ -211,28 +221,6 @@ impl Roster {
     pub fn has_missed_the_start(&self, node: usize) -> bool {
         let is_forming = !self.is_cold_start() && self.followers.values().all(|it| it.report.job.is_none());
         !self.state.incarnations.contains_key(&node) && (self.followers[&node].report.epoch > 0 || is_forming)
-    }
-
-    /// The absent nodes of each team that a member may take for the latest. If any member has got past the start of this
-    /// epoch, all have heard of it. Before the first team, all nodes are absent.
-    pub fn last_teams(&self) -> BTreeSet<Vec<usize>> {
-        let (view, have_met) = (&self.manifest().view, self.reports().any(|(_, it)| it.phase != Phase::START));
-        let earlier = view.predecessors.iter().filter(|_| !have_met);
-        earlier
-            .cloned()
-            .chain([if view.epoch == 0 { (0..self.nodes()).collect() } else { view.absent.clone() }])
-            .collect()
-    }
-
-    /// Whether the nodes outside a team could found a group of their own, and have it acknowledge a client's reads. That
-    /// takes two hosts.
-    pub fn may_have_rival(&self, is_member: impl Fn(usize) -> bool) -> bool {
-        let (peers, is_outside) = (&self.config.spec.peers, |node| !is_member(node));
-        let known = &self.manifest().arguments.hosts;
-        let host_of = |node| known.get(&node).ok_or_else(|| host_part(&peers[node]));
-        let hosts = || BTreeSet::from_iter((0..peers.len()).filter(|&it| is_outside(it)).map(host_of));
-        let are_most = |absent: &Vec<usize>| majority::may_begin(&all_but(absent, peers.len()), peers, is_outside);
-        self.manifest().has_stream() && self.last_teams().iter().any(are_most) && hosts().len() > 1
     }
 
     pub fn unheard_nodes(&self) -> Vec<usize> {

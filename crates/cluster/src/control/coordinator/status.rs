@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use super::Coordinator;
 use super::admission::refusal;
+use super::roster::Follower;
+use super::{Coordinator, succession};
 use crate::control::raft::voters;
 use crate::protocol::job_state::{JobState, Outcome};
 use crate::protocol::messages::{JobUpdate, Phase};
@@ -96,14 +97,19 @@ impl Coordinator {
     }
 
     /// Whether the closings of streams are as safe as a batch is: synced on two nodes, on two hosts if the job has two.
+    /// Most of the team must have them too, so that any later team does.
     pub fn are_closings_saved(&self) -> bool {
         let roster = &self.roster;
         let version = Some(roster.manifest().sources_version());
-        let holders = || roster.followers.values().filter(|it| it.report.synced_manifest == version);
+        let holds = |it: &&Follower| it.report.synced_manifest == version;
+        let holders = || roster.followers.values().filter(holds);
         let hosts: BTreeSet<_> = holders().map(|it| &it.hello.location.host).collect();
         matches!(roster.state.outcome, Some(Outcome::Published(_)))
             || holders().count() >= roster.config.spec.copies()
                 && hosts.len() > usize::from(roster.manifest().view.spans_hosts)
+                && succession::are_most(roster, roster.manifest(), |node| {
+                    roster.followers.get(&node).filter(holds).is_some()
+                })
     }
 
     /// What every node is told.

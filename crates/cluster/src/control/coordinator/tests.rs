@@ -37,6 +37,8 @@ fn config() -> Config {
         spec,
         node: 0,
         incarnation: 0,
+        is_first_process: false,
+        gone: Default::default(),
         job_id: 0,
         location: Location::default(),
         inputs: Vec::new(),
@@ -85,6 +87,9 @@ impl Leader {
             inputs: Vec::new(),
             out: Default::default(),
             manifest,
+            view: View::default(),
+            is_first_process: false,
+            gone: Default::default(),
             is_stopping: false,
         });
         let (incarnation, number) = (node as u64, 1 + self.now.as_millis() as u64);
@@ -97,6 +102,7 @@ impl Leader {
             report,
             version: 0,
             sources_version: None,
+            foreign_version: None,
         };
         self.coordinator.on_heartbeat(self.now, heartbeat).ok().expect("it is welcome")
     }

@@ -7,15 +7,15 @@
 //!
 //! Raft needs only most of the voters, and those may be a small part of the team. If the rest take them for dead, they
 //! found a group of their own. With files both groups would give the same bytes, but clients could send them different
-//! reads. So a job with streams pauses instead of forming a team that leaves out most of the last.
+//! reads. So a job with streams pauses unless [`succession`] lets the new team follow the last.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use thresh_report::Fault;
 
-use super::Coordinator;
 use super::admission::{doubt_under_force, refusal};
+use super::{Coordinator, succession};
 use crate::config::host_part;
 use crate::protocol::job_state::ViewChange;
 use crate::protocol::messages::State;
@@ -69,18 +69,18 @@ impl Coordinator {
             newcomers > 0 && (is_idle || has_slow_link && brings_third_host()) || untried.count() > kept / 3;
         // A follower that has heard of a later epoch, from another group, ignores this one.
         let latest = self.adoption.latest_epoch().max(old.epoch);
+        let is_current = latest == old.epoch && succession::is_followed(roster);
+        let may_go_on = || succession::may_go_on(roster, roster.manifest(), |it| team.contains_key(&it));
         if team.len() < roster.config.spec.copies() {
             return Err(Some(format!(
                 "too few nodes are left to keep two copies: {}; start them again",
                 self.missing()
             )));
-        } else if roster.is_whole() && !is_worth_admitting && latest == old.epoch && kept > 0 {
+        } else if roster.is_whole() && !is_worth_admitting && is_current && kept > 0 {
             return Err(self.want_of_batches());
-        } else if roster.may_have_rival(|it| team.contains_key(&it)) {
-            return Err(Some(format!(
-                "most of the team may be going on elsewhere: {}; start or reconnect them",
-                self.missing()
-            )));
+        } else if roster.manifest().has_stream() && !may_go_on() {
+            let (missing, way_out) = (self.missing(), succession::way_out(roster));
+            return Err(Some(format!("most of the team may be going on elsewhere: {missing}; {way_out}")));
         }
 
         let is_suspect = |node| is_paused && self.quarantine.times(node) > 0;
@@ -101,7 +101,7 @@ impl Coordinator {
         let view = View {
             epoch: next_epoch(latest, roster.config.incarnation),
             absent: (0..roster.nodes()).filter(|node| !team.contains_key(node)).collect(),
-            predecessors: roster.last_teams(),
+            predecessors: succession::last_teams(roster, roster.manifest()),
             suppliers,
             link_timeout: self.links.timeout(timeout_so_far, team.len()),
             spans_hosts: self.spans_hosts(),

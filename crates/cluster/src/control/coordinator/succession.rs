@@ -1,0 +1,96 @@
+//! Keeps a job with streams from becoming two, and from forgetting what it has acknowledged. Nobody speaks for an absent node.
+//!
+//! Raft cannot see to that, since a new group may be founded while the old one runs on. So a team is formed only if it has
+//! a [`majority`](crate::control::majority) of the last one. Of two such teams, some process would be in both, and it
+//! takes part in the second only if the leader knew of the first: see [`View::follows`].
+//!
+//! That holds only for a *witness*, a process that remembers all that its node has done since that team: it has worked
+//! on the job, or is its node's first. Any other cannot know whether its disk is old, or whether its predecessor has
+//! helped a team elsewhere to a majority. It counts only if every node is heard, so that there is no elsewhere, or if the
+//! user has said that the rest are gone.
+
+use std::collections::BTreeMap;
+
+use super::roster::{Follower, Roster};
+use crate::control::majority::Electorate;
+use crate::protocol::job_state::JobManifest;
+use crate::protocol::messages::Phase;
+use crate::protocol::view::{View, all_but};
+use crate::source::{list_numbers, runs_of};
+
+/// The absent nodes of each team that may be the last to have met, by epoch. The first of them is known to have met, or
+/// is that of epoch 0, in which all nodes stand in for a team.
+pub(super) fn last_teams(roster: &Roster, manifest: &JobManifest) -> BTreeMap<u64, Vec<usize>> {
+    let followers = || followers_of(roster, manifest);
+    let views = followers().map(|it| &it.hello.view).chain([&manifest.view]);
+    let teams: BTreeMap<_, _> = views.flat_map(View::teams).collect();
+    // Two jobs may have been drawn at the start. A team of the other is a rival, but says nothing about this job's past.
+    let own_views = followers().filter(|it| it.manifest_job == Some(manifest.job)).map(|it| &it.hello.view);
+    let have_met = own_views.chain([&manifest.view]).filter_map(|view| Some(view.teams().next()?.0));
+    let at_work = followers().filter(|it| it.report.phase != Phase::START).map(|it| it.report.epoch);
+    let latest = have_met.chain(at_work).filter(|epoch| teams.contains_key(epoch)).max().unwrap_or(0);
+    teams.range(latest..).map(|(&epoch, &absent)| (epoch, absent.clone())).collect()
+}
+
+/// Whether every follower would take the present view for the successor of the one that it has come with.
+pub(super) fn is_followed(roster: &Roster) -> bool {
+    followers_of(roster, roster.manifest()).all(|it| roster.manifest().view.follows(&it.hello.view))
+}
+
+fn followers_of<'a>(roster: &'a Roster, manifest: &JobManifest) -> impl Iterator<Item = &'a Follower> {
+    roster.followers.values().filter(|it| it.report.job.is_none_or(|job| job == manifest.job))
+}
+
+/// Whether these nodes are most of each team that may be the last.
+pub(super) fn are_most(roster: &Roster, manifest: &JobManifest, counts: impl Fn(usize) -> bool) -> bool {
+    let (peers, no_hosts) = (&roster.config.spec.peers, BTreeMap::new());
+    last_teams(roster, manifest).into_iter().all(|(epoch, absent)| {
+        // Every leader must weigh a team alike, and some know only the addresses of nodes that have been in none.
+        let hosts = if epoch == 0 { &no_hosts } else { &manifest.arguments.hosts };
+        Electorate::new(&all_but(&absent, peers.len()), peers, hosts).is_won(&counts)
+    })
+}
+
+/// Whether these nodes may go on with a job, with no fear that others do so too, or know more of it.
+pub(super) fn may_go_on(roster: &Roster, manifest: &JobManifest, is_member: impl Fn(usize) -> bool) -> bool {
+    let is_witness = |it: &Follower| it.report.job.map_or(it.hello.is_first_process, |job| job == manifest.job);
+    let are_all_heard = unaccounted_for(roster).is_empty();
+    are_most(roster, manifest, |node| match roster.followers.get(&node) {
+        Some(follower) => is_member(node) && (are_all_heard || is_witness(follower)),
+        None => are_all_heard,
+    })
+}
+
+/// The nodes that are neither heard nor said to be gone. A process's word lapses once it has worked on the job, since
+/// those nodes may be replaced later.
+fn unaccounted_for(roster: &Roster) -> Vec<usize> {
+    let newcomers = || roster.followers.values().filter(|it| it.report.job.is_none());
+    let is_gone = |node: &usize| newcomers().any(|it| it.hello.gone.contains(node));
+    roster.unheard_nodes().into_iter().filter(|node| !is_gone(node)).collect()
+}
+
+/// Says how to get past the want of nodes that [`may_go_on`] has found.
+pub(super) fn way_out(roster: &Roster) -> String {
+    if unaccounted_for(roster).is_empty() {
+        return "repair or reconnect them".to_owned();
+    }
+    let unheard = runs_of(roster.unheard_nodes().into_iter().map(|node| node as u64)).join(",");
+    format!(
+        "reconnect them or start them, with empty folders if theirs are lost; if they are gone for good, start the \
+         others again with --gone {unheard}"
+    )
+}
+
+/// Lets the followers adopt a job, or says whom they wait for.
+pub(super) fn await_absent(roster: &Roster, manifest: &JobManifest) -> Result<(), String> {
+    if may_go_on(roster, manifest, |_| true) {
+        return Ok(());
+    }
+    let absent = list_numbers(unaccounted_for(roster).into_iter().map(|node| node as u64));
+    let doubt = if manifest.job == 0 || manifest.has_stream() {
+        "most of the team may be going on elsewhere, or know more of this job"
+    } else {
+        "they may name other reads by now"
+    };
+    Err(format!("nodes {absent} have not joined, and {doubt}; {}", way_out(roster)))
+}

@@ -1,0 +1,170 @@
+//! Decides from the answers to a poll whether to found a Raft group, by the rules in [`discovery`](super::discovery).
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use super::majority::Electorate;
+use super::raft::voters;
+use crate::protocol::raft::{Presence, VoterId};
+
+/// What came of polling one node.
+pub(super) enum Answer {
+    /// With the time that it took.
+    Present(Presence, Duration),
+    Gone,
+    Silent,
+}
+
+impl Answer {
+    pub fn presence(&self) -> Option<&Presence> {
+        if let Self::Present(presence, _) = self { Some(presence) } else { None }
+    }
+}
+
+pub(super) fn is_any_led(answers: &BTreeMap<usize, Answer>) -> bool {
+    answers.values().filter_map(Answer::presence).any(|it| it.has_leader)
+}
+
+/// Whether three quarters of the nodes that were polled could join a group.
+pub(super) fn are_nearly_all_here(answers: &BTreeMap<usize, Answer>) -> bool {
+    4 * answers.values().filter_map(Answer::presence).filter(|it| !it.has_ended).count() >= 3 * answers.len()
+}
+
+/// Whether most of these voters may be going on, or may have gone on, without the node that has polled them.
+pub(super) fn may_have_quorum(
+    answers: &BTreeMap<usize, Answer>,
+    voters: &[usize],
+    was_out_of_touch: bool,
+    awaits_silent: bool,
+) -> bool {
+    let is_unaccounted_for = |voter: &&usize| match answers.get(voter) {
+        Some(Answer::Present(it, _)) => was_out_of_touch && it.has_ended,
+        Some(Answer::Gone) => was_out_of_touch,
+        Some(Answer::Silent) | None => awaits_silent,
+    };
+    2 * voters.iter().filter(is_unaccounted_for).count() > voters.len()
+}
+
+/// The answers, and all else that a founder goes by.
+pub(super) struct Poll<'a> {
+    pub answers: &'a BTreeMap<usize, Answer>,
+    pub nodes: usize,
+    /// The last known voters, and the last known team.
+    pub voters: &'a [usize],
+    pub team: Electorate<'a>,
+    /// See [`crate::Config::gone`].
+    pub gone: &'a BTreeSet<usize>,
+    /// Whether the job is running, and has only files.
+    pub is_lenient: bool,
+    pub was_out_of_touch: bool,
+    /// Whether a silent host has had its time to come back.
+    pub is_overdue: bool,
+}
+
+impl Poll<'_> {
+    /// Gives the new group's voters, and the time within which most of them answered.
+    pub fn founding_voters(&self, founder: usize) -> Option<(BTreeSet<VoterId>, Duration)> {
+        self.available(founder).filter(|_| !is_any_led(self.answers) && self.are_enough_here())?;
+        let mut candidates: Vec<_> = self.answers.keys().filter_map(|&node| self.available(node)).collect();
+        candidates.sort_by_key(|(id, ..)| (id.node != founder, !self.voters.contains(&id.node)));
+        let with_hosts: Vec<_> = candidates.iter().map(|&(id, host, _)| (id, host)).collect();
+        let voters = voters::choose(&with_hosts).unwrap_or_else(|| with_hosts.iter().map(|&(id, _)| id).collect());
+        let mut times =
+            Vec::from_iter(candidates.iter().filter(|(id, ..)| voters.contains(id)).map(|&(.., time)| time));
+        times.sort_unstable();
+        Some((voters, times[times.len() / 2]))
+    }
+
+    fn available(&self, node: usize) -> Option<(VoterId, &str, Duration)> {
+        match self.answers.get(&node)? {
+            Answer::Present(it, time) if !it.has_ended => {
+                Some((VoterId { node, incarnation: it.incarnation }, &*it.host, *time))
+            }
+            _ => None,
+        }
+    }
+
+    fn are_enough_here(&self) -> bool {
+        let is_here = |node| self.available(node).is_some();
+        let lacks_one_host = self.is_lenient && self.team.lacks_only_one_host(is_here);
+        let are_most = self.team.is_won(is_here)
+            || self.answers.len() < self.nodes && are_nearly_all_here(self.answers)
+            || self.is_lenient && self.team.by_members(is_here).is_gt()
+            || lacks_one_host;
+        let awaits_silent = !(lacks_one_host && self.is_overdue);
+        are_most && !may_have_quorum(self.answers, self.voters, self.was_out_of_touch, awaits_silent)
+            || (0..self.nodes).all(|node| is_here(node) || self.gone.contains(&node))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each letter is a node that is present, led, gone or silent. The first node is the founder.
+    fn answers(nodes: &str) -> BTreeMap<usize, Answer> {
+        let answer = |letter| {
+            let (group, last_team) = Default::default();
+            let has_leader = letter == 'l';
+            let presence =
+                Presence { incarnation: 1, host: String::new(), group, has_leader, has_ended: false, last_team };
+            match letter {
+                'g' => Answer::Gone,
+                's' => Answer::Silent,
+                _ => Answer::Present(presence, Duration::ZERO),
+            }
+        };
+        nodes.chars().map(answer).enumerate().collect()
+    }
+
+    fn founds(nodes: &str, voters: &[usize], members: impl IntoIterator<Item = usize>) -> bool {
+        let peers = Vec::from_iter((0..nodes.len()).map(|node| format!("host:{node}")));
+        let poll = Poll {
+            answers: &answers(nodes),
+            nodes: nodes.len(),
+            voters,
+            team: Electorate::new(&Vec::from_iter(members), &peers, &BTreeMap::new()),
+            gone: &BTreeSet::new(),
+            is_lenient: false,
+            was_out_of_touch: false,
+            is_overdue: true,
+        };
+        poll.founding_voters(0).is_some()
+    }
+
+    #[test]
+    fn before_the_first_team_it_takes_a_majority_of_the_nodes() {
+        assert!(founds("ppppggg", &[4, 5, 6], []));
+        assert!(!founds("ppssss", &[0, 1, 2], []));
+        assert!(!founds("pggpgp", &[0, 1, 2, 3, 4], []));
+    }
+
+    #[test]
+    fn after_that_it_takes_a_majority_of_the_last_team() {
+        assert!(founds("pppppggg", &[3, 4, 5, 6, 7], 0..8));
+        assert!(founds("ppgggggg", &[0, 1, 2], 0..3));
+        assert!(!founds("pppsssss", &[0, 1, 2, 3, 4], 0..8));
+        assert!(!founds("pppppggg", &[3, 4, 5, 6, 7], 3..8));
+    }
+
+    #[test]
+    fn a_tie_is_broken_by_all_nodes_and_then_by_the_seeds() {
+        assert!(founds("psp", &[0, 1], 0..2));
+        assert!(!founds("pspgg", &[0, 1, 2], 0..2));
+        assert!(founds("ppgg", &[0, 1, 2], 0..4));
+        assert!(!founds("pggp", &[0, 1, 2], 0..4));
+    }
+
+    #[test]
+    fn no_group_is_founded_while_the_last_one_may_have_a_leader() {
+        assert!(!founds("ppl", &[0, 1, 2], 0..3));
+        assert!(!founds("pppppss", &[0, 5, 6], 0..7));
+    }
+
+    #[test]
+    fn a_node_that_was_out_of_touch_does_not_take_voters_that_are_gone_for_dead() {
+        assert!(!may_have_quorum(&answers("pgg"), &[0, 1, 2], false, true));
+        assert!(may_have_quorum(&answers("pgg"), &[0, 1, 2], true, true));
+        assert!(!may_have_quorum(&answers("ppg"), &[0, 1, 2], true, true));
+    }
+}
