@@ -7,7 +7,7 @@
 //! 3. the last known voters that are silent are too few to be a quorum, so the old group cannot still be running.
 //!
 //! Nodes that the user has said are gone are not waited for. Nor, in a running job with only files, is any one host: both sides of
-//! a partition would give the same bytes. If that host is silent, though, it gets half of the pause limit to come back.
+//! a partition would give the same bytes. If that host is silent, though, it first gets some time to come back.
 //!
 //! A thousand polls cost as many handshakes. So a large job first polls 32 nodes at random, and asks no more if nearly all
 //! of them answer.
@@ -54,6 +54,8 @@ const MOST_SLOWDOWN: u32 = 8;
 const SLOWEST_HEARTBEAT: Duration = Duration::from_secs(2);
 /// This many nodes poll in every interval once their turn has come. The others wait for as long again each time.
 const EAGER_FOUNDERS: usize = 16;
+/// A job with only files waits this long for a silent host that has most voters, or for half of the pause limit if that is less.
+const LONGEST_WAIT_FOR_HOST: Duration = Duration::from_secs(30);
 /// A founder first polls this many nodes, besides the voters.
 const FIRST_POLL: usize = 32;
 
@@ -94,7 +96,7 @@ impl Discovery {
         let (mut contact, mut last_led) = (self.contact.clone(), GroupId::default());
         // When this node last found that most voters may have gone on without it.
         let mut out_of_touch: Option<Instant> = None;
-        let mut last_poll = Instant::now();
+        let (founders, mut last_poll) = (voters::founders(self.config.spec.peers.len()), Instant::now());
         loop {
             let own = self.presence();
             if own.has_leader {
@@ -117,7 +119,7 @@ impl Discovery {
             };
             if self.leader.is_in_office() {
                 self.give_way_to_later_group(own.group).await;
-            } else if !own.has_leader && !own.has_ended && self.turn(&own).is_some_and(is_due) {
+            } else if !own.has_leader && !own.has_ended && self.turn(&own, &founders).is_some_and(is_due) {
                 last_poll = Instant::now();
                 if let Some(later) = self.try_to_found(group, quiet, &mut out_of_touch).await {
                     (group, quiet_since) = (later, Instant::now());
@@ -138,15 +140,14 @@ impl Discovery {
         }
     }
 
-    /// This node's place among those that may found a group: first the last known voters, then the others. Those are
-    /// shuffled, so that the loss of the first hosts does not take all the early turns.
-    fn turn(&self, own: &Presence) -> Option<usize> {
-        let (voters, Config { node, spec, gone, .. }) = (&own.last_team.voters, &*self.config);
+    /// This node's place among those that may found a group: first the last known voters, then the `founders`.
+    fn turn(&self, own: &Presence, founders: &[usize]) -> Option<usize> {
+        let voters = &own.last_team.voters;
+        let others = founders.iter().filter(|node| !voters.contains(node));
         let former = Some(*self.contact.borrow()).filter(|it| it.is_leader_gone).and_then(|it| it.last_leader());
-        let place = |node: usize| (voters.iter().position(|&it| it == node).unwrap_or(voters.len()), hash_of(&node));
-        let rivals = (0..spec.peers.len()).filter(|other| Some(*other) != former && !gone.contains(other));
-        let own_place = Some(place(*node)).filter(|_| Some(*node) != former)?;
-        Some(rivals.filter(|&other| place(other) < own_place).count())
+        let is_passed_over =
+            |node| Some(node) == former || node != self.config.node && self.config.gone.contains(&node);
+        voters.iter().chain(others).filter(|&&node| !is_passed_over(node)).position(|&node| node == self.config.node)
     }
 
     async fn poll(&self, node: usize, limit: Duration) -> Answer {
@@ -241,7 +242,7 @@ impl Discovery {
             gone: &self.config.gone,
             is_lenient,
             was_out_of_touch: out_of_touch.is_some(),
-            is_overdue: quiet >= self.config.pause_limit / 2,
+            is_overdue: quiet >= LONGEST_WAIT_FOR_HOST.min(self.config.pause_limit / 2),
         };
         let (voters, round_trip) = poll.founding_voters(self.config.node)?;
         let group = GroupId {

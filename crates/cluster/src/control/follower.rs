@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use super::manifest::ManifestFile;
 use super::progress::Progress;
-use super::raft::voters::seeds;
+use super::raft::voters::{founders, seeds};
 use crate::config::Config;
 use crate::greeting::Stranger;
 use crate::out;
@@ -175,6 +175,11 @@ impl Search {
         if self.next.is_empty() {
             self.other = (self.other + 1) % self.nodes;
             self.next.extend(self.voters.iter().chain([&self.other]).map(|&node| Route::direct(node)));
+            // Once most voters are gone, a new group is founded by the first of the others that is alive.
+            if 2 * self.voters.iter().filter(|voter| self.ended.contains_key(voter)).count() > self.voters.len() {
+                let alive = founders(self.nodes).into_iter().filter(|node| !self.ended.contains_key(node));
+                self.next.extend(alive.take(2).map(Route::direct));
+            }
         }
         let route = self.next.pop_front().expect("it has just been filled");
         self.unanswered.entry(route.to).or_insert_with(Instant::now);

@@ -44,7 +44,7 @@ pub struct Cluster {
     /// The value of `--gone` for the nodes that are started from now on.
     pub said_to_be_gone: BTreeSet<Port>,
     /// The nodes that have had a process. A launcher knows that, but a command of `--peers` does not.
-    pub started: BTreeSet<Port>,
+    started: BTreeSet<Port>,
     running: BTreeMap<Port, (Process, Arc<Mutex<Window>>)>,
     busy_turn: Duration,
     idle_turn: Duration,
@@ -56,6 +56,7 @@ pub struct Cluster {
 struct Window {
     place: Option<Place>,
     node: Option<Arc<Node>>,
+    is_first_process: bool,
     has_just_ended: bool,
     exit: Option<Result<(), String>>,
 }
@@ -143,6 +144,7 @@ impl Cluster {
 
     fn node(&self, config: Config, disk: Disk, window: Arc<Mutex<Window>>) -> impl Future<Output = ()> + use<> {
         let (port, mut incoming) = (config.node, self.network.lock().listen(config.node));
+        window.lock().is_first_process = config.is_first_process;
         let platform = Platform {
             stamper: crate::workload::FIXED_STAMP,
             network: Arc::new(Dialler(self.network.clone(), port)),
@@ -218,6 +220,16 @@ impl Cluster {
 
     pub fn place_of(&self, node: Port) -> Option<Place> {
         self.running.get(&node)?.1.lock().place
+    }
+
+    /// Whether the node's present process has begun its program in some team.
+    pub fn has_worked(&self, node: Port) -> bool {
+        self.place_of(node).is_some_and(|(epoch, ..)| epoch > 0)
+    }
+
+    /// Whether the node's present process knows all that the node has done since the last team.
+    pub fn is_witness(&self, node: Port) -> bool {
+        self.has_worked(node) || self.running.get(&node).is_some_and(|(_, window)| window.lock().is_first_process)
     }
 
     /// What each node that takes itself to lead says of the job.

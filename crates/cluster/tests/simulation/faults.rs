@@ -141,23 +141,14 @@ impl Blow {
     }
 }
 
-/// Why a job cannot do without these processes, if it cannot.
-pub fn need_of(cluster: &Cluster, gone: &BTreeSet<Port>) -> Option<&'static str> {
+/// Whether a job may be unable to do without these nodes, whatever else happens to it.
+pub fn are_needed(cluster: &Cluster, gone: &BTreeSet<Port>) -> bool {
     let workload = &cluster.judge.workload;
     let left: Vec<usize> = (0..workload.nodes()).filter(|node| !gone.contains(node)).collect();
     let spans_hosts = |nodes: &[usize]| nodes.iter().any(|&node| workload.hosts[node] != workload.hosts[nodes[0]]);
     let has_lost_second_host = workload.hosts.iter().any(|&host| host > 0) && !spans_hosts(&left);
-    if gone.iter().any(|&port| cluster.roles[port] != Role::Node) {
-        Some("a client is gone")
-    } else if left.len() < 2 {
-        Some("fewer than two nodes are left")
-    } else if has_lost_second_host && workload.streams().count() > 0 {
-        Some("one host is left")
-    } else if workload.inputs.iter().any(|input| input.named_by.is_some_and(|node| gone.contains(&node))) {
-        Some("the only node that names an input is gone")
-    } else if workload.spec.own_inputs && cluster.places().all(|(epoch, ..)| epoch == 0) {
-        Some("a node is gone that may not have named its inputs")
-    } else {
-        None
-    }
+    left.len() < 2
+        || has_lost_second_host && workload.streams().count() > 0
+        || workload.inputs.iter().any(|input| input.named_by.is_some_and(|node| gone.contains(&node)))
+        || workload.spec.own_inputs && cluster.places().all(|(epoch, ..)| epoch == 0)
 }

@@ -31,8 +31,10 @@ struct Record {
     /// By input and ordinal.
     acknowledged: BTreeSet<(usize, usize)>,
     closing: BTreeSet<usize>,
-    /// Why the job need not publish, once too much has been lost.
-    excuse: Option<&'static str>,
+    /// Whether both copies of an acknowledged batch have been lost at some time.
+    has_lost_batch: bool,
+    /// The hosts that a fault has struck.
+    struck: BTreeSet<usize>,
     tally: BTreeMap<String, u64>,
 }
 
@@ -71,12 +73,28 @@ impl Judge {
         self.record.lock().disks[node].clone()
     }
 
-    pub fn excuse(&self) -> Option<&'static str> {
-        self.record.lock().excuse
+    pub fn has_lost_batch(&self) -> bool {
+        self.record.lock().has_lost_batch
     }
 
-    pub fn grant_excuse(&self, excuse: &'static str) {
-        self.record.lock().excuse.get_or_insert(excuse);
+    /// Whether an acknowledged batch is on no disk now. A client may have sent it again since it was lost.
+    pub fn lacks_batch(&self) -> bool {
+        let record = self.record.lock();
+        record.has_lost_batch && self.is_any_unheld(&record)
+    }
+
+    fn is_any_unheld(&self, record: &Record) -> bool {
+        let images = record.images();
+        record.acknowledged.iter().any(|&(input, ordinal)| self.holders(&images, input, ordinal).is_empty())
+    }
+
+    pub fn note_struck(&self, ports: Vec<usize>) {
+        self.record.lock().struck.extend(ports.into_iter().filter_map(|port| self.workload.hosts.get(port)));
+    }
+
+    /// Whether a fault has struck the node's host.
+    pub fn is_struck(&self, node: usize) -> bool {
+        self.record.lock().struck.contains(&self.workload.hosts[node])
     }
 
     /// How many nodes have had something destroyed on their disks.
@@ -92,13 +110,7 @@ impl Judge {
         let before = if is_hidden { disk.written() } else { disk.usable() };
         record.harms.push(Harm { when, node, before, is_hidden });
         record.disks[node] = harm(disk);
-        if (0..record.disks.len()).all(|node| record.harms.iter().any(|harm| harm.node == node)) {
-            record.excuse.get_or_insert("every copy of the manifest may be lost");
-        }
-        let images = record.images();
-        if record.acknowledged.iter().any(|&(input, ordinal)| self.holders(&images, input, ordinal).is_empty()) {
-            record.excuse.get_or_insert("both copies of a batch are lost");
-        }
+        record.has_lost_batch |= self.is_any_unheld(&record);
     }
 
     /// Promise 1. The acknowledgement was on its way for a while, so a disk counts if it was harmed in that time.
@@ -107,9 +119,7 @@ impl Judge {
         let mut record = self.record.lock();
         record.acknowledged.insert((input, ordinal));
         let mut holders = self.holders(&record.images(), input, ordinal);
-        if holders.is_empty() {
-            record.excuse.get_or_insert("both copies of a batch are lost");
-        }
+        record.has_lost_batch |= holders.is_empty();
         let lately_harmed = record.harms.iter().filter(|harm| harm.when >= submitted);
         // A header can be synced, and damaged, before the rest of its batch is.
         let held = |harm: &&Harm| {
@@ -128,7 +138,7 @@ impl Judge {
     /// Promise 1: a team that has published has restored the second copies that were lost before it formed.
     pub fn check_second_copies(&self, team_formed: Duration) {
         let record = self.record.lock();
-        if record.excuse.is_some() || record.harms.iter().any(|harm| harm.when >= team_formed) {
+        if record.harms.iter().any(|harm| harm.when >= team_formed) {
             return;
         }
         let images = record.images();
@@ -161,9 +171,9 @@ impl Judge {
         self.record.lock().teams.entry(epoch).or_default().insert(node);
     }
 
-    /// The nodes that have begun their program in the latest epoch.
-    pub fn last_team(&self) -> Vec<usize> {
-        self.record.lock().teams.values().next_back().into_iter().flatten().copied().collect()
+    /// The nodes that have begun their program in each epoch.
+    pub fn teams(&self) -> BTreeMap<u64, BTreeSet<usize>> {
+        self.record.lock().teams.clone()
     }
 
     /// Promise 2: other reads are refused at once under an acknowledged name, unless some team has lacked two nodes or

@@ -21,6 +21,7 @@ mod evaluation;
 mod faults;
 mod judge;
 mod lanes;
+mod needs;
 mod network;
 mod process;
 mod scenarios;

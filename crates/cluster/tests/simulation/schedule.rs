@@ -83,6 +83,11 @@ impl Kind {
         ]
     };
 
+    /// Whether a leader still hears the victims.
+    pub fn leaves_heard(self) -> bool {
+        matches!(self, Kind::FullDisk | Kind::BrokenLink) || Self::PARTIAL.contains(&self)
+    }
+
     pub fn destroys_data(self) -> bool {
         matches!(self, Kind::WipedDisk | Kind::OldDisk | Kind::LostForGood | Kind::FlippedBits)
     }

@@ -116,6 +116,13 @@ impl Script {
         self.cluster.start_stranger(node);
     }
 
+    /// Starts nodes with the user's word that others are gone.
+    pub fn start_without(&mut self, nodes: impl IntoIterator<Item = Port>, gone: &[Port]) {
+        self.cluster.said_to_be_gone.extend(gone);
+        self.start(nodes);
+        self.cluster.said_to_be_gone.clear();
+    }
+
     pub fn start_all(&mut self) {
         self.start(self.nodes());
     }
@@ -294,8 +301,17 @@ impl Script {
         self.cluster.status().expect("there is a leader")
     }
 
+    /// What a leader among these nodes says.
+    pub fn status_at(&self, nodes: &[Port]) -> Option<Status> {
+        self.cluster.statuses().find(|status| nodes.contains(&status.leader))
+    }
+
     pub fn members(&self) -> Vec<Port> {
-        self.status().nodes.iter().filter(|node| node.role == Role::Member).map(|node| node.node).collect()
+        Self::members_of(&self.status())
+    }
+
+    pub fn members_of(status: &Status) -> Vec<Port> {
+        status.nodes.iter().filter(|node| node.role == Role::Member).map(|node| node.node).collect()
     }
 
     /// The latest epoch in which a node has begun its work, if it has.

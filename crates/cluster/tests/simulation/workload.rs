@@ -19,6 +19,7 @@ use crate::entropy::{one_in, pick};
 /// Longer than any series of faults, so a job that has it must ride them all out.
 pub const LONG_PAUSE_LIMIT: Duration = Duration::from_secs(150);
 const SHORT_PAUSE_LIMIT: Duration = Duration::from_secs(10);
+const UNEQUAL_MEMORY: [u64; 3] = [64 << 10, 76 << 20, 1 << 30];
 /// No file changes during a run. Their real stamps would differ each time that a seed is run.
 pub const FIXED_STAMP: Stamper = |path| path.metadata().map(|_| Stamp::default());
 
@@ -35,6 +36,8 @@ pub struct Workload {
     pub threads: usize,
     has_shared_out: bool,
     memory: u64,
+    /// Whether each process has memory of its own size instead.
+    has_unequal_memory: bool,
     pub send_budget: usize,
 }
 
@@ -102,6 +105,8 @@ impl Workload {
             shares.enumerate().map(|(number, share)| Input::draw(number, share, &spec, is_one_stream, 1)).collect();
         let expected = assemble(&reads, &spec.options);
         let workload = Self {
+            // A draw would give each seed that once found a bug other faults.
+            has_unequal_memory: !is_one_stream && reads.len().is_multiple_of(3),
             spec,
             hosts,
             inputs,
@@ -132,6 +137,7 @@ impl Workload {
 
     pub fn outs(&self) -> Vec<PathBuf> {
         let mut outs: Vec<_> = self.hosts.iter().map(|host| self.out_of(&format!("host{host}"))).collect();
+        outs.sort();
         outs.dedup();
         outs
     }
@@ -154,7 +160,7 @@ impl Workload {
             inputs: named.map(|input| input.declared.clone()).collect(),
             spill_dir,
             threads: self.threads,
-            memory: self.memory,
+            memory: if self.has_unequal_memory { UNEQUAL_MEMORY[incarnation as usize % 3] } else { self.memory },
             send_budget: self.send_budget,
             force: false,
             forfeited: None,

@@ -14,6 +14,7 @@ use crate::entropy::{millis, one_in};
 use crate::evaluation::COMPARE;
 use crate::faults::{self, Blow};
 use crate::judge::Judge;
+use crate::needs::{Absence, History, NO_LEADER, Need};
 use crate::network::Port;
 use crate::schedule::{Fault, Kind, PHASES, Trigger};
 use crate::workload::LONG_PAUSE_LIMIT;
@@ -26,10 +27,14 @@ const AFTERMATH: Duration = Duration::from_secs(3);
 const LONG_OUTAGE: Duration = Duration::from_secs(12);
 /// Such a node asks the voters in turn, so its news of them may be this old.
 const AGE_OF_NEWS: Duration = Duration::from_secs(3);
+/// What the job lacks is looked up this often.
+const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
+/// A node may fail for a need that has ended this lately, since nodes stay a while before they exit.
+const AGE_OF_NEED: Duration = Duration::from_secs(15);
 const RESUBMISSION: Duration = Duration::from_secs(20);
 const BACKUP_INTERVAL: Duration = Duration::from_millis(100);
 /// An entry in the tally.
-const REPLACEMENTS: &str = "jobs that waited until most of their team was replaced";
+const REPLACEMENTS: &str = "jobs that waited until the user stepped in";
 
 pub struct World {
     cluster: Cluster,
@@ -39,10 +44,9 @@ pub struct World {
     in_force: Vec<Blow>,
     /// When each process that is down will be started, unless a fault keeps it down.
     starts: BTreeMap<Port, Duration>,
-    /// The victims of a fault that is never mended.
+    /// The victims of a fault that is never mended, and that fault.
     forsaken: BTreeSet<Port>,
-    /// The hosts that a fault has struck. No other host's nodes may be left out.
-    struck: BTreeSet<usize>,
+    lasting_fault: Option<Blow>,
     /// Processes that have exited with an error, and have not been in a team since. Whether they may exit is judged then.
     exited: BTreeSet<Port>,
     /// The faults that leaders have recorded, by their time and their text.
@@ -51,11 +55,12 @@ pub struct World {
     done: BTreeSet<Port>,
     /// Processes that have given up, or been lost, for good.
     gone: BTreeSet<Port>,
-    /// Each set of voters that a leader has had, and that some node may therefore take for the latest.
-    voters: BTreeSet<Vec<Port>>,
-    /// The voters of the latest leader, and the nodes that have been down since a leader last had all of its voters.
-    last_voters: Vec<Port>,
-    down_since_whole: BTreeSet<Port>,
+    history: History,
+    /// When the job last had each need, and when that was last looked up.
+    needs: BTreeMap<Need, Duration>,
+    last_review: Duration,
+    /// The need for which a node has failed. The rest can then only follow it.
+    failed_for: Option<Need>,
     /// When each node was last running.
     last_up: BTreeMap<Port, Duration>,
     /// When most voters were last down, one of them for a [`LONG_OUTAGE`].
@@ -80,14 +85,15 @@ impl World {
             schedule: schedule.into_iter().map(|fault| (fault, None)).collect(),
             in_force: Vec::new(),
             forsaken: BTreeSet::new(),
-            struck: BTreeSet::new(),
+            lasting_fault: None,
             exited: BTreeSet::new(),
             recorded: BTreeSet::new(),
             done: BTreeSet::new(),
             gone: BTreeSet::new(),
-            voters: BTreeSet::new(),
-            last_voters: Vec::new(),
-            down_since_whole: BTreeSet::new(),
+            history: History::default(),
+            needs: BTreeMap::new(),
+            last_review: Duration::ZERO,
+            failed_for: None,
             last_up: BTreeMap::new(),
             last_outage: None,
             ended_in_outage: BTreeMap::new(),
@@ -112,8 +118,8 @@ impl World {
                 self.conclude();
                 break;
             }
-            if let Some(excuse) = self.judge.excuse().filter(|_| self.is_deserted()) {
-                self.judge.count(format!("failed loudly: {excuse}"), 1);
+            if let Some(need) = self.failed_for.or(self.present_needs().next()).filter(|_| self.is_deserted()) {
+                self.judge.count(format!("failed loudly for want of: {need:?}"), 1);
                 break;
             }
             self.demand_progress();
@@ -131,16 +137,14 @@ impl World {
 
     fn mend(&mut self) {
         let now = self.judge.now();
-        for blow in self.in_force.extract_if(.., |blow| blow.until <= Some(now)) {
+        for blow in Vec::from_iter(self.in_force.extract_if(.., |blow| blow.until <= Some(now))) {
             tracing::info!("{:?} of {:?} is over", blow.kind, blow.ports);
             blow.mend(&mut self.cluster);
             for &port in blow.ports.iter().filter(|&&port| !self.cluster.is_running(port)) {
                 self.starts.insert(port, now + millis(0..=300));
             }
             // An old disk, and harm to another, can undo the closing of a stream. The job then asks for it again.
-            if self.judge.harmed_nodes() >= 2 && blow.kind == Kind::OldDisk
-                || self.judge.excuse().is_some() && one_in(2)
-            {
+            if self.judge.harmed_nodes() >= 2 && blow.kind == Kind::OldDisk || self.has_lost_reads() && one_in(2) {
                 self.starts.extend(self.done.iter().map(|&port| (port, now + RESUBMISSION)));
             }
             self.last_disturbed = now;
@@ -176,19 +180,16 @@ impl World {
         self.judge.count("faults during another", usize::from(!self.in_force.is_empty()));
         if blow.is_for_good() {
             self.gone.extend(&blow.ports);
-            let is_lost = |port: &&Port| blow.ports.contains(port) || self.nodes().contains(port);
-            let lost = self.gone.iter().filter(is_lost).copied().collect();
-            faults::need_of(&self.cluster, &lost).into_iter().for_each(|need| self.judge.grant_excuse(need));
-            if blow.kind == Kind::LostForGood && !self.can_voters_spare(&lost) {
-                self.judge.grant_excuse("most voters are gone for good");
-            }
         }
         blow.strike(&mut self.cluster, &self.backups);
-        let (hosts, victims) = (&self.judge.workload.hosts, blow.ports.iter().copied().collect());
-        let touched = blow.touched(&self.cluster, !self.is_minority(&victims));
-        self.struck.extend(touched.into_iter().filter_map(|port| hosts.get(port)));
+        let victims = blow.ports.iter().copied().collect();
+        self.judge.note_struck(blow.touched(&self.cluster, !self.is_minority(&victims)));
         self.last_disturbed = self.judge.now();
-        self.in_force.extend(blow.until.map(|_| blow));
+        match blow.until {
+            Some(_) => self.in_force.push(blow),
+            None => self.lasting_fault = Some(blow),
+        }
+        self.review();
     }
 
     /// Writes off the victims of a fault that is never mended, if the job can do without them.
@@ -200,9 +201,9 @@ impl World {
             return false;
         }
         let victims = blow.ports.iter().copied().chain((blow.kind == Kind::BrokenLink).then_some(blow.other)).collect();
-        if !self.voters.is_empty()
+        if !self.history.voters.is_empty()
             && self.can_voters_spare(&victims)
-            && faults::need_of(&self.cluster, &victims).is_none()
+            && !faults::are_needed(&self.cluster, &victims)
         {
             tracing::info!("nodes {victims:?} will never be mended");
             self.judge.count("faults never mended", 1);
@@ -220,7 +221,7 @@ impl World {
     fn is_minority(&self, ports: &BTreeSet<Port>) -> bool {
         let is_minority_of =
             |voters: &Vec<Port>| 2 * voters.iter().filter(|it| ports.contains(it)).count() <= voters.len();
-        2 * ports.range(self.nodes()).count() < self.nodes().len() && self.voters.iter().all(is_minority_of)
+        2 * ports.range(self.nodes()).count() < self.nodes().len() && self.history.voters.iter().all(is_minority_of)
     }
 
     /// That of the foremost node.
@@ -247,27 +248,24 @@ impl World {
             for fault in
                 status.faults.iter().filter(|it| self.recorded.insert((it.at_seconds.to_bits(), it.what.clone())))
             {
-                let is_sound = fault.node.is_some_and(|node| {
-                    !self.struck.contains(&self.judge.workload.hosts[node]) && !self.exited.contains(&node)
-                });
+                let is_sound =
+                    fault.node.is_some_and(|node| !self.judge.is_struck(node) && !self.exited.contains(&node));
                 assert!(!is_sound, "a host that was given no fault is left out: {}", fault.what);
             }
             let is_at_work =
                 |node| self.cluster.place_of(node).is_some_and(|it| it.0 == status.epoch && it.2 != Phase::START);
             self.exited.retain(|&node| !is_at_work(node));
-            if status.is_raft_group_whole {
-                self.down_since_whole.clear();
-            }
-            self.last_voters.clone_from(&status.voters);
-            self.voters.insert(status.voters);
         }
-        self.down_since_whole.extend(self.nodes().filter(|&node| !self.cluster.is_running(node)));
+        self.history.observe(&self.cluster);
+        if now >= self.last_review + REVIEW_INTERVAL {
+            self.review();
+        }
         self.last_up.extend(self.nodes().filter(|&node| self.cluster.is_running(node)).map(|node| (node, now)));
         let is_out = |voters: &Vec<Port>| {
             let down = Vec::from_iter(voters.iter().filter_map(|it| self.last_up.get(it)).filter(|&&up| up < now));
             2 * down.len() > voters.len() && down.iter().any(|&&up| now >= up + LONG_OUTAGE)
         };
-        self.last_outage = self.voters.iter().any(is_out).then_some(now).or(self.last_outage);
+        self.last_outage = self.history.voters.iter().any(is_out).then_some(now).or(self.last_outage);
         let is_in_outage = self.last_outage.is_some_and(|last| now < last + AGE_OF_NEWS);
         self.ended_in_outage.extend(self.cluster.just_ended.iter().map(|&node| (node, is_in_outage)));
         if self.cluster.is_busy() && now >= self.next_backup {
@@ -282,6 +280,48 @@ impl World {
         }
     }
 
+    fn has_lost_reads(&self) -> bool {
+        self.judge.has_lost_batch() || self.judge.harmed_nodes() == self.nodes().len()
+    }
+
+    /// Looks up what the job lacks. The time for its recovery starts anew when that changes.
+    fn review(&mut self) {
+        let lost = BTreeSet::from_iter(self.gone.range(self.nodes()).copied());
+        let is_heard = self.lasting_fault.as_ref().is_none_or(|blow| blow.kind.leaves_heard());
+        let is_silent = |node| self.cluster.network.lock().unpowered.contains(node);
+        let absence = Absence {
+            all: &lost | &self.forsaken,
+            unheard: lost.iter().chain(self.forsaken.iter().filter(|_| !is_heard)).copied().collect(),
+            is_in_doubt: !is_heard
+                || lost.iter().any(is_silent)
+                || self.nodes().any(|node| !lost.contains(&node) && self.judge.is_struck(node)),
+        };
+        let mut needs = self.history.needs(&self.cluster, &absence);
+        let has_stream = self.judge.workload.streams().count() > 0;
+        needs.extend((self.gone.len() > lost.len()).then_some(Need::Client));
+        needs.extend(self.judge.lacks_batch().then_some(Need::Batch));
+        needs.extend((has_stream && self.judge.harmed_nodes() == self.nodes().len()).then_some(Need::Manifest));
+        let now = self.judge.now();
+        if needs.is_empty() && self.present_needs().next().is_some() {
+            self.last_disturbed = now;
+        }
+        // A need that has ended within this turn is no longer a present one.
+        self.needs.values_mut().for_each(|last| *last = (*last).min(now.saturating_sub(Duration::from_nanos(1))));
+        self.needs.extend(needs.into_iter().map(|need| (need, now)));
+        self.last_review = now;
+    }
+
+    fn present_needs(&self) -> impl Iterator<Item = Need> {
+        self.needs.iter().filter(|&(_, &last)| last == self.last_review).map(|(&need, _)| need)
+    }
+
+    /// The need that entitles a node to fail for this reason, if there is one.
+    fn need_behind(&self, reason: &str) -> Option<Need> {
+        let recent = self.needs.iter().filter(|&(_, &last)| last + AGE_OF_NEED >= self.judge.now());
+        let named = recent.map(|(&need, _)| need).find(|need| need.is_named_in(reason));
+        named.or(self.failed_for.filter(|need| need.is_named_in(reason) || reason.contains(NO_LEADER)))
+    }
+
     /// Gives whether the job has succeeded. What fails is run again, as long as there is hope.
     fn on_exit(&mut self, port: Port, exit: Result<(), String>) -> bool {
         tracing::info!("{:?} {port} exits: {exit:?}", self.cluster.roles[port]);
@@ -294,20 +334,25 @@ impl World {
         if reason.starts_with(CANNOT_START) {
             assert!(self.judge.disk(port).is_failing(), "node {port} has a sound disk, but {reason}");
             self.starts.insert(port, self.judge.now() + millis(500..=2000));
-        } else if reason.contains(OTHER_READS) && self.judge.excuse().is_some() {
+        } else if reason.contains(OTHER_READS) && self.has_lost_reads() {
             // The true batch is lost and the forger has taken its name. To keep trying would keep the job from failing.
             self.gone.insert(port);
-        } else if is_node && self.judge.excuse().is_some() {
+        } else if let Some(need) = self.need_behind(&reason).filter(|_| is_node) {
+            self.failed_for.get_or_insert(need);
             self.gone.insert(port);
         } else {
             let seems_to_have_missed_the_end = reason.contains("exited while it was out of touch")
                 && self.ended_in_outage[&port]
-                && self.struck.contains(&self.judge.workload.hosts[port]);
+                && self.judge.is_struck(port);
             let may_give_up = !is_node
                 || seems_to_have_missed_the_end
                 || self.forsaken.contains(&port)
                 || self.judge.workload.pause_limit < LONG_PAUSE_LIMIT;
-            assert!(may_give_up, "promise 5: node {port} fails though nothing is lost: {reason}");
+            assert!(
+                may_give_up,
+                "promise 5: node {port} fails, and the job has lacked only {:?}: {reason}",
+                self.needs
+            );
             self.starts.insert(port, self.judge.now() + millis(500..=2000));
         }
         false
@@ -315,32 +360,44 @@ impl World {
 
     fn demand_progress(&mut self) {
         let waited = self.judge.now() - self.last_disturbed;
-        match self.judge.excuse() {
-            _ if !self.in_force.is_empty() => {}
-            None if waited >= RECOVERY_LIMIT && self.may_wait_for_lost_nodes() => self.replace_lost_nodes(),
-            None => assert!(waited < RECOVERY_LIMIT, "no progress: stuck at {:?}", self.place()),
-            Some(excuse) => {
-                let limit = RECOVERY_LIMIT + 2 * self.judge.workload.pause_limit;
-                assert!(waited < limit, "promise 5: {excuse}, and the job hangs at {:?}", self.place());
-            }
+        if !self.in_force.is_empty() || waited < RECOVERY_LIMIT {
+            return;
+        }
+        let needs = Vec::from_iter(self.present_needs().chain(self.failed_for));
+        assert!(
+            !needs.is_empty(),
+            "no progress: stuck at {:?}: {:?}",
+            self.place(),
+            self.cluster.status().map(|it| it.pause)
+        );
+        // Some users wait, some give their word, and the rest replace what is missing. A seed keeps its user.
+        let user = self.judge.workload.reads.len() % 4;
+        if user == 3 || self.failed_for.is_some() || !needs.iter().all(|it| it.is_for_nodes()) {
+            let limit = RECOVERY_LIMIT + 2 * self.judge.workload.pause_limit;
+            assert!(waited < limit, "promise 5: the job lacks {needs:?}, and hangs at {:?}", self.place());
+        } else {
+            self.step_in(needs.iter().all(|&need| need >= Need::Witnesses) && self.forsaken.is_empty() && user == 1);
         }
     }
 
-    /// Whether most voters have died together, and most of the last team is lost for good. A team that has left nodes
-    /// out can lose most of its members though most of all nodes are alive.
-    fn may_wait_for_lost_nodes(&self) -> bool {
-        let are_most = |nodes: &[Port], these: &BTreeSet<Port>| {
-            2 * nodes.iter().filter(|node| these.contains(node)).count() > nodes.len()
-        };
-        are_most(&self.last_voters, &self.down_since_whole) && are_most(&self.judge.last_team(), &self.gone)
-    }
-
-    /// Starts them with empty folders, as the guide advises. The job has no excuse, and so must then publish.
-    fn replace_lost_nodes(&mut self) {
-        let now = self.judge.now();
+    /// Does what the guide advises: starts the others again with `--gone`, or replaces and mends what is missing. The job
+    /// must then publish.
+    fn step_in(&mut self, gives_word: bool) {
+        tracing::info!("the user steps in; with --gone: {gives_word}");
         self.judge.count(REPLACEMENTS, 1);
-        self.starts.extend(self.gone.extract_if(self.nodes(), |_| true).map(|node| (node, now)));
-        self.last_disturbed = now;
+        if gives_word {
+            self.cluster.said_to_be_gone = self.gone.range(self.nodes()).copied().collect();
+            self.nodes().for_each(|node| self.cluster.kill(node));
+            self.judge.note_struck(self.nodes().collect());
+        } else {
+            self.gone.retain(|&port| port >= self.judge.workload.nodes());
+            self.cluster.said_to_be_gone.clear();
+            self.lasting_fault.take().inspect(|blow| blow.mend(&mut self.cluster));
+            self.forsaken.clear();
+        }
+        self.last_disturbed = self.judge.now();
+        self.starts.extend(self.nodes().map(|node| (node, self.last_disturbed)));
+        self.review();
     }
 
     /// A node has exited with success.

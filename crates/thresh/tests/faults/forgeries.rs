@@ -182,7 +182,7 @@ fn a_batch_that_is_sent_again_outranks_other_reads_that_came_in_between() {
     job.succeeds();
 }
 
-/// Node 2 misses the closing, node 1 forgets it, and node 0 is away.
+/// Node 2 misses the closing, node 1 forgets it, and node 0 is said to be gone.
 #[test]
 fn a_stream_whose_closing_is_undone_by_an_old_disk_cannot_grow() {
     let mut job = Setup::nodes(3).run();
@@ -195,6 +195,7 @@ fn a_stream_whose_closing_is_undone_by_an_old_disk_cannot_grow() {
     job.kill([0, 1]);
 
     job.replace_disk(1, &old);
+    job.setup.args.push("--gone=0");
     [1, 2].into_iter().for_each(|node| job.start_node(node));
     job.await_status("the stream is open again", |status| !status.open_streams.is_empty());
     let stream = job.stream();

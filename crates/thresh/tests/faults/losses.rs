@@ -71,6 +71,22 @@ fn it_carries_on_from_the_files_if_they_are_there() {
     lose_two(Setup::nodes(5).without_stream(), |_| ()).survives_losing(&[3, 4]);
 }
 
+/// The first host has most of the voters. Its addresses refuse connections, or it falls silent.
+#[test]
+fn a_job_with_only_files_outlives_the_first_of_two_hosts() {
+    for is_silent in [false, true] {
+        let setup = Setup { hosts: vec![0, 0, 1, 1], ..Setup::nodes(4) }.without_stream();
+        let mut job = Setup { pause_limit: if is_silent { 20 } else { setup.pause_limit }, ..setup }.start();
+        job.run_until(job.all(), Spot::COUNT);
+        if is_silent {
+            job.change(|script| script.cuts = [(2, 0), (2, 1), (3, 0), (3, 1)].into());
+        }
+        job.kill([0, 1]);
+        job.release_all();
+        job.survives_losing(&[0, 1]);
+    }
+}
+
 #[test]
 fn it_goes_on_when_a_missing_file_is_put_back() {
     let mut job = lose_two(Setup::nodes(5).without_stream(), remove_the_file);

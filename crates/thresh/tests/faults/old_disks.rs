@@ -25,7 +25,8 @@ fn a_client_goes_on_though_every_node_has_forgotten_its_epoch() {
     job.succeeds();
 }
 
-/// Closes the stream, lets `hide` put node 0 out of reach, and takes the others back to before the closing.
+/// Closes the stream, lets `hide` put node 0 out of reach, and takes the others back to before the closing. They go on
+/// only because the user says, wrongly, that node 0 is gone.
 fn undo_closing(hide: impl FnOnce(&mut Job)) -> Job {
     let mut job = Setup::nodes(3).run();
     let stream = job.stream();
@@ -38,10 +39,12 @@ fn undo_closing(hide: impl FnOnce(&mut Job)) -> Job {
     job.kill([1, 2]);
     job.release_all();
 
+    job.setup.args.push("--gone=0");
     for (node, old) in [1, 2].into_iter().zip(&old) {
         job.replace_disk(node, old);
         job.start_node(node);
     }
+    job.setup.args.pop();
     job.await_role(0, Role::Absent);
     job.await_status("the stream is open again", |status| status.leader != 0 && !status.open_streams.is_empty());
     job
@@ -65,8 +68,8 @@ fn a_closing_that_was_undone_is_restored_from_the_disk_of_a_node_that_comes_late
     job.succeeds();
 }
 
-/// Nodes 0 to 3 come back with disks from before they lost their votes, and cannot reach the nodes that vote now. So they
-/// found a second Raft group, and both groups acknowledge batches of one stream.
+/// Nodes 0 to 3 come back with disks from before they lost their votes, and cannot reach the nodes that vote now. They
+/// acknowledge nothing until the user says, wrongly, that those are gone. Then both groups acknowledge batches of one stream.
 #[test]
 fn two_groups_that_exist_at_once_lose_no_acknowledged_batch() {
     let mut job = Setup::nodes(7).run();
@@ -86,6 +89,14 @@ fn two_groups_that_exist_at_once_lose_no_acknowledged_batch() {
         job.replace_disk(node, old);
         job.start_node(node);
     }
+    let (old_client, unsaved) = (job.stream_reaching(&old_side), second.start);
+    eventually("they say whom they wait for", || {
+        assert!(old_client.try_to_save([unsaved]).is_empty(), "a batch is acknowledged");
+        old_side.into_iter().any(|node| job.node(node).output().contains("--gone 4-6")).then_some(())
+    });
+    job.kill(old_side);
+    job.setup.args.push("--gone=4-6");
+    old_side.into_iter().for_each(|node| job.start_node(node));
 
     // Each client reaches one side only, and the two take turns, so each group acknowledges while the other exists.
     let clients = [job.stream_reaching(&old_side), job.stream_reaching(&new_side)];

@@ -45,6 +45,15 @@ fn assert_waits(job: &Job, saying: &str) {
 }
 
 #[test]
+fn a_resume_waits_for_a_late_node_and_publishes_nothing_if_that_names_other_reads() {
+    let mut job = interrupted(OTHER_LANE);
+    start(&mut job, 0..LAST, &[FILE]);
+    assert_waits(&job, "nodes 3 have not");
+    start(&mut job, [LAST], &[STREAM]);
+    job.fails_saying(&[OTHER_LANE, "with --force on every host"]);
+}
+
+#[test]
 fn a_forced_resume_waits_for_a_late_node_and_takes_its_new_reads() {
     let mut job = interrupted(OTHER_LANE);
     start(&mut job, 0..LAST, &[FILE, "--force"]);
@@ -143,9 +152,9 @@ fn a_forced_resume_fails_if_a_node_never_comes_and_keeps_the_reads() {
     let mut job = interrupted(STREAM);
     job.setup.pause_limit = 3;
     start(&mut job, 0..LAST, &[FILE, "--force"]);
-    job.gives_up_saying(&["nodes 3 have not", "--force"]);
+    job.gives_up_saying(&["nodes 3 have not", "--gone 3"]);
 
-    start(&mut job, 0..LAST, &[FILE]);
+    start(&mut job, 0..LAST, &[FILE, "--gone=3"]);
     let run = job.succeeds();
     let names_it = |text: &str| text.contains("commands of nodes 3");
     assert!(run.job.faults.iter().any(|fault| names_it(&fault.what)), "{:?}", run.job.faults);
@@ -157,7 +166,7 @@ fn refuse_late_node_and_follow_its_advice(is_after_end: bool, args: &[&'static s
     let mut job = interrupted(OTHER_LANE);
     job.setup.pause_limit = 10;
     job.hold(0, Spot::PUBLISH);
-    start(&mut job, 0..LAST, &[FILE]);
+    start(&mut job, 0..LAST, &[FILE, "--gone=3"]);
     job.await_hold(0);
     if is_after_end {
         job.release_all();

@@ -174,6 +174,7 @@ fn three_voters_that_are_cut_off_from_most_of_the_team_acknowledge_nothing() {
 
     job.kill(job.all());
     job.change(|script| script.cuts.clear());
+    job.setup.args.push("--gone=0-2");
     others.into_iter().for_each(|node| job.start_node(node));
     let stream = job.stream_reaching(&others);
     stream.save(0..SAMPLE.batches.len());

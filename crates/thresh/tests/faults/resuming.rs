@@ -33,6 +33,7 @@ fn with_a_node_that_never_comes_back() {
     let mut job = Setup::nodes(4).start();
     job.run_until([1], Spot::JOIN);
     job.cut_power();
+    job.setup.args.push("--gone=0");
     (1..4).for_each(|node| job.start_node(node));
     job.succeeds();
 }
@@ -141,6 +142,7 @@ fn phases_after_a_requeue(spot: Spot, returning: std::ops::Range<usize>) -> (Vec
     job.run_until([1], spot);
     job.kill(job.all());
     job.release_all();
+    job.setup.args.extend((returning.start > 0).then_some("--gone=0"));
     returning.for_each(|node| job.start_node(node));
     let run = job.succeeds();
     (run.rounds.iter().map(|round| round.k).collect(), run.job.phases.into_iter().map(|it| (it.k, it.phase)).collect())

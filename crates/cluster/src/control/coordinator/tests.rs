@@ -79,6 +79,11 @@ impl Leader {
     }
 
     fn heartbeat(&mut self, node: usize, report: Report, manifest: Option<JobManifest>) -> Vec<Effect> {
+        let heartbeat = self.heartbeat_of(node, report, manifest);
+        self.coordinator.on_heartbeat(self.now, heartbeat).ok().expect("it is welcome")
+    }
+
+    fn heartbeat_of(&self, node: usize, report: Report, manifest: Option<JobManifest>) -> Heartbeat {
         let location = Location { host: format!("host{node}"), rack: None };
         let hello = Some(Hello {
             unconfirmed_streams: Vec::new(),
@@ -93,7 +98,7 @@ impl Leader {
             is_stopping: false,
         });
         let (incarnation, number) = (node as u64, 1 + self.now.as_millis() as u64);
-        let heartbeat = Heartbeat {
+        Heartbeat {
             node,
             incarnation,
             number,
@@ -103,8 +108,7 @@ impl Leader {
             version: 0,
             sources_version: None,
             foreign_version: None,
-        };
-        self.coordinator.on_heartbeat(self.now, heartbeat).ok().expect("it is welcome")
+        }
     }
 
     fn hear(&mut self, node: usize, report: Report) {
@@ -245,6 +249,37 @@ fn a_job_that_old_disks_have_set_back_gets_its_epoch_from_any_node() {
         let effects = leader.heartbeat(3, Report::default(), Some(manifest));
         leader.carry_out(effects);
         assert_eq!(leader.team().0, counter + 1);
+    }
+}
+
+/// Node 3 has introduced itself to this leader, and has then joined a team of another, which has an earlier epoch.
+#[test]
+fn a_node_that_two_leaders_count_on_joins_the_second_team_only_once_its_leader_knows_of_the_first() {
+    let mut leader = Leader::in_first_epoch();
+    let first = leader.view().clone();
+    let rival = View { epoch: first.epoch + 1, absent: vec![0], predecessors: [(first.epoch, vec![])].into(), ..first };
+    leader.on(Event::Gone(1));
+    assert!(leader.view().epoch > rival.epoch && !leader.view().follows(&rival));
+
+    let mut heartbeat = Heartbeat { foreign_version: Some(7), ..leader.heartbeat_of(3, Report::default(), None) };
+    let hello = heartbeat.hello.take().map(|hello| Hello { view: rival.clone(), ..hello });
+    assert!(matches!(leader.coordinator.on_heartbeat(leader.now, heartbeat.clone()), Err(Rejection::Unknown)));
+    let effects = leader.coordinator.on_heartbeat(leader.now, Heartbeat { hello, ..heartbeat }).ok().unwrap();
+    leader.carry_out(effects);
+    leader.on(Event::Tick);
+    assert_eq!(leader.view().predecessors.get(&rival.epoch), Some(&rival.absent));
+    assert!(leader.view().follows(&rival));
+}
+
+/// Nodes 2 and 3 are two hosts, but the other two could go on without them.
+#[test]
+fn a_closing_is_not_acknowledged_until_most_of_the_team_has_it() {
+    let mut leader = Leader::in_first_epoch();
+    let synced_manifest = Some(leader.coordinator.roster.manifest().sources_version());
+    for (node, is_saved) in [(2, false), (3, false), (0, true)] {
+        leader.now += Duration::from_millis(1);
+        leader.hear(node, Report { synced_manifest, ..Report::default() });
+        assert_eq!(leader.coordinator.are_closings_saved(), is_saved);
     }
 }
 

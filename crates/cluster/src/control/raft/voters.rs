@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::config::host_part;
 use crate::protocol::raft::VoterId;
+use crate::source::hash_of;
 
 /// The nodes that are expected to found a new job's first group, on as many hosts as there are.
 pub(crate) fn seeds(peers: &[String]) -> Vec<usize> {
@@ -16,6 +17,14 @@ pub(crate) fn seeds(peers: &[String]) -> Vec<usize> {
     }
     by_turn.sort_unstable();
     by_turn.into_iter().take(if peers.len() < 5 { 3 } else { 5 }).map(|(_, node)| node).collect()
+}
+
+/// The order in which nodes that are not voters take turns to found a group. It is shuffled, so that the loss of the first
+/// hosts does not take all the early turns.
+pub(crate) fn founders(nodes: usize) -> Vec<usize> {
+    let mut order = Vec::from_iter(0..nodes);
+    order.sort_by_cached_key(hash_of);
+    order
 }
 
 /// The best voters among live processes, which are given with their hosts and in order of preference.

@@ -11,6 +11,7 @@ mod other_jobs;
 mod partitions;
 mod restarts;
 mod sick_hosts;
+mod splits;
 
 use crate::script::Script;
 
@@ -57,7 +58,6 @@ scenarios! {
     partitions::two_groups_that_are_founded_at_the_start_draw_one_job: 12,
     partitions::a_node_that_changes_sides_at_the_start_makes_no_second_team: 12,
     partitions::two_halves_that_have_both_drawn_a_job_make_one_team: 12,
-    partitions::two_groups_that_coexist_lose_no_batch_and_become_one: 12,
     partitions::a_leader_that_cannot_reach_two_nodes_is_left_out_and_hands_over: 12,
     partitions::a_broken_link_costs_one_of_its_ends_within_seconds: 12,
     partitions::no_node_is_blamed_for_its_partners_beyond_a_partition: 12,
@@ -84,4 +84,13 @@ scenarios! {
     sick_hosts::hosts_that_are_all_slow_under_load_are_not_left_out: 8,
     sick_hosts::a_sick_host_that_holds_up_a_client_stays_if_it_is_the_second_of_two: 3,
     sick_hosts::hosts_that_are_all_slow_are_not_left_out: 6,
+    splits::one_lost_disk_and_two_absences_strand_no_saved_reads: 12,
+    splits::an_empty_disk_makes_no_majority_of_a_team_that_has_gone_on: 12,
+    splits::most_nodes_with_old_disks_form_no_second_team: 12,
+    splits::a_host_that_is_cut_off_forms_no_team_though_it_has_most_nodes: 12,
+    splits::a_host_with_every_third_node_forms_no_team: 1,
+    splits::a_host_with_every_third_node_may_be_lost: 1,
+    splits::a_job_is_resumed_without_a_host_only_on_the_users_word: 1,
+    splits::the_users_word_lapses_once_the_job_goes_on: 6,
+    splits::any_majority_has_a_founder_and_finds_it: 3,
 }

@@ -14,7 +14,7 @@ pub fn a_node_that_was_cut_off_while_its_job_ended_does_not_lead_the_next() -> S
     let client = 3;
     job.cut_links(&[stray], &[&others[..], &[client]].concat());
     job.destroy(others.clone());
-    job.start(others);
+    job.start_without(others, &[stray]);
     job.await_status("the next job has a team", |status| status.leader != stray && status.epoch > 0);
     job.save_half();
     job.heal();
@@ -101,7 +101,7 @@ pub fn most_voters_form_no_team_without_most_of_the_last() -> Script {
     if !has_firewall {
         job.kill(job.others(&[]));
         job.heal();
-        job.start(many.clone());
+        job.start_without(many.clone(), &few);
     }
     job.wait_until("the many go on", |job| many.iter().all(|&node| job.epoch_at_work(node) > Some(1)));
     job.heal();
@@ -172,29 +172,6 @@ pub fn two_halves_that_have_both_drawn_a_job_make_one_team() -> Script {
     job.heal();
     job.wait_until("there is one leader", |job| job.leaders().len() == 1);
     job.await_whole_team();
-    job
-}
-
-/// Only old disks can bring this about: the restarted nodes have forgotten that the team has shrunk without them.
-pub fn two_groups_that_coexist_lose_no_batch_and_become_one() -> Script {
-    let mut job = Script::running(&Vec::from_iter(0..8));
-    job.wait(seconds(1));
-    let old = [0, 1, 2, 3, 4].map(|node| job.copy_of_disk(node));
-    for node in 0..5 {
-        job.kill([node]);
-        job.await_whole_team();
-    }
-    job.save_half();
-    job.partition(&[0, 1, 2, 3, 4]);
-    old.into_iter().enumerate().for_each(|(node, disk)| job.replace_disk(node, disk));
-    job.start(0..5);
-    job.wait(seconds(10));
-    assert_eq!(job.leaders().len(), 2);
-    // The client reaches both sides.
-    job.save_rest();
-    job.heal();
-    job.await_whole_team();
-    assert_eq!(job.leaders().len(), 1);
     job
 }
 

@@ -49,7 +49,7 @@ pub fn empty_seeds_do_not_found_a_second_job_and_all_may_restart_without_them() 
     }
     for _ in 0..3 {
         job.kill(5..10);
-        job.start(5..10);
+        job.start_without(5..10, &[0, 1, 2, 3, 4]);
         job.await_whole_team();
     }
     let leader = job.status().leader;
@@ -95,14 +95,14 @@ pub fn either_of_two_nodes_may_return_with_any_disk() -> Script {
     job
 }
 
-/// Founding takes most of the last team, so all the dead must leave that team at once, and not only the former leader.
+/// Their disks may be old, so it takes the user's word that the others are gone.
 pub fn the_rest_may_restart_soon_after_a_host_with_most_nodes_has_died() -> Script {
     let mut job = Script::half_saved(&[0, 0, 0, 1, 2]);
     job.destroy(0..3);
     job.await_status("another node leads", |status| status.leader > 2);
     job.wait(seconds(1));
     job.kill([3, 4]);
-    job.start([3, 4]);
+    job.start_without([3, 4], &[0, 1, 2]);
     job.await_whole_team();
     job
 }

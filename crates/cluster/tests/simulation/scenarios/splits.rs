@@ -1,0 +1,162 @@
+//! Nobody speaks for an absent node, and a majority is of the whole team.
+
+use crate::entropy::one_in;
+use crate::network::{Port, Trouble};
+use crate::script::{Script, seconds};
+
+/// Parts these nodes from the others, so that each side takes the other's processes for ended.
+fn firewall(job: &Script, side: &[Port]) {
+    let (these, those) = (side.to_vec(), job.others(side));
+    let one_way = |from: &Vec<_>, to: &Vec<_>| {
+        [Trouble::Cut(from.clone(), to.clone()), Trouble::Firewall(from.clone(), to.clone())]
+    };
+    job.trouble([one_way(&these, &those), one_way(&those, &these)].concat());
+}
+
+#[track_caller]
+fn await_work(job: &mut Script, nodes: &[Port], after_epoch: u64) -> u64 {
+    let epoch = |job: &Script| job.epoch_at_work(nodes[0]);
+    job.wait_until(&format!("nodes {nodes:?} are a team"), |job| {
+        let is_whole =
+            job.status_at(nodes).is_some_and(|it| Script::members_of(&it) == nodes && Some(it.epoch) == epoch(job));
+        is_whole && epoch(job) > Some(after_epoch) && nodes.iter().all(|&node| job.epoch_at_work(node) == epoch(job))
+    });
+    job.wait(seconds(1));
+    epoch(job).unwrap()
+}
+
+#[track_caller]
+fn assert_form_no_team(job: &mut Script, nodes: &[Port]) {
+    let epochs = |job: &Script| Vec::from_iter(nodes.iter().map(|&node| job.epoch_at_work(node)));
+    let before = epochs(job);
+    job.wait(seconds(30));
+    assert_eq!(epochs(job), before, "nodes {nodes:?} have formed a team");
+}
+
+/// Node 2 is away from its start, node 0 loses its disk, and node 1, which has every batch, is away meanwhile.
+pub fn one_lost_disk_and_two_absences_strand_no_saved_reads() -> Script {
+    let mut job = Script::new(&[0, 0, 0]);
+    job.partition(&[2]);
+    job.start_all();
+    await_work(&mut job, &[0, 1], 0);
+    job.save_half();
+    job.partition(&[1]);
+    job.destroy([0]);
+    job.start([0]);
+    assert_form_no_team(&mut job, &[0, 2]);
+    if one_in(2) {
+        job.kill([1]);
+    }
+    job.heal();
+    job.start_crashed();
+    job
+}
+
+pub fn an_empty_disk_makes_no_majority_of_a_team_that_has_gone_on() -> Script {
+    let mut job = Script::running(&[0, 1, 2, 3, 4]);
+    job.partition(&[0, 1]);
+    let epoch = await_work(&mut job, &[2, 3, 4], 1);
+    job.destroy([2]);
+    await_work(&mut job, &[3, 4], epoch);
+    job.partition(&[0, 1, 2]);
+    job.start([2]);
+    assert_form_no_team(&mut job, &[0, 1, 2]);
+    job.heal();
+    job.start_crashed();
+    job
+}
+
+/// The restarted nodes have forgotten that the team has shrunk without them, and found a second Raft group.
+pub fn most_nodes_with_old_disks_form_no_second_team() -> Script {
+    let mut job = Script::running(&Vec::from_iter(0..8));
+    job.wait(seconds(1));
+    let old = [0, 1, 2, 3, 4].map(|node| job.copy_of_disk(node));
+    for node in 0..5 {
+        job.kill([node]);
+        job.await_whole_team();
+    }
+    job.save_half();
+    job.partition(&[0, 1, 2, 3, 4]);
+    old.into_iter().enumerate().for_each(|(node, disk)| job.replace_disk(node, disk));
+    job.start(0..5);
+    assert_form_no_team(&mut job, &[0, 1, 2, 3, 4]);
+    assert_eq!(job.leaders().len(), 2);
+    // The client reaches both sides.
+    job.save_rest();
+    job.heal();
+    job.await_whole_team();
+    assert_eq!(job.leaders().len(), 1);
+    job
+}
+
+/// The first host has most of the nodes, and later gains a second host.
+pub fn a_host_that_is_cut_off_forms_no_team_though_it_has_most_nodes() -> Script {
+    let mut job = Script::running(&[0, 0, 0, 0, 0, 1, 2, 3]);
+    firewall(&job, &[0, 1, 2, 3, 4]);
+    assert_form_no_team(&mut job, &[0, 1, 2, 3, 4]);
+    let epoch = await_work(&mut job, &[5, 6, 7], 1);
+    firewall(&job, &[0, 1, 2, 3, 4, 7]);
+    assert_form_no_team(&mut job, &[0, 1, 2, 3, 4, 7]);
+    await_work(&mut job, &[5, 6], epoch);
+    job.heal();
+    job.start_crashed();
+    job
+}
+
+/// Every third node is on one host, which would have all of a sample of 32.
+fn dealt_out_to_three_hosts() -> (Script, [Vec<Port>; 3]) {
+    let on_host = [0, 1, 2].map(|host| Vec::from_iter((host..96).step_by(3)));
+    (Script::running(&Vec::from_iter((0..96).map(|node| node % 3))), on_host)
+}
+
+pub fn a_host_with_every_third_node_forms_no_team() -> Script {
+    let (mut job, [first, ..]) = dealt_out_to_three_hosts();
+    firewall(&job, &first);
+    assert_form_no_team(&mut job, &first);
+    let others = job.others(&first);
+    await_work(&mut job, &others, 1);
+    job.abandon()
+}
+
+pub fn a_host_with_every_third_node_may_be_lost() -> Script {
+    let (mut job, [.., third]) = dealt_out_to_three_hosts();
+    job.kill([94]);
+    job.await_whole_team();
+    job.kill(third);
+    job.await_whole_team();
+    job.abandon()
+}
+
+pub fn a_job_is_resumed_without_a_host_only_on_the_users_word() -> Script {
+    let (mut job, [first, ..]) = dealt_out_to_three_hosts();
+    let others = job.others(&first);
+    job.kill(0..96);
+    job.start(others.clone());
+    assert_form_no_team(&mut job, &others);
+    assert!(job.status().pause.unwrap().reason.contains("--gone 0,3,6,"));
+    job.kill([1]);
+    job.start_without([1], &first);
+    job.await_whole_team();
+    job.abandon()
+}
+
+/// The nodes that were said to be gone are replaced, and later go on without the two that were given the word.
+pub fn the_users_word_lapses_once_the_job_goes_on() -> Script {
+    let mut job = Script::running(&[0, 1, 2, 3, 4]);
+    job.kill(0..5);
+    job.start_without([3, 4], &[0, 1, 2]);
+    job.await_whole_team();
+    job.start_crashed();
+    firewall(&job, &[3, 4]);
+    assert_form_no_team(&mut job, &[3, 4]);
+    job.heal();
+    job.start_crashed();
+    job
+}
+
+pub fn any_majority_has_a_founder_and_finds_it() -> Script {
+    let mut job = Script::running(&[0; 36]);
+    job.kill(0..17);
+    assert!(job.await_whole_team() < seconds(20));
+    job
+}
