@@ -54,7 +54,7 @@ const MOST_SLOWDOWN: u32 = 8;
 const SLOWEST_HEARTBEAT: Duration = Duration::from_secs(2);
 /// This many nodes poll in every interval once their turn has come. The others wait for as long again each time.
 const EAGER_FOUNDERS: usize = 16;
-/// A job with only files waits this long for a silent host that has most voters, or for half of the pause limit if that is less.
+/// A job with only files waits this long for a silent host that has most voters, or for a third of the pause limit if that is less.
 const LONGEST_WAIT_FOR_HOST: Duration = Duration::from_secs(30);
 /// A founder first polls this many nodes, besides the voters.
 const FIRST_POLL: usize = 32;
@@ -213,7 +213,7 @@ impl Discovery {
         quiet: Duration,
         out_of_touch: &mut Option<Instant>,
     ) -> Option<GroupId> {
-        let nodes = self.config.spec.peers.len();
+        let (nodes, began) = (self.config.spec.peers.len(), Instant::now());
         let answers = self.poll_enough(quiet).await;
         let own = self.presence();
         let present = answers.values().filter_map(Answer::presence);
@@ -242,7 +242,7 @@ impl Discovery {
             gone: &self.config.gone,
             is_lenient,
             was_out_of_touch: out_of_touch.is_some(),
-            is_overdue: quiet >= LONGEST_WAIT_FOR_HOST.min(self.config.pause_limit / 2),
+            is_overdue: quiet + began.elapsed() >= LONGEST_WAIT_FOR_HOST.min(self.config.pause_limit / 3),
         };
         let (voters, round_trip) = poll.founding_voters(self.config.node)?;
         let group = GroupId {

@@ -95,7 +95,7 @@ pub(crate) struct Replicator {
     pub rank: usize,
     /// The node number of each rank.
     pub members: Vec<usize>,
-    /// The ranks of this member's partners. There are none if the job has one node.
+    /// The ranks of this member's partners. There are none if it is alone.
     pub partners: Vec<usize>,
     pub turns: Turns,
     pub traffic: Arc<Traffic>,

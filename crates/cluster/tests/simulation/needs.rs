@@ -108,12 +108,14 @@ impl History {
         let is_resumed = 2 * left.iter().filter(|node| is_new(node)).count() > left.len();
         let lacks_witnesses = self.may_be_half(cluster, |node| absent.contains(&node) || is_new(&node));
         let has_lost_one_host = !is_one_host(&mut left.iter().chain(absent)) && is_one_host(&mut unheard.iter());
-        let may_go_on_alone =
-            !has_stream && has_lost_one_host && !left.iter().any(|it| !cluster.has_worked(*it) || judge.is_struck(*it));
+        let may_go_on_alone = !has_stream
+            && has_lost_one_host
+            && absent == unheard
+            && !left.iter().any(|it| !cluster.has_worked(*it) || judge.is_struck(*it));
         let lacks_leader = self.may_be_half(cluster, |node| unheard.contains(&node))
             || *is_in_doubt && (self.voters.is_empty() || self.voters.iter().any(are_most));
         let needs = [
-            (Need::SecondNode, left.len() < 2),
+            (Need::SecondNode, left.len() < 2 && !may_go_on_alone),
             (Need::SecondHost, has_stream && is_one_host(&mut left.iter()) && hosts.iter().any(|&it| it > 0)),
             (Need::File, !is_saved && workload.inputs.iter().any(is_named_by_absent)),
             (

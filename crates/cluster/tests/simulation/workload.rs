@@ -62,8 +62,8 @@ impl Workload {
         let mut workload =
             Self { pause_limit: LONG_PAUSE_LIMIT, send_budget: 4 << 20, ..Self::on(hosts.to_vec(), true, true) };
         // Every link is then in use, so a script that breaks one knows that it matters.
-        // A thousand nodes would have half a million links, though, which is too many to simulate.
-        workload.spec.routing = if hosts.len() < 1000 { Routing::Direct } else { Routing::TwoHop };
+        // A hundred nodes would have thousands of links, though, which take too long to simulate.
+        workload.spec.routing = if hosts.len() < 64 { Routing::Direct } else { Routing::TwoHop };
         workload
     }
 

@@ -8,7 +8,7 @@ use std::process::ChildStdin;
 
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
-use thresh_cluster::Status;
+use thresh_cluster::{Phase, Status};
 
 use crate::harness::{Assembly, FILE, Process, SAMPLE, STREAM, eventually, thresh};
 
@@ -89,6 +89,27 @@ fn every_child_is_killed_at_once() {
 #[test]
 fn all_children_but_the_leader_are_killed() {
     strike_in_ingest(|place, status| place.kill((0..NODES).filter(|&node| node != status.leader)));
+}
+
+/// The three are most of the nodes, and have empty folders just as they had at the start.
+#[test]
+fn a_node_that_the_launcher_has_restarted_does_not_speak_for_a_paused_one() {
+    let place = Workplace::new();
+    let (launcher, mut pipe) = place.assemble(&["-t", "1"]);
+    place.await_status("all are at work", |it| it.nodes.iter().all(|node| node.phase == Some(Phase::INGEST)));
+    let paused = place.pid(3);
+    kill_process(paused, Signal::STOP).unwrap();
+    place.kill(0..3);
+    for folder in (0..3).map(|node| place.0.path().join(format!("out/state/node-{node}"))) {
+        eventually("the folder is gone", || fs::remove_dir_all(&folder).ok());
+    }
+    let status = place.await_status("they wait or begin", |it| it.pause.is_some() || it.epoch > 0);
+    assert!(status.pause.is_some_and(|pause| pause.reason.contains("nodes 3 have not")), "they have drawn a job");
+
+    kill_process(paused, Signal::CONT).unwrap();
+    pipe.write_all(SAMPLE.text(STREAM)).unwrap();
+    drop(pipe);
+    place.check(launcher);
 }
 
 /// The children are killed as soon as each is there.

@@ -74,16 +74,17 @@ fn it_carries_on_from_the_files_if_they_are_there() {
 /// The first host has most of the voters. Its addresses refuse connections, or it falls silent.
 #[test]
 fn a_job_with_only_files_outlives_the_first_of_two_hosts() {
-    for is_silent in [false, true] {
-        let setup = Setup { hosts: vec![0, 0, 1, 1], ..Setup::nodes(4) }.without_stream();
-        let mut job = Setup { pause_limit: if is_silent { 20 } else { setup.pause_limit }, ..setup }.start();
+    for (hosts, is_silent) in [(vec![0, 0, 1, 1], false), (vec![0, 0, 1, 1], true), (vec![0, 1], false)] {
+        let lost = Vec::from_iter(0..hosts.len() / 2);
+        let setup = Setup { hosts, ..Setup::nodes(0) }.without_stream();
+        let mut job = Setup { pause_limit: if is_silent { 24 } else { setup.pause_limit }, ..setup }.start();
         job.run_until(job.all(), Spot::COUNT);
         if is_silent {
             job.change(|script| script.cuts = [(2, 0), (2, 1), (3, 0), (3, 1)].into());
         }
-        job.kill([0, 1]);
+        job.kill(lost.clone());
         job.release_all();
-        job.survives_losing(&[0, 1]);
+        job.survives_losing(&lost);
     }
 }
 

@@ -71,7 +71,9 @@ impl Coordinator {
         let latest = self.adoption.latest_epoch().max(old.epoch);
         let is_current = latest == old.epoch && succession::is_followed(roster);
         let may_go_on = || succession::may_go_on(roster, roster.manifest(), |it| team.contains_key(&it));
-        if team.len() < roster.config.spec.copies() {
+        // Files can be read again, so the last node that is left needs no second copy of them.
+        let is_last = roster.followers.len() == 1 && kept == 1 && !roster.manifest().has_stream();
+        if team.len() < roster.config.spec.copies() && !is_last {
             return Err(Some(format!(
                 "too few nodes are left to keep two copies: {}; start them again",
                 self.missing()

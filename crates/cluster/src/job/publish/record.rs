@@ -110,7 +110,7 @@ impl Recorder<'_> {
                 .collect(),
             nodes: spec.peers.len(),
             hosts: self.member.locations.iter().map(|location| &location.host).collect::<BTreeSet<_>>().len(),
-            copies: spec.copies(),
+            copies: spec.copies().min(self.member.nodes.len()),
             reads: reads.summary.reads,
             pairs: reads.summary.pairs,
             bases: reads.summary.bases,

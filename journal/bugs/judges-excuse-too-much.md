@@ -1,0 +1,18 @@
+# The simulator excused failures that it should have caught
+
+**How it showed.** An audit of the judge (J5, J6, J8 and J18 of the known defects). Any three lost nodes excused a failure. An excuse lasted for
+the whole run, let any node fail for any reason, and turned off the check of second copies. A lost node's input was an excuse though it had been saved.
+All nodes had equal memory.
+
+**Cause.** An excuse was one flag, which a fault set.
+
+**Fix.** `needs.rs` works out each second what the job lacks, from the faults and the disks. A job may stand still only while it lacks something, and
+a node may fail only for a need of the last 15 s, with an error that names it. If only nodes are missing, three seeds in four then replace them or
+give `--gone`, and demand the contigs. Second copies are checked in every run that publishes. In a third of the seeds, each process has memory of its own size.
+
+**Test.** Every random seed.
+
+**Changed tests.** The judge now knows the waits that [succession](one-empty-disk-splits-a-job.md) costs, which it would have called a want of
+progress. It allows one only if some node is gone for good and unheard, and the witnesses may be no majority.
+
+**Cost.** None.

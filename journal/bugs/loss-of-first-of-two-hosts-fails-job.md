@@ -1,0 +1,14 @@
+# The loss of the first of two hosts failed a job that had only files
+
+**How it showed.** `known/loss-of-first-of-two-hosts-fails-job`. The second host had every read, and still found no leader. So it was with either of two nodes.
+
+**Cause.** Founding a group took a majority, and the first host won the tie. A team needed two nodes.
+
+**Fix.** A running job with only files founds a group without any one host, since both sides of a partition would give the same bytes. If that
+host is silent, it first gets 30 s, or a third of `--pause-limit` if that is less. The last node of such a job goes on alone, and `run.json` then
+says that it kept one copy.
+
+**Test.** `a_job_with_only_files_outlives_the_first_of_two_hosts`. Without the fix, the second host finds no leader.
+
+**Cost.** Two hosts that are parted for that long both finish the job. A job with a stream or a pipe still waits for the first of two hosts: it could
+not acknowledge a batch on one, nor tell whether the other is going on.

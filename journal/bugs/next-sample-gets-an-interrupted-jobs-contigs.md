@@ -1,0 +1,20 @@
+# A late host let the others resume the last sample, and exit with 0
+
+**How it showed.** `histories/next-sample-gets-an-interrupted-jobs-contigs` and `files/late-peer-gives-exit-0-with-its-old-reads`. The host
+that named the new reads came over 5 s late. The others resumed the saved job, and published its contigs in the new OUT. Giving each sample a
+name does not help a user who reuses it, or who has corrected one host's reads.
+
+**Cause.** A resumed job of `--peers` waited for unheard commands only under `--force`.
+
+**Fix.** It always waits for them, and fails at `--pause-limit` with the way out: start the node, if need be elsewhere and with no reads, or
+give `--gone`. The special case for `--force` is gone.
+
+**Test.** `a_resume_waits_for_a_late_node_and_publishes_nothing_if_that_names_other_reads`. Without the fix it fails with "it goes on".
+
+**Changed tests.** These resumed a job of `--peers` without one node. They now give `--gone` for it, and check all that they did:
+`with_a_node_that_never_comes_back`, `a_requeued_job_does_not_repeat_the_rounds_that_it_had_finished`,
+`a_job_that_is_requeued_while_publishing_only_publishes`, `a_late_node_with_other_reads_is_refused_with_advice_that_works`,
+`a_node_with_other_reads_that_misses_the_whole_job_gets_advice_that_works` and `a_forced_resume_fails_if_a_node_never_comes_and_keeps_the_reads`.
+The last now expects the error to name `--gone 3` in place of `--force`.
+
+**Cost.** A job of `--peers` is no longer resumed without a node unless the user says so. There is a new option, `--gone`.
