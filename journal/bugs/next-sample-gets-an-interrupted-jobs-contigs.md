@@ -12,7 +12,8 @@ give `--gone`. The special case for `--force` is gone.
 **Test.** `a_resume_waits_for_a_late_node_and_publishes_nothing_if_that_names_other_reads`. Without the fix it fails with "it goes on".
 
 **Changed tests.** These resumed a job of `--peers` without one node. They now give `--gone` for it, and check all that they did:
-`with_a_node_that_never_comes_back`, `a_requeued_job_does_not_repeat_the_rounds_that_it_had_finished`,
+`with_a_node_that_never_comes_back`, `no_reads_are_recruited_again_once_the_last_pass_is_saved`,
+`a_requeued_job_does_not_repeat_the_rounds_that_it_had_finished`,
 `a_job_that_is_requeued_while_publishing_only_publishes`, `a_late_node_with_other_reads_is_refused_with_advice_that_works`,
 `a_node_with_other_reads_that_misses_the_whole_job_gets_advice_that_works` and `a_forced_resume_fails_if_a_node_never_comes_and_keeps_the_reads`.
 The last now expects the error to name `--gone 3` in place of `--force`.

@@ -31,6 +31,7 @@ forms a team in each. `the_users_word_lapses_once_the_job_goes_on`, `a_closing_i
   `a_stream_whose_closing_is_undone_by_an_old_disk_cannot_grow`, `three_voters_that_are_cut_off_from_most_of_the_team_acknowledge_nothing`,
   `most_voters_form_no_team_without_most_of_the_last`, `a_node_that_was_cut_off_while_its_job_ended_does_not_lead_the_next`,
   `empty_seeds_do_not_found_a_second_job_and_all_may_restart_without_them` and `the_rest_may_restart_soon_after_a_host_with_most_nodes_has_died`.
+- The recorded schedules restart a node with `--gone` for those that are lost for good, but only while the running nodes are no majority.
 - The unit tests of founding have moved to `poll.rs`. An exact tie now goes to the seeds and not to the voters, so two of their cases name
   the losing half by the seeds.
 

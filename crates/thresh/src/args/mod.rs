@@ -2,6 +2,7 @@
 
 mod values;
 
+use std::collections::BTreeSet;
 use std::num::NonZeroU16;
 use std::path::PathBuf;
 

@@ -93,6 +93,7 @@ fn no_reads_are_recruited_again_once_the_last_pass_is_saved() {
         (0..3).for_each(|node| job.hold(node, recruiting));
         if is_requeued {
             job.kill(job.all());
+            job.setup.args.push("--gone=3");
             (0..3).for_each(|node| job.start_node(node));
         } else {
             job.destroy(3);

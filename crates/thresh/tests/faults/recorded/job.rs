@@ -57,6 +57,8 @@ struct Nodes {
     command: Vec<String>,
     /// The output folder of each node, and then those that nodes have had before.
     outs: Vec<PathBuf>,
+    /// The nodes that have been lost for good.
+    gone: BTreeSet<usize>,
     clients: Arc<Clients>,
 }
 
@@ -86,7 +88,14 @@ impl RecordedJob {
         let clients = Clients::new(&job.path("history.jsonl"), expected, reads, [client, contact]);
         let outs =
             job.all().map(|node| job.path(&if shares_out { "out".into() } else { format!("out-{node}") })).collect();
-        let nodes = Arc::new(Mutex::new(Nodes { job, namespaces, command, outs, clients: clients.clone() }));
+        let nodes = Arc::new(Mutex::new(Nodes {
+            job,
+            namespaces,
+            command,
+            outs,
+            gone: BTreeSet::new(),
+            clients: clients.clone(),
+        }));
 
         let job = Self { clients, rng, nodes: nodes.clone(), backups: Mutex::default(), patience };
         job.restart(&job.all());
@@ -161,6 +170,7 @@ impl RecordedJob {
     pub fn restart(&self, nodes: &[usize]) {
         self.record(Event::Up(nodes.to_vec()));
         let mut all = self.nodes.lock();
+        all.gone.retain(|node| !nodes.contains(node));
         except(nodes.iter().copied(), &all.job.running()).into_iter().for_each(|node| all.start(node));
     }
 
@@ -169,6 +179,7 @@ impl RecordedJob {
         self.record(Event::Fault { kind: kind.to_owned(), nodes: victims.to_vec(), disk });
         let mut nodes = self.nodes.lock();
         nodes.kill(victims);
+        nodes.gone.extend(victims.iter().filter(|_| disk == Disk::Gone));
         for &node in victims {
             match disk {
                 Disk::Intact => {}
@@ -269,7 +280,18 @@ impl Nodes {
             .args(&words[1..])
             .args([format!("--rank={node}"), format!("--host=host-{}", self.job.setup.hosts[node])]);
         command.arg("--out").arg(&self.outs[node]).arg("--state-dir").arg(self.job.state_dir(node));
+        command.args(self.word_that_nodes_are_gone());
         self.job.start_node_as(node, &mut command);
+    }
+
+    /// A user gives `--gone` only if the running nodes are no majority, since the job must go on without it otherwise.
+    fn word_that_nodes_are_gone(&self) -> Option<String> {
+        let (hosts, running) = (&self.job.setup.hosts, self.job.running());
+        let weight = |node: usize| 1.0 / hosts.iter().filter(|&&host| host == hosts[node]).count() as f64;
+        let weigh = |nodes: Vec<usize>| nodes.into_iter().map(weight).sum::<f64>();
+        let are_most = 2.0 * weigh(running) > weigh(self.job.all().collect()) + 1e-9;
+        let ranks = Vec::from_iter(self.gone.iter().map(usize::to_string));
+        (!are_most && !ranks.is_empty()).then(|| format!("--gone={}", ranks.join(",")))
     }
 
     fn kill(&mut self, victims: &[usize]) {
