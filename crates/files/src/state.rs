@@ -32,7 +32,8 @@ const NODE_FILES: &[&str] = &[
 ];
 
 /// The beginnings of the names that are deleted before the rest, in this order.
-const DELETED_FIRST: [&str; 3] = ["pipe-", "manifest-", "batches-"];
+const DELETED_FIRST: [&str; 3] = ["pipe-", MANIFESTS, "batches-"];
+const MANIFESTS: &str = "manifest-";
 
 /// Says whose a folder is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -175,16 +176,21 @@ impl MarkedFolder {
                 let threads: Vec<_> = shares.map(|names| scope.spawn(move || remove(names))).collect();
                 threads.into_iter().try_for_each(|thread| thread.join().expect("deleting does not panic"))
             })?;
+            // A manifest that came back after a power cut would revive a job that has ended.
+            if names[0].starts_with(MANIFESTS) {
+                folder.sync()?;
+            }
         }
         destructive::remove_file(folder, &mark)?;
         let _ = destructive::remove_folder(parent, name);
         Ok(())
     }
 
-    /// Deletes the files whose names `is_ours` accepts, and leaves the folder.
+    /// Deletes the files whose names `is_ours` accepts, so that no power cut brings them back. The folder stays.
     pub fn remove_files(&self, is_ours: impl Fn(&str) -> bool) -> io::Result<()> {
         let folder = self.find_marked()?.folder;
-        folder.own_names(is_ours)?.iter().try_for_each(|name| destructive::remove_file(&folder, name))
+        folder.own_names(is_ours)?.iter().try_for_each(|name| destructive::remove_file(&folder, name))?;
+        folder.sync()
     }
 
     fn find(&self) -> io::Result<Found> {

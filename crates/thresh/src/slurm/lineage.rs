@@ -119,7 +119,9 @@ impl<'a> Lineages<'a> {
         if read(&self.record).is_ok_and(|entries| entries.iter().all(|(other, _)| *other <= lineage)) {
             // A record of only earlier lineages would make one of those current again.
             let is_earlier = |name: &str| parse(name).is_some_and(|(other, _)| other < lineage);
-            let _ = self.record.remove_files(is_earlier).and_then(|()| self.record.remove(|it| parse(it).is_some()));
+            let removed = self.record.remove_files(is_earlier);
+            let removed = removed.and_then(|()| self.record.remove_files(|name| parse(name).is_some()));
+            let _ = removed.and_then(|()| self.record.remove(|_| false));
         }
     }
 }
