@@ -6,7 +6,7 @@ use std::cell::{RefCell, RefMut};
 
 use serde::Serialize;
 use thresh_dna::with_width;
-use thresh_exchange::{Interrupted, Result};
+use thresh_exchange::Result;
 use thresh_graph::{Sequences, UnitigGraph};
 use thresh_pairs::{Batches, Figures, Joined, MateLibraries, Memo, PassStore, SavedPass, Step};
 use thresh_report::{MatePairs, Pairing};
@@ -107,8 +107,7 @@ pub(crate) fn run(
     let Surveyed { rules, substitutions, merged_bubbles } = assembly.surveyed.expect("the graph was built for pairs");
     context.enter(rules.k, ANCHOR);
     let joined = join(context, &assembly.graph, &rules, &memo.for_reads(context.reads.digest), key);
-    // An error of this node's own may mean that something in the memo was spilled and cannot be read back.
-    if matches!(joined, Ok(Err(_)) | Err(Interrupted::Local(_))) {
+    if matches!(joined, Ok(Err(_))) {
         memo.clear();
     }
     let Joined { sequences, library, mate_libraries, mate_pair_percent, lanes_of_mate_pairs, figures, totals } =

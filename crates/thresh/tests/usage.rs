@@ -318,6 +318,20 @@ fn escapes_in_the_name_of_a_file_do_not_reach_the_terminal() {
 }
 
 #[test]
+fn a_log_that_nobody_reads_does_not_hold_up_the_job() {
+    let sandbox = sandbox();
+    let (reader, mut writer) = std::io::pipe().unwrap();
+    let room = rustix::pipe::fcntl_getpipe_size(&writer).unwrap();
+    std::io::Write::write_all(&mut writer, &vec![b'\n'; room]).unwrap();
+    let args = format!("assemble {OPTIONS} --nodes 3 -o out 0.fq 1.fq 2.fq 3.fq");
+    let mut job = common::Running(sandbox.command(&args).stderr(writer).spawn().unwrap());
+    common::until("the contigs", || sandbox.path("out/contigs.fa").exists());
+    let log = std::io::read_to_string(reader).unwrap();
+    assert!(job.0.wait().unwrap().success() && log.contains("the job has succeeded"), "{}", log.trim());
+    sandbox.assert_same("out", "expected", "with a blocked log");
+}
+
+#[test]
 fn a_log_on_a_full_disk_does_not_change_the_exit_code() {
     let sandbox = sandbox();
     let code = |reads: &str| {

@@ -1,6 +1,5 @@
 //! The client itself, and its requests that any node or the leader answers.
 
-use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -24,7 +23,7 @@ use crate::source::list_numbers;
 
 /// The first time limit on a call that needs no disk.
 pub(super) const QUICK_CALL_LIMIT: Duration = Duration::from_millis(1500);
-/// After a node has been silent, the client looks for one that answers among this many that follow it.
+/// After a node has failed to answer, the client looks for one that answers among this many that follow it.
 const SKIPPED_AT_ONCE: usize = 64;
 
 /// Talks to the nodes of one job.
@@ -139,8 +138,8 @@ impl Client {
             }
             (node, is_leader) = match answer {
                 Ok(Response::NotLeader(Some(leader))) if !is_leader => (leader, true),
-                // Neighbours often fall silent together, and waiting for each in turn would use up the time-out.
-                Err(ref error) if error.kind() == ErrorKind::TimedOut => {
+                // Neighbours are often lost together, and trying each in turn would use up the time-out.
+                Err(_) => {
                     let steps = SKIPPED_AT_ONCE.min(self.nodes - 1);
                     let following = (1..=steps).map(|step| (next + step) % self.nodes);
                     next = self.routes.first_to_answer(limit, following).await.unwrap_or((next + steps) % self.nodes);

@@ -1,11 +1,17 @@
 //! Decides when a client tries a request again, and when it gives up.
 
 use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 
 use crate::protocol::Response;
+
+/// A first attempt counts for no more than this, since the client may have been stopped meanwhile.
+const MOST_FOR_FIRST_ATTEMPT: Duration = Duration::from_secs(2);
+const TICK: Duration = Duration::from_millis(250);
 
 /// Why a client gave up.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -23,11 +29,37 @@ pub(super) struct Retries {
     timeout: Duration,
     began: Instant,
     failures: u32,
+    /// It is started by the first failure, since most requests have none.
+    stopwatch: Option<Stopwatch>,
+}
+
+/// Counts time tick by tick, so that it leaves out the time for which the process was stopped, as by Ctrl-Z.
+struct Stopwatch {
+    before: Duration,
+    ticks: Arc<AtomicU32>,
+}
+
+impl Stopwatch {
+    fn start(before: Duration) -> Self {
+        let ticks = Arc::new(AtomicU32::new(0));
+        let counted = Arc::downgrade(&ticks);
+        tokio::spawn(async move {
+            while counted.strong_count() > 0 {
+                sleep(TICK).await;
+                counted.upgrade().map(|ticks| ticks.fetch_add(1, Relaxed));
+            }
+        });
+        Self { before, ticks }
+    }
+
+    fn elapsed(&self) -> Duration {
+        self.before + TICK * self.ticks.load(Relaxed)
+    }
 }
 
 impl Retries {
     pub fn new(timeout: Duration) -> Self {
-        Self { timeout, began: Instant::now(), failures: 0 }
+        Self { timeout, began: Instant::now(), failures: 0, stopwatch: None }
     }
 
     /// The time limit for the next call. Each failure adds an eighth, in case the job is merely busy.
@@ -46,11 +78,31 @@ impl Retries {
             Ok(_) => "it has no leader yet, or its nodes have not started work".to_owned(),
             Err(error) => error.to_string(),
         };
-        if self.began.elapsed() > self.timeout {
-            return Err(ClientError::Unanswered(self.began.elapsed().as_secs(), cause));
+        let start = || Stopwatch::start(self.began.elapsed().min(MOST_FOR_FIRST_ATTEMPT));
+        let waited = self.stopwatch.get_or_insert_with(start).elapsed();
+        if waited > self.timeout {
+            return Err(ClientError::Unanswered(waited.as_secs(), cause));
         }
         self.failures += 1;
         sleep(Duration::from_millis(u64::from(self.failures.min(14)).pow(2))).await;
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The clock jumps, as it does for a process that has been stopped.
+    #[tokio::test(start_paused = true)]
+    async fn the_time_for_which_a_client_was_stopped_does_not_count() {
+        let mut retries = Retries::new(Duration::from_secs(10));
+        for _ in 0..2 {
+            tokio::time::advance(Duration::from_secs(600)).await;
+            retries.after(Err(ErrorKind::TimedOut.into())).await.unwrap();
+        }
+        let began = tokio::time::Instant::now();
+        while retries.after(Err(ErrorKind::TimedOut.into())).await.is_ok() {}
+        assert!((8..=10).contains(&began.elapsed().as_secs()), "it gave up after {:?}", began.elapsed());
     }
 }

@@ -22,7 +22,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use thresh_assembly::{Context, PairsMemo, Progress, ServedShards, Tables, TailCache, TrimmedReads};
-use thresh_exchange::Result;
+use thresh_exchange::{Interrupted, Result};
 
 use self::checkpoints::DiskCheckpoints;
 use self::context::QueryIndex;
@@ -47,6 +47,15 @@ pub(crate) struct Cache {
 
 /// Runs the job as far as this team can take it.
 pub(crate) fn run(context: &EpochContext, cache: &mut Cache) -> Result<()> {
+    let result = run_steps(context, cache);
+    // An error of this node's own may mean that something which it has spilled cannot be read back.
+    if matches!(result, Err(Interrupted::Local(_))) {
+        (cache.tables, cache.pairs) = Default::default();
+    }
+    result
+}
+
+fn run_steps(context: &EpochContext, cache: &mut Cache) -> Result<()> {
     let EpochContext { node, member, updates, reporter, .. } = context;
     let (spec, phases, publisher) = (&node.config.spec, context.phases(), context.publisher());
     preflight::check(&member.team, &node.config, updates, reporter)?;

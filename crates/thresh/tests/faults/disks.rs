@@ -1,8 +1,10 @@
 //! Promise 1 when disks damage what they hold, fill up, or fail.
 
+use std::fs;
+
 use thresh_cluster::Phase;
 
-use crate::harness::{Job, Setup, Stream};
+use crate::harness::{Job, Setup, Stream, thresh};
 use crate::rig::{DiskFault, Event, Spot};
 
 /// Node 1's copies are damaged while the job is down. Once they have been made good, node 2's are lost.
@@ -48,6 +50,30 @@ fn corrupt_copies_are_repaired_during_a_run() {
 #[test]
 fn torn_copies_are_repaired_during_a_run() {
     repair_during_the_run(Job::tear);
+}
+
+/// The only node has no other to take over from it, so it has to give up what it has counted.
+#[test]
+fn a_counted_shard_whose_spill_is_damaged_is_counted_again() {
+    let args = vec!["reads/L1_R1.fq", "reads/L1_R2.fq", "-k", "31", "--memory", "56M"];
+    let mut job = Setup { args, pause_limit: 30, ..Setup::nodes(1) }.prepare();
+    let run = |command: &str, args: &str| {
+        assert!(thresh(command).args(args.split(' ')).current_dir(job.path("")).output().unwrap().status.success());
+    };
+    run("simulate", "-t 1 -o reads --profile plant --genome-size 500k");
+    run("reference", "-t 2 -o expected -k 31 --single reads/L1_R1.fq reads/L1_R2.fq");
+    job.hold(0, Spot::new(Phase::LINK, 0));
+    job.start_all();
+    job.await_hold(0);
+    let open = fs::read_dir(format!("/proc/{}/fd", job.node(0).id())).unwrap().map(|file| file.unwrap().path());
+    for spill in open.filter(|file| fs::read_link(file).is_ok_and(|it| it.to_string_lossy().ends_with("(deleted)"))) {
+        fs::write(&spill, vec![0; spill.metadata().unwrap().len() as usize]).unwrap();
+    }
+    job.release_all();
+    job.ends_well();
+    let read = |name: &str| fs::read_to_string(job.path(name)).unwrap();
+    assert!(read("out/contigs.fa") == read("expected/contigs.fa"));
+    assert!(job.node(0).output().contains("spilled"), "no damage was met");
 }
 
 #[test]

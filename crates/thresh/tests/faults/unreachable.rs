@@ -59,3 +59,12 @@ fn a_client_skips_a_whole_run_of_silent_nodes() {
     let peers: Vec<_> = addresses.chain([job.peers()[job.leader()].clone()]).collect();
     job.client_command("status", &peers).succeeds();
 }
+
+/// A client tries five nodes in a second, so these would take it 40 s.
+#[test]
+fn a_client_skips_a_whole_run_of_dead_nodes() {
+    let job = Setup::nodes(3).run();
+    job.await_whole_raft_group();
+    let dead = (1..=200).map(|host| format!("127.0.0.{host}:1"));
+    job.client_command("status", &Vec::from_iter(dead.chain([job.peers()[job.leader()].clone()]))).succeeds();
+}

@@ -33,11 +33,17 @@ pub async fn show(client: &Client, mut observe: impl FnMut(&Status)) -> Infallib
         let Ok(status) = client.status().await else { continue };
         observe(&status);
         let (line, is_news) = narrator.tell(status, began.elapsed());
-        if bar.is_hidden() && is_news {
+        if !bar.is_hidden() {
+            // A terminal can be stopped, and the caller's task may have a node to run meanwhile.
+            let (bar, percent) = (bar.clone(), narrator.forecast.percent_done());
+            let draw = move || {
+                bar.set_position(percent);
+                bar.set_message(line);
+            };
+            tokio::task::spawn_blocking(draw).await.expect("a panic ends the process");
+        } else if is_news {
             tracing::info!("{line}");
         }
-        bar.set_position(narrator.forecast.percent_done());
-        bar.set_message(line);
     }
 }
 
