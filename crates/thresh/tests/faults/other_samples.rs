@@ -333,7 +333,7 @@ fn the_next_command_puts_back_the_assembly_that_a_killed_job_was_replacing() {
     use crate::rig::{Event, OutFault};
     let mut job = Setup::nodes(3).without_stream().with("--force").prepare();
     let old = assemble_other_sample(&job);
-    job.change(|script| script.outs = [(0, OutFault::HangsInSwap)].into());
+    job.change(|script| script.outs = job.all().map(|node| (node, OutFault::HangsInSwap)).collect());
     job.start_all();
     job.release_all();
     eventually("the swap has begun", || job.has_seen(&Event::OutFailed(OutFault::HangsInSwap)).then_some(()));
