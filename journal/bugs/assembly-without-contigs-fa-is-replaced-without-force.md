@@ -15,4 +15,5 @@ there.
 
 **Changed tests.** The first of those tests demanded the bug. It now demands the refusal, and then the same result under
 `--force`. The random sequences of commands took such an OUT for free too. They make the same moves, allow the refusal,
-and now demand that the rest stays without `--force`.
+and now demand that the rest stays without `--force`. `force_starts_afresh_once_a_changed_file_has_been_refused` freed
+OUT by deleting `contigs.fa`, and now deletes all results.

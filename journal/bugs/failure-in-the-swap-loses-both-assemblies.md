@@ -23,4 +23,6 @@ with no assembly. So did `a_peer_that_dies_during_the_swap_does_not_cost_both_as
 now change OUT, by putting an assembly back.
 
 **Changed tests.** `a_swap_that_stops_at_any_new_file_leaves_no_contigs_and_needs_no_force_to_complete` demanded the
-loss. It is now `a_swap_that_stops_at_any_new_file_leaves_the_old_assembly`, with the same faults.
+loss. It is now `a_swap_that_stops_at_any_new_file_leaves_the_old_assembly`, with the same faults. The random sequences
+of commands judged `check` by what OUT had held before `check` put the old assembly back. After a kill they now judge
+OUT at once and again after a `check`, and demand that an assembly is there then.

@@ -76,7 +76,8 @@ fn check(
 }
 
 fn recover(folder: &Path) -> Result<()> {
-    thresh_files::recover(folder).with_context(|| format!("cannot use {}", folder.display()))
+    thresh_files::recover(folder)
+        .with_context(|| format!("cannot use {}; mend that, or choose another OUT", folder.display()))
 }
 
 /// Describes what a command asks for. It is kept in OUT with the results, and [`check_result`] compares it.

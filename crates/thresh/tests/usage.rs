@@ -243,7 +243,8 @@ fn force_starts_afresh_once_a_changed_file_has_been_refused() {
     let file = &sandbox.simulate("--genome-size 50k")[0];
     let assemble = format!("assemble -k 31 --unitigs --min-count 1 --nodes 2 -t 1 --keep-state -o out {file}");
     sandbox.run(&assemble);
-    std::fs::remove_file(sandbox.path("out/contigs.fa")).unwrap();
+    let results = sandbox.list("out").into_iter().map(|name| sandbox.path("out").join(name));
+    results.filter(|path| path.is_file()).for_each(|path| std::fs::remove_file(path).unwrap());
 
     let mut lines: Vec<_> = sandbox.read(file).lines().map(str::to_owned).collect();
     lines[4 * 3000 + 1] = "A".repeat(150);

@@ -5,6 +5,7 @@
 //!
 //! - every file of the user's is unchanged;
 //! - OUT holds one whole assembly or none, and a command that failed by itself has left the old one in place;
+//! - after a kill, the next command finds the old assembly or the new one;
 //! - exit 0 means the reference's bytes for this very command, and `thresh check` agrees;
 //! - a command with no clash, no bad input and no kill has succeeded.
 //!
@@ -31,7 +32,7 @@ use parking_lot::Mutex;
 
 use crate::command::{Command, Input, Job, OPTIONS, SAMPLES, Start, with_files};
 use crate::common::users::TwoUsers;
-use crate::common::{Sandbox, random_letters, reverse_complement};
+use crate::common::{Sandbox, random_letters, reverse_complement, until};
 use crate::neighbour::Neighbour;
 
 const IN_OUT: [&str; 17] = [
@@ -189,6 +190,7 @@ impl Sequence {
             Some(neighbour) => format!("{context}, beside a neighbour who did {:#?}", neighbour.meddle(&self.sandbox)),
             None => context,
         };
+        self.let_a_killed_swap_be_undone();
         let before = self.assembly();
         let must_succeed = command.input.is_sound() && !self.clashes(&command, before.is_some() || self.rest.is_some());
         let run = || command.run(&self.sandbox, self.state_dir);
@@ -200,8 +202,14 @@ impl Sequence {
         for (name, content) in &self.users_files {
             assert!(fs::read(self.sandbox.path(name)).is_ok_and(|it| it == content.as_bytes()), "{name}: {context}");
         }
+        let is_whole = |files: &Files| self.commands.iter().any(|command| self.is_answer_to(command, files));
+        let at_once = self.assembly();
+        assert!(at_once.as_ref().is_none_or(is_whole), "OUT holds no whole assembly at once: {context}");
+        if ending.was_killed {
+            self.let_a_killed_swap_be_undone();
+        }
         let after = self.assembly();
-        let is_whole = |files| self.commands.iter().any(|command| self.is_answer_to(command, files));
+        assert!(after.is_some() || before.is_none() || self.neighbour.is_some(), "both assemblies are lost: {context}");
         assert!(after.as_ref().is_none_or(is_whole), "OUT holds no whole assembly: {context}");
         let is_right = command.input.is_sound() && after.as_ref().is_some_and(|it| self.is_answer_to(&command, it));
         assert!(is_right || !ending.any_succeeded, "exit 0 without the right contigs: {context}");
@@ -229,7 +237,7 @@ impl Sequence {
         let kind = match (ending.all_succeeded, ending.was_killed) {
             (true, _) if before.is_some() => "replaced an assembly",
             (true, _) => "succeeded",
-            (_, true) if before.is_some() && after.is_none() => "killed in the swap",
+            (_, true) if before.is_some() && at_once.is_none() => "killed in the swap",
             (_, true) => "killed",
             _ if command.input.is_sound() => "refused",
             _ => "bad input",
@@ -238,6 +246,15 @@ impl Sequence {
             .lock()
             .entry((if self.neighbour.is_some() { "with a neighbour" } else { "alone" }, kind))
             .or_default() += 1;
+    }
+
+    /// Any command does that, and this one does nothing else.
+    fn let_a_killed_swap_be_undone(&self) {
+        let mut names = fs::read_dir(self.sandbox.path("out")).into_iter().flatten().flatten();
+        if names.any(|it| it.file_name().to_string_lossy().ends_with("-swap")) {
+            until("the killed processes have ended", || self.sandbox.processes().is_empty());
+            self.sandbox.command("check -o out a0.fq").output().unwrap();
+        }
     }
 
     /// Whether thresh has a documented reason to refuse the command.
