@@ -8,8 +8,8 @@ with any other node's command. It printed raw JSON when the reads differed.
 
 **Fix.** The receipt lists every source of the job, with its checksum, and a digest of what each node named. The check
 compares every file that its host sees, takes any node's command, and says in words what differs. For files that it
-cannot see, the job's name vouches, which every job of `--peers` has. Two samples with one name, whose files this host
-does not see or that are at other paths on other nodes, still cannot be told apart.
+cannot see, the job's name vouches, which every job of `--peers` has.
+It stops doing so once [a later command of that name has failed](check-passes-an-earlier-sample-in-one-slurm-job.md).
 
 **Test.** `check_compares_the_reads_of_other_nodes_and_takes_their_commands` and
 `check_says_in_words_how_a_command_differs`. Without the fix, the other node's command failed, the changed file passed,
@@ -17,5 +17,3 @@ and the message was JSON.
 
 **Cost.** The receipt has another form of `request`. The check fails if its host has an unrelated file at a path that
 only another host named.
-
-**Changed tests.** The script gives both samples one name or none. Its copy gives each its own.

@@ -35,7 +35,7 @@ pub(crate) fn ensure_replaceable(config: &Config, job: u64) -> io::Result<()> {
 /// other may be newer than this job's, so it stays, and the node fails.
 pub(crate) fn finish(config: &Config, job: u64, place: String) -> Outcome {
     let id = assembly_id(config, job);
-    out::end_serving(&config.out, id);
+    out::note_success(&config.out, id);
     let other = match out::held(&config.out) {
         Ok(Some(other)) if other != id => other,
         Ok(_) => return Outcome::Published(place),

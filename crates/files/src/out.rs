@@ -102,10 +102,26 @@ pub fn is_serving(out: &Path, id: u64) -> bool {
     own_file(&out.join(serving_mark(id))).is_some()
 }
 
-/// Records that the job that wrote assembly `id` has been stopped.
-pub fn end_serving(out: &Path, id: u64) {
-    let out = Folder::named(out).ok().filter(|out| matches!(out.own_file(&serving_mark(id)), Ok(Some(_))));
-    let _ = out.map(|out| destructive::remove_file(&out, &serving_mark(id)));
+/// Records that the job that wrote assembly `id` has ended with success. It neither serves nor has been given up.
+pub fn note_success(out: &Path, id: u64) {
+    for mark in [serving_mark(id), given_up_mark(id)] {
+        let out = Folder::named(out).ok().filter(|out| matches!(out.own_file(&mark), Ok(Some(_))));
+        let _ = out.map(|out| destructive::remove_file(&out, &mark));
+    }
+}
+
+/// Notes that a command has set out to replace the finished assembly in `out`, if `is_alike` accepts what that was asked
+/// for. The note goes with the assembly, so it stays only if the command fails.
+pub fn give_up(out: &Path, is_alike: impl FnOnce(&Value) -> bool) -> io::Result<()> {
+    let Some(out) = open(out)? else { return Ok(()) };
+    let Some(receipt) = finished_receipt(&out)?.filter(|receipt| is_alike(&receipt.request)) else { return Ok(()) };
+    out.touch(&given_up_mark(receipt.id), REMEDY).and_then(|_| out.sync())
+}
+
+/// Whether [`give_up`] has noted that of the finished assembly in `out`.
+pub fn is_given_up(out: &Path) -> io::Result<bool> {
+    let Some(out) = open(out)? else { return Ok(false) };
+    finished_receipt(&out)?.map_or(Ok(false), |receipt| Ok(out.own_file(&given_up_mark(receipt.id))?.is_some()))
 }
 
 /// Gives `None` if there is no such folder.

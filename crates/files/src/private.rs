@@ -13,7 +13,7 @@ use std::io::{self, ErrorKind};
 
 use crate::folder::Folder;
 use crate::receipt::{REMEDY, Receipt};
-use crate::results::{RECEIPT, id_of_part, is_last, serving_mark};
+use crate::results::{RECEIPT, given_up_mark, id_of_part, is_last, serving_mark};
 use crate::{destructive, name};
 
 /// What the name of every draft begins with.
@@ -149,7 +149,8 @@ impl<'a> Private<'a> {
         let mut aside: Vec<_> = names.iter().filter_map(|hidden| Some((hidden, former_name(hidden)?))).collect();
         aside.sort_by_key(|&(_, name)| is_last(name));
         for (hidden, name) in aside {
-            let is_named_for_it = id_of_part(name) == Some(receipt.id) || name == serving_mark(receipt.id);
+            let is_named_for_it = id_of_part(name) == Some(receipt.id)
+                || [serving_mark, given_up_mark].iter().any(|mark| name == mark(receipt.id));
             let belongs = is_named_for_it || receipt.covers_as(&self.folder, hidden, name)?;
             // The file that has the name may be an equal one.
             if belongs && !receipt.covers(self.out, name)? {

@@ -29,6 +29,7 @@ pub const RECEIPT: &str = "thresh-assembly.json";
 
 pub(crate) const PART_PREFIX: &str = "part-";
 const SERVING_PREFIX: &str = ".serving-";
+pub(crate) const GIVEN_UP_PREFIX: &str = ".given-up-";
 
 /// Whether a result gets this name only when all of its other files are in place.
 pub(crate) fn is_last(name: &str) -> bool {
@@ -42,4 +43,9 @@ pub(crate) fn id_of_part(name: &str) -> Option<u64> {
 
 pub(crate) fn serving_mark(id: u64) -> String {
     name::checked(SERVING_PREFIX, [id], "job")
+}
+
+/// Says that a later command has set out to replace this assembly.
+pub(crate) fn given_up_mark(id: u64) -> String {
+    name::checked(GIVEN_UP_PREFIX, [id], "job")
 }

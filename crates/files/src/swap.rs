@@ -20,7 +20,7 @@ use crate::folder::Folder;
 use crate::out::{ensure_no_clash_in, ensure_replaceable_in, open};
 use crate::private::{self, FINAL_RECEIPT, FIRST_RECEIPT, Private, SWAP, Writer, draft_name, is_gone, remove_drafts};
 use crate::receipt::{Entry, REMEDY, Receipt};
-use crate::results::{PART_PREFIX, RECEIPT, id_of_part, is_last, serving_mark};
+use crate::results::{GIVEN_UP_PREFIX, PART_PREFIX, RECEIPT, id_of_part, is_last, serving_mark};
 use crate::{destructive, name};
 
 /// The draft that a writer keeps locked from the start of its swap, to show that it is alive.
@@ -144,7 +144,7 @@ impl Drafts {
         let (last, mut others): (Vec<_>, Vec<_>) = listed.partition(|it| is_last(it));
         let mark = old.as_ref().map(|&(id, _)| serving_mark(id));
         let is_old = |it: &str| id_of_part(it).is_some_and(|id| id != self.id) || mark.as_deref() == Some(it);
-        others.extend(out.own_names(is_old)?);
+        others.extend(out.own_names(|it| is_old(it) || name::parse::<1>(GIVEN_UP_PREFIX, it).is_some())?);
         private.sync()?;
         for names in [last, others, Vec::from_iter(old.map(|_| RECEIPT.to_owned()))] {
             if !names.is_empty() {

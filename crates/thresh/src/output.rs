@@ -1,9 +1,9 @@
 //! Checks OUT before a job starts, and tells scripts afterwards whether it holds their command's result.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use thresh_cluster::{Provenance, ReadLane, VERSION, digest_of_names};
 use thresh_files::out::{
@@ -15,9 +15,15 @@ use crate::{inputs, machine};
 
 /// Makes sure that the results of `job` can and may be written. Gives the id of the assembly that `--force` gives up.
 ///
-/// It changes nothing in OUT, except that it puts back an assembly which a killed command was about to replace.
+/// It changes no result, except that it puts back an assembly which a killed command was about to replace. If it gives up
+/// one of the same name, it notes that, since it may mean other reads and then fail.
 pub fn check_for_job(job: &Job) -> Result<Option<u64>> {
     recover(&job.assembly.out)?;
+    if let Some(name) = job.cluster.job_name.as_deref().filter(|_| job.assembly.force) {
+        let folder = &job.assembly.out;
+        out::give_up(folder, |request| request["job_name"] == name)
+            .with_context(|| format!("cannot write in {}; choose another OUT", folder.display()))?;
+    }
     let parts = job.cluster.parts.then_some(MANIFEST);
     if job.evaluated.is_empty() {
         return check_for_assembly(&job.assembly, thresh_report::FILES.into_iter().chain(parts), job.cluster.serve);
@@ -115,21 +121,28 @@ pub fn check_result(job: &Job) -> Result<()> {
     }
 
     // What cannot be compared, the job's name has to vouch for. A Slurm job cannot, since it may assemble many samples.
-    let unseen = compare_files(&reads.files, job)?.or(reads.streams.first().map(|name| format!("`{name}`")));
-    match (unseen, &job.cluster.job_name) {
-        (Some(unseen), None) => bail!(
-            "cannot tell whether {place} is of these reads, since {unseen} was a pipe or a stream, is gone, or is on \
-             another host; give both `assemble` and `check` a --job-name that no other job has"
-        ),
-        _ => Ok(()),
-    }
+    let unsure = compare_files(&reads.files, job)?.or(reads.streams.first().map(|name| format!("`{name}`")));
+    let Some(unsure) = unsure else { return Ok(()) };
+    let doubt = format!(
+        "cannot tell whether {place} is of these reads, since {unsure} was a pipe or a stream, is gone, or is another node's"
+    );
+    ensure!(
+        job.cluster.job_name.is_some(),
+        "{doubt}; give both `assemble` and `check` a --job-name that no other job has"
+    );
+    ensure!(
+        !out::is_given_up(&job.assembly.out)?,
+        "{doubt}, and a later command with the same --job-name has not succeeded; run that again"
+    );
+    Ok(())
 }
 
 /// Fails if this host sees a file of the job, whichever node has named it, that no longer holds the same reads. Gives the
-/// name of one that it does not see, if there is any.
+/// name of one that it does not see or that this command does not name, if there is any.
 fn compare_files(lanes: &[ReadLane], job: &Job) -> Result<Option<String>> {
     // Different hosts may have had different reads at one path.
-    let (mut by_path, mut unseen) = (BTreeMap::<_, Vec<_>>::new(), None);
+    let (mut by_path, mut unsure) = (BTreeMap::<_, Vec<_>>::new(), None);
+    let own = BTreeSet::from_iter(job.assembly.paths()?);
     lanes.iter().for_each(|lane| by_path.entry(lane.paths.to_string()).or_default().push(lane));
     for (name, lanes) in by_path {
         let is_gone = lanes[0].paths.files().all(|path| inputs::is_gone(path.as_ref()));
@@ -139,9 +152,11 @@ fn compare_files(lanes: &[ReadLane], job: &Job) -> Result<Option<String>> {
             let files = Vec::from_iter(lanes[0].paths.files().map(String::as_str)).join(" or ");
             ensure!(is_unchanged, "{files} has changed since {} was assembled", job.assembly.out.display());
         }
-        unseen = unseen.or((is_gone || lanes.len() > 1).then_some(name));
+        // Another node may have named other files in a later command.
+        let is_own = own.contains(Path::new(lanes[0].paths.first()));
+        unsure = unsure.or((is_gone || lanes.len() > 1 || !is_own).then_some(name));
     }
-    Ok(unseen)
+    Ok(unsure)
 }
 
 /// Says in words how a term of two requests differs.

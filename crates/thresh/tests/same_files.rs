@@ -286,6 +286,22 @@ fn a_slurm_job_does_not_vouch_for_the_reads_of_a_pipe() {
 }
 
 #[test]
+fn a_name_does_not_vouch_for_a_result_that_a_later_command_of_that_name_has_failed_to_replace() {
+    let sandbox = Sandbox::new();
+    sandbox.write("whole.fq", reads(1));
+    sandbox.write("cut.fq", &reads(2)[..1000]);
+    let run = |command: &str, name: &str, file: &str| {
+        let mut command = sandbox.command(&format!("{command} {EXACT} --nodes 1 --job-name {name} --force -o out -"));
+        sandbox.spawn(command.stdin(File::open(sandbox.path(file)).unwrap())).0.wait().unwrap().success()
+    };
+    let passes = || run("check", "a", "whole.fq");
+    assert!(run("assemble", "a", "whole.fq") && !run("assemble", "b", "cut.fq") && passes());
+    assert!(!run("assemble", "a", "cut.fq") && !passes());
+    assert!(run("assemble", "a", "whole.fq") && passes());
+    assert!(!sandbox.list("out").iter().any(|name| name.starts_with(".given-up")));
+}
+
+#[test]
 fn check_compares_the_reads_of_other_nodes_and_takes_their_commands() {
     let hosts = Hosts::with([b"", reads(1).as_bytes()]);
     let file = hosts.sandbox.path("host1/own").display().to_string();
@@ -295,6 +311,9 @@ fn check_compares_the_reads_of_other_nodes_and_takes_their_commands() {
         hosts.sandbox.spawn(&mut command).0.wait().unwrap().success()
     };
     let before = [passes(0, ""), passes(1, &file), passes(0, &file)];
+    hosts.sandbox.write("host1/cut.fq", &reads(2)[..1000]);
+    let forced = format!("assemble {EXACT} --force");
+    assert!(hosts.run([&forced, &format!("{forced} cut.fq")]).is_err() && !passes(0, "") && passes(1, &file));
     put(&hosts.sandbox, "host1/own", edited(4));
     assert_eq!((before, [passes(0, ""), passes(1, &file)]), ([true, true, false], [false, false]));
 }
