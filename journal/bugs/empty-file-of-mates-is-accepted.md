@@ -17,4 +17,5 @@ sound.
 **Changed tests.** `files_hold_mates_if_they_share_a_name_even_out_of_step` demanded that empty files are no mates, which
 is the bug, and now demands that they are.
 
-**Cost.** A stream is closed without reads by submitting an empty file, and no longer by an empty pipe.
+**Cost.** A stream is closed without reads by submitting an empty file or `/dev/null`, and no longer by an empty
+pipe.

@@ -145,7 +145,8 @@ impl<T: AsRef<Path>> Lane<T> {
             } else {
                 Stream::new(&name, BufReader::new(open_file(path).map_err(unreadable)?))
             };
-            Ok(Stream { must_have_bytes: is_pipe, ..stream })
+            // Whoever names /dev/null means to give nothing.
+            Ok(Stream { must_have_bytes: is_pipe && path != "/dev/null", ..stream })
         })
     }
 }

@@ -63,6 +63,7 @@ fn a_pipe_that_brings_nothing_is_refused_beside_other_reads() {
     for command in COMMANDS {
         let args = format!("{command} {EXACT} 0.fq -");
         assert_refused(run_piped(&sandbox, &args, b""), "/dev/stdin: holds no reads");
+        sandbox.run(&format!("{command} {EXACT} 0.fq /dev/null"));
         // An empty gzip stream shows that its writer has finished.
         assert!(run_piped(&sandbox, &args, &gzip(b"")).status.success());
         sandbox.assert_same("out", "expected", command);
