@@ -141,6 +141,7 @@ pub fn configure(folder: &Path) -> Config {
         is_first_process: true,
         gone: Default::default(),
         job_id: 1,
+        finished_jobs: Vec::new(),
         location: Default::default(),
         inputs: vec![Declared {
             name: path.display().to_string(),

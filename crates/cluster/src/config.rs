@@ -126,6 +126,9 @@ pub struct Config {
     pub gone: BTreeSet<usize>,
     /// Tells this job's Raft state from that of other jobs.
     pub job_id: u64,
+    /// The ids of earlier jobs of this name that have succeeded, as far as this node has kept a record of them. No
+    /// manifest that another node has kept can revive those.
+    pub finished_jobs: Vec<u64>,
     /// Where it runs.
     pub location: Location,
     /// The files and streams that this node's command names.

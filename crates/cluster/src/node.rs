@@ -2,11 +2,10 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::future::join_all;
 use parking_lot::Mutex;
 use thresh_exchange::Interrupted;
 use thresh_reads::Batch;
@@ -17,6 +16,7 @@ use tokio::time::timeout;
 use crate::config::Config;
 use crate::control::coordinator::Event;
 use crate::control::discovery::Discovery;
+use crate::control::ending::Ending;
 use crate::control::follower::Follower;
 use crate::control::leader::Leader;
 use crate::control::manifest::ManifestFile;
@@ -56,6 +56,9 @@ pub struct Node {
     discovery: Arc<Discovery>,
     leader: Arc<Leader>,
     follower: Follower,
+    ending: Ending,
+    /// See [`Node::must_keep_record`].
+    must_keep_record: AtomicBool,
     pending_links: Arc<PendingLinks>,
     /// Forwarded batches have connections of their own, so that they cannot delay this node's heartbeats.
     batch_forwarder: RpcClient,
@@ -119,9 +122,11 @@ impl Node {
             job_update,
             contact,
             heartbeats_sent: 0.into(),
+            success: watch::Sender::default(),
             is_superseded: false.into(),
         };
         let batch_forwarder = follower.rpc.unconnected();
+        let ending = Ending::new(context.config.clone(), follower.rpc.clone());
         let greeting = Greeting::of_node(&context.config.spec);
         let (pending_links, lookup_threads) = (Arc::default(), Arc::new(Semaphore::new(context.config.threads)));
         Ok(Arc::new(Self {
@@ -132,6 +137,8 @@ impl Node {
             discovery,
             leader,
             follower,
+            ending,
+            must_keep_record: true.into(),
             pending_links,
             batch_forwarder,
             lookup_threads,
@@ -141,6 +148,17 @@ impl Node {
     /// How the job stands, if this node is its leader.
     pub fn status(&self) -> Option<Status> {
         if let Response::Status(status) = self.leader.status() { Some(*status) } else { None }
+    }
+
+    /// The id of the job that this node's manifest is of.
+    pub fn job(&self) -> Option<u64> {
+        self.follower.manifest.latest().map(|manifest| manifest.job)
+    }
+
+    /// Whether a node may have missed the success that [`Node::run`] has returned, so that the next command of this one
+    /// must have the job among its [`Config::finished_jobs`].
+    pub fn must_keep_record(&self) -> bool {
+        self.must_keep_record.load(Relaxed)
     }
 
     /// Works until the job ends. `on_end` hears how at once; the node may then stay a moment to tell others.
@@ -164,39 +182,30 @@ impl Node {
         let mut outcome = self.follower.run().await;
         if let Outcome::Published(place) = outcome {
             let _ = timeout(LINGER, self.follower.manifest.note_success(peers.len())).await;
-            let job = self.context.job_update.borrow().job;
+            let job = self.follower.manifest.latest().unwrap_or_default().key();
             outcome = out::finish(config, job, place);
         }
         on_end(&outcome);
+        let (last, success) = (self.context.job_update.borrow().clone(), self.follower.success.borrow().clone());
+        let has_clients = config.spec.serve || self.context.sources().iter().any(Source::is_stream);
+        let may_be_asked = has_clients || success.is_none() || !last.view.absent.is_empty();
         let is_voter = self.raft.group().is_some_and(|group| group.voters().0.iter().any(|id| id.node == config.node));
-        // A lone node has no other node to tell, but its answer to the closing of a stream may still be on its way out.
-        if is_voter && (peers.len() > 1 || self.context.sources().iter().any(Source::is_stream)) {
-            let was_turned_away = self.context.job_update.borrow().job == 0;
-            let limit = if was_turned_away { GATHERING } else { self.lingering() };
-            let _ = timeout(limit, self.await_all_told(&outcome)).await;
-        }
+        let linger = async {
+            // A lone node has no other node to tell, but its answer to the closing of a stream may still be on its way out.
+            if is_voter && may_be_asked && (peers.len() > 1 || self.context.sources().iter().any(Source::is_stream)) {
+                let was_turned_away = last.job == 0 && !matches!(outcome, Outcome::Published(_));
+                tokio::time::sleep(if was_turned_away { GATHERING } else { self.lingering() }).await;
+            }
+        };
+        let spread = async {
+            if let Some((job, place)) = self.job().zip(success).filter(|_| matches!(outcome, Outcome::Published(_))) {
+                self.must_keep_record.store(!self.ending.spread(&last, job, place).await, Relaxed);
+            }
+        };
+        tokio::join!(biased; linger, spread);
         let link_timeout = self.context.job_update.borrow().view.link_timeout;
         let _ = timeout(2 * link_timeout, self.await_exits_on_standby()).await;
         outcome
-    }
-
-    /// Returns once every node has heard of a success, or has gone. It never does if a client or an absent node may yet ask.
-    async fn await_all_told(&self, outcome: &Outcome) {
-        let has_clients = self.context.config.spec.serve || self.context.sources().iter().any(Source::is_stream);
-        let is_whole = self.context.job_update.borrow().view.absent.is_empty();
-        if has_clients || !is_whole || !matches!(outcome, Outcome::Published(_)) {
-            return std::future::pending().await;
-        }
-        let is_told = async |node| match self.follower.rpc.call(node, &Request::Presence).await {
-            Ok(answer) => matches!(answer, Response::Presence(presence) if presence.has_ended),
-            Err(error) => error.kind() == io::ErrorKind::ConnectionRefused,
-        };
-        let await_told = async |node| {
-            while !is_told(node).await {
-                tokio::time::sleep(LINGER / 50).await;
-            }
-        };
-        join_all((0..self.context.config.spec.peers.len()).map(await_told)).await;
     }
 
     /// A node that was left out for its slow network needs longer than the others to hear of the end. So the leader
@@ -252,6 +261,11 @@ impl Node {
                 Response::NotLeader(None) if self.follower.contact.borrow().knows_of_crash => Response::LeaderCrashed,
                 answer => answer,
             },
+            Request::Succeeded { from, job, place } if self.follower.own_job().is_some_and(|own| own.job == job) => {
+                self.follower.success.send_replace(Some(place));
+                self.ending.acknowledge(from).await
+            }
+            Request::Succeeded { .. } => Response::Refused("it may be meant for the next job".to_owned()),
             Request::Status => self.leader.status(),
             Request::StillSubmitting => self.leader.tell(Event::ClientSeen),
             Request::Stop => self.leader.stop().await,

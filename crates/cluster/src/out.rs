@@ -4,28 +4,44 @@ use std::io;
 use std::path::Path;
 
 use thresh_files::{Drafts, out};
+use thresh_rules::Options;
 
-use crate::config::Config;
-use crate::protocol::job_state::Outcome;
+use crate::config::{Config, EvaluationSpec};
+use crate::protocol::job_state::{JobKey, Outcome};
 use crate::source::hash_of;
 
-/// The id that the receipt in OUT carries. Saved reads can be assembled again with other options, which is the same job
-/// but another assembly.
-pub(crate) fn assembly_id(config: &Config, job: u64) -> u64 {
-    hash_of(&(job, &config.spec.options, &config.spec.evaluation, config.spec.parts))
+/// The bits of an assembly's id that stand for the closings of its streams.
+const CLOSINGS: u64 = u32::MAX as u64;
+
+/// The id that the receipt in OUT carries. Saved reads can be assembled again with other options, and an old disk can
+/// revive a job whose streams are then closed with other reads. Either is the same job, but another assembly.
+pub(crate) fn assembly_id(config: &Config, job: JobKey) -> u64 {
+    id_of(job, &config.spec.options, config.spec.evaluation.as_ref(), config.spec.parts)
+}
+
+/// See [`assembly_id`].
+pub(crate) fn id_of(job: JobKey, options: &Options, evaluation: Option<&EvaluationSpec>, parts: bool) -> u64 {
+    hash_of(&(job.job, options, evaluation, parts)) & !CLOSINGS | job.closings.unwrap_or(0) & CLOSINGS
+}
+
+/// Whether the assembly with the id `found` is that of `job`. A node that was away when the streams were closed knows
+/// only the rest of the id. That will do, unless the assembly is the very one that this command is to replace.
+fn is_of(config: &Config, job: JobKey, found: u64) -> bool {
+    let id = assembly_id(config, job);
+    found == id || job.closings.is_none() && found & !CLOSINGS == id && config.forfeited != Some(found)
 }
 
 /// Whether this node's OUT holds the finished assembly of `job`.
-pub(crate) fn is_published_here(config: &Config, job: u64) -> bool {
-    out::finished(&config.out).is_ok_and(|found| found == Some(assembly_id(config, job)))
+pub(crate) fn is_published_here(config: &Config, job: JobKey) -> bool {
+    out::finished(&config.out).is_ok_and(|found| found.is_some_and(|found| is_of(config, job, found)))
 }
 
 /// Fails if OUT holds another job's finished assembly, and `--force` has not given that up.
 ///
 /// The command checks this before it starts a node, with one exception. A job that serves queries outlives publishing,
 /// so a node of it that is restarted finds OUT finished. It can tell whose assembly that is only once it has joined.
-pub(crate) fn ensure_replaceable(config: &Config, job: u64) -> io::Result<()> {
-    out::ensure_unfinished(&config.out, |found| config.forfeited == Some(found) || found == assembly_id(config, job))
+pub(crate) fn ensure_replaceable(config: &Config, job: JobKey) -> io::Result<()> {
+    out::ensure_unfinished(&config.out, |found| config.forfeited == Some(found) || is_of(config, job, found))
 }
 
 /// Leaves OUT as it should be after `job` has succeeded, with its contigs in `place`, and gives this node's outcome.
@@ -33,12 +49,14 @@ pub(crate) fn ensure_replaceable(config: &Config, job: u64) -> io::Result<()> {
 /// A node that was not in the team that published may still have another assembly in an OUT of its own, which would be
 /// taken for this job's. It removes that as the members did theirs, but only if it is the one that was forfeited. Any
 /// other may be newer than this job's, so it stays, and the node fails.
-pub(crate) fn finish(config: &Config, job: u64, place: String) -> Outcome {
+pub(crate) fn finish(config: &Config, job: JobKey, place: String) -> Outcome {
     let id = assembly_id(config, job);
-    out::note_success(&config.out, id);
     let other = match out::held(&config.out) {
-        Ok(Some(other)) if other != id => other,
-        Ok(_) => return Outcome::Published(place),
+        Ok(Some(other)) if !is_of(config, job, other) => other,
+        Ok(own) => {
+            out::note_success(&config.out, own.unwrap_or(id));
+            return Outcome::Published(place);
+        }
         Err(error) => {
             return Outcome::Failed(format!(
                 "the job has put its contigs in {place}, but {} cannot be read, and may hold another assembly: \
@@ -65,10 +83,10 @@ pub(crate) fn finish(config: &Config, job: u64, place: String) -> Outcome {
 
 /// Says where the contigs are, if this node's OUT shows that `job` has succeeded. A node that has missed the end of its
 /// job learns of it this way, provided that it shares OUT with the node that published.
-pub(crate) fn find_success(config: &Config, job: u64) -> Option<String> {
-    let is_whole = is_published_here(config, job) && out::looks_whole(&config.out);
+pub(crate) fn find_success(config: &Config, job: JobKey) -> Option<String> {
+    let found = out::finished(&config.out).ok()?.filter(|&found| is_of(config, job, found))?;
     let last_file = config.out.join(if config.spec.parts { out::MANIFEST } else { config.spec.last_file() });
-    (is_whole && !out::is_serving(&config.out, assembly_id(config, job))).then(|| describe_place(config, &last_file))
+    (out::looks_whole(&config.out) && !out::is_serving(&config.out, found)).then(|| describe_place(config, &last_file))
 }
 
 /// Names a file in this node's OUT for the user, who may be reading the log of another host.

@@ -14,6 +14,7 @@ use crate::state::{REMEDY, note_draft};
 use crate::{DRAFT_PREFIX, destructive, name};
 
 const FILE_MARK: &str = ".thresh-made-";
+const FINISHED: &str = ".thresh-finished-";
 /// A file that is larger than this is not read to see whether it is one of ours.
 const LARGEST_FILE: u64 = 64 << 20;
 
@@ -63,6 +64,25 @@ impl SharedFolder {
             folder.sync()?;
         }
         folder.ensure_free_or_own(name, REMEDY)
+    }
+
+    /// The ids of the jobs that a node has recorded as finished, among those with this identity.
+    pub fn finished_jobs(&self, identity: u64, node: u64) -> io::Result<Vec<u64>> {
+        let names = Folder::named(&self.0)?.own_names(|it| name::parse::<3>(FINISHED, it).is_some())?;
+        let records = names.iter().filter_map(|it| name::parse(FINISHED, it));
+        Ok(records.filter(|&[of, by, _]| (of, by) == (identity, node)).map(|[.., job]| job).collect())
+    }
+
+    /// Adds one to those. The record is an empty file whose name says all.
+    pub fn record_finished_job(&self, identity: u64, node: u64, job: u64) -> io::Result<()> {
+        let folder = Folder::named(&self.0)?;
+        folder.touch(&record_of(identity, node, job), REMEDY)?;
+        folder.sync()
+    }
+
+    /// Takes one away from those.
+    pub fn forget_finished_job(&self, identity: u64, node: u64, job: u64) -> io::Result<()> {
+        destructive::remove_file(&Folder::named(&self.0)?, &record_of(identity, node, job))
     }
 
     /// Deletes those of the named files that are ours, and the folder too if thresh made it and nothing else is in it.
@@ -133,4 +153,8 @@ fn is_ours(folder: &Folder, name: &str) -> io::Result<bool> {
 
 fn mark_of(name: &str, content: &[u8]) -> String {
     name::checked(FILE_MARK, [xxh3_64(&[name.as_bytes(), b"/", content].concat())], "file")
+}
+
+fn record_of(identity: u64, node: u64, job: u64) -> String {
+    name::checked(FINISHED, [identity, node, job], "job")
 }

@@ -18,7 +18,7 @@ use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 use serde::{Deserialize, Serialize};
-use thresh_cluster::{Client, Config, Outcome};
+use thresh_cluster::{Client, Config, Node, Outcome};
 use thresh_files::{Access, Mark};
 use thresh_transport::{Endpoint, PortReservation, Secret};
 use tokio::sync::{oneshot, watch};
@@ -71,7 +71,7 @@ pub struct ChildArgs {
 /// Runs a whole job on this machine.
 pub fn run(job: &Job, log: Level) -> Result<()> {
     machine::raise_descriptor_limit();
-    let forfeited = output::check_for_job(job)?;
+    let forfeited = output::check_for_resumed_job(job, &resume::own_assemblies(job)?)?;
     let state = StateDir::of(job)?;
     let lock = state.lock(&job.assembly.out, Access::Exclusive)?;
     let result = run_nodes(job, forfeited, &state, log);
@@ -90,6 +90,10 @@ fn run_nodes(job: &Job, forfeited: Option<u64>, state: &StateDir, log: Level) ->
     let resources = Resources::of_local_job(job, resume::earlier_nodes(job, state, mark)?)?;
     let nodes = resources.nodes();
     let attempt = Attempt::check(job, state, mark, 0..nodes, nodes, &setup::host(job))?;
+    if !attempt.is_resuming() && !job.assembly.force {
+        // A finished assembly may have been let pass for the sake of state that has turned out to be another job's.
+        output::check_for_job(job)?;
+    }
     state.ensure_room(&attempt.inputs, nodes, nodes)?;
     if nodes == 1 {
         tracing::warn!("with one node, only one copy of the reads is kept, and the job does not survive its loss");
@@ -133,7 +137,7 @@ pub fn run_child(args: &ChildArgs, hook: PlatformHook) -> Result<()> {
     first_attempt.create_folder(&state, args.rank, mark)?;
     let listener = TcpListener::from(std::io::stdin().as_fd().try_clone_to_owned()?);
     let endpoint = Arc::new(Endpoint::new(&Secret::load(&secret_file)?));
-    let tell_launcher = |outcome: &Outcome| {
+    let tell_launcher = |_: &Node, outcome: &Outcome| {
         let mut outcome = outcome.clone();
         if let Outcome::Failed(reason) | Outcome::Refused(reason) | Outcome::BadInput(reason) = &mut outcome {
             reason.truncate(reason.floor_char_boundary(LONGEST_REASON));

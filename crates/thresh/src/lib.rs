@@ -21,6 +21,7 @@ mod client;
 mod demand;
 mod discard;
 mod exit;
+mod finished;
 mod input_size;
 mod inputs;
 mod lanes;

@@ -14,6 +14,7 @@ use crate::args::Job;
 use crate::client::pipes::Pipes;
 use crate::client::progress;
 use crate::exit::Transient;
+use crate::finished::FinishedJobs;
 use crate::lock::TIME_TO_DIE;
 use crate::machine;
 use crate::memory::AllocatorTuning;
@@ -30,17 +31,26 @@ pub struct StandaloneNode<'a> {
     pub listener: TcpListener,
     pub secret_file: PathBuf,
     pub shows_progress: bool,
+    /// Where it records its success, if it is to do so.
+    pub finished_jobs: Option<FinishedJobs>,
 }
 
 impl StandaloneNode<'_> {
     /// Works until the job ends.
     pub fn run(self, own_pipes: Pipes, hook: PlatformHook) -> Result<Outcome> {
-        let Self { config, node_id, state, listener, secret_file, shows_progress } = self;
+        let Self { config, node_id, state, listener, secret_file, shows_progress, finished_jobs } = self;
         let endpoint = Arc::new(Endpoint::new(&Secret::load(&secret_file)?).for_links(config.workload(0).links));
         let client =
             Arc::new(Client::new(endpoint.clone(), Some(&config.spec.name()), &config.spec.peers, config.pause_limit));
         runtime_for(&config)?.block_on(async {
-            let working = own_pipes.feed_beside(&client, run(config, node_id, state, listener, endpoint, hook, |_| ()));
+            let record = |node: &Node, outcome: &Outcome| {
+                finished_jobs.iter().filter(|_| matches!(outcome, Outcome::Published(_))).for_each(|it| it.add(node));
+            };
+            let working = own_pipes.feed_beside(&client, async {
+                let (node, outcome) = run(config, node_id, state, listener, endpoint, hook, record).await?;
+                finished_jobs.iter().for_each(|it| it.tidy(&node));
+                Ok(outcome)
+            });
             tokio::select! {
                 outcome = working => outcome,
                 never = progress::show(&client, |_| ()), if shows_progress => match never {},
@@ -64,8 +74,8 @@ pub async fn run(
     listener: TcpListener,
     endpoint: Arc<Endpoint>,
     hook: PlatformHook,
-    on_end: impl FnOnce(&Outcome),
-) -> Result<Outcome> {
+    on_end: impl FnOnce(&Node, &Outcome),
+) -> Result<(Arc<Node>, Outcome)> {
     let own = state.node(node);
     let _lock = state.lock_node(node, TIME_TO_DIE)?;
     let files = Arc::new(own.open()?);
@@ -75,11 +85,11 @@ pub async fn run(
     let platform = hook(Platform { observer: Arc::new(AllocatorTuning::new(&config)), ..platform });
     let node = Node::start(config, platform).await.with_context(|| format!("cannot use {}", own.path().display()))?;
     let outcome = tokio::select! {
-        outcome = node.run(on_end) => Ok(outcome),
+        outcome = node.run(|outcome| on_end(&node, outcome)) => Ok(outcome),
         Err(error) = endpoint.serve(listener, |stream| drop(tokio::spawn(node.clone().accept(stream)))) => Err(error.into()),
     };
     files.close();
-    outcome
+    outcome.map(|outcome| (node, outcome))
 }
 
 /// Turns any outcome but success into an error.

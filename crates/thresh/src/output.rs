@@ -18,15 +18,22 @@ use crate::{inputs, machine};
 /// It changes no result, except that it puts back an assembly which a killed command was about to replace. If it gives up
 /// one of the same name, it notes that, since it may mean other reads and then fail.
 pub fn check_for_job(job: &Job) -> Result<Option<u64>> {
+    check_for_resumed_job(job, &[])
+}
+
+/// The same for a job that may have published one of these assemblies before it was killed.
+pub fn check_for_resumed_job(job: &Job, own: &[u64]) -> Result<Option<u64>> {
     recover(&job.assembly.out)?;
     if let Some(name) = job.cluster.job_name.as_deref().filter(|_| job.assembly.force) {
         let folder = &job.assembly.out;
         out::give_up(folder, |request| request["job_name"] == name)
             .with_context(|| format!("cannot write in {}; choose another OUT", folder.display()))?;
     }
+    // The assembly of a job that is still serving may be that of this very job. Its nodes find out as they join.
+    let may_be_own = |id| if out::is_serving(&job.assembly.out, id) { job.cluster.serve } else { own.contains(&id) };
     let parts = job.cluster.parts.then_some(MANIFEST);
     if job.evaluated.is_empty() {
-        return check_for_assembly(&job.assembly, thresh_report::FILES.into_iter().chain(parts), job.cluster.serve);
+        return check_for_assembly(&job.assembly, thresh_report::FILES.into_iter().chain(parts), may_be_own);
     }
     let (folder, place) = (&job.assembly.out, job.assembly.out.display());
     let has_contigs = out::replaceable(folder)?.iter().any(|path| path.to_string_lossy().ends_with(CONTIGS));
@@ -36,24 +43,24 @@ pub fn check_for_job(job: &Job) -> Result<Option<u64>> {
         "{place} holds a finished evaluation, which is not replaced under --peers; choose another OUT"
     );
     let files = [ERRORS, SEQUENCES, COPIES, SPECTRUM].into_iter().chain(thresh_report::EVALUATION_FILES);
-    check(&job.assembly, files.chain(parts), &job.evaluated, false)
+    check(&job.assembly, files.chain(parts), &job.evaluated, |_| false)
 }
 
 /// The same for `thresh reference`, which writes no reports.
 pub fn check_for_reference(assembly: &Assembly) -> Result<Option<u64>> {
     recover(&assembly.out)?;
-    check_for_assembly(assembly, [], false)
+    check_for_assembly(assembly, [], |_| false)
 }
 
 fn check_for_assembly(
     assembly: &Assembly,
     other_files: impl IntoIterator<Item = &'static str>,
-    serves: bool,
+    may_be_own: impl Fn(u64) -> bool,
 ) -> Result<Option<u64>> {
     let (folder, graph) = (&assembly.out, assembly.options()?.gfa.then_some(GRAPH));
     let beside_contigs = if assembly.options()?.unitigs { &[][..] } else { &[ALTERNATES, TABLE, SCAFFOLDS, AGP] };
     let files = [CONTIGS, SPECTRUM].into_iter().chain(beside_contigs.iter().copied()).chain(graph);
-    let forfeited = check(assembly, files.chain(other_files), &[], serves)?;
+    let forfeited = check(assembly, files.chain(other_files), &[], may_be_own)?;
     if graph.is_none() && out::is_foreign(folder, GRAPH)? {
         tracing::warn!("{} stays as it is, and is not the graph of this assembly", folder.join(GRAPH).display());
     }
@@ -64,14 +71,13 @@ fn check(
     assembly: &Assembly,
     files: impl IntoIterator<Item = &'static str>,
     other_inputs: &[PathBuf],
-    serves: bool,
+    may_be_own: impl Fn(u64) -> bool,
 ) -> Result<Option<u64>> {
     let folder = &assembly.out;
     out::ensure_writable(folder)
         .with_context(|| format!("cannot write in {}; choose another OUT", folder.display()))?;
     out::ensure_no_clash(folder, files)?;
-    // The assembly of a job that is still serving may be that of this very job. Its nodes find out as they join.
-    out::ensure_unfinished(folder, |id| assembly.force || serves && out::is_serving(folder, id))?;
+    out::ensure_unfinished(folder, |id| assembly.force || may_be_own(id))?;
 
     let replaced: Vec<_> = out::replaceable(folder)?.iter().filter_map(|path| path.canonicalize().ok()).collect();
     for input in assembly.paths()?.iter().chain(other_inputs).filter_map(|path| path.canonicalize().ok()) {

@@ -10,6 +10,7 @@ use thresh_files::Access;
 use thresh_transport::{Endpoint, Secret};
 
 use crate::args::{Job, peer_list};
+use crate::finished::FinishedJobs;
 use crate::lock::TIME_TO_DIE;
 use crate::node::{self, PlatformHook, StandaloneNode};
 use crate::resources::Resources;
@@ -46,13 +47,16 @@ pub fn run(job: &Job, hook: PlatformHook) -> Result<()> {
     state.ensure_room(&attempt.inputs, 1, peers.len())?;
     let resources = Resources::of_one_node(job, machine::cores() / neighbours, neighbours)?;
     let mut config = setup::configure(job, peers, attempt.inputs.clone(), mark.job, &resources)?;
-    config.forfeited = forfeited;
+    let finished_jobs = FinishedJobs::new(&state, mark, node_id);
+    (config.forfeited, config.finished_jobs) = (forfeited, finished_jobs.list()?);
 
     let cleanup = attempt.cleanup();
     let (_, pipes) = attempt.begin(&state)?;
     config.unconfirmed_streams.extend(pipes.unread());
     state.write_peers(&config.spec)?;
-    let node = StandaloneNode { config, node_id, state: &state, listener, secret_file, shows_progress: node_id == 0 };
+    // State that is kept is meant to be used again.
+    let (shows_progress, finished_jobs) = (node_id == 0, (!job.cluster.keep_state).then_some(finished_jobs));
+    let node = StandaloneNode { config, node_id, state: &state, listener, secret_file, shows_progress, finished_jobs };
     let outcome = node.run(pipes, hook)?;
     cleanup.run(&state, &outcome);
     drop(lock);

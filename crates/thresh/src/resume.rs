@@ -88,6 +88,21 @@ pub fn earlier_nodes(job: &Job, state: &StateDir, mark: Mark) -> Result<Option<u
     Ok(found.last().map(|last| last.node + 1).filter(|_| found.len() > 1))
 }
 
+/// The ids of the assemblies that this command would have published, if it was killed before it could clear its state
+/// away. It looks before the state is locked, so whatever it cannot read is left for later checks to report.
+pub fn own_assemblies(job: &Job) -> Result<Vec<u64>> {
+    let options = job.options()?;
+    let is_needed = !job.assembly.force && StateDir::path_of(job).is_dir();
+    let is_finished = || thresh_files::out::finished(&job.assembly.out).is_ok_and(|it| it.is_some());
+    let Some(Ok(state)) = (is_needed && is_finished()).then(|| StateDir::of(job)) else { return Ok(Vec::new()) };
+    let id = |node| {
+        let folder = state.node(node);
+        folder.first_attempt().ok()?.filter(|first| !first.has_succeeded)?;
+        Some(folder.saved_job().ok()??.assembly_id(&options, job.cluster.parts))
+    };
+    Ok(state.node_numbers().into_iter().flatten().filter_map(id).collect())
+}
+
 /// Whether a node of `--peers` has state here that it began with other reads than this command names. Nothing
 /// shows that a pipe brings the same.
 pub fn names_other_reads(job: &Job, state: &StateDir, node_id: usize, host: &str) -> Result<bool> {

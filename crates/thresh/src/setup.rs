@@ -49,6 +49,7 @@ pub fn configure(
     );
     let mut config = Config {
         job_id,
+        finished_jobs: Vec::new(),
         spec: spec(job, peers)?,
         node: 0,
         incarnation: 0,

@@ -9,7 +9,7 @@
 //! node-N/       one node's saved batches and checkpoints, its `pid`, and notes on what it was started with
 //! node-N.of-*/  the same of another job, set aside until that job is resumed
 //! node-N.old-*/ the same of a job that has been replaced, if its reads cannot be read again
-//! .thresh-*     locks, and marks that say which of these thresh has made, and for which job
+//! .thresh-*     locks, records of finished jobs, and marks that say which of these thresh has made, and for which job
 //! ```
 //!
 //! The user's own files may be here too, even under these names. [`thresh_files`] tells them apart.
@@ -60,11 +60,20 @@ impl StateDir {
 
     /// The one that `--state-dir` names, or else the one in OUT.
     pub fn of(job: &Job) -> Result<Self> {
-        Self::create(&job.cluster.state_dir.clone().unwrap_or_else(|| job.assembly.out.join(STATE)))
+        Self::create(&Self::path_of(job))
+    }
+
+    /// Where that is, or would be.
+    pub fn path_of(job: &Job) -> PathBuf {
+        job.cluster.state_dir.clone().unwrap_or_else(|| job.assembly.out.join(STATE))
     }
 
     pub fn path(&self) -> &Path {
         self.0.path()
+    }
+
+    pub fn shared_folder(&self) -> SharedFolder {
+        self.0.clone()
     }
 
     pub fn node(&self, node_id: usize) -> NodeDir {

@@ -262,3 +262,21 @@ fn a_client_that_is_started_before_its_job_is_resumed_finds_the_new_addresses() 
     assert!(client.0.wait().unwrap().success() && job.0.wait().unwrap().success());
     sandbox.assert_same("out", "expected", "after the resumption");
 }
+
+#[test]
+fn the_same_command_succeeds_after_a_kill_between_publishing_and_clearing_away() {
+    let (sandbox, command) = (sandbox(), format!("assemble {OPTIONS} --nodes 3 -o out"));
+    sandbox.run(&format!("{command} --keep-state 0.fq"));
+    assert!(sandbox.fail(&format!("{command} 0.fq")).contains("holds a finished assembly"));
+    // Only this note tells state that was kept from state that a kill has left.
+    for note in (0..3).map(|node| format!("out/state/node-{node}/inputs.json")) {
+        sandbox.write(&note, sandbox.read(&note).replace("\"has_succeeded\":true", "\"has_succeeded\":false"));
+    }
+    for other in [command.replace("-k 21", "-k 23"), format!("{command} --job-name other")] {
+        assert!(sandbox.fail(&format!("{other} 0.fq")).contains("holds a finished assembly"));
+    }
+    sandbox.fail(&format!("{command} 1.fq"));
+    sandbox.run(&format!("{command} 0.fq"));
+    sandbox.assert_same("out", "expected", "after the kill");
+    assert!(!sandbox.path("out/state").exists());
+}

@@ -22,7 +22,7 @@ use super::raft::voters::{founders, seeds};
 use crate::config::Config;
 use crate::greeting::Stranger;
 use crate::out;
-use crate::protocol::job_state::{Out, Outcome};
+use crate::protocol::job_state::{JobManifest, Out, Outcome};
 use crate::protocol::messages::{Heartbeat, Hello, JobUpdate, Report, State, heartbeat_interval};
 use crate::protocol::view::LEAST_LINK_TIMEOUT;
 use crate::protocol::{Request, Response};
@@ -37,8 +37,6 @@ const STAGGER: Duration = Duration::from_millis(250);
 /// A node that finds no leader says so this often, and gives up after it if it has met another version. If it has
 /// seen the contigs published, it then no longer needs a leader to tell it that the job is over.
 const REMINDER_SECONDS: u64 = 10;
-/// Voters that have gone unseen get this long to be started again, before the job is taken to have ended.
-const TIME_TO_RESTART: Duration = Duration::from_secs(12);
 /// A node that has yet to find its job gives up once another job has had the voters' addresses for this long.
 const PATIENCE_WITH_STRANGERS: Duration = Duration::from_secs(5);
 /// A node that is elected in the usual way has heard from the former leader within this time.
@@ -54,6 +52,8 @@ pub(crate) struct Follower {
     pub job_update: watch::Sender<JobUpdate>,
     pub contact: watch::Sender<Contact>,
     pub heartbeats_sent: AtomicU64,
+    /// Where the contigs are, once a leader has declared the success, as it or another node has told this one.
+    pub success: watch::Sender<Option<String>>,
     /// See [`Report::is_superseded`].
     pub is_superseded: AtomicBool,
 }
@@ -125,21 +125,17 @@ struct Search {
     other: usize,
     /// Since when each node that was tried has given no answer.
     unanswered: BTreeMap<usize, Instant>,
-    /// Since when each node has refused connections, because its process has ended.
-    ended: BTreeMap<usize, Instant>,
+    /// The nodes that refuse connections, because their processes have ended.
+    ended: BTreeSet<usize>,
     /// Since when a running process of another job has had each node's address, and how that job differs.
     strangers: BTreeMap<usize, (Instant, String)>,
 }
 
 impl Search {
-    /// Whether the job seems to have ended while this node was out of touch: most voters are gone, nobody has seen them
-    /// die, and they have not been started again.
+    /// Whether the job may have ended while this node was out of touch: most voters are gone, and nobody has seen them die.
     fn has_missed_the_end(&self, contact: &Contact) -> bool {
-        let gone = Vec::from_iter(self.voters.iter().filter_map(|voter| self.ended.get(voter)));
-        contact.asked.is_some()
-            && !contact.knows_of_crash
-            && 2 * gone.len() > self.voters.len()
-            && gone.iter().any(|since| since.elapsed() >= TIME_TO_RESTART)
+        let gone = self.voters.iter().filter(|voter| self.ended.contains(voter)).count();
+        contact.asked.is_some() && !contact.knows_of_crash && 2 * gone > self.voters.len()
     }
 
     /// Notes what a node has answered that was asked directly.
@@ -147,8 +143,8 @@ impl Search {
         let is_refused = answer.is_err_and(|error| error.kind() == ErrorKind::ConnectionRefused);
         if is_refused || answer.is_ok() {
             self.unanswered.remove(&node);
-            let since = self.ended.remove(&node).unwrap_or_else(Instant::now);
-            self.ended.extend(is_refused.then_some((node, since)));
+            self.ended.remove(&node);
+            self.ended.extend(is_refused.then_some(node));
             let since = self.strangers.remove(&node).map_or_else(Instant::now, |(since, _)| since);
             let stranger = answer.err().and_then(Stranger::of).filter(|it| !it.has_ended);
             self.strangers.extend(stranger.map(|it| (node, (since, it.difference.clone()))));
@@ -176,8 +172,8 @@ impl Search {
             self.other = (self.other + 1) % self.nodes;
             self.next.extend(self.voters.iter().chain([&self.other]).map(|&node| Route::direct(node)));
             // Once most voters are gone, a new group is founded by the first of the others that is alive.
-            if 2 * self.voters.iter().filter(|voter| self.ended.contains_key(voter)).count() > self.voters.len() {
-                let alive = founders(self.nodes).into_iter().filter(|node| !self.ended.contains_key(node));
+            if 2 * self.voters.iter().filter(|voter| self.ended.contains(voter)).count() > self.voters.len() {
+                let alive = founders(self.nodes).into_iter().filter(|node| !self.ended.contains(node));
                 self.next.extend(alive.take(2).map(Route::direct));
             }
         }
@@ -190,26 +186,61 @@ impl Search {
 impl Follower {
     /// Follows the job to its end.
     pub async fn run(&self) -> Outcome {
-        let outcome = loop {
-            match self.next_job_update().await.and_then(|latest| self.take(latest)) {
-                Ok(()) => {}
-                Err(outcome) => break outcome,
+        let follow = async {
+            loop {
+                if let Err(outcome) = self.next_job_update().await.and_then(|latest| self.take(latest)) {
+                    break outcome;
+                }
             }
         };
+        let mut success = self.success.subscribe();
+        let told = async { success.wait_for(Option::is_some).await.ok()?.clone() };
+        let mut outcome =
+            tokio::select! { biased; outcome = follow => outcome, Some(place) = told => Outcome::Published(place) };
+        // The batches that the job has waited for may be missing because their holders have finished it.
+        if matches!((&outcome, self.progress.report().state), (Outcome::Failed(_), State::Paused(_))) {
+            outcome = self.find_success_in_out().await.map_or(outcome, Outcome::Published);
+        }
         self.contact.send_modify(|contact| contact.has_ended = true);
         outcome
+    }
+
+    /// The job whose success would be this command's too, if there is one. A process that has met no leader goes by the
+    /// manifest on its disk, provided that it was started as its predecessor was.
+    pub fn own_job(&self) -> Option<JobManifest> {
+        let (config, manifest) = (&self.config, self.manifest.latest()?);
+        // Such a process may have been kept out of the job, since not all nodes had confirmed their reads.
+        if config.force && config.spec.own_inputs && self.progress.report().job.is_none() {
+            return None;
+        }
+        let naming_node = if config.spec.own_inputs { config.node } else { 0 };
+        let is_restart = manifest.changed_input(naming_node, &config.inputs).is_none()
+            && config.unconfirmed_streams.is_empty()
+            && manifest.arguments.outs.get(&config.node).is_none_or(|&out| out == self.out());
+        (self.job_update.borrow().job != 0 || is_restart).then_some(manifest)
+    }
+
+    fn out(&self) -> Out {
+        Out { digest: hash_of(&self.config.out.as_os_str().as_encoded_bytes()), force: self.config.force }
     }
 
     /// Passes an update on. The error is the job's outcome, if it has one.
     fn take(&self, mut latest: JobUpdate) -> Result<(), Outcome> {
         let known = self.job_update.borrow().clone();
+        if let Some(Outcome::Published(place)) = &latest.outcome {
+            self.success.send_replace(Some(place.clone()));
+        }
         // The leader of a new Raft group is behind until it has heard from enough nodes.
         let is_behind = !latest.view.follows(&known.view);
         if latest.version == known.version || is_behind {
             return latest.outcome.map_or(Ok(()), Err);
         }
         (latest.sources, latest.arguments) = (latest.sources.or(known.sources), latest.arguments.or(known.arguments));
-        latest.manifest().into_iter().for_each(|manifest| self.manifest.merge(manifest));
+        if let Some(manifest) = latest.manifest() {
+            self.manifest.merge(manifest);
+            // The id of the assembly depends on the closings, so none is forgotten while a new leader catches up.
+            latest.sources = self.manifest.latest().map(|merged| merged.sources);
+        }
         let outcome = latest.outcome.clone();
         self.job_update.send_replace(latest);
         outcome.map_or(Ok(()), Err)
@@ -230,7 +261,7 @@ impl Follower {
             nodes,
             other: self.config.node,
             unanswered,
-            ended: BTreeMap::new(),
+            ended: BTreeSet::new(),
             strangers: BTreeMap::new(),
         };
 
@@ -321,7 +352,7 @@ impl Follower {
             return Err(Outcome::Published(place));
         }
         let has_missed_the_end = search.has_missed_the_end(&self.contact.borrow());
-        let gives_up = seconds >= self.leaderless_limit() || has_missed_the_end;
+        let gives_up = seconds >= self.leaderless_limit() || has_missed_the_end && search.displacement().is_some();
         if (seconds.is_multiple_of(REMINDER_SECONDS) || gives_up)
             && let Some(place) = self.find_success_in_out().await
         {
@@ -331,7 +362,10 @@ impl Follower {
             return Err(Outcome::Refused(complaint.to_owned()));
         }
         if gives_up {
-            return Err(Outcome::Failed(self.want_of_leader(search, seconds)));
+            // If the job has ended, no retry can work. Only under --peers would OUT not have shown that.
+            let is_final = has_missed_the_end && self.config.spec.own_inputs;
+            let reason = self.want_of_leader(search, seconds);
+            return Err(if is_final { Outcome::Refused(reason) } else { Outcome::Failed(reason) });
         }
         if seconds.is_multiple_of(REMINDER_SECONDS) {
             tracing::warn!("{}", self.want_of_leader(search, seconds));
@@ -340,18 +374,19 @@ impl Follower {
     }
 
     async fn send_heartbeat(&self, route: Route, with_hello: bool) -> (Route, io::Result<Response>) {
-        let Config { location, inputs, node, incarnation, out, .. } = &*self.config;
+        let Config { location, inputs, node, incarnation, .. } = &*self.config;
         let known = self.job_update.borrow().clone();
         let hello = with_hello.then(|| Hello {
             unconfirmed_streams: self.config.unconfirmed_streams.clone(),
             means_saved_streams: self.config.means_saved_streams,
             location: location.clone(),
             inputs: inputs.clone(),
-            out: Out { digest: hash_of(&out.as_os_str().as_encoded_bytes()), force: self.config.force },
+            out: self.out(),
             manifest: self.manifest.latest(),
             view: known.view.clone(),
             is_first_process: self.config.is_first_process,
             gone: self.config.gone.clone(),
+            finished_jobs: self.config.finished_jobs.clone(),
             is_stopping: known.is_stopping,
         });
         let report = Report {
@@ -379,11 +414,7 @@ impl Follower {
 
     /// OUT may be on a file server that hangs, so this waits only for a moment.
     async fn find_success_in_out(&self) -> Option<String> {
-        // Such a process may have been kept out of the job, since not all nodes had confirmed their reads.
-        if self.config.force && self.config.spec.own_inputs && self.progress.report().job.is_none() {
-            return None;
-        }
-        let (config, job) = (self.config.clone(), self.job_update.borrow().job);
+        let (config, job) = (self.config.clone(), self.own_job()?.key());
         timeout(OVERDUE, self.scheduler.offload(move || out::find_success(&config, job))).await.ok()?
     }
 
@@ -403,10 +434,10 @@ impl Follower {
             format!("it also says where the contigs are: stop this node and delete {}", self.config.spill_dir.display())
         };
         let stranger = search.strangers.values().next().map_or_else(String::new, |(_, it)| format!(", and {it}"));
-        let giving_up = match search.has_missed_the_end(&self.contact.borrow()) {
-            true => "since most voters have exited while it was out of touch".to_owned(),
-            false => format!("after {} s", self.leaderless_limit()),
-        };
+        let mut giving_up = format!("after {} s", self.leaderless_limit());
+        if search.has_missed_the_end(&self.contact.borrow()) {
+            giving_up += " at the latest, since most voters have exited while it was out of touch";
+        }
         format!(
             "node {} has found no leader for {seconds} s, and gives up {giving_up}; {knowledge}{stranger}. If another host's log ends \
              by saying that the job has succeeded, {if_succeeded}. If not, most of nodes {:?} must be up and within \

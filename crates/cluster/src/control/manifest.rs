@@ -10,12 +10,14 @@ use std::io;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use thresh_rules::Options;
 use tokio::sync::watch;
 use tokio::time::sleep;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::out;
 use crate::platform::{Disk, Platform};
-use crate::protocol::job_state::JobManifest;
+use crate::protocol::job_state::{JobKey, JobManifest};
 use crate::protocol::messages::heartbeat_interval;
 use crate::protocol::raft::LastTeam;
 use crate::source::Source;
@@ -155,6 +157,11 @@ impl SavedJob {
     /// Gives `None` if there is no sound manifest of a job with this [`crate::Config::job_id`].
     pub fn read(disk: &dyn Disk, job_id: u64) -> io::Result<Option<Self>> {
         Ok(read_latest(disk, job_id)?.map(|(_, manifest)| Self { id: manifest.job, sources: manifest.sources }))
+    }
+
+    /// The id that the receipt in OUT has if this job has published its assembly with these options.
+    pub fn assembly_id(&self, options: &Options, parts: bool) -> u64 {
+        out::id_of(JobKey::new(self.id, &self.sources), options, None, parts)
     }
 
     /// Whether any of its reads came from a client or a pipe.

@@ -13,6 +13,7 @@
 pub mod coordinator;
 pub mod discovery;
 pub mod effort;
+pub mod ending;
 pub mod follower;
 pub mod leader;
 mod majority;

@@ -17,7 +17,7 @@ pub(super) fn check(team: &Team, config: &Config, updates: &JobUpdates, reporter
         warnings.iter().for_each(|warning| tracing::warn!("{warning}"));
     }
     if config.spec.serve {
-        let job = updates.job();
+        let job = updates.key();
         out::ensure_replaceable(config, job).map_err(|error| reporter.fail(Outcome::Refused(error.to_string())))?;
     }
     Ok(())

@@ -31,6 +31,22 @@ pub(crate) struct JobManifest {
     pub faults: Vec<Fault>,
 }
 
+/// Says which reads a job has, as far as that is known.
+#[derive(Clone, Copy)]
+pub(crate) struct JobKey {
+    /// The job's id, which stands for its files.
+    pub job: u64,
+    /// A digest of what its streams were closed with. It is `None` while one is open.
+    pub closings: Option<u64>,
+}
+
+impl JobKey {
+    pub fn new(job: u64, sources: &[Source]) -> Self {
+        let closings: Option<Vec<_>> = sources.iter().filter(|it| it.is_stream()).map(|it| it.closed).collect();
+        Self { job, closings: closings.as_ref().map(hash_of) }
+    }
+}
+
 /// What each node was started with, so that a process that is meant for another job is not taken for a restarted one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Arguments {
@@ -174,6 +190,10 @@ impl JobManifest {
 
     pub fn source(&self, id: SourceId) -> Option<&Source> {
         self.sources.iter().find(|source| source.id == id)
+    }
+
+    pub fn key(&self) -> JobKey {
+        JobKey::new(self.job, &self.sources)
     }
 
     pub fn has_stream(&self) -> bool {

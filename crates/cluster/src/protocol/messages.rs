@@ -39,6 +39,8 @@ pub(crate) struct Hello {
     pub is_first_process: bool,
     /// See [`crate::Config::gone`].
     pub gone: BTreeSet<usize>,
+    /// See [`crate::Config::finished_jobs`].
+    pub finished_jobs: Vec<u64>,
     /// Whether an earlier leader has told it that a client has asked the job to end.
     pub is_stopping: bool,
 }

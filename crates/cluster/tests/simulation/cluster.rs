@@ -39,12 +39,14 @@ pub struct Cluster {
     pub pauses: Vec<u32>,
     /// Tells the querier that no more faults will come.
     pub is_calm: Arc<AtomicBool>,
-    /// The nodes for which the job has ended in the latest turn. They may stay a while before they exit.
-    pub just_ended: Vec<Port>,
     /// The value of `--gone` for the nodes that are started from now on.
     pub said_to_be_gone: BTreeSet<Port>,
     /// The nodes that have had a process. A launcher knows that, but a command of `--peers` does not.
     started: BTreeSet<Port>,
+    /// The records of finished jobs that each node has left.
+    pub records: BTreeMap<Port, Vec<u64>>,
+    /// Those that they go by. A command that has recorded a success is not run again, so these are of earlier commands.
+    pub earlier_records: BTreeMap<Port, Vec<u64>>,
     running: BTreeMap<Port, (Process, Arc<Mutex<Window>>)>,
     busy_turn: Duration,
     idle_turn: Duration,
@@ -57,7 +59,8 @@ struct Window {
     place: Option<Place>,
     node: Option<Arc<Node>>,
     is_first_process: bool,
-    has_just_ended: bool,
+    /// The job that it has recorded as finished.
+    record: Option<u64>,
     exit: Option<Result<(), String>>,
 }
 
@@ -89,9 +92,10 @@ impl Cluster {
             pauses: vec![0; roles.len()],
             roles,
             is_calm: Arc::default(),
-            just_ended: Vec::new(),
             said_to_be_gone: BTreeSet::new(),
             started: BTreeSet::new(),
+            records: BTreeMap::new(),
+            earlier_records: BTreeMap::new(),
             running: BTreeMap::new(),
             busy_turn: Duration::from_millis(pick(&[1, 2, 5])),
             idle_turn: IDLE_TURN,
@@ -134,6 +138,7 @@ impl Cluster {
                 let mut config = self.judge.workload.config(port);
                 config.is_first_process = self.started.insert(port) && !config.spec.own_inputs;
                 config.gone = self.said_to_be_gone.clone();
+                config.finished_jobs = self.earlier_records.get(&port).cloned().unwrap_or_default();
                 self.start_node(config, self.judge.disk(port));
             }
             Role::Submitter(input) => self.start_client(port, |client, judge| clients::submit(client, judge, input)),
@@ -164,7 +169,10 @@ impl Cluster {
                     tokio::spawn(server.clone().accept(stream));
                 }
             });
-            let outcome = node.run(|_| window.lock().has_just_ended = true).await;
+            let record =
+                |it: &Outcome| window.lock().record = node.job().filter(|_| matches!(it, Outcome::Published(_)));
+            let outcome = node.run(record).await;
+            window.lock().record.take_if(|_| !node.must_keep_record());
             window.lock().exit =
                 Some(if matches!(outcome, Outcome::Published(_)) { Ok(()) } else { Err(format!("{outcome:?}")) });
         }
@@ -187,7 +195,8 @@ impl Cluster {
     }
 
     pub fn kill(&mut self, port: Port) {
-        self.running.remove(&port);
+        let record = self.running.remove(&port).and_then(|(_, window)| window.lock().record);
+        self.records.entry(port).or_default().extend(record);
         self.network.lock().close(port);
     }
 
@@ -196,10 +205,8 @@ impl Cluster {
         let from = self.judge.now();
         let until = from + if self.is_busy() { self.busy_turn } else { self.idle_turn };
         let mut exits = Vec::new();
-        self.just_ended.clear();
         for (&port, (process, window)) in self.running.iter_mut().filter(|&(&port, _)| self.pauses[port] == 0) {
             tracing::error_span!("at", port).in_scope(|| process.run(from, until));
-            self.just_ended.extend(std::mem::take(&mut window.lock().has_just_ended).then_some(port));
             exits.extend(window.lock().exit.take().map(|exit| (port, exit)));
         }
         exits.iter().for_each(|&(port, _)| self.kill(port));

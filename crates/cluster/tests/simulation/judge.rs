@@ -171,6 +171,13 @@ impl Judge {
         self.record.lock().teams.entry(epoch).or_default().insert(node);
     }
 
+    /// Whether a node has synced a manifest, and no fault has touched its disk.
+    pub fn has_manifest(&self, node: usize) -> bool {
+        let record = self.record.lock();
+        let is_manifest = |(name, bytes): (&String, &Vec<u8>)| name.starts_with("manifest-") && !bytes.is_empty();
+        record.disks[node].durable().iter().any(is_manifest) && record.harms.iter().all(|harm| harm.node != node)
+    }
+
     /// The nodes that have begun their program in each epoch.
     pub fn teams(&self) -> BTreeMap<u64, BTreeSet<usize>> {
         self.record.lock().teams.clone()

@@ -345,6 +345,26 @@ impl Script {
         (self.status(), self.judge().now() - began)
     }
 
+    pub fn is_running(&self, node: Port) -> bool {
+        self.cluster.is_running(node)
+    }
+
+    /// Lets the nodes that are started from now on go by the records of finished jobs.
+    pub fn begin_next_job(&mut self, nodes: impl IntoIterator<Item = Port>) {
+        self.cluster.earlier_records = self.cluster.records.clone();
+        self.start(nodes);
+    }
+
+    /// Does what a command does after its success, and takes the contigs away, so that the next job can begin.
+    pub fn clear_away(&mut self, succeeded: &[Port]) {
+        assert!(self.judge().check_output(), "promise 5: success without an output");
+        succeeded.iter().for_each(|&node| self.replace_disk(node, Disk::default()));
+        for out in self.judge().workload.outs() {
+            std::fs::remove_dir_all(&out).and_then(|()| std::fs::create_dir(&out)).unwrap();
+        }
+        (self.saved, self.is_closed) = (0, false);
+    }
+
     /// Ends the script without assembling anything, for a job that has too many nodes to simulate to its end.
     pub fn abandon(self) -> Self {
         assert!(self.exits.is_empty(), "{:?}", self.exits);

@@ -155,6 +155,7 @@ impl Workload {
             is_first_process: false,
             gone: Default::default(),
             job_id: 1,
+            finished_jobs: Vec::new(),
             out: self.out_of(&host),
             location: Location { host, rack: None },
             inputs: named.map(|input| input.declared.clone()).collect(),

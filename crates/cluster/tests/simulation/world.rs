@@ -21,12 +21,8 @@ use crate::workload::LONG_PAUSE_LIMIT;
 
 /// A job must publish within this long of the end of its last fault.
 const RECOVERY_LIMIT: Duration = Duration::from_secs(60);
-/// Stale nodes get this long to spoil a finished output.
-const AFTERMATH: Duration = Duration::from_secs(3);
-/// A node that was out of touch cannot tell voters that stay down for this long from the end of its job, after which it must exit.
-const LONG_OUTAGE: Duration = Duration::from_secs(12);
-/// Such a node asks the voters in turn, so its news of them may be this old.
-const AGE_OF_NEWS: Duration = Duration::from_secs(3);
+/// After a success, every node must exit within this long of its pause limit.
+const AFTERMATH: Duration = Duration::from_secs(40);
 /// What the job lacks is looked up this often.
 const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 /// A node may fail for a need that has ended this lately, since nodes stay a while before they exit.
@@ -61,12 +57,6 @@ pub struct World {
     last_review: Duration,
     /// The need for which a node has failed. The rest can then only follow it.
     failed_for: Option<Need>,
-    /// When each node was last running.
-    last_up: BTreeMap<Port, Duration>,
-    /// When most voters were last down, one of them for a [`LONG_OUTAGE`].
-    last_outage: Option<Duration>,
-    /// Whether that was so within the [`AGE_OF_NEWS`] before each node last took its job to have ended.
-    ended_in_outage: BTreeMap<Port, bool>,
     backups: Vec<Image>,
     next_backup: Duration,
     last_disturbed: Duration,
@@ -94,9 +84,6 @@ impl World {
             needs: BTreeMap::new(),
             last_review: Duration::ZERO,
             failed_for: None,
-            last_up: BTreeMap::new(),
-            last_outage: None,
-            ended_in_outage: BTreeMap::new(),
             backups: vec![Image::new(); judge.workload.nodes()],
             next_backup: Duration::ZERO,
             last_disturbed: Duration::ZERO,
@@ -114,10 +101,11 @@ impl World {
             self.start_processes();
             let exits = self.cluster.turn();
             self.observe();
-            if exits.into_iter().any(|(port, exit)| self.on_exit(port, exit)) {
-                self.conclude();
+            if exits.iter().any(|(port, exit)| self.nodes().contains(port) && exit.is_ok()) {
+                self.conclude(exits);
                 break;
             }
+            exits.into_iter().for_each(|(port, exit)| self.on_exit(port, exit));
             if let Some(need) = self.failed_for.or(self.present_needs().next()).filter(|_| self.is_deserted()) {
                 self.judge.count(format!("failed loudly for want of: {need:?}"), 1);
                 break;
@@ -260,14 +248,6 @@ impl World {
         if now >= self.last_review + REVIEW_INTERVAL {
             self.review();
         }
-        self.last_up.extend(self.nodes().filter(|&node| self.cluster.is_running(node)).map(|node| (node, now)));
-        let is_out = |voters: &Vec<Port>| {
-            let down = Vec::from_iter(voters.iter().filter_map(|it| self.last_up.get(it)).filter(|&&up| up < now));
-            2 * down.len() > voters.len() && down.iter().any(|&&up| now >= up + LONG_OUTAGE)
-        };
-        self.last_outage = self.history.voters.iter().any(is_out).then_some(now).or(self.last_outage);
-        let is_in_outage = self.last_outage.is_some_and(|last| now < last + AGE_OF_NEWS);
-        self.ended_in_outage.extend(self.cluster.just_ended.iter().map(|&node| (node, is_in_outage)));
         if self.cluster.is_busy() && now >= self.next_backup {
             let node = fastrand::usize(self.nodes());
             (self.backups[node], self.next_backup) = (self.judge.disk(node).durable(), now + BACKUP_INTERVAL);
@@ -322,13 +302,13 @@ impl World {
         named.or(self.failed_for.filter(|need| need.is_named_in(reason) || reason.contains(NO_LEADER)))
     }
 
-    /// Gives whether the job has succeeded. What fails is run again, as long as there is hope.
-    fn on_exit(&mut self, port: Port, exit: Result<(), String>) -> bool {
+    /// What fails is run again, as long as there is hope.
+    fn on_exit(&mut self, port: Port, exit: Result<(), String>) {
         tracing::info!("{:?} {port} exits: {exit:?}", self.cluster.roles[port]);
         let is_node = self.cluster.roles[port] == Role::Node;
         let Err(reason) = exit else {
             self.done.insert(port);
-            return is_node;
+            return;
         };
         self.exited.insert(port);
         if reason.starts_with(CANNOT_START) {
@@ -341,13 +321,8 @@ impl World {
             self.failed_for.get_or_insert(need);
             self.gone.insert(port);
         } else {
-            let seems_to_have_missed_the_end = reason.contains("exited while it was out of touch")
-                && self.ended_in_outage[&port]
-                && self.judge.is_struck(port);
-            let may_give_up = !is_node
-                || seems_to_have_missed_the_end
-                || self.forsaken.contains(&port)
-                || self.judge.workload.pause_limit < LONG_PAUSE_LIMIT;
+            let may_give_up =
+                !is_node || self.forsaken.contains(&port) || self.judge.workload.pause_limit < LONG_PAUSE_LIMIT;
             assert!(
                 may_give_up,
                 "promise 5: node {port} fails, and the job has lacked only {:?}: {reason}",
@@ -355,7 +330,6 @@ impl World {
             );
             self.starts.insert(port, self.judge.now() + millis(500..=2000));
         }
-        false
     }
 
     fn demand_progress(&mut self) {
@@ -400,17 +374,42 @@ impl World {
         self.review();
     }
 
-    /// A node has exited with success.
-    fn conclude(&mut self) {
+    /// Among these exits is the first success. Every other node is followed to its own.
+    fn conclude(&mut self, mut exits: Vec<(Port, Result<(), String>)>) {
         assert!(self.judge.check_output(), "promise 5: success without an output");
         self.judge.check_second_copies(self.epoch.1);
         self.judge.count("published", 1);
         self.judge.count("epochs", self.epoch.0 as usize);
         self.in_force.drain(..).for_each(|blow| blow.mend(&mut self.cluster));
-        let end = self.judge.now() + AFTERMATH;
-        while self.judge.now() < end && self.cluster.places().next().is_some() {
-            self.cluster.turn();
+        let end = self.judge.now() + self.judge.workload.pause_limit + AFTERMATH;
+        let is_awaited = |world: &Self, node| world.cluster.is_running(node) && world.cluster.pauses[node] == 0;
+        while let Some(node) = self.nodes().find(|&node| is_awaited(self, node)) {
+            assert!(self.judge.now() < end, "promise 5: the job has succeeded, and node {node} does not exit");
+            exits.extend(self.cluster.turn());
         }
         assert!(self.judge.check_output(), "promise 5: the output has been taken away");
+        let succeeded = BTreeSet::from_iter(exits.iter().filter(|(_, exit)| exit.is_ok()).map(|&(port, _)| port));
+        for (node, exit) in exits.into_iter().filter(|(port, _)| self.nodes().contains(port)) {
+            exit.unwrap_or_else(|reason| self.judge_failure_after_success(node, &reason));
+        }
+        let has_record = self.cluster.records.values().any(|jobs| !jobs.is_empty());
+        let is_undisturbed = self.nodes().all(|node| !self.judge.is_struck(node))
+            && self.exited.is_empty()
+            && self.nodes().all(|it| succeeded.contains(&it));
+        assert!(!(has_record && is_undisturbed), "promise 6: a job without a fault leaves a record");
+        let has_leftover = self.nodes().any(|node| !succeeded.contains(&node) && self.judge.has_manifest(node));
+        assert!(has_record || !has_leftover, "promise 6: a node keeps its manifest, and none records the end");
+        self.judge.count("jobs that leave a record of their end", usize::from(has_record));
+    }
+
+    /// A node may fail only if nobody could tell it of the success, and it could not see that in its OUT either.
+    fn judge_failure_after_success(&self, node: Port, reason: &str) {
+        let workload = &self.judge.workload;
+        let out = workload.out_of(&format!("host{}", workload.hosts[node]));
+        let has_result = thresh_files::out::finished(&out).unwrap().is_some();
+        let could_see = has_result && self.judge.has_manifest(node) && !reason.starts_with(CANNOT_START);
+        let was_away = self.judge.is_struck(node) || self.exited.contains(&node);
+        assert!(was_away && !could_see, "promise 5: the job has succeeded, but node {node} fails: {reason}");
+        self.judge.count("nodes that could not learn of the end", 1);
     }
 }

@@ -108,7 +108,8 @@ pub fn run(job: &Job, step: &Step, hook: PlatformHook) -> Result<()> {
         list.loss.iter().for_each(|loss| tracing::warn!("{loss}"));
     }
 
-    let node = StandaloneNode { config, node_id, state: &state, listener, secret_file, shows_progress };
+    let node =
+        StandaloneNode { config, node_id, state: &state, listener, secret_file, shows_progress, finished_jobs: None };
     let outcome = node.run(no_pipes, hook)?;
     if cleanup.removes_state(&outcome) {
         lineages.end(list.lineage);

@@ -115,11 +115,14 @@ fn miss_the_end(setup: Setup) -> Job {
         job.await_status("all serve", |it| it.published && it.nodes.iter().all(|it| it.phase == Some(Phase::PUBLISH)));
     }
     job.node(3).signal(Signal::STOP);
+    // The news of the end would otherwise wait for it in a socket.
+    job.change(|script| script.cuts = (0..3).map(|node| (node, 3)).collect());
     job.release_all();
     if is_serving {
         job.stop();
     }
     (0..3).for_each(|node| job.node(node).succeeds());
+    job.change(|script| script.cuts.clear());
     job.node(3).signal(Signal::CONT);
     job
 }
@@ -140,7 +143,7 @@ fn a_node_that_misses_the_end_and_cannot_see_the_contigs_says_what_it_knows_and_
     let mut job = miss_the_end(Setup { separate_outs: true, pause_limit: 15, ..Setup::nodes(4) });
     let advice = ["it was in the phase", "If another host's log ends", "delete"];
     await_line(job.node(3), &[&["no leader for 10 s"][..], &advice].concat());
-    job.node(3).gives_up_saying(&advice);
+    job.node(3).fails_saying(&advice);
     assert!(last_line(&mut job, 0).contains("the job has succeeded, and its contigs are in"));
     let folder = last_line(&mut job, 3).split("delete ").nth(1).unwrap().split(". ").next().unwrap().to_owned();
     assert!(job.path(&folder).is_dir(), "{folder}");

@@ -1,5 +1,7 @@
 //! Jobs that follow each other at the same addresses, with one secret. None is taken for another.
 
+use std::fs;
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
@@ -7,6 +9,7 @@ use thresh_cluster::{ClientError, Role};
 use thresh_dna::Kmer;
 
 use crate::harness::{Assembly, FILE, Job, STREAM, Setup, eventually};
+use crate::rig::Spot;
 
 const KMER: &str = "ACGTTGCATGCCGATAGCTAGGATCGATTAC";
 
@@ -86,4 +89,53 @@ fn a_forced_run_ends_if_a_forced_command_with_a_pipe_finds_one_of_its_nodes_runn
     let mut job = Setup { args: vec!["-", "--force"], ..Setup::nodes(3) }.run();
     job.start_beside(2).fails_saying(&["other reads"]);
     job.fails_saying(&["node 2", "with --force on every host"]);
+}
+
+/// All that the nodes have in their state folders.
+fn state_of(job: &Job, nodes: impl IntoIterator<Item = usize>) -> Vec<PathBuf> {
+    let entries = nodes.into_iter().flat_map(|node| fs::read_dir(job.path(&job.state_dir(node))).into_iter().flatten());
+    entries.map(|entry| entry.unwrap().path()).collect()
+}
+
+/// A job that has succeeded without node 2, which was killed before or after the stream was closed. The next command
+/// has `--force`, and the same name.
+fn finished_without_a_node(is_after_closing: bool) -> Job {
+    let mut job = Setup { shares_state_dir: false, ..Setup::nodes(3) }.with("--force").start();
+    if is_after_closing {
+        job.run_until(job.all(), Spot::COUNT);
+    }
+    job.kill([2]);
+    job.release_all();
+    job.supply_stream();
+    job.succeeds();
+    job.kill([0, 1]);
+    job
+}
+
+#[test]
+fn the_folder_of_a_node_that_missed_the_end_does_not_revive_the_job() {
+    let mut job = finished_without_a_node(true);
+    let left = state_of(&job, [0, 1]);
+    assert!(left.iter().all(|path| path.is_file() && fs::read(path).unwrap().is_empty()), "{left:?}");
+
+    job.start_all();
+    let status = job.await_status("there is a team", |status| status.epoch > 0);
+    assert_eq!(status.open_streams, [STREAM], "it has the closing of the last job");
+    job.submitter(STREAM).succeeds();
+    job.succeeds();
+    assert_eq!(state_of(&job, job.all()), [] as [PathBuf; 0]);
+}
+
+/// The records of the end are lost, so the job is revived. Its stream is open, and OUT has what it was closed with before.
+#[test]
+fn a_node_without_a_leader_does_not_take_the_assembly_that_it_is_to_replace_for_its_success() {
+    let mut job = finished_without_a_node(false);
+    state_of(&job, [0, 1]).iter().for_each(|record| fs::remove_file(record).unwrap());
+    job.setup.pause_limit = 10;
+    job.hold(0, Spot::START);
+    job.start_all();
+    job.await_hold(0);
+    job.release_all();
+    job.kill([1, 2]);
+    job.node(0).gives_up_saying(&["no leader"]);
 }

@@ -214,6 +214,15 @@ fn nodes_that_were_cut_off_while_most_voters_finished_do_not_run_the_job_again()
 
 #[test]
 fn nodes_that_were_paused_while_most_voters_finished_do_not_run_the_job_again() {
-    let send = |signal| move |job: &mut Job, nodes: [usize; 5]| _ = nodes.map(|node| job.node(node).signal(signal));
-    finish_with_most_voters_alone(send(Signal::STOP), send(Signal::CONT));
+    finish_with_most_voters_alone(
+        |job, others| {
+            others.iter().for_each(|&node| job.node(node).signal(Signal::STOP));
+            // The news of the end would otherwise wait for them in their sockets.
+            job.change(|script| script.cuts.extend(both_ways(&[0, 1, 2], &others)));
+        },
+        |job, others| {
+            job.change(|script| script.cuts.clear());
+            others.iter().for_each(|&node| job.node(node).signal(Signal::CONT));
+        },
+    );
 }

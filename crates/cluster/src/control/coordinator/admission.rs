@@ -7,11 +7,13 @@ use crate::protocol::job_state::Outcome;
 use crate::protocol::messages::Heartbeat;
 
 /// Checks a process that introduces itself.
-pub(super) fn check_newcomer(roster: &Roster, heartbeat: &Heartbeat) -> Result<(), Rejection> {
+pub(super) fn check_newcomer(roster: &Roster, adoption: &Adoption, heartbeat: &Heartbeat) -> Result<(), Rejection> {
     let &Heartbeat { node, incarnation, ref report, .. } = heartbeat;
     let has_predecessor = roster.followers.contains_key(&node)
         || roster.members.contains(&node) && roster.state.incarnations.get(&node) != Some(&incarnation);
-    if report.job.is_none() && has_predecessor && matches!(roster.state.outcome, Some(Outcome::Published(_))) {
+    let is_over = has_predecessor && matches!(roster.state.outcome, Some(Outcome::Published(_)))
+        || adoption.is_finished(roster.manifest().job);
+    if report.job.is_none() && is_over {
         return Err(Rejection::Early);
     }
     Ok(())
@@ -21,7 +23,9 @@ pub(super) fn check_newcomer(roster: &Roster, heartbeat: &Heartbeat) -> Result<(
 pub(super) fn refusal(roster: &Roster, adoption: &Adoption, node: usize) -> Option<String> {
     let (follower, manifest) = (&roster.followers[&node], roster.manifest());
     let left_over = || format!("node {node} is left over from an earlier job; start it again");
-    if manifest.job == 0 {
+    if follower.report.job.is_some_and(|job| job != manifest.job && adoption.is_finished(job)) {
+        Some(format!("node {node} is left over from an earlier job, which has succeeded without it"))
+    } else if manifest.job == 0 {
         if follower.report.job.is_some_and(|job| adoption.is_left_over(roster, job)) && !adoption.is_gathering(roster) {
             return Some(left_over());
         }

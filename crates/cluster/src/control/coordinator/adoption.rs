@@ -7,7 +7,7 @@
 //! For any job it must hear from most nodes. A founder has seen that many, but the network may have split since, and the other
 //! side may have a group of its own. Only one job would survive their meeting, and the other's nodes would be refused.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::roster::{Follower, Roster};
@@ -20,6 +20,8 @@ use crate::source::{Source, SourceKind, hash_of, list_numbers};
 pub(super) struct Adoption {
     /// The manifests that followers have brought, merged by job.
     manifests: BTreeMap<u64, JobManifest>,
+    /// The jobs that some follower knows to have succeeded. Their manifests count for nothing.
+    finished: BTreeSet<u64>,
     last_arrival: Duration,
     /// How two manifests of the job disagree, if they do.
     contradiction: Option<String>,
@@ -28,6 +30,14 @@ pub(super) struct Adoption {
 impl Adoption {
     pub fn new(now: Duration) -> Self {
         Self { last_arrival: now, ..Self::default() }
+    }
+
+    pub fn note_finished(&mut self, jobs: &[u64]) {
+        self.finished.extend(jobs);
+    }
+
+    pub fn is_finished(&self, job: u64) -> bool {
+        self.finished.contains(&job)
     }
 
     /// Notes that a process has arrived, and merges its manifest into those of the same job.
@@ -62,7 +72,7 @@ impl Adoption {
     }
 
     pub fn has_manifests(&self) -> bool {
-        !self.manifests.is_empty()
+        self.manifests.keys().any(|&job| !self.is_finished(job))
     }
 
     /// Whether a follower has brought a manifest of this job.
@@ -131,18 +141,22 @@ impl Adoption {
 
     /// Whether no follower has begun this group's job, while some run another that may have acknowledged a client's
     /// reads. Two partitions at the start can bring that about. The group must then give way to one that chooses again.
+    /// So must a group that has taken up a job which has finished.
     pub fn has_rival(&self, roster: &Roster) -> bool {
         let ours = roster.manifest();
         let mut running = roster.followers.values().filter_map(|it| it.report.job);
         let has_stream = |job| self.manifests.get(&job).is_some_and(JobManifest::has_stream);
-        ours.job != 0
-            && roster.state.outcome.is_none()
-            && running.clone().all(|job| job != ours.job)
-            && running.any(|job| has_stream(job) && !self.is_left_over(roster, job))
+        let is_outrun = running.clone().all(|job| job != ours.job)
+            && running.any(|job| has_stream(job) && !self.is_left_over(roster, job));
+        ours.job != 0 && roster.state.outcome.is_none() && (is_outrun || self.is_finished(ours.job))
     }
 
-    /// Whether the processes that still run `job` are outnumbered by new ones that were started for something else.
+    /// Whether `job` has finished, or the processes that still run it are outnumbered by new ones that were started for
+    /// something else.
     pub fn is_left_over(&self, roster: &Roster, job: u64) -> bool {
+        if self.is_finished(job) {
+            return true;
+        }
         let Some(manifest) = self.manifests.get(&job) else { return false };
         let (holders, others): (Vec<_>, Vec<_>) =
             roster.followers.iter().partition(|(_, it)| it.manifest_job == Some(job));

@@ -116,7 +116,8 @@ impl Coordinator {
         let (node, is_new) = (heartbeat.node, !self.roster.is_introduced(&heartbeat));
         if is_new {
             let hello = heartbeat.hello.take().filter(|_| node < self.roster.nodes()).ok_or(Rejection::Unknown)?;
-            admission::check_newcomer(&self.roster, &heartbeat)?;
+            self.adoption.note_finished(&hello.finished_jobs);
+            admission::check_newcomer(&self.roster, &self.adoption, &heartbeat)?;
             let manifest = self.roster.add(&heartbeat, hello);
             self.adoption.note_arrival(&self.roster, manifest);
             self.check_membership(node);

@@ -40,6 +40,7 @@ fn config() -> Config {
         is_first_process: false,
         gone: Default::default(),
         job_id: 0,
+        finished_jobs: Vec::new(),
         location: Location::default(),
         inputs: Vec::new(),
         out: Default::default(),
@@ -95,6 +96,7 @@ impl Leader {
             view: View::default(),
             is_first_process: false,
             gone: Default::default(),
+            finished_jobs: Vec::new(),
             is_stopping: false,
         });
         let (incarnation, number) = (node as u64, 1 + self.now.as_millis() as u64);

@@ -6,7 +6,7 @@ use thresh_exchange::{Result, Team};
 use thresh_report::Fault;
 use tokio::sync::watch;
 
-use crate::protocol::job_state::{Arguments, Outcome};
+use crate::protocol::job_state::{Arguments, JobKey, Outcome};
 use crate::protocol::messages::JobUpdate;
 use crate::source::Source;
 
@@ -16,6 +16,10 @@ impl JobUpdates {
     /// The id of the job.
     pub fn job(&self) -> u64 {
         self.0.borrow().job
+    }
+
+    pub fn key(&self) -> JobKey {
+        JobKey::new(self.job(), &self.sources())
     }
 
     pub fn sources(&self) -> Arc<Vec<Source>> {

@@ -26,7 +26,7 @@ pub(in crate::job) struct Confirmed {
 
 /// Looks at the files that have just been given their final names.
 pub(super) fn list_published(out: &OutFolder, folders: &Folders, manifest: &Manifest) -> Publication {
-    let (member, config, job) = (out.member, out.config, out.updates.job());
+    let (member, config, job) = (out.member, out.config, out.updates.key());
     let look_at = |number: usize, name: &str| {
         let path = config.out.join(name);
         FileVersion::of(&path).map(|version| PublishedFile { number, path, version })

@@ -47,7 +47,7 @@ pub(in crate::job) struct OutFolder<'a> {
 impl OutFolder<'_> {
     /// This member's drafts. They are named for its process, because nodes of one host may or may not share a folder.
     pub(super) fn drafts(&self) -> Drafts {
-        let (config, job, team) = (self.config, self.updates.job(), self.member.team.clone());
+        let (config, job, team) = (self.config, self.updates.key(), self.member.team.clone());
         Drafts::new(&config.out, out::assembly_id(config, job), self.member.view.epoch, config.incarnation)
             .with_pulse(move || team.gauges().count_task())
     }

@@ -1,7 +1,9 @@
 //! Processes and disks of other jobs, at the same addresses.
 
-use crate::entropy::{millis, pick};
-use crate::script::Script;
+use thresh_cluster::Phase;
+
+use crate::entropy::{millis, one_in, pick};
+use crate::script::{Script, seconds};
 
 fn hosts() -> Vec<usize> {
     Vec::from_iter(0..pick(&[3, 3, 5, 8]))
@@ -26,4 +28,50 @@ pub fn a_stranger_that_is_there_from_the_start_turns_nobody_away() -> Script {
     assert!(job.await_exit(0).is_err_and(|reason| reason.contains("cannot join")));
     job.start_crashed();
     job
+}
+
+/// The node is killed or cut off at any moment from the closing on. It may still be running when the next job begins.
+pub fn a_finished_job_is_not_revived_by_a_node_that_missed_its_end() -> Script {
+    let mut job = Script::half_saved(&hosts());
+    job.save_rest();
+    job.close();
+    let away = pick(&job.others(&[]));
+    match pick(&["soon", "at the end"]) {
+        "soon" => job.wait(millis(0..=300)),
+        _ => drop(job.await_status("the end is near", |status| status.phase == Phase::PUBLISH || status.published)),
+    }
+    if one_in(2) {
+        job.kill([away])
+    } else {
+        job.partition(&[away])
+    }
+    let others = job.others(&[away]);
+    others.iter().for_each(|&node| job.await_exit(node).unwrap());
+    job.clear_away(&others);
+    job.begin_next_job(others);
+    job.heal();
+    if job.is_running(away) {
+        let _ = job.await_exit(away);
+    }
+    job.begin_next_job([away]);
+    job.await_whole_team();
+    assert_eq!(job.status().open_streams.len(), 1, "the next job has the closing of the last");
+    job
+}
+
+pub fn all_hear_of_the_end_though_the_leader_dies_as_it_tells_them() -> Script {
+    let mut job = Script::half_saved(&Vec::from_iter(0..8));
+    job.save_rest();
+    job.close();
+    job.wait_until("the end is committed", |job| job.leaders().is_empty() || job.status().outcome.is_some());
+    let leader = job.leaders();
+    // Only some get the answers that are on their way.
+    let unlucky = Vec::from_iter(job.others(&leader).into_iter().filter(|_| one_in(2)));
+    job.cut_links(&leader, &unlucky);
+    job.wait(millis(0..=20));
+    job.kill(leader.clone());
+    let began = job.judge().now();
+    job.others(&leader).into_iter().for_each(|node| job.await_exit(node).unwrap());
+    assert!(job.judge().now() < began + seconds(30) && job.judge().check_output());
+    job.abandon()
 }

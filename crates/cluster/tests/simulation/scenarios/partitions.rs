@@ -219,21 +219,20 @@ pub fn no_node_is_blamed_for_its_partners_beyond_a_partition() -> Script {
     job
 }
 
-pub fn a_node_that_misses_the_end_gives_up_soon() -> Script {
+pub fn a_node_that_misses_the_end_gives_up_at_the_pause_limit() -> Script {
     let mut job = Script::half_saved(&Vec::from_iter(0..8));
     job.partition(&[7]);
     job.assemble();
     job.wait(millis(3000..=30_000));
     job.heal();
-    let healed = job.judge().now();
+    let limit = job.judge().now() + job.judge().workload.pause_limit;
+    job.wait(job.judge().workload.pause_limit - seconds(50));
     let exit = job.await_exit(7);
     assert!(exit.is_ok() || exit.is_err_and(|reason| reason.contains("If another host's log ends")));
-    assert!(job.judge().now() < healed + seconds(15), "it took {:?}", job.judge().now() - healed);
+    assert!(job.judge().now() < limit + seconds(3), "it is {:?} late", job.judge().now() - limit);
     job
 }
 
-/// The judge of the random seeds lets any node on a host that has had a fault take a long outage for the end of its job.
-/// Only one that was away, and that meets no witness, may do so.
 pub fn a_node_that_was_away_waits_for_crashed_voters_if_it_meets_a_witness() -> Script {
     let (mut job, away) = with_a_node_away();
     let witness = pick(&job.others(&[away]));
@@ -245,11 +244,11 @@ pub fn a_node_that_was_away_waits_for_crashed_voters_if_it_meets_a_witness() -> 
     job
 }
 
-pub fn a_node_that_was_away_waits_for_voters_that_are_back_within_twelve_seconds() -> Script {
+pub fn a_node_that_was_away_waits_for_voters_that_are_back_within_the_pause_limit() -> Script {
     let (mut job, away) = with_a_node_away();
     job.kill(job.others(&[away]));
     job.heal();
-    job.wait(millis(10_000..=11_500));
+    job.wait(millis(10_000..=100_000));
     job.start_crashed();
     job
 }

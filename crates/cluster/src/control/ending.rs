@@ -1,0 +1,94 @@
+//! Spreads the news that a job has succeeded, and finds out whether a node may have missed it.
+//!
+//! A leader may die when it has told only some nodes, and those then delete their state. So the voters tell every node, and
+//! the others tell the leader that they know, or the voters if it does not answer.
+//!
+//! A node that is not told keeps its manifest, from which the job could be revived in place of the next one of its name.
+//! Nodes that know of that keep a record of the end, which outranks the manifest: see [`crate::Config::finished_jobs`].
+
+use std::collections::BTreeSet;
+use std::io::ErrorKind;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use crate::config::Config;
+use crate::protocol::messages::JobUpdate;
+use crate::protocol::view::LEAST_LINK_TIMEOUT;
+use crate::protocol::{Request, Response};
+use crate::rpc::RpcClient;
+
+/// A node that is not in the team is given this long to answer. It has most likely been silent for a while.
+const ABSENT_LIMIT: Duration = Duration::from_secs(1);
+const RETRY: Duration = Duration::from_millis(20);
+
+pub(crate) struct Ending {
+    config: Arc<Config>,
+    rpc: Arc<RpcClient>,
+    /// The nodes that know of the success, and have recorded it.
+    informed: watch::Sender<BTreeSet<usize>>,
+}
+
+impl Ending {
+    pub fn new(config: Arc<Config>, rpc: Arc<RpcClient>) -> Self {
+        Self { config, rpc, informed: watch::Sender::default() }
+    }
+
+    /// Answers another node's news, once this node has recorded it too.
+    pub async fn acknowledge(&self, from: usize) -> Response {
+        self.note(from);
+        let _ = self.informed.subscribe().wait_for(|informed| informed.contains(&self.config.node)).await;
+        Response::Done
+    }
+
+    /// Tells those whom this node must tell. Gives whether it can do without a record of the end.
+    pub async fn spread(&self, last: &JobUpdate, job: u64, place: String) -> bool {
+        let (own, nodes) = (self.config.node, self.config.spec.peers.len());
+        self.note(own);
+        let news = &Request::Succeeded { from: own, job, place };
+        let tell = async |node| {
+            let is_absent = last.view.absent.contains(&node) && node != last.leader;
+            let limit = if is_absent { ABSENT_LIMIT } else { last.view.link_timeout.max(LEAST_LINK_TIMEOUT) };
+            let _ = timeout(limit, self.tell(node, news)).await;
+        };
+        // A process that has been restarted since has heard of no leader.
+        if last.job == 0 || last.leader == own {
+            join_all((0..nodes).map(tell)).await;
+            (0..nodes).all(|node| self.is_informed(node))
+        } else if last.voters.contains(&own) {
+            join_all((0..nodes).map(tell)).await;
+            last.view.absent.iter().chain([&last.leader]).all(|&node| self.is_informed(node))
+        } else {
+            tell(last.leader).await;
+            if !self.is_informed(last.leader) {
+                join_all(last.voters.iter().copied().filter(|&voter| voter != last.leader).map(tell)).await;
+            }
+            self.is_informed(last.leader)
+        }
+    }
+
+    /// Returns once the node knows, or has no process of this job. It is told even if it has told this node, since it may
+    /// not have got the answer yet, and this node is about to exit.
+    async fn tell(&self, node: usize, news: &Request) {
+        while node != self.config.node {
+            match self.rpc.call(node, news).await {
+                Ok(Response::Done) => return self.note(node),
+                Err(error) if error.kind() != ErrorKind::ConnectionRefused && !self.is_informed(node) => {
+                    sleep(RETRY).await
+                }
+                _ => return,
+            }
+        }
+    }
+
+    fn note(&self, node: usize) {
+        self.informed.send_modify(|informed| _ = informed.insert(node));
+    }
+
+    fn is_informed(&self, node: usize) -> bool {
+        self.informed.borrow().contains(&node)
+    }
+}

@@ -1,0 +1,16 @@
+# Nodes failed after their job had succeeded, though they could have known
+
+**How it showed.** In the simulator, once it followed every node to its exit (items 13 to 15 of the reviewers' `known`). A node that restarted near the end waited out the pause limit beside the
+finished contigs (seed 5000696). And when the leader died after it had told only some nodes of the end, the rest, the publisher among them, founded a group and paused for the batches that the first had deleted (seed 5000350).
+
+**Cause.** Only the leader told of the end. A process that had met no leader did not use the id in its manifest, and a paused job never looked in OUT. The simulator ended each run at the first exit with 0.
+
+**Fix.** The voters [tell every node](../../crates/cluster/src/control/ending.rs), and other nodes tell the voters if the leader does not answer. A process that was started as its predecessor was goes by
+its manifest. A node whose job fails while it waits for batches looks in OUT first. A node that nobody can reach, and that does not share OUT, still cannot know.
+
+**Test.** `all_hear_of_the_end_though_the_leader_dies_as_it_tells_them`, and the judge of all random seeds: after a success every node must exit, and may fail only if its host has had a fault and it could not see the result.
+
+**Cost.** One request from each node at the end, and one to each node from each voter in place of their polls.
+
+**Changed tests.** `miss_the_end` in `explanations.rs` and `nodes_that_were_paused_while_most_voters_finished_do_not_run_the_job_again` now also cut their frozen nodes off,
+which would otherwise find the news in their sockets and not miss the end.
