@@ -50,6 +50,11 @@ pub fn run(job: &Job, hook: PlatformHook) -> Result<()> {
     let finished_jobs = FinishedJobs::new(&state, mark, node_id);
     (config.forfeited, config.finished_jobs) = (forfeited, finished_jobs.list()?);
 
+    if attempt.resumes_other_command() && !job.cluster.use_saved_pipes {
+        // The name may have been used again for the next sample.
+        config.unconfirmed_streams.clone_from(&job.cluster.stream);
+    }
+
     let cleanup = attempt.cleanup();
     let (_, pipes) = attempt.begin(&state)?;
     config.unconfirmed_streams.extend(pipes.unread());

@@ -247,6 +247,11 @@ impl Attempt {
         !self.resumed.is_empty()
     }
 
+    /// Whether that state began with another OUT, or other names of reads.
+    pub fn resumes_other_command(&self) -> bool {
+        self.first.command != self.command
+    }
+
     pub fn cleanup(&self) -> Cleanup {
         let Self { mark, command, keep_state, .. } = *self;
         let (id, is_resuming) = (self.first.id, self.is_resuming());

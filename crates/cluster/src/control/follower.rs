@@ -5,7 +5,7 @@
 //! whoever it was last pointed to, then the voters, then everyone. If another node still hears the leader, that node is
 //! asked to forward the heartbeat. So the leader can tell a broken link from a dead node.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -18,9 +18,8 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use super::manifest::ManifestFile;
 use super::progress::Progress;
-use super::raft::voters::{founders, seeds};
+use super::search::{OVERDUE, Route, Search};
 use crate::config::Config;
-use crate::greeting::Stranger;
 use crate::out;
 use crate::protocol::job_state::{JobManifest, Out, Outcome};
 use crate::protocol::messages::{Heartbeat, Hello, JobUpdate, Report, State, heartbeat_interval};
@@ -30,15 +29,11 @@ use crate::rpc::{CALL_LIMIT, RpcClient};
 use crate::source::hash_of;
 use crate::store::Store;
 
-/// How late the leader's answer may be before other nodes are tried.
-const OVERDUE: Duration = Duration::from_secs(1);
 /// While searching, the next node is tried after this long, whether or not the last has answered.
 const STAGGER: Duration = Duration::from_millis(250);
 /// A node that finds no leader says so this often, and gives up after it if it has met another version. If it has
 /// seen the contigs published, it then no longer needs a leader to tell it that the job is over.
 const REMINDER_SECONDS: u64 = 10;
-/// A node that has yet to find its job gives up once another job has had the voters' addresses for this long.
-const PATIENCE_WITH_STRANGERS: Duration = Duration::from_secs(5);
 /// A node that is elected in the usual way has heard from the former leader within this time.
 const TROUBLE_VALID_FOR: Duration = LEAST_LINK_TIMEOUT.saturating_mul(2);
 
@@ -101,86 +96,6 @@ impl Contact {
 fn answer_limit(config: &Config) -> Duration {
     let interval = heartbeat_interval(config.spec.peers.len());
     interval + OVERDUE.max(2 * interval)
-}
-
-/// A node that may lead, and the node that forwards heartbeats to it, if one does.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Route {
-    to: usize,
-    via: Option<usize>,
-}
-
-impl Route {
-    fn direct(to: usize) -> Self {
-        Self { to, via: None }
-    }
-}
-
-/// Whom to try for the next job update.
-struct Search {
-    next: VecDeque<Route>,
-    voters: Vec<usize>,
-    nodes: usize,
-    /// Goes round all nodes, one for each round of the voters.
-    other: usize,
-    /// Since when each node that was tried has given no answer.
-    unanswered: BTreeMap<usize, Instant>,
-    /// The nodes that refuse connections, because their processes have ended.
-    ended: BTreeSet<usize>,
-    /// Since when a running process of another job has had each node's address, and how that job differs.
-    strangers: BTreeMap<usize, (Instant, String)>,
-}
-
-impl Search {
-    /// Whether the job may have ended while this node was out of touch: most voters are gone, and nobody has seen them die.
-    fn has_missed_the_end(&self, contact: &Contact) -> bool {
-        let gone = self.voters.iter().filter(|voter| self.ended.contains(voter)).count();
-        contact.asked.is_some() && !contact.knows_of_crash && 2 * gone > self.voters.len()
-    }
-
-    /// Notes what a node has answered that was asked directly.
-    fn note_answer(&mut self, node: usize, answer: Result<&Response, &io::Error>) {
-        let is_refused = answer.is_err_and(|error| error.kind() == ErrorKind::ConnectionRefused);
-        if is_refused || answer.is_ok() {
-            self.unanswered.remove(&node);
-            self.ended.remove(&node);
-            self.ended.extend(is_refused.then_some(node));
-            let since = self.strangers.remove(&node).map_or_else(Instant::now, |(since, _)| since);
-            let stranger = answer.err().and_then(Stranger::of).filter(|it| !it.has_ended);
-            self.strangers.extend(stranger.map(|it| (node, (since, it.difference.clone()))));
-        }
-    }
-
-    /// How this node differs from the job that has the addresses of half of the voters, if one has had them for a while.
-    fn displacement(&self) -> Option<&str> {
-        let strangers = self.voters.iter().filter_map(|voter| self.strangers.get(voter));
-        let settled = Vec::from_iter(strangers.filter(|(since, _)| since.elapsed() >= PATIENCE_WITH_STRANGERS));
-        settled.first().filter(|_| 2 * settled.len() >= self.voters.len()).map(|(_, difference)| &**difference)
-    }
-
-    /// Takes the word of `from` that `leader` leads.
-    fn follow_hint(&mut self, from: usize, leader: usize) {
-        let is_out_of_reach = self.unanswered.get(&leader).is_some_and(|since| since.elapsed() >= OVERDUE);
-        for via in [None].into_iter().chain(is_out_of_reach.then_some(Some(from))) {
-            self.next.retain(|&other| other != Route { to: leader, via });
-            self.next.push_front(Route { to: leader, via });
-        }
-    }
-
-    fn next(&mut self) -> Route {
-        if self.next.is_empty() {
-            self.other = (self.other + 1) % self.nodes;
-            self.next.extend(self.voters.iter().chain([&self.other]).map(|&node| Route::direct(node)));
-            // Once most voters are gone, a new group is founded by the first of the others that is alive.
-            if 2 * self.voters.iter().filter(|voter| self.ended.contains(voter)).count() > self.voters.len() {
-                let alive = founders(self.nodes).into_iter().filter(|node| !self.ended.contains(node));
-                self.next.extend(alive.take(2).map(Route::direct));
-            }
-        }
-        let route = self.next.pop_front().expect("it has just been filled");
-        self.unanswered.entry(route.to).or_insert_with(Instant::now);
-        route
-    }
 }
 
 impl Follower {
@@ -251,19 +166,7 @@ impl Follower {
         // The direct route is always tried too, so that a forwarding node is used no longer than it is needed.
         let last = self.contact.borrow().answered.map(|(route, _)| route);
         let usual: BTreeSet<Route> = last.into_iter().flat_map(|route| [route, Route::direct(route.to)]).collect();
-        let voters = Some(self.manifest.last_voters())
-            .filter(|it| !it.is_empty())
-            .unwrap_or_else(|| seeds(&self.config.spec.peers));
-        let unanswered = last.map(|route| (route.to, began)).into_iter().collect();
-        let mut search = Search {
-            next: VecDeque::new(),
-            voters,
-            nodes,
-            other: self.config.node,
-            unanswered,
-            ended: BTreeSet::new(),
-            strangers: BTreeMap::new(),
-        };
+        let mut search = Search::new(&self.config, self.manifest.last_voters(), last.map(|route| route.to));
 
         let (mut reports, mut syncs) = (self.progress.state_changes(), self.manifest.watch_synced());
         let mut calls: FuturesUnordered<_> = usual.iter().map(|&route| self.send_heartbeat(route, false)).collect();
@@ -331,6 +234,12 @@ impl Follower {
         }
     }
 
+    /// Whether the job may have ended while this node was out of touch: most voters are gone, and nobody has seen them die.
+    fn has_missed_the_end(&self, search: &Search) -> bool {
+        let contact = self.contact.borrow();
+        contact.asked.is_some() && !contact.knows_of_crash && search.are_most_voters_gone()
+    }
+
     /// Gives the job's outcome as an error, if so many seconds without a leader settle it.
     async fn after_leaderless(
         &self,
@@ -351,7 +260,7 @@ impl Follower {
         if let Some(place) = self.progress.report().published {
             return Err(Outcome::Published(place));
         }
-        let has_missed_the_end = search.has_missed_the_end(&self.contact.borrow());
+        let has_missed_the_end = self.has_missed_the_end(search);
         let gives_up = seconds >= self.leaderless_limit() || has_missed_the_end && search.displacement().is_some();
         if (seconds.is_multiple_of(REMINDER_SECONDS) || gives_up)
             && let Some(place) = self.find_success_in_out().await
@@ -433,9 +342,9 @@ impl Follower {
         } else {
             format!("it also says where the contigs are: stop this node and delete {}", self.config.spill_dir.display())
         };
-        let stranger = search.strangers.values().next().map_or_else(String::new, |(_, it)| format!(", and {it}"));
+        let stranger = search.any_stranger().map_or_else(String::new, |it| format!(", and {it}"));
         let mut giving_up = format!("after {} s", self.leaderless_limit());
-        if search.has_missed_the_end(&self.contact.borrow()) {
+        if self.has_missed_the_end(search) {
             giving_up += " at the latest, since most voters have exited while it was out of touch";
         }
         format!(

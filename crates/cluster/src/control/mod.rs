@@ -21,3 +21,4 @@ pub mod manifest;
 mod poll;
 pub mod progress;
 pub mod raft;
+mod search;

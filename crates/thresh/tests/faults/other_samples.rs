@@ -214,6 +214,17 @@ fn a_closed_stream_is_resumed_under_the_same_job_name() {
 }
 
 #[test]
+fn a_closed_stream_is_resumed_into_another_out_only_when_that_is_asked_for() {
+    let mut job = interrupted_after_closing();
+    job.setup.separate_outs = true;
+    job.start_all();
+    job.fails_saying(&[STREAM, "--use-saved-pipes"]);
+    job.setup.args.push("--use-saved-pipes");
+    job.start_all();
+    job.succeeds();
+}
+
+#[test]
 fn a_closed_stream_is_not_resumed_under_another_job_name() {
     let mut job = interrupted_after_closing();
     (job.setup.name, job.setup.pause_limit) = ("next", 3);
