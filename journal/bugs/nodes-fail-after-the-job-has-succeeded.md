@@ -14,3 +14,5 @@ its manifest. A node whose job fails while it waits for batches looks in OUT fir
 
 **Changed tests.** `miss_the_end` in `explanations.rs` and `nodes_that_were_paused_while_most_voters_finished_do_not_run_the_job_again` now also cut their frozen nodes off,
 which would otherwise find the news in their sockets and not miss the end.
+With the new timing, seed 2067 cut off one of two hosts in a job with only files, which then went on alone, as it may. The simulator's judge took that for leaving out a sound host.
+It now allows it, but only in such a job, to a leader whose own host has had a fault, and if there is just one sound host.

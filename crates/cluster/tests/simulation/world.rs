@@ -233,12 +233,13 @@ impl World {
             self.epoch = (epoch, now);
         }
         if let Some(status) = self.cluster.status() {
+            let may_go_on_alone = self.may_go_on_alone(status.leader);
             for fault in
                 status.faults.iter().filter(|it| self.recorded.insert((it.at_seconds.to_bits(), it.what.clone())))
             {
                 let is_sound =
                     fault.node.is_some_and(|node| !self.judge.is_struck(node) && !self.exited.contains(&node));
-                assert!(!is_sound, "a host that was given no fault is left out: {}", fault.what);
+                assert!(!is_sound || may_go_on_alone, "a host that was given no fault is left out: {}", fault.what);
             }
             let is_at_work =
                 |node| self.cluster.place_of(node).is_some_and(|it| it.0 == status.epoch && it.2 != Phase::START);
@@ -258,6 +259,14 @@ impl World {
         if self.in_force.is_empty() && self.finished.is_some_and(|finished| now > finished + Duration::from_secs(1)) {
             self.cluster.is_calm.store(true, Relaxed);
         }
+    }
+
+    /// A job with only files may go on without one host that it cannot reach. If the fault is with the leader's own host,
+    /// and only one host is sound, that may be the one.
+    fn may_go_on_alone(&self, leader: Port) -> bool {
+        let workload = &self.judge.workload;
+        let sound_hosts = self.nodes().filter(|&node| !self.judge.is_struck(node)).map(|node| workload.hosts[node]);
+        workload.streams().count() == 0 && self.judge.is_struck(leader) && BTreeSet::from_iter(sound_hosts).len() == 1
     }
 
     fn has_lost_reads(&self) -> bool {
