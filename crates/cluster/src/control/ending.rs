@@ -50,6 +50,9 @@ impl Ending {
         self.note(own);
         let news = &Request::Succeeded { from: own, job, place };
         let tell = async |node| {
+            if node == own {
+                return;
+            }
             let is_absent = last.view.absent.contains(&node) && node != last.leader;
             let limit = if is_absent { ABSENT_LIMIT } else { last.view.link_timeout.max(LEAST_LINK_TIMEOUT) };
             let _ = timeout(limit, self.tell(node, news)).await;
@@ -73,7 +76,7 @@ impl Ending {
     /// Returns once the node knows, or has no process of this job. It is told even if it has told this node, since it may
     /// not have got the answer yet, and this node is about to exit.
     async fn tell(&self, node: usize, news: &Request) {
-        while node != self.config.node {
+        loop {
             match self.rpc.call(node, news).await {
                 Ok(Response::Done) => return self.note(node),
                 Err(error) if error.kind() != ErrorKind::ConnectionRefused && !self.is_informed(node) => {
