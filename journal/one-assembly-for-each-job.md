@@ -105,3 +105,5 @@ of one were refused as left over. In a script of this, 58 of 200 seeds took othe
 
 Two groups can still exist if most of the last team comes back with old or empty disks, cut off from the rest. A job with only
 files can also be finished by both sides of a firewall, with the same bytes.
+
+The first of those has since been [mended](bugs/one-empty-disk-splits-a-job.md), by a rule that also replaced the sample of 32 and the exemption for one host.

@@ -15,4 +15,7 @@ give `--gone`, and demand the contigs. Second copies are checked in every run th
 **Changed tests.** The judge now knows the waits that [succession](one-empty-disk-splits-a-job.md) costs, which it would have called a want of
 progress. It allows one only if some node is gone for good and unheard, and the witnesses may be no majority.
 
+Seed 937213 failed by the judge's mistake. It keeps a sick disk on one of two hosts, which a job with a stream cannot leave out, and its 228 batches
+took over 60 s. In that one case the 60 s now run from the last new batch that was acknowledged. The seed is among those that always run.
+
 **Cost.** None.

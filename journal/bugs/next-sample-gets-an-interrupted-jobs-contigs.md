@@ -6,10 +6,11 @@ name does not help a user who reuses it, or who has corrected one host's reads.
 
 **Cause.** A resumed job of `--peers` waited for unheard commands only under `--force`.
 
-**Fix.** It always waits for them, and fails at `--pause-limit` with the way out: start the node, if need be elsewhere and with no reads, or
+**Fix.** Unless most of its last team is still running, it waits for them. It fails at `--pause-limit` with the way out: start the node, if need be elsewhere and with no reads, or
 give `--gone`. The special case for `--force` is gone.
 
-**Test.** `a_resume_waits_for_a_late_node_and_publishes_nothing_if_that_names_other_reads`. Without the fix it fails with "it goes on".
+**Test.** `a_resume_waits_for_a_late_node_and_publishes_nothing_if_that_names_other_reads`. Without the fix it fails with "it goes on",
+and so does `a_resume_waits_for_a_late_node_though_one_process_of_the_old_run_has_survived`.
 
 **Changed tests.** These resumed a job of `--peers` without one node. They now give `--gone` for it, and check all that they did:
 `with_a_node_that_never_comes_back`, `no_reads_are_recruited_again_once_the_last_pass_is_saved`,
@@ -18,4 +19,5 @@ give `--gone`. The special case for `--force` is gone.
 `a_node_with_other_reads_that_misses_the_whole_job_gets_advice_that_works` and `a_forced_resume_fails_if_a_node_never_comes_and_keeps_the_reads`.
 The last now expects the error to name `--gone 3` in place of `--force`.
 
-**Cost.** A job of `--peers` is no longer resumed without a node unless the user says so. There is a new option, `--gone`.
+**Cost.** A job of `--peers` is no longer resumed without a node unless the user says so. That includes a job of three that
+has lost one node for good, and restarts another. There is a new option, `--gone`.

@@ -19,7 +19,8 @@ every node answers, or if `--gone` names the rest. That word lapses once its pro
 **Test.** `an_empty_disk_makes_no_majority_of_a_team_that_has_gone_on`, `most_nodes_with_old_disks_form_no_second_team`,
 `a_host_that_is_cut_off_forms_no_team_though_it_has_most_nodes` and `a_host_with_every_third_node_forms_no_team`. Without the fix, the wrong side
 forms a team in each. `the_users_word_lapses_once_the_job_goes_on`, `a_closing_is_not_acknowledged_until_most_of_the_team_has_it` and
-`a_node_that_two_leaders_count_on_joins_the_second_team_only_once_its_leader_knows_of_the_first` guard the rest.
+`a_node_that_two_leaders_count_on_joins_the_second_team_only_once_its_leader_knows_of_the_first` guard the rest. The last two were seen to
+fail with their own rule taken out.
 
 **Changed tests.**
 

@@ -88,6 +88,11 @@ impl Judge {
         record.acknowledged.iter().any(|&(input, ordinal)| self.holders(&images, input, ordinal).is_empty())
     }
 
+    /// How many different batches have been acknowledged.
+    pub fn saved_batches(&self) -> usize {
+        self.record.lock().acknowledged.len()
+    }
+
     pub fn note_struck(&self, ports: Vec<usize>) {
         self.record.lock().struck.extend(ports.into_iter().filter_map(|port| self.workload.hosts.get(port)));
     }

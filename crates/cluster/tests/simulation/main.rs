@@ -144,7 +144,7 @@ fn seeds_that_once_blamed_the_wrong_host_pass() {
                 792_710, 799_484,
             ],
         ),
-        (Run::MatePairs, &[743, 542_907]),
+        (Run::MatePairs, &[743, 542_907, 937_213]),
         (
             Run::AimedAtPairs,
             &[8_880_084, 9_910_799, 9_911_881, 303_283, 311_006, 311_220, 352_077, 531_564, 531_872, 532_298, 556_316],
@@ -159,6 +159,11 @@ fn seeds_that_once_blamed_the_wrong_host_pass() {
     ] {
         campaign::run_all(seeds.to_vec(), &how);
     }
+}
+
+#[test]
+fn seeds_that_once_drew_a_second_job_pass() {
+    campaign::run_all(vec![895_613, 908_342], &Run::Random);
 }
 
 #[test]

@@ -105,7 +105,7 @@ impl History {
 
         let is_awaited = !unheard.is_subset(&cluster.said_to_be_gone);
         let is_new = |node: &Port| !cluster.is_witness(*node);
-        let is_resumed = 2 * left.iter().filter(|node| is_new(node)).count() > left.len();
+        let is_resumed = left.iter().any(is_new);
         let lacks_witnesses = self.may_be_half(cluster, |node| absent.contains(&node) || is_new(&node));
         let has_lost_one_host = !is_one_host(&mut left.iter().chain(absent)) && is_one_host(&mut unheard.iter());
         let may_go_on_alone = !has_stream

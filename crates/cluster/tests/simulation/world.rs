@@ -55,6 +55,7 @@ pub struct World {
     /// When the job last had each need, and when that was last looked up.
     needs: BTreeMap<Need, Duration>,
     last_review: Duration,
+    saved_batches: usize,
     /// The need for which a node has failed. The rest can then only follow it.
     failed_for: Option<Need>,
     backups: Vec<Image>,
@@ -83,6 +84,7 @@ impl World {
             history: History::default(),
             needs: BTreeMap::new(),
             last_review: Duration::ZERO,
+            saved_batches: 0,
             failed_for: None,
             backups: vec![Image::new(); judge.workload.nodes()],
             next_backup: Duration::ZERO,
@@ -291,7 +293,12 @@ impl World {
         needs.extend(self.judge.lacks_batch().then_some(Need::Batch));
         needs.extend((has_stream && self.judge.harmed_nodes() == self.nodes().len()).then_some(Need::Manifest));
         let now = self.judge.now();
-        if needs.is_empty() && self.present_needs().next().is_some() {
+        // A stream needs both of two hosts, so a sick one stays. The job is then slow, but must keep saving new batches.
+        let keeps_sick_host = self.lasting_fault.as_ref().is_some_and(|blow| blow.kind == Kind::SickDisk)
+            && self.judge.workload.hosts.iter().max() == Some(&1);
+        let has_saved_more =
+            std::mem::replace(&mut self.saved_batches, self.judge.saved_batches()) < self.saved_batches;
+        if needs.is_empty() && self.present_needs().next().is_some() || keeps_sick_host && has_saved_more {
             self.last_disturbed = now;
         }
         // A need that has ended within this turn is no longer a present one.

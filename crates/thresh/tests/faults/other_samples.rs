@@ -53,6 +53,23 @@ fn a_resume_waits_for_a_late_node_and_publishes_nothing_if_that_names_other_read
     job.fails_saying(&[OTHER_LANE, "with --force on every host"]);
 }
 
+/// Half of the processes that are there are new, and the old one is no majority of its team.
+#[test]
+fn a_resume_waits_for_a_late_node_though_one_process_of_the_old_run_has_survived() {
+    let mut job = Setup { shares_state_dir: false, ..Setup::nodes(3) }.prepare();
+    write_other_lane(&job);
+    start(&mut job, 0..2, &[FILE]);
+    start(&mut job, [2], &[OTHER_LANE]);
+    job.await_first_team();
+    job.run_until(job.all(), Spot::SCATTER);
+    job.kill([1, 2]);
+    job.release_all();
+    start(&mut job, [1], &[FILE]);
+    assert_waits(&job, "nodes 2 have not");
+    start(&mut job, [2], &[STREAM]);
+    job.fails_saying(&[OTHER_LANE, "with --force on every host"]);
+}
+
 #[test]
 fn a_forced_resume_waits_for_a_late_node_and_takes_its_new_reads() {
     let mut job = interrupted(OTHER_LANE);

@@ -131,7 +131,9 @@ impl Adoption {
             }
             [.., first] if is_superseded(roster, first) => new_job(roster).map(Command::Adopt),
             [.., first] => {
-                if first.has_stream() || roster.config.spec.own_inputs && is_being_resumed(roster) {
+                // A new command must not succeed with the old reads of a node that is only late.
+                let is_any_new = roster.followers.values().any(|it| it.report.epoch == 0);
+                if first.has_stream() || roster.config.spec.own_inputs && is_any_new {
                     succession::await_absent(roster, first)?;
                 }
                 if is_being_resumed(roster) { resumption(roster, first) } else { Ok(Command::Adopt(first.clone())) }
