@@ -18,6 +18,8 @@ pub enum Need {
     Batch,
     /// Every disk has been harmed, and the job has a stream.
     Manifest,
+    /// Every disk has been harmed after publishing, so a new job finds the contigs of the old in OUT.
+    FreeOut,
     /// Fewer than two nodes are left.
     SecondNode,
     /// One host is left, and a stream has yet to be saved.
@@ -44,6 +46,7 @@ impl Need {
             Self::Client => &["no client for"],
             Self::Batch => &["submit the stream again"],
             Self::Manifest => &["no client for", "submit the stream again"],
+            Self::FreeOut => return reason.contains("holds a finished assembly"),
             Self::SecondNode => &["too few nodes are left"],
             Self::SecondHost => &["no second host is left"],
             Self::File => &["are on no live node"],

@@ -291,7 +291,10 @@ impl World {
         let has_stream = self.judge.workload.streams().count() > 0;
         needs.extend((self.gone.len() > lost.len()).then_some(Need::Client));
         needs.extend(self.judge.lacks_batch().then_some(Need::Batch));
-        needs.extend((has_stream && self.judge.harmed_nodes() == self.nodes().len()).then_some(Need::Manifest));
+        if self.judge.harmed_nodes() == self.nodes().len() {
+            needs.extend(has_stream.then_some(Need::Manifest));
+            needs.extend(self.judge.check_output().then_some(Need::FreeOut));
+        }
         let now = self.judge.now();
         // A stream needs both of two hosts, so a sick one stays. The job is then slow, but must keep saving new batches.
         let keeps_sick_host = self.lasting_fault.as_ref().is_some_and(|blow| blow.kind == Kind::SickDisk)
