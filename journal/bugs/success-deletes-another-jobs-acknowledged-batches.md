@@ -7,6 +7,11 @@ secret, name and state folder, and their hosts in another order.
 
 **Fix.** It removes those that its own command has used, and those whose manifest has the same job's id.
 
-**Test.** `success_does_not_delete_the_folders_of_another_job_of_the_same_name`. Without the fix the folders are gone.
+A folder of the other job can also join this one, if most nodes hold this one's manifest. Its own was then written over,
+and success deleted its batches. Now the node first copies that manifest, unless its job is known to have finished. The
+folder is given back to that job and set aside.
 
-**Cost.** None.
+**Test.** `success_does_not_delete_another_jobs_batches_from_a_folder_that_has_joined_it` and
+ `success_does_not_delete_the_folders_of_another_job_of_the_same_name`. Without the fix the folders are gone.
+
+**Cost.** A job update has one more field.

@@ -24,6 +24,7 @@ const NODE_FILES: &[&str] = &[
     "batches-#-N",
     "checkpoint-#-#-#",
     "disk-probe",
+    "displaced-#",
     "inputs.json",
     "lineage.json",
     "manifest-N",

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use rayon::prelude::*;
-use thresh_cluster::{FileFacts, Outcome, Source, SourceKind};
+use thresh_cluster::{FileFacts, Outcome, SavedJob, Source, SourceKind};
 use thresh_files::Mark;
 use thresh_reads::Stamp;
 
@@ -26,7 +26,9 @@ pub enum Reason {
 /// Deletes a folder of node number `node`, or sets it aside. The caller holds that node's lock.
 pub fn clear_away(state: &StateDir, node: usize, folder: &NodeDir, reason: Reason) -> Result<()> {
     let Some(found) = folder.mark()? else { return Ok(()) };
-    let Reason::Unwanted(mark, command) = reason else { return folder.remove() };
+    let Reason::Unwanted(mark, command) = reason else {
+        return if folder.restore_displaced_job()? { keep_apart(state, node, folder) } else { folder.remove() };
+    };
     // The files of another build cannot be read, so nothing is known of its batches.
     let is_this_build = found.build == mark.build;
     let must_stay = if is_this_build { found != mark || holds_only_copy(folder)? } else { folder.has_saved_reads()? };
@@ -47,6 +49,12 @@ pub fn clear_away(state: &StateDir, node: usize, folder: &NodeDir, reason: Reaso
             return Ok(());
         }
     }
+    keep_apart(state, node, folder)
+}
+
+/// Moves a folder to where no command looks for it.
+fn keep_apart(state: &StateDir, node: usize, folder: &NodeDir) -> Result<()> {
+    let from = folder.path().display();
     let place = state.replaced(node, fastrand::u64(..));
     folder.move_to(&place)?;
     tracing::warn!(
@@ -59,7 +67,8 @@ pub fn clear_away(state: &StateDir, node: usize, folder: &NodeDir, reason: Reaso
 
 /// Whether a folder has batches that this host could not make again. Without a manifest, nobody can tell that it could.
 fn holds_only_copy(folder: &NodeDir) -> Result<bool> {
-    Ok(folder.has_saved_reads()? && folder.saved_job()?.is_none_or(|job| !job.sources.iter().all(can_be_read_again)))
+    let is_only_copy = |job: Option<SavedJob>| job.is_none_or(|job| !job.sources.iter().all(can_be_read_again));
+    Ok(folder.has_saved_reads()? && (is_only_copy(folder.saved_job()?) || folder.restore_displaced_job()?))
 }
 
 fn can_be_read_again(Source { declared, .. }: &Source) -> bool {

@@ -288,6 +288,12 @@ impl NodeDir {
         SavedJob::read(&self.open()?, mark.job).with_context(|| format!("cannot use {}", self.path().display()))
     }
 
+    /// See [`SavedJob::restore_displaced`].
+    pub fn restore_displaced_job(&self) -> Result<bool> {
+        let restored = SavedJob::restore_displaced(&self.open()?, self.saved_job()?.map(|job| job.id));
+        restored.with_context(|| format!("cannot use {}", self.path().display()))
+    }
+
     pub fn move_to(&self, other: &Self) -> Result<()> {
         self.0.move_to(&other.0).map_err(|error| cannot_write(other.path(), error))
     }

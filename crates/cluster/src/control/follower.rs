@@ -26,6 +26,7 @@ use crate::protocol::messages::{Heartbeat, Hello, JobUpdate, Report, State, hear
 use crate::protocol::view::LEAST_LINK_TIMEOUT;
 use crate::protocol::{Request, Response};
 use crate::rpc::{CALL_LIMIT, RpcClient};
+use crate::source::Source;
 use crate::source::hash_of;
 use crate::store::Store;
 
@@ -152,6 +153,13 @@ impl Follower {
         }
         (latest.sources, latest.arguments) = (latest.sources.or(known.sources), latest.arguments.or(known.arguments));
         if let Some(manifest) = latest.manifest() {
+            let has_batches = |source: &Source| source.is_stream() && !self.store.replicas(source.id).is_empty();
+            let other =
+                self.manifest.latest().filter(|it| it.job != latest.job && !latest.finished_jobs.contains(&it.job));
+            other
+                .filter(|it| it.sources.iter().any(has_batches))
+                .into_iter()
+                .for_each(|it| self.manifest.keep_displaced(it));
             self.manifest.merge(manifest);
             // The id of the assembly depends on the closings, so none is forgotten while a new leader catches up.
             latest.sources = self.manifest.latest().map(|merged| merged.sources);

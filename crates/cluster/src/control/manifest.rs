@@ -5,6 +5,9 @@
 //! before the job's id is on its disk, and the closing of a stream is not acknowledged before it is on two hosts.
 //!
 //! Two files are written in turn, each with a sequence number and a checksum, so a power cut can tear only the newer.
+//!
+//! A node may come with the disk of another job of the same name. If it holds batches of that job's streams, their
+//! manifest is copied to a file `displaced-JOB` before it is written over. Whoever clears the folder away looks for that.
 
 use std::io;
 use std::sync::Arc;
@@ -23,6 +26,7 @@ use crate::protocol::raft::LastTeam;
 use crate::source::Source;
 
 const FILES: [&str; 2] = ["manifest-0", "manifest-1"];
+const DISPLACED: &str = "displaced-";
 
 /// The job and the sources' version that this process last synced, if any, or why its last attempt failed.
 type Synced = Result<Option<(u64, u64)>, String>;
@@ -35,6 +39,8 @@ pub(crate) struct ManifestFile {
     synced: watch::Sender<Synced>,
     /// The sequence number of the last write that succeeded. The lock is held while writing.
     sequence: Mutex<u64>,
+    /// The manifests of other jobs that have to be copied before the next write.
+    displaced: Mutex<Vec<JobManifest>>,
 }
 
 impl ManifestFile {
@@ -44,7 +50,14 @@ impl ManifestFile {
     pub fn open(platform: Platform, seed: u64) -> io::Result<Self> {
         let (sequence, manifest) = read_latest(&*platform.disk, seed)?.unzip();
         let (latest, synced) = (watch::Sender::new(manifest), watch::Sender::new(Ok(None)));
-        Ok(Self { platform, seed, latest, synced, sequence: Mutex::new(sequence.unwrap_or(0)) })
+        Ok(Self {
+            platform,
+            seed,
+            latest,
+            synced,
+            sequence: Mutex::new(sequence.unwrap_or(0)),
+            displaced: Mutex::default(),
+        })
     }
 
     pub fn latest(&self) -> Option<JobManifest> {
@@ -67,6 +80,11 @@ impl ManifestFile {
     /// The nodes that were voters when a leader was last heard.
     pub fn last_voters(&self) -> Vec<usize> {
         self.latest.borrow().as_ref().map(|it| it.voters.clone()).unwrap_or_default()
+    }
+
+    /// Has the manifest of another job kept on the disk, though the next write replaces it.
+    pub fn keep_displaced(&self, manifest: JobManifest) {
+        self.displaced.lock().push(manifest);
     }
 
     /// Takes in what the leader says. Closings that the leader has yet to learn of are kept.
@@ -129,19 +147,29 @@ impl ManifestFile {
         let write = move || {
             // A write that is under way may hang in its sync. Only the last write of all can meet it, and is skipped.
             let mut sequence = this.sequence.try_lock().ok_or(io::ErrorKind::WouldBlock)?;
-            let (disk, next) = (&this.platform.disk, *sequence + 1);
-            let body = postcard::to_stdvec(&(next, manifest)).expect("a manifest can be encoded");
-            let header = [body.len() as u64, xxh3_64_with_seed(&body, this.seed)].map(u64::to_le_bytes);
-            let file = disk.open(FILES[next as usize % 2])?;
-            file.write_at(0, &[header.as_flattened(), &body].concat())?;
-            if sync {
-                file.sync()?;
-                disk.sync()?;
+            let displaced = this.displaced.lock().clone();
+            for other in &displaced {
+                this.write_file(&displaced_name(other.job), 0, other, true)?;
             }
+            this.displaced.lock().drain(..displaced.len());
+            let next = *sequence + 1;
+            this.write_file(FILES[next as usize % 2], next, &manifest, sync)?;
             *sequence = next;
             Ok(())
         };
         self.platform.scheduler.offload(write).await
+    }
+
+    fn write_file(&self, name: &str, sequence: u64, manifest: &JobManifest, sync: bool) -> io::Result<()> {
+        let body = postcard::to_stdvec(&(sequence, manifest)).expect("a manifest can be encoded");
+        let header = [body.len() as u64, xxh3_64_with_seed(&body, self.seed)].map(u64::to_le_bytes);
+        let file = self.platform.disk.open(name)?;
+        file.write_at(0, &[header.as_flattened(), &body].concat())?;
+        if sync {
+            file.sync()?;
+            self.platform.disk.sync()?;
+        }
+        Ok(())
     }
 }
 
@@ -164,10 +192,24 @@ impl SavedJob {
         out::id_of(JobKey::new(self.id, &self.sources), options, None, parts)
     }
 
+    /// If the folder also holds streamed reads of a job other than `job`, makes it that job's again, and gives `true`.
+    pub fn restore_displaced(disk: &dyn Disk, job: Option<u64>) -> io::Result<bool> {
+        let is_of_other = |name: &String| name.starts_with(DISPLACED) && Some(name) != job.map(displaced_name).as_ref();
+        let Some(name) = disk.list()?.into_iter().find(is_of_other) else { return Ok(false) };
+        disk.remove(FILES[1])?;
+        disk.sync()?;
+        disk.rename(&name, FILES[0])?;
+        disk.sync().map(|()| true)
+    }
+
     /// Whether any of its reads came from a client or a pipe.
     pub fn has_stream(&self) -> bool {
         self.sources.iter().any(Source::is_stream)
     }
+}
+
+fn displaced_name(job: u64) -> String {
+    format!("{DISPLACED}{job:016x}")
 }
 
 fn read_latest(disk: &dyn Disk, seed: u64) -> io::Result<Option<(u64, JobManifest)>> {

@@ -185,6 +185,8 @@ pub(crate) struct JobUpdate {
     /// For how long the job has been in trouble, and the position that it must pass to be out of it, for whoever leads next.
     pub trouble: Option<(Duration, u32)>,
     pub job: u64,
+    /// The earlier jobs that some node knows to have succeeded, so that their batches are no longer needed.
+    pub finished_jobs: Vec<u64>,
     pub leader: usize,
     /// Where to look if the leader is lost.
     pub voters: Vec<usize>,

@@ -192,6 +192,29 @@ fn force_does_not_cost_a_stream_its_copies_on_nodes_that_do_not_name_it() {
     sandbox.assert_same("out", "expected", "after the touch");
 }
 
+/// Host `c` takes the place of `f` in the second job. The first job is then resumed with only `a` and what `c` had.
+#[test]
+fn success_does_not_delete_another_jobs_batches_from_a_folder_that_has_joined_it() {
+    let (sandbox, [first, second]) =
+        (sandbox(), ["out", "other"].map(|out| format!("-o {out} --use-saved-pipes --stream early --stream late")));
+    for (hosts, args, reads) in [(["a", "b", "c"], &first, "0.fq"), (["d", "e", "f"], &second, "2.fq")] {
+        let (_job, contact) = start_peers(&sandbox, hosts.map(|host| (host, &**args)));
+        sandbox.run(&format!("submit {contact} --stream early {reads}"));
+    }
+    let finish = |hosts: [&str; 3], args: &str| {
+        let (job, contact) = start_peers(&sandbox, hosts.map(|host| (host, args)));
+        sandbox.wait_for_members(&contact, 3);
+        sandbox.run(&format!("submit {contact} --stream late 1.fq"));
+        job.into_iter().for_each(|mut node| assert!(node.0.wait().unwrap().success()));
+    };
+    finish(["d", "e", "c"], &second);
+    let kept = sandbox.list("c").into_iter().find(|name| name.starts_with("node-2.old-")).unwrap();
+    fs::rename(sandbox.path("c").join(kept), sandbox.path("c/node-2")).unwrap();
+    finish(["a", "blank", "c"], &first);
+    sandbox.assert_same("out", "expected", "after the other job");
+    assert!(!sandbox.path("c/node-2").exists());
+}
+
 #[test]
 fn success_does_not_delete_the_folders_of_another_job_of_the_same_name() {
     let (sandbox, args) = (sandbox(), "-o out --stream early --stream late");

@@ -36,6 +36,10 @@ impl Adoption {
         self.finished.extend(jobs);
     }
 
+    pub fn finished_jobs(&self) -> Vec<u64> {
+        self.finished.iter().copied().collect()
+    }
+
     pub fn is_finished(&self, job: u64) -> bool {
         self.finished.contains(&job)
     }

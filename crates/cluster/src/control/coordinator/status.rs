@@ -121,6 +121,7 @@ impl Coordinator {
         JobUpdate {
             version: hash_of(&(roster.config.incarnation, content)),
             job: manifest.job,
+            finished_jobs: self.adoption.finished_jobs(),
             leader: roster.config.node,
             voters,
             view: manifest.view.clone(),
