@@ -117,6 +117,11 @@ impl Cleanup {
         let job = own.find_map(|folder| folder.saved_job().ok()?).map(|job| job.id);
         let tidy = |node: usize| {
             let (folder, unwanted) = (state.node(node), Reason::Unwanted(self.mark, self.command));
+            // Without a manifest of its own, which a neighbour may have deleted, a node cannot judge other folders. It
+            // does not even lock them, since their own nodes would then pass them over.
+            if job.is_none() && !is_own(&folder) {
+                return Ok(());
+            }
             let Ok(_lock) = state.lock_node(node, Duration::ZERO) else { return Ok(()) };
             if folder.mark()? != Some(self.mark) {
                 return Ok(());
