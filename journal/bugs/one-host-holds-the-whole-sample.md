@@ -7,7 +7,7 @@ was running or being resumed. `coordination/majority-without-a-founder`: the fir
 that, a node looked for a new leader among its neighbours, one every 1.5 s.
 
 **Fix.** Majorities are of the whole team. A founder still polls only 32 nodes at first, now at random, since a thousand handshakes are costly.
-That can only speed a founding up, and gives no team its majority: unless three quarters of them answer, it polls all. Every node gets a turn to
+That can only speed a founding up, and gives no team its majority: unless three quarters of them answer, or most before the first team, it polls all. Every node gets a turn to
 found a group, in a shuffled order, and nodes that find most voters gone look for the leader in that order.
 
 **Test.** `a_host_with_every_third_node_may_be_lost`, `a_job_is_resumed_without_a_host_only_on_the_users_word` and
@@ -16,4 +16,5 @@ found a group, in a shuffled order, and nodes that find most voters gone look fo
 **Changed tests.** The script's variant `resume` restarts every node but one host's, with a stream open. No node can tell that from
 [old disks beside a team that is going on](one-empty-disk-splits-a-job.md), so it now takes `--gone`. An adapted copy gives that, and nothing else differs.
 
-**Cost.** In a job of over 32 nodes that has lost more than a quarter of them and its leader, founding a group may wait 5 s.
+**Cost.** In a job of over 32 nodes that has lost more than a quarter of them and its leader, founding a group may wait 5 s, or 30 s if they
+are silent. A thousand nodes on an overloaded machine would otherwise all be polled by one founder after another.

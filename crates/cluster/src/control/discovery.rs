@@ -38,7 +38,7 @@ use super::follower::Contact;
 use super::leader::Leader;
 use super::majority::Electorate;
 use super::manifest::ManifestFile;
-use super::poll::{Answer, Poll, are_nearly_all_here, is_any_led, may_have_quorum};
+use super::poll::{Answer, Poll, are_convincing, are_many_gone, is_any_led, may_have_quorum};
 use super::raft::{RaftNode, failover_time, voters};
 use crate::config::Config;
 use crate::protocol::messages::{GATHERING, heartbeat_interval};
@@ -54,8 +54,8 @@ const MOST_SLOWDOWN: u32 = 8;
 const SLOWEST_HEARTBEAT: Duration = Duration::from_secs(2);
 /// This many nodes poll in every interval once their turn has come. The others wait for as long again each time.
 const EAGER_FOUNDERS: usize = 16;
-/// A job with only files waits this long for a silent host that has most voters, or for a third of the pause limit if that is less.
-const LONGEST_WAIT_FOR_HOST: Duration = Duration::from_secs(30);
+/// A founder waits this long before it tries to do without many silent nodes, or a third of the pause limit if that is less.
+const LONGEST_WAIT_FOR_SILENT: Duration = Duration::from_secs(30);
 /// A founder first polls this many nodes, besides the voters.
 const FIRST_POLL: usize = 32;
 
@@ -182,16 +182,21 @@ impl Discovery {
     }
 
     /// Polls some nodes, and the rest too if those leave it open whether most are here. There has been no leader for
-    /// `quiet`, and at first the others may only be starting.
+    /// `quiet`. At first the others may only be starting, and silent ones may be overloaded, which more polls would worsen.
     async fn poll_enough(&self, quiet: Duration) -> BTreeMap<usize, Answer> {
         let limit = (quiet / 2).clamp(POLL_LIMIT, MOST_SLOWDOWN * POLL_LIMIT);
         let (mut nodes, mut answers) = (Vec::from_iter(0..self.config.spec.peers.len()), BTreeMap::new());
         nodes.sort_by_cached_key(|node| hash_of(&(self.config.incarnation, node)));
         self.poll_all(&nodes[..nodes.len().min(FIRST_POLL)], limit, &mut answers).await;
-        if quiet >= GATHERING && !are_nearly_all_here(&answers) && !is_any_led(&answers) {
+        let wait = if are_many_gone(&answers) { GATHERING } else { self.wait_for_silent_nodes() };
+        if quiet >= wait && !are_convincing(&answers) && !is_any_led(&answers) {
             self.poll_all(&nodes, limit, &mut answers).await;
         }
         answers
+    }
+
+    fn wait_for_silent_nodes(&self) -> Duration {
+        LONGEST_WAIT_FOR_SILENT.min(self.config.pause_limit / 3)
     }
 
     fn latest_team(&self, answers: &BTreeMap<usize, Answer>) -> LastTeam {
@@ -242,7 +247,7 @@ impl Discovery {
             gone: &self.config.gone,
             is_lenient,
             was_out_of_touch: out_of_touch.is_some(),
-            is_overdue: quiet + began.elapsed() >= LONGEST_WAIT_FOR_HOST.min(self.config.pause_limit / 3),
+            is_overdue: quiet + began.elapsed() >= self.wait_for_silent_nodes(),
         };
         let (voters, round_trip) = poll.founding_voters(self.config.node)?;
         let group = GroupId {

@@ -25,9 +25,17 @@ pub(super) fn is_any_led(answers: &BTreeMap<usize, Answer>) -> bool {
     answers.values().filter_map(Answer::presence).any(|it| it.has_leader)
 }
 
-/// Whether three quarters of the nodes that were polled could join a group.
-pub(super) fn are_nearly_all_here(answers: &BTreeMap<usize, Answer>) -> bool {
-    4 * answers.values().filter_map(Answer::presence).filter(|it| !it.has_ended).count() >= 3 * answers.len()
+/// Whether so many of a random choice of nodes could join a group that the rest need not be asked: three quarters or,
+/// before the first team, most.
+pub(super) fn are_convincing(answers: &BTreeMap<usize, Answer>) -> bool {
+    let present = || answers.values().filter_map(Answer::presence);
+    let here = present().filter(|it| !it.has_ended).count();
+    4 * here >= 3 * answers.len() || 2 * here > answers.len() && present().all(|it| it.last_team.epoch == 0)
+}
+
+/// Whether the processes of over a quarter of the nodes that were polled have ended.
+pub(super) fn are_many_gone(answers: &BTreeMap<usize, Answer>) -> bool {
+    4 * answers.values().filter(|it| matches!(it, Answer::Gone)).count() > answers.len()
 }
 
 /// Whether most of these voters may be going on, or may have gone on, without the node that has polled them.
@@ -88,7 +96,7 @@ impl Poll<'_> {
         let is_here = |node| self.available(node).is_some();
         let lacks_one_host = self.is_lenient && self.team.lacks_only_one_host(is_here);
         let are_most = self.team.is_won(is_here)
-            || self.answers.len() < self.nodes && are_nearly_all_here(self.answers)
+            || self.answers.len() < self.nodes && are_convincing(self.answers)
             || self.is_lenient && self.team.by_members(is_here).is_gt()
             || lacks_one_host;
         let awaits_silent = !(lacks_one_host && self.is_overdue);

@@ -83,9 +83,12 @@ impl Kind {
         ]
     };
 
-    /// Whether a leader still hears the victims.
-    pub fn leaves_heard(self) -> bool {
-        matches!(self, Kind::FullDisk | Kind::BrokenLink) || Self::PARTIAL.contains(&self)
+    /// Whether a leader still hears the victims, in a job of so many nodes.
+    pub fn leaves_heard(self, nodes: usize) -> bool {
+        match self {
+            Kind::PartialPartition => nodes > 3,
+            _ => matches!(self, Kind::FullDisk | Kind::BrokenLink) || Self::PARTIAL.contains(&self),
+        }
     }
 
     pub fn destroys_data(self) -> bool {

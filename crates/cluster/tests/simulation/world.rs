@@ -278,7 +278,7 @@ impl World {
     /// Looks up what the job lacks. The time for its recovery starts anew when that changes.
     fn review(&mut self) {
         let lost = BTreeSet::from_iter(self.gone.range(self.nodes()).copied());
-        let is_heard = self.lasting_fault.as_ref().is_none_or(|blow| blow.kind.leaves_heard());
+        let is_heard = self.lasting_fault.as_ref().is_none_or(|blow| blow.kind.leaves_heard(self.nodes().len()));
         let is_silent = |node| self.cluster.network.lock().unpowered.contains(node);
         let absence = Absence {
             all: &lost | &self.forsaken,
