@@ -126,4 +126,4 @@ now measured by its k-mers. Giving the alternates flanks from the contigs does n
 
 - **Thin and heterozygous reads:** 0.5% at 15x scores 4,196 / 20.1. Depth says too little there.
 - **`graph.gfa` lacks the merged alleles,** since the paths of the contigs run through the merged unitigs.
-- **An allele of under 200 k-mers is no alternate,** even if several in a row make up a longer insertion.
+- An allele of under 200 k-mers was no alternate. [That has been mended](bugs/collapsing-loses-sequence.md).

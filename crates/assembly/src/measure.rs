@@ -13,6 +13,7 @@ use thresh_table::Window;
 
 use crate::contigs::Statistics;
 use crate::series::Sample;
+use crate::sketch::Relatives;
 
 /// Contig lengths below this are counted in an array, and the rarer, longer ones in a map.
 const COMMON_LENGTHS: usize = 1024;
@@ -37,25 +38,37 @@ pub fn lengths(team: &Team, sequences: &Contigs) -> Result<Lengths> {
 /// Measures the contigs of all nodes. The whole team must call this.
 pub fn measure(team: &Team, contigs: &Contigs, statistics: &Statistics) -> Result<(Lengths, Measurements)> {
     let sample = statistics.sample.as_ref();
-    let empty = || Tally { copies: vec![0; sample.map_or(0, |it| it.sketch.counts().len())], ..Tally::default() };
+    let (sampled, relatives) =
+        (sample.map_or(0, |it| it.sketch.counts().len()), sample.map(|it| it.sketch.relatives()));
+    let empty = || Tally { copies: vec![0; sampled], relative_depths: vec![0; sampled], ..Tally::default() };
     let start = || (empty(), vec![0; COMMON_LENGTHS]);
     let parts = team.for_each(contigs.chunks(), start, |(tally, common), chunk| {
-        contigs.for_each(chunk, |_, contig| tally.add_length_and_depth(contig, contigs.k(), common))?;
+        contigs.for_each(chunk, |_, contig| {
+            tally.add_length_and_depth(contig, contigs.k(), common);
+            relatives.iter().for_each(|relatives| tally.add_relatives(contig, contigs.k(), relatives));
+        })?;
         sample.map_or(Ok(()), |sample| tally.add_kmers(contigs, chunk, sample))
     })?;
     let own = parts.into_iter().map(|(mut tally, common)| {
         tally.lengths.extend((0..).zip(common).filter(|&(_, contigs)| contigs > 0));
         tally
     });
-    let Tally { lengths, depths, copies } = team.all_reduce(own.fold(empty(), Tally::merge), Tally::merge)?;
+    let Tally { lengths, depths, copies, relative_depths } =
+        team.all_reduce(own.fold(empty(), Tally::merge), Tally::merge)?;
     let counts = sample.into_iter().flat_map(|it| it.sketch.counts());
     let measurements = Measurements {
         spectrum: statistics.tally.spectrum.clone(),
         profile: sample.and_then(|it| it.profile),
         sampled_kmers: counts
-            .zip(copies)
-            .map(|((count, variant_count), copies)| SampledKmer { count, variant_count, copies })
+            .zip(copies.into_iter().zip(relative_depths))
+            .map(|((count, variant_count), (copies, relative_depth))| SampledKmer {
+                count,
+                variant_count,
+                relative_depth,
+                copies,
+            })
             .collect(),
+        rare_kmers: sample.map(|it| it.sketch.rare_kmers).unwrap_or_default(),
         depths,
         ..Measurements::default()
     };
@@ -68,6 +81,8 @@ struct Tally {
     depths: ContigDepths,
     /// How often the contigs hold each k-mer of the sketch.
     copies: Vec<u8>,
+    /// The [`SampledKmer::relative_depth`] of each.
+    relative_depths: Vec<u32>,
 }
 
 impl Tally {
@@ -76,8 +91,15 @@ impl Tally {
         *common_lengths.get_mut(length).unwrap_or_else(|| self.lengths.entry(length as u64).or_default()) += 1;
         if length >= LEAST_PLOTTED_LENGTH {
             let depth = contig.total_count as f64 / (length + 1 - k) as f64;
-            self.depths.add(length as u64, contig.sequence.gc_bases(), depth);
+            self.depths.add(length as u64, contig.sequence.gc_bases(), depth, contig.is_circular);
         }
+    }
+
+    fn add_relatives(&mut self, contig: Contig, k: usize, relatives: &Relatives) {
+        let depth = (contig.total_count / (contig.sequence.len() + 1 - k) as u64).clamp(1, u32::MAX.into()) as u32;
+        relatives.find_all(contig.sequence.bases(), |kmer| {
+            self.relative_depths[kmer] = self.relative_depths[kmer].max(depth);
+        });
     }
 
     /// Samples the contigs in the same way as the reads were sampled.
@@ -103,6 +125,7 @@ impl Tally {
         other.lengths.into_iter().for_each(|(length, contigs)| *self.lengths.entry(length).or_default() += contigs);
         self.depths.merge(other.depths);
         self.copies.iter_mut().zip(other.copies).for_each(|(own, more)| *own = own.saturating_add(more));
+        self.relative_depths.iter_mut().zip(other.relative_depths).for_each(|(own, more)| *own = more.max(*own));
         self
     }
 }

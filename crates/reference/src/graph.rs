@@ -2,7 +2,7 @@
 
 use rayon::prelude::*;
 use thresh_dna::with_width;
-use thresh_rules::{Coverage, EndKind, Rules};
+use thresh_rules::{Coverage, Rules};
 
 use crate::junctions::End;
 use crate::unitig::Unitig;
@@ -61,11 +61,11 @@ impl UnitigGraph {
     }
 
     /// Removes the tips, bubbles, erroneous connections and islands, all at once, and compacts what is left.
-    pub(crate) fn without_artifacts(self, rules: &Rules) -> Self {
+    pub(crate) fn without_artifacts(self, rules: &Rules, pass: usize) -> Self {
         let k = self.k;
-        let kinds = self.map_ends(|own, neighbours, branches| EndKind::of(own, neighbours.is_empty(), branches));
+        let kinds = self.map_ends(|own, neighbours, branches| rules.end_kind(own, neighbours.is_empty(), branches));
         let left = self.subgraph(|id, unitig| {
-            rules.artifact(unitig.coverage(k), End::both(id).map(|end| kinds[end.index()])).is_none()
+            rules.artifact(unitig.coverage(k), End::both(id).map(|end| kinds[end.index()]), pass).is_none()
         });
         Self { k, unitigs: with_width!(k, W => unitigs::<W>(&left.unitigs, k)) }
     }

@@ -2,7 +2,7 @@
 
 use rayon::prelude::*;
 use thresh_dna::{Kmer, Spectrum};
-use thresh_rules::{CLEANING_PASSES, JunctionCounts, Options, RescueStep, RoundSpec, Rules};
+use thresh_rules::{CAUTIOUS_PASSES, JunctionCounts, MOST_CLEANING_PASSES, Options, RescueStep, RoundSpec, Rules};
 
 use crate::counts::Counts;
 use crate::graph::UnitigGraph;
@@ -31,8 +31,12 @@ pub fn run<const W: usize>(reads: &Reads, options: &Options, spec: RoundSpec, pr
     drop(kmers);
     if let Some(table) = table {
         graph.unitigs = rescue(graph.unitigs, &table);
-        for _ in 0..CLEANING_PASSES {
-            graph = graph.without_artifacts(&rules);
+        for pass in 0..MOST_CLEANING_PASSES {
+            let before = graph.unitigs.len();
+            graph = graph.without_artifacts(&rules, pass);
+            if graph.unitigs.len() == before && pass >= CAUTIOUS_PASSES {
+                break;
+            }
         }
     }
     Outcome { rules, spectrum, graph }

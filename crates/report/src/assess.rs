@@ -3,6 +3,7 @@
 use thresh_rules::GenomeProfile;
 
 use crate::estimate::GREATEST_GOOD_ERROR_RATE;
+use crate::measurements::DeepShare;
 use crate::text::{self, exact, percent, rounded};
 use crate::{Estimate, Measurements, Run};
 
@@ -61,11 +62,17 @@ impl Run {
 
     fn estimate_from(&self, profile: &GenomeProfile, measurements: &Measurements) -> Option<Estimate> {
         let estimate = Estimate::of(profile, self.trimmed_bases());
-        let deep = measurements.depths.bases_of_deep_copies(estimate.depth(self.rounds.last()?.k, self.read_length()));
-        // If little else is left, the deep contigs are the genome's own.
-        Some(Estimate {
-            genome_size: (profile.size - if deep < 0.9 * profile.size { deep } else { 0.0 }) as u64,
-            ..estimate
+        let copy_depth = estimate.depth(self.rounds.last()?.k, self.read_length());
+        let DeepShare { deep_bases, deep_copies, other_copies } =
+            measurements.depths.deep_share(copy_depth, profile.size);
+        Some(if deep_copies < profile.size / 2.0 {
+            Estimate { genome_size: (profile.size - deep_copies) as u64, ..estimate }
+        } else if other_copies >= deep_bases / 10.0 {
+            // What is left of the size is then too uncertain, and the other contigs say more.
+            Estimate { genome_size: other_copies as u64, ..estimate }
+        } else {
+            // The deep contigs are the genome, and the peak that was profiled is that of their errors.
+            Estimate { genome_size: deep_bases as u64, coverage: self.trimmed_bases() as f64 / deep_bases, ..estimate }
         })
     }
 

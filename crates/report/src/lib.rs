@@ -29,7 +29,7 @@ use std::path::Path;
 pub use estimate::Estimate;
 pub use evaluation::{Discrepancies, EVALUATION_FILES, EvaluatedAssembly, Evaluation, Figures, render_evaluation};
 pub use job::{Fault, Job, NodeLoad, PhaseTime};
-pub use measurements::{COMPLETENESS_K, ContigDepths, Measurements, SampledKmer};
+pub use measurements::{COMPLETENESS_K, ContigDepths, Measurements, RareKmers, SampledKmer};
 pub use run::{MatePairs, Pairing, Round, Run};
 pub use trimming::Trimming;
 

@@ -4,13 +4,12 @@
 use thresh_rules::{Contaminant, GenomeProfile, Haplotypes, TwoCopies};
 
 use crate::estimate::GREATEST_GOOD_ERROR_RATE;
+use crate::measurements::MIXTURE_SHARE;
 use crate::text::{self, percent, rounded};
 use crate::{Estimate, Measurements, Run};
 
 /// A smaller share of foreign reads is not worth a warning.
 const LEAST_FOREIGN_SHARE: f64 = 0.03;
-/// From this share of foreign reads on, a sample is called a mixture.
-const MIXTURE_SHARE: f64 = 0.25;
 /// Below this coverage, a contaminant's k-mers make no peak from which its depth could be told.
 const LEAST_MEASURED_COVERAGE: f64 = 5.0;
 
@@ -19,8 +18,8 @@ impl Run {
         let Some(estimate) = self.estimate else { return Vec::new() };
         let ploidy = profile.two_copies.filter(|_| self.options.genome_size.is_none());
         let warnings = [
-            profile.given_twice.map(given_twice),
-            profile.contaminant.and_then(|it| thin_contaminant(it, estimate)),
+            profile.given_twice.or(measurements.rare_kmers.share_given_twice()).map(given_twice),
+            measurements.contaminant(profile).and_then(|it| thin_contaminant(it, estimate)),
             self.deep_contaminant(profile, estimate, measurements),
             // The errors of noisy reads recur often enough to pass for such variants.
             profile
@@ -39,9 +38,9 @@ impl Run {
         estimate: Estimate,
         measurements: &Measurements,
     ) -> Option<String> {
-        let (bases, copies) = measurements.depths.deeper_genome(self.depth(self.rounds.last()?.k)?)?;
+        let (bases, copies) = measurements.depths.deeper_genome(self.depth(self.rounds.last()?.k)?, profile.size)?;
         let what = format!(
-            "{} at about {}x, which may also be a large organelle",
+            "{} at about {}x, which may also be an organelle",
             text::bases(bases as f64),
             rounded(copies * estimate.coverage)
         );

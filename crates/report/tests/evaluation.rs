@@ -29,6 +29,11 @@ fn evaluate(reads: &Sequences, assemblies: &[&[Vec<u8>]]) -> (Evaluation, String
         assert!(!page.contains(broken), "the page holds {broken}");
     }
     assert!(json.parse::<Value>().unwrap().get("qv").is_some());
+    if evaluation.figures.estimated_kmers.is_some() {
+        for text in [&json, &page, &evaluation.summary().concat()] {
+            assert!(text.contains("too low in a genome"), "the amounts are not said to be too low: {text}");
+        }
+    }
     (serde_json::from_str(&json).unwrap(), page)
 }
 

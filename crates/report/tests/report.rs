@@ -197,6 +197,6 @@ fn organelles_do_not_count_towards_the_genome() {
         run.estimate.unwrap().genome_size
     };
     assert!(size(&measurements) > 140_000);
-    measurements.depths.add(length, length / 3, depth as f64);
+    measurements.depths.add(length, length / 3, depth as f64, false);
     assert!((97_000..103_000).contains(&size(&measurements)));
 }

@@ -4,6 +4,9 @@
 //! a weak branch at both of its ends. Relative coverage alone would remove any single-copy sequence next to a repeat,
 //! and the shape of the graph alone would pop the bubbles that the subgenomes of a polyploid make.
 //!
+//! The errors of a very deep molecule, such as a plastid, recur until they are as frequent as the genome's own k-mers. So a
+//! short branch is also removed if it is [so faint](EndKind::FaintBranch) beside another that it could be that one's error.
+//!
 //! The rules judge each end of a unitig by what is at its junction, the (k-1)-mer at that end:
 //!
 //! - The end is a *dead end* if no unitig ends on the other side of the junction. The two ends of a cycle are on
@@ -17,9 +20,21 @@ use serde::{Deserialize, Serialize};
 
 use crate::Rules;
 
-/// How many times artifacts are removed. A second pass costs as much as the first, and removes less than a thousandth
-/// as much.
-pub const CLEANING_PASSES: usize = 1;
+/// The most times that artifacts are removed. The first pass finds nearly all of them, except in a very deep molecule, whose
+/// errors have errors of their own.
+pub const MOST_CLEANING_PASSES: usize = 8;
+/// In so many passes, both ends of a unitig must show it to be an artifact. That frees most errors of their own branches,
+/// so that each is removed whole. Cleaning ends with the first later pass that removes nothing.
+pub const CAUTIOUS_PASSES: usize = 3;
+
+/// No branch is faint beside one that has less than so many times its mean count.
+const LEAST_FAINT_RATIO: u64 = 50;
+/// Errors are not spread evenly, and a faint branch may have so many times the usual count of one, if the deeper branch has
+/// k k-mers. In a repeat of many copies true variants are everywhere, so there no deep unitig is nearly as long.
+const MOST_UNEVENNESS: u64 = 14;
+
+/// A deep branch of so many k-mers makes a faint one [lone](EndKind::LoneFaintBranch).
+const LEAST_UNBRANCHED_KMERS: u64 = 4;
 
 /// A short tip is a likely error if its mean count is at most this many tenths above [`Rules::error_tenths`].
 const TIP_MARGIN_TENTHS: u64 = 15;
@@ -77,28 +92,19 @@ impl Coverage {
     }
 }
 
-/// How one end of a unitig is attached to the rest of the graph.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// How one end of a unitig is attached to the rest of the graph, from the loosest kind to the firmest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum EndKind {
     /// No unitig continues from this end.
     DeadEnd,
-    /// The graph continues, but another branch at the same place has more than twice the mean count.
+    /// It is faint beside a branch that runs on for several k-mers, as one seldom does in a repeat of many copies.
+    LoneFaintBranch,
+    /// The unitig is short, and another branch is so deep that an error in its reads can reach the unitig's count.
+    FaintBranch,
+    /// Another branch at the same place has more than twice the mean count.
     WeakBranch,
-    /// The graph continues, and no other branch is much deeper. Such an end keeps its unitig in the graph.
+    /// The graph continues, and no other branch is much deeper.
     Supported,
-}
-
-impl EndKind {
-    /// Classifies one end of a unitig. `branches` are the unitigs that end on the same side of its junction.
-    pub fn of(unitig: Coverage, is_dead_end: bool, branches: impl IntoIterator<Item = Coverage>) -> Self {
-        if is_dead_end {
-            Self::DeadEnd
-        } else if branches.into_iter().any(|branch| branch.is_much_deeper_than(unitig)) {
-            Self::WeakBranch
-        } else {
-            Self::Supported
-        }
-    }
 }
 
 /// The kinds of unitig that cleaning removes.
@@ -111,22 +117,62 @@ pub enum Artifact {
     /// It branches off a deeper path at both ends. That is the weak side of a bubble if the two paths are the same, and
     /// an erroneous connection if they are not. Both are removed, so there is no need to find out which it is.
     BubbleOrErroneousConnection,
+    /// It is a lone faint branch at one end. At the other it meets further errors, which are about as frequent as itself.
+    PartOfError,
 }
 
 impl Rules {
-    /// Says what kind of artifact a unitig is, given both of its ends, or returns `None` if it stays in the graph.
-    ///
-    /// The cluster classifies only the ends of unitigs that [`Rules::could_be_error`], so a new rule that removes other
-    /// unitigs must widen that test too.
-    pub fn artifact(&self, unitig: Coverage, ends: [EndKind; 2]) -> Option<Artifact> {
-        use EndKind::{DeadEnd, Supported, WeakBranch};
-        match ends {
-            [Supported, _] | [_, Supported] => None,
-            _ if !self.could_be_error(unitig) => None,
-            [DeadEnd, DeadEnd] => Some(Artifact::Island),
-            [DeadEnd, WeakBranch] | [WeakBranch, DeadEnd] => Some(Artifact::Tip),
-            [WeakBranch, WeakBranch] => Some(Artifact::BubbleOrErroneousConnection),
+    /// Classifies one end of a unitig. `branches` are the unitigs that end on the same side of its junction.
+    pub fn end_kind(
+        &self,
+        unitig: Coverage,
+        is_dead_end: bool,
+        branches: impl IntoIterator<Item = Coverage>,
+    ) -> EndKind {
+        if is_dead_end {
+            return EndKind::DeadEnd;
         }
+        let kind = |branch: Coverage| match branch.is_much_deeper_than(unitig) {
+            false => EndKind::Supported,
+            true if !self.could_be_misread(unitig, branch) => EndKind::WeakBranch,
+            true if branch.kmers < LEAST_UNBRANCHED_KMERS => EndKind::FaintBranch,
+            true => EndKind::LoneFaintBranch,
+        };
+        branches.into_iter().map(kind).min().unwrap_or(EndKind::Supported)
+    }
+
+    /// Says what kind of artifact a unitig is, given both of its ends, or returns `None` if it stays in the graph. Passes
+    /// are numbered from 0.
+    ///
+    /// Unless a unitig [could be an error](Rules::could_be_error) by its count alone, the cluster tells it only of its dead
+    /// and its faint ends. A new rule that needs to know more of it must change that too.
+    pub fn artifact(&self, unitig: Coverage, ends: [EndKind; 2], pass: usize) -> Option<Artifact> {
+        use EndKind::{DeadEnd, LoneFaintBranch, Supported, WeakBranch};
+        let k = self.k as u64;
+        let [looser, firmer] = [ends[0].min(ends[1]), ends[0].max(ends[1])];
+        let is_artifact = match firmer {
+            Supported => false,
+            WeakBranch => self.could_be_error(unitig),
+            DeadEnd => {
+                self.could_be_error(unitig) || self.could_be_misread(unitig, Coverage::new(k, k * self.deepest_count))
+            }
+            _ => true,
+        };
+        match (looser, firmer) {
+            (_, DeadEnd) if is_artifact => Some(Artifact::Island),
+            (DeadEnd, _) if is_artifact => Some(Artifact::Tip),
+            _ if is_artifact => Some(Artifact::BubbleOrErroneousConnection),
+            (LoneFaintBranch, _) if unitig.kmers <= k && pass >= CAUTIOUS_PASSES => Some(Artifact::PartOfError),
+            _ => None,
+        }
+    }
+
+    /// Whether a unitig could come from one or two errors that recur in the reads of a much deeper one.
+    fn could_be_misread(&self, unitig: Coverage, deeper: Coverage) -> bool {
+        let k = self.k as u64;
+        let usual = || (u128::from(deeper.mean_tenths()) * u128::from(self.misread_millionths) / 1_000_000) as u64;
+        let most = |usual| self.error_tenths + usual + usual * (MOST_UNEVENNESS - 1) * deeper.kmers.min(k) / k;
+        unitig.kmers <= 2 * k && unitig.mean_is_at_most(most(usual()).min(deeper.mean_tenths() / LEAST_FAINT_RATIO))
     }
 
     /// Whether a unitig is short enough and rare enough to come from errors. One wrong base makes at most k false
@@ -145,8 +191,8 @@ impl Rules {
     ///
     /// In a repeat of a thousand copies, the same error recurs in many reads, and its count comes near the coverage of
     /// single-copy sequence. The deeper the repeat, the higher the count that an error in it can have. Removing such a
-    /// unitig from the graph would join its neighbours, which is wrong if it is a true variant. So it stays in the
-    /// graph, where its neighbours still stop at the branch, and is only left out of the files.
+    /// unitig from the graph would join its neighbours, which is wrong if it is a true variant. So unless it is a faint
+    /// branch, it stays in the graph, where its neighbours still stop at the branch, and is only left out of the files.
     pub fn is_likely_error(
         &self,
         unitig: Coverage,

@@ -38,7 +38,7 @@
 //! 3. **Build the graph.** Each k of the series has one *round*, as described below. The last leaves a cleaned graph of
 //!    unitigs.
 //! 4. **Join.** The ordinary pairs join those unitigs into contigs, as [`pairs`] describes. Where alleles are
-//!    [collapsed](Haplotypes), those of a simple bubble are merged first, and the long ones that joining sets aside
+//!    [collapsed](Haplotypes), those of a simple bubble are merged first, and those that joining sets aside
 //!    become the [`alternates`]. If there are no ordinary pairs, the unitigs are the contigs, and there is no alternate.
 //!    - If the contigs show that many of the ordinary pairs are [mate pairs after all](pairs::distant), they are joined
 //!      once more from the same graph. The distant pairs take no part in that, nor in step 5.
@@ -67,14 +67,14 @@
 //!    walks find is added once. The graph is then compacted again. A bridge meets the graph only at the ends of
 //!    unitigs, so this joins unitigs and never splits one.
 //! 5. **Clean.** Remove all unitigs that are an [`Artifact`] according to [`Rules::artifact`], all at once, and compact
-//!    the graph again. [`CLEANING_PASSES`] says how often this is done.
+//!    the graph again. [`CAUTIOUS_PASSES`] and [`MOST_CLEANING_PASSES`] say how often this is done.
 //! 6. **Filter**, in the last round only. Leave out each unitig for which [`Rules::is_likely_error`] holds at either
 //!    end. Unless pairs are to join them, also leave out those that fail [`Rules::is_long_enough`]. All ends are judged
 //!    before any unitig is left out, and the graph is not compacted afterwards.
 //!
-//! No rule of a round depends on a strand, an order or a name, so there are no ties to settle. Cleaning never removes a
-//! unitig with credible coverage, however deep its neighbours are. That keeps the subgenomes of a polyploid apart. The
-//! filter may leave out a short one beside a very deep repeat, but that joins nothing.
+//! No rule of a round depends on a strand, an order or a name, so there are no ties to settle. Cleaning removes a
+//! unitig with credible coverage only if it is short, and fifty times rarer than sequence whose error it could be. That
+//! keeps the subgenomes of a polyploid apart. The filter may leave out further short ones, but that joins nothing.
 //!
 //! # An evaluation
 //!
@@ -103,7 +103,7 @@ pub mod trim;
 
 use thresh_dna::Kmer;
 
-pub use crate::clean::{Artifact, CLEANING_PASSES, Coverage, EndKind};
+pub use crate::clean::{Artifact, CAUTIOUS_PASSES, Coverage, EndKind, MOST_CLEANING_PASSES};
 pub use crate::ends::{UnitigEnd, UnitigId};
 pub use crate::no_contigs::NoContigs;
 pub use crate::options::{Haplotypes, Options};

@@ -70,6 +70,15 @@ impl SpectrumPeak {
         peak.map_or(0, |peak| peak.valley.min(peak.coverage_tenths / 30)).max(LEAST_MIN_COUNT)
     }
 
+    /// A lower threshold, which keeps thin stretches of the genome. It is the least that adds no more than half as many
+    /// k-mers as are solid anyway. Errors then seldom meet each other, so that cleaning can remove them.
+    pub(crate) fn min_count_for_thin_stretches(self, spectrum: &Spectrum) -> u64 {
+        let usual = Self::min_count(Some(self));
+        (LEAST_MIN_COUNT..usual)
+            .find(|&count| 2 * spectrum.at_least(count) <= 3 * spectrum.at_least(usual))
+            .unwrap_or(usual)
+    }
+
     /// The peak that there is if each read is given so many times.
     pub(crate) fn times(self, times: u64) -> Self {
         let [valley, least_count, coverage_tenths] =

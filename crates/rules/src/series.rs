@@ -1,7 +1,7 @@
 //! Chooses the k and the solid threshold of each round, as far as the user does not give them.
 //!
-//! A greater k tells more repeats apart, but fewer reads contain each k-mer. Pairs tell repeats apart and bridge gaps
-//! themselves, so they need only one round unless they are thin or the genome is small and has few repeats. For single
+//! A greater k tells more repeats apart, but fewer reads contain each k-mer. Pairs tell repeats apart and bridge short gaps
+//! themselves, so they need only one round before the last, which assembles the stretches that are read thinly. For single
 //! reads there are at most three rounds. The first has a k that is small enough for ample coverage, and it measures
 //! that coverage. The middle one has the greatest k that still leaves few gaps. The last has the greatest k whose gaps
 //! can be filled by carried and rescued k-mers.
@@ -19,14 +19,9 @@ const GREATEST_K: usize = 127;
 /// The default k for `--unitigs`, which is the one that other tools for building unitigs use.
 const UNITIGS_K: usize = 31;
 
-/// Pairs that are too thin or too short for this k get a round at [`GAP_FILLING_K`] first. There are then too few mates
-/// to bridge all gaps, and such reads are few enough to count twice.
-const LEAST_K_WITH_FEW_GAPS: usize = 69;
+/// The k of the round that fills gaps, in a genome of which at least so many thousandths are unique at that k.
 const GAP_FILLING_K: usize = 25;
-/// At any coverage, a real library has dips that hardly a pair spans. In a genome with as few repeats as a bacterium's, they
-/// cause most of the breaks. So it too gets a round at [`GAP_FILLING_K`], if that takes no more than some seconds.
-const NEARLY_UNIQUE_PERMILLE: u64 = 850;
-const MOST_OCCURRENCES_COUNTED_TWICE: u64 = 2_000_000_000;
+const MOSTLY_UNIQUE_PERMILLE: u64 = 500;
 /// A graph for pairs needs this k-mer coverage, in tenths, and a further 8x for every 100 bases of k.
 const PAIRED_COVERAGE_TENTHS: u64 = 20;
 /// The least k-mer coverage, in tenths, that leaves few gaps.
@@ -55,7 +50,7 @@ impl Series {
     pub fn choose(options: &Options, facts: &ReadFacts) -> Self {
         let profile = options.needs_sample().then(|| GenomeProfile::of(facts, options.genome_size)).flatten();
         let choice = Choice { options, facts, profile };
-        let rounds = |ks: Vec<usize>| ks.into_iter().map(|k| choice.round(k)).collect();
+        let rounds = |ks: Vec<usize>| ks.iter().map(|&k| choice.round(k, ks.len() > 1 && k == ks[0])).collect();
         Self {
             with_pairs: (facts.pairs > 0 && !options.unitigs).then(|| rounds(choice.ks_with_pairs())),
             without_pairs: rounds(choice.ks_without_pairs()),
@@ -86,18 +81,23 @@ impl Choice<'_> {
         profile.peak(self.facts, k)
     }
 
-    fn round(&self, k: usize) -> RoundSpec {
+    /// The first of several rounds `fills_gaps`, and so takes a lower threshold.
+    fn round(&self, k: usize, fills_gaps: bool) -> RoundSpec {
         let given = RoundSpec::given(self.options, k);
         if !self.options.needs_sample() {
             return given;
         }
-        let peak = self.peak(k).map(|(peak, _)| peak);
+        let (peak, spectrum) = self.peak(k).unzip();
+        let min_count = match peak.zip(spectrum) {
+            Some((peak, spectrum)) if fills_gaps => peak.min_count_for_thin_stretches(&spectrum),
+            _ => SpectrumPeak::min_count(peak),
+        };
         let times = self.profile.map_or(1, |profile| profile.times_given());
         let is_misleading = times > 1 || self.profile.is_some_and(|profile| profile.contaminant.is_some());
         RoundSpec {
             k,
             // Where only one of the two copies of a read was trimmed, a count is odd.
-            min_count: given.min_count.or(Some(times * (SpectrumPeak::min_count(peak) - 1) + 1)),
+            min_count: given.min_count.or(Some(times * (min_count - 1) + 1)),
             peak: peak.filter(|_| is_misleading).map(|peak| peak.times(times)),
             copy_tenths: self.profile.map(|it| (10.0 * it.depth(self.facts, k)).round() as u64),
         }
@@ -108,21 +108,17 @@ impl Choice<'_> {
         if !self.options.ks.is_empty() || !is_mostly_paired {
             return self.ks_without_pairs();
         }
-        let k = self.k_for_pairs();
-        let fills_gaps = self.fills_gaps_first(k);
-        let k = k.min(self.greatest_k_for_alleles().unwrap_or(k));
-        (fills_gaps && k > GAP_FILLING_K).then_some(GAP_FILLING_K).into_iter().chain([k]).collect()
+        let k = self.k_for_pairs().min(self.greatest_k_for_alleles().unwrap_or(GREATEST_K));
+        self.gap_filling_k(k).into_iter().chain([k]).collect()
     }
 
-    /// Whether a round at [`GAP_FILLING_K`] comes before the one for pairs. In a genome that is mostly repeats, unitigs at
-    /// so small a k are too short to span any gap.
-    fn fills_gaps_first(&self, k: usize) -> bool {
-        let unique_permille = || self.peak(GAP_FILLING_K).map(|(peak, _)| peak.unique_permille);
-        if k < LEAST_K_WITH_FEW_GAPS {
-            return k >= GAP_FILLING_K + LEAST_RISE && unique_permille().is_none_or(|unique| unique >= 500);
-        }
-        (self.facts.occurrences)(GAP_FILLING_K) <= MOST_OCCURRENCES_COUNTED_TWICE
-            && unique_permille().is_some_and(|unique| unique >= NEARLY_UNIQUE_PERMILLE)
+    /// The k of the round that comes before the one at `k`. Any real library has stretches that are read too thinly for a
+    /// great k, and that no pair spans. A small k covers them best. But only unitigs of at least `k` bases are carried, so
+    /// among subgenomes and repeats the unitig that one substitution makes must be longer than that.
+    fn gap_filling_k(&self, k: usize) -> Option<usize> {
+        let is_mostly_unique = self.peak(GAP_FILLING_K).is_none_or(|it| it.0.unique_permille >= MOSTLY_UNIQUE_PERMILLE);
+        let smaller = if is_mostly_unique { 0 } else { (k / 2 + 5) | 1 }.clamp(GAP_FILLING_K, GREATEST_FIRST_K);
+        (k >= smaller + LEAST_RISE).then_some(smaller)
     }
 
     /// The alleles of a very heterozygous diploid are merged between k-mers that both haplotypes have, and a great k leaves

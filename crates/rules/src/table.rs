@@ -80,6 +80,12 @@ impl DepthScale {
     }
 }
 
+/// The depth, in percent of one copy's, from which a contig is flagged as an organelle's, if any depth is enough.
+pub fn least_organelle_depth(len: u64, gc_permille: u64, is_circular: bool) -> Option<u64> {
+    let fitting = ORGANELLE_DEPTHS_AND_LENGTHS.into_iter().find(|least| is_circular || len >= least.1);
+    fitting.filter(|_| gc_permille < MOST_ORGANELLE_GC).map(|(depth, _)| depth)
+}
+
 /// Writes the lines of `contigs.tsv`.
 #[derive(Clone, Copy, Debug)]
 pub struct Table {
@@ -93,8 +99,7 @@ impl Table {
     pub fn flag(&self, row: &Row) -> Option<&'static str> {
         let (len, depth, gc) = (row.header.len, self.scale.percent(row), row.gc_permille());
         let has_odd_gc = len >= SHORTEST_ODD_GC && self.genome_gc.is_some_and(|usual| gc.abs_diff(usual) > ODD_GC);
-        let is_long_and_deep = ORGANELLE_DEPTHS_AND_LENGTHS.iter().any(|least| depth >= least.0 && len >= least.1);
-        if gc < MOST_ORGANELLE_GC && (is_long_and_deep || row.is_circular && depth >= DEEP_PERCENT) {
+        if least_organelle_depth(len, gc, row.is_circular).is_some_and(|least| depth >= least) {
             Some("organelle")
         } else if has_odd_gc || depth < 30 && len >= SHORTEST_THIN_CONTAMINANT {
             Some("contaminant")

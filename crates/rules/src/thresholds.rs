@@ -11,6 +11,11 @@ use crate::Options;
 use crate::peak::{LEAST_MIN_COUNT, SpectrumPeak, Totals};
 use crate::table::DepthScale;
 
+/// From about this count on, most errors in the reads of a k-mer are made more than once.
+const DEEP_COUNT: u64 = 1000;
+/// Fewer k-mers than this make no molecule, but may be those of an adapter.
+const DEEPEST_KMERS: u64 = 500;
+
 /// What is decided about a round before it begins.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RoundSpec {
@@ -43,6 +48,11 @@ pub struct Rules {
     pub error_tenths: u64,
     /// The count that one particular error in the reads of a repeat can reach, in millionths of the repeat's count.
     pub recurrent_error_millionths: u64,
+    /// The usual limit on the count of one particular error in the reads of a very deep molecule, in millionths of the
+    /// molecule's count.
+    pub misread_millionths: u64,
+    /// The count of the deepest sequence, which some hundred k-mers reach.
+    pub deepest_count: u64,
     /// The least length of a contig that is written.
     pub min_contig_len: usize,
     /// The mean count, in tenths, of a k-mer of one copy, if the genome's profile is known.
@@ -65,12 +75,18 @@ impl Rules {
         // can change a k-mer in 3k ways, so each way accounts for 1/(3k) of that share. Using 1/(2k) leaves room for
         // chance.
         let singletons = 1_000_000 * u128::from(spectrum.at(1)) / Totals::of(spectrum, ..).occurrences.max(1);
+        // The errors of a deep molecule are no singletons, so it must not dilute their share. Odds, unlike a share, keep
+        // growing with the error rate.
+        let shallow = Totals::of(spectrum, LEAST_MIN_COUNT..DEEP_COUNT).occurrences;
+        let odds_of_singleton = (1_000_000 * u128::from(spectrum.at(1)) / shallow.max(1)).min(3_000_000);
         let min_count = round.min_count.unwrap_or(SpectrumPeak::min_count(peak));
         Self {
             k,
             min_count,
             error_tenths: (10 * valley + 5).min(coverage / 3).max(10 * LEAST_MIN_COUNT),
             recurrent_error_millionths: singletons as u64 / (2 * k as u64),
+            misread_millionths: 3 * odds_of_singleton as u64 / (4 * k as u64),
+            deepest_count: deepest_count(spectrum),
             min_contig_len: options.min_contig_len,
             copy_tenths: round.copy_tenths,
             solid_occurrences: Totals::of(spectrum, min_count..).occurrences as u64,
@@ -81,4 +97,14 @@ impl Rules {
     pub fn depth_scale(&self, read_bases: u64) -> DepthScale {
         DepthScale { copy_tenths: self.copy_tenths.unwrap_or(0), read_bases, solid_occurrences: self.solid_occurrences }
     }
+}
+
+/// See [`Rules::deepest_count`].
+fn deepest_count(spectrum: &Spectrum) -> u64 {
+    let mut left = spectrum.at_least(0);
+    let last = spectrum.rows().find(|&(_, kmers)| {
+        left -= kmers;
+        left < DEEPEST_KMERS
+    });
+    last.map_or(0, |(count, _)| count)
 }

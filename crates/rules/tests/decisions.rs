@@ -2,7 +2,8 @@
 
 use thresh_dna::Spectrum;
 use thresh_rules::{
-    Artifact, Coverage, EndKind, JunctionCounts, Options, RESCUE_STEPS, ReadFacts, RescueStep, Rules, Series,
+    Artifact, CAUTIOUS_PASSES, Coverage, EndKind, JunctionCounts, Options, RESCUE_STEPS, ReadFacts, RescueStep, Rules,
+    Series,
 };
 
 /// Makes a spectrum from parts. Each part is a number of k-mers, and the mean of the Poisson distribution of their
@@ -48,6 +49,8 @@ fn rules(min_count: u64) -> Rules {
         min_count,
         error_tenths: 40,
         recurrent_error_millionths: 1000,
+        misread_millionths: 1500,
+        deepest_count: 30,
         min_contig_len: 50,
         copy_tenths: None,
         solid_occurrences: 0,
@@ -115,22 +118,39 @@ fn only_short_and_weak_unitigs_could_be_errors() {
 #[test]
 fn an_end_is_supported_unless_it_is_dead_or_another_branch_is_over_twice_as_deep() {
     let own = unitig(10, 3);
-    assert_eq!(EndKind::of(own, false, [own, unitig(500, 6)]), EndKind::Supported);
-    assert_eq!(EndKind::of(own, false, [own, unitig(1, 7)]), EndKind::WeakBranch);
-    assert_eq!(EndKind::of(own, true, [own]), EndKind::DeadEnd);
+    assert_eq!(rules(2).end_kind(own, false, [own, unitig(500, 6)]), EndKind::Supported);
+    assert_eq!(rules(2).end_kind(own, false, [own, unitig(1, 7)]), EndKind::WeakBranch);
+    assert_eq!(rules(2).end_kind(own, true, [own]), EndKind::DeadEnd);
     let unread = unitig(10, 0);
-    assert_eq!(EndKind::of(unread, false, [unread, unread]), EndKind::Supported);
+    assert_eq!(rules(2).end_kind(unread, false, [unread, unread]), EndKind::Supported);
 }
 
 #[test]
 fn a_unitig_is_an_artifact_only_if_it_could_be_an_error_and_neither_end_is_supported() {
     use EndKind::{DeadEnd, Supported, WeakBranch};
-    let artifact = |mean, ends| rules(2).artifact(unitig(31, mean), ends);
+    let artifact = |mean, ends| rules(2).artifact(unitig(31, mean), ends, 0);
     assert_eq!(artifact(3, [DeadEnd, DeadEnd]), Some(Artifact::Island));
     assert_eq!(artifact(3, [WeakBranch, DeadEnd]), Some(Artifact::Tip));
     assert_eq!(artifact(3, [WeakBranch, WeakBranch]), Some(Artifact::BubbleOrErroneousConnection));
     assert_eq!(artifact(3, [DeadEnd, Supported]), None);
     assert_eq!(artifact(5, [DeadEnd, DeadEnd]), None);
+}
+
+#[test]
+fn a_branch_is_faint_as_far_as_the_errors_of_a_far_deeper_one_explain_it() {
+    let is_faint = |own, deeper| rules(2).end_kind(own, false, [own, deeper]) <= EndKind::FaintBranch;
+    assert_eq!([18, 20].map(|mean| is_faint(unitig(31, mean), unitig(1, 7000))), [true, false]);
+    assert!(is_faint(unitig(31, 60), unitig(31, 7000)), "a long deep unitig shows that true variants are rare");
+    assert!(!is_faint(unitig(63, 2), unitig(31, 7000)), "two wrong bases make no more than 2k k-mers");
+    assert!(!is_faint(unitig(31, 2), unitig(31, 90)), "a thin branch beside a few copies may be true");
+}
+
+#[test]
+fn one_faint_end_removes_a_unitig_only_in_the_later_passes() {
+    let ends = [EndKind::LoneFaintBranch, EndKind::Supported];
+    let is_removed = |kmers, pass| rules(2).artifact(unitig(kmers, 9), ends, pass).is_some();
+    assert_eq!([CAUTIOUS_PASSES - 1, CAUTIOUS_PASSES].map(|pass| is_removed(31, pass)), [false, true]);
+    assert!(!is_removed(32, CAUTIOUS_PASSES));
 }
 
 #[test]

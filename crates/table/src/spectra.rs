@@ -22,7 +22,7 @@ const CENTRE_MASK: u32 = (1 << (2 * CENTRE_LENGTH)) - 1;
 const LANES: usize = 16;
 
 /// One occurrence of a sampled centre with the bases around it, on the strand on which the centre is canonical.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Window {
     centre: u32,
     /// The radius of the longest k-mer with this centre that the read holds.
@@ -77,6 +77,11 @@ impl Window {
     /// The fifteen bases on each side of the middle one, if the read holds them all. With the centre, they identify a 31-mer.
     pub fn arms_of_31mer(&self) -> Option<[u32; 2]> {
         (self.radius >= 15).then(|| self.arms.map(|arm| arm as u32 & ((1 << 30) - 1)))
+    }
+
+    /// Whether it reaches an end of its read. Two such windows are seldom equal, unless they are of the same read.
+    pub fn reaches_an_end(&self) -> bool {
+        usize::from(self.radius) < GREATEST_RADIUS
     }
 
     /// The form in which it is sent.

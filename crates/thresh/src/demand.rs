@@ -30,7 +30,7 @@ struct Rates(f64, f64);
 const MEMORY: Rates = Rates(0.3, 12.5);
 const MEMORY_FOR_UNITIGS: Rates = Rates(0.2, 10.0);
 /// These are the bytes that go to their owners, whether on the sender's own node or not. Copies of batches come on top.
-const TRAFFIC: Rates = Rates(0.44, 21.0);
+const TRAFFIC: Rates = Rates(1.3, 27.0);
 const TRAFFIC_FOR_UNITIGS: Rates = Rates(0.63, 9.5);
 
 /// What is known or assumed of the genome.

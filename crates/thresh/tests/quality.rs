@@ -5,6 +5,7 @@
 //! by half a cut for each megabase. A change that improves a figure should raise its floor. `-- --nocapture` prints them.
 
 mod common;
+mod made_up;
 
 use common::Sandbox;
 use thresh_simulate::Score;

@@ -98,7 +98,7 @@ fn each_cause_of_a_poor_assembly_has_its_warning() {
         ("--read-length 1000 --insert-size 1100", "", "an assembler for long reads"),
         ("", "--single -k 31", "k=31 is too small"),
         ("--coverage 20", "-k 127", "k=127 is too large"),
-        ("", "--min-count 16", "--min-count 16 discards"),
+        ("", "-k 103 --min-count 16", "--min-count 16 discards"),
         ("", "--single", "give them with -1 and -2"),
         ("", "--single -k 31", "of the estimated genome of"),
         ("", "--min-contig-len 20000", "try a lower --min-contig-len"),

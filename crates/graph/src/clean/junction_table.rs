@@ -53,14 +53,17 @@ impl<const W: usize> JunctionTable<W> {
             let start = updated.len();
             let is_unchanged =
                 |old: &&EndRecord<W>| changes.iter().all(|new| (new.enters, new.base) != (old.enters, old.base));
-            updated.extend(take_while(&mut old, |end| end.junction == junction).iter().filter(is_unchanged));
+            let before = take_while(&mut old, |end| end.junction == junction);
+            updated.extend(before.iter().filter(is_unchanged));
             updated.extend(changes.iter().filter(|new| !new.is_removed));
             match (&updated[start..], purpose) {
                 (both @ [one, other], Purpose::Compact(_)) if one.enters != other.enters => {
                     both.iter().try_for_each(|end| send(end, Reply::Glue, outbox))?;
                     updated.truncate(start);
                 }
-                (ends, Purpose::Compact(rules) | Purpose::ClassifyEnds(rules)) => classify(ends, rules, outbox)?,
+                (ends, Purpose::Compact(rules) | Purpose::ClassifyEnds(rules)) => {
+                    classify(ends, before, rules, outbox)?
+                }
                 _ => (),
             }
         }
@@ -94,11 +97,22 @@ impl<const W: usize> Spill for JunctionTable<W> {
     }
 }
 
-/// Tells the ends at one junction what kind they are. A unitig that could not be an error is never removed, so it is
-/// not told.
-fn classify<const W: usize>(ends: &[EndRecord<W>], rules: &Rules, outbox: &mut Outbox) -> Result<()> {
-    for end in ends.iter().filter(|end| rules.could_be_error(end.coverage)) {
-        send(end, Reply::Kind(EndKind::of(end.coverage, end.is_dead_end(ends), end.branches(ends))), outbox)?;
+/// Tells the ends at one junction what kind they are, given also the ends that were there `before`. A unitig that is too
+/// deep for an ordinary error is told only of the kinds that can remove it, and when they no longer hold.
+fn classify<const W: usize>(
+    ends: &[EndRecord<W>],
+    before: &[EndRecord<W>],
+    rules: &Rules,
+    outbox: &mut Outbox,
+) -> Result<()> {
+    let kind = |end: &EndRecord<W>, all| rules.end_kind(end.coverage, end.is_dead_end(all), end.branches(all));
+    for end in ends {
+        let now = kind(end, ends);
+        let can_remove = now < EndKind::WeakBranch;
+        let was_faint = || before.contains(end) && kind(end, before) < EndKind::WeakBranch;
+        if can_remove || rules.could_be_error(end.coverage) || was_faint() {
+            send(end, Reply::Kind(now), outbox)?;
+        }
     }
     Ok(())
 }

@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 use thresh_exchange::{Result, Team};
 use thresh_pool::SpillCell;
 use thresh_rules::pairs::{DepthSurvey, PairRules};
-use thresh_rules::{CLEANING_PASSES, Rules};
+use thresh_rules::{CAUTIOUS_PASSES, MOST_CLEANING_PASSES, Rules};
 
 use self::junction_table::{JunctionTable, Purpose};
 use self::unitig_store::{StoreCell, UnitigStore};
@@ -80,9 +80,12 @@ pub fn clean<'a, const W: usize>(
     assert_eq!(unitigs.k, rules.k, "the rules are those of this graph's round");
     let mut graph = EditableGraph::new(team, unitigs)?;
     graph.compact(rules)?;
-    for _ in 0..CLEANING_PASSES {
-        graph.remove_artifacts(rules)?;
-        graph.compact(rules)?;
+    for pass in 0..MOST_CLEANING_PASSES {
+        if graph.remove_artifacts(rules, pass)? {
+            graph.compact(rules)?;
+        } else if pass >= CAUTIOUS_PASSES {
+            break;
+        }
     }
     if let Some(Filter { min_len }) = filter {
         graph.leave_out(&Rules { min_contig_len: min_len, ..*rules })?;
@@ -134,11 +137,13 @@ impl<'a, const W: usize> EditableGraph<'a, W> {
         Ok(Self { team, k, changes, stores, store_layout, junctions, junction_layout, changed_ends_max, replies: 0 })
     }
 
-    /// Removes all unitigs that the rules take for artifacts of sequencing errors, all at once.
-    fn remove_artifacts(&mut self, rules: &Rules) -> Result<()> {
+    /// Removes all unitigs that the rules take for artifacts of sequencing errors, all at once. Says whether any node had one.
+    fn remove_artifacts(&mut self, rules: &Rules, pass: usize) -> Result<bool> {
         self.update_ends(Purpose::ClassifyEnds(rules))?;
-        self.changed_ends_max = self.replies;
-        self.remove(|store| store.remove_artifacts::<W>(rules))
+        // One reply can be enough for a unitig to go.
+        self.changed_ends_max = 2 * self.replies;
+        self.remove(|store| store.remove_artifacts::<W>(rules, pass))?;
+        Ok(shuffle::total(self.team, self.stores.iter().map(|store| store.unannounced).sum())? > 0)
     }
 
     /// Takes the unitigs that are not fit to be written out of their stores. Only merging alleles may follow.

@@ -22,9 +22,11 @@ pub(super) struct ReplyRecord {
 }
 
 /// A reply is sent as its position in this list.
-const REPLIES: [Reply; 5] = [
+const REPLIES: [Reply; 7] = [
     Reply::Kind(EndKind::DeadEnd),
     Reply::Kind(EndKind::WeakBranch),
+    Reply::Kind(EndKind::FaintBranch),
+    Reply::Kind(EndKind::LoneFaintBranch),
     Reply::Kind(EndKind::Supported),
     Reply::Glue,
     Reply::LikelyError,

@@ -113,14 +113,14 @@ impl UnitigStore {
     }
 
     /// Removes the tips, bubbles, erroneous connections and islands, and returns the checksum of their k-mers.
-    pub fn remove_artifacts<const W: usize>(&mut self, rules: &Rules) -> KmerChecksum {
+    pub fn remove_artifacts<const W: usize>(&mut self, rules: &Rules, pass: usize) -> KmerChecksum {
         assert!(self.removed.is_empty(), "earlier removals have been announced");
         for (index, entry) in self.entries.iter_mut().enumerate().filter(|(_, entry)| entry.is_present) {
             let [Reply::Kind(first), Reply::Kind(last)] = entry.replies else {
                 unreachable!("a unitig that is to be glued has left the store")
             };
             let coverage = Piece::read(&self.records[entry.offset as usize..]).coverage(rules.k);
-            if rules.artifact(coverage, [first, last]).is_some() {
+            if rules.artifact(coverage, [first, last], pass).is_some() {
                 entry.is_present = false;
                 self.removed.push(index);
             }

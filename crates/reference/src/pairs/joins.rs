@@ -91,7 +91,7 @@ impl Layout {
     /// Gives the alternates.
     pub fn alternates(&self, anchors: &Anchors) -> Vec<Contig> {
         let unitigs = anchors.graph.unitigs.iter().enumerate();
-        let alternates = unitigs.filter(|&(id, _)| anchors.rules.is_alternate(anchors.coverage(id), self.roles[id]));
+        let alternates = unitigs.filter(|&(id, _)| self.roles[id] == Role::Allele);
         let with_origins = |(id, unitig)| Contig {
             origins: UnitigEnd::both(id as u64).map(|end| self.origins.get(&end).copied()),
             ..Contig::of_unitig(id, unitig, anchors.rules.k)

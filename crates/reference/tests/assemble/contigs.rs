@@ -78,12 +78,13 @@ fn a_credible_bubble_is_never_popped_however_deep_its_other_side() {
 }
 
 #[test]
-fn a_bubble_that_errors_in_a_deep_repeat_explain_is_not_written_and_still_stops_walks() {
-    let (singletons, first) = (random(100_000, &mut Rng::with_seed(3)), genome(1));
+fn a_bubble_that_errors_in_a_deep_repeat_explain_is_not_written_and_stops_walks_unless_it_is_faint() {
+    let (singletons, first) = (random(300_000, &mut Rng::with_seed(3)), genome(1));
     let second = substituted(&first, 500);
     let (variant, others) = (&second[470..531], [&first[..500], &first[470..531], &first[501..]]);
-    // With one k-mer in a hundred misread, an error's count may reach 1.6 above the ceiling.
-    assert_contigs(&[(&singletons, 1), (&first, 10_000), (variant, 3)], &others);
+    // With so many k-mers misread, an error's count may reach 1.5 above the ceiling.
+    assert_contigs(&[(&singletons, 1), (&first, 140), (variant, 3)], &others);
+    assert_contigs(&[(&singletons, 1), (&first, 10_000), (variant, 3)], &[&first]);
     assert_contigs(&[(&first, 10_000), (variant, 3)], &[others[0], others[1], others[2], variant]);
 }
 

@@ -1,7 +1,7 @@
 //! The content of an evaluation's `run.json`, and the closing lines of its log.
 
 use serde::{Deserialize, Serialize};
-use thresh_rules::evaluation::{Comparison, Copies, Support};
+use thresh_rules::evaluation::{Comparison, Copies, MANY_COPIES, Support};
 
 use super::discrepancies::{Discrepancies, most_copies, single_copy_depth};
 use crate::Job;
@@ -29,6 +29,8 @@ pub struct Evaluation {
     /// The figures of all assemblies together.
     #[serde(flatten)]
     pub figures: Figures,
+    /// Says that each `estimated_kmers` is too low in a genome of repeats.
+    pub estimated_kmers_note: String,
     /// Each assembly, in the order in which they were given.
     pub assemblies: Vec<EvaluatedAssembly>,
     /// What the user should know about the input or the figures. A healthy evaluation has none.
@@ -121,6 +123,9 @@ impl Evaluation {
             estimated_genome_size: depth.map(|depth| (solid_occurrences as f64 / depth) as u64),
             ploidy_is_doubtful: ploidy_is_doubtful == Some(true),
             figures: Figures::of(comparison, support, depth, most_copies),
+            estimated_kmers_note: format!(
+                "k-mers with {MANY_COPIES} or more copies are not judged, so these amounts are too low in a genome of repeats"
+            ),
             assemblies: assemblies.collect(),
             warnings: input_warnings,
             job,

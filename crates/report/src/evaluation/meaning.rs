@@ -119,8 +119,8 @@ impl Discrepancies {
     pub(super) fn describe(&self) -> String {
         let [missing, other_haplotype, duplicated, collapsed, _] = self.in_bases();
         format!(
-            "estimated: {missing} missing and {other_haplotype} more at half depth, {duplicated} falsely duplicated, \
-             {collapsed} lost in collapsed repeats"
+            "estimated, and too low in a genome of repeats: at least {missing} missing and {other_haplotype} more at half \
+             depth, {duplicated} falsely duplicated, {collapsed} lost in collapsed repeats"
         )
     }
 }

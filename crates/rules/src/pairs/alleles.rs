@@ -28,8 +28,8 @@ const LEAST_BUBBLE_ODDS_IF_INBRED: i64 = 120;
 const ODDS_OF_A_STEP: i64 = 10;
 /// Two neighbours lie side by side if they have more than this many positions in common.
 const LEAST_COMMON_KMERS: i32 = 10;
-/// An arm is merged only if it has fewer bases of its own than this, which is the usual least length of a contig.
-/// A longer one is left to the layout, which can write it as an alternate.
+/// An arm is merged only if it has fewer bases of its own than this, and than a contig must have. A longer one is left
+/// to the layout, which writes it as an alternate.
 const MOST_BASES_MERGED: usize = 200;
 
 /// Two unitigs that leave the same unitig and enter the same unitig, with no other branch at either place. The coverages
@@ -74,7 +74,9 @@ impl PairRules {
             if self.is_heterozygous { odds >= 0 } else { of_arms >= 0 && odds >= LEAST_BUBBLE_ODDS_IF_INBRED };
         let lesser = usize::from(arms[1].total_count < arms[0].total_count);
         let own_bases = (arms[lesser].kmers as usize).saturating_sub(self.k - 1);
-        (are_alleles && own_bases < MOST_BASES_MERGED).then_some(lesser)
+        // No contig is shorter than k.
+        let least_contig = self.min_contig_len.max(self.k);
+        (are_alleles && own_bases < least_contig.min(MOST_BASES_MERGED)).then_some(lesser)
     }
 
     /// The total count of the arm that stays, once it stands for both alleles. The two coverages are corrected, and the

@@ -39,9 +39,10 @@
 //! 9. **Spell** each chain of joined anchors, with the sequence of each connection between them and the uncontested
 //!    part of the extension at each open end, less its [doubtful bases](PairRules::doubtful_bases). A chain is spelt
 //!    from its lesser open end, and a circle from the first end of its least anchor. See
-//!    [`PairRules::is_written_alone`] for the unitigs that are joined to nothing, and [`PairRules::is_alternate`] for
-//!    those that were set aside as the other allele. No contig is written that is shorter than
-//!    [`PairRules::min_contig_len`], and each gets the [mean count of its unitigs](PairRules::total_count).
+//!    [`PairRules::is_written_alone`] for the unitigs that are joined to nothing. No contig is written that is shorter than
+//!    [`PairRules::min_contig_len`], and each gets the [mean count of its unitigs](PairRules::total_count). Each anchor
+//!    that was set aside as the other allele is an alternate, however short it is, because repeats cut a long insertion
+//!    into many short ones.
 //! 10. **Scaffold.** Once the contigs are sorted, the pairs that span the gaps between them order them into
 //!     [`scaffolds`]. Libraries of [`mate_pairs`] take part in none of the steps before.
 //!

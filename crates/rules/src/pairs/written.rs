@@ -11,7 +11,7 @@ impl PairRules {
     /// Whether a unitig that is joined to nothing becomes a contig, if it is long enough. An [`Role::Anchor`] is
     /// written with its two extensions, whose whole lengths are given. A short and deep repeat is not written, since the
     /// extensions that ran into it have put it into the contig of each copy. They may not have reached through a long
-    /// one, and one of ordinary depth may lie between alleles that are not written themselves, so those are.
+    /// one, and one of ordinary depth may lie between alleles that are in no contig, so those are.
     ///
     /// An anchor of at most k k-mers, which is what one substitution makes, may be an error that recurs in the reads of
     /// a large repeat. Its reads then come from many copies, so their mates agree on nothing. Two such errors near each
@@ -29,14 +29,6 @@ impl PairRules {
             Role::Repeat => unitig.kmers > LONGEST_REPEAT_KMERS || !self.depth(unitig).is_deep(),
             Role::Allele => false,
         }
-    }
-
-    /// Whether a unitig is written to `alternates.fa`. That is so if it has been set aside as the other allele, and has
-    /// as many k-mers as a contig must have bases. Its ends count too, because repeats often cut a long insertion into
-    /// several such alleles. One of at most 2k k-mers may differ by just one or two substitutions, and is left out.
-    pub fn is_alternate(&self, unitig: Coverage, role: Role) -> bool {
-        let k = self.k as u64;
-        role == Role::Allele && unitig.kmers > 2 * k && unitig.kmers >= self.min_contig_len as u64
     }
 
     /// How many bases are cut from an open end of a contig, whose outermost `flank` bases come from an extension.

@@ -1,0 +1,63 @@
+//! The warnings and the estimates are what the guide says they are.
+
+use serde_json::Value;
+
+use super::Sample;
+
+const SIZE: usize = 440_000;
+
+/// A genome of repeats at 40x.
+fn plant() -> Sample {
+    let mut sample = Sample::new(6);
+    let genome = sample.blocks_of_repeats(SIZE / 22_000).concat();
+    sample.read(&genome, 40);
+    sample
+}
+
+#[track_caller]
+fn assert_size(run: &Value, size: usize) {
+    let estimate = run["estimated_genome_size"].as_f64().unwrap();
+    assert!((estimate / size as f64 - 1.0).abs() < 0.1, "{estimate} for {size}");
+}
+
+#[test]
+fn a_tenth_of_the_reads_given_twice_is_named_in_a_genome_of_repeats() {
+    let mut sample = plant();
+    assert_eq!(sample.assemble("")["warnings"].to_string(), "[]");
+    for text in &mut sample.mates {
+        *text += &String::from_iter(text.split_inclusive('\n').take(text.lines().count() / 20 * 2));
+    }
+    let warnings = sample.assemble("")["warnings"].to_string();
+    assert!(warnings.contains("were given twice"), "{warnings}");
+}
+
+#[test]
+fn a_small_deep_contaminant_with_a_third_of_the_reads_is_named_and_left_out_of_the_size() {
+    let mut sample = plant();
+    let contaminant = sample.random(SIZE / 8);
+    sample.read(&contaminant, 160);
+    let run = sample.assemble("");
+    assert!(run["warnings"].to_string().contains("a mixture of genomes"), "{}", run["warnings"]);
+    assert_size(&run, SIZE);
+}
+
+#[test]
+fn an_organelle_of_a_few_copies_is_left_out_of_the_size() {
+    let mut sample = plant();
+    let organelle = sample.random(15_000);
+    sample.read_circle(&organelle, 240);
+    let run = sample.assemble("");
+    assert_eq!(run["warnings"].to_string(), "[]");
+    assert_size(&run, SIZE);
+}
+
+#[test]
+fn the_errors_of_a_deep_molecule_are_taken_neither_for_genome_nor_for_a_contaminant() {
+    let mut sample = plant();
+    let circle = sample.random(1200);
+    sample.read_circle(&circle, 25_000);
+    let run = sample.assemble("");
+    assert_eq!(run["warnings"].to_string(), "[]");
+    assert_size(&run, SIZE);
+    assert!(run["kmer_completeness"].as_f64().unwrap() > 0.98, "{}", run["kmer_completeness"]);
+}

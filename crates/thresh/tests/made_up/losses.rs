@@ -1,0 +1,104 @@
+//! Sequence is written however deeply or thinly it is read, and whichever haplotype has it.
+
+use super::{Sample, both_strands, kmers, share_found};
+
+/// Checks that a circle beside a genome of repeats is one contig, and that no other contig has any of it.
+fn assert_whole(depth: usize, error_spacing: usize, options: &str) {
+    let mut sample = Sample { error_spacing, ..Sample::new(1) };
+    let (genome, circle) = (sample.blocks_of_repeats(10).concat(), sample.random(1200));
+    sample.read(&genome, 40);
+    sample.read_circle(&circle, depth);
+    sample.assemble(options);
+
+    let turns = both_strands(&[circle.repeat(3)]);
+    let (of_circle, mut written) = (kmers(&turns), sample.written());
+    written.retain(|contig| contig.as_bytes().windows(31).any(|kmer| of_circle.contains(kmer)));
+    let lengths = Vec::from_iter(written.iter().map(String::len));
+    assert!(matches!(lengths[..], [len] if len >= 1200), "{depth}x gives contigs of {lengths:?}");
+    assert!(turns.iter().any(|it| it.contains(&written[0])), "{depth}x gives a contig with errors");
+    sample.assert_same_as_reference(options);
+}
+
+#[test]
+fn a_deep_molecule_is_whole_and_its_errors_make_no_contig() {
+    assert_whole(6000, 500, "");
+    assert_whole(50_000, 500, "");
+}
+
+#[test]
+fn a_deep_molecule_is_whole_from_noisy_reads_and_from_single_ones() {
+    assert_whole(20_000, 100, "");
+    assert_whole(20_000, 500, "--single");
+}
+
+/// Reads a genome of repeats at 40x, and ten stretches of it at 6x. Gives the genome and those stretches.
+fn with_thin_stretches(sample: &mut Sample) -> (String, Vec<String>) {
+    let (blocks, thin) = (sample.blocks_of_repeats(11), [(); 10].map(|()| sample.random(2000)));
+    let genome = blocks[0].clone() + &String::from_iter((0..10).map(|at| thin[at].clone() + &blocks[at + 1]));
+    sample.read(&genome, 6);
+    blocks.iter().for_each(|block| sample.read(block, 34));
+    (genome, thin.into())
+}
+
+#[test]
+fn thin_stretches_of_a_genome_of_repeats_are_written() {
+    let mut sample = Sample::new(2);
+    let (_, thin) = with_thin_stretches(&mut sample);
+    sample.assemble("");
+    let found = share_found(&thin, &sample.written());
+    assert!(found > 0.9, "{found}");
+    sample.assert_same_as_reference("");
+}
+
+#[test]
+fn the_completeness_shows_the_thin_stretches_that_a_given_k_loses() {
+    let mut sample = Sample::new(3);
+    let (genome, _) = with_thin_stretches(&mut sample);
+    let given = sample.assemble("-k 103")["kmer_completeness"].as_f64().unwrap();
+    let truth = share_found(&[genome], &sample.written());
+    assert!(truth < 0.95 && (given - truth).abs() < 0.015, "{given} for {truth}");
+}
+
+#[test]
+fn an_insertion_is_written_though_repeats_cut_it_into_short_alleles() {
+    let mut sample = Sample::new(4);
+    let (repeats, mut haplotypes, mut own) =
+        ([(); 10].map(|()| sample.random(100)), [const { String::new() }; 2], vec![]);
+    for place in 0..40 {
+        let shared = sample.random(2000) + &repeats[place % 10] + &sample.random(2000);
+        haplotypes[0] += &shared;
+        haplotypes[1] += &sample.mutated(&shared, 200);
+        if place % 5 == 0 {
+            let mut repeats = repeats.clone();
+            sample.rng.shuffle(&mut repeats);
+            for repeat in repeats {
+                own.push(sample.random(100));
+                haplotypes[place % 2] += &(own[own.len() - 1].clone() + &repeat);
+            }
+        }
+    }
+    haplotypes.iter().for_each(|haplotype| sample.read(haplotype, 20));
+    sample.assemble("");
+    let found = share_found(&own, &sample.written());
+    assert!(found > 0.98, "{found}");
+    sample.assert_same_as_reference("");
+}
+
+#[test]
+fn an_allele_as_long_as_a_contig_must_be_is_not_merged_away() {
+    let mut sample = Sample::new(5);
+    let (mut haplotypes, mut alleles) = ([const { String::new() }; 2], Vec::new());
+    for _ in 0..40 {
+        let shared = sample.random(3000);
+        for (haplotype, flank) in haplotypes.iter_mut().zip([sample.mutated(&shared, 200), shared]) {
+            alleles.push(sample.random(150));
+            *haplotype += &(flank + &alleles[alleles.len() - 1]);
+        }
+    }
+    let end = sample.random(3000);
+    haplotypes.into_iter().for_each(|haplotype| sample.read(&(haplotype + &end), 20));
+    sample.assemble("--min-contig-len 100");
+    let found = share_found(&alleles, &sample.written());
+    assert!(found > 0.97, "{found}");
+    sample.assert_same_as_reference("--min-contig-len 100");
+}
