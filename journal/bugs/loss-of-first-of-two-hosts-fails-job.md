@@ -8,7 +8,7 @@
 host is silent, it first gets 30 s, or a third of `--pause-limit` if that is less. The last node of such a job goes on alone, and `run.json` then
 says that it kept one copy.
 
-**Test.** `a_job_with_only_files_outlives_the_first_of_two_hosts`. Without the fix, the second host finds no leader.
+**Test.** `a_job_with_only_files_outlives_the_first_of_two_hosts`. Without the fix it had not ended after 60 s, and was stopped.
 
 **Cost.** Two hosts that are parted for that long both finish the job. A job with a stream or a pipe still waits for the first of two hosts: it could
 not acknowledge a batch on one, nor tell whether the other is going on.
