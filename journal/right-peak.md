@@ -88,6 +88,8 @@ share of the genome's own 31-mers that the contigs hold.
 
 ## Where it is wrong
 
+Close subgenomes were also read wrongly, which has [since been mended](subgenomes-or-haplotypes.md).
+
 - A second genome at a half or a third of the depth looks like the haplotypes or subgenomes of one genome, if it has as many reads or
   is itself a polyploid. Rice with *A. thaliana* at half of its depth was taken for one genome of 8 Mb, and one `plant` at 12x beside
   another at 40x for one of 6 Mb, at k=69. Neither is named as a mixture. At 8x the k is right, but there is no warning either.

@@ -89,7 +89,7 @@ pub fn evaluate(reads: &[Vec<u8>], assemblies: &[Vec<Record>], k: Option<usize>,
         }
     }
     let spectrum = copies.spectrum(|_| true);
-    let min_count = min_count.unwrap_or_else(|| choose_min_count(&spectrum));
+    let min_count = min_count.unwrap_or_else(|| choose_min_count(k, &spectrum));
     Evaluation {
         sequences,
         errors,

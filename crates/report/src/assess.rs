@@ -38,6 +38,11 @@ impl Run {
         self.kmer_completeness = measurements.completeness();
         // Exact unitigs are not meant to be an assembly of the genome.
         if self.options.unitigs {
+            self.warnings.extend((profile.is_none() && self.options.min_count.is_none()).then(|| {
+                "the k-mer spectrum has no peak, so --min-count auto took the least threshold, and errors that are seen twice \
+                 are in the unitigs; give --min-count if the reads are deep"
+                    .to_owned()
+            }));
             return;
         }
         if let Some(profile) = profile {

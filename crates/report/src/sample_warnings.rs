@@ -1,7 +1,7 @@
 //! Warns of what the profile of the genome shows about the sample: that it is not of one individual, that reads were given
 //! twice, or that its size is in doubt.
 
-use thresh_rules::{Contaminant, GenomeProfile, Haplotypes, TwoCopies};
+use thresh_rules::{Contaminant, GenomeProfile, Haplotypes, SimilarCopies};
 
 use crate::estimate::GREATEST_GOOD_ERROR_RATE;
 use crate::measurements::MIXTURE_SHARE;
@@ -16,7 +16,9 @@ const LEAST_MEASURED_COVERAGE: f64 = 5.0;
 impl Run {
     pub(crate) fn sample_warnings(&self, profile: &GenomeProfile, measurements: &Measurements) -> Vec<String> {
         let Some(estimate) = self.estimate else { return Vec::new() };
-        let ploidy = profile.two_copies.filter(|_| self.options.genome_size.is_none());
+        let unlikely_size = self.options.genome_size.and_then(|size| unlikely_size(size, profile, estimate));
+        let is_settled = self.options.genome_size.is_some() && unlikely_size.is_none();
+        let ploidy = profile.copies.filter(|it| it.is_doubtful && !is_settled);
         let warnings = [
             profile.given_twice.or(measurements.rare_kmers.share_given_twice()).map(given_twice),
             measurements.contaminant(profile).and_then(|it| thin_contaminant(it, estimate)),
@@ -26,8 +28,8 @@ impl Run {
                 .minor_variant_share
                 .filter(|_| profile.error_rate <= GREATEST_GOOD_ERROR_RATE)
                 .map(second_individual),
+            unlikely_size,
             ploidy.map(|it| doubtful_ploidy(it, estimate, self.options.haplotypes)),
-            self.options.genome_size.and_then(|size| unlikely_size(size, profile, estimate)),
         ];
         warnings.into_iter().flatten().collect()
     }
@@ -92,21 +94,27 @@ fn second_individual(share: f64) -> String {
     )
 }
 
-fn doubtful_ploidy(copies: TwoCopies, estimate: Estimate, haplotypes: Haplotypes) -> String {
-    let diploid = estimate.genome_size as f64 / if copies.are_haplotypes { 1.0 } else { 2.0 };
+fn doubtful_ploidy(copies: SimilarCopies, estimate: Estimate, haplotypes: Haplotypes) -> String {
+    let one = estimate.genome_size as f64 / if copies.are_haplotypes { 1.0 } else { copies.count as f64 };
+    let all = copies.count as f64 * one;
+    let [count, each, outbred, inbred] = match copies.count {
+        2 => ["two", "both", "diploid", "tetraploid"],
+        3 => ["three", "all", "triploid", "hexaploid"],
+        _ => ["four", "all", "autotetraploid", "octoploid"],
+    };
     let option =
         |size: f64| format!("--genome-size {}", text::bases(size).replace(' ', "").trim_end_matches(['b', 'p']));
     let advice = if copies.are_haplotypes && haplotypes != Haplotypes::Keep {
-        format!("it was taken for the diploid, so give {} to keep both copies", option(2.0 * diploid))
+        format!("it was taken for the {outbred}, so give {} to keep {each} copies", option(all))
     } else {
-        format!("both copies were kept, so give --haplotypes collapse {} to get one", option(diploid))
+        format!("{each} copies were kept, so give --haplotypes collapse {} to get one", option(one))
     };
     format!(
-        "the genome has two copies that differ at about {} of their bases, and k-mers cannot tell a very heterozygous diploid \
-         of {} from an inbred tetraploid of {}; {advice}",
+        "the genome has {count} copies that differ at about {} of their bases, and k-mers cannot tell a very heterozygous \
+         {outbred} of {} from an inbred {inbred} of {}; {advice}",
         percent(copies.divergence),
-        text::bases(diploid),
-        text::bases(2.0 * diploid),
+        text::bases(one),
+        text::bases(all),
     )
 }
 

@@ -97,6 +97,27 @@ fn two_copies_in_one_file_are_duplicated_alleles_if_alike_and_subgenomes_if_not(
 }
 
 #[test]
+fn close_subgenomes_are_not_duplicated_although_the_peak_that_they_share_is_the_fullest() {
+    for (ploidy, divergence) in [(2, 0.015), (3, 0.015), (4, 0.015)] {
+        let haploid = Recipe::new(Profile::Haploid, 120_000, 7);
+        let recipe = Recipe { ploidy, divergence, transposons: 0.0, coverage: 25.0, ..haploid };
+        let simulation = Simulation::new(&recipe).unwrap();
+        let (evaluation, _) = evaluate(&simulation.reads(), &[&simulation.genome().chromosomes()]);
+        assert!(evaluation.figures.estimated_kmers.unwrap().duplicated < 4000, "{evaluation:?}");
+        assert!(evaluation.estimated_genome_size.unwrap().abs_diff(120_000) < 10_000, "{evaluation:?}");
+        assert!(evaluation.ploidy_is_doubtful && evaluation.summary().concat().contains("or of a polyploid"));
+    }
+}
+
+#[test]
+fn an_assembly_that_is_far_deeper_than_the_peak_gets_a_warning() {
+    let ((_, mut reads), (deep, more)) = (sample(50_000, 20.0, None, 8), sample(2_000, 400.0, None, 9));
+    reads.extend(more);
+    let warnings = evaluate(&reads, &[&deep]).0.warnings;
+    assert!(matches!(&warnings[..], [only] if only.contains("give --min-count")), "{warnings:?}");
+}
+
+#[test]
 fn figures_that_cannot_be_trusted_get_a_warning() {
     let warnings = |coverage, assembly: Option<Sequences>| {
         let (genome, reads) = sample(50_000, coverage, None, 5);

@@ -23,7 +23,7 @@ use std::ops::{AddAssign, Range};
 use serde::{Deserialize, Serialize};
 use thresh_dna::Spectrum;
 
-use crate::{LEAST_MIN_COUNT, SpectrumPeak};
+use crate::{GenomeProfile, LEAST_MIN_COUNT};
 
 /// One job compares at most this many assemblies with the reads.
 pub const MOST_ASSEMBLIES: usize = 2;
@@ -51,9 +51,11 @@ pub fn choose_k(assembly_bases: u64, read_bases: u64) -> usize {
     (15..).step_by(2).find(suffices).expect("the series has no end")
 }
 
-/// The least count of the k-mers that completeness is about. They lie beyond the valley between the errors and the genome.
-pub fn choose_min_count(reads: &Spectrum) -> u64 {
-    SpectrumPeak::of(reads).map_or(LEAST_MIN_COUNT, |peak| peak.valley + 1)
+/// The least count of the k-mers that completeness is about. They lie beyond the valley between the errors and the genome,
+/// if the reads' [profile](GenomeProfile) finds a peak.
+pub fn choose_min_count(k: usize, reads: &Spectrum) -> u64 {
+    let valley = GenomeProfile::of_spectrum(k, reads).and_then(|profile| profile.lowest_point(reads));
+    valley.map_or(LEAST_MIN_COUNT, |valley| valley + 1)
 }
 
 /// The depth of a k-mer in [`DEPTH_UNITS`], rounded down.

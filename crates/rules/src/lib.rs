@@ -108,7 +108,7 @@ pub use crate::ends::{UnitigEnd, UnitigId};
 pub use crate::no_contigs::NoContigs;
 pub use crate::options::{Haplotypes, Options};
 pub use crate::peak::{LEAST_MIN_COUNT, SpectrumPeak};
-pub use crate::profile::{Contaminant, GenomeProfile, ReadFacts, TwoCopies, VARIANT_K, VariantPairs};
+pub use crate::profile::{Contaminant, GenomeProfile, ReadFacts, SimilarCopies, VARIANT_K, VariantPairs};
 pub use crate::rescue::{JunctionCounts, RESCUE_STEPS, RescueStep};
 pub use crate::sample::{CENTRE_LENGTH, MOST_CENTRE_OCCURRENCES, Sampling};
 pub use crate::series::Series;

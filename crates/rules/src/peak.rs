@@ -4,7 +4,8 @@
 //! is the count at which a k-mer becomes more likely to be true than false. Mean counts are kept as whole numbers of
 //! tenths, so that every machine computes the same values.
 
-use std::ops::RangeBounds;
+use std::iter::successors;
+use std::ops::{Range, RangeBounds};
 
 use serde::{Deserialize, Serialize};
 use thresh_dna::Spectrum;
@@ -15,11 +16,13 @@ pub const LEAST_MIN_COUNT: u64 = 2;
 
 /// If the median k-mer is deeper than so many copies of the genome, it belongs to something else.
 const MOST_MEDIAN_COPIES: u64 = 3;
+/// Depth beyond this does not make a peak weigh more. Otherwise an organelle could outweigh the nucleus.
+const AMPLE_COUNT: u64 = 48;
 
 /// Describes the genome's peak in a spectrum, and the valley that separates it from the errors.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SpectrumPeak {
-    /// The count at the lowest point before the spectrum first rises. If no k-mer has any of several counts there, it
+    /// The count at the lowest point before the spectrum first rises for good. If no k-mer has any of several counts there, it
     /// is the first of them.
     pub valley: u64,
     /// The least count of the genome's k-mers. It is the valley, unless a contaminant's k-mers lie beyond that.
@@ -43,20 +46,10 @@ impl SpectrumPeak {
         let valley = first_valley(spectrum)?;
         let least_count = least_count.max(valley);
         let beyond = Totals::of(spectrum, least_count..);
-        let mut passed = 0;
-        let (median, _) = spectrum.rows_in(least_count..).find(|&(_, kmers)| {
-            passed += u128::from(kmers);
-            2 * passed >= beyond.kmers
-        })?;
+        let median = median_from(spectrum, least_count)?;
         let median = if median > MOST_MEDIAN_COPIES * depth { depth } else { median };
         let peak = Totals::of(spectrum, least_count..=2 * median);
-
-        // If the coverage is too low to make a peak, the first rise is only noise far out in the tail. A real peak may
-        // have fewer distinct k-mers than the errors of very deep reads, or fewer occurrences than satellite repeats,
-        // but hardly both.
-        let repeated = Totals::of(spectrum, if least_count > valley { least_count } else { LEAST_MIN_COUNT }..);
-        let is_real = 4 * peak.kmers >= repeated.kmers || 2 * peak.occurrences >= repeated.occurrences;
-        (is_real && peak.kmers > 0).then(|| Self {
+        (peaks(spectrum).is_some() && peak.kmers > 0).then(|| Self {
             valley,
             least_count,
             coverage_tenths: (10 * peak.occurrences / peak.kmers) as u64,
@@ -101,9 +94,92 @@ impl SpectrumPeak {
     }
 }
 
+/// The k-mers whose counts lie in a range about as wide as a peak.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Window {
+    pub kmers: u64,
+    pub occurrences: u64,
+}
+
+impl Window {
+    pub fn of(spectrum: &Spectrum, counts: Range<u64>) -> Self {
+        spectrum.rows_in(counts).fold(Self::default(), |window, (count, kmers)| Self {
+            kmers: window.kmers + kmers,
+            occurrences: window.occurrences + count * kmers,
+        })
+    }
+
+    /// Overlapping windows from one count on. Each ends at 5/3 of its first count.
+    pub fn all_from(spectrum: &Spectrum, first: u64) -> impl Iterator<Item = Self> {
+        let starts = successors(Some(first), |start| Some(start + 1 + start / 16));
+        let starts = starts.take_while(|&start| spectrum.rows_in(start..).next().is_some());
+        starts.map(|start| Self::of(spectrum, start..start * 5 / 3 + 1)).filter(|window| window.kmers > 0)
+    }
+
+    pub fn depth(self) -> f64 {
+        self.occurrences as f64 / self.kmers as f64
+    }
+
+    /// The window with the most k-mers among those of the same genome that are not deeper than this one. The genome's k-mers
+    /// have at least `least_count`.
+    pub fn fullest_up_to(self, spectrum: &Spectrum, least_count: u64) -> Self {
+        let first = first_valley(spectrum).unwrap_or(0).max(least_count).max((self.depth() / 5.0) as u64);
+        let windows = Self::all_from(spectrum, first).take_while(|it| it.depth() < 1.2 * self.depth());
+        windows.max_by_key(|window| window.kmers).unwrap_or(self)
+    }
+
+    /// How much of an assembly the window's k-mers could make, which grows with their number and, up to a point, their depth.
+    pub fn weight(self) -> u64 {
+        self.occurrences.min(AMPLE_COUNT * self.kmers)
+    }
+}
+
+/// The windows beyond the errors that weigh more than those around them, the heaviest first. Gives `None` if the genome has
+/// no peak. This is the only judge of that.
+pub(crate) fn peaks(spectrum: &Spectrum) -> Option<Vec<Window>> {
+    let valley = first_valley(spectrum)?;
+    let mut windows: Vec<_> = Window::all_from(spectrum, valley).collect();
+    windows.sort_by_key(|window| std::cmp::Reverse(window.weight()));
+    let heaviest = windows.first()?.weight();
+
+    // If the coverage is too low to make a peak, the genome lies among the errors, and the first rise is an organelle or noise
+    // far out in the tail. So a real peak must prevail over the errors in some way. Those of deep reads may have more k-mers
+    // than it, and repeats more occurrences, but then the repeats too lie beyond the valley.
+    let outweighs_all = Window::all_from(spectrum, LEAST_MIN_COUNT).all(|window| window.weight() <= heaviest);
+    let [repeated, beyond] = [LEAST_MIN_COUNT, valley].map(|least| Totals::of(spectrum, least..));
+    let peak = Totals::of(spectrum, valley..=2 * median_from(spectrum, valley)?);
+    let is_real = outweighs_all
+        || 4 * peak.kmers >= repeated.kmers
+        || 3 * beyond.occurrences >= 2 * repeated.occurrences
+        || 2 * peak.occurrences >= repeated.occurrences;
+
+    let is_near = |a: &Window, b: &Window| (0.6..1.0 / 0.6).contains(&(a.depth() / b.depth()));
+    let is_peak = |&(at, window): &(usize, &Window)| !windows[..at].iter().any(|heavier| is_near(heavier, window));
+    is_real.then(|| windows.iter().enumerate().filter(is_peak).map(|(_, &window)| window).collect())
+}
+
+/// The count of the median k-mer among those that have at least `least_count`.
+fn median_from(spectrum: &Spectrum, least_count: u64) -> Option<u64> {
+    let (all, mut passed) = (Totals::of(spectrum, least_count..).kmers, 0);
+    spectrum.rows_in(least_count..).find_map(|(count, kmers)| {
+        passed += u128::from(kmers);
+        (2 * passed >= all).then_some(count)
+    })
+}
+
 /// See [`SpectrumPeak::valley`].
 pub(crate) fn first_valley(spectrum: &Spectrum) -> Option<u64> {
-    let (rise, _) = spectrum.rows().find(|&(count, kmers)| count > 1 && kmers > spectrum.at(count - 1))?;
+    // The errors of deep reads reach far, and chance makes rises on their slope. Such a rise is small, the spectrum falls on
+    // after it, and many k-mers lie there.
+    let is_chance = |count: u64, kmers: u64, before: u64| {
+        let width = count.div_ceil(2);
+        let next = Window::of(spectrum, count..count + width).kmers;
+        kmers - before <= 3 * (kmers + before).isqrt() && next / width < before && next > spectrum.at_least(count) / 25
+    };
+    let is_rise = |&(count, kmers): &(u64, u64)| {
+        count > 1 && kmers > spectrum.at(count - 1) && !is_chance(count, kmers, spectrum.at(count - 1))
+    };
+    let (rise, _) = spectrum.rows().find(is_rise)?;
     let (before, _) = spectrum.rows_in(..rise).last().unwrap_or_default();
     Some((before + 1).min(rise - 1))
 }

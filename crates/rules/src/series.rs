@@ -11,7 +11,7 @@
 use serde::{Deserialize, Serialize};
 use thresh_dna::Spectrum;
 
-use crate::{GenomeProfile, Haplotypes, Options, ReadFacts, RoundSpec, SpectrumPeak};
+use crate::{GenomeProfile, Haplotypes, Options, ReadFacts, RoundSpec, SimilarCopies, SpectrumPeak};
 
 const LEAST_K: usize = 15;
 const GREATEST_FIRST_K: usize = 63;
@@ -124,9 +124,9 @@ impl Choice<'_> {
     /// The alleles of a very heterozygous diploid are merged between k-mers that both haplotypes have, and a great k leaves
     /// too few of those.
     fn greatest_k_for_alleles(&self) -> Option<usize> {
-        let copies =
-            self.profile?.two_copies.filter(|it| it.are_haplotypes && self.options.haplotypes != Haplotypes::Keep)?;
-        let is_enough_shared = |k| libm::pow(1.0 - copies.divergence, k as f64) >= LEAST_SHARED_KMERS;
+        let is_collapsed = |it: &SimilarCopies| it.are_haplotypes && self.options.haplotypes != Haplotypes::Keep;
+        let copies = self.profile?.copies.filter(|it| it.is_doubtful && is_collapsed(it))?;
+        let is_enough_shared = |k| libm::pow(1.0 - copies.least_divergence, k as f64) >= LEAST_SHARED_KMERS;
         Some(greatest_k(GREATEST_K, is_enough_shared)?.max(GAP_FILLING_K + LEAST_RISE))
     }
 

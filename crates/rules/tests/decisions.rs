@@ -1,6 +1,7 @@
 //! Tests each rule on spectra and neighbourhoods for which the right answer is known.
 
 use thresh_dna::Spectrum;
+use thresh_rules::evaluation::choose_min_count;
 use thresh_rules::{
     Artifact, CAUTIOUS_PASSES, Coverage, EndKind, JunctionCounts, Options, RESCUE_STEPS, ReadFacts, RescueStep, Rules,
     Series,
@@ -67,6 +68,19 @@ fn the_chosen_min_count_parts_errors_from_the_genome_at_any_depth() {
         let min_count = Rules::new(&Options::DEFAULT, 31, &sequenced(150, depth, 31).1).min_count;
         assert!(expected.contains(&min_count), "{min_count} at {depth}x");
     }
+}
+
+#[test]
+fn errors_that_recur_in_repeats_may_outnumber_the_peak() {
+    // Most of the reads are of repeats, whose errors are seen up to twenty times.
+    let errors = [(3e8, 0.05), (1e6, 1.5), (4e5, 4.0), (1e5, 9.0)];
+    let deep = spectrum(&[&errors[..], &[(1e5, 100.0), (2e4, 2000.0)]].concat());
+    for min_count in [choose_min_count(31, &deep), Rules::new(&Options::DEFAULT, 31, &deep).min_count] {
+        assert!((20..=50).contains(&min_count), "{min_count}");
+    }
+    // The errors of a family with very many copies make a rise of their own.
+    let with_rise = spectrum(&[(3e8, 0.02), (6e4, 12.0), (1e5, 100.0)]);
+    assert!((25..=50).contains(&choose_min_count(31, &with_rise)));
 }
 
 #[test]

@@ -87,9 +87,58 @@ fn a_given_size_chooses_between_a_diploid_and_a_tetraploid() {
     {
         let profile = sample.profile(given_size);
         assert_size(profile, size);
-        assert_eq!(profile.two_copies.unwrap().are_haplotypes, are_haplotypes);
+        assert_eq!(profile.copies.unwrap().are_haplotypes, are_haplotypes);
     }
     assert_size(Sample::inbred().profile(Some(5_000)), 1e4);
+}
+
+fn is_doubtful(profile: GenomeProfile) -> bool {
+    profile.copies.is_some_and(|copies| copies.is_doubtful)
+}
+
+#[test]
+fn a_given_size_keeps_close_subgenomes_apart_although_the_peak_that_they_share_is_the_fullest() {
+    // The two copies differ at 0.5% and at 1.25% of their bases.
+    for (sites, is_in_doubt) in [(54.0, false), (154.0, true)] {
+        let (sample, size) = (Sample::inbred().with_sites(sites, [15.0; 2]), 1e4 + 31.0 * sites);
+        assert_size(sample.profile(None), size);
+        assert_size(sample.profile(Some(2 * size as u64)), 2.0 * size);
+        assert_eq!(is_doubtful(sample.profile(None)), is_in_doubt);
+    }
+    assert_size(Sample::inbred().profile(Some(20_000)), 1e4);
+}
+
+#[test]
+fn copies_that_differ_unevenly_are_in_doubt_and_kept_apart_unless_they_are_as_close_as_a_hybrids() {
+    // Where the differences are dense, they make no pairs. The second sample has the proportions of a hybrid of rice.
+    for (sites, own_kmers, copies) in [(75.0, 5100.0, 2.0), (61.0, 4200.0, 1.0)] {
+        let sample = Sample::inbred().with_sites(sites, [15.0; 2]).with_kmers(2.0 * (own_kmers - 31.0 * sites), 15.0);
+        assert_size(sample.profile(None), copies * (1e4 + own_kmers));
+        assert!(is_doubtful(sample.profile(None)));
+        for size in [1.0, 2.0].map(|copies| copies * (1e4 + own_kmers)) {
+            assert_size(sample.profile(Some(size as u64)), size);
+        }
+    }
+}
+
+#[test]
+fn three_close_copies_count_once_or_three_times() {
+    let three_copies =
+        |sites| Sample::default().with_kmers(1e6, 0.02).with_kmers(1e4, 60.0).with_sites(sites, [20.0, 40.0]);
+    let (close, size) = (three_copies(100.0), 13_100.0);
+    assert_size(close.profile(None), size);
+    assert!(is_doubtful(close.profile(None)));
+    assert_size(close.profile(Some(3 * size as u64)), 3.0 * size);
+    // These have as many more k-mers from dense differences.
+    let uneven = three_copies(130.0).with_kmers(7000.0, 20.0);
+    assert_size(uneven.profile(None), 3.0 * 14_030.0 + 7000.0);
+}
+
+#[test]
+fn copies_that_have_alleles_of_their_own_are_subgenomes() {
+    let tetraploid = Sample::default().with_kmers(1e6, 0.02).with_kmers(1e4, 60.0).with_sites(150.0, [30.0; 2]);
+    let outbred = tetraploid.with_sites(45.0, [15.0; 2]).with_sites(90.0, [15.0, 45.0]);
+    assert_size(outbred.profile(None), 2.0 * 14_650.0 + 31.0 * 225.0);
 }
 
 #[test]

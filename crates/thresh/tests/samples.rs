@@ -2,7 +2,7 @@
 
 mod common;
 
-use common::{Sandbox, reverse_complement};
+use common::{Sandbox, random_letters, reverse_complement};
 use serde_json::Value;
 use thresh_simulate::Score;
 
@@ -75,6 +75,77 @@ fn a_very_heterozygous_diploid_is_taken_for_a_tetraploid_unless_its_size_is_give
         collapsed["contig_bases"]
     );
     assert_same_as_reference(&sandbox, &args);
+}
+
+/// Writes a genome of two subgenomes of 200 kb, and perfect pairs at 30x. In each stretch of 2 kb they differ at the next of the
+/// `rates`.
+fn write_tetraploid(sandbox: &Sandbox, rates: &[f64]) -> &'static str {
+    let mut rng = fastrand::Rng::with_seed(2);
+    let first = random_letters(&mut rng, 200_000);
+    let change = |(at, letter): (usize, char)| {
+        let other = if letter == 'A' { 'C' } else { 'A' };
+        if rng.f64() < rates[at / 2000 % rates.len()] { other } else { letter }
+    };
+    let second: String = first.char_indices().map(change).collect();
+    std::fs::create_dir_all(sandbox.path("genome")).unwrap();
+    sandbox.write("genome/genome.fa", format!(">1\n{first}\n>2\n{second}\n"));
+    let mut files = [String::new(), String::new()];
+    for pair in 0..40_000 {
+        let fragment = &[&first, &second][pair % 2][rng.usize(..199_500)..][..rng.usize(350..450)];
+        for (file, strand) in files.iter_mut().zip([fragment.to_owned(), reverse_complement(fragment)]) {
+            *file += &format!(">{pair}\n{}\n", &strand[..150]);
+        }
+    }
+    sandbox.write("pairs_1.fa", &files[0]);
+    sandbox.write("pairs_2.fa", &files[1]);
+    "-1 pairs_1.fa -2 pairs_2.fa"
+}
+
+#[track_caller]
+fn assert_both_subgenomes(run: &Value) {
+    assert!(run["contig_bases"].as_u64().unwrap() > 340_000, "{}", run["contig_bases"]);
+    assert_size(run, 4e5);
+}
+
+#[test]
+fn subgenomes_that_differ_unevenly_stay_apart() {
+    let sandbox = Sandbox::new();
+    // They are 2.5% apart, and yet have two thirds of their 31-mers in common.
+    let reads = write_tetraploid(&sandbox, &[0.0, 0.02, 0.003, 0.09, 0.011]);
+    let (run, _) = assemble(&sandbox, reads);
+    assert_both_subgenomes(&run);
+    assert_warns(&run, "both copies were kept");
+    assert_same_as_reference(&sandbox, reads);
+}
+
+#[test]
+fn close_subgenomes_are_collapsed_with_a_warning_unless_their_size_is_given() {
+    let sandbox = Sandbox::new();
+    let reads = write_tetraploid(&sandbox, &[0.0125]);
+    assert_warns(&assemble(&sandbox, reads).0, "to keep both copies");
+    let args = format!("--genome-size 400k {reads}");
+    let (run, _) = assemble(&sandbox, &args);
+    assert_both_subgenomes(&run);
+    assert_eq!(run["warnings"], serde_json::json!([]));
+    assert_same_as_reference(&sandbox, &args);
+}
+
+#[test]
+fn the_errors_of_deep_and_noisy_reads_do_not_count_as_genome() {
+    let sandbox = Sandbox::new();
+    let reads = simulate(&sandbox, "genome", "--profile noisy --genome-size 300k --coverage 150");
+    sandbox.run(&format!("evaluate --nodes 2 -t 4 --assembly genome/genome.fa -o judged {reads}"));
+    let judged = sandbox.json("judged/run.json");
+    assert!(judged["kmer_completeness"].as_f64().unwrap() > 0.97, "{}", judged["kmer_completeness"]);
+    let (unitigs, _) = assemble(&sandbox, &format!("--unitigs --min-count auto {reads}"));
+    assert!(unitigs["contig_bases"].as_u64().unwrap() < 450_000, "{}", unitigs["contig_bases"]);
+}
+
+#[test]
+fn unitigs_whose_threshold_has_no_valley_to_go_by_get_a_warning() {
+    let sandbox = Sandbox::new();
+    let reads = simulate(&sandbox, "genome", "--genome-size 300k --coverage 2");
+    assert_warns(&assemble(&sandbox, &format!("--unitigs --min-count auto {reads}")).0, "has no peak");
 }
 
 #[test]

@@ -11,17 +11,41 @@ use thresh_rules::evaluation::{Comparison, Copies, MANY_COPIES};
 /// Sequence with this many times the depth that its copies explain is more likely an organelle than a dispersed repeat.
 pub const ORGANELLE_DEPTH: f64 = 10.0;
 
+/// Two sequences that are closer than this are taken for haplotypes, even if an assembly has both.
+pub(super) const LEAST_BELIEVED_DIVERGENCE: f64 = 0.008;
+
 /// The mean count of the k-mers that the genome has once in each haplotype, if the spectrum has a peak. The flag says that
-/// the spectrum alone left a choice between two peaks.
+/// the spectrum alone left a choice between several peaks.
 pub fn single_copy_depth(Comparison { k, copies, .. }: &Comparison) -> Option<(f64, bool)> {
     let reads = copies.spectrum(|_| true);
     let profile = GenomeProfile::of_spectrum(*k, &reads)?;
-    let depth = reads.occurrences() as f64 * (1.0 - profile.error_rate).powi(*k as i32) / profile.size;
-    let Some(two_copies) = profile.two_copies else { return Some((depth, false)) };
-    // What two haplotypes share is in an assembly once, and what two subgenomes share is in it twice.
-    let upper = if two_copies.are_haplotypes { depth } else { 2.0 * depth };
-    let [once, twice] = [1, 2].map(|wanted| copies.spectrum(|it| most_copies(it) == wanted).at(upper.round() as u64));
-    Some((if once > twice { upper } else { upper / 2.0 }, true))
+    let depth = profile.depth_in(&reads);
+    let Some(similar) = profile.copies else { return Some((depth, false)) };
+    let kmers_near = |peak: f64, wanted: u8| -> u64 {
+        let counts = (0.8 * peak) as u64..=(1.2 * peak).ceil() as u64;
+        copies.spectrum(|it| most_copies(it) == wanted).rows_in(counts).map(|(_, kmers)| kmers).sum()
+    };
+    // What haplotypes share is in an assembly once. What subgenomes share is in it once for each, and so is what each has alone.
+    let shared = if similar.is_doubtful && !similar.are_haplotypes { similar.count as f64 * depth } else { depth };
+    let subgenomes = (1..MANY_COPIES).rev().max_by_key(|&it| kmers_near(shared, it)).expect("there are such numbers");
+    let of_one = shared / f64::from(subgenomes);
+    let is_believed = match subgenomes {
+        1 => similar.is_doubtful,
+        _ if usize::from(subgenomes) > similar.count.max(3) => false,
+        2 if similar.divergence < LEAST_BELIEVED_DIVERGENCE => false,
+        _ => 10 * kmers_near(of_one, 1) >= kmers_near(shared, subgenomes),
+    };
+    Some(if is_believed { (of_one, true) } else { (depth, similar.is_doubtful) })
+}
+
+/// The median count of the k-mers that the assemblies have once, if the reads have any of those.
+pub(super) fn usual_count(comparison: &Comparison) -> Option<u64> {
+    let once = comparison.copies.spectrum(|it| most_copies(it) == 1);
+    let (all, mut passed) = (once.at_least(1), 0);
+    once.rows().find_map(|(count, kmers)| {
+        passed += kmers;
+        (2 * passed > all).then_some(count)
+    })
 }
 
 /// Two assemblies are taken for two haplotypes, so they have a k-mer as often as the one that has it more often.

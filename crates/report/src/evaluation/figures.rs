@@ -130,7 +130,7 @@ impl Evaluation {
             warnings: input_warnings,
             job,
         };
-        evaluation.warnings.extend(evaluation.doubts());
+        evaluation.warnings.extend(evaluation.doubts(comparison));
         evaluation
     }
 
@@ -157,6 +157,7 @@ impl Evaluation {
             .chain(each)
             .chain(both)
             .chain(self.figures.estimated_kmers.map(|it| it.describe()))
+            .chain(self.doubt_of_ploidy())
             .chain([self.job.describe_resources()])
             .collect()
     }

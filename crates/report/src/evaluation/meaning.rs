@@ -1,8 +1,8 @@
 //! Says in sentences what the figures of an evaluation mean, and when they cannot be trusted.
 
-use thresh_rules::evaluation::MANY_COPIES;
+use thresh_rules::evaluation::{Comparison, MANY_COPIES};
 
-use super::discrepancies::ORGANELLE_DEPTH;
+use super::discrepancies::{LEAST_BELIEVED_DIVERGENCE, ORGANELLE_DEPTH, usual_count};
 use super::{Discrepancies, EvaluatedAssembly, Evaluation};
 use crate::text::{bases, exact, percent, plural, rounded};
 
@@ -10,11 +10,22 @@ use crate::text::{bases, exact, percent, plural, rounded};
 const LEAST_GOOD_DEPTH: f64 = 10.0;
 /// One wrong base in a hundred. Even unpolished assemblies of long reads are usually better.
 const LEAST_USUAL_QV: f64 = 20.0;
+/// An assembly whose usual k-mer is so many times as deep as the reads' peak is not of that peak's genome.
+const MOST_RELATIVE_DEPTH: f64 = 2.5;
 
 impl Evaluation {
     /// The warnings that follow from the figures.
-    pub(super) fn doubts(&self) -> Vec<String> {
+    pub(super) fn doubts(&self, comparison: &Comparison) -> Vec<String> {
+        let usual = usual_count(comparison).unwrap_or(0) as f64;
         let of_reads = match self.single_copy_depth {
+            Some(depth) if usual > MOST_RELATIVE_DEPTH * depth => Some(format!(
+                "a usual k-mer of the assembly is in {} reads, but the completeness and the amounts are of a genome whose \
+                 k-mers are in {}; that is right for an organelle or a collapsed polyploid, but if the thinner k-mers are \
+                 a contaminant's or errors that recur, give --min-count {} for the completeness",
+                rounded(usual),
+                rounded(depth),
+                (usual / 3.0).ceil(),
+            )),
             None => Some(
                 "the k-mer spectrum of the reads has no clear peak, so the QV is probably too low and the completeness \
                  means little; give whole-genome reads of one individual, with a coverage of 20 or more"
@@ -83,7 +94,9 @@ impl Evaluation {
             ),
             format!(
                 "false duplication: about {duplicated} ({duplicated_share}) is there more often than the reads support, \
-                 as when both alleles are kept. Uneven coverage alone can account for 1 to 3%. {both}"
+                 as when both alleles are kept. Uneven coverage alone can account for 1 to 3%, and two subgenomes that \
+                 are under {} apart cannot be told from alleles. {both}",
+                percent(LEAST_BELIEVED_DIVERGENCE),
             ),
             format!(
                 "collapsed repeats: about {collapsed} more would be needed for each repeat to have the copies that its \
@@ -99,13 +112,16 @@ impl Evaluation {
                 bases(longest.bases as f64),
             ),
         ]);
-        lines.extend(self.ploidy_is_doubtful.then(|| {
-            format!(
-                "the reads could be of a very heterozygous diploid or of a polyploid. These amounts take the assembly's \
-                 word for it that the peak at {depth} is that of one copy"
-            )
-        }));
+        lines.extend(self.doubt_of_ploidy());
         lines
+    }
+
+    pub(super) fn doubt_of_ploidy(&self) -> Option<String> {
+        let depth = rounded(self.single_copy_depth.filter(|_| self.ploidy_is_doubtful)?);
+        Some(format!(
+            "the reads could be of a very heterozygous diploid or of a polyploid. These amounts take the assembly's \
+             word for it that the peak at {depth} is that of one copy"
+        ))
     }
 }
 

@@ -9,7 +9,8 @@
 //!
 //! Where peaks overlap, a wide one can be fitted as several narrow ones, and the other way round. So the sizes are also held
 //! within what the [pairs of variants](super::variants) allow, if those are known: a peak at half of the depth needs pairs
-//! of alleles, and one at twice the depth needs pairs of variants between two copies.
+//! of alleles, and one at twice the depth needs pairs of variants between two copies. If the main peak is what several copies
+//! share, it is the peak at the depth that needs those.
 
 use std::array;
 
@@ -18,8 +19,10 @@ use thresh_dna::Spectrum;
 
 use super::variants::EvenPairs;
 
-/// The position of each peak, in multiples of the depth. The fit ends before the last, which stands for all beyond it.
-const COPIES: [f64; 5] = [0.5, 1.0, 1.5, 2.0, 3.0];
+/// The position of each peak, in multiples of the depth. A fit ends before the last that it uses, which stands for all beyond.
+const COPIES: [f64; 7] = [0.5, 1.0, 1.5, 2.0, 3.0, 4.0, 5.0];
+/// The most subgenomes whose common peak can be fitted.
+pub(super) const MOST_COPIES: usize = 4;
 const HALF: usize = 0;
 const SINGLE: usize = 1;
 const ONE_AND_A_HALF: usize = 2;
@@ -43,12 +46,12 @@ pub(super) struct Mixture {
     pub erroneous: f64,
     /// The share of the other occurrences that lie in the peak at half of the depth.
     pub half: f64,
-    /// Their share in the peak at the depth.
-    pub single: f64,
-    /// Their share in the peak at twice the depth.
-    pub double: f64,
+    /// Their shares in the peaks at one, two and more times the depth.
+    pub whole: [f64; MOST_COPIES],
     /// The least count from which on a k-mer is more likely to be the genome's than an error.
     pub least_true_count: u64,
+    /// The chi-squared of the fit.
+    pub misfit: f64,
 }
 
 #[derive(Clone, Copy)]
@@ -62,6 +65,8 @@ struct Shape {
 
 /// The part of a spectrum that is fitted.
 struct Bins {
+    /// The number of copies that the genome's main peak is taken to have.
+    copies: usize,
     first_count: u64,
     width: u64,
     /// The count in the middle of each bin, and the mean number of k-mers for each count in it.
@@ -72,12 +77,34 @@ impl Mixture {
     /// Fits a spectrum whose depth is within a third of `guess`.
     /// K-mers below `least_count` are not fitted, and count as errors.
     pub fn fit(spectrum: &Spectrum, guess: f64, least_count: u64, pairs: Option<&EvenPairs>) -> Self {
-        let bins = Bins::of(spectrum, guess, least_count);
+        Self::of_bins(spectrum, &Bins::of(spectrum, guess, least_count, 1), guess, pairs)
+    }
+
+    /// Fits a spectrum whose peak at `top` is of the k-mers that so many copies share. The same counts are fitted for any
+    /// number of copies, so that the misfits can be compared.
+    pub fn fit_below(spectrum: &Spectrum, top: f64, copies: usize, least: u64, pairs: Option<&EvenPairs>) -> Self {
+        Self::of_bins(spectrum, &Bins::of(spectrum, top / 2.0, least, copies), top / copies as f64, pairs)
+    }
+
+    /// The share of the true occurrences that lie in the peak at the depth.
+    pub fn single(self) -> f64 {
+        self.whole[0]
+    }
+
+    /// Their share in the peak at twice the depth.
+    pub fn double(self) -> f64 {
+        self.whole[1]
+    }
+
+    fn of_bins(spectrum: &Spectrum, bins: &Bins, guess: f64, pairs: Option<&EvenPairs>) -> Self {
+        // The more copies there are, the more the peak that they share runs into the one below it, and the less is known of
+        // its depth. But a long step could take one of them for the other.
+        let depth_step = if bins.copies == 1 { 0.1 } else { 0.0125 * bins.copies as f64 };
         let mut best = Shape { depth: guess, unevenness: 0.2, error_slope: 6.0 };
         for level in 0..GRID_LEVELS {
             let steps = [-2.0, -1.0, 0.0, 1.0, 2.0].map(|step| step / f64::from(1 << level));
             let grid = (0..75).map(|point| Shape {
-                depth: best.depth * (1.0 + 0.1 * steps[point % 5]),
+                depth: best.depth * (1.0 + depth_step * steps[point % 5]),
                 unevenness: (best.unevenness + 0.08 * steps[point / 5 % 5]).clamp(0.02, 0.4),
                 error_slope: (best.error_slope + steps[point / 25 * 2]).clamp(3.0, 9.0),
             });
@@ -85,7 +112,7 @@ impl Mixture {
             best = scored.min_by(|a, b| a.0.total_cmp(&b.0)).expect("the grid is not empty").1;
         }
 
-        let (sizes, _) = bins.sizes(best, pairs);
+        let (sizes, misfit) = bins.sizes(best, pairs);
         let occurrences_at = |count: f64, component: usize| count * sizes[component] * best.heights(count)[component];
         let errors_at = |count: f64| occurrences_at(count, COPIES.len());
         let true_at = |count: f64| (0..COPIES.len()).map(|peak| occurrences_at(count, peak)).sum::<f64>();
@@ -101,9 +128,9 @@ impl Mixture {
             depth: best.depth,
             erroneous: erroneous / all,
             half: share(HALF),
-            single: share(SINGLE),
-            double: share(DOUBLE),
+            whole: [SINGLE, DOUBLE, DOUBLE + 1, DOUBLE + 2].map(share),
             least_true_count: last_of_errors.map_or(bins.first_count, |count| count as u64 + 1),
+            misfit,
         }
     }
 }
@@ -121,7 +148,7 @@ impl Shape {
 
 impl Bins {
     /// Singletons are left out, since most errors are seen once and their number says nothing about the other errors.
-    fn of(spectrum: &Spectrum, depth: f64, least_count: u64) -> Self {
+    fn of(spectrum: &Spectrum, depth: f64, least_count: u64, copies: usize) -> Self {
         let first_count = ((depth / 5.0) as u64).max(least_count.min(depth as u64)).max(2);
         let counts = (2.5 * depth) as u64 + 3 - first_count;
         let width = counts.div_ceil(MOST_BINS);
@@ -131,16 +158,18 @@ impl Bins {
             let Some(bin) = bins.get_mut(((count - first_count) / width) as usize) else { break };
             bin.1 += kmers as f64 / width as f64;
         }
-        Self { first_count, width, bins }
+        Self { copies, first_count, width, bins }
     }
 
-    /// The sizes of the components that fit best, and the chi-squared of that fit apart from a constant.
+    /// The sizes of the components that fit best, and the chi-squared of that fit.
     fn sizes(&self, shape: Shape, pairs: Option<&EvenPairs>) -> ([f64; COMPONENTS], f64) {
         let (mut products, mut targets) = ([[0.0; COMPONENTS]; COMPONENTS], [0.0; COMPONENTS]);
         // The variance of a bin is its height. The floor keeps nearly empty bins from ruling the fit.
         let floor = self.bins.iter().map(|bin| bin.1).sum::<f64>() / self.bins.len() as f64 / 20.0;
+        let mut squares = 0.0;
         for &(count, kmers) in &self.bins {
             let (heights, weight) = (shape.heights(count), 1.0 / (kmers + floor).max(f64::MIN_POSITIVE));
+            squares += weight * kmers * kmers;
             for (row, height) in heights.iter().enumerate() {
                 targets[row] += weight * height * kmers;
                 products[row].iter_mut().zip(heights).for_each(|(sum, other)| *sum += weight * height * other);
@@ -148,19 +177,30 @@ impl Bins {
         }
         let dot = |a: &[f64; COMPONENTS], b: &[f64; COMPONENTS]| a.iter().zip(b).map(|(a, b)| a * b).sum::<f64>();
         let mut sizes = [0.0; COMPONENTS];
-        let pairs = pairs.map(|pairs| [1.0, 2.0].map(|copies| pairs.sharing(copies, shape.depth)));
+        let limits = self.limits(shape.depth, pairs);
         for row in (0..COMPONENTS).cycle().take(LEAST_SQUARES_SWEEPS * COMPONENTS) {
-            let (least, most) = match (row, pairs) {
-                (HALF, Some([alleles, _])) => (LEAST_KMERS_PER_PAIR * alleles, MOST_KMERS_PER_PAIR * alleles),
-                (ONE_AND_A_HALF, Some([alleles, _])) => (0.0, LEAST_KMERS_PER_PAIR * alleles),
-                (DOUBLE, Some([_, paralogues])) => (0.0, sizes[SINGLE] / 5.0 + MOST_KMERS_PER_PAIR * paralogues),
-                _ => (0.0, f64::MAX),
-            };
+            let (least, most) = limits[row];
+            let most = if row == DOUBLE { most + sizes[SINGLE] / 5.0 } else { most };
             // A peak that lies wholly outside the bins gives 0/0 here, which `max` turns into the least size.
             let best = sizes[row] + (targets[row] - dot(&products[row], &sizes)) / products[row][row];
             sizes[row] = best.max(least).min(most);
         }
-        (sizes, dot(&products.map(|row| dot(&row, &sizes)), &sizes) - 2.0 * dot(&targets, &sizes))
+        (sizes, dot(&products.map(|row| dot(&row, &sizes)), &sizes) - 2.0 * dot(&targets, &sizes) + squares)
+    }
+
+    /// The least and the greatest size of each component, as far as the pairs say.
+    fn limits(&self, depth: f64, pairs: Option<&EvenPairs>) -> [(f64, f64); COMPONENTS] {
+        let (mut limits, top) = ([(0.0, f64::MAX); COMPONENTS], self.copies.max(2));
+        limits[DOUBLE + top..COPIES.len()].fill((0.0, 0.0));
+        let Some(pairs) = pairs else { return limits };
+        let alleles = pairs.sharing(1.0, depth);
+        let between_copies: f64 = (2..=top).map(|copies| pairs.sharing(copies as f64, depth)).sum();
+        // Where two copies outweigh one, chance gives some of their pairs the sum of alleles.
+        limits[HALF] =
+            (if self.copies == 1 { LEAST_KMERS_PER_PAIR * alleles } else { 0.0 }, MOST_KMERS_PER_PAIR * alleles);
+        limits[ONE_AND_A_HALF].1 = LEAST_KMERS_PER_PAIR * alleles;
+        limits[if self.copies == 1 { DOUBLE } else { SINGLE }].1 = MOST_KMERS_PER_PAIR * between_copies;
+        limits
     }
 }
 

@@ -4,7 +4,8 @@
 //! 1. If most reads were given twice, all counts are halved.
 //! 2. The heaviest peak of the spectrum at a small k belongs to the genome. Thinner k-mers that are not variants of the
 //!    genome's are [foreign](Foreign), and are left out of all that follows.
-//! 3. The peak with the most k-mers is that of one copy, or of the alleles of a very heterozygous sample.
+//! 3. The peak with the most k-mers is that of one copy, or of the alleles of a very heterozygous sample, or of what close
+//!    subgenomes share. That is decided by how much the [similar copies](SimilarCopies) differ.
 //! 4. The figures are read off a [`Mixture`] of peaks. Uneven coverage can look like a peak at half of one copy's depth, so
 //!    that peak may only be as large as the [pairs of k-mers](VariantPairs) that differ in one base allow.
 //!
@@ -14,30 +15,29 @@
 //! system's logarithms and powers are not, so those of the `libm` crate are used. `journal/right-peak.md` compares the
 //! results with the truth.
 
+mod copies;
 mod mixture;
 mod peaks;
 mod variants;
 
+use std::iter::successors;
 use std::ops::Range;
 
 use libm::pow;
 use serde::{Deserialize, Serialize};
 use thresh_dna::Spectrum;
 
+use self::copies::Reading;
+pub use self::copies::SimilarCopies;
 use self::mixture::Mixture;
-use self::peaks::{Foreign, Window, halved, peaks, share_given_twice};
+use self::peaks::{Foreign, halved, share_given_twice};
 use self::variants::{EvenPairs, VARIANT_POSITIONS};
 pub use self::variants::{VARIANT_K, VariantPairs};
 use crate::SpectrumPeak;
+use crate::peak::{Window, first_valley, peaks};
 
 /// If the reads are too short or too thin for a peak at [`VARIANT_K`], it is looked for at this k.
 const SMALLER_K: usize = 21;
-/// Two sequences that differ by more than this are taken for subgenomes. Spectra cannot tell those from haplotypes.
-const GREATEST_HETEROZYGOSITY: f64 = 0.014;
-/// Two sequences whose divergence is in this range could well be either haplotypes or subgenomes.
-const DOUBTFUL_DIVERGENCE: Range<f64> = 0.012..0.045;
-/// Two copies of a genome make at least so many pairs for each position in a k-mer that only one of them has.
-const LEAST_PAIRED_SHARE: f64 = 0.003;
 /// A given genome size picks a peak only if the size that follows from that peak, divided by the given one, is in this
 /// range. Organelles raise the ratio.
 const SIZE_TOLERANCE: Range<f64> = 0.75..1.6;
@@ -72,8 +72,8 @@ pub struct GenomeProfile {
     pub contaminant: Option<Contaminant>,
     /// The share of the distinct reads that were given twice, if many were.
     pub given_twice: Option<f64>,
-    /// Set if the genome has two copies of nearly everything, which could be either haplotypes or subgenomes.
-    pub two_copies: Option<TwoCopies>,
+    /// Set if the genome has several copies of nearly everything, which could be either haplotypes or subgenomes.
+    pub copies: Option<SimilarCopies>,
     /// If most variants within one copy are carried by a minority of the reads, the usual share of that minority.
     pub minor_variant_share: Option<f64>,
     /// The least count of the genome's sampled k-mers. Most rarer ones are errors or foreign.
@@ -93,28 +93,20 @@ pub struct Contaminant {
     relative_end: f64,
 }
 
-/// The two sequences of a very heterozygous diploid, or of an inbred tetraploid.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct TwoCopies {
-    /// The share of the bases at which they differ.
-    pub divergence: f64,
-    /// Whether they were taken for haplotypes.
-    pub are_haplotypes: bool,
-}
-
 impl GenomeProfile {
     /// Profiles the genome, whose size may be known. Gives `None` if no peak stands clear of the errors, as at very low
     /// coverage.
     pub fn of(facts: &ReadFacts, given_size: Option<u64>) -> Option<Self> {
         let given_twice = share_given_twice(&(facts.sampled_spectrum)(VARIANT_K));
         let mut samples = [VARIANT_K, SMALLER_K].into_iter().map(|k| Sample::new(facts, k, given_twice));
-        let (peaks, sample) = samples.find_map(|sample| Some((sample.peaks()?, sample)))?;
-        let by_itself = sample.profile(peaks[0], None);
-        let has_given_size =
-            |profile: &Self| given_size.is_none_or(|size| Self::sizes_agree(profile.size, size as f64));
-        let readings = peaks.iter().take(MOST_PEAKS).flat_map(|&peak| [false, true].map(|it| (peak, Some(it))));
-        let others = readings.map(|(peak, are_haplotypes)| sample.profile(peak, are_haplotypes));
-        Some([by_itself].into_iter().chain(others).find(has_given_size).unwrap_or(by_itself))
+        let (peaks, sample) = samples.find_map(|sample| Some((peaks(&sample.spectrum)?, sample)))?;
+        let of_size = |size: f64, peak| {
+            let distance = |it: &Self| (it.size / size).max(size / it.size);
+            let nearest = sample.profiles(peak).into_iter().min_by(|a, b| distance(a).total_cmp(&distance(b)));
+            nearest.filter(|it| Self::sizes_agree(it.size, size))
+        };
+        let chosen = given_size.and_then(|size| peaks.iter().take(MOST_PEAKS).find_map(|&it| of_size(size as f64, it)));
+        Some(chosen.unwrap_or_else(|| sample.profiles(peaks[0])[0]))
     }
 
     /// Profiles the genome from the spectrum of all k-mers of one length, which shows less than the sample does.
@@ -122,7 +114,7 @@ impl GenomeProfile {
         let (occurrences, sampled_spectrum) = (&|_| spectrum.occurrences(), &|_| spectrum.clone());
         let facts = ReadFacts { reads: 0, pairs: 0, occurrences, sampled_spectrum, variant_pairs: None };
         let sample = Sample::new(&facts, k, share_given_twice(spectrum));
-        Some(sample.profile(sample.peaks()?[0], None))
+        Some(sample.profiles(peaks(&sample.spectrum)?[0])[0])
     }
 
     /// Whether an estimate of a genome's size is near enough to a given size to be of the same genome.
@@ -146,6 +138,24 @@ impl GenomeProfile {
     /// Errors are not spread evenly over real reads, so the share of the k-mers that they spoil is measured at each k.
     pub(crate) fn depth(&self, facts: &ReadFacts, k: usize) -> f64 {
         self.depth_per_repeated_kmer * repeated_kmers(facts, k, self.given_twice)
+    }
+
+    /// The depth of one copy in the spectrum that the profile was [made of](Self::of_spectrum).
+    pub fn depth_in(&self, spectrum: &Spectrum) -> f64 {
+        self.depth_per_repeated_kmer
+            * spectrum.occurrences() as f64
+            * repeated_share(spectrum.clone(), self.given_twice)
+    }
+
+    /// The count at which that spectrum is lowest between the errors and the genome. It is the first valley, unless a
+    /// contaminant or the errors that recur in deep reads make rises of their own.
+    pub(crate) fn lowest_point(&self, spectrum: &Spectrum) -> Option<u64> {
+        // Any copy could have alleles, at half of its depth.
+        let haplotypes = self.copies.filter(|it| it.are_haplotypes).map_or(1, |it| it.count);
+        let (valley, last) = (first_valley(spectrum)?, (0.4 * self.depth_in(spectrum) / haplotypes as f64) as u64);
+        let height = |&count: &u64| Window::of(spectrum, count..count + count / 2 + 1).kmers / (count / 2 + 1);
+        let counts = successors(Some(valley), |count| Some(count + 1 + count / 16).filter(|&next| next <= last));
+        counts.min_by_key(height)
     }
 
     /// How often most reads were given.
@@ -172,19 +182,22 @@ fn times_given(given_twice: Option<f64>) -> u64 {
 }
 
 fn spectrum_at(facts: &ReadFacts, k: usize, given_twice: Option<f64>) -> Spectrum {
-    let spectrum = (facts.sampled_spectrum)(k);
+    as_if_given_once((facts.sampled_spectrum)(k), given_twice)
+}
+
+fn as_if_given_once(spectrum: Spectrum, given_twice: Option<f64>) -> Spectrum {
     if times_given(given_twice) == 2 { halved(&spectrum) } else { spectrum }
 }
 
 /// The share of the occurrences that are of k-mers from more than one read. Nearly all others hold an error.
-fn repeated_share(facts: &ReadFacts, k: usize, given_twice: Option<f64>) -> f64 {
-    let spectrum = spectrum_at(facts, k, given_twice);
+fn repeated_share(spectrum: Spectrum, given_twice: Option<f64>) -> f64 {
+    let spectrum = as_if_given_once(spectrum, given_twice);
     1.0 - spectrum.at(1) as f64 / spectrum.occurrences().max(1) as f64
 }
 
 /// The number of those occurrences in all reads.
 fn repeated_kmers(facts: &ReadFacts, k: usize, given_twice: Option<f64>) -> f64 {
-    (facts.occurrences)(k) as f64 * repeated_share(facts, k, given_twice)
+    (facts.occurrences)(k) as f64 * repeated_share((facts.sampled_spectrum)(k), given_twice)
 }
 
 /// The sample at one k, as it would be if each read had been given once.
@@ -207,32 +220,18 @@ impl<'a> Sample<'a> {
         Self { facts, given_twice, k, spectrum: spectrum_at(facts, k, given_twice), pairs }
     }
 
-    /// The peaks that could be the genome's, the likeliest first, or `None` if the genome has none.
-    fn peaks(&self) -> Option<Vec<Window>> {
-        let peaks = peaks(&self.spectrum);
-        let heaviest = peaks.first()?;
-        // If the coverage is too low to make a peak, the genome lies among the errors and outweighs what does make one.
-        let outweighs_all = Window::all_from(&self.spectrum, 2).all(|window| window.weight() <= heaviest.weight());
-        (outweighs_all || SpectrumPeak::of(&self.spectrum).is_some()).then_some(peaks)
+    /// The profiles that the genome of a peak could have, the likeliest first.
+    fn profiles(&self, peak: Window) -> Vec<GenomeProfile> {
+        let foreign = self.pairs.as_ref().and_then(|(pairs, _)| Foreign::below(peak.depth(), &self.spectrum, pairs));
+        let readings = self.readings(peak, foreign.map_or(0, |it| it.end));
+        readings.into_iter().map(|reading| self.profile(reading, foreign)).collect()
     }
 
-    /// Profiles the genome that a peak belongs to. `are_haplotypes` says what two copies of it are, if that is known.
-    fn profile(&self, peak: Window, are_haplotypes: Option<bool>) -> GenomeProfile {
+    fn profile(&self, Reading { fit, copies }: Reading, foreign: Option<Foreign>) -> GenomeProfile {
         let (pairs, even_pairs) = self.pairs.as_ref().map(|(all, even)| (all, even)).unzip();
-        let foreign = pairs.and_then(|pairs| Foreign::below(peak.depth(), &self.spectrum, pairs));
-        let least_count = foreign.map_or(0, |it| it.end);
-        let fit = |depth| Mixture::fit(&self.spectrum, depth, least_count, even_pairs);
-
-        let fullest = fit(peak.fullest_up_to(&self.spectrum, least_count).depth());
-        let divergence = self.divergence_of_two_copies(fullest);
-        let is_doubtful = self.has_doubtful_ploidy(fullest);
-        let are_haplotypes = are_haplotypes.filter(|_| is_doubtful);
-        let are_haplotypes = divergence.is_some_and(|it| are_haplotypes.unwrap_or(it < GREATEST_HETEROZYGOSITY));
-        let fit = if are_haplotypes { fit(2.0 * fullest.depth) } else { fullest };
-
         // Uneven coverage swells the peak at half depth, and errors make pairs. So both estimates can be too high, but
         // for different reasons.
-        let by_peak = heterozygosity(fit.half, fit.single, self.k);
+        let by_peak = heterozygosity(fit.half, fit.single(), self.k);
         let by_pairs = even_pairs.map_or(1.0, |pairs| pairs.sharing(1.0, fit.depth) / self.variant_positions(fit));
         let error_rate = per_base(fit.erroneous, self.k);
         let error_rate = if foreign.is_some() { self.rise_of_rare_kmers().clamp(0.0, error_rate) } else { error_rate };
@@ -248,8 +247,7 @@ impl<'a> Sample<'a> {
                 relative_end: foreign.end as f64 / fit.depth,
             }),
             given_twice: self.given_twice,
-            two_copies: (divergence.filter(|it| DOUBTFUL_DIVERGENCE.contains(it) && is_doubtful))
-                .map(|divergence| TwoCopies { divergence, are_haplotypes }),
+            copies,
             minor_variant_share: pairs.and_then(|pairs| self.minor_variant_share(pairs, fit)),
             least_true_count: times * (fit.least_true_count - 1) + 1,
             depth_per_repeated_kmer: times as f64 * fit.depth / repeated_kmers(self.facts, self.k, self.given_twice),
@@ -258,32 +256,14 @@ impl<'a> Sample<'a> {
 
     /// The errors for each base, from how many more k-mers are rare at a greater k. Foreign k-mers are as rare at any k.
     fn rise_of_rare_kmers(&self) -> f64 {
-        let [smaller, greater] = [SMALLER_K, VARIANT_K].map(|k| repeated_share(self.facts, k, self.given_twice));
+        let [smaller, greater] =
+            [SMALLER_K, VARIANT_K].map(|k| repeated_share((self.facts.sampled_spectrum)(k), self.given_twice));
         per_base(1.0 - greater / smaller, VARIANT_K - SMALLER_K)
-    }
-
-    /// If the genome has two copies of much of its sequence, the share of the bases at which they differ.
-    fn divergence_of_two_copies(&self, fit: Mixture) -> Option<f64> {
-        // Uneven coverage also puts k-mers at twice the depth, but it makes no pairs.
-        let has_two = self.pairs.as_ref().map_or(fit.double > 0.6 * fit.single, |(_, pairs)| {
-            let paired_share = pairs.sharing(2.0, fit.depth) / self.variant_positions(fit);
-            fit.double > 0.25 * fit.single && paired_share > LEAST_PAIRED_SHARE
-        });
-        has_two.then(|| heterozygosity(fit.single, fit.double, self.k))
-    }
-
-    /// Whether a genome with two copies of much of its sequence could be either a diploid or a tetraploid. It could not if
-    /// the copies have alleles of their own, or if there often is a third.
-    fn has_doubtful_ploidy(&self, fit: Mixture) -> bool {
-        self.pairs.as_ref().is_none_or(|(_, pairs)| {
-            let [of_one, of_two, of_three] = [1.0, 2.0, 3.0].map(|copies| pairs.sharing(copies, fit.depth));
-            of_one < of_two / 2.0 && of_three / of_two < fit.double / fit.single
-        })
     }
 
     /// The positions in sampled single-copy k-mers at which a variant could be seen.
     fn variant_positions(&self, fit: Mixture) -> f64 {
-        let kmers = self.spectrum.occurrences() as f64 * (1.0 - fit.erroneous) * fit.single / fit.depth;
+        let kmers = self.spectrum.occurrences() as f64 * (1.0 - fit.erroneous) * fit.single() / fit.depth;
         (VARIANT_POSITIONS as f64 * kmers).max(1.0)
     }
 

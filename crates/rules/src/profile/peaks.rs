@@ -1,4 +1,4 @@
-//! Reads off a spectrum, without a model, which of its peaks could be the genome's and what else is in the sample.
+//! Reads off a spectrum, without a model, what else is in the sample besides the genome.
 
 use std::iter::successors;
 use std::ops::Range;
@@ -6,66 +6,14 @@ use std::ops::Range;
 use thresh_dna::Spectrum;
 
 use super::variants::VariantPairs;
-use crate::peak::first_valley;
+use crate::peak::Window;
 
-/// Depth beyond this does not make a peak weigh more. Otherwise an organelle could outweigh the nucleus.
-const AMPLE_COUNT: u64 = 48;
 /// Half of the k-mers with one error are seen in a pair, since the other half have it in their centre.
 const ERRORS_PER_PAIR: f64 = 2.0;
 /// Alleles are seen in pairs less often than errors are, since real variants come in clusters, and some are indels.
 const MOST_ALLELES_PER_PAIR: f64 = 8.0;
 /// A smaller share of foreign sequence cannot be told from errors, and moves no estimate.
 const LEAST_FOREIGN_SHARE: f64 = 0.02;
-
-/// The k-mers whose counts lie in a range about as wide as a peak.
-#[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Window {
-    pub kmers: u64,
-    pub occurrences: u64,
-}
-
-impl Window {
-    fn of(spectrum: &Spectrum, counts: Range<u64>) -> Self {
-        spectrum.rows_in(counts).fold(Self::default(), |window, (count, kmers)| Self {
-            kmers: window.kmers + kmers,
-            occurrences: window.occurrences + count * kmers,
-        })
-    }
-
-    /// Overlapping windows from one count on. Each ends at 5/3 of its first count.
-    pub fn all_from(spectrum: &Spectrum, first: u64) -> impl Iterator<Item = Self> {
-        let starts = successors(Some(first), |start| Some(start + 1 + start / 16));
-        let starts = starts.take_while(|&start| spectrum.rows_in(start..).next().is_some());
-        starts.map(|start| Self::of(spectrum, start..start * 5 / 3 + 1)).filter(|window| window.kmers > 0)
-    }
-
-    pub fn depth(self) -> f64 {
-        self.occurrences as f64 / self.kmers as f64
-    }
-
-    /// The window with the most k-mers among those of the same genome that are not deeper than this one. The genome's k-mers
-    /// have at least `least_count`.
-    pub fn fullest_up_to(self, spectrum: &Spectrum, least_count: u64) -> Self {
-        let first = first_valley(spectrum).unwrap_or(0).max(least_count).max((self.depth() / 5.0) as u64);
-        let windows = Self::all_from(spectrum, first).take_while(|it| it.depth() < 1.2 * self.depth());
-        windows.max_by_key(|window| window.kmers).unwrap_or(self)
-    }
-
-    /// How much of an assembly the window's k-mers could make, which grows with their number and, up to a point, their depth.
-    pub fn weight(self) -> u64 {
-        self.occurrences.min(AMPLE_COUNT * self.kmers)
-    }
-}
-
-/// The windows beyond the errors that weigh more than those around them, the heaviest first.
-pub(super) fn peaks(spectrum: &Spectrum) -> Vec<Window> {
-    let mut windows: Vec<_> =
-        first_valley(spectrum).into_iter().flat_map(|it| Window::all_from(spectrum, it)).collect();
-    windows.sort_by_key(|window| std::cmp::Reverse(window.weight()));
-    let is_near = |a: &Window, b: &Window| (0.6..1.0 / 0.6).contains(&(a.depth() / b.depth()));
-    let is_peak = |&(at, window): &(usize, &Window)| !windows[..at].iter().any(|heavier| is_near(heavier, window));
-    windows.iter().enumerate().filter(is_peak).map(|(_, &window)| window).collect()
-}
 
 /// Sequence that is thinner than the genome and unrelated to it.
 #[derive(Clone, Copy, Debug)]

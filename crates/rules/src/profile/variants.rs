@@ -66,8 +66,14 @@ impl VariantPairs {
 
     /// The number of pairs whose lesser and greater count pass a test.
     pub(super) fn count(&self, passes: impl Fn(f64, f64) -> bool) -> f64 {
-        let passing = self.0.iter().filter(|&(&(lesser, greater), _)| passes(lesser.into(), greater.into()));
-        passing.map(|(_, &pairs)| pairs).sum::<u64>() as f64 / 2.0
+        self.sum(|lesser, greater| passes(lesser, greater).into())
+    }
+
+    /// The sum over all pairs of a function of their lesser and greater count.
+    pub(super) fn sum(&self, term: impl Fn(f64, f64) -> f64) -> f64 {
+        let terms =
+            self.0.iter().map(|(&(lesser, greater), &halves)| halves as f64 * term(lesser.into(), greater.into()));
+        terms.sum::<f64>() / 2.0
     }
 }
 
