@@ -113,8 +113,9 @@ impl Follower {
         let told = async { success.wait_for(Option::is_some).await.ok()?.clone() };
         let mut outcome =
             tokio::select! { biased; outcome = follow => outcome, Some(place) = told => Outcome::Published(place) };
-        // The batches that the job has waited for may be missing because their holders have finished it.
-        if matches!((&outcome, self.progress.report().state), (Outcome::Failed(_), State::Paused(_))) {
+        // The batches or the nodes that the job has waited for may be missing because they have finished it.
+        let Report { job, state, .. } = self.progress.report();
+        if matches!(outcome, Outcome::Failed(_)) && (job.is_none() || matches!(state, State::Paused(_))) {
             outcome = self.find_success_in_out().await.map_or(outcome, Outcome::Published);
         }
         self.contact.send_modify(|contact| contact.has_ended = true);

@@ -63,13 +63,14 @@ pub fn all_hear_of_the_end_though_the_leader_dies_as_it_tells_them() -> Script {
     let mut job = Script::half_saved(&Vec::from_iter(0..8));
     job.save_rest();
     job.close();
-    job.wait_until("the end is committed", |job| job.leaders().is_empty() || job.status().outcome.is_some());
+    job.await_status("the end is near", |status| status.published);
     let leader = job.leaders();
-    // Only some get the answers that are on their way.
-    let unlucky = Vec::from_iter(job.others(&leader).into_iter().filter(|_| one_in(2)));
+    // The answers to these are lost, and by the time that they would look for another leader, the rest have gone.
+    let unlucky = [(); 2].map(|()| pick(&job.others(&leader)));
     job.cut_links(&leader, &unlucky);
+    job.wait_until("the end is committed", |job| job.leaders().is_empty() || job.status().outcome.is_some());
     job.wait(millis(0..=20));
-    job.kill(leader.clone());
+    job.cut_power(leader.clone());
     let began = job.judge().now();
     job.others(&leader).into_iter().for_each(|node| job.await_exit(node).unwrap());
     assert!(job.judge().now() < began + seconds(30) && job.judge().check_output());
