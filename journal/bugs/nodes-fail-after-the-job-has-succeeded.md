@@ -8,7 +8,7 @@ finished contigs (seed 5000696). And when the leader died after it had told only
 **Fix.** The voters [tell every node](../../crates/cluster/src/control/ending.rs), and other nodes tell the voters if the leader does not answer. A process that was started as its predecessor was goes by
 its manifest. A node whose job fails while it waits for batches, or for its first team, looks in OUT first. A node that nobody can reach, and that does not share OUT, still cannot know.
 
-**Test.** `all_hear_of_the_end_though_the_leader_dies_as_it_tells_them`, and the judge of all random seeds: after a success every node must exit, and may fail only if its host has had a fault and it could not see the result.
+**Test.** `all_hear_of_the_end_though_the_leader_dies_as_it_tells_them`, in which 7 of 60 seeds fail without the news, and the judge of all random seeds: after a success every node must exit, and may fail only if its host has had a fault and it could not see the result.
 
 **Cost.** One request from each node at the end, and one to each node from each voter in place of their polls.
 

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use thresh_cluster::Phase;
+use thresh_files::out::{finished, is_serving};
 
 use crate::clients::OTHER_READS;
 use crate::cluster::{CANNOT_START, Cluster, Place, Role};
@@ -425,7 +426,8 @@ impl World {
     fn judge_failure_after_success(&self, node: Port, reason: &str) {
         let workload = &self.judge.workload;
         let out = workload.out_of(&format!("host{}", workload.hosts[node]));
-        let has_result = thresh_files::out::finished(&out).unwrap().is_some();
+        // Contigs that are marked as being served do not show that the job has been stopped.
+        let has_result = finished(&out).unwrap().is_some_and(|id| !is_serving(&out, id));
         let could_see = has_result && self.judge.has_manifest(node) && !reason.starts_with(CANNOT_START);
         let was_away = self.judge.is_struck(node) || self.exited.contains(&node);
         assert!(was_away && !could_see, "promise 5: the job has succeeded, but node {node} fails: {reason}");
