@@ -52,7 +52,7 @@ pub fn ensure_may_be_empty(name: &str) -> Result<(), Cause> {
 }
 
 /// The decompressed text of a stream. It reports its end only after every gzip member or zstd frame has passed its
-/// checksum, and BGZF has had its closing block.
+/// checksum, and BGZF has had its last block.
 pub enum Decompressed<'a> {
     Plain(Box<dyn Read + Send + 'a>),
     Gzip(Inflater<'a>),
@@ -107,8 +107,8 @@ pub struct Inflater<'a> {
     decoder: Box<Decoder>,
     /// Where the decoder's part of the buffer begins, or `None` between members.
     member_start: Option<usize>,
-    /// The first bytes of the current member, or of the last one, and whether it has any text.
-    member: (Vec<u8>, bool),
+    /// The first bytes of the current member, or of the last one. That is all of it if it is a block of BGZF.
+    member: Vec<u8>,
     buffer_bytes: usize,
     /// The buffer for [`Text::read`], and its unread part.
     own: (Vec<u8>, Range<usize>),
@@ -148,14 +148,11 @@ impl Text for Inflater<'_> {
                     start
                 }
                 Some(start) => start,
-                None if input.is_empty() => {
-                    let (head, has_text) = &self.member;
-                    let is_unclosed = *has_text && bgzf::block_bytes(head).is_some();
-                    return if is_unclosed { Err(Cause::UnclosedBgzf) } else { Ok(unread) };
-                }
+                None if input.is_empty() && bgzf::is_cut(&self.member) => return Err(Cause::UnclosedBgzf),
+                None if input.is_empty() => return Ok(unread),
                 None if input[0] == 0 => return Err(Cause::PaddedGzip),
                 None => {
-                    self.member = Default::default();
+                    self.member.clear();
                     buffer.copy_within(unread.clone(), 0);
                     unread = 0..unread.len();
                     unread.end
@@ -164,9 +161,7 @@ impl Text for Inflater<'_> {
             let progress = self.decoder.decompress(input, &mut buffer[start..], input.is_empty());
             let progress =
                 progress.map_err(|it| Cause::Compression { codec: "gzip", offset, detail: it.to_string() })?;
-            let (head, has_text) = &mut self.member;
-            head.extend_from_slice(&input[..progress.consumed.min(bgzf::HEADER_BYTES - head.len())]);
-            *has_text |= !progress.output.is_empty();
+            self.member.extend_from_slice(&input[..progress.consumed.min(bgzf::MOST_BLOCK_BYTES - self.member.len())]);
             self.stream.consume(progress.consumed);
             self.member_start = (!progress.done).then_some(start);
             if !progress.output.is_empty() {

@@ -52,8 +52,8 @@ pub enum Cause {
     Compression { codec: &'static str, offset: u64, detail: String },
     /// BGZF ends with an empty block, so that a cut between two blocks can be seen.
     #[error(
-        "is BGZF without its closing block, so it was cut short. Make or copy it again; if you know it to be whole, \
-         pipe it in through `zcat`"
+        "is BGZF without its closing block, so it seems to be cut short. Make or copy it again; if you know it to be \
+         whole, pipe it in through `zcat`"
     )]
     UnclosedBgzf,
     /// Zeros follow a gzip member. A tape drive may have added them, but an unfinished download looks the same.
@@ -91,9 +91,10 @@ pub enum MateError {
     OutOfStep { record: u64, names: Option<[String; 2]> },
     #[error(
         "the {} file ends after {records} records, so record {} of the other has no mate. \
-         If a file was cut short, copy it again. {REPAIR}",
+         If a file was cut short, copy it again. {}",
         if *is_first_shorter { "first" } else { "second" },
-        records + 1
+        records + 1,
+        if *records == 0 { "If it is meant to be empty, leave it out" } else { REPAIR }
     )]
     Unequal { records: u64, is_first_shorter: bool },
     #[error(

@@ -72,7 +72,7 @@ impl Input {
         let fingerprint = xxh3_64_with_seed(&sample, head_hash);
         if size == 0 {
             ensure_may_be_empty(&name)?;
-        } else if codec == Codec::Gzip && bgzf::is_unclosed(&sample) {
+        } else if codec == Codec::Gzip && bgzf::is_cut(&sample) {
             return Err(Cause::UnclosedBgzf);
         }
         let text = Decompressed::new(FromStart::new(&file))?;

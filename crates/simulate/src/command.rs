@@ -240,7 +240,8 @@ fn write(simulation: &Simulation, args: &Args, dir: &Path, threads: usize) -> Re
     write_file(&mut folder, &truth_name, &serde_json::to_vec_pretty(&truth)?)?;
     folder.install().with_context(cannot_write)?;
     // The files are whole, whether or not the log has room to say so.
-    let _ = writeln!(stderr(), "wrote {} reads ({} bases) to {}", truth.reads, truth.bases, dir.display());
+    let place = dir.display().to_string().replace(char::is_control, "?");
+    let _ = writeln!(stderr(), "wrote {} reads ({} bases) to {place}", truth.reads, truth.bases);
     Ok(())
 }
 

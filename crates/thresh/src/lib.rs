@@ -132,9 +132,20 @@ enum Command {
     LaunchedNode(launch::ChildArgs),
 }
 
+/// Parses a command line, or ends the process. The parser's coloured messages quote arguments as they are.
+fn parse(args: Vec<OsString>) -> Cli {
+    Cli::try_parse_from(&args).unwrap_or_else(|error| {
+        if !error.use_stderr() || !args.iter().any(|arg| arg.to_string_lossy().contains(char::is_control)) {
+            error.exit();
+        }
+        let _ = write!(std::io::stderr(), "{}", log::without_controls(&error.to_string()));
+        std::process::exit(error.exit_code())
+    })
+}
+
 /// Carries out a command line, and ends the process.
 pub fn main(args: impl IntoIterator<Item = OsString>, hook: PlatformHook) -> ! {
-    let cli = Cli::parse_from(args);
+    let cli = parse(args.into_iter().collect());
     log::start(cli.log);
     // A panic in any thread ends the whole process. The other nodes then take over its work, which is safer than going
     // on with a broken invariant.

@@ -13,10 +13,13 @@ use thresh_files::out::{
 use crate::args::{Assembly, Job};
 use crate::{inputs, machine};
 
+/// The terms of a [`request`] that all nodes of a job have in common.
+const COMMON_TERMS: [&str; 5] = ["version", "evaluated", "options", "parts", "job_name"];
+
 /// Makes sure that the results of `job` can and may be written. Gives the id of the assembly that `--force` gives up.
 ///
 /// It changes no result, except that it puts back an assembly which a killed command was about to replace. If it gives up
-/// one of the same name, it notes that, since it may mean other reads and then fail.
+/// one of the same name and options, it notes that, since it may mean other reads and then fail.
 pub fn check_for_job(job: &Job) -> Result<Option<u64>> {
     check_for_resumed_job(job, &[])
 }
@@ -24,9 +27,9 @@ pub fn check_for_job(job: &Job) -> Result<Option<u64>> {
 /// The same for a job that may have published one of these assemblies before it was killed.
 pub fn check_for_resumed_job(job: &Job, own: &[u64]) -> Result<Option<u64>> {
     recover(&job.assembly.out)?;
-    if let Some(name) = job.cluster.job_name.as_deref().filter(|_| job.assembly.force) {
-        let folder = &job.assembly.out;
-        out::give_up(folder, |request| request["job_name"] == name)
+    if job.cluster.job_name.is_some() && job.assembly.force {
+        let (folder, wanted) = (&job.assembly.out, common_terms(job)?);
+        out::give_up(folder, |found| COMMON_TERMS.iter().all(|term| found[term] == wanted[term]))
             .with_context(|| format!("cannot write in {}; choose another OUT", folder.display()))?;
     }
     // The assembly of a job that is still serving may be that of this very job. Its nodes find out as they join.
@@ -94,13 +97,17 @@ fn recover(folder: &Path) -> Result<()> {
 
 /// Describes what a command asks for. It is kept in OUT with the results, and [`check_result`] compares it.
 pub fn request(job: &Job) -> Result<Value> {
+    let mut request = common_terms(job)?;
+    (request["inputs"], request["streams"]) = (job.assembly.describe_reads()?, json!(job.cluster.stream));
+    Ok(request)
+}
+
+fn common_terms(job: &Job) -> Result<Value> {
     Ok(json!({
         "version": VERSION,
         "options": job.options()?,
         "evaluated": job.evaluated,
         "parts": job.cluster.parts,
-        "inputs": job.assembly.describe_reads()?,
-        "streams": job.cluster.stream,
         "job_name": job.cluster.job_name,
     }))
 }
@@ -114,7 +121,7 @@ pub fn check_result(job: &Job) -> Result<()> {
         ensure!(found == wanted, "{place} is the result of another command: {}", difference(key, found, wanted));
         Ok(())
     };
-    ["version", "evaluated", "options", "parts", "job_name"].into_iter().try_for_each(ensure_same)?;
+    COMMON_TERMS.into_iter().try_for_each(ensure_same)?;
     let reads: Provenance = serde_json::from_value(found["reads"].clone())
         .with_context(|| format!("{place} does not say which reads it was made of; assemble again"))?;
     // The request is that of the node that has published. Any other node of `--peers` is known by what it has named.

@@ -53,6 +53,7 @@ fn a_list_may_come_from_a_pipe_unless_that_brings_nothing() {
         assert!(run_piped(&sandbox, &args, b"1.fq\n").status.success());
         sandbox.assert_same("out", "expected", command);
         assert_refused(run_piped(&sandbox, &args, b""), "names no files");
+        assert_refused(run_piped(&sandbox, &args, b"\n"), "names no files");
     }
 }
 

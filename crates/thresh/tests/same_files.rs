@@ -302,6 +302,19 @@ fn a_name_does_not_vouch_for_a_result_that_a_later_command_of_that_name_has_fail
 }
 
 #[test]
+fn a_name_still_vouches_for_a_result_after_a_command_for_another_result_has_failed() {
+    let sandbox = Sandbox::new();
+    sandbox.write("reads.fq", reads(1));
+    let common = "--nodes 1 --job-name a --force -o out reads.fq";
+    sandbox.run(&format!("assemble {EXACT} {common}"));
+    fs::remove_file(sandbox.path("reads.fq")).unwrap();
+    for other in ["assemble -k 25 -t 2", "evaluate -t 2 --assembly out/contigs.fa"] {
+        sandbox.fail(&format!("{other} {common}"));
+        sandbox.run(&format!("check {EXACT} {common}"));
+    }
+}
+
+#[test]
 fn check_compares_the_reads_of_other_nodes_and_takes_their_commands() {
     let hosts = Hosts::with([b"", reads(1).as_bytes()]);
     let file = hosts.sandbox.path("host1/own").display().to_string();

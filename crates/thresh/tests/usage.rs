@@ -316,6 +316,18 @@ fn extreme_options_odd_names_and_full_disks_are_refused_in_words() {
 fn escapes_in_the_name_of_a_file_do_not_reach_the_terminal() {
     let complaint = Sandbox::new().fail("assemble -o out \x1b[2J.fq");
     assert!(complaint.contains("[2J.fq") && !complaint.contains("\x1b[2J"), "{complaint:?}");
+
+    // The parser of the command line has its own messages, and keeps escapes wherever it uses colours.
+    let sandbox = Sandbox::new();
+    for args in [
+        "assemble -o out --list \x1b[2J.fq",
+        "assemble -o out --\x1b[2J.fq",
+        "simulate --genome-size 20k -o \x1b[2J.fq",
+    ] {
+        let output = sandbox.command(args).env_remove("NO_COLOR").env("CLICOLOR_FORCE", "1").output().unwrap();
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert!(message.contains(".fq") && !message.contains("\x1b[2J"), "{message:?}");
+    }
 }
 
 #[test]

@@ -102,6 +102,31 @@ fn bgzf_that_is_cut_between_blocks_is_caught() {
     }
 }
 
+/// Like `samtools`, `bcl2fastq` ends each block with a record. Unlike it, it writes no closing block.
+#[test]
+fn bgzf_from_bcl2fastq_needs_no_closing_block_unless_its_last_block_is_full() {
+    let unclosed = |name: &str, percent_of_a_block: usize, block_bytes: usize| {
+        let record = format!("@{name}\n{}\n+\n{}\n", "ACGT".repeat(38), "F".repeat(152));
+        let text = record.repeat(percent_of_a_block * (block_bytes / record.len()) / 100);
+        let blocks = bgzf(text.as_bytes(), block_bytes / record.len() * record.len());
+        (blocks[..blocks.len() - bgzf(b"", 1).len()].to_vec(), text)
+    };
+    let name = "A00123:45:HXXXXDSXX:1:1101:1127:1000 1:N:0:ACGTACGT+TTGCAAGG";
+    for percent in [1, 50, 398] {
+        let (content, text) = unclosed(name, percent, 65_494);
+        let expected = from_stream(text.as_bytes(), 20_000, 1).unwrap();
+        assert_eq!(from_stream(&content[..], 20_000, 1).unwrap(), expected);
+        assert_eq!(from_file(&content, 20_000, 4).unwrap(), expected);
+    }
+    let without_comment = name.split_once(' ').unwrap().0;
+    for (name, percent, block_bytes) in [(name, 400, 65_280), (name, 400, 65_494), (without_comment, 350, 65_280)] {
+        let (content, _) = unclosed(name, percent, block_bytes);
+        for error in [from_stream(&content[..], 20_000, 1).unwrap_err(), from_file(&content, 20_000, 4).unwrap_err()] {
+            assert!(error.to_string().contains("closing block"), "{error}");
+        }
+    }
+}
+
 #[test]
 fn fasta_whose_lines_end_in_carriage_returns_alone_is_refused() {
     let long_header = format!(">{}\rACGT\r", "a".repeat(5000));

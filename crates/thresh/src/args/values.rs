@@ -22,7 +22,7 @@ pub struct List(pub Vec<PathBuf>);
 pub fn read_list(list: PathBuf) -> Result<List, String> {
     let text = thresh_reads::open_file(&list).and_then(std::io::read_to_string);
     let text = text.map_err(|error| format!("cannot read it as a list of paths, one on each line: {error}"))?;
-    if text.is_empty() && !thresh_reads::is_regular_file(&list) {
+    if text.trim().is_empty() && !thresh_reads::is_regular_file(&list) {
         return Err("it names no files; check the command that writes it".to_owned());
     }
     let paths = text.lines().map(str::trim).filter(|line| !line.is_empty() && !line.starts_with('#'));

@@ -98,3 +98,33 @@ fn what_was_misread_from_a_sound_gzip_file_is_not_kept_after_its_checksum_has_fa
     job.start_all();
     job.succeeds();
 }
+
+#[test]
+fn what_was_misread_from_a_gzip_file_is_not_kept_when_its_holder_joins_a_later_reading() {
+    let mut job = Setup::nodes(2).without_stream().with("--keep-state").prepare();
+    fs::write(job.path(FILE), gzip_file()).unwrap();
+    let at = places_of_bases(&gzip_file()).last().unwrap() as u64;
+    job.change(|script| script.damage = vec![Damage { file: FILE.into(), range: at..at + 1, byte: b'C' }]);
+    job.release_all();
+    job.start_all();
+    job.fails_saying(&[FILE, "checksum"]);
+    job.change(|script| script.damage.clear());
+
+    // The next reading begins without the batches of the first.
+    let misread = job.snapshot(1);
+    let files = job.all().flat_map(|node| fs::read_dir(job.disk(node)).unwrap().flatten());
+    let segments = files.filter(|file| file.file_name().to_string_lossy().starts_with("batches-"));
+    segments.for_each(|file| fs::remove_file(file.path()).unwrap());
+    job.take_exits();
+    job.all().for_each(|node| job.hold(node, Spot::INGEST));
+    job.start_all();
+    let epoch = job.await_hold(0);
+    job.kill([1]);
+    job.hold(0, Spot::START.after_epoch(epoch));
+    job.replace_disk(1, &misread);
+    job.hold(1, Spot::START.after_epoch(epoch));
+    job.start_node(1);
+    job.await_hold(1);
+    job.release_all();
+    job.succeeds();
+}

@@ -6,8 +6,9 @@
 //! it also happens to every other copy that a member sees.
 //!
 //! The batches of a compressed file are sound only once its checksum has been passed, which the last batch shows. A run
-//! that finds such a file unfinished therefore compares it whatever its stamp. If it differs, the batches are taken to be
-//! of a damaged file that has since been mended, and are made anew.
+//! that finds such a file unfinished therefore compares it whatever its stamp, and does so again if a member comes with
+//! batches of an earlier run. If it differs, the batches are taken to be of a damaged file that has since been mended, and
+//! are made anew.
 
 use std::collections::BTreeSet;
 

@@ -30,9 +30,10 @@ pub(super) struct BatchInventory {
     pub read_error: Option<String>,
     /// The stamps that the file had when the batches that are held were read.
     origins: BTreeSet<Stamp>,
-    /// Whether the file is compressed, and no member has been reading it. The reading that saved its batches may then have
-    /// failed its checksum, or never have reached it.
-    pub is_abandoned: bool,
+    /// For a compressed file, the epoch since which some member has seen it being read without any damage.
+    pub sound_since: Option<u64>,
+    /// The earliest epoch of those of its batches whose holders have not seen that.
+    pub earliest_unseen: Option<u64>,
 }
 
 impl BatchInventory {
@@ -48,7 +49,8 @@ impl BatchInventory {
             readers: stamp.map(|stamp| (stamp, [rank].into_iter().collect())).into_iter().collect(),
             read_error: None,
             origins: replicas.iter().map(|held| held.version.origin).collect(),
-            is_abandoned: false,
+            sound_since: None,
+            earliest_unseen: None,
         }
     }
 
@@ -63,7 +65,8 @@ impl BatchInventory {
             has_digests: self.has_digests || other.has_digests,
             lacks_digests: self.lacks_digests || other.lacks_digests,
             read_error: self.read_error.or(other.read_error),
-            is_abandoned: self.is_abandoned && other.is_abandoned,
+            sound_since: self.sound_since.into_iter().chain(other.sound_since).min(),
+            earliest_unseen: self.earliest_unseen.into_iter().chain(other.earliest_unseen).min(),
             ..self
         }
     }
@@ -109,9 +112,15 @@ impl BatchInventory {
         let (is_complete, to_read) = (self.is_complete(), self.stamp_to_read());
         let is_doubted = move |&stamp: &Stamp| match is_complete {
             true => !self.is_origin(stamp),
-            false => Some(stamp) == to_read && (!self.is_origin(stamp) || self.is_abandoned && !self.is_blank()),
+            false => Some(stamp) == to_read && (!self.is_origin(stamp) || self.has_abandoned_batches()),
         };
         self.stamps().filter(is_doubted).map(|stamp| (stamp, self.readers[&stamp].ones().collect()))
+    }
+
+    /// Whether some batches are of an earlier reading of a compressed file, which may have failed its checksum, or never
+    /// have reached it.
+    fn has_abandoned_batches(&self) -> bool {
+        self.earliest_unseen.is_some_and(|saved| self.sound_since.is_none_or(|since| saved < since))
     }
 
     /// Whether all batches that are held were read from files with this stamp.

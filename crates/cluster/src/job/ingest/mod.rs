@@ -52,8 +52,8 @@ const MOST_SHORTFALLS_NAMED: usize = 8;
 #[derive(Default)]
 pub(super) struct FileCache {
     unchanged: Unchanged,
-    /// The sources that this node's teams have been reading without meeting any damage.
-    under_way: BTreeSet<SourceId>,
+    /// The sources that this node's teams have been reading without meeting any damage, and the epoch since which.
+    under_way: BTreeMap<SourceId, u64>,
     access_points: AccessPoints,
     read_failures: ReadFailures,
 }
@@ -117,7 +117,9 @@ impl Ingest<'_> {
             if !assignment.is_empty() {
                 self.reporter.set_state(State::Working);
                 let readable = sources.iter().zip(&inventories).filter(|(_, it)| it.stamp_to_read().is_some());
-                cache.under_way.extend(readable.map(|(source, _)| source.id));
+                for (source, _) in readable {
+                    cache.under_way.entry(source.id).or_insert(self.member.view.epoch);
+                }
                 let reader = FileReader {
                     member: self.member,
                     config: self.config,
@@ -197,7 +199,11 @@ impl Ingest<'_> {
             let stamp = stamp.filter(|_| read_error.is_none());
             let mut inventory = BatchInventory::of(source, &held, has_digests, team.rank(), stamp);
             inventory.read_error = read_error.map(|error| error.to_string());
-            inventory.is_abandoned = source.is_compressed() && !cache.under_way.contains(&source.id);
+            if source.is_compressed() {
+                inventory.sound_since = cache.under_way.get(&source.id).copied();
+                let earliest = held.iter().map(|replica| replica.version.epoch).min();
+                inventory.earliest_unseen = earliest.filter(|_| inventory.sound_since.is_none());
+            }
             own.push(inventory);
             replicas.extend(held);
         }
