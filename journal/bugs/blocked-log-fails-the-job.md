@@ -12,3 +12,5 @@ it has caught up. The progress bar is drawn off the node's task too. A command s
 
 **Cost.** One thread more. While the log is blocked, a process keeps 4,096 messages and drops further ones, and those
 that a local job's nodes still hold when it ends are lost. Warnings about the result are in `run.json` too.
+
+**Independent check.** The reviewers' case holds. The fix was read, and nothing was found.

@@ -15,3 +15,7 @@ passed after the failure.
 
 **Cost.** A forced job that fails leaves an empty hidden file beside a result of the same name.
 A batch script that checks the result of a pipe, a stream or a file that is gone needs `--job-name`.
+
+**Independent check.** The reviewers' case holds. Refusing after the very same command has failed is right, since
+nothing tells which reads the check means. [It also refused after other
+commands](check-fails-after-a-command-for-another-result.md), which is mended.

@@ -17,3 +17,6 @@ and the message was JSON.
 
 **Cost.** The receipt has another form of `request`. The check fails if its host has an unrelated file at a path that
 only another host named.
+
+**Independent check.** The reviewers' case holds, by the mark of the failed command. The fix was read, and nothing more
+was found.

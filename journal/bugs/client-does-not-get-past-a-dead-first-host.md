@@ -11,3 +11,5 @@ only the next, five in a second.
 **Test.** `a_client_skips_a_whole_run_of_dead_nodes`. Without the fix `status` gave up at node 34.
 
 **Cost.** None.
+
+**Independent check.** The reviewers' case holds. The fix was read, and nothing was found.

@@ -19,3 +19,5 @@ does not exist.
 **Cost.** Hosts with copies of their own no longer share the reading, and each reads its copy through, even after `cp
 -p`. The same goes for a shared filesystem that gives a file another inode on each host, as some for object stores do.
 Naming each file on one host avoids that.
+
+**Independent check.** Both of the reviewers' cases hold. The fix was read, and nothing was found.

@@ -12,3 +12,5 @@ memo of the pairs. That replaces the same rule for the memo alone.
 **Test.** `a_counted_shard_whose_spill_is_damaged_is_counted_again`. Without the fix the job gave up after 30 s.
 
 **Cost.** A node that has had an error of another kind, such as a damaged batch, also counts its shards again.
+
+**Independent check.** The reviewers' case holds. The fix was read, and nothing was found.

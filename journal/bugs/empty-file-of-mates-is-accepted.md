@@ -19,3 +19,7 @@ is the bug, and now demands that they are.
 
 **Cost.** A stream is closed without reads by submitting an empty file or `/dev/null`, and no longer by an empty
 pipe.
+
+**Independent check.** The changed test is right: the old one demanded the bug, and its other assertions are as they
+were. An empty file of unpaired second reads, as trimmers leave, is now refused beside its namesake, so the error says
+to leave it out. A pipe with only a line end still counts as one without reads.

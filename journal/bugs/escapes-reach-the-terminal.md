@@ -9,3 +9,7 @@
 **Test.** `escapes_in_the_name_of_a_file_do_not_reach_the_terminal`, which found the sequence without the fix.
 
 **Cost.** None.
+
+**Independent check.** Seven commands were run on a terminal. The errors of the command line's parser and the last line
+of `simulate` still passed escapes on. Both are mended, and the test has those cases. It failed before on the first of
+them.

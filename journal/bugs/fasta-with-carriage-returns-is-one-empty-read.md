@@ -11,3 +11,6 @@ refused already, as cut off.
 **Test.** `fasta_whose_lines_end_in_carriage_returns_alone_is_refused`. Without the fix it got one read of no bases.
 
 **Cost.** None.
+
+**Independent check.** The reviewers' case holds. By reading, a CR LF that is split between two buffers is not taken for
+a lone CR.

@@ -12,3 +12,5 @@ exact.
 
 **Cost.** The record of an end has 8 bytes more for each 32 bases of k beyond the first 32: 32 to 48 bytes, where it had
 24.
+
+**Independent check.** The reviewers' case holds. The fix was read, and nothing was found.

@@ -12,3 +12,6 @@ told to restore them or to give `--single`.
 command exited with 0.
 
 **Cost.** None.
+
+**Independent check.** The reviewers' case holds. The same was tried with an interleaved file that was gone, an
+interleaved pipe and two pipes of mates. Each was refused.

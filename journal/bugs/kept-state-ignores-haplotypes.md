@@ -12,3 +12,5 @@ rounds did. A new option does not compile until all three have dealt with it.
 fresh run.
 
 **Cost.** None.
+
+**Independent check.** The reviewers' case holds. The keys were read, and nothing was found.

@@ -12,3 +12,6 @@ restored the second's as further passes of its own.
 kill leaves at three points. Without the fix the contigs differed.
 
 **Cost.** None.
+
+**Independent check.** The reviewers' nine kills all gave the reference's files. The fix was read, and nothing was
+found.

@@ -12,3 +12,7 @@ refused as a list.
 reference's.
 
 **Cost.** A list that cannot be read gives exit code 2, where it gave 1.
+
+**Independent check.** Lists with CR LF work, and two lists and a list of `find -print0` are refused. A pipe with only a
+line end, as `<(echo $unset)` gives, was still dropped in silence. It is now refused, and the test has that case, which
+failed before.

@@ -12,3 +12,6 @@ counted of 2,500.
 
 **Cost.** Files on different hosts that begin with the same four names and sequences are refused, even if they then go
 on differently.
+
+**Independent check.** The reviewers' case holds. By reading, a copy of fewer than four records is not recognised once
+more have been added to it.

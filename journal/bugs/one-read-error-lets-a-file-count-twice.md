@@ -11,3 +11,5 @@
 and no error.
 
 **Cost.** None.
+
+**Independent check.** The reviewers' case holds. The fix was read, and nothing was found.

@@ -11,3 +11,6 @@
 again.
 
 **Cost.** None.
+
+**Independent check.** The reviewers' case holds. With the error dropped again, the test failed with "the files were
+taken as they are".

@@ -36,3 +36,10 @@ stamp, so that a seed still replays exactly.
 `a_job_that_has_lost_most_voters_and_most_of_its_team_goes_on_once_they_are_replaced` ran one random seed, which with the
 longer messages no longer loses most of its team. A script of that name now makes that loss in six seeds, and the old
 seed is still run among the others.
+
+**Independent check.** The reviewers' four cases hold, and the code was read for a way round the stamps. None was found
+but filesystems that keep the time of change. The changed tests are as strict as before. The two that damage a file
+damage the same bytes, and the second shows that the rig's damage reaches the slices. The third keeps its count of
+epochs, though it no longer takes the permissions away in mid-read. The simulator's files had one fixed time before, and
+never change. The script that replaces the seed makes the same loss in six seeds, and demands the whole team and the
+result.

@@ -15,3 +15,6 @@ reads is.
 `extreme_options_odd_names_and_full_disks_are_refused_in_words`, which got exit code 101.
 
 **Cost.** None.
+
+**Independent check.** The reviewers' case holds. Some thirty-five further extreme options and inputs of `assemble`,
+`plan`, `simulate` and `score` gave no panic.

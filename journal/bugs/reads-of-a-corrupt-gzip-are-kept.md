@@ -17,3 +17,9 @@ that were not the reference's.
 
 **Cost.** After a restart of the whole job, one node inflates the saved part of each unfinished compressed file once
 more.
+
+**Independent check.** In 51 trials, one random bit was flipped in a file of mates in gzip, gzip of many members or
+zstd, on one to four nodes. It was mended with its size and time kept, and most resumptions were killed once. All gave
+the reference's contigs and spectrum. [Misread batches returned with a late
+holder](misread-batches-return-with-a-late-holder.md), which is mended. [A mending that changes the
+size](mended-file-strands-a-streams-reads.md) still blocks a job with a stream.

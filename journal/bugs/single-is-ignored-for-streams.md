@@ -14,3 +14,6 @@ fix, and `hosts_may_not_differ_in_single`, whose nodes succeeded.
 
 **Cost.** `run.json` has one more field under `options`. A job with `--single` or `--unitigs` copies each saved batch of
 pairs whenever it scans it.
+
+**Independent check.** Both of the reviewers' cases hold. Pipes that were saved under `--single` are refused to a
+command that would pair them.

@@ -11,3 +11,5 @@ simply read: a window of 2 GiB would break `--memory`, and zeros are also what a
 **Test.** `sound_compressed_files_that_are_not_read_are_not_called_corrupt`. Without the fix it got the old message.
 
 **Cost.** None.
+
+**Independent check.** The reviewers' case holds. The fix was read, and nothing was found.

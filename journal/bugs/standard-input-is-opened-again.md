@@ -11,3 +11,6 @@ whose writer had finished hung (`inputs/standard-input-is-opened-again`).
 reference's.
 
 **Cost.** None.
+
+**Independent check.** The reviewers' case holds. Standard input beside `/dev/fd/0`, or beside the file that it comes
+from, is refused as given twice.

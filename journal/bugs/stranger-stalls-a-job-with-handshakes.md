@@ -12,3 +12,6 @@ before any of that work. The tag travels in the clear, so an eavesdropper can re
 **Test.** `a_stranger_is_turned_away_before_the_key_exchange`. Without the fix the server sent its whole first flight.
 
 **Cost.** The hello is 23 bytes longer.
+
+**Independent check.** The reviewers' case holds. So does a flood of hellos that lack their last byte, and so stay
+pending. On a busy machine the job took two to three times as long beside either.

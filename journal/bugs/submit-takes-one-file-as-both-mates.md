@@ -10,3 +10,5 @@
 exited with 0.
 
 **Cost.** None.
+
+**Independent check.** The reviewers' case holds. The fix was read, and nothing was found.

@@ -12,4 +12,7 @@ not caught.
 
 **Test.** `bgzf_that_is_cut_between_blocks_is_caught`. Without the fix the cut stream gave batches.
 
-**Cost.** BGZF from a writer that leaves out the closing block must be piped through `zcat`.
+**Cost.** BGZF from a writer other than `bcl2fastq` that leaves out the closing block must be piped through `zcat`.
+
+**Independent check.** The reviewers' case holds. The fix [refused the whole files of
+`bcl2fastq`](bgzf-from-bcl2fastq-is-refused.md), which is mended.

@@ -12,3 +12,5 @@ of the file. The receipt describes the saved reads, so `thresh check` compares t
 **Test.** `a_file_that_cannot_be_looked_at_is_not_taken_to_be_gone`. Without the fix, the command exited with 0.
 
 **Cost.** A command fails if a file whose reads are saved is on a mount that has gone stale.
+
+**Independent check.** The reviewers' case holds. The fix was read, and nothing was found.

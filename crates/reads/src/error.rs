@@ -91,10 +91,10 @@ pub enum MateError {
     OutOfStep { record: u64, names: Option<[String; 2]> },
     #[error(
         "the {} file ends after {records} records, so record {} of the other has no mate. \
-         If a file was cut short, copy it again. {}",
+         If a file was cut short, copy it again{}. {REPAIR}",
         if *is_first_shorter { "first" } else { "second" },
         records + 1,
-        if *records == 0 { "If it is meant to be empty, leave it out" } else { REPAIR }
+        if *records == 0 { "; if it is meant to be empty, leave it out" } else { "" }
     )]
     Unequal { records: u64, is_first_shorter: bool },
     #[error(

@@ -1,0 +1,18 @@
+# The whole files of Illumina's `bcl2fastq` were refused as cut short
+
+**How it showed.** By reading: `bcl2fastq` 2 writes BGZF and no closing block, as its compressor's source and its users'
+reports to htslib and fastQValidator show. So [the check for cut BGZF](truncated-bgzf-is-taken-as-complete.md) refused
+much raw Illumina data. No file of that program was at hand, and the test builds its blocks in the same way.
+
+**Cause.** Every writer of BGZF was taken to close it.
+
+**Fix.** Unclosed BGZF is taken as whole if its last block begins with a read name of Illumina's form, comment included,
+and has room for another record. `samtools` and `bgzip` fill every block but the last, so what they leave when they are
+killed is still refused, whatever its names.
+
+**Test.** `bgzf_from_bcl2fastq_needs_no_closing_block_unless_its_last_block_is_full`. Without the fix the whole file was
+refused.
+
+**Cost.** A file of `bcl2fastq` that is cut just after one of its short blocks looks whole, as do the blocks of any
+writer that flushes such reads early. By the sizes of its blocks, about one whole file in a hundred ends with a full
+one, and must be piped through `zcat`.
