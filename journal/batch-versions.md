@@ -1,5 +1,7 @@
 # Versions of a batch, in place of witnesses
 
+**Provisional versions are gone.** [Bindings](bugs/later-client-displaces-acknowledged-reads.md) now decide which reads a stream takes.
+
 **Problem.** [Witnesses](witnesses.md) let a team refuse other reads under a batch's name while both of its holders were
 away. They took a third synced write for every streamed batch, a synced note on every member in every epoch, two
 commands and a field in the job's state, and a proof about quorums of our own. They also needed exactly one team to be

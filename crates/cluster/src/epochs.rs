@@ -183,9 +183,10 @@ impl Epochs {
         let node_context = self.node_context.clone();
         let program = move || {
             let context = EpochContext::new(node_context, team.clone(), job_update.view, reporter.clone());
+            let context = context.and_then(|context| Ok((context.share_bindings()?, context)));
             // The members that save batches have now synced this job's manifest, so a later leader will not draw another job.
             let context = context.inspect(|_| reporter.work_on(job_update.job));
-            if let Err(cause) = context.and_then(|context| job::run(&context, &mut cache)) {
+            if let Err(cause) = context.and_then(|(bindings, context)| job::run(&context, bindings, &mut cache)) {
                 team.interrupter().interrupt(cause);
             }
             cache

@@ -16,6 +16,7 @@
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
+mod binding;
 mod client;
 mod config;
 mod control;
@@ -32,7 +33,7 @@ mod rpc;
 mod source;
 mod store;
 
-pub use client::{Client, ClientError, Submission};
+pub use client::{Client, ClientError, SavedBatch, Submission};
 pub use config::{Config, EvaluationSpec, JobSpec, Location};
 pub use control::manifest::SavedJob;
 pub use greeting::VERSION;

@@ -33,7 +33,7 @@ use crate::protocol::raft::VoterId;
 use crate::protocol::status::{Role, Status};
 use crate::protocol::{Durability, Purpose, Request, Response, ScanId};
 use crate::rpc::{self, CALL_LIMIT, RpcClient};
-use crate::source::{BatchDigests, BatchId, BatchVersion, Source, SourceId};
+use crate::source::{BatchId, BatchVersion, Source, SourceId};
 use crate::store::Store;
 use crate::store::submit::SubmitHandler;
 
@@ -271,7 +271,12 @@ impl Node {
             Request::Stop => self.leader.stop().await,
             Request::Close { source, checksum } => self.leader.close(source, checksum).await,
             Request::Submit { epoch, id, batch } => self.submit(epoch, id, batch).await,
-            Request::PrepareClose { epoch, source, digests } => self.prepare_close(epoch, source, digests).await,
+            Request::Bind { epoch, source, bindings } => {
+                self.in_epoch(epoch, source, |it, stream| async move { it.bind(&stream, bindings).await }).await
+            }
+            Request::PrepareClose { epoch, source, digests } => {
+                self.in_epoch(epoch, source, |it, stream| async move { it.prepare_close(&stream, digests).await }).await
+            }
             Request::Replicate { epoch, version, batch, durability } => {
                 self.store_replica(epoch, version, batch, durability).await
             }
@@ -372,13 +377,19 @@ impl Node {
             _ if id.ordinal >= MOST_BATCHES => {
                 Response::Refused("too many batches; use a larger --batch-size".to_owned())
             }
-            (Ok((handler, stream)), Ok(batch)) => handler.submit(&stream, id.ordinal, batch).await,
+            (Ok((handler, stream)), Ok(batch)) => handler.save(&stream, id.ordinal, batch).await,
         }
     }
 
-    async fn prepare_close(&self, epoch: u64, source: SourceId, digests: BatchDigests) -> Response {
+    /// Answers a request that a client makes of all members of one epoch.
+    async fn in_epoch<F: Future<Output = Response>>(
+        &self,
+        epoch: u64,
+        source: SourceId,
+        answer: impl FnOnce(Arc<SubmitHandler>, Source) -> F,
+    ) -> Response {
         match self.stream_handler(epoch, source).await {
-            Ok((handler, stream)) if handler.replicator.epoch == epoch => handler.prepare_close(&stream, digests).await,
+            Ok((handler, stream)) if handler.replicator.epoch == epoch => answer(handler, stream).await,
             Ok(_) => Response::Later("the epoch is over".to_owned()),
             Err(answer) => answer,
         }

@@ -4,7 +4,7 @@
 
 use std::fs;
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::Arc;
 
 use futures_util::future::BoxFuture;
@@ -14,6 +14,7 @@ use thresh_files::NodeFiles;
 use thresh_reads::{Stamp, Stamper};
 use thresh_transport::{Endpoint, Stream};
 
+use crate::config::host_part;
 use crate::protocol::messages::Phase;
 
 /// Makes connections. Incoming ones are handed to [`crate::Node::accept`].
@@ -23,6 +24,10 @@ pub trait Network: Send + Sync {
     /// The bytes that have been sent so far, over outgoing and incoming connections alike, if they are counted.
     fn sent_bytes(&self) -> u64 {
         0
+    }
+    /// Whether `host:port` may be an address of this machine. It blocks.
+    fn may_be_local(&self, _address: &str) -> bool {
+        true
     }
 }
 
@@ -50,7 +55,7 @@ pub trait File: Send + Sync {
     fn read_at(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()>;
     /// Writes all of the bytes, or fails.
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
-    /// Makes the content durable.
+    /// Makes the content durable. It fails if the file has been deleted, since that would not outlive the process.
     fn sync(&self) -> io::Result<()>;
     /// Drops the file from the page cache. After a failed sync, the cache may hold data that the disk does not.
     fn uncache(&self) {}
@@ -99,6 +104,11 @@ impl Network for Endpoint {
 
     fn sent_bytes(&self) -> u64 {
         Endpoint::sent_bytes(self)
+    }
+
+    fn may_be_local(&self, address: &str) -> bool {
+        let bound = std::net::UdpSocket::bind(format!("{}:0", host_part(address)));
+        !bound.is_err_and(|error| error.kind() == io::ErrorKind::AddrNotAvailable)
     }
 }
 
@@ -151,12 +161,32 @@ impl File for fs::File {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.sync_data()
+        self.sync_data()?;
+        match self.metadata()?.nlink() {
+            0 => Err(io::Error::other(
+                "a file in the state folder has been deleted; keep cleaners away from that folder",
+            )),
+            _ => Ok(()),
+        }
     }
 
     #[cfg(target_os = "linux")]
     fn uncache(&self) {
         // The call is only advice to the kernel, and the sync's own failure is what gets reported.
         let _ = rustix::fs::fadvise(self, 0, None, rustix::fs::Advice::DontNeed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The last address is reserved for documentation. Nothing is sent to it.
+    #[test]
+    fn only_this_machines_addresses_may_be_local() {
+        let folder = tempfile::tempdir().unwrap();
+        let endpoint = Endpoint::new(&thresh_transport::Secret::load_or_create(&folder.path().join("secret")).unwrap());
+        let addresses = ["127.0.0.1:7000", "127.0.0.2:7000", "203.0.113.77:7000"];
+        assert_eq!(addresses.map(|address| endpoint.may_be_local(address)), [true, true, false]);
     }
 }

@@ -4,7 +4,6 @@
 //! numbered from 0. A batch is the unit that is saved on two nodes and later scanned for k-mers.
 
 use std::fmt;
-use std::ops::RangeInclusive;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
@@ -27,12 +26,6 @@ pub struct BatchId {
     pub ordinal: u64,
 }
 
-impl BatchId {
-    pub(crate) fn all_of(source: SourceId) -> RangeInclusive<Self> {
-        Self { source, ordinal: 0 }..=Self { source, ordinal: u64::MAX }
-    }
-}
-
 /// One of the contents that have been saved under a batch's name. Nearly every name has just one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct BatchVersion {
@@ -40,8 +33,6 @@ pub(crate) struct BatchVersion {
     pub digest: u64,
     /// The epoch in which it was first saved.
     pub epoch: u64,
-    /// Whether it was saved while absent nodes may have held another version. If so, it keeps no other version out.
-    pub is_provisional: bool,
     /// The [`FileFacts::stamp`] of the files from which it was read. It means nothing for a stream.
     pub origin: Stamp,
 }

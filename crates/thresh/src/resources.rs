@@ -14,6 +14,8 @@ use crate::machine;
 const THREADS_PER_NODE: usize = 4;
 /// With fewer nodes than this, the loss of one pauses the job.
 const FEWEST_DEFAULT_NODES: usize = 3;
+/// A batch is acknowledged only once this many nodes hold it.
+pub const NODES_FOR_A_STREAM: usize = 2;
 const MOST_DEFAULT_NODES: usize = 8;
 /// No more nodes are started by default than can each have this much memory.
 const LEAST_DEFAULT_NODE_MEMORY: u64 = 256 << 20;
@@ -48,7 +50,9 @@ impl Resources {
     /// keeps the `earlier_nodes` that it had.
     pub fn of_local_job(job: &Job, earlier_nodes: Option<usize>) -> Result<Self> {
         let whole = Self::of_one_node(job, machine::cores(), 1)?;
-        let nodes = job.cluster.nodes.map(usize::from).or(earlier_nodes).unwrap_or_else(|| whole.default_nodes());
+        let fewest = if job.cluster.stream.is_empty() { 1 } else { NODES_FOR_A_STREAM };
+        let nodes = job.cluster.nodes.map(usize::from).or(earlier_nodes);
+        let nodes = nodes.unwrap_or_else(|| whole.default_nodes().max(fewest));
         if whole.are_threads_given && whole.threads < nodes {
             tracing::warn!("each node needs a thread, so {nodes} are used although --threads is {}", whole.threads);
         }

@@ -8,7 +8,7 @@ use thresh_cluster::{Config, Declared, EvaluationSpec, JobSpec, Location, Source
 use thresh_exchange::Routing;
 
 use crate::args::Job;
-use crate::resources::Resources;
+use crate::resources::{NODES_FOR_A_STREAM, Resources};
 use crate::slurm_step::Step;
 use crate::{machine, output};
 
@@ -36,6 +36,10 @@ pub fn configure(
     ensure!(
         cluster.send_buffer.is_none_or(|bytes| SEND_BUFFER_RANGE.contains(&bytes)),
         "--send-buffer must be from 4K to 1G"
+    );
+    ensure!(
+        cluster.stream.is_empty() || peers.len() >= NODES_FOR_A_STREAM,
+        "--stream needs two nodes, since a batch is acknowledged only once two hold it; use more nodes"
     );
     // A name is part of the job's identity, so a named command finds no other sample's state.
     let are_streams_confirmed = cluster.use_saved_pipes || cluster.job_name.is_some();

@@ -10,4 +10,4 @@ mod submit;
 
 pub use requests::Client;
 pub use retries::ClientError;
-pub use submit::Submission;
+pub use submit::{SavedBatch, Submission};

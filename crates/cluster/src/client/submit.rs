@@ -1,18 +1,23 @@
 //! Streams batches of reads into a job.
 //!
-//! Each batch goes to the primary for its name in the present team, which answers once it is synced on two nodes. If
-//! that fails, the client asks for the team again and repeats.
+//! Each batch goes to the primary for its name in the present team, which answers once it is synced on two nodes. Then all
+//! members [bind](crate::binding) it, many batches at a time. If either fails, the client asks for the team again and repeats.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use thresh_reads::Batch;
+use tokio::sync::mpsc::UnboundedReceiver;
 
 use super::requests::Client;
-use super::retries::ClientError;
-use crate::protocol::messages::heartbeat_interval;
+use super::retries::{ClientError, Retries};
+use crate::binding::{Binding, Bindings};
+use crate::protocol::messages::{JobUpdate, heartbeat_interval};
+use crate::protocol::view::View;
 use crate::protocol::{Request, Response, primary};
 use crate::source::{BatchDigests, BatchId, Source};
 
@@ -20,11 +25,29 @@ use crate::source::{BatchDigests, BatchId, Source};
 const SAVING_LIMIT: Duration = Duration::from_secs(4);
 /// A primary that still answers in the same epoch gets this many of those limits.
 const LIMITS_WHILE_THERE: u32 = 4;
+/// Saved batches are gathered for a millisecond for each node and stream before they are bound, within these limits. Each
+/// group costs every member a sync, so this keeps all clients together from adding much to the work of the disks.
+const SHORTEST_GATHERING: Duration = Duration::from_millis(100);
+const LONGEST_GATHERING: Duration = Duration::from_secs(5);
+
+/// A batch that is synced on two nodes, and has yet to be acknowledged.
+#[derive(Clone, Copy, Debug)]
+pub struct SavedBatch {
+    /// Its place in the stream.
+    pub ordinal: u64,
+    /// The number of its reads.
+    pub reads: u64,
+    /// The number of their bases.
+    pub bases: u64,
+    digest: u64,
+    is_last: bool,
+}
 
 /// One stream of a job. A batch may be submitted any number of times, by any number of clients.
 pub struct Submission<'a> {
     client: &'a Client,
     source: Source,
+    gathering: Duration,
 }
 
 impl Client {
@@ -49,7 +72,9 @@ impl Client {
                 "the job expects no stream `{name}`, only {names:?}; name it with --stream when starting the job"
             ))
         })?;
-        Ok(Submission { client: self, source: source.clone() })
+        let gathering = Duration::from_millis((self.nodes * streams().count()) as u64);
+        let gathering = gathering.clamp(SHORTEST_GATHERING, LONGEST_GATHERING);
+        Ok(Submission { client: self, source: source.clone(), gathering })
     }
 }
 
@@ -59,12 +84,20 @@ impl Submission<'_> {
         &self.source
     }
 
-    /// Returns once the batch is saved.
+    /// Saves and acknowledges one batch. The caller must know that any acknowledged before it are of the same reads.
     pub async fn submit(&self, ordinal: u64, batch: &Batch) -> Result<(), ClientError> {
+        self.acknowledge(&[self.save(ordinal, batch).await?]).await
+    }
+
+    /// Returns once the batch is synced on two nodes. Batches may be saved in any order.
+    pub async fn save(&self, ordinal: u64, batch: &Batch) -> Result<SavedBatch, ClientError> {
+        let (summary, digest, is_last) = (batch.summary(), batch.digest(), batch.is_last());
         let (client, id) = (self.client, BatchId { source: self.source.id, ordinal });
         let (mut retries, mut job_update) = (client.retries(), client.job_update(None).await?);
         loop {
-            let members = job_update.view.members(client.nodes);
+            let mut members = job_update.view.members(client.nodes);
+            let count = members.len();
+            members.retain(|&node| !job_update.view.only_supplies(node, count));
             let request = Request::Submit { epoch: job_update.view.epoch, id, batch: batch.bytes().clone() };
             let node = members[primary(id, members.len())];
             // To send the batch again would only crowd a slow link further, so a primary that is still there gets longer.
@@ -82,8 +115,54 @@ impl Submission<'_> {
             };
             let saved = client.routes.call(LIMITS_WHILE_THERE * limit, node, &request);
             match tokio::select! { biased; answer = saved => answer, answer = is_lost => answer } {
-                Ok(Response::Done) => return Ok(()),
+                Ok(Response::Done) => {
+                    return Ok(SavedBatch { ordinal, reads: summary.reads, bases: summary.bases, digest, is_last });
+                }
                 answer => retries.after(answer).await?,
+            }
+            job_update = client.job_update(Some(&job_update)).await?;
+        }
+    }
+
+    /// Acknowledges the batches that are `saved`, each only after all before it, and reports each. Returns once no more come.
+    pub async fn acknowledge_in_order<E: From<ClientError>>(
+        &self,
+        mut saved: UnboundedReceiver<SavedBatch>,
+        mut report: impl FnMut(&SavedBatch) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let (mut waiting, mut next) = (BTreeMap::new(), 0);
+        while let Some(group) = self.gather(&mut saved).await {
+            waiting.extend(group.into_iter().map(|batch| (batch.ordinal, batch)));
+            let ready = Vec::from_iter(std::iter::from_fn(|| waiting.remove(&next).inspect(|_| next += 1)));
+            self.acknowledge(&ready).await?;
+            ready.iter().try_for_each(&mut report)?;
+        }
+        Ok(())
+    }
+
+    /// Gives the next group of what is `saved` that is worth acknowledging together, unless no more comes.
+    pub async fn gather<T>(&self, saved: &mut UnboundedReceiver<T>) -> Option<Vec<T>> {
+        let mut group = vec![saved.recv().await?];
+        let rest = async { while saved.recv_many(&mut group, usize::MAX).await > 0 {} };
+        let _ = tokio::time::timeout(self.gathering, rest).await;
+        Some(group)
+    }
+
+    /// Returns once no other reads can take the place of these batches.
+    pub async fn acknowledge(&self, batches: &[SavedBatch]) -> Result<(), ClientError> {
+        // A stream that is closed has saved no other reads than its own, and its job may end at any moment.
+        if batches.is_empty() || self.source.closed.is_some() {
+            return Ok(());
+        }
+        let (client, source) = (self.client, self.source.id);
+        let (mut retries, mut job_update) = (client.retries(), client.job_update(None).await?);
+        loop {
+            let epoch = job_update.view.epoch;
+            let bind = |it: &SavedBatch| (it.ordinal, Binding { digest: it.digest, is_last: it.is_last, epoch });
+            let request = Request::Bind { epoch, source, bindings: Bindings(batches.iter().map(bind).collect()) };
+            match self.tell_members(&job_update.view, &request, &retries).await {
+                Ok(Response::Done) => return Ok(()),
+                failure => retries.after(failure).await?,
             }
             job_update = client.job_update(Some(&job_update)).await?;
         }
@@ -97,18 +176,31 @@ impl Submission<'_> {
         let (mut retries, mut job_update) = (client.retries(), client.job_update(None).await?);
         loop {
             let request = Request::PrepareClose { epoch: job_update.view.epoch, source, digests: digests.clone() };
-            let ask = |node| client.routes.call(retries.limit(SAVING_LIMIT), node, &request);
-            let answers = join_all(job_update.view.members(client.nodes).into_iter().map(ask)).await;
-            let failures = answers.into_iter().filter(|answer| !matches!(answer, Ok(Response::Done)));
-            let failure = failures.max_by_key(|answer| matches!(answer, Ok(Response::Refused(_))));
+            let answer = self.tell_members(&job_update.view, &request, &retries).await;
             // A job whose stream is closed already may end at any moment, and need not get the list again.
-            let mut sources = job_update.sources.iter().flat_map(|sources| sources.iter());
-            let is_closed = sources.any(|it| it.id == source && it.closed.is_some());
-            match failure.filter(|_| !is_closed) {
-                Some(failure) => retries.after(failure).await?,
-                None => return client.tell(&Request::Close { source, checksum: digests.checksum() }).await,
+            if matches!(answer, Ok(Response::Done)) || self.is_closed_in(&job_update) {
+                return client.tell(&Request::Close { source, checksum: digests.checksum() }).await;
             }
+            retries.after(answer).await?;
             job_update = client.job_update(Some(&job_update)).await?;
         }
+    }
+
+    fn is_closed_in(&self, job_update: &JobUpdate) -> bool {
+        job_update.sources.iter().flat_map(|all| all.iter()).any(|it| it.id == self.source.id && it.closed.is_some())
+    }
+
+    /// Asks the first member of a team, and if that agrees, all the others. Gives the worst of the answers.
+    async fn tell_members(&self, view: &View, request: &Request, retries: &Retries) -> io::Result<Response> {
+        let (members, limit) = (view.members(self.client.nodes), retries.limit(SAVING_LIMIT));
+        let (first, others) = members.split_at(members.len().min(1));
+        for nodes in [first, others] {
+            let answers = join_all(nodes.iter().map(|&node| self.client.routes.call(limit, node, request))).await;
+            let failures = answers.into_iter().filter(|answer| !matches!(answer, Ok(Response::Done)));
+            if let Some(failure) = failures.max_by_key(|answer| matches!(answer, Ok(Response::Refused(_)))) {
+                return failure;
+            }
+        }
+        Ok(Response::Done)
     }
 }

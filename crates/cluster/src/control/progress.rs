@@ -179,9 +179,11 @@ impl Reporter {
     }
 
     /// Counts a batch from a client as work of the ingest phase. It is not work of the program, so no observer is told.
-    pub fn count_submitted_batch(&self) {
+    ///
+    /// A team never pauses for the batches of a stream that is still open, so in a pause those do not count.
+    pub fn count_submitted_batch(&self, is_stream_open: bool) {
         self.update(|report| {
-            if report.phase == Phase::INGEST {
+            if report.phase == Phase::INGEST && !(is_stream_open && matches!(report.state, State::Paused(_))) {
                 (report.done, report.total) = (report.done + 1, report.total + 1);
             }
         });

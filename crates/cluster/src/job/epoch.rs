@@ -6,7 +6,7 @@ use thresh_assembly::{Checkpoints, Context, Node, Tuning};
 use thresh_exchange::{Result, Team};
 
 use super::context::{JobUpdates, Member, NodeContext, Phases};
-use super::ingest::{Ingest, Reads};
+use super::ingest::{Ingest, Reads, StreamBindings};
 use super::publish::{OutFolder, Publisher, Recorder};
 use super::reads::{SavedReads, Stealing};
 use crate::config::Location;
@@ -26,14 +26,13 @@ pub(crate) struct EpochContext {
 impl EpochContext {
     /// The whole team must call this.
     pub fn new(node: Arc<NodeContext>, team: Arc<Team>, view: View, reporter: Reporter) -> Result<Self> {
-        let member = Member::new(&node.config, team, view)?;
+        let member = Member::new(&node.config, team, view, &node.store)?;
         let [caller, prober] = [(); 2].map(|()| RpcClient::of_node(node.network.clone(), &node.config.spec));
         let replicator = Arc::new(Replicator {
             caller,
             prober,
             link_timeout: member.view.link_timeout,
             epoch: member.view.epoch,
-            rank: member.rank(),
             members: member.nodes.clone(),
             partners: member.partners.clone(),
             turns: Turns::default(),
@@ -41,6 +40,11 @@ impl EpochContext {
             disk_timeout: member.view.disk_timeout(),
         });
         Ok(Self { updates: JobUpdates(node.job_update.clone()), node, member, reporter, replicator })
+    }
+
+    /// See [`Ingest::share_bindings`].
+    pub fn share_bindings(&self) -> Result<StreamBindings> {
+        self.ingest().share_bindings()
     }
 
     pub(super) fn phases(&self) -> Phases<'_> {

@@ -28,7 +28,7 @@ use self::checkpoints::DiskCheckpoints;
 use self::context::QueryIndex;
 pub(crate) use self::epoch::EpochContext;
 use self::evaluate::Evaluator;
-use self::ingest::FileCache;
+use self::ingest::{FileCache, StreamBindings};
 use self::publish::{Confirmed, OutFolder, PUBLISHING_STAGE, Publisher};
 use crate::protocol::directory::Directory;
 use crate::protocol::job_state::Outcome;
@@ -46,8 +46,8 @@ pub(crate) struct Cache {
 }
 
 /// Runs the job as far as this team can take it.
-pub(crate) fn run(context: &EpochContext, cache: &mut Cache) -> Result<()> {
-    let result = run_steps(context, cache);
+pub(crate) fn run(context: &EpochContext, bindings: StreamBindings, cache: &mut Cache) -> Result<()> {
+    let result = run_steps(context, bindings, cache);
     // An error of this node's own may mean that something which it has spilled cannot be read back.
     if matches!(result, Err(Interrupted::Local(_))) {
         (cache.tables, cache.pairs) = Default::default();
@@ -55,12 +55,13 @@ pub(crate) fn run(context: &EpochContext, cache: &mut Cache) -> Result<()> {
     result
 }
 
-fn run_steps(context: &EpochContext, cache: &mut Cache) -> Result<()> {
+fn run_steps(context: &EpochContext, bindings: StreamBindings, cache: &mut Cache) -> Result<()> {
     let EpochContext { node, member, updates, reporter, .. } = context;
     let (spec, phases, publisher) = (&node.config.spec, context.phases(), context.publisher());
     preflight::check(&member.team, &node.config, updates, reporter)?;
+    preflight::check_host_names(member, &node.config, &*node.network, updates, reporter)?;
     phases.enter(0, Phase::INGEST);
-    let reads = context.ingest().run(&mut cache.files, &cache.tails)?;
+    let reads = context.ingest().run(bindings, &mut cache.files, &cache.tails)?;
     let reads = if spec.options.single { reads.unpaired() } else { reads };
     let (saved_reads, checkpoints) = (context.saved_reads(&reads), DiskCheckpoints::open(member, &*node.disk)?);
     let untrimmed = context.for_stages(&saved_reads, &checkpoints, &phases);

@@ -19,12 +19,13 @@ use self::directory::Directory;
 use self::messages::{Heartbeat, JobUpdate};
 use self::raft::{GroupId, Presence, RaftRequest, RaftResponse, VoterId};
 use self::status::Status;
+use crate::binding::Bindings;
 use crate::source::{BatchDigests, BatchId, BatchVersion, SourceChecksum, SourceId, hash_of};
 
 /// Names one pass over the reads: the epoch, and the number of passes that its team made before.
 pub(crate) type ScanId = (u64, u64);
 
-/// The rank that takes a batch from clients, and knows all versions under its name, in a team of `size`.
+/// Which of `size` members takes a batch from clients, or reconciles its replicas.
 pub(crate) fn primary(id: BatchId, size: usize) -> usize {
     (hash_of(&id.source).wrapping_add(id.ordinal) % size as u64) as usize
 }
@@ -76,9 +77,11 @@ pub(crate) enum Request {
     Close { source: SourceId, checksum: SourceChecksum },
     /// To the leader: end the job.
     Stop,
-    /// To a batch's primary in that epoch: save it.
+    /// To a member of that epoch: save this batch on two nodes.
     Submit { epoch: u64, id: BatchId, batch: Bytes },
-    /// To every member of that epoch, before `Close`: check this list against the saved batches, and sync it.
+    /// To every member of that epoch: from now on, refuse other reads than these, which have been saved.
+    Bind { epoch: u64, source: SourceId, bindings: Bindings },
+    /// To every member of that epoch, before `Close`: bind the stream to this list, and sync it.
     PrepareClose { epoch: u64, source: SourceId, digests: BatchDigests },
     /// To a member of that epoch: store the second replica of a batch.
     Replicate { epoch: u64, version: BatchVersion, batch: Bytes, durability: Durability },

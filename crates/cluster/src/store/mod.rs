@@ -5,8 +5,9 @@
 //!
 //! | Module | What it does |
 //! |---|---|
-//! | [`submit`] | Takes batches from clients, and decides which versions to refuse |
+//! | [`submit`] | Takes batches from clients, and refuses other reads than those that were acknowledged |
 //! | [`replicator`] | Sends the second replica to another node |
+//! | `patrol` | Looks for damage to the replicas of streams |
 //! | `segment` | The format of the files |
 //!
 //! # Invariants
@@ -17,10 +18,11 @@
 //! - Every replica that the store lists passed its checksum when it was last read. One that fails is dropped from the
 //!   list, so that the team finds a single replica in its next epoch and makes another.
 //! - Once the store is fenced at an epoch, it takes no batch that is sent in an earlier one. So whatever is
-//!   acknowledged in one epoch is in the lists with which both of its holders begin the next.
+//!   acknowledged in one epoch is in the lists with which both of its holders begin the next. So it is with bindings.
 //! - After a failed sync nothing is known of what is on the disk, and the store takes no more.
 
 mod open_calls;
+mod patrol;
 pub mod replicator;
 mod segment;
 pub mod submit;
@@ -38,6 +40,7 @@ use thresh_reads::{Batch, Summary};
 use tokio::time::{Instant, timeout_at};
 
 use self::segment::{Record, is_damage};
+use crate::binding::Bindings;
 use crate::platform::{File, Platform};
 use crate::protocol::Durability;
 use crate::source::{BatchDigests, BatchId, BatchVersion, Source, SourceChecksum, SourceId};
@@ -113,6 +116,12 @@ struct State {
     digest_lists: BTreeMap<(SourceId, SourceChecksum), Arc<BatchDigests>>,
     /// For each closed stream, the list that counts.
     selected: BTreeMap<SourceId, Arc<BatchDigests>>,
+    /// What the records in the segments bind each stream to.
+    bindings: BTreeMap<SourceId, Bindings>,
+    /// Such records that have been found and not yet merged, each with the epoch in which it was written.
+    found_bindings: Vec<(u64, SourceId, Bindings)>,
+    /// Whether a search for damage has dropped replicas since the team last took an inventory.
+    has_dropped_replicas: bool,
     /// The earliest epoch that is not over.
     fence: u64,
     /// Segments that no thread is writing, with their lengths. Writers to one file would wait for each other.
@@ -166,8 +175,12 @@ impl Store {
         // Reading a damaged replica drops it from the list, so that it is written afresh.
         let is_here = self.get_version(version).is_ok();
         {
-            let state = self.state.lock();
+            let mut state = self.state.lock();
             state.check_syncs()?;
+            // A sync would show it if the replica's file has been deleted meanwhile.
+            if let Some(file) = state.replicas.get(&key).map(|replica| replica.file.clone()) {
+                state.note_unsynced(&file);
+            }
             if epoch < state.fence || is_here {
                 return Ok(epoch >= state.fence);
             }
@@ -184,14 +197,33 @@ impl Store {
         Ok(is_in_time)
     }
 
-    /// Writes the list with which a client wants to close a stream, unless it is already here, and does not sync it.
-    pub fn put_digests(&self, source: SourceId, digests: Arc<BatchDigests>) -> io::Result<()> {
-        let key = (source, digests.checksum());
-        if !self.state.lock().digest_lists.contains_key(&key) {
-            self.append(|file, offset| segment::write_digests(file, offset, source, &digests))?;
-            self.state.lock().digest_lists.insert(key, digests);
+    /// Writes the list with which a client wants to close a stream, and does not sync it. The list binds the whole stream.
+    /// Returns `false` if `epoch`, in which it came, is over.
+    pub fn put_digests(&self, epoch: u64, source: SourceId, digests: Arc<BatchDigests>) -> io::Result<bool> {
+        self.append(|file, offset| segment::write_digests(file, offset, epoch, source, &digests))?;
+        self.note_digests(source, digests.clone());
+        Ok(self.state.lock().bind(epoch, source, Bindings::of_closing(&digests, epoch)))
+    }
+
+    /// Keeps such a list in memory only.
+    pub fn note_digests(&self, source: SourceId, digests: Arc<BatchDigests>) {
+        self.state.lock().digest_lists.insert((source, digests.checksum()), digests);
+    }
+
+    /// Writes bindings of a stream, and does not sync them. Returns `false` if `epoch`, in which they came, is over.
+    pub fn put_bindings(&self, epoch: u64, source: SourceId, bindings: Bindings) -> io::Result<bool> {
+        self.append(|file, offset| segment::write_bindings(file, offset, epoch, source, &bindings))?;
+        Ok(self.state.lock().bind(epoch, source, bindings))
+    }
+
+    /// The bindings of each stream that has any.
+    pub fn bindings(&self) -> BTreeMap<SourceId, Bindings> {
+        let state = &mut *self.state.lock();
+        state.found_bindings.sort_by_key(|&(epoch, ..)| epoch);
+        for (_, source, bindings) in std::mem::take(&mut state.found_bindings) {
+            state.bindings.entry(source).or_default().merge(bindings);
         }
-        Ok(())
+        state.bindings.clone()
     }
 
     /// If the stream is closed and its list of digests is here, hides all other versions and returns that list.
@@ -261,11 +293,15 @@ impl Store {
         let Some(_alone) = self.scrubbing.try_lock() else { return };
         let all: Vec<Replica> = self.state.lock().replicas.values().cloned().collect();
         let damaged = all.iter().filter(|replica| replica.read().is_err_and(|error| is_damage(&error)));
-        damaged.for_each(|replica| self.forget(replica.version));
+        for replica in damaged {
+            self.forget(replica.version);
+            self.state.lock().has_dropped_replicas = true;
+        }
     }
 
     /// Tries again to read the replicas that could not be read, and lists those that now can be.
     pub fn retry_unreadable(&self) {
+        self.state.lock().has_dropped_replicas = false;
         let unscanned = std::mem::take(&mut self.state.lock().unscanned);
         for (file, part) in unscanned {
             let gaps = segment::scan(&*file, part, |offset, record| self.state.lock().take_in(&file, offset, record));
@@ -359,10 +395,21 @@ impl State {
             Record::Replica { version, is_first, batch } => {
                 self.list(Replica::new(version, is_first, &batch, (file.clone(), offset)));
             }
-            Record::Digests(source, digests) => {
+            Record::Digests { epoch, source, digests } => {
+                self.found_bindings.push((epoch, source, Bindings::of_closing(&digests, epoch)));
                 self.digest_lists.insert((source, digests.checksum()), Arc::new(digests));
             }
+            Record::Bindings { epoch, source, bindings } => self.found_bindings.push((epoch, source, bindings)),
         }
+    }
+
+    /// Takes on bindings, unless the epoch in which they came is over. Returns whether it did.
+    fn bind(&mut self, epoch: u64, source: SourceId, bindings: Bindings) -> bool {
+        let is_in_time = epoch >= self.fence;
+        if is_in_time {
+            self.bindings.entry(source).or_default().merge(bindings);
+        }
+        is_in_time
     }
 
     fn list(&mut self, replica: Replica) {

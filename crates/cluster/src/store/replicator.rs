@@ -92,7 +92,6 @@ pub(crate) struct Replicator {
     /// Pings members, over connections on which nothing waits for a disk.
     pub prober: RpcClient,
     pub epoch: u64,
-    pub rank: usize,
     /// The node number of each rank.
     pub members: Vec<usize>,
     /// The ranks of this member's partners. There are none if it is alone.

@@ -1,9 +1,9 @@
 //! The format of a segment, which is a file of saved batches. Only the process that made a segment writes to it, and
 //! only by appending.
 //!
-//! A record is a header with a checksum, followed by a body whose digest is in the header. The body is a batch, or the
-//! list of digests with which a stream is closed. Reading skips whatever fails its checksum and searches for the next
-//! header, so a torn tail or a flipped bit costs one record.
+//! A record is a header with a checksum, followed by a body whose digest is in the header. The body is a batch,
+//! bindings of a stream, or the list of digests with which a stream is closed. Reading skips whatever fails its checksum
+//! and searches for the next header, so a torn tail or a flipped bit costs one record.
 
 use std::io::{self, ErrorKind};
 use std::ops::Range;
@@ -13,6 +13,7 @@ use bytes::Bytes;
 use thresh_reads::{Batch, Stamp};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::binding::Bindings;
 use crate::platform::File;
 use crate::source::{BatchDigests, BatchId, BatchVersion, SourceId};
 
@@ -25,7 +26,7 @@ const SEARCH_BYTES: usize = 64 << 10;
 // The flags of a record.
 const FIRST_REPLICA: u64 = 1;
 const DIGEST_LIST: u64 = 2;
-const PROVISIONAL: u64 = 4;
+const BINDINGS: u64 = 8;
 
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
@@ -51,7 +52,8 @@ impl Header {
 
 pub(super) enum Record {
     Replica { version: BatchVersion, is_first: bool, batch: Batch },
-    Digests(SourceId, BatchDigests),
+    Digests { epoch: u64, source: SourceId, digests: BatchDigests },
+    Bindings { epoch: u64, source: SourceId, bindings: Bindings },
 }
 
 /// Writes a batch at `offset`, and returns the offset of the next record.
@@ -62,8 +64,8 @@ pub(super) fn write_replica(
     is_first: bool,
     batch: &Batch,
 ) -> io::Result<u64> {
-    let BatchVersion { id, digest, epoch, is_provisional, origin } = version;
-    let flags = if is_first { FIRST_REPLICA } else { 0 } | if is_provisional { PROVISIONAL } else { 0 };
+    let BatchVersion { id, digest, epoch, origin } = version;
+    let flags = if is_first { FIRST_REPLICA } else { 0 };
     write(
         file,
         offset,
@@ -73,9 +75,27 @@ pub(super) fn write_replica(
 }
 
 /// Writes a stream's list of digests at `offset`, and returns the offset of the next record.
-pub(super) fn write_digests(file: &dyn File, offset: u64, source: SourceId, digests: &BatchDigests) -> io::Result<u64> {
+pub(super) fn write_digests(
+    file: &dyn File,
+    offset: u64,
+    epoch: u64,
+    source: SourceId,
+    digests: &BatchDigests,
+) -> io::Result<u64> {
     let body = postcard::to_stdvec(digests).expect("plain data can be encoded");
-    write(file, offset, [source, 0, 0, DIGEST_LIST, 0, body.len() as u64, xxh3_64(&body)], &body)
+    write(file, offset, [source, 0, epoch, DIGEST_LIST, 0, body.len() as u64, xxh3_64(&body)], &body)
+}
+
+/// Writes bindings of a stream at `offset`, and returns the offset of the next record.
+pub(super) fn write_bindings(
+    file: &dyn File,
+    offset: u64,
+    epoch: u64,
+    source: SourceId,
+    bindings: &Bindings,
+) -> io::Result<u64> {
+    let body = postcard::to_stdvec(bindings).expect("plain data can be encoded");
+    write(file, offset, [source, 0, epoch, BINDINGS, 0, body.len() as u64, xxh3_64(&body)], &body)
 }
 
 fn write(file: &dyn File, offset: u64, fields: [u64; 7], body: &[u8]) -> io::Result<u64> {
@@ -109,11 +129,13 @@ fn decode(header: &Header, body: Bytes) -> io::Result<Record> {
     let [source, ordinal, epoch, flags, origin, _, digest] = header.fields.map(u64::from_le_bytes);
     let record = if flags & DIGEST_LIST != 0 {
         let digests = postcard::from_bytes(&body).ok().filter(|_| xxh3_64(&body) == digest);
-        digests.map(|digests| Record::Digests(source, digests))
+        digests.map(|digests| Record::Digests { epoch, source, digests })
+    } else if flags & BINDINGS != 0 {
+        let bindings = postcard::from_bytes(&body).ok().filter(|_| xxh3_64(&body) == digest);
+        bindings.map(|bindings| Record::Bindings { epoch, source, bindings })
     } else {
         let id = BatchId { source, ordinal };
-        let version =
-            BatchVersion { id, digest, epoch, is_provisional: flags & PROVISIONAL != 0, origin: Stamp(origin) };
+        let version = BatchVersion { id, digest, epoch, origin: Stamp(origin) };
         let batch = Batch::decode(body).ok().filter(|batch| batch.digest() == digest);
         batch.map(|batch| Record::Replica { version, is_first: flags & FIRST_REPLICA != 0, batch })
     };

@@ -59,8 +59,7 @@ fn put(store: &Store, epoch: u64, read: &str) -> u64 {
     })
     .unwrap();
     let batch = batch.into_inner().unwrap();
-    let version =
-        BatchVersion { id: ID, digest: batch.digest(), epoch, is_provisional: false, origin: Default::default() };
+    let version = BatchVersion { id: ID, digest: batch.digest(), epoch, origin: Default::default() };
     assert!(store.put(epoch, version, true, &batch).unwrap());
     batch.digest()
 }
@@ -88,7 +87,7 @@ fn every_version_outlives_a_restart_and_the_closing_list_selects_one() {
     let store = open(&folder, 1);
     let digests = [put(&store, 1, "ACGT"), put(&store, 2, "GGCC")];
     let lists = digests.map(|digest| Arc::new(BatchDigests::from_iter([digest])));
-    lists.iter().for_each(|list| store.put_digests(ID.source, list.clone()).unwrap());
+    lists.iter().for_each(|list| assert!(store.put_digests(2, ID.source, list.clone()).unwrap()));
 
     for (digest, list) in digests.into_iter().zip(lists) {
         let store = open(&folder, 2);

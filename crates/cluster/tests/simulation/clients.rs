@@ -3,13 +3,15 @@
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use thresh_cluster::{Client, ClientError, Submission};
+use thresh_cluster::{BatchDigests, Client, ClientError, Submission};
 use thresh_dna::{Kmer, with_width};
 use thresh_reads::Batch;
+use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
 use crate::entropy::{millis, one_in, pick};
@@ -17,14 +19,18 @@ use crate::judge::Judge;
 use crate::workload::{Input, Workload};
 
 /// What a client is told whose batch differs from the one that has its name.
-pub const OTHER_READS: &str = "before with other reads";
+const OTHER_READS: &str = "before with other reads";
 /// The entry in the tally that counts what [`submit_for_ever`] has had acknowledged.
 pub const BATCHES_OF_LOAD: &str = "batches of the load";
+const LAST_FORGED_CLOSING: Duration = Duration::from_secs(40);
 const FORGERS_PATIENCE: Duration = Duration::from_secs(2);
 
-/// Submits a stream from its start, several batches at a time and some of them twice, and closes it.
+/// Submits a stream, several batches at a time and some of them twice, and closes it. Mostly it leaves out what has been
+/// acknowledged before, since sending that again would hide its loss.
 pub async fn submit(client: Arc<Client>, judge: Arc<Judge>, input: usize) -> Result<(), ClientError> {
-    submit_range(client.clone(), judge.clone(), input, 0..judge.workload.inputs[input].batches.len()).await?;
+    let (all, repeats_all) = (0..judge.workload.inputs[input].batches.len(), one_in(4));
+    let ordinals = Vec::from_iter(all.filter(|&ordinal| repeats_all || !judge.is_safe(input, ordinal)));
+    submit_range(client.clone(), judge.clone(), input, ordinals).await?;
     close(client, judge, input).await
 }
 
@@ -32,13 +38,21 @@ pub async fn submit_range(
     client: Arc<Client>,
     judge: Arc<Judge>,
     input: usize,
-    ordinals: Range<usize>,
+    ordinals: impl IntoIterator<Item = usize>,
 ) -> Result<(), ClientError> {
     tokio::spawn(client.clone().keep_job_waiting());
     let stream = client.stream(&judge.workload.inputs[input].declared.name).await?;
-    let ordinals: Vec<usize> = ordinals.flat_map(|ordinal| vec![ordinal; pick(&[1, 1, 1, 2])]).collect();
-    let submit = |ordinal| submit_batch(&stream, &judge, input, ordinal);
-    stream::iter(ordinals).map(submit).buffer_unordered(pick(&[1, 4, 8])).try_collect().await
+    let ordinals: Vec<usize> = ordinals.into_iter().flat_map(|ordinal| vec![ordinal; pick(&[1, 1, 1, 2])]).collect();
+    let batches = &judge.workload.inputs[input].batches;
+    let check = async |ordinal: usize, began| {
+        judge.acknowledged(input, stream.source().id, ordinal, began);
+        let other = pick(batches);
+        let is_forged = one_in(16) && other.digest() != batches[ordinal].digest();
+        if is_forged && let Some(Ok(())) = unless_forgotten(&judge, stream.submit(ordinal as u64, &other)).await {
+            panic!("promise 1: other reads are acknowledged as batch {ordinal} of input {input}");
+        }
+    };
+    submit_batches(&stream, &judge, input, ordinals, pick(&[1, 4, 8]), &check).await
 }
 
 /// Keeps the job as busy as a client with a long stream would.
@@ -48,12 +62,9 @@ pub async fn submit_for_ever(
     ordinals: Range<usize>,
 ) -> Result<(), ClientError> {
     tokio::spawn(client.clone().keep_job_waiting());
-    let Input { declared, batches, .. } = &judge.workload.inputs[0];
-    let stream = client.stream(&declared.name).await?;
-    let submit = async |ordinal: usize| {
-        stream.submit(ordinal as u64, &batches[ordinal]).await.inspect(|()| judge.count(BATCHES_OF_LOAD, 1))
-    };
-    stream::iter(ordinals.cycle()).map(&submit).buffer_unordered(8).try_collect().await
+    let stream = client.stream(&judge.workload.inputs[0].declared.name).await?;
+    let count = async |_, _| judge.count(BATCHES_OF_LOAD, 1);
+    submit_batches(&stream, &judge, 0, ordinals.cycle(), 8, &count).await
 }
 
 pub async fn close(client: Arc<Client>, judge: Arc<Judge>, input: usize) -> Result<(), ClientError> {
@@ -63,31 +74,78 @@ pub async fn close(client: Arc<Client>, judge: Arc<Judge>, input: usize) -> Resu
     stream.close(&batches.iter().map(Batch::digest).collect()).await
 }
 
-async fn submit_batch(stream: &Submission<'_>, judge: &Judge, input: usize, ordinal: usize) -> Result<(), ClientError> {
-    let (batches, began) = (&judge.workload.inputs[input].batches, judge.now());
-    stream.submit(ordinal as u64, &batches[ordinal]).await?;
-    judge.acknowledged(input, ordinal, began);
-    let other = pick(batches);
-    if one_in(16) && other.digest() != batches[ordinal].digest() && stream.submit(ordinal as u64, &other).await.is_ok()
-    {
-        judge.took_other_reads(&format!("batch {ordinal} of input {input}"));
-    }
-    Ok(())
+/// Saves so many batches at a time, and meanwhile acknowledges in groups those that are saved, as `thresh submit` does.
+/// `on_acknowledged` is given each ordinal, with the time at which it was sent.
+async fn submit_batches<F: Future<Output = ()>>(
+    stream: &Submission<'_>,
+    judge: &Judge,
+    input: usize,
+    ordinals: impl IntoIterator<Item = usize>,
+    in_flight: usize,
+    on_acknowledged: impl Fn(usize, Duration) -> F,
+) -> Result<(), ClientError> {
+    let (batches, (sender, mut saved)) = (&judge.workload.inputs[input].batches, mpsc::unbounded_channel());
+    let save = |ordinal: usize| async move {
+        let began = judge.now();
+        Ok((stream.save(ordinal as u64, &batches[ordinal]).await?, began))
+    };
+    let save_all = stream::iter(ordinals).map(save).buffer_unordered(in_flight).try_for_each(move |batch| {
+        sender.send(batch).unwrap();
+        std::future::ready(Ok(()))
+    });
+    let acknowledge = async {
+        while let Some(group) = stream.gather(&mut saved).await {
+            stream.acknowledge(&Vec::from_iter(group.iter().map(|&(batch, _)| batch))).await?;
+            join_all(group.into_iter().map(|(batch, began)| on_acknowledged(batch.ordinal as usize, began))).await;
+        }
+        Ok(())
+    };
+    // The sender must be dropped once all is saved, for acknowledging to end.
+    tokio::try_join!(biased; async { Box::pin(save_all).await }, acknowledge).map(drop)
 }
 
-/// Sends other reads under names that have been acknowledged, for as long as the job runs and whatever befalls it.
+/// Gives up a forgery as soon as the job could rightly take it for the first reads.
+async fn unless_forgotten<T>(judge: &Judge, forgery: impl Future<Output = T>) -> Option<T> {
+    let mut forgery = std::pin::pin!(forgery);
+    let poll = |context: &mut Context| match judge.may_have_forgotten() {
+        true => Poll::Ready(None),
+        false => forgery.as_mut().poll(context).map(Some),
+    };
+    std::future::poll_fn(poll).await
+}
+
+/// Offers other reads for as long as the job runs, whatever befalls it. It tries to have them acknowledged under names that
+/// have been, and to close the stream with them or before those. Like a client with the wrong file, whose later batches are
+/// in flight when one is refused, it also saves them under later names, which must keep nothing out.
 pub async fn forge(client: Arc<Client>, judge: Arc<Judge>) -> Result<(), ClientError> {
     let attempt = async |(input, ordinal): (usize, usize)| {
         let Input { declared, batches, .. } = &judge.workload.inputs[input];
-        let other = pick(batches);
-        if other.digest() == batches[ordinal].digest() {
+        let (other, how) = (pick(batches), pick(&["submit", "submit", "save later", "close", "close before"]));
+        // Even a closing that is refused shows that a client is there, and would keep the job waiting for other streams.
+        if how.starts_with("close") && judge.now() > LAST_FORGED_CLOSING {
             return;
         }
-        let submit = async { client.stream(&declared.name).await?.submit(ordinal as u64, &other).await };
-        match timeout(FORGERS_PATIENCE, submit).await {
-            Ok(Ok(())) => judge.took_other_reads(&format!("batch {ordinal} of input {input}")),
-            Ok(Err(ClientError::Refused(reason))) => {
-                judge.count("forgeries refused", reason.contains(OTHER_READS).into())
+        let ordinal = ordinal + if how == "save later" { fastrand::usize(1..8) } else { 0 };
+        if batches.get(ordinal).is_some_and(|it| it.digest() == other.digest()) {
+            return;
+        }
+        let forgery = async {
+            let stream = client.stream(&declared.name).await?;
+            let mut digests: BatchDigests = batches.iter().map(Batch::digest).collect();
+            digests.insert(ordinal as u64, other.digest());
+            match how {
+                "submit" => stream.submit(ordinal as u64, &other).await,
+                "save later" => stream.save(ordinal as u64, &other).await.map(drop),
+                "close" => stream.close(&digests).await,
+                _ => stream.close(&batches[..ordinal].iter().map(Batch::digest).collect()).await,
+            }
+        };
+        match timeout(FORGERS_PATIENCE, unless_forgotten(&judge, forgery)).await.ok().flatten() {
+            Some(Ok(())) if how == "save later" => judge.count("forgeries saved beside the true batch", 1),
+            Some(Ok(())) => panic!("promise 1: other reads are taken ({how}) for batch {ordinal} of input {input}"),
+            Some(Err(ClientError::Refused(reason))) => {
+                let what = if how.starts_with("close") { "forged closings refused" } else { "forgeries refused" };
+                judge.count(what, reason.contains(OTHER_READS).into());
             }
             _ => {}
         }

@@ -19,7 +19,7 @@ use crate::process::{Coroutines, Process, programs_have_run};
 const IDLE_TURN: Duration = Duration::from_millis(25);
 pub const CANNOT_START: &str = "cannot start";
 const TURNS_UNTIL_IDLE: u32 = 6;
-const CLIENT_PATIENCE: Duration = Duration::from_secs(20);
+pub const CLIENT_PATIENCE: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
@@ -150,9 +150,11 @@ impl Cluster {
     fn node(&self, config: Config, disk: Disk, window: Arc<Mutex<Window>>) -> impl Future<Output = ()> + use<> {
         let (port, mut incoming) = (config.node, self.network.lock().listen(config.node));
         window.lock().is_first_process = config.is_first_process;
+        let hosts = &self.judge.workload.hosts;
+        let neighbours = (0..hosts.len()).filter(|&node| hosts[node] == hosts[port]).collect();
         let platform = Platform {
             stamper: crate::workload::FIXED_STAMP,
-            network: Arc::new(Dialler(self.network.clone(), port)),
+            network: Arc::new(Dialler(self.network.clone(), port, neighbours)),
             disk: Arc::new(disk),
             scheduler: Arc::new(Coroutines),
             observer: Arc::new(Watcher(window.clone(), self.judge.clone(), port)),
@@ -182,7 +184,7 @@ impl Cluster {
     where
         F: Future<Output = Result<(), ClientError>> + Send + 'static,
     {
-        let dialler = Arc::new(Dialler(self.network.clone(), port));
+        let dialler = Arc::new(Dialler(self.network.clone(), port, Vec::new()));
         let spec = &self.judge.workload.spec;
         let client = Arc::new(Client::new(dialler, Some(&spec.name()), &spec.peers, CLIENT_PATIENCE));
         let (program, window) = (program(client, self.judge.clone()), Arc::<Mutex<Window>>::default());

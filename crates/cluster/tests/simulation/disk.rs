@@ -13,8 +13,6 @@ use parking_lot::Mutex;
 use crate::entropy::{millis, one_in};
 use crate::process::stall;
 
-const HEADER_BYTES: usize = 72;
-
 /// The content of each file.
 pub type Image = BTreeMap<String, Vec<u8>>;
 
@@ -47,8 +45,6 @@ struct Content {
     cached: Vec<u8>,
     durable: Vec<u8>,
     unsynced: Vec<Change>,
-    /// Where bits have flipped.
-    flips: Vec<usize>,
 }
 
 enum Change {
@@ -105,17 +101,6 @@ impl Disk {
         self.image(|file| file.durable.clone())
     }
 
-    /// The same, less what follows each flipped bit so closely that its header may be the one that is damaged.
-    pub fn usable(&self) -> Image {
-        self.image(|file| {
-            let mut bytes = file.durable.clone();
-            file.flips
-                .iter()
-                .for_each(|&at| bytes.iter_mut().skip(at + 1).take(HEADER_BYTES).for_each(|it| *it ^= 0x55));
-            bytes
-        })
-    }
-
     /// What a process would read.
     pub fn written(&self) -> Image {
         let volume = self.0.lock();
@@ -152,7 +137,6 @@ impl Disk {
         for file in self.0.lock().files.iter_mut().filter(|file| !file.durable.is_empty()) {
             for _ in 0..fastrand::usize(..4) {
                 let (at, bit) = (fastrand::usize(..file.durable.len()), 1 << fastrand::u8(..8));
-                file.flips.push(at);
                 [&mut file.cached, &mut file.durable]
                     .into_iter()
                     .flat_map(|it| it.get_mut(at))

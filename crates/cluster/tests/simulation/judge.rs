@@ -11,13 +11,21 @@ use parking_lot::Mutex;
 use thresh_cluster::{CONTIGS, MANIFEST};
 use thresh_files::out::{COPIES, ERRORS, SPECTRUM};
 use thresh_rules::format::spectrum_tsv;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::disk::{Disk, Image};
 use crate::entropy::pick;
 use crate::workload::Workload;
 
+/// The size of a record's header in a file of batches.
+const HEADER_BYTES: usize = 72;
+/// A team that nothing disturbs finds a damaged copy of a stream's batch within this time.
+const PATROL_LIMIT: Duration = Duration::from_secs(30);
+
 pub struct Judge {
     pub workload: Arc<Workload>,
+    /// The id under which each input last had a batch acknowledged.
+    sources: Mutex<BTreeMap<usize, u64>>,
     record: Mutex<Record>,
 }
 
@@ -50,7 +58,7 @@ struct Harm {
 impl Judge {
     pub fn new(workload: Arc<Workload>) -> Self {
         let disks = (0..workload.nodes()).map(|_| Disk::default()).collect();
-        Self { workload, record: Mutex::new(Record { disks, ..Record::default() }) }
+        Self { workload, sources: Mutex::default(), record: Mutex::new(Record { disks, ..Record::default() }) }
     }
 
     pub fn now(&self) -> Duration {
@@ -112,14 +120,15 @@ impl Judge {
         let (disk, when) = (self.disk(node), self.now());
         let mut record = self.record.lock();
         // Bits can flip between the sync of a batch and that of its file's name.
-        let before = if is_hidden { disk.written() } else { disk.usable() };
+        let before = if is_hidden { disk.written() } else { disk.durable() };
         record.harms.push(Harm { when, node, before, is_hidden });
         record.disks[node] = harm(disk);
         record.has_lost_batch |= self.is_any_unheld(&record);
     }
 
     /// Promise 1. The acknowledgement was on its way for a while, so a disk counts if it was harmed in that time.
-    pub fn acknowledged(&self, input: usize, ordinal: usize, submitted: Duration) {
+    pub fn acknowledged(&self, input: usize, source: u64, ordinal: usize, submitted: Duration) {
+        self.sources.lock().insert(input, source);
         self.count("acknowledgements checked", 1);
         let mut record = self.record.lock();
         record.acknowledged.insert((input, ordinal));
@@ -140,10 +149,13 @@ impl Judge {
         );
     }
 
-    /// Promise 1: a team that has published has restored the second copies that were lost before it formed.
-    pub fn check_second_copies(&self, team_formed: Duration) {
+    /// Promise 1: a team that has published has restored the second copies that were lost before it formed, and
+    /// those that have rotted, if it has had no fault for long enough to find them.
+    pub fn check_second_copies(&self, team_formed: Duration, calm_for: Duration) {
         let record = self.record.lock();
-        if record.harms.iter().any(|harm| harm.when >= team_formed) {
+        let has_patrolled = calm_for.min(record.now - team_formed) >= PATROL_LIMIT;
+        let is_too_late = |harm: &Harm| harm.when >= team_formed && !(harm.is_hidden && has_patrolled);
+        if record.harms.iter().any(is_too_late) {
             return;
         }
         let images = record.images();
@@ -151,7 +163,7 @@ impl Judge {
             let mut holders = self.holders(&images, input, ordinal);
             let unnoticed =
                 record.harms.iter().filter(|harm| harm.is_hidden && self.holds(&harm.before, input, ordinal));
-            holders.extend(unnoticed.map(|harm| harm.node));
+            holders.extend(unnoticed.filter(|_| !has_patrolled).map(|harm| harm.node));
             assert!(holders.len() >= 2, "promise 1: batch {ordinal} of input {input} is left on nodes {holders:?}");
         }
     }
@@ -160,9 +172,23 @@ impl Judge {
         (0..images.len()).filter(|&node| self.holds(&images[node], input, ordinal)).collect()
     }
 
+    /// Whether a file has the batch, behind a sound header that gives its source and its ordinal.
     fn holds(&self, image: &Image, input: usize, ordinal: usize) -> bool {
         let batch = self.workload.inputs[input].batches[ordinal].bytes();
-        image.values().any(|file| memchr::memmem::find(file, batch).is_some())
+        let name = [self.sources.lock()[&input], ordinal as u64].map(u64::to_le_bytes);
+        let is_its_header = |header: &[u8]| {
+            let (fields, checksum) = header.split_at(HEADER_BYTES - 8);
+            fields[8..24] == *name.as_flattened() && *checksum == xxh3_64(fields).to_le_bytes()
+        };
+        image.values().any(|file| {
+            memchr::memmem::find_iter(file, batch)
+                .any(|at| at >= HEADER_BYTES && is_its_header(&file[at - HEADER_BYTES..at]))
+        })
+    }
+
+    /// Whether a client need not send this batch again, since no more has been lost than the job must survive.
+    pub fn is_safe(&self, input: usize, ordinal: usize) -> bool {
+        self.harmed_nodes() < 2 && !self.has_lost_batch() && self.record.lock().acknowledged.contains(&(input, ordinal))
     }
 
     /// Draws names that have been acknowledged, by input and ordinal.
@@ -188,18 +214,13 @@ impl Judge {
         self.record.lock().teams.clone()
     }
 
-    /// Promise 2: other reads are refused at once under an acknowledged name, unless some team has lacked two nodes or
-    /// their disks. The true reads must finish the job all the same, which the checks of progress and output show.
-    pub fn took_other_reads(&self, which: &str) {
-        self.count("forgeries saved beside the true batch", 1);
+    /// Whether the job may have lost every trace of a batch that it has acknowledged, so that nothing could tell other reads
+    /// from the true ones. That takes harm to all disks, or to two and to half of some team.
+    pub fn may_have_forgotten(&self) -> bool {
         let record = self.record.lock();
-        let is_harmed = |node: &&usize| record.harms.iter().any(|harm| harm.node == **node);
-        let lacked_two =
-            |team: &BTreeSet<usize>| team.len() - team.iter().filter(is_harmed).count() + 2 <= record.disks.len();
-        assert!(
-            record.teams.values().any(lacked_two),
-            "promise 2: other reads are taken under an acknowledged name: {which}"
-        );
+        let harmed = BTreeSet::from_iter(record.harms.iter().map(|harm| harm.node));
+        let is_half_harmed = |team: &BTreeSet<usize>| 2 * team.intersection(&harmed).count() >= team.len();
+        harmed.len() == record.disks.len() || harmed.len() >= 2 && record.teams.values().any(is_half_harmed)
     }
 
     /// A client is about to close its stream.
@@ -271,6 +292,6 @@ impl Judge {
 
 impl Record {
     fn images(&self) -> Vec<Image> {
-        self.disks.iter().map(Disk::usable).collect()
+        self.disks.iter().map(Disk::durable).collect()
     }
 }

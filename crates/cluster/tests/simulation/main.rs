@@ -48,6 +48,7 @@ fn seeds_keep_every_promise() {
             "faults never mended",
             "acknowledgements checked",
             "forgeries refused",
+            "forged closings refused",
             "forgeries saved beside the true batch",
             "lookups checked",
             "jobs with several threads",

@@ -310,14 +310,23 @@ impl Network {
 }
 
 /// One port's way out. A node's address ends in its port.
-pub struct Dialler(pub Arc<Mutex<Network>>, pub Port);
+/// It has the port of its process, and that of each node on the same machine.
+pub struct Dialler(pub Arc<Mutex<Network>>, pub Port, pub Vec<Port>);
 
 impl thresh_cluster::Network for Dialler {
     fn dial<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>> {
         let (answer, answered) = oneshot::channel();
-        self.0.lock().dials.push((self.1, address.rsplit_once(':').unwrap().1.parse().unwrap(), answer));
+        self.0.lock().dials.push((self.1, port_of(address), answer));
         Box::pin(async { answered.await.expect("dials are answered") })
     }
+
+    fn may_be_local(&self, address: &str) -> bool {
+        self.2.contains(&port_of(address))
+    }
+}
+
+fn port_of(address: &str) -> Port {
+    address.rsplit_once(':').unwrap().1.parse().unwrap()
 }
 
 struct Socket {

@@ -55,7 +55,7 @@ impl Script {
         job
     }
 
-    fn of(workload: Workload) -> Self {
+    pub fn of(workload: Workload) -> Self {
         let judge = Arc::new(Judge::new(Arc::new(workload)));
         campaign::log_if_asked(&judge);
         Self {
@@ -196,7 +196,7 @@ impl Script {
 
     // The client
 
-    fn batches(&self) -> usize {
+    pub fn batches(&self) -> usize {
         self.judge().workload.inputs[0].batches.len()
     }
 
@@ -209,9 +209,15 @@ impl Script {
     }
 
     fn save_until(&mut self, end: usize) {
-        let (port, ordinals) = (self.nodes().end, std::mem::replace(&mut self.saved, end)..end);
+        let ordinals = std::mem::replace(&mut self.saved, end)..end;
+        self.save(ordinals).unwrap();
+    }
+
+    /// Submits these batches, whether or not they have been acknowledged before.
+    pub fn save(&mut self, ordinals: Range<usize>) -> Result<(), String> {
+        let port = self.nodes().end;
         self.cluster.start_client(port, |client, judge| clients::submit_range(client, judge, 0, ordinals));
-        self.await_exit(port).unwrap();
+        self.await_exit(port)
     }
 
     /// Has the client send the batches that are saved over and over.
@@ -304,6 +310,10 @@ impl Script {
     /// What a leader among these nodes says.
     pub fn status_at(&self, nodes: &[Port]) -> Option<Status> {
         self.cluster.statuses().find(|status| nodes.contains(&status.leader))
+    }
+
+    pub fn is_paused_saying(&self, words: &str) -> bool {
+        self.cluster.status().and_then(|status| status.pause).is_some_and(|pause| pause.reason.contains(words))
     }
 
     pub fn members(&self) -> Vec<Port> {

@@ -34,6 +34,8 @@ pub struct Workload {
     pub evaluation: Option<Evaluation>,
     pub pause_limit: Duration,
     pub threads: usize,
+    /// Whether all hosts give the name of the first, as clones of one image do.
+    pub have_hosts_one_name: bool,
     has_shared_out: bool,
     memory: u64,
     /// Whether each process has memory of its own size instead.
@@ -115,6 +117,7 @@ impl Workload {
             evaluation: None,
             pause_limit: if one_in(6) { SHORT_PAUSE_LIMIT } else { LONG_PAUSE_LIMIT },
             threads: 1,
+            have_hosts_one_name: false,
             has_shared_out: one_in(2),
             memory: pick(&[64 << 10, 76 << 20, 76 << 20]),
             send_budget: pick(&[4 << 10, 1 << 20]),
@@ -144,7 +147,8 @@ impl Workload {
 
     /// For a new process of a node.
     pub fn config(&self, node: usize) -> Config {
-        let (host, incarnation) = (format!("host{}", self.hosts[node]), fastrand::u64(..));
+        let host = format!("host{}", if self.have_hosts_one_name { 0 } else { self.hosts[node] });
+        let incarnation = fastrand::u64(..);
         let spill_dir = PathBuf::from(format!("spill-{incarnation}"));
         fs::create_dir(&spill_dir).unwrap();
         let named = self.inputs.iter().filter(|input| input.named_by.is_none_or(|only| only == node));

@@ -8,8 +8,7 @@ use std::time::Duration;
 use thresh_cluster::Phase;
 use thresh_files::out::{finished, is_serving};
 
-use crate::clients::OTHER_READS;
-use crate::cluster::{CANNOT_START, Cluster, Place, Role};
+use crate::cluster::{CANNOT_START, CLIENT_PATIENCE, Cluster, Place, Role};
 use crate::disk::Image;
 use crate::entropy::{millis, one_in};
 use crate::evaluation::COMPARE;
@@ -331,12 +330,12 @@ impl World {
             return;
         };
         self.exited.insert(port);
+        if !is_node {
+            self.judge_client(port, &reason);
+        }
         if reason.starts_with(CANNOT_START) {
             assert!(self.judge.disk(port).is_failing(), "node {port} has a sound disk, but {reason}");
             self.starts.insert(port, self.judge.now() + millis(500..=2000));
-        } else if reason.contains(OTHER_READS) && self.has_lost_reads() {
-            // The true batch is lost and the forger has taken its name. To keep trying would keep the job from failing.
-            self.gone.insert(port);
         } else if let Some(need) = self.need_behind(&reason).filter(|_| is_node) {
             self.failed_for.get_or_insert(need);
             self.gone.insert(port);
@@ -350,6 +349,26 @@ impl World {
             );
             self.starts.insert(port, self.judge.now() + millis(500..=2000));
         }
+    }
+
+    /// For how long no fault has been in force.
+    fn calm_for(&self) -> Duration {
+        let is_calm = self.in_force.is_empty() && self.forsaken.is_empty();
+        if is_calm { self.judge.now() - self.last_disturbed } else { Duration::ZERO }
+    }
+
+    /// A client that means well is refused only by a job that has failed, and goes unanswered only while the job has a fault,
+    /// lacks something, or has ended. After the loss of all disks it may also find a new job.
+    fn judge_client(&self, port: Port, reason: &str) {
+        let lacks_node = self.nodes().any(|node| !self.cluster.is_running(node) || self.exited.contains(&node));
+        let may_be_silent =
+            self.calm_for() < CLIENT_PATIENCE || lacks_node || !self.needs.is_empty() || self.finished.is_some();
+        let has_met_new_job = reason.contains("no such stream") || reason.contains("another of the same name");
+        let is_fair = reason.starts_with("no answer") && may_be_silent || reason.starts_with("the job has failed");
+        assert!(
+            is_fair || has_met_new_job && self.has_lost_reads(),
+            "promise 5: client {port} fails though nothing is lost: {reason}"
+        );
     }
 
     fn demand_progress(&mut self) {
@@ -397,7 +416,7 @@ impl World {
     /// Among these exits is the first success. Every other node is followed to its own.
     fn conclude(&mut self, mut exits: Vec<(Port, Result<(), String>)>) {
         assert!(self.judge.check_output(), "promise 5: success without an output");
-        self.judge.check_second_copies(self.epoch.1);
+        self.judge.check_second_copies(self.epoch.1, self.calm_for());
         self.judge.count("published", 1);
         self.judge.count("epochs", self.epoch.0 as usize);
         self.in_force.drain(..).for_each(|blow| blow.mend(&mut self.cluster));

@@ -3,6 +3,7 @@
 pub mod pipes;
 pub mod progress;
 pub mod query;
+mod spool;
 pub mod status;
 pub mod submit;
 

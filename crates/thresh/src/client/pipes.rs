@@ -3,6 +3,8 @@
 //! A pipe that has been saved to its end gets a note with its checksum. When the job resumes, the pipe must bring the
 //! same reads again, because nothing else shows that this command means the same sample. That is settled before any
 //! node starts, since the job would not wait for it. With `--use-saved-pipes` the user vouches for it instead.
+//!
+//! Only the running job can tell whether it has lost batches of the pipe, so they are kept in a spool until it has.
 
 use std::fs::File;
 use std::io::IsTerminal;
@@ -11,17 +13,22 @@ use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use thresh_cluster::{BatchDigests, Client, ClientError, Outcome, SourceChecksum};
+use thresh_cluster::{BatchDigests, Client, ClientError, Outcome, Phase, SourceChecksum};
 use thresh_reads::{Lane, Stream};
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 
+use super::spool::Spool;
 use super::submit::{measure, submit_all};
 use crate::exit::Transient;
 use crate::inputs::Pipe;
 use crate::state::{NodeDir, read_json};
+
+/// How often a feeder with a spool asks whether the job needs it.
+const SPOOL_POLL: Duration = Duration::from_millis(500);
 
 /// The pipes that this process reads.
 pub struct Pipes(Vec<Feeder>);
@@ -38,6 +45,8 @@ struct Feeder {
     is_resuming: bool,
     /// What the note says, if an earlier attempt has saved the whole pipe.
     saved: Option<BatchDigests>,
+    /// The pipe's batches, if it has been read only to compare it with the saved ones.
+    spool: Option<Spool>,
     /// Set once it is certain that the job's stream holds this pipe's reads.
     is_confirmed: Arc<AtomicBool>,
 }
@@ -55,6 +64,7 @@ impl Pipes {
                 opening: None,
                 is_resuming: false,
                 saved: None,
+                spool: None,
                 is_confirmed,
             }
         };
@@ -112,6 +122,13 @@ impl Pipes {
                 let reminders = runtime.spawn(client.clone().keep_job_waiting());
                 let fed = feeder.feed(&runtime, &client);
                 reminders.abort();
+                if let Some(spool) = feeder.spool.take() {
+                    runtime.clone().spawn_blocking(move || {
+                        if let Err(error) = feeder.restore(spool, &runtime, &client) {
+                            tracing::warn!("cannot supply the batches of {} again: {error:#}", feeder.name());
+                        }
+                    });
+                }
                 fed
             });
         }
@@ -164,17 +181,24 @@ impl Feeder {
     }
 
     fn check(&mut self, folders: &[NodeDir]) -> Result<()> {
-        (self.is_resuming, self.saved) =
-            (true, folders.iter().find_map(|folder| read_json(folder.path(), &self.note())));
-        self.saved.as_ref().map(BatchDigests::checksum).map_or(Ok(()), |saved| self.confirm(saved))
+        self.is_resuming = true;
+        let noted = folders.iter().find_map(|folder| Some((folder, read_json(folder.path(), &self.note())?)));
+        let Some((folder, saved)) = noted else { return Ok(()) };
+        let checksum = self.saved.insert(saved).checksum();
+        self.confirm(checksum, folder.path())
     }
 
-    /// Makes sure that the pipe brings the reads that have been saved from it.
-    fn confirm(&mut self, saved: SourceChecksum) -> Result<()> {
+    /// Makes sure that the pipe brings the reads that have been saved from it, and spools them in `folder`.
+    fn confirm(&mut self, saved: SourceChecksum, folder: &Path) -> Result<()> {
         let (name, batch_size) = (self.name(), self.pipe.batch_size);
         if !self.use_saved {
             tracing::info!("{name} has been saved before; reading it to see that it brings the same reads");
-            let checksum = |reads| measure(batch_size, reads, |_, _| Ok(())).map(|it| it.checksum());
+            let spool = Spool::new(folder);
+            let keep = |ordinal, batch: &_| {
+                spool.add(ordinal, batch);
+                Ok(())
+            };
+            let checksum = |reads| measure(batch_size, reads, keep).map(|it| it.checksum());
             if self.has_reads() {
                 ensure!(
                     checksum(self.open()?)? == saved,
@@ -187,6 +211,7 @@ impl Feeder {
                      again, or add --use-saved-pipes to assemble them as they were saved"
                 );
             }
+            self.spool = Some(spool);
         }
         self.is_confirmed.store(true, Relaxed);
         Ok(())
@@ -195,15 +220,15 @@ impl Feeder {
     fn feed(&mut self, runtime: &Handle, client: &Client) -> Result<()> {
         let (stream, name) = (runtime.block_on(client.stream(&self.pipe.stream))?, self.name());
         if let Some(saved) = &self.saved {
-            // The pipe has been used up, so lost batches cannot be sent again. That of an empty pipe can.
+            // The batch of an empty pipe can be sent again even if the pipe has not been read.
             let nothing = || self.pipe.files.as_ref().map(|_| Stream::new(&name, std::io::empty()));
             if measure(self.pipe.batch_size, nothing(), |_, _| Ok(()))?.checksum() == saved.checksum() {
-                submit_all(runtime, &stream, nothing(), |_, _| Ok(()))?;
+                submit_all(runtime, &stream, nothing(), |_| Ok(()))?;
             }
             return Ok(runtime.block_on(stream.close(saved))?);
         }
         if let Some(closed) = stream.source().closed {
-            return self.confirm(closed);
+            return self.confirm(closed, self.folders[0].clone().path());
         }
         ensure!(
             !self.is_resuming || self.has_reads(),
@@ -213,11 +238,24 @@ impl Feeder {
             self.is_resuming || !self.use_saved || self.has_reads(),
             "{name} brings no reads, and none have been saved from it for --use-saved-pipes; check --state-dir"
         );
-        let digests = submit_all(runtime, &stream, self.open()?, |_, _| Ok(()))?;
+        let digests = submit_all(runtime, &stream, self.open()?, |_| Ok(()))?;
         // A folder may have been lost with its node, which must not end the job.
         self.folders.iter().for_each(|folder| drop(folder.write_json(&self.note(), &digests)));
         self.is_confirmed.store(true, Relaxed);
         Ok(runtime.block_on(stream.close(&digests))?)
+    }
+
+    /// Sends the spooled batches if the job pauses before it has all of its reads. Their stream is closed by now.
+    fn restore(&self, spool: Spool, runtime: &Handle, client: &Client) -> Result<()> {
+        loop {
+            match runtime.block_on(client.status()) {
+                Ok(status) if status.pause.is_some() => break,
+                Ok(status) if [Phase::START, Phase::INGEST].contains(&status.phase) => std::thread::sleep(SPOOL_POLL),
+                _ => return Ok(()),
+            }
+        }
+        let stream = runtime.block_on(client.stream(&self.pipe.stream))?;
+        spool.for_each(|ordinal, batch| Ok(runtime.block_on(stream.submit(ordinal, batch))?))
     }
 }
 

@@ -6,20 +6,21 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
-use thresh_cluster::{BatchDigests, Submission};
+use thresh_cluster::{BatchDigests, SavedBatch, Submission};
 use thresh_reads::{Batch, Lane, ReadFiles, STANDARD_INPUT, Stream};
 use tokio::runtime::Handle;
+use tokio::sync::{Notify, mpsc};
 
 use super::Contact;
 use crate::lanes::distinct_paths;
 
-/// This many batches may await their acknowledgement at once.
+/// This many batches may be on their way at once.
 const IN_FLIGHT: usize = 8;
 /// The log gets a line this often while batches are being saved, and one at the end.
 const LOG_INTERVAL: Duration = Duration::from_secs(5);
 
 const DETAILS: &str = "\
-It prints `saved ORDINAL READS` as each batch is acknowledged, and `closed BATCHES` at the end. If it is interrupted, \
+It prints `saved ORDINAL READS` as each batch is acknowledged, in order, and `closed BATCHES` at the end. If it is interrupted, \
 run it again with the same reads from their start: what is already saved counts only once.";
 
 #[derive(clap::Args)]
@@ -76,7 +77,7 @@ pub fn run(args: &Args) -> Result<()> {
         tokio::spawn(client.clone().keep_job_waiting());
         let (stream, runtime) = (client.stream(&args.stream).await?, Handle::current());
         let reads = files.open(stream.source().declared.batch_size)?;
-        let saved = |ordinal, batch: &Batch| Ok(writeln!(stdout(), "saved {ordinal} {}", batch.summary().reads)?);
+        let saved = |batch: &SavedBatch| Ok(writeln!(stdout(), "saved {} {}", batch.ordinal, batch.reads)?);
         let digests = tokio::task::block_in_place(|| submit_all(&runtime, &stream, reads, saved))?;
         if !args.no_close {
             stream.close(&digests).await?;
@@ -96,11 +97,10 @@ struct Throughput {
 }
 
 impl Throughput {
-    fn add(&mut self, name: &str, batch: &Batch) {
-        let summary = batch.summary();
+    fn add(&mut self, name: &str, batch: &SavedBatch) {
         self.batches += 1;
-        self.reads += summary.reads;
-        self.bases += summary.bases;
+        self.reads += batch.reads;
+        self.bases += batch.bases;
         if self.logged.elapsed() >= LOG_INTERVAL {
             self.log(name, "so far");
         }
@@ -116,22 +116,36 @@ impl Throughput {
     }
 }
 
-/// Submits all of `reads`, and calls `saved` for each batch as it is acknowledged. It blocks until all are.
+/// Submits all of `reads`, and calls `report` for each batch as it is acknowledged, in order. It blocks until all are.
 pub fn submit_all(
     runtime: &Handle,
     stream: &Submission,
     reads: Lane<Stream>,
-    saved: impl Fn(u64, &Batch) -> Result<()> + Sync,
+    report: impl Fn(&SavedBatch) -> Result<()> + Sync,
 ) -> Result<BatchDigests> {
     let (source, began) = (stream.source(), Instant::now());
-    let (label, throughput) = (source.to_string(), Throughput { began, logged: began, batches: 0, reads: 0, bases: 0 });
-    let throughput = Mutex::new(throughput);
-    let digests = measure(source.declared.batch_size, reads, |ordinal, batch| {
-        runtime.block_on(stream.submit(ordinal, batch))?;
-        throughput.lock().add(&label, batch);
-        saved(ordinal, batch)
+    let (label, mut throughput) =
+        (source.to_string(), Throughput { began, logged: began, batches: 0, reads: 0, bases: 0 });
+    let ((sender, saved), failure) = (mpsc::unbounded_channel(), Notify::new());
+    let acknowledge = async {
+        let all = stream.acknowledge_in_order(saved, |batch| {
+            throughput.add(&label, batch);
+            report(batch)
+        });
+        tokio::select! { biased; result = all => result, () = failure.notified() => Ok(()) }
+    };
+    let digests = std::thread::scope(|scope| {
+        let acknowledging = scope.spawn(|| runtime.block_on(acknowledge));
+        // The channel is closed only if acknowledging has failed, and that error is the one that counts.
+        let digests = measure(source.declared.batch_size, reads, move |ordinal, batch| {
+            Ok(sender.send(runtime.block_on(stream.save(ordinal, batch))?)?)
+        });
+        if digests.is_err() {
+            failure.notify_one();
+        }
+        acknowledging.join().expect("a panic ends the process").and(digests)
     })?;
-    throughput.into_inner().log(&label, "in all");
+    throughput.log(&label, "in all");
     Ok(digests)
 }
 

@@ -4,7 +4,7 @@ use std::fs;
 
 use thresh_cluster::Phase;
 
-use crate::harness::{Job, Setup, Stream, thresh};
+use crate::harness::{Job, STREAM, Setup, Stream, thresh};
 use crate::rig::{DiskFault, Event, Spot};
 
 /// Node 1's copies are damaged while the job is down. Once they have been made good, node 2's are lost.
@@ -117,6 +117,16 @@ fn a_full_disk_acknowledges_nothing() {
 #[test]
 fn a_disk_that_fails_to_sync_acknowledges_nothing() {
     acknowledges_nothing(DiskFault::SyncsFail);
+}
+
+/// A process can go on writing to such a file, and sync it, but the file is gone when the process is.
+#[test]
+fn a_file_of_batches_that_has_been_deleted_acknowledges_nothing() {
+    let job = Setup { args: vec!["--stream", STREAM], ..Setup::nodes(2) }.run();
+    let (stream, [_, second]) = (job.half_saved(), Stream::halves());
+    job.delete_batches(1);
+    assert_eq!(stream.try_to_save([second.start]), [0; 0]);
+    assert_eq!(stream.try_to_save([0]), [0; 0]);
 }
 
 /// What is acknowledged meanwhile must be on two sound disks, since one of those is lost afterwards.

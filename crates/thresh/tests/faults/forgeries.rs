@@ -1,11 +1,12 @@
 //! Promise 1 when a client sends other reads under the name of a batch that has been acknowledged.
 
+use std::fs;
 use std::ops::Range;
 
 use thresh_cluster::{NodeStatus, Role};
 use thresh_reads::Batch;
 
-use crate::harness::{Job, SAMPLE, Setup, Stream, assert_refused, eventually};
+use crate::harness::{FILE, Job, SAMPLE, STREAM, Setup, Stream, assert_refused, eventually};
 use crate::rig::Spot;
 
 /// It differs from every batch but the one whose name no test here uses.
@@ -18,15 +19,14 @@ fn forgeries_are_refused(stream: &Stream, ordinals: Range<usize>) {
     ordinals.skip(1).for_each(|ordinal| assert_refused(stream.submit(ordinal, forgery()), "with other reads"));
 }
 
-/// Sends other reads under each name, and returns the ordinals under which they were saved. They must be refused at
-/// once unless all holders of the true batch are `away`, and that must be so for at least one batch.
+/// Sends other reads under each name, all of which must be refused. Returns the ordinals of the batches whose holders are
+/// all `away`, of which there must be one at least.
 #[track_caller]
 fn forge(job: &Job, stream: &Stream, ordinals: Range<usize>, away: &[usize]) -> Vec<usize> {
     let is_away = |ordinal: &usize| job.holders(SAMPLE.batches[*ordinal].bytes()).iter().all(|it| away.contains(it));
-    let (hidden, held): (Vec<_>, Vec<_>) = ordinals.skip(1).partition(is_away);
-    held.into_iter().for_each(|ordinal| assert_refused(stream.submit(ordinal, forgery()), "with other reads"));
-    hidden.iter().for_each(|&ordinal| stream.submit(ordinal, forgery()).unwrap());
+    let hidden: Vec<_> = ordinals.clone().skip(1).filter(is_away).collect();
     assert!(!hidden.is_empty(), "nodes {away:?} do not hold both copies of any batch");
+    forgeries_are_refused(stream, ordinals);
     hidden
 }
 
@@ -63,6 +63,7 @@ fn other_reads_cannot_take_the_place_of_an_open_streams_batch_while_its_holders_
     job.kill([0, 1]);
     let forged = forge(&job, &stream, first, &[0, 1]);
     stream.save(second);
+    closing_with_forgeries_is_refused(&stream, &forged);
     job.start_node(0);
     await_team(&job, &[0, 2, 3, 4]);
     closing_with_forgeries_is_refused(&stream, &forged);
@@ -99,7 +100,7 @@ fn only_the_same_reads_restore_a_batch_whose_holders_are_gone_for_good() {
     job.survives_losing(&[0, 1]);
 }
 
-/// The team holds only other reads under some names, and must not take the stream for complete.
+/// The team holds nothing under some names, and must not take the stream for complete.
 #[test]
 fn a_stream_that_is_closed_while_other_reads_stand_in_for_a_batch_waits_for_the_true_one() {
     let mut job = Setup::nodes(5).run();
@@ -202,5 +203,55 @@ fn a_stream_whose_closing_is_undone_by_an_old_disk_cannot_grow() {
     assert_refused(stream.submit(all, forgery()), "cannot be added to");
     forgeries_are_refused(&stream, 0..all);
     stream.close();
+    job.succeeds();
+}
+
+/// The wrong client has later batches in flight when one is refused. It brings either another file, of which the first
+/// batch is refused, or the right one with more reads appended.
+#[test]
+fn a_refused_submit_does_not_keep_the_first_reads_from_closing_the_stream() {
+    for (saved, wrong) in [(1, FILE), (SAMPLE.batches.len(), "longer.fq")] {
+        let mut job = Setup::nodes(3).run();
+        fs::write(job.path("longer.fq"), [SAMPLE.text(STREAM), SAMPLE.text(FILE)].concat()).unwrap();
+        job.stream().save(0..saved);
+        let mut mistake = job.submitter(wrong);
+        mistake.fails_saying(&[STREAM]);
+        let acknowledged = mistake.output().lines().filter(|line| line.starts_with("saved ")).count();
+        assert!(acknowledged < saved, "the wrong client was told that {acknowledged} batches are saved");
+        job.submitter(STREAM).succeeds();
+        job.succeeds();
+    }
+}
+
+/// Only one node is absent, and yet the team has no copy of some batches.
+#[test]
+fn other_reads_cannot_take_the_name_of_a_batch_whose_holders_are_one_away_and_one_empty() {
+    let mut job = Setup::nodes(5).run();
+    let (stream, [first, _]) = (job.half_saved(), Stream::halves());
+    job.kill([0, 1]);
+    job.wipe(1);
+    job.start_node(1);
+    await_team(&job, &[1, 2, 3, 4]);
+    forge(&job, &stream, first, &[0]);
+    stream.save(0..SAMPLE.batches.len());
+    stream.close();
+    job.survives_losing(&[0]);
+}
+
+/// The request to the leader may arrive in any later epoch, so nothing that it would leave out may be acknowledged meanwhile.
+#[test]
+fn a_closing_that_the_members_have_checked_keeps_other_reads_out_before_the_leader_has_it() {
+    let mut job = Setup::nodes(3).run();
+    let (stream, [_, second]) = (job.half_saved(), Stream::halves());
+    // The hasty client must know the team before that has no leader.
+    eventually("the hasty client is answered", || stream.try_to_save([0]).pop());
+    connect_only(&job, &[]);
+    eventually("there is no leader", || job.status().is_none().then_some(()));
+    assert!(!stream.try_to_close_after(SAMPLE.batches.len()));
+    connect_only(&job, &[0, 1, 2]);
+
+    forgeries_are_refused(&stream, second);
+    assert_refused(stream.submit(SAMPLE.batches.len(), forgery()), STREAM);
+    stream.finish();
     job.succeeds();
 }

@@ -54,7 +54,7 @@ fn with_the_disk_of_another_job() {
         other.await_role(0, Role::Member);
     }
     let stream = other.stream();
-    SAMPLE.batches.iter().rev().enumerate().for_each(|(ordinal, batch)| stream.submit(ordinal, batch).unwrap());
+    SAMPLE.batches.iter().rev().enumerate().rev().for_each(|(ordinal, batch)| stream.submit(ordinal, batch).unwrap());
     other.kill(other.all());
     rejoin(|_, _| other.snapshot(0));
 }

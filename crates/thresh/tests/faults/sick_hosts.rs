@@ -88,6 +88,18 @@ fn a_host_with_a_full_disk_supplies_the_file_that_it_alone_has() {
 }
 
 #[test]
+fn a_host_with_a_full_disk_supplies_its_file_to_a_job_that_also_has_a_stream() {
+    let mut job = Setup { args: vec!["--stream", STREAM], pause_limit: 30, ..Setup::nodes(4) }.prepare();
+    job.change(|script| script.disks = [(3, DiskFault::Full)].into());
+    job.release_all();
+    (0..3).for_each(|node| job.start_node(node));
+    job.setup.args = vec![FILE];
+    job.start_node(3);
+    job.submitter(STREAM).succeeds();
+    job.survives_losing(&[3]);
+}
+
+#[test]
 fn a_sick_host_that_alone_has_a_file_supplies_it_and_is_then_left_out() {
     let mut job = Setup { args: vec![FILE], ..Setup::nodes(4) }.prepare();
     job.change(|script| script.disks = [(3, DiskFault::SyncsCrawl)].into());

@@ -186,3 +186,26 @@ fn an_empty_pipe_whose_batch_is_gone_is_refused_as_empty_again() {
         }
     }
 }
+
+#[test]
+fn a_pipe_that_is_supplied_again_restores_batches_of_which_both_copies_are_lost() {
+    let (sandbox, args) = (sandbox(), "--batch-size 1K --pause-limit 20");
+    keep_a_pipe(&sandbox, args);
+    ["out", "kept/node-1", "kept/node-2"].iter().for_each(|it| fs::remove_dir_all(sandbox.path(it)).unwrap());
+    let mut command = sandbox.command(&format!("assemble {OPTIONS} --state-dir kept -o out {USUAL} {args} - 1.fq"));
+    assert!(sandbox.spawn(command.stdin(File::open(sandbox.path("0.fq")).unwrap())).0.wait().unwrap().success());
+    sandbox.assert_same("out", "expected", "the pipe");
+}
+
+#[test]
+fn a_job_with_a_stream_has_two_nodes_or_is_refused() {
+    let (sandbox, command) = (sandbox(), format!("{ASSEMBLE} --min-count 2 --pause-limit 20 --stream s 1.fq"));
+    let mut job = sandbox.start(&format!("{command} --threads 1 --keep-state"));
+    sandbox.wait_for("kept/peers", &mut job);
+    sandbox.run("submit --state-dir kept --stream s 0.fq");
+    assert!(job.0.wait().unwrap().success());
+    assert_eq!(sandbox.json("out/run.json")["copies"], 2);
+
+    let complaint = sandbox.fail(&format!("assemble {OPTIONS} --nodes 1 --pause-limit 20 --stream s -o alone"));
+    assert!(complaint.contains("--stream needs two nodes"), "{complaint}");
+}

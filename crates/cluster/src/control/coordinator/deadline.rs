@@ -11,8 +11,8 @@
 //! elsewhere. It cannot be told from an endless loop, so the user is told again and again whom the job is waiting for.
 //!
 //! **A job in trouble.** It fails once it has been pausing or changing its team for the whole pause limit, without getting
-//! further than before or running calmly for a good while. A new leader goes on counting that time, since the trouble may be
-//! what keeps changing the leader.
+//! further than before, saving a client's batch in the pause, or running calmly for a good while. A new leader goes on counting
+//! that time, since the trouble may be what keeps changing the leader.
 
 use std::time::Duration;
 
@@ -86,6 +86,11 @@ impl Deadline {
             (self.stillness, self.fruitless) = Default::default();
         } else if latest.state == State::Working && !latest.waiting && latest.effort.computing() == 1.0 {
             self.stillness = Duration::ZERO;
+        }
+        // The only work of a paused team is to save the batches of a closed stream, which may be those that it lacks.
+        let is_paused = |it: &Report| matches!(it.state, State::Paused(_));
+        if is_paused(before) && is_paused(latest) && before.epoch == latest.epoch && before.done < latest.done {
+            self.troubled_since = None;
         }
     }
 

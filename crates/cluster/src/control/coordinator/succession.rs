@@ -58,6 +58,17 @@ pub(super) fn may_go_on(roster: &Roster, manifest: &JobManifest, is_member: impl
     are_most(roster, manifest, |node| match roster.followers.get(&node) {
         Some(follower) => is_member(node) && (are_all_heard || is_witness(follower)),
         None => are_all_heard,
+    }) && (!manifest.has_stream() || remembers_streams(roster, manifest, is_member))
+}
+
+/// Whether these nodes know what each team that may be the last has bound its streams to, if any node that is heard does.
+/// A member of that team knows if it has worked on the job since it started. Otherwise its disk may have been lost, so it
+/// takes two.
+fn remembers_streams(roster: &Roster, manifest: &JobManifest, is_member: impl Fn(usize) -> bool) -> bool {
+    last_teams(roster, manifest).values().all(|absent| {
+        let heard = || roster.followers.iter().filter(|(node, _)| absent.binary_search(node).is_err());
+        let kept = || heard().filter(|(node, _)| is_member(**node));
+        kept().count() >= heard().count().min(2) || kept().any(|(_, it)| it.report.job == Some(manifest.job))
     })
 }
 

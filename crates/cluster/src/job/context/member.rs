@@ -8,6 +8,7 @@ use thresh_exchange::{Result, Team};
 use crate::config::{Config, Location};
 use crate::protocol::view::View;
 use crate::source::hash_of;
+use crate::store::Store;
 use crate::store::replicator::fit_partners;
 
 pub(crate) struct Member {
@@ -21,16 +22,21 @@ pub(crate) struct Member {
     pub partners: Vec<usize>,
     /// A number that differs for every process and epoch.
     pub unique_id: u64,
+    /// Whether all members began the epoch with the same bindings of streams, as they mostly do.
+    pub are_bindings_alike: bool,
 }
 
 impl Member {
     /// The whole team must call this.
-    pub fn new(config: &Config, team: Arc<Team>, view: View) -> Result<Self> {
+    pub fn new(config: &Config, team: Arc<Team>, view: View, store: &Store) -> Result<Self> {
         let nodes = view.members(config.spec.peers.len());
-        let locations = team.all_gather(config.location.clone())?;
+        store.retry_unreadable();
+        let own = (config.location.clone(), hash_of(&store.bindings()));
+        let (locations, digests): (Vec<_>, Vec<u64>) = team.all_gather(own)?.into_iter().unzip();
+        let are_bindings_alike = digests.iter().all(|&digest| digest == digests[0]);
         let partners = fit_partners(team.rank(), &locations, |rank| view.suppliers.contains(&nodes[rank]));
         let unique_id = hash_of(&(config.incarnation, view.epoch));
-        Ok(Self { team, view, nodes, locations, partners, unique_id })
+        Ok(Self { team, view, nodes, locations, partners, unique_id, are_bindings_alike })
     }
 
     pub fn rank(&self) -> usize {
@@ -54,6 +60,13 @@ impl Member {
     /// Whether the job has two hosts, and this team has one.
     pub fn lacks_second_host(&self) -> bool {
         self.view.spans_hosts && !Location::span_hosts(&self.locations)
+    }
+
+    /// Whether this member only supplies reads, and the others are enough to keep what must be on two nodes or hosts.
+    pub fn spares_disk(&self) -> bool {
+        let fit = self.nodes.iter().zip(&self.locations).filter(|(node, _)| !self.view.suppliers.contains(node));
+        self.view.only_supplies(self.node(), self.nodes.len())
+            && (!self.view.spans_hosts || Location::span_hosts(&Vec::from_iter(fit.map(|(_, it)| it.clone()))))
     }
 
     pub fn barrier(&self) -> Result<()> {

@@ -57,7 +57,7 @@ impl<'a> BatchWriter<'a> {
     /// A supplier's own disk may be full or slow, so it only sends the batch. Its holder then makes the second replica.
     pub fn save(&self, id: BatchId, origin: Stamp, batch: Batch) -> Result<()> {
         let epoch = self.member.view.epoch;
-        let version = BatchVersion { id, digest: batch.digest(), epoch, is_provisional: false, origin };
+        let version = BatchVersion { id, digest: batch.digest(), epoch, origin };
         self.replicate(version, batch.clone(), Durability::Write)?;
         if self.member.view.only_supplies(self.member.node(), self.member.nodes.len()) {
             return Ok(());

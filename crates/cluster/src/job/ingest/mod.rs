@@ -14,14 +14,14 @@ mod inventory;
 mod numbering;
 mod read_failures;
 mod reconcile;
+mod streams;
 mod whole;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use parking_lot::Mutex;
 use thresh_assembly::TailCache;
-use thresh_exchange::{Result, Team};
+use thresh_exchange::Result;
 use thresh_reads::Stamper;
 use thresh_slices::AccessPoints;
 use tokio::sync::watch;
@@ -35,6 +35,8 @@ pub(super) use self::numbering::Reads;
 use self::numbering::{number_batches, provenance};
 use self::read_failures::ReadFailures;
 use self::reconcile::{Reconciled, reconcile_replicas};
+pub(crate) use self::streams::StreamBindings;
+use self::streams::hindrance_to_streams;
 use self::whole::WholeReader;
 use crate::config::Config;
 use crate::control::progress::Reporter;
@@ -74,18 +76,18 @@ pub(super) struct Ingest<'a> {
 
 impl Ingest<'_> {
     /// Returns once every source is complete, however long that takes. The whole team must call this.
-    pub fn run(&self, cache: &mut FileCache, tails: &TailCache) -> Result<Reads> {
-        let (mut files, mut is_accepting, mut is_checked) = (self.config.inputs.clone(), false, false);
+    pub fn run(&self, bindings: StreamBindings, cache: &mut FileCache, tails: &TailCache) -> Result<Reads> {
+        let (mut files, mut bindings, mut is_checked) = (self.config.inputs.clone(), Some(bindings), false);
         let own = (self.member.team.threads(), cache.read_failures.places());
         let (threads, failed_places) = self.member.team.all_reduce(own, |a, b| (a.0.min(b.0), &a.1 | &b.1))?;
         cache.read_failures.extend(failed_places);
         let members = Members { count: self.member.team.size(), threads, suppliers: self.member.suppliers() };
-        let (team, store) = (&*self.member.team, &**self.store);
+        let team = &*self.member.team;
         let mut unsliceable = BTreeSet::new();
         loop {
             let sources = self.updates.sources();
             let (replicas, inventories) = self.take_inventory(&sources, &mut files, cache)?;
-            if share_digests(team, store, &sources, &inventories)? {
+            if self.share_digests(&sources, &inventories)? {
                 continue;
             }
             let is_complete = inventories.iter().all(BatchInventory::is_complete);
@@ -93,9 +95,9 @@ impl Ingest<'_> {
             let would_mix = inventories.iter().any(|it| !it.is_complete() && it.doubted().next().is_some());
             // Replicas are reconciled before anything is added to them, and again once nothing is missing.
             if is_complete || !is_checked || would_mix {
-                let mut reconciled = self.reconcile(&sources, &inventories, &replicas)?;
-                if !std::mem::replace(&mut is_accepting, true) {
-                    self.accept_submissions(&mut reconciled);
+                let reconciled = self.reconcile(&sources, &inventories, &replicas)?;
+                if let Some(bindings) = bindings.take() {
+                    self.serve_streams(bindings);
                 }
                 ambiguity = find_ambiguous_stream(&sources, &inventories, &reconciled);
                 if ambiguity.is_none() {
@@ -158,21 +160,6 @@ impl Ingest<'_> {
             return Ok(Reconciled::default());
         }
         reconcile_replicas(self.member, self.store, sources, replicas)
-    }
-
-    /// Starts to take batches from clients.
-    fn accept_submissions(&self, reconciled: &mut Reconciled) {
-        let reporter = self.reporter.clone();
-        self.submit_handler.send_replace(Some(Arc::new(SubmitHandler {
-            store: self.store.clone(),
-            replicator: self.replicator.clone(),
-            interrupter: self.member.team.interrupter(),
-            on_saved: Box::new(move || reporter.count_submitted_batch()),
-            hindrance: hindrance_to_streams(self.member),
-            absent: self.member.view.absent.len(),
-            lengths: reconciled.totals.lengths.clone(),
-            versions: Mutex::new(std::mem::take(&mut reconciled.versions)),
-        })));
     }
 
     /// Looks at this node's `files` again. Returns the replicas that it holds, and the team's inventory of each source.
@@ -244,22 +231,6 @@ impl Ingest<'_> {
     fn whole_reader(&self) -> WholeReader<'_> {
         WholeReader { team: &self.member.team, reporter: self.reporter, updates: self.updates }
     }
-}
-
-/// Passes the list with which a stream was closed to the members that were not there to get it from the client.
-/// Returns whether there were any, in which case the inventory may have counted versions that are not on the list.
-fn share_digests(team: &Team, store: &Store, sources: &[Source], inventories: &[BatchInventory]) -> Result<bool> {
-    for (stream, _) in sources.iter().zip(inventories).filter(|(_, inventory)| inventory.must_share_digests()) {
-        let digests = team.all_reduce(store.select_versions(stream), Option::or)?;
-        store.put_digests(stream.id, digests.expect("the inventory has shown that a member has them"))?;
-    }
-    Ok(inventories.iter().any(BatchInventory::must_share_digests))
-}
-
-/// Says why this team cannot acknowledge a client's batches, if it cannot.
-fn hindrance_to_streams(member: &Member) -> Option<String> {
-    let reason = "no second host is left to hold copies of a stream's batches: start a node on one";
-    member.lacks_second_host().then(|| reason.to_owned())
 }
 
 /// Says so if a closed stream has a batch under every name, and yet they are not the ones that it was closed with. That

@@ -4,7 +4,7 @@
 //! which of them scans the batch, and whether it must send a second replica to another host. No node learns of more
 //! than its share of the batches.
 //!
-//! Every version of a stream's batch is kept and replicated, since any of them may have been acknowledged. A file's
+//! Every version of a stream's batch is kept and replicated, since any of them may yet be acknowledged. A file's
 //! batch has two versions only if the file was changed between two epochs, and then the later one is used.
 
 use std::cmp::Reverse;
@@ -18,7 +18,6 @@ use crate::config::Location;
 use crate::job::context::Member;
 use crate::protocol::primary;
 use crate::source::{BatchId, BatchVersion, Source, SourceChecksum, SourceId};
-use crate::store::submit::StreamLength;
 use crate::store::{Replica, Store};
 
 /// What a member tells a primary about one of its replicas.
@@ -27,7 +26,6 @@ struct Holder {
     rank: usize,
     version: BatchVersion,
     is_first: bool,
-    is_last: bool,
 }
 
 /// What a primary tells a member to do with one of its replicas.
@@ -46,8 +44,6 @@ enum Order {
 /// What one member learns from reconciling.
 #[derive(Default)]
 pub(super) struct Reconciled {
-    /// The versions under those names of streams for which this member is the primary.
-    pub versions: BTreeMap<BatchId, Vec<BatchVersion>>,
     /// The batches that this member scans, ascending. Each batch is scanned by exactly one member.
     pub to_scan: Vec<BatchId>,
     /// The batches that this member holds and another scans, each with the rank of that one, ascending.
@@ -61,23 +57,15 @@ pub(super) struct Reconciled {
 pub(super) struct Totals {
     /// For each source, the checksum of all versions that the team holds.
     pub checksums: BTreeMap<SourceId, SourceChecksum>,
-    pub lengths: BTreeMap<SourceId, StreamLength>,
     /// Whether any member has been told to forget a replica.
     pub has_forgotten: bool,
 }
 
 impl Totals {
-    /// If the versions of the furthest batch disagree on whether it is the last, the stream may still grow.
-    fn extend(&mut self, stream: SourceId, length: StreamLength) {
-        let known = self.lengths.entry(stream).or_insert(length);
-        *known = std::cmp::max_by_key(*known, length, |length| (length.batches, !length.is_final));
-    }
-
     fn merge(mut self, other: Self) -> Self {
         for (source, checksum) in other.checksums {
             self.checksums.entry(source).or_default().merge(checksum);
         }
-        other.lengths.into_iter().for_each(|(stream, length)| self.extend(stream, length));
         Self { has_forgotten: self.has_forgotten || other.has_forgotten, ..self }
     }
 }
@@ -90,8 +78,8 @@ pub(super) fn reconcile_replicas(
     replicas: &[Replica],
 ) -> Result<Reconciled> {
     let (team, rank) = (&*member.team, member.rank());
-    let report = |&Replica { version, is_first, is_last, .. }: &Replica| {
-        (primary(version.id, team.size()), Holder { rank, version, is_first, is_last })
+    let report = |&Replica { version, is_first, .. }: &Replica| {
+        (primary(version.id, team.size()), Holder { rank, version, is_first })
     };
     let holders = exchange(team, replicas.iter().map(report))?;
 
@@ -100,10 +88,10 @@ pub(super) fn reconcile_replicas(
     // They count as even if no member has more than about 5% above the mean.
     let firsts_are_even = most <= 1 + all / team.size() * 21 / 20;
     let streams = sources.iter().filter(|it| it.is_stream()).map(|it| it.id).collect();
-    let Primary { versions, totals, orders, .. } =
+    let Primary { totals, orders, .. } =
         Primary::new(&member.locations, &member.suppliers(), streams, firsts_are_even).decide(holders);
 
-    let mut reconciled = Reconciled { versions, ..Reconciled::default() };
+    let mut reconciled = Reconciled::default();
     for (order, version) in exchange(team, orders)? {
         match order {
             Order::Scan => reconciled.to_scan.push(version.id),
@@ -128,7 +116,6 @@ struct Primary<'a> {
     firsts_are_even: bool,
     /// How many batches this primary has given each rank to scan.
     scans: Vec<usize>,
-    versions: BTreeMap<BatchId, Vec<BatchVersion>>,
     totals: Totals,
     /// Each order comes with the rank that it is for.
     orders: Vec<(usize, (Order, BatchVersion))>,
@@ -142,26 +129,20 @@ impl<'a> Primary<'a> {
         firsts_are_even: bool,
     ) -> Self {
         let (spans_hosts, scans) = (Location::span_hosts(locations), vec![0; locations.len()]);
-        let (versions, totals, orders) = Default::default();
-        Self { locations, suppliers, spans_hosts, streams, firsts_are_even, scans, versions, totals, orders }
+        let (totals, orders) = Default::default();
+        Self { locations, suppliers, spans_hosts, streams, firsts_are_even, scans, totals, orders }
     }
 
     fn decide(mut self, mut holders: Vec<Holder>) -> Self {
-        // Among the replicas of one version, the earliest that is not provisional comes first, and speaks for all.
-        holders.sort_unstable_by_key(|&Holder { version: it, rank, .. }| {
-            (it.id, it.digest, it.is_provisional, it.epoch, rank)
-        });
+        // Among the replicas of one version, the earliest comes first, and speaks for all.
+        holders.sort_unstable_by_key(|&Holder { version: it, rank, .. }| (it.id, it.digest, it.epoch, rank));
         for of_name in holders.chunk_by(|a, b| a.version.id == b.version.id) {
             let latest = of_name.iter().max_by_key(|it| (it.version.epoch, Reverse(it.rank))).expect("it has holders");
             let is_stream = self.streams.contains(&latest.version.id.source);
             for of_version in of_name.chunk_by(|a, b| a.version.digest == b.version.digest) {
-                let Holder { version, is_last, .. } = of_version[0];
+                let version = of_version[0].version;
                 let BatchId { source, ordinal } = version.id;
-                if is_stream {
-                    self.versions.entry(version.id).or_default().push(version);
-                    let is_final = is_last && !version.is_provisional;
-                    self.totals.extend(source, StreamLength { batches: ordinal + 1, is_final });
-                } else if version.digest != latest.version.digest {
+                if !is_stream && version.digest != latest.version.digest {
                     self.orders.extend(of_version.iter().map(|holder| (holder.rank, (Order::Forget, version))));
                     self.totals.has_forgotten = true;
                     continue;
@@ -213,14 +194,9 @@ mod tests {
     fn orders(is_stream: bool, replicas: &[(usize, u64, u64, u64)]) -> Vec<(usize, Order, u64)> {
         let locations = ["a", "a", "b"].map(|host| Location { host: host.to_owned(), rack: None });
         let holder = |&(rank, ordinal, digest, epoch)| {
-            let version = BatchVersion {
-                id: BatchId { source: SOURCE, ordinal },
-                digest,
-                epoch,
-                is_provisional: false,
-                origin: Default::default(),
-            };
-            Holder { rank, version, is_first: rank == 0, is_last: false }
+            let version =
+                BatchVersion { id: BatchId { source: SOURCE, ordinal }, digest, epoch, origin: Default::default() };
+            Holder { rank, version, is_first: rank == 0 }
         };
         let streams = is_stream.then_some(SOURCE).into_iter().collect();
         let primary = Primary::new(&locations, &[], streams, true).decide(replicas.iter().map(holder).collect());

@@ -12,6 +12,7 @@ mod partitions;
 mod restarts;
 mod sick_hosts;
 mod splits;
+mod streams;
 
 use crate::script::Script;
 
@@ -95,4 +96,7 @@ scenarios! {
     splits::a_job_is_resumed_without_a_host_only_on_the_users_word: 1,
     splits::the_users_word_lapses_once_the_job_goes_on: 6,
     splits::any_majority_has_a_founder_and_finds_it: 3,
+    streams::a_paused_job_waits_for_a_client_that_is_restoring_its_stream: 6,
+    streams::a_copy_that_rots_unread_is_replaced_before_the_other_is_lost: 12,
+    streams::machines_that_share_a_name_acknowledge_nothing: 3,
 }

@@ -321,7 +321,7 @@ impl Job {
 
     // What the job says
 
-    fn status(&self) -> Option<Status> {
+    pub fn status(&self) -> Option<Status> {
         // A client that has found a leader stays with it, even if that has been cut off.
         let client = Client::new(self.endpoint.clone(), Some(self.setup.name), &self.peers, PATIENCE / 20);
         self.runtime.block_on(client.status()).ok()

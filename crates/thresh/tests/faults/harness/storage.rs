@@ -82,6 +82,11 @@ impl Job {
         }
     }
 
+    /// Deletes each file of batches, as a cleaner of scratch folders might.
+    pub fn delete_batches(&self, node: usize) {
+        self.segments(node).iter().for_each(|(path, _)| fs::remove_file(path).unwrap());
+    }
+
     /// Cuts each file of batches off in the middle.
     pub fn tear(&self, node: usize) {
         for (_, file) in self.segments(node) {

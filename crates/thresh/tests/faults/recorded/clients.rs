@@ -206,7 +206,8 @@ impl PacedStream {
     }
 
     /// Has a second client send the acknowledged batches again, either as they were or altered from one of them on.
-    /// Altered reads show whether the job still has a batch, without repairing it if it has not.
+    /// Altered reads show whether the job still has a batch, without repairing it if it has not. If they are taken, and
+    /// are as many as the stream has, their client closes it.
     pub fn resubmit(&self, rng: &mut Rng, alters: bool) {
         let (stream, all) = (self.number, &self.clients.reads[self.number]);
         let saved = self.clients.history.read(|events| first_acknowledgements(events, stream));
@@ -220,7 +221,7 @@ impl PacedStream {
         // reads push the last whole batch out, and the client is killed before its pipe is closed.
         let (mut reads, is_partial) = (all[..all.len().min(end + 2)].to_vec(), end < all.len());
         reads[start..end].iter_mut().for_each(|read| *read = altered(read));
-        let client = self.clients.submit(stream, &["--no-close", "-"]);
+        let client = self.clients.submit(stream, if alters { &["-"] } else { &["--no-close", "-"] });
         let (mut pipe, listener) = (client.lock().stdin.take().unwrap(), client.clone());
         self.clients.in_background(move |it| _ = it.record(&listener, stream, first_altered, &AtomicBool::new(false)));
         self.clients.in_background(move |_| {

@@ -67,23 +67,26 @@ fn acknowledged_by_two_hosts(expected: &Expected, events: &[Event], broken: &mut
 }
 
 /// A job that accepts other reads under the name of an acknowledged batch has lost that batch, or overwritten it.
+/// One that refuses the true reads can no longer finish with it.
 ///
-/// Once two nodes have been away together, the job may save other reads beside the true ones until the stream is closed.
-/// The true reads must still finish the job, which the checks of its results show.
-fn saved_batches_stay(_: &Expected, events: &[Event], broken: &mut Vec<String>) {
-    let (mut away, mut gone, mut closed) = (BTreeSet::<usize>::new(), BTreeSet::<usize>::new(), BTreeSet::new());
-    let mut were_two_away = false;
+/// Every member knows what has been acknowledged, so only the loss of half of all disks can excuse either.
+fn saved_batches_stay(expected: &Expected, events: &[Event], broken: &mut Vec<String>) {
+    let refusals = ["other reads", "cannot be added to", "more has been saved", "has no batch"];
+    let (mut harmed, mut closed) = (BTreeSet::<usize>::new(), BTreeSet::new());
     for event in events {
+        let may_have_forgotten = |harmed: &BTreeSet<usize>| harmed.len() >= expected.hosts.len().div_ceil(2).max(2);
         match event {
-            Event::Fault { nodes, disk, .. } => {
-                away.extend(nodes);
-                gone.extend(nodes.iter().filter(|_| *disk == Disk::Gone));
-                were_two_away |= away.len() >= 2;
-            }
-            Event::Recovered(_) => away = gone.clone(),
+            Event::Fault { nodes, disk, .. } if *disk != Disk::Intact => harmed.extend(nodes),
             Event::Closed { stream, .. } => _ = closed.insert(stream),
-            Event::Saved { stream, ordinal, is_altered: true, .. } if !were_two_away || closed.contains(stream) => {
+            Event::Saved { stream, ordinal, is_altered: true, .. }
+                if !may_have_forgotten(&harmed) || closed.contains(stream) =>
+            {
                 broken.push(format!("batch {ordinal} of stream {stream} was saved again with other reads"));
+            }
+            Event::ClientExit { error, sent_altered_reads: false, .. }
+                if !may_have_forgotten(&harmed) && refusals.iter().any(|it| error.contains(it)) =>
+            {
+                broken.push(format!("the true reads were refused: {error}"));
             }
             _ => {}
         }

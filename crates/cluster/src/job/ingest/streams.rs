@@ -1,0 +1,94 @@
+//! What a team does for its streams: it agrees on what they are bound to, takes batches from clients, and guards those.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use thresh_exchange::Result;
+
+use super::Ingest;
+use super::inventory::BatchInventory;
+use crate::binding::Bindings;
+use crate::job::context::Member;
+use crate::protocol::Durability;
+use crate::source::{Source, SourceId};
+use crate::store::Store;
+use crate::store::submit::SubmitHandler;
+
+pub(crate) type StreamBindings = BTreeMap<SourceId, Bindings>;
+
+impl Ingest<'_> {
+    /// Gives all bindings that any member knows, once every member has synced them. The whole team must call this.
+    ///
+    /// It comes before a member reports that it has worked on the job, since the next team may then rely on it alone.
+    pub fn share_bindings(&self) -> Result<StreamBindings> {
+        let (team, streams, mut own) = (&self.member.team, self.streams(), self.store.bindings());
+        own.retain(|stream, _| streams.contains(stream));
+        if self.member.are_bindings_alike {
+            return Ok(own);
+        }
+        let all = team.all_reduce(own.clone(), |mut all, others| {
+            others.into_iter().for_each(|(stream, bindings)| all.entry(stream).or_default().merge(bindings));
+            all
+        })?;
+        for (&stream, bindings) in &all {
+            if own.get(&stream) != Some(bindings) && !self.member.spares_disk() {
+                let (epoch, bindings) = (self.member.view.epoch, bindings.clone());
+                let put = move |store: &Store| store.put_bindings(epoch, stream, bindings);
+                team.wait_for_self(self.store.write(put, Durability::Sync, self.replicator.disk_timeout))??;
+            }
+        }
+        self.member.barrier().map(|()| all)
+    }
+
+    /// Starts to take batches from clients, and to look for damage to those that are saved.
+    pub(super) fn serve_streams(&self, bindings: StreamBindings) {
+        let (reporter, team, streams) = (self.reporter.clone(), self.member.team.clone(), self.streams());
+        self.submit_handler.send_replace(Some(Arc::new(SubmitHandler {
+            store: self.store.clone(),
+            replicator: self.replicator.clone(),
+            interrupter: team.interrupter(),
+            on_saved: Box::new(move |stream| reporter.count_submitted_batch(stream.is_open())),
+            hindrance: hindrance_to_streams(self.member),
+            spares_disk: self.member.spares_disk(),
+            bindings: Mutex::new(bindings),
+        })));
+        if !streams.is_empty() {
+            let patrol = self.store.clone().patrol(streams);
+            // The next team finds that a replica is missing, and makes another.
+            self.member.team.spawn(async move {
+                tokio::select! {
+                    biased;
+                    _ = team.interruption() => {}
+                    damage = patrol => team.interrupter().interrupt(damage.into()),
+                }
+            });
+        }
+    }
+
+    /// Passes the list with which a stream was closed to the members that were not there to get it from the client.
+    /// Returns whether there were any, in which case the inventory may have counted versions that are not on the list.
+    pub(super) fn share_digests(&self, sources: &[Source], inventories: &[BatchInventory]) -> Result<bool> {
+        for (stream, _) in sources.iter().zip(inventories).filter(|(_, inventory)| inventory.must_share_digests()) {
+            let own = self.store.select_versions(stream);
+            let digests = self.member.team.all_reduce(own.clone(), Option::or)?;
+            let digests = digests.expect("the inventory has shown that a member has them");
+            if self.member.spares_disk() {
+                self.store.note_digests(stream.id, digests);
+            } else if own.is_none() {
+                self.store.put_digests(self.member.view.epoch, stream.id, digests)?;
+            }
+        }
+        Ok(inventories.iter().any(BatchInventory::must_share_digests))
+    }
+
+    fn streams(&self) -> Vec<SourceId> {
+        self.updates.sources().iter().filter(|source| source.is_stream()).map(|source| source.id).collect()
+    }
+}
+
+/// Says why this team cannot acknowledge a client's batches, if it cannot.
+pub(super) fn hindrance_to_streams(member: &Member) -> Option<String> {
+    let reason = "no second host is left to hold copies of a stream's batches: start a node on one";
+    member.lacks_second_host().then(|| reason.to_owned())
+}

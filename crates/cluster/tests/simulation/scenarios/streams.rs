@@ -1,0 +1,45 @@
+//! Streams whose batches are lost or damaged, or would not be on two machines.
+
+use crate::script::{Script, seconds};
+use crate::workload::{LONG_PAUSE_LIMIT, Workload};
+
+/// No gap between two batches is as long as the pause limit, but any two gaps are longer.
+pub fn a_paused_job_waits_for_a_client_that_is_restoring_its_stream() -> Script {
+    let mut job = Script::running(&[0, 1, 2]);
+    job.save_rest();
+    job.close();
+    job.destroy([1, 2]);
+    job.start([1, 2]);
+    let lacks_batches = |job: &Script| job.is_paused_saying("on no live node");
+    job.wait_until("the job pauses or ends", |job| lacks_batches(job) || job.judge().check_output());
+    for ordinal in 0..job.batches() {
+        job.wait(LONG_PAUSE_LIMIT * 2 / 3);
+        if lacks_batches(&job) {
+            job.save(ordinal..ordinal + 1).unwrap();
+        }
+    }
+    job
+}
+
+pub fn a_copy_that_rots_unread_is_replaced_before_the_other_is_lost() -> Script {
+    let mut job = Script::half_saved(&[0, 1, 2]);
+    job.judge().harm(0, true, |disk| (disk.rot(), disk).1);
+    job.wait(seconds(60));
+    job.await_whole_team();
+    job.destroy([1]);
+    job.start([1]);
+    job
+}
+
+pub fn machines_that_share_a_name_acknowledge_nothing() -> Script {
+    let mut workload = Workload::streamed(&[0, 0, 1, 1]);
+    workload.have_hosts_one_name = true;
+    let mut job = Script::of(workload);
+    job.start_all();
+    assert!(job.save(0..1).is_err(), "a batch is acknowledged");
+    for node in 0..4 {
+        let reason = job.await_exit(node).unwrap_err();
+        assert!(reason.contains("give each machine its own --host"), "{reason}");
+    }
+    job.abandon()
+}

@@ -1,0 +1,13 @@
+# Batches were acknowledged into files that had been deleted
+
+**How it showed.** `disks/batches-are-acknowledged-into-deleted-files`: after a cleaner had emptied the nodes' folders, `submit`
+went on printing `saved`.
+
+**Cause.** An open file can be written and synced after its name has gone.
+
+**Fix.** The sync of a file without a name fails, so the node takes no more batches and the team goes on without it. A batch that
+is sent again has its file synced again.
+
+**Test.** `a_file_of_batches_that_has_been_deleted_acknowledges_nothing`. Without the fix, the next batch was acknowledged.
+
+**Cost.** One `fstat` for each sync.

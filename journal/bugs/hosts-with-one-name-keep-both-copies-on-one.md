@@ -1,0 +1,16 @@
+# Machines with the same name kept both copies of a batch on one of them
+
+**How it showed.** `coordination/hosts-with-one-name-keep-both-copies-on-one`: the loss of one of two cloned machines lost
+acknowledged batches.
+
+**Cause.** Hosts are told apart by name alone.
+
+**Fix.** If all nodes give one name, each checks that the others' addresses are its own machine's. If one is not, a job with
+streams or pipes is refused and told to use `--host`, and any other draws a warning. Where there are two names, the copies are on
+two machines anyway.
+
+**Test.** `machines_that_share_a_name_acknowledge_nothing`. Without the fix, a batch was acknowledged, in one seed with both
+copies on one machine.
+
+**Cost.** Containers on one machine, each with an address of its own, can no longer all give the same `--host` to a job with
+streams.
