@@ -17,3 +17,9 @@ there.
 `--force`. The random sequences of commands took such an OUT for free too. They make the same moves, allow the refusal,
 and now demand that the rest stays without `--force`. `force_starts_afresh_once_a_changed_file_has_been_refused` freed
 OUT by deleting `contigs.fa`, and now deletes all results.
+
+**Independent check.** The script holds. The test of killed writers ran another command before it took the contigs away,
+and so missed [a bug](success-is-reported-while-the-swap-can-be-undone.md). The first changed test did demand the bug,
+and is now stricter. `force_starts_afresh_once_a_changed_file_has_been_refused` and
+`a_job_that_starts_afresh_does_not_use_the_batches_of_a_file_that_has_changed_since` differ only in how they free OUT,
+and demand what they did.

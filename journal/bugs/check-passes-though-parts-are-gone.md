@@ -9,3 +9,5 @@
 **Test.** `a_shared_folder_that_has_lost_all_parts_of_a_host_is_not_whole`. Without the fix the folder passed.
 
 **Cost.** The receipt grows by a name for each part.
+
+**Independent check.** The script holds, and names a missing part. Reading the fix found no gap.

@@ -14,3 +14,4 @@ exited with 0.
 
 **Cost.** A command that replaces an assembly reads the old one at its start, on each node that has a command of its own,
 and the publisher reads it again during the swap. `simulate` reads the files that it replaces. A receipt lists no times.
+The reading at the start was [later limited](every-node-reads-a-large-assembly-through.md) to small or touched files.

@@ -13,3 +13,6 @@ beside an old assembly whose receipt it could not read.
 
 **Cost.** A node that cannot read its own OUT at the end exits with 75, though the job has succeeded. Its message says
 where the contigs are.
+
+**Independent check.** The script holds, and names the file and its error. Reading the swap found no error that is still
+taken for an answer.

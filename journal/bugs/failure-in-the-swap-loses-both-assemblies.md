@@ -26,3 +26,14 @@ now change OUT, by putting an assembly back.
 loss. It is now `a_swap_that_stops_at_any_new_file_leaves_the_old_assembly`, with the same faults. The random sequences
 of commands judged `check` by what OUT had held before `check` put the old assembly back. After a kill they now judge
 OUT at once and again after a `check`, and demand that an assembly is there then.
+
+**Independent check.** The three scripts hold. In 1,268 rounds, a writer ran beside three threads that undid its swap or
+published another, without locks and with random delays, and one whole assembly was always left.
+`a_command_that_takes_a_live_writer_for_dead_leaves_one_whole_assembly` keeps a simpler form of that. The test of an
+overtaken undoing fails without the retry after a file has gone, and without the allowance for a quicker process; it does
+not notice if the second listing of the private folder is left out. Two bugs were found and fixed: [open contigs on
+NFS](open-old-contigs-on-nfs-fail-later-commands.md), and [a success before the final
+receipt](success-is-reported-while-the-swap-can-be-undone.md). Both changed tests are sound. The first now stops before
+any file is moved, but the sweeps stop at every call. The sequences demand more than before, though after a kill it is
+now always `check` that undoes the swap; other commands do so in the sweeps and in a test of the rig. Seeds 0 to 299
+passed on a loaded machine, alone and beside the neighbour.

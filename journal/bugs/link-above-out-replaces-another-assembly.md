@@ -13,3 +13,6 @@ succeeded.
 
 **Cost.** A path through a link of a colleague's, or of a service account's, is refused. The error says what to name
 instead.
+
+**Independent check.** The script holds. Reading the walk found no way past it. A sound path through a link of a service
+account is refused, as the cost says, but before any work is done and with the target to name instead.

@@ -11,3 +11,6 @@ assembly in it (`files/out-exchanged-during-the-run-costs-another-assembly`).
 
 **Cost.** Of two forced jobs that run in one OUT at the same time, the second to publish now fails, and has to be run
 again.
+
+**Independent check.** The script holds. By reading, the swap, the other folders and a node that was left out all compare
+the same id.

@@ -18,3 +18,7 @@ progress.
 
 **Cost.** Two small exchanges, and a hidden folder that each node of `--peers` or `--parts` makes and removes. One host
 moves all old parts of a shared folder. A report to the leader has one more field.
+
+**Independent check.** Both scripts hold. By reading, a job that fails after its parts have got their names leaves them
+unlisted until the next job publishes there. They take room, but no manifest or `check` counts them. No real NFS was
+tried.

@@ -10,3 +10,5 @@ It does not delete that, since its own other shards may be writing there.
 **Test.** `a_simulation_is_refused_beside_the_shards_of_another`. Without the fix the second simulation succeeded.
 
 **Cost.** The files of a simulation in shards have to be deleted before another is made in their folder.
+
+**Independent check.** The script holds, by the refusal. Reading the fix found no gap.

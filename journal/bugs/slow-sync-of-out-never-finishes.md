@@ -10,3 +10,6 @@
 minute. Without the fix the limit stays at 48 s.
 
 **Cost.** A node whose sync hangs gives up after 60 s instead of 48 by default.
+
+**Independent check.** The script holds: the job finished after 57 s. With the fix taken out, the test failed with a
+limit of 48 s. The syncs of the small files and of the folder were not slowed.

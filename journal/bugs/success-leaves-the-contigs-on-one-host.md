@@ -19,3 +19,9 @@ assembly.
 
 **Changed tests.** `a_job_that_cannot_publish_again_fails_and_keeps_its_reads` removes the OUT of both of its hosts,
 since both now have the contigs.
+
+**Independent check.** The second host was killed amid its swap
+(`a_host_that_is_killed_before_it_has_the_second_copy_keeps_the_reads_of_the_stream`). A node without a leader may then
+find the first copy, and exit with 0 although there is no second. But only nodes of the first host can see that copy, so
+the other hosts keep their saved reads, and the loss of one host still loses nothing. The changed test is sound: its last
+assertion needs a job that has no contigs left, and is as it was.

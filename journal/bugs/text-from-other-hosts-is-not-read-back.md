@@ -14,3 +14,6 @@ and receipts are read back too.
 
 **Cost.** Without `--parts`, one host reads all results once more, from its disk if they exceed its cache. That was not
 timed.
+
+**Independent check.** Both scripts hold, by the reading back. By reading, a second copy and each copy of a part are read
+back too.

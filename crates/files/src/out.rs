@@ -7,6 +7,7 @@
 
 use std::fs::Metadata;
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use serde_json::Value;
@@ -36,12 +37,14 @@ pub fn ensure_unfinished(out: &Path, may_replace: impl FnOnce(u64) -> bool) -> i
 
 /// Whether `out` has a file of this name that thresh did not make.
 pub fn is_foreign(out: &Path, name: &str) -> io::Result<bool> {
-    open(out)?.map_or(Ok(false), |out| is_foreign_in(&out, name))
+    open(out)?.map_or(Ok(false), |out| Ok(!is_untouched(&out, name) && is_foreign_in(&out, name)?))
 }
 
-/// Fails if writing files of these names would overwrite one that thresh did not make.
+/// Fails if writing files of these names would overwrite one that thresh did not make. Every node asks this at its start,
+/// so a large file is read only if it has been touched. The publisher reads all before it replaces any.
 pub fn ensure_no_clash<'a>(out: &Path, names: impl IntoIterator<Item = &'a str>) -> io::Result<()> {
-    open(out)?.map_or(Ok(()), |out| ensure_no_clash_in(&out, names))
+    let Some(out) = &open(out)? else { return Ok(()) };
+    ensure_no_clash_in(out, names.into_iter().filter(|name| !is_untouched(out, name)))
 }
 
 /// Makes `out` if need be, and tries whether a file can be made in it.
@@ -57,11 +60,13 @@ pub fn replaceable(out: &Path) -> io::Result<Vec<PathBuf>> {
     Ok(listed.chain(unlisted).map(|name| out.join(name)).collect())
 }
 
-/// Whether `out` holds a finished assembly, all of whose files are unchanged.
+/// Whether `out` holds a finished assembly whose swap is over, and all of whose files are unchanged. If its writer has died
+/// just before the end, this completes the swap.
 pub fn looks_whole(out: &Path) -> bool {
-    let Ok(Some(out)) = open(out) else { return false };
-    finished_receipt(&out)
-        .is_ok_and(|it| it.is_some_and(|it| it.files.iter().all(|entry| it.covers(&out, &entry.name).unwrap_or(false))))
+    let Ok(Some(out)) = &crate::recover(out).and_then(|()| open(out)) else { return false };
+    let Ok(Some(receipt)) = finished_receipt(out) else { return false };
+    let is_unchanged = |name: &str| is_untouched(out, name) || receipt.covers(out, name).unwrap_or(false);
+    receipt.pending.is_none() && receipt.files.iter().all(|entry| is_unchanged(&entry.name))
 }
 
 /// Reads the finished assembly in `out` through, and gives what its command asked for. Fails unless it is whole and
@@ -165,6 +170,19 @@ pub(crate) fn ensure_replaceable_in(
     let Some(receipt) = held_receipt(out)?.filter(|receipt| !may_replace(receipt.id)) else { return Ok(()) };
     let kind = if receipt.files.iter().any(|it| it.name == ERRORS) { "evaluation" } else { "assembly" };
     Err(io::Error::new(ErrorKind::AlreadyExists, format!("{} holds a finished {kind}; {remedy}", out.path().display())))
+}
+
+/// Whether a large, listed file has its length, and has not been touched since its receipt got its name. Unlike the time of
+/// modification, the time of change cannot be set back. `false` says only that the file has to be read.
+fn is_untouched(out: &Folder, name: &str) -> bool {
+    /// A smaller file is read in no time, and could be rewritten within one tick of the filesystem's clock.
+    const LARGE_BYTES: u64 = 16 << 20;
+    let Some(file) = out.own_file(name).ok().flatten().filter(|it| it.len() > LARGE_BYTES) else { return false };
+    let (Ok(Some(written)), Ok(Some(receipt))) = (out.own_file(RECEIPT), Receipt::read(out, RECEIPT)) else {
+        return false;
+    };
+    let changed = |it: &Metadata| (it.ctime(), it.ctime_nsec());
+    changed(&file) <= changed(&written) && receipt.files.iter().any(|it| it.name == name && it.bytes == file.len())
 }
 
 fn is_foreign_in(out: &Folder, name: &str) -> io::Result<bool> {

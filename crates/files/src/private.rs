@@ -129,8 +129,20 @@ impl<'a> Private<'a> {
             // What makes the files needless has to be durable before they are deleted.
             self.sync()?;
         }
-        names.iter().filter(|it| is_draft(it)).try_for_each(|it| destructive::remove_file(&self.folder, it))?;
+        names.iter().filter(|it| is_draft(it)).try_for_each(|it| self.delete(it))?;
         destructive::remove_folder(self.out, &draft_name(self.writer, SWAP)).map(|()| true)
+    }
+
+    /// A result is deleted in OUT, as a draft. If a viewer has it open, NFS would otherwise keep it in this folder, which
+    /// could then not be deleted.
+    fn delete(&self, hidden: &str) -> io::Result<()> {
+        if former_name(hidden).is_none() {
+            return destructive::remove_file(&self.folder, hidden);
+        }
+        match destructive::rename((&self.folder, hidden), (self.out, hidden)) {
+            Err(error) if !is_gone(&error) => Err(error),
+            _ => destructive::remove_file(self.out, hidden),
+        }
     }
 
     /// Completes a swap that has given the last file its name, and takes away the new files of any other.

@@ -36,7 +36,7 @@ pub(crate) struct Receipt {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Entry {
     pub(crate) name: String,
-    bytes: u64,
+    pub(crate) bytes: u64,
     crc32: u32,
 }
 

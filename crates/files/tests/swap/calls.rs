@@ -1,14 +1,18 @@
 //! Lets a test act before each call that its thread makes to a file, by replacing those functions of the C library.
 
 use std::cell::Cell;
-use std::ffi::{c_char, c_int, c_uint, c_void};
-use std::path::PathBuf;
+use std::ffi::{CStr, OsStr, c_char, c_int, c_uint, c_void};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 
 /// It is told what is about to be synced, if the call is a sync. The call fails with the code that it gives, if any.
 type Watcher<'a> = dyn FnMut(Option<PathBuf>) -> Option<c_int> + 'a;
 
 thread_local! {
     static WATCHER: Cell<Option<*mut Watcher<'static>>> = const { Cell::new(None) };
+    /// The inode of a file that is renamed when it is deleted, as NFS does with one that some process has open.
+    pub static OPEN_ON_NFS: Cell<Option<u64>> = const { Cell::new(None) };
 }
 
 /// Runs `work`, and calls `watcher` before each of its calls. The watcher's own calls are not watched.
@@ -54,7 +58,6 @@ type Name = *const c_char;
 
 replace! {
     rename(from: Name, to: Name) -> c_int = SYS_renameat2(HERE, from, HERE, to, 0);
-    unlink(name: Name) -> c_int = SYS_unlinkat(HERE, name, 0);
     rmdir(name: Name) -> c_int = SYS_unlinkat(HERE, name, libc::AT_REMOVEDIR);
     mkdir(name: Name, mode: c_uint) -> c_int = SYS_mkdirat(HERE, name, mode);
     open64(name: Name, flags: c_int, mode: c_uint) -> c_int = SYS_openat(HERE, name, flags, mode);
@@ -62,6 +65,23 @@ replace! {
     write(file: c_int, bytes: *const c_void, count: usize) -> isize = SYS_write(file, bytes, count);
     statx(at: c_int, name: Name, flags: c_int, mask: c_uint, found: *mut c_void) -> c_int =
         SYS_statx(at, name, flags, mask, found);
+}
+
+/// # Safety
+///
+/// As for the C function.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn unlink(name: Name) -> c_int {
+    if is_failing(None) {
+        return -1;
+    }
+    // SAFETY: the caller gives a string that ends in a zero.
+    let path = Path::new(OsStr::from_bytes(unsafe { CStr::from_ptr(name) }.to_bytes()));
+    if OPEN_ON_NFS.get().is_some_and(|inode| path.symlink_metadata().is_ok_and(|it| it.ino() == inode)) {
+        return -c_int::from(std::fs::rename(path, path.with_file_name(".nfs0001")).is_err());
+    }
+    // SAFETY: the system call takes the pointer that the C function takes.
+    unsafe { libc::syscall(libc::SYS_unlinkat, HERE, name, 0) as c_int }
 }
 
 /// No test here cuts the real power, so nothing need reach the disk.

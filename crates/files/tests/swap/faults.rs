@@ -3,12 +3,13 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use thresh_files::out::{self, CONTIGS, GRAPH, MANIFEST, RECEIPT, SCAFFOLDS, SPECTRUM};
 use thresh_files::{DRAFT_PREFIX, Drafts, recover};
 
-use crate::calls::watching;
+use crate::calls::{OPEN_ON_NFS, watching};
 use crate::history::{History, Image};
 
 /// An assembly's id, and its files. Each file holds the id, as often as that says.
@@ -209,6 +210,47 @@ fn a_command_that_begins_during_a_swap_does_not_disturb_it() {
     let judge =
         |out: &Path, published: io::Result<()>| assert_eq!((published.ok(), finished(out)), (Some(()), Some(NEW)));
     interleaving(|| folder_with(Some(OLD)), |out| NEW.publish(out, 2, Some(OLD)), begin, judge);
+}
+
+/// The command cannot see the writer's lock, as on a filesystem whose locks reach no other host.
+#[test]
+fn a_command_that_takes_a_live_writer_for_dead_leaves_one_whole_assembly() {
+    let begin = |out: &Path| {
+        list(out).iter().filter(|it| it.ends_with("-lock")).for_each(|it| fs::remove_file(out.join(it)).unwrap());
+        recover(out).unwrap();
+    };
+    for (old, new) in SWAPS {
+        let judge = |out: &Path, published: io::Result<()>| {
+            let found = finished(out);
+            assert!(found == Some(new) || found == old && published.is_err(), "{found:?}, {published:?}");
+        };
+        interleaving(|| folder_with(old), |out| new.publish(out, 2, old), begin, judge);
+    }
+}
+
+#[test]
+fn old_contigs_that_a_viewer_has_open_on_nfs_are_in_no_later_commands_way() {
+    let folder = folder_with(Some(OLD));
+    let out = folder.path();
+    OPEN_ON_NFS.set(Some(out.join(CONTIGS).metadata().unwrap().ino()));
+    NEW.publish(out, 2, Some(OLD)).unwrap();
+    recover(out).unwrap();
+    THIRD.publish(out, 1, Some(NEW)).unwrap();
+    assert_eq!(out::verify(out).unwrap(), THIRD.0);
+}
+
+/// Whoever took it for a success would delete the saved reads, though the swap could still be undone.
+#[test]
+fn an_assembly_looks_whole_only_once_its_swap_cannot_be_undone() {
+    let folder = folder_with(Some(OLD));
+    let (history, _) = History::of(folder.path(), || NEW.publish(folder.path(), 2, Some(OLD)));
+    for folder in history.after_kills.iter().map(Image::build).filter(|it| finished(it.path()) == Some(NEW)) {
+        let out = folder.path();
+        assert!(out::looks_whole(out));
+        fs::remove_file(out.join(CONTIGS)).unwrap();
+        recover(out).unwrap();
+        assert_eq!(fs::read_to_string(out.join(GRAPH)).ok(), Some(NEW.text()));
+    }
 }
 
 #[test]

@@ -5,6 +5,7 @@ mod faults;
 mod history;
 
 use std::fs;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 
 use thresh_files::out::{self, CONTIGS, GRAPH, RECEIPT, SPECTRUM};
@@ -123,4 +124,27 @@ fn another_file_under_the_name_of_a_draft_is_neither_written_to_nor_published() 
         assert!(error.unwrap().to_string().contains("has been exchanged"));
     }
     assert!(!out.join(CONTIGS).exists());
+}
+
+/// Hundreds of tasks do both at once, and neither may take longer than the others wait.
+#[test]
+fn an_untouched_assembly_is_not_read_through_at_the_start_nor_by_a_node_that_has_missed_the_end() {
+    let folder = tempfile::tempdir().unwrap();
+    let (out, text) = (folder.path(), "A".repeat(32 << 20));
+    let (drafts, files) = draft(out, 1, 1, &[CONTIGS], &text);
+    drafts.publish(&files, &[], "large".into(), None).unwrap();
+    let looks: [fn(&Path) -> bool; 2] = [|out| out::ensure_no_clash(out, [CONTIGS]).is_ok(), out::looks_whole];
+    for look in looks {
+        let mut calls = 0..;
+        assert!(calls::watching(&mut |_| calls.next().and(None), || look(out)));
+        assert!(calls.start < 64, "{} calls", calls.start);
+    }
+
+    let (contigs, changed) = (out.join(CONTIGS), |it: fs::Metadata| (it.ctime(), it.ctime_nsec()));
+    let published = contigs.metadata().unwrap().modified().unwrap();
+    while contigs.metadata().map(changed).unwrap() <= out.join(out::RECEIPT).metadata().map(changed).unwrap() {
+        let file = fs::File::options().write(true).open(&contigs).unwrap();
+        file.write_all_at(b"a", 0).and_then(|()| file.set_modified(published)).unwrap();
+    }
+    assert_eq!(looks.map(|look| look(out)), [false; 2]);
 }

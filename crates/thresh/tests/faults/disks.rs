@@ -52,17 +52,16 @@ fn torn_copies_are_repaired_during_a_run() {
     repair_during_the_run(Job::tear);
 }
 
-/// The only node has no other to take over from it, so it has to give up what it has counted.
-#[test]
-fn a_counted_shard_whose_spill_is_damaged_is_counted_again() {
-    let args = vec!["reads/L1_R1.fq", "reads/L1_R2.fq", "-k", "31", "--memory", "56M"];
+/// Zeroes all that the only node has spilled when it is at this spot. Gives the job once it has succeeded.
+fn damage_spills_at(spot: Spot, options: &[&'static str]) -> Job {
+    let args = [&["reads/L1_R1.fq", "reads/L1_R2.fq", "-k", "31", "--memory", "56M"], options].concat();
     let mut job = Setup { args, pause_limit: 30, ..Setup::nodes(1) }.prepare();
     let run = |command: &str, args: &str| {
         assert!(thresh(command).args(args.split(' ')).current_dir(job.path("")).output().unwrap().status.success());
     };
     run("simulate", "-t 1 -o reads --profile plant --genome-size 500k");
-    run("reference", "-t 2 -o expected -k 31 --single reads/L1_R1.fq reads/L1_R2.fq");
-    job.hold(0, Spot::new(Phase::LINK, 0));
+    run("reference", &[&["-t 2 -o expected -k 31 --single reads/L1_R1.fq reads/L1_R2.fq"], options].concat().join(" "));
+    job.hold(0, spot);
     job.start_all();
     job.await_hold(0);
     let open = fs::read_dir(format!("/proc/{}/fd", job.node(0).id())).unwrap().map(|file| file.unwrap().path());
@@ -74,6 +73,20 @@ fn a_counted_shard_whose_spill_is_damaged_is_counted_again() {
     let read = |name: &str| fs::read_to_string(job.path(name)).unwrap();
     assert!(read("out/contigs.fa") == read("expected/contigs.fa"));
     assert!(job.node(0).output().contains("spilled"), "no damage was met");
+    job
+}
+
+/// The only node has no other to take over from it, so it has to give up what it has counted.
+#[test]
+fn a_counted_shard_whose_spill_is_damaged_is_counted_again() {
+    damage_spills_at(Spot::new(Phase::LINK, 0), &[]);
+}
+
+#[test]
+fn a_spill_that_cannot_be_read_while_the_results_are_written_is_not_blamed_on_out() {
+    // With all errors kept, the contigs do not fit into memory.
+    let mut job = damage_spills_at(Spot::PUBLISH, &["--unitigs", "--min-count=1"]);
+    assert!(!job.node(0).output().contains("cannot write in"));
 }
 
 #[test]

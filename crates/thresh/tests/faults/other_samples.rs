@@ -371,3 +371,24 @@ fn the_next_command_puts_back_the_assembly_that_a_killed_job_was_replacing() {
     Process::start(&mut command, &job.path("next.log")).fails_saying(&["holds a finished assembly"]);
     assert!(fs::read(job.out(0).join(CONTIGS)).unwrap() == old);
 }
+
+/// Node 0 then finds its own copy, and may take the job for a success.
+#[test]
+#[cfg(target_os = "linux")]
+fn a_host_that_is_killed_before_it_has_the_second_copy_keeps_the_reads_of_the_stream() {
+    use crate::rig::{Event, OutFault};
+    let setup = Setup { separate_outs: true, shares_state_dir: false, pause_limit: 10, ..Setup::nodes(2) };
+    let mut job = setup.with("--force").prepare();
+    assemble_other_sample(&job);
+    fs::rename(job.out(0), job.out(1)).unwrap();
+    job.change(|script| script.outs = [(1, OutFault::HangsInSwap)].into());
+    job.start_all();
+    job.await_first_team();
+    job.release_all();
+    job.supply_stream();
+    eventually("the second swap has begun", || job.has_seen(&Event::OutFailed(OutFault::HangsInSwap)).then_some(()));
+    job.kill([1]);
+    eventually("node 0 ends", || job.node(0).exit());
+    job.check_results();
+    assert!(SAMPLE.batches.iter().all(|batch| job.holders(batch.bytes()).contains(&1)));
+}
