@@ -10,3 +10,7 @@ since one command cannot know what the others name or find; `thresh check` tells
 **Test.** `the_same_command_succeeds_after_a_kill_between_publishing_and_clearing_away`. Without the fix, the last command is refused.
 
 **Cost.** None.
+
+**Changed tests.** The random sequences of commands demanded that no command succeed without `--force` while OUT holds an
+assembly, and so failed whenever a kill fell just after publishing (seed 354). They now allow that success only to a local
+job with the same reads that was killed and has not succeeded since, and only if the results keep their bytes.

@@ -105,7 +105,12 @@ impl MarkedFolder {
     /// Opens the folder for a node, and makes its name survive a power cut, which the files in it depend on.
     pub fn open(&self) -> io::Result<NodeFiles> {
         let found = self.find_marked()?;
-        found.parent.sync().map(|()| NodeFiles { folder: found.folder, is_closed: false.into() })
+        found.parent.sync().map(|()| NodeFiles { folder: found.folder, may_create: true, is_closed: false.into() })
+    }
+
+    /// Opens it for somebody who only looks, and who therefore makes no file in a folder that another is deleting.
+    pub fn open_to_read(&self) -> io::Result<NodeFiles> {
+        Ok(NodeFiles { may_create: false, ..self.open()? })
     }
 
     /// The names of the files in it.
@@ -231,6 +236,7 @@ struct Found {
 /// What a node may do to its own files. Its folder stays open, so it does not matter what becomes of the folder's name.
 pub struct NodeFiles {
     folder: Folder,
+    may_create: bool,
     /// Whoever makes a name in the folder holds this for reading.
     is_closed: RwLock<bool>,
 }
@@ -250,7 +256,7 @@ impl NodeFiles {
     pub fn open(&self, name: &str) -> io::Result<File> {
         debug_assert!(Self::is_ours(name), "`{name}` would never be deleted; add it to NODE_FILES in {}", file!());
         let _open = self.keep_open()?;
-        self.folder.open(name, File::options().read(true).write(true).create(true).mode(PRIVATE), REMEDY)
+        self.folder.open(name, File::options().read(true).write(true).create(self.may_create).mode(PRIVATE), REMEDY)
     }
 
     /// Replaces `to` in one step.

@@ -285,7 +285,10 @@ impl NodeDir {
     /// What the node's manifest says, if it has a sound one.
     pub fn saved_job(&self) -> Result<Option<SavedJob>> {
         let Some(mark) = self.mark()? else { return Ok(None) };
-        SavedJob::read(&self.open()?, mark.job).with_context(|| format!("cannot use {}", self.path().display()))
+        let files = self.0.open_to_read();
+        files
+            .and_then(|files| SavedJob::read(&files, mark.job))
+            .with_context(|| format!("cannot use {}", self.path().display()))
     }
 
     /// See [`SavedJob::restore_displaced`].
@@ -337,4 +340,26 @@ fn cannot_write(path: &Path, cause: io::Error) -> anyhow::Error {
     }
     anyhow::Error::new(cause)
         .context(format!("cannot write {}; make room, or choose another --state-dir", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reading_the_manifest_of_a_folder_that_is_being_deleted_leaves_no_file() {
+        let scratch = tempfile::tempdir().unwrap();
+        let folder = StateDir::create(scratch.path()).unwrap().node(0);
+        for _ in 0..200 {
+            folder.create(Mark { build: 1, job: 2 }).unwrap();
+            ["manifest-0", "manifest-1"].iter().for_each(|name| folder.0.write_unsynced(name, b"").unwrap());
+            std::thread::scope(|scope| {
+                let removing = scope.spawn(|| folder.remove().unwrap());
+                while !removing.is_finished() {
+                    let _ = folder.saved_job();
+                }
+            });
+            assert!(!folder.path().exists(), "{:?}", fs::read_dir(folder.path()).unwrap().next());
+        }
+    }
 }

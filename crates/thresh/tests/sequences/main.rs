@@ -120,6 +120,8 @@ struct Sequence {
     users_files: BTreeMap<String, String>,
     /// The jobs whose state may still be in the state folder.
     leftovers: BTreeSet<Job>,
+    /// The local jobs among them that were killed, and have not succeeded since.
+    interrupted: BTreeSet<Job>,
     commands: Vec<Command>,
     neighbour: Option<Neighbour>,
     /// What was left of an assembly when the user took its contigs, until another takes its place.
@@ -133,8 +135,9 @@ impl Sequence {
         let users_files = sandbox.list("").into_iter().map(|name| (name.clone(), sandbox.read(&name))).collect();
         let state_dir = rng.choice(["out/state", "out/state", "scratch", "out", "."]).unwrap();
         let neighbour = users.map(|_| Neighbour::move_in(&sandbox, state_dir, seed));
-        let (leftovers, commands) = Default::default();
-        let mut sequence = Self { sandbox, state_dir, users_files, leftovers, commands, neighbour, rest: None };
+        let (leftovers, interrupted, commands) = Default::default();
+        let mut sequence =
+            Self { sandbox, state_dir, users_files, leftovers, interrupted, commands, neighbour, rest: None };
         let plants = rng.bool() && users.is_none();
         for step in 0..rng.usize(4..8) {
             if plants && (step == 0 || rng.u8(..4) == 0) {
@@ -213,7 +216,9 @@ impl Sequence {
         assert!(after.as_ref().is_none_or(is_whole), "OUT holds no whole assembly: {context}");
         let is_right = command.input.is_sound() && after.as_ref().is_some_and(|it| self.is_answer_to(&command, it));
         assert!(is_right || !ending.any_succeeded, "exit 0 without the right contigs: {context}");
-        assert!(before.is_none() || command.force || before == after && !ending.any_succeeded, "no --force: {context}");
+        // A local job that was killed just after it had published may be resumed, and then gives the same bytes.
+        let is_refused_or_resumed = !ending.any_succeeded || self.interrupted.contains(&command.job());
+        assert!(before.is_none() || command.force || before == after && is_refused_or_resumed, "no --force: {context}");
         assert!(ending.any_succeeded || ending.was_killed || before == after, "a failure changed OUT: {context}");
         assert!(ending.all_succeeded || ending.was_killed || !must_succeed, "it should have succeeded: {context}");
         if let Some(rest) = &self.rest {
@@ -230,9 +235,15 @@ impl Sequence {
         if command.start != Start::Reference {
             self.leftovers.insert(command.job());
         }
+        if ending.any_succeeded {
+            self.interrupted.remove(&command.job());
+        } else if ending.was_killed && matches!(command.start, Start::Local(_)) {
+            self.interrupted.insert(command.job());
+        }
         let mut in_state = fs::read_dir(self.sandbox.path(self.state_dir)).into_iter().flatten().flatten();
         if !in_state.any(|entry| entry.file_name().to_string_lossy().starts_with("node-")) {
             self.leftovers.clear();
+            self.interrupted.clear();
         }
         let kind = match (ending.all_succeeded, ending.was_killed) {
             (true, _) if before.is_some() => "replaced an assembly",
