@@ -23,11 +23,11 @@ A circle of 3 kb beside 500 kb of repeats, with pairs of 150 bases and 0.2% erro
 | Single reads at 10,000x and 50,000x; `-k 31` and reads of 100 bases at 50,000x | Yes | 0 |
 | Error rates that vary with the context, log-normally with σ = 0.5, at 50,000x | Yes | 0 |
 | σ = 1, at 6,000x | Yes | 0 |
-| σ = 1, at 20,000x | **93%** | **2** |
-| σ = 1, at 50,000x | **Absent**, with a warning that the contigs add up to too little | 0 |
+| σ = 1, at 20,000x | **56%**, with a warning that the contigs add up to too little | **5** |
+| σ = 1, at 50,000x | **Absent**, with that warning | 0 |
 
-A limit twice as high mended such a sample at 20,000x, but cost a repetitive hexaploid a quarter of its auNG and raised its cuts
-ninefold, because true variants of young transposons went too. **That is left.** So is this: where the molecule has
+A limit 2.5 times as high mends both, but costs the hexaploid of 40 Mb below 0.7% of its genome, because true variants of
+young transposons go too. **That is left.** So is this: where the molecule has
 nine tenths of the reads and the nucleus is thin or noisy, or absent, the profile takes the molecule's errors for the genome. The contigs are right,
 but the estimates and the completeness are not, and a warning may speak of a mixture.
 
@@ -35,7 +35,7 @@ but the estimates and the completeness are not, and a warning may speak of a mix
 `a_deep_molecule_is_whole_from_noisy_reads_and_from_single_ones` found dozens of wrong ones, and
 `the_errors_of_a_deep_molecule_are_taken_neither_for_genome_nor_for_a_contaminant` a false warning.
 
-**Cost.** Three to seven more passes of cleaning, which touch only what has changed. Some true variants of very young, very
+**Cost.** Up to seven more passes of cleaning, which touch only what has changed. Some true variants of very young, very
 frequent transposons are removed. In a hexaploid of 40 Mb with 4,000 copies of one family, the genome fraction
 fell from 87.88 to 87.78% and the auNG from 13,905 to 13,880, with the same cuts.
 

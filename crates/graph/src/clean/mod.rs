@@ -80,17 +80,20 @@ pub fn clean<'a, const W: usize>(
     assert_eq!(unitigs.k, rules.k, "the rules are those of this graph's round");
     let mut graph = EditableGraph::new(team, unitigs)?;
     graph.compact(rules)?;
-    for pass in 0..MOST_CLEANING_PASSES {
-        if graph.remove_artifacts(rules, pass)? {
-            graph.compact(rules)?;
-        } else if pass >= CAUTIOUS_PASSES {
-            break;
+    let mut pass = 0;
+    while pass < MOST_CLEANING_PASSES {
+        graph.update_ends(Purpose::ClassifyEnds(rules))?;
+        // After a pass that removes nothing, the ends stay as they are, and the other cautious passes would do the same.
+        while !graph.remove_artifacts(rules, pass)? {
+            if pass >= CAUTIOUS_PASSES {
+                return graph.filtered(rules, filter);
+            }
+            pass = CAUTIOUS_PASSES;
         }
+        graph.compact(rules)?;
+        pass += 1;
     }
-    if let Some(Filter { min_len }) = filter {
-        graph.leave_out(&Rules { min_contig_len: min_len, ..*rules })?;
-    }
-    Ok(graph)
+    graph.filtered(rules, filter)
 }
 
 /// One node's share of a graph whose unitigs have no ids yet.
@@ -139,11 +142,17 @@ impl<'a, const W: usize> EditableGraph<'a, W> {
 
     /// Removes all unitigs that the rules take for artifacts of sequencing errors, all at once. Says whether any node had one.
     fn remove_artifacts(&mut self, rules: &Rules, pass: usize) -> Result<bool> {
-        self.update_ends(Purpose::ClassifyEnds(rules))?;
         // One reply can be enough for a unitig to go.
         self.changed_ends_max = 2 * self.replies;
         self.remove(|store| store.remove_artifacts::<W>(rules, pass))?;
         Ok(shuffle::total(self.team, self.stores.iter().map(|store| store.unannounced).sum())? > 0)
+    }
+
+    fn filtered(mut self, rules: &Rules, filter: Option<Filter>) -> Result<Self> {
+        if let Some(Filter { min_len }) = filter {
+            self.leave_out(&Rules { min_contig_len: min_len, ..*rules })?;
+        }
+        Ok(self)
     }
 
     /// Takes the unitigs that are not fit to be written out of their stores. Only merging alleles may follow.
