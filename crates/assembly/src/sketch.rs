@@ -25,9 +25,8 @@ pub(crate) struct Sketch {
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Counted {
-    centre: u32,
-    /// See [`Window::arms_of_31mer`].
-    arms: [u32; 2],
+    /// See [`packed`].
+    kmer: u64,
     count: u32,
     /// The count of its most frequent variant.
     variant_count: u32,
@@ -35,7 +34,7 @@ struct Counted {
 
 impl Counted {
     fn hash(&self) -> u64 {
-        hash(self.centre, self.arms)
+        mix(self.kmer)
     }
 }
 
@@ -56,7 +55,7 @@ impl Sketch {
             let flanks = |arms: [u32; 2]| arms[0] >> (CENTRE_LENGTH - 1) | arms[1] >> (CENTRE_LENGTH - 1) << 16;
             let by_flanks: Vec<_> = counted.clone().map(|(arms, count)| (flanks(arms), count)).collect();
             for ((arms, count), variant_count) in counted.zip(sketch.variant_pairs.add_centre(&by_flanks)) {
-                sketch.kmers.push(Counted { centre: same_centre[0].centre(), arms, count, variant_count });
+                sketch.kmers.push(Counted { kmer: packed(same_centre[0].centre(), arms), count, variant_count });
             }
         }
         sketch.merge(Self::default())
@@ -75,7 +74,7 @@ impl Sketch {
 
     /// The position in the sketch of the k-mer in the middle of a window.
     pub fn find(&self, window: &Window) -> Option<usize> {
-        self.kmers.binary_search_by_key(&hash(window.centre(), window.arms_of_31mer()?), Counted::hash).ok()
+        self.kmers.binary_search_by_key(&mix(packed(window.centre(), window.arms_of_31mer()?)), Counted::hash).ok()
     }
 
     /// The count of the k-mer at each position, and that of its most frequent variant.
@@ -86,8 +85,8 @@ impl Sketch {
     /// Makes an index of the k-mers for finding their relatives.
     pub fn relatives(&self) -> Relatives {
         let mut by_arm = Vec::new();
-        for (position, &Counted { centre, arms: [after, before], .. }) in self.kmers.iter().enumerate() {
-            let middle = centre >> (CENTRE_LENGTH - 1) & 3;
+        for (position, &Counted { kmer, .. }) in self.kmers.iter().enumerate() {
+            let (after, before, middle) = ((kmer >> 32) as u32, kmer as u32 >> 2, kmer as u32 & 3);
             by_arm.push((after, before << 2 | middle ^ 3, position));
             by_arm.push((before, after << 2 | middle, position));
         }
@@ -128,6 +127,7 @@ impl Relatives {
     }
 }
 
-fn hash(centre: u32, arms: [u32; 2]) -> u64 {
-    mix(mix(centre.into()) ^ u64::from(arms[0]) << 32 ^ u64::from(arms[1]))
+/// A 31-mer in one word: its two [arms](Window::arms_of_31mer), and then its middle base.
+fn packed(centre: u32, arms: [u32; 2]) -> u64 {
+    u64::from(arms[0]) << 32 | u64::from(arms[1] << 2 | centre >> (CENTRE_LENGTH - 1) & 3)
 }
