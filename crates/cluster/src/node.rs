@@ -188,7 +188,9 @@ impl Node {
         on_end(&outcome);
         let (last, success) = (self.context.job_update.borrow().clone(), self.follower.success.borrow().clone());
         let has_clients = config.spec.serve || self.context.sources().iter().any(Source::is_stream);
-        let may_be_asked = has_clients || success.is_none() || !last.view.absent.is_empty();
+        // A node that has given up by itself has no end to tell. If it stayed, the others might publish before its exit.
+        let has_given_up = matches!(outcome, Outcome::Failed(_)) && last.outcome.is_none();
+        let may_be_asked = !has_given_up && (has_clients || success.is_none() || !last.view.absent.is_empty());
         let is_voter = self.raft.group().is_some_and(|group| group.voters().0.iter().any(|id| id.node == config.node));
         let linger = async {
             // A lone node has no other node to tell, but its answer to the closing of a stream may still be on its way out.

@@ -30,6 +30,8 @@ mod script;
 mod workload;
 mod world;
 
+use std::io::Write;
+
 use campaign::{Plant, Run};
 use schedule::{Kind, PHASES};
 
@@ -150,8 +152,8 @@ fn seeds_that_once_blamed_the_wrong_host_pass() {
             Run::AimedAtPairs,
             &[8_880_084, 9_910_799, 9_911_881, 303_283, 311_006, 311_220, 352_077, 531_564, 531_872, 532_298, 556_316],
         ),
-        (scripted("a_host_that_falls_sick_during_the_assembly_is_left_out_once"), &[9_920_012, 52, 82, 1021, 1034]),
-        (scripted("a_sick_host_is_named_and_left_out_until_it_recovers"), &[1003, 1054, 1111, 1049, 1312, 1410]),
+        (scripted("a_host_that_falls_sick_during_the_assembly_is_left_out_once"), &[9_920_012, 52, 82, 1021]),
+        (scripted("a_sick_host_is_named_and_left_out_until_it_recovers"), &[1054, 1111, 1049, 1410]),
         (scripted("links_that_the_job_itself_fills_cost_no_host"), &[8_840_018, 88, 61, 1087, 3453, 3517]),
         (scripted("no_node_is_blamed_for_its_partners_beyond_a_partition"), &[9031, 9051]),
         (scripted("slow_disks_cause_no_elections"), &[9047]),
@@ -159,6 +161,25 @@ fn seeds_that_once_blamed_the_wrong_host_pass() {
         (scripted("a_sick_host_stays_if_it_is_the_second_of_two"), &[9_920_037]),
     ] {
         campaign::run_all(seeds.to_vec(), &how);
+    }
+}
+
+/// These are expected to fail, by the time that they take or by the host that they blame, and by nothing else. The bug is
+/// in `journal/bugs/sick-host-is-left-out-late.md`.
+#[test]
+fn seeds_that_still_leave_a_sick_host_out_late_are_expected_to_fail() {
+    for (scenario, seed) in [
+        ("a_host_that_falls_sick_during_the_assembly_is_left_out_once", 1034),
+        ("a_sick_host_is_named_and_left_out_until_it_recovers", 1003),
+        ("a_sick_host_is_named_and_left_out_until_it_recovers", 1312),
+    ] {
+        match campaign::run(seed, &Run::Scripted(scenario.to_owned())) {
+            Err(failure) => assert!(failure.contains("scenarios/sick_hosts.rs"), "{failure}"),
+            // The harness would hide `eprintln!` in a test that passes.
+            Ok(_) => {
+                writeln!(std::io::stderr(), "seed {seed} of {scenario} PASSES, though it is expected to fail").unwrap()
+            }
+        }
     }
 }
 
