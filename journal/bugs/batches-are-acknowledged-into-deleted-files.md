@@ -11,3 +11,6 @@ is sent again has its file synced again.
 **Test.** `a_file_of_batches_that_has_been_deleted_acknowledges_nothing`. Without the fix, the next batch was acknowledged.
 
 **Cost.** One `fstat` for each sync.
+
+**Independent check.** The reviewers' case acknowledges nothing. Its job fails at the pause limit, and `submit` then waits out
+its own `--timeout`, as for any job that has gone. But [files that are no longer written to](deleted-batches-of-an-idle-job-go-unnoticed.md) were not noticed.

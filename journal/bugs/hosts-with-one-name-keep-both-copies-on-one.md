@@ -14,3 +14,6 @@ copies on one machine.
 
 **Cost.** Containers on one machine, each with an address of its own, can no longer all give the same `--host` to a job with
 streams.
+
+**Independent check.** By reading only: a job whose second host is merely late or absent is not refused, since its
+view spans hosts. A machine that may bind any address (`ip_nonlocal_bind`) takes all peers for its own, and is not protected.

@@ -15,3 +15,7 @@ two at least. The simulator's forger stops then, so nothing else is excused. The
 **Test.** `seeds_keep_every_promise` demands that forged closings have been refused.
 
 **Cost.** None.
+
+**Independent check.** By reading, each judge is stricter than before. The forger stops in fewer cases than those in which
+other reads used to be excused, but in those it no longer tests that the true reads still finish the job. Forged closings are new, so
+their limit of 40 s takes nothing away.

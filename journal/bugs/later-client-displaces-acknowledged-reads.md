@@ -28,3 +28,9 @@ new request.
 they be refused. `with_the_disk_of_another_job` sends the same batches under the same names in descending order, since nothing can
 now follow a stream's last batch. The simulator's load saves eight batches at a time and acknowledges them in groups, as `submit`
 does.
+
+**Independent check.** Four runs of five real nodes had three clients race with three samples, and four more join, while pairs of
+nodes were killed and one disk was lost. Each time only one sample was ever acknowledged, the others were refused, and the contigs were
+its own. Reading found that [a supplier forgot its bindings](supplier-forgets-acknowledged-batches.md). The changed
+tests are sound: `forge` is stricter, and `with_the_disk_of_another_job` leaves the same batches on the disk. The simulator's clients
+acknowledge in groups as `submit` does, though not in order, so `acknowledge_in_order` is tested only by real processes.

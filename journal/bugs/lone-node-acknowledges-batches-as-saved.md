@@ -10,3 +10,5 @@ for which nothing is acknowledged to anyone.
 **Test.** `a_job_with_a_stream_has_two_nodes_or_is_refused`. Without the fix, `run.json` gave one copy.
 
 **Cost.** `--stream` is refused with one node, peer or task. With `-t 1` it takes two threads and the memory of two nodes.
+
+**Independent check.** By reading only: a job with a stream forms no team of one, even under `--gone`.

@@ -10,3 +10,6 @@ epoch ended before it had read that.
 **Test.** `a_host_with_a_full_disk_supplies_its_file_to_a_job_that_also_has_a_stream`. It was not run without the fix; the reviewers' case was.
 
 **Cost.** None.
+
+**Independent check.** The test was run without the fix, and failed: the nodes exited with 75. The member
+[did not keep its bindings](supplier-forgets-acknowledged-batches.md) beyond one epoch.

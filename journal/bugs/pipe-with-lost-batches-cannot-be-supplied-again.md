@@ -13,3 +13,7 @@ the pause limit.
 
 **Cost.** Resuming takes room for one packed copy of the pipe until ingest is over. Without that room the job goes on as before,
 and warns if it needed the copy.
+
+**Independent check.** It [did not hold](pipe-cannot-restore-once-its-own-node-has-lost-its-disk.md) where the pipe's own node had
+lost its disk. By reading, a node that rejoins a running job without its note still spools the whole pipe before it sends any, so a
+slow pipe can outlast the pause limit once. The next command restores the batches under `--use-saved-pipes`.

@@ -13,3 +13,6 @@ a batch only after all before it.
 that a later batch was saved. The simulator's forger now saves other reads under later names too.
 
 **Cost.** `saved` is printed in order. The few batches that a refused client has saved stay on disk until the job ends.
+
+**Independent check.** In four runs of real nodes with kills, three or four clients with other samples were refused each time, and
+the first sample always finished the stream. Reading found no way for a refused client to bind anything.

@@ -11,3 +11,6 @@ pause is for want of them.
 for 150 s".
 
 **Cost.** None.
+
+**Independent check.** Three real nodes with a pause limit of 10 s waited for a pipe that took 25 s to restore
+its batches, and succeeded.

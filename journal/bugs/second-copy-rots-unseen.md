@@ -13,3 +13,6 @@ window is one pass, and no check can close it altogether.
 
 **Cost.** At most about 2% of each disk's time in a job with streams or pipes. Each pass drops their files from the page cache
 once.
+
+**Independent check.** By reading, flipped bits, cut files and failing reads are all found. [Deleted files](deleted-batches-of-an-idle-job-go-unnoticed.md)
+were not. Records of bindings are not patrolled, but every member has them.

@@ -57,6 +57,10 @@ pub trait File: Send + Sync {
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     /// Makes the content durable. It fails if the file has been deleted, since that would not outlive the process.
     fn sync(&self) -> io::Result<()>;
+    /// Whether the file has lost its name. It can be read only until this process ends.
+    fn is_deleted(&self) -> bool {
+        false
+    }
     /// Drops the file from the page cache. After a failed sync, the cache may hold data that the disk does not.
     fn uncache(&self) {}
 }
@@ -162,12 +166,12 @@ impl File for fs::File {
 
     fn sync(&self) -> io::Result<()> {
         self.sync_data()?;
-        match self.metadata()?.nlink() {
-            0 => Err(io::Error::other(
-                "a file in the state folder has been deleted; keep cleaners away from that folder",
-            )),
-            _ => Ok(()),
-        }
+        let complaint = "a file in the state folder has been deleted; keep cleaners away from that folder";
+        if self.is_deleted() { Err(io::Error::other(complaint)) } else { Ok(()) }
+    }
+
+    fn is_deleted(&self) -> bool {
+        self.metadata().is_ok_and(|it| it.nlink() == 0)
     }
 
     #[cfg(target_os = "linux")]

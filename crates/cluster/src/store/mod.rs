@@ -120,6 +120,8 @@ struct State {
     bindings: BTreeMap<SourceId, Bindings>,
     /// Such records that have been found and not yet merged, each with the epoch in which it was written.
     found_bindings: Vec<(u64, SourceId, Bindings)>,
+    /// Bindings that are in no segment, since the disk was unfit when they came.
+    noted_bindings: BTreeMap<SourceId, Bindings>,
     /// Whether a search for damage has dropped replicas since the team last took an inventory.
     has_dropped_replicas: bool,
     /// The earliest epoch that is not over.
@@ -216,7 +218,22 @@ impl Store {
         Ok(self.state.lock().bind(epoch, source, bindings))
     }
 
-    /// The bindings of each stream that has any.
+    /// Keeps bindings in memory only. Returns `false` if `epoch`, in which they came, is over.
+    pub fn note_bindings(&self, epoch: u64, source: SourceId, bindings: Bindings) -> bool {
+        let mut state = self.state.lock();
+        let is_in_time = epoch >= state.fence;
+        if is_in_time {
+            state.noted_bindings.entry(source).or_default().merge(bindings);
+        }
+        is_in_time
+    }
+
+    /// The bindings that have been kept in memory only.
+    pub fn noted_bindings(&self) -> BTreeMap<SourceId, Bindings> {
+        self.state.lock().noted_bindings.clone()
+    }
+
+    /// The bindings that have been written, for each stream that has any.
     pub fn bindings(&self) -> BTreeMap<SourceId, Bindings> {
         let state = &mut *self.state.lock();
         state.found_bindings.sort_by_key(|&(epoch, ..)| epoch);

@@ -1,6 +1,7 @@
 //! Reads the replicas of streams again and again, so that damage to one copy is found while the other is still there.
 //!
-//! Nothing else would read a second copy until the first is lost, and a stream cannot be read again.
+//! Nothing else would read a second copy until the first is lost, and a stream cannot be read again. A copy whose file has
+//! been deleted can still be read until this process ends, so it is written anew.
 
 use std::io;
 use std::sync::Arc;
@@ -8,7 +9,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 
-use super::{Replica, Store};
+use super::{Replica, Store, segment};
 use crate::platform::File;
 use crate::source::SourceId;
 
@@ -25,17 +26,61 @@ impl Store {
             if self.state.lock().has_dropped_replicas {
                 return io::Error::other("a saved copy of a batch is damaged");
             }
-            let mut uncached: Vec<Arc<dyn File>> = Vec::new();
+            let (mut uncached, mut deleted): (Vec<Arc<dyn File>>, _) = (Vec::new(), Vec::new());
             for replica in streams.iter().flat_map(|&stream| self.replicas(stream)) {
                 let is_cached = !uncached.iter().any(|file| Arc::ptr_eq(file, &replica.file));
                 uncached.extend(is_cached.then(|| replica.file.clone()));
                 let (store, began) = (self.clone(), Instant::now());
-                if let Err(error) = self.platform.scheduler.offload(move || store.verify(&replica, is_cached)).await {
-                    return error;
+                let look = move || match replica.file.is_deleted() {
+                    true => Ok(Some(replica)),
+                    false => store.verify(&replica, is_cached).map(|()| None),
+                };
+                match self.platform.scheduler.offload(look).await {
+                    Ok(Some(replica)) => deleted.push(replica),
+                    Ok(None) => sleep((began.elapsed() * REST_FOR_EACH_READ).min(REST)).await,
+                    Err(error) => return error,
                 }
-                sleep((began.elapsed() * REST_FOR_EACH_READ).min(REST)).await;
+            }
+            if !deleted.is_empty() {
+                self.rescue(deleted).await;
             }
         }
+    }
+
+    /// Saves again replicas whose files have been deleted. If that fails, the job may still finish with them as they are.
+    async fn rescue(self: &Arc<Self>, deleted: Vec<Replica>) {
+        let store = self.clone();
+        let saved = async {
+            self.platform.scheduler.offload(move || store.write_anew(&deleted)).await?;
+            self.sync().await
+        };
+        let result =
+            saved.await.map_or_else(|it| format!("cannot be saved again ({it})"), |()| "are saved again".into());
+        tracing::warn!("batches that were deleted from the state folder {result}; keep cleaners away from that folder");
+    }
+
+    /// Writes these replicas and all bindings to new segments.
+    fn write_anew(&self, replicas: &[Replica]) -> io::Result<()> {
+        let epoch = {
+            let mut state = self.state.lock();
+            // The rest may have been deleted too.
+            state.idle_segments.clear();
+            state.fence
+        };
+        for (source, bindings) in self.bindings() {
+            self.put_bindings(epoch, source, bindings)?;
+        }
+        for old in replicas {
+            let Ok(batch) = self.get_version(old.version) else {
+                self.state.lock().has_dropped_replicas = true;
+                continue;
+            };
+            let place = self.append(|file, at| segment::write_replica(file, at, old.version, old.is_first, &batch))?;
+            if let Some(listed) = self.state.lock().replicas.get_mut(&old.key()) {
+                *listed = Replica::new(old.version, old.is_first, &batch, place);
+            }
+        }
+        Ok(())
     }
 
     /// Nobody waits for this, so only a second try counts as work of the disk, and drops the replica if it fails too.

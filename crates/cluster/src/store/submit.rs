@@ -68,6 +68,9 @@ impl SubmitHandler {
             return Response::Refused(refusal);
         }
         let (epoch, source) = (self.replicator.epoch, stream.id);
+        if self.spares_disk {
+            return self.answer(Ok(self.store.note_bindings(epoch, source, new)));
+        }
         self.record(move |store| store.put_bindings(epoch, source, new)).await
     }
 
@@ -84,6 +87,7 @@ impl SubmitHandler {
         }
         if self.spares_disk {
             self.store.note_digests(source, digests.clone());
+            return self.answer(Ok(self.store.note_bindings(epoch, source, Bindings::of_closing(&digests, epoch))));
         }
         self.record(move |store| store.put_digests(epoch, source, digests)).await
     }
@@ -116,9 +120,6 @@ impl SubmitHandler {
     }
 
     async fn record(&self, write: impl FnOnce(&Store) -> io::Result<bool> + Send + 'static) -> Response {
-        if self.spares_disk {
-            return Response::Done;
-        }
         let written = self.store.write(write, Durability::Sync, self.replicator.disk_timeout).await;
         self.answer(written.map_err(Interrupted::from))
     }

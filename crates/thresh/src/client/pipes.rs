@@ -4,7 +4,8 @@
 //! same reads again, because nothing else shows that this command means the same sample. That is settled before any
 //! node starts, since the job would not wait for it. With `--use-saved-pipes` the user vouches for it instead.
 //!
-//! Only the running job can tell whether it has lost batches of the pipe, so they are kept in a spool until it has.
+//! Only the running job can tell whether it has lost batches of the pipe, so they are kept in a spool until it has. A
+//! pipe that is vouched for is left unread until then.
 
 use std::fs::File;
 use std::io::IsTerminal;
@@ -27,7 +28,7 @@ use crate::exit::Transient;
 use crate::inputs::Pipe;
 use crate::state::{NodeDir, read_json};
 
-/// How often a feeder with a spool asks whether the job needs it.
+/// How often a feeder that could restore lost batches asks whether the job needs them.
 const SPOOL_POLL: Duration = Duration::from_millis(500);
 
 /// The pipes that this process reads.
@@ -47,6 +48,8 @@ struct Feeder {
     saved: Option<BatchDigests>,
     /// The pipe's batches, if it has been read only to compare it with the saved ones.
     spool: Option<Spool>,
+    /// Whether the user has vouched for the saved reads, so that the pipe has not been read.
+    is_unread: bool,
     /// Set once it is certain that the job's stream holds this pipe's reads.
     is_confirmed: Arc<AtomicBool>,
 }
@@ -65,6 +68,7 @@ impl Pipes {
                 is_resuming: false,
                 saved: None,
                 spool: None,
+                is_unread: false,
                 is_confirmed,
             }
         };
@@ -122,9 +126,9 @@ impl Pipes {
                 let reminders = runtime.spawn(client.clone().keep_job_waiting());
                 let fed = feeder.feed(&runtime, &client);
                 reminders.abort();
-                if let Some(spool) = feeder.spool.take() {
+                if feeder.spool.is_some() || feeder.is_unread {
                     runtime.clone().spawn_blocking(move || {
-                        if let Err(error) = feeder.restore(spool, &runtime, &client) {
+                        if let Err(error) = feeder.restore(&runtime, &client) {
                             tracing::warn!("cannot supply the batches of {} again: {error:#}", feeder.name());
                         }
                     });
@@ -213,6 +217,7 @@ impl Feeder {
             }
             self.spool = Some(spool);
         }
+        self.is_unread = self.use_saved;
         self.is_confirmed.store(true, Relaxed);
         Ok(())
     }
@@ -245,8 +250,9 @@ impl Feeder {
         Ok(runtime.block_on(stream.close(&digests))?)
     }
 
-    /// Sends the spooled batches if the job pauses before it has all of its reads. Their stream is closed by now.
-    fn restore(&self, spool: Spool, runtime: &Handle, client: &Client) -> Result<()> {
+    /// Sends the pipe's batches again if the job pauses before it has all of its reads. Their stream is closed by now, and
+    /// refuses any others.
+    fn restore(&mut self, runtime: &Handle, client: &Client) -> Result<()> {
         loop {
             match runtime.block_on(client.status()) {
                 Ok(status) if status.pause.is_some() => break,
@@ -255,7 +261,11 @@ impl Feeder {
             }
         }
         let stream = runtime.block_on(client.stream(&self.pipe.stream))?;
-        spool.for_each(|ordinal, batch| Ok(runtime.block_on(stream.submit(ordinal, batch))?))
+        match self.spool.take() {
+            Some(spool) => spool.for_each(|ordinal, batch| Ok(runtime.block_on(stream.submit(ordinal, batch))?)),
+            None if self.has_reads() => submit_all(runtime, &stream, self.open()?, |_| Ok(())).map(drop),
+            None => Ok(()),
+        }
     }
 }
 

@@ -4,7 +4,7 @@ use std::fs;
 
 use thresh_cluster::Phase;
 
-use crate::harness::{Job, STREAM, Setup, Stream, thresh};
+use crate::harness::{Job, SAMPLE, STREAM, Setup, Stream, assert_refused, eventually, thresh};
 use crate::rig::{DiskFault, Event, Spot};
 
 /// Node 1's copies are damaged while the job is down. Once they have been made good, node 2's are lost.
@@ -140,6 +140,23 @@ fn a_file_of_batches_that_has_been_deleted_acknowledges_nothing() {
     job.delete_batches(1);
     assert_eq!(stream.try_to_save([second.start]), [0; 0]);
     assert_eq!(stream.try_to_save([0]), [0; 0]);
+}
+
+/// Nothing more is written to those files, so no sync shows that they are gone.
+#[test]
+fn batches_whose_files_are_deleted_from_an_idle_job_are_saved_again() {
+    let mut job = Setup { args: vec!["--stream", STREAM], ..Setup::nodes(2) }.run();
+    let (stream, [first, second]) = (job.half_saved(), Stream::halves());
+    job.all().for_each(|node| job.delete_batches(node));
+    eventually("both copies are back", || {
+        first.clone().all(|ordinal| job.durable_copies(SAMPLE.batches[ordinal].bytes()) == 2).then_some(())
+    });
+    job.cut_power();
+    job.start_all();
+    assert_refused(stream.submit(1, &SAMPLE.batches[0]), "with other reads");
+    stream.save(second);
+    stream.close();
+    job.all().for_each(|node| job.node(node).succeeds());
 }
 
 /// What is acknowledged meanwhile must be on two sound disks, since one of those is lost afterwards.

@@ -7,7 +7,7 @@ use thresh_cluster::{NodeStatus, Role};
 use thresh_reads::Batch;
 
 use crate::harness::{FILE, Job, SAMPLE, STREAM, Setup, Stream, assert_refused, eventually};
-use crate::rig::Spot;
+use crate::rig::{DiskFault, Spot};
 
 /// It differs from every batch but the one whose name no test here uses.
 fn forgery() -> &'static Batch {
@@ -254,4 +254,25 @@ fn a_closing_that_the_members_have_checked_keeps_other_reads_out_before_the_lead
     assert_refused(stream.submit(SAMPLE.batches.len(), forgery()), STREAM);
     stream.finish();
     job.succeeds();
+}
+
+/// It is the only member that has run since, and it could write nothing down.
+#[test]
+fn a_supplier_with_a_full_disk_tells_the_next_team_what_has_been_acknowledged() {
+    let mut job = Setup { args: vec!["--stream", STREAM], ..Setup::nodes(4) }.prepare();
+    job.change(|script| script.disks = [(3, DiskFault::Full)].into());
+    job.release_all();
+    (0..3).for_each(|node| job.start_node(node));
+    let args = std::mem::replace(&mut job.setup.args, vec![FILE]);
+    job.start_node(3);
+    // It is left out at first, and the others have nothing to write until it is taken back as a supplier.
+    let await_supplier = |job: &Job| eventually("it supplies", || job.has_batches(0).then_some(()));
+    await_supplier(&job);
+    let (stream, [first, _]) = (job.half_saved(), Stream::halves());
+    job.setup.args = args;
+    job.kill(0..3);
+    (0..3).for_each(|node| job.wipe(node));
+    (0..3).for_each(|node| job.start_node(node));
+    await_supplier(&job);
+    forgeries_are_refused(&stream, first);
 }

@@ -197,6 +197,21 @@ fn a_pipe_that_is_supplied_again_restores_batches_of_which_both_copies_are_lost(
     sandbox.assert_same("out", "expected", "the pipe");
 }
 
+/// A node of `--peers` that has lost its folder, and so its note of the pipe, can resume in no other way.
+#[test]
+fn a_pipe_that_is_vouched_for_restores_lost_batches_but_only_with_the_same_reads() {
+    let (sandbox, args) = (sandbox(), "--batch-size 1K --pause-limit 20");
+    keep_a_pipe(&sandbox, args);
+    ["out", "kept/node-1", "kept/node-2"].iter().for_each(|it| fs::remove_dir_all(sandbox.path(it)).unwrap());
+    let resume = |args: &str, reads| {
+        let words = format!("assemble {OPTIONS} --state-dir kept -o out {USUAL} {args} --use-saved-pipes - 1.fq");
+        sandbox.spawn(sandbox.command(&words).stdin(File::open(sandbox.path(reads)).unwrap())).0.wait().unwrap()
+    };
+    assert!(!resume("--batch-size 1K --pause-limit 3", "2.fq").success());
+    assert!(resume(args, "0.fq").success());
+    sandbox.assert_same("out", "expected", "the pipe");
+}
+
 #[test]
 fn a_job_with_a_stream_has_two_nodes_or_is_refused() {
     let (sandbox, command) = (sandbox(), format!("{ASSEMBLE} --min-count 2 --pause-limit 20 --stream s 1.fq"));

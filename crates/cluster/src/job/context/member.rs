@@ -31,7 +31,9 @@ impl Member {
     pub fn new(config: &Config, team: Arc<Team>, view: View, store: &Store) -> Result<Self> {
         let nodes = view.members(config.spec.peers.len());
         store.retry_unreadable();
-        let own = (config.location.clone(), hash_of(&store.bindings()));
+        // A member that knows more than it has written is like no other.
+        let distinction = if store.noted_bindings().is_empty() { 0 } else { config.incarnation };
+        let own = (config.location.clone(), hash_of(&store.bindings()) ^ distinction);
         let (locations, digests): (Vec<_>, Vec<u64>) = team.all_gather(own)?.into_iter().unzip();
         let are_bindings_alike = digests.iter().all(|&digest| digest == digests[0]);
         let partners = fit_partners(team.rank(), &locations, |rank| view.suppliers.contains(&nodes[rank]));

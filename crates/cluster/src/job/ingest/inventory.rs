@@ -152,7 +152,7 @@ impl BatchInventory {
         let batches =
             if self.known_batches().is_some() { format!(" {}", list_numbers(self.missing())) } else { String::new() };
         let remedy = if source.is_stream() {
-            "submit the stream again, or supply a pipe's reads again without --use-saved-pipes"
+            "submit the stream again, or supply a pipe's reads again"
         } else {
             "let a node read the file, as it was when the job began"
         };

@@ -27,13 +27,17 @@ impl Ingest<'_> {
         if self.member.are_bindings_alike {
             return Ok(own);
         }
-        let all = team.all_reduce(own.clone(), |mut all, others| {
-            others.into_iter().for_each(|(stream, bindings)| all.entry(stream).or_default().merge(bindings));
+        let merge = |mut all: StreamBindings, others: StreamBindings| {
+            let others = others.into_iter().filter(|(stream, _)| streams.contains(stream));
+            others.for_each(|(stream, bindings)| all.entry(stream).or_default().merge(bindings));
             all
-        })?;
-        for (&stream, bindings) in &all {
-            if own.get(&stream) != Some(bindings) && !self.member.spares_disk() {
-                let (epoch, bindings) = (self.member.view.epoch, bindings.clone());
+        };
+        let all = team.all_reduce(merge(own.clone(), self.store.noted_bindings()), merge)?;
+        for (&stream, bindings) in all.iter().filter(|&(stream, bindings)| own.get(stream) != Some(bindings)) {
+            let (epoch, bindings) = (self.member.view.epoch, bindings.clone());
+            if self.member.spares_disk() {
+                self.store.note_bindings(epoch, stream, bindings);
+            } else {
                 let put = move |store: &Store| store.put_bindings(epoch, stream, bindings);
                 team.wait_for_self(self.store.write(put, Durability::Sync, self.replicator.disk_timeout))??;
             }

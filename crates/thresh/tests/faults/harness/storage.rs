@@ -59,6 +59,10 @@ impl Job {
         self.all().filter(|&node| self.segments(node).iter().any(holds)).count()
     }
 
+    pub fn has_batches(&self, node: usize) -> bool {
+        self.disk(node).exists() && !self.segments(node).is_empty()
+    }
+
     /// The nodes that have written these bytes.
     pub fn holders(&self, bytes: &[u8]) -> Vec<usize> {
         let holds = |(path, _): &(PathBuf, File)| fs::read(path).unwrap().windows(bytes.len()).any(|it| it == bytes);

@@ -63,6 +63,10 @@ impl File for UnreliableFile {
         self.sound.truncate(size)
     }
 
+    fn is_deleted(&self) -> bool {
+        self.sound.is_deleted()
+    }
+
     fn read_at(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
         unless(DiskFault::ReadsFail).and_then(|()| self.sound.read_at(offset, bytes))
     }
