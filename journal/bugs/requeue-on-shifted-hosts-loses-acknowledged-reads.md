@@ -18,6 +18,5 @@ the one that once stood in for it both come, one of their two folders gets a fre
 **Changed tests.** `jobs_under_slurm` and `tasks.rs` now give each host a TMPDIR of its own, so their paths have one
 more level, and the host that is down keeps its scratch, as the guide says.
 `a_job_resumes_after_the_loss_of_two_state_folders_only_if_it_has_streams` has the same cases in terms of claims.
-The jobs of `jobs_under_slurm` also have a `--job-name`, without which `thresh check` no longer vouches for a stream.
 `a_job_that_starts_afresh_does_not_use_the_batches_of_a_file_that_has_changed_in_the_middle` removes all of the first
 results, since removing `contigs.fa` no longer frees OUT.

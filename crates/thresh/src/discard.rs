@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use rayon::prelude::*;
-use thresh_cluster::{FileFacts, Outcome, SavedJob, Source, SourceKind};
+use thresh_cluster::{Declared, FileFacts, Outcome, SourceKind};
 use thresh_files::Mark;
 use thresh_reads::Stamp;
 
@@ -27,7 +27,7 @@ pub enum Reason {
 pub fn clear_away(state: &StateDir, node: usize, folder: &NodeDir, reason: Reason) -> Result<()> {
     let Some(found) = folder.mark()? else { return Ok(()) };
     let Reason::Unwanted(mark, command) = reason else {
-        return if folder.restore_displaced_job()? { keep_apart(state, node, folder) } else { folder.remove() };
+        return if holds_only_copy_of_other_job(folder)? { keep_apart(state, node, folder) } else { folder.remove() };
     };
     // The files of another build cannot be read, so nothing is known of its batches.
     let is_this_build = found.build == mark.build;
@@ -56,22 +56,35 @@ pub fn clear_away(state: &StateDir, node: usize, folder: &NodeDir, reason: Reaso
 fn keep_apart(state: &StateDir, node: usize, folder: &NodeDir) -> Result<()> {
     let from = folder.path().display();
     let place = state.replaced(node, fastrand::u64(..));
+    let can_resume = !matches!(folder.saved_job(), Ok(None));
     folder.move_to(&place)?;
+    let other_way = if can_resume { ", or move it back to resume their job" } else { ". Their job's manifest is lost" };
     tracing::warn!(
         "{from} holds saved reads that cannot be read again, and has been moved to {}; remove that if they are not \
-         needed, or move it back to resume their job",
+         needed{other_way}",
         place.path().display()
     );
     Ok(())
 }
 
-/// Whether a folder has batches that this host could not make again. Without a manifest, nobody can tell that it could.
+/// Whether a folder has batches that this host could not make again, or of which nobody can tell.
 fn holds_only_copy(folder: &NodeDir) -> Result<bool> {
-    let is_only_copy = |job: Option<SavedJob>| job.is_none_or(|job| !job.sources.iter().all(can_be_read_again));
-    Ok(folder.has_saved_reads()? && (is_only_copy(folder.saved_job()?) || folder.restore_displaced_job()?))
+    if !folder.has_saved_reads()? {
+        return Ok(false);
+    }
+    let can_be_made_again = match folder.saved_job()? {
+        Some(job) => job.sources.iter().all(|source| can_be_read_again(&source.declared)),
+        None => folder.first_attempt()?.is_some_and(|it| it.has_all_inputs && it.inputs.iter().all(can_be_read_again)),
+    };
+    Ok(!can_be_made_again || holds_only_copy_of_other_job(folder)?)
 }
 
-fn can_be_read_again(Source { declared, .. }: &Source) -> bool {
+/// The same for the jobs that had the folder before this one. If it gives `true`, the folder is such a job's again.
+fn holds_only_copy_of_other_job(folder: &NodeDir) -> Result<bool> {
+    Ok(folder.restore_displaced_job()? && holds_only_copy(folder)?)
+}
+
+fn can_be_read_again(declared: &Declared) -> bool {
     let (SourceKind::File(then), files) = (declared.kind.clone(), declared.files()) else { return false };
     let is_same = |now: FileFacts| (now.size, now.fingerprint) == (then.size, then.fingerprint);
     files.files().all(|path| std::path::Path::new(path).is_file())
@@ -101,35 +114,31 @@ impl Cleanup {
     }
 
     /// Removes the job's folders unless they are of further use. That includes those of nodes that have died here, but
-    /// not those of nodes that are still running.
-    pub fn run(self, state: &StateDir, outcome: &Outcome) {
+    /// not those of nodes that are still running. `job` is the job's id, if this process has been one of its nodes.
+    pub fn run(self, state: &StateDir, outcome: &Outcome, job: Option<u64>) {
         if self.removes_state(outcome) || matches!(outcome, Outcome::Published(_)) {
-            self.try_to_run(state, outcome).unwrap_or_else(|error| tracing::warn!("{error:#}"));
+            self.try_to_run(state, outcome, job).unwrap_or_else(|error| tracing::warn!("{error:#}"));
         }
     }
 
-    fn try_to_run(self, state: &StateDir, outcome: &Outcome) -> Result<()> {
+    fn try_to_run(self, state: &StateDir, outcome: &Outcome, job: Option<u64>) -> Result<()> {
         let nodes = state.nodes_marked(self.mark)?;
         // Other nodes that share the state folder are deleting their own folders, which may go at any moment.
         let is_own = |folder: &NodeDir| folder.first_attempt().is_ok_and(|it| it.is_some_and(|it| it.id == self.id));
         let mut own = nodes.iter().map(|&node| state.node(node)).filter(is_own);
-        // Two jobs of `--peers` can have one mark. Only the manifests tell them apart.
-        let job = own.find_map(|folder| folder.saved_job().ok()?).map(|job| job.id);
+        let job = job.or_else(|| Some(own.find_map(|folder| folder.saved_job().ok()?)?.id));
         let tidy = |node: usize| {
             let (folder, unwanted) = (state.node(node), Reason::Unwanted(self.mark, self.command));
-            // Without a manifest of its own, which a neighbour may have deleted, a node cannot judge other folders. It
-            // does not even lock them, since their own nodes would then pass them over.
-            if job.is_none() && !is_own(&folder) {
-                return Ok(());
-            }
             let Ok(_lock) = state.lock_node(node, Duration::ZERO) else { return Ok(()) };
             if folder.mark()? != Some(self.mark) {
                 return Ok(());
             }
-            let saved = folder.saved_job()?;
-            let is_of_job = is_own(&folder) || saved.as_ref().is_some_and(|it| Some(it.id) == job);
+            // Two jobs of `--peers` can have one mark, and a node that could not write still has its last job's folder.
+            // Only the manifest says whose the batches are.
+            let saved = folder.saved_job()?.filter(|it| Some(it.id) == job);
+            let is_of_job = is_own(&folder) || saved.is_some();
             // A job with a stream blames its input only if that holds no reads.
-            let is_spent = matches!(outcome, Outcome::Published(_)) || saved.is_some_and(|it| it.has_stream());
+            let is_spent = saved.is_some_and(|it| matches!(outcome, Outcome::Published(_)) || it.has_stream());
             match (self.keep_state, is_of_job) {
                 (true, true) => note_success(&folder),
                 (false, true) => clear_away(state, node, &folder, if is_spent { Reason::Spent } else { unwanted }),

@@ -118,7 +118,7 @@ fn run_nodes(job: &Job, forfeited: Option<u64>, state: &StateDir, log: Level) ->
     let (mut children, outcome) = Children::start(state, peers, listeners, log, !is_resuming)?;
     let outcome = machine::runtime(2)?.block_on(pipes.feed_beside(&client, children.supervise(&client, outcome)))?;
     drop(children);
-    cleanup.run(state, &outcome);
+    cleanup.run(state, &outcome, None);
     node::into_result(job, outcome)
 }
 

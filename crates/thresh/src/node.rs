@@ -36,26 +36,29 @@ pub struct StandaloneNode<'a> {
 }
 
 impl StandaloneNode<'_> {
-    /// Works until the job ends.
-    pub fn run(self, own_pipes: Pipes, hook: PlatformHook) -> Result<Outcome> {
+    /// Works until the job ends. It also gives the job's id, if it has heard of one.
+    pub fn run(self, own_pipes: Pipes, hook: PlatformHook) -> Result<(Outcome, Option<u64>)> {
         let Self { config, node_id, state, listener, secret_file, shows_progress, finished_jobs } = self;
         let endpoint = Arc::new(Endpoint::new(&Secret::load(&secret_file)?).for_links(config.workload(0).links));
         let client =
             Arc::new(Client::new(endpoint.clone(), Some(&config.spec.name()), &config.spec.peers, config.pause_limit));
-        runtime_for(&config)?.block_on(async {
+        let mut job = None;
+        let outcome = runtime_for(&config)?.block_on(async {
             let record = |node: &Node, outcome: &Outcome| {
                 finished_jobs.iter().filter(|_| matches!(outcome, Outcome::Published(_))).for_each(|it| it.add(node));
             };
             let working = own_pipes.feed_beside(&client, async {
                 let (node, outcome) = run(config, node_id, state, listener, endpoint, hook, record).await?;
                 finished_jobs.iter().for_each(|it| it.tidy(&node));
+                job = node.job();
                 Ok(outcome)
             });
             tokio::select! {
                 outcome = working => outcome,
                 never = progress::show(&client, |_| ()), if shows_progress => match never {},
             }
-        })
+        })?;
+        Ok((outcome, job))
     }
 }
 

@@ -19,7 +19,7 @@ const COMMON_TERMS: [&str; 5] = ["version", "evaluated", "options", "parts", "jo
 /// Makes sure that the results of `job` can and may be written. Gives the id of the assembly that `--force` gives up.
 ///
 /// It changes no result, except that it puts back an assembly which a killed command was about to replace. If it gives up
-/// one of the same name and options, it notes that, since it may mean other reads and then fail.
+/// one of the same name or run, and options, it notes that, since it may mean other reads and then fail.
 pub fn check_for_job(job: &Job) -> Result<Option<u64>> {
     check_for_resumed_job(job, &[])
 }
@@ -27,10 +27,12 @@ pub fn check_for_job(job: &Job) -> Result<Option<u64>> {
 /// The same for a job that may have published one of these assemblies before it was killed.
 pub fn check_for_resumed_job(job: &Job, own: &[u64]) -> Result<Option<u64>> {
     recover(&job.assembly.out)?;
-    if job.cluster.job_name.is_some() && job.assembly.force {
+    if job.assembly.force && (job.cluster.job_name.is_some() || job.cluster.run_id.is_some()) {
         let (folder, wanted) = (&job.assembly.out, common_terms(job)?);
-        out::give_up(folder, |found| COMMON_TERMS.iter().all(|term| found[term] == wanted[term]))
-            .with_context(|| format!("cannot write in {}; choose another OUT", folder.display()))?;
+        out::give_up(folder, |found| {
+            vouches_for(job, found) && COMMON_TERMS.iter().all(|term| found[term] == wanted[term])
+        })
+        .with_context(|| format!("cannot write in {}; choose another OUT", folder.display()))?;
     }
     // The assembly of a job that is still serving may be that of this very job. Its nodes find out as they join.
     let may_be_own = |id| if out::is_serving(&job.assembly.out, id) { job.cluster.serve } else { own.contains(&id) };
@@ -109,7 +111,14 @@ fn common_terms(job: &Job) -> Result<Value> {
         "evaluated": job.evaluated,
         "parts": job.cluster.parts,
         "job_name": job.cluster.job_name,
+        "run_id": job.cluster.run_id,
     }))
+}
+
+/// Whether the command has the name or the id of the run that made this request.
+fn vouches_for(job: &Job, request: &Value) -> bool {
+    let is_same = |key: &str, own: &Option<String>| own.as_deref().is_some_and(|own| request[key] == own);
+    is_same("job_name", &job.cluster.job_name) || is_same("run_id", &job.cluster.run_id)
 }
 
 /// `thresh check`: succeeds if OUT holds the whole, unchanged result of `thresh assemble` with these arguments.
@@ -133,19 +142,16 @@ pub fn check_result(job: &Job) -> Result<()> {
         ["inputs", "streams"].into_iter().try_for_each(ensure_same)?;
     }
 
-    // What cannot be compared, the job's name has to vouch for. A Slurm job cannot, since it may assemble many samples.
+    // What cannot be compared, the user has to vouch for. A Slurm job cannot, since it may assemble many samples.
     let unsure = compare_files(&reads.files, job)?.or(reads.streams.first().map(|name| format!("`{name}`")));
     let Some(unsure) = unsure else { return Ok(()) };
     let doubt = format!(
         "cannot tell whether {place} is of these reads, since {unsure} was a pipe or a stream, is gone, or is another node's"
     );
-    ensure!(
-        job.cluster.job_name.is_some(),
-        "{doubt}; give both `assemble` and `check` a --job-name that no other job has"
-    );
+    ensure!(vouches_for(job, &found), "{doubt}; give both `assemble` and `check` a --job-name that no other job has");
     ensure!(
         !out::is_given_up(&job.assembly.out)?,
-        "{doubt}, and a later command with the same --job-name has not succeeded; run that again"
+        "{doubt}, and a later command with the same --job-name or --run-id has not succeeded; run that again"
     );
     Ok(())
 }

@@ -62,8 +62,8 @@ pub fn run(job: &Job, hook: PlatformHook) -> Result<()> {
     // State that is kept is meant to be used again.
     let (shows_progress, finished_jobs) = (node_id == 0, (!job.cluster.keep_state).then_some(finished_jobs));
     let node = StandaloneNode { config, node_id, state: &state, listener, secret_file, shows_progress, finished_jobs };
-    let outcome = node.run(pipes, hook)?;
-    cleanup.run(&state, &outcome);
+    let (outcome, job_id) = node.run(pipes, hook)?;
+    cleanup.run(&state, &outcome, job_id);
     drop(lock);
     if cleanup.removes_state(&outcome) {
         state.remove_if_unused();

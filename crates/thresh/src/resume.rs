@@ -224,14 +224,14 @@ impl Attempt {
         }
         let (resumed, replaced) = if starts_afresh { (Vec::new(), found) } else { (found, Vec::new()) };
         let (command, keep_state) = (command_digest(job)?, job.cluster.keep_state);
-        let first = earlier.unwrap_or_else(|| FirstAttempt::new(command, nodes, &inputs));
+        let first = earlier.unwrap_or_else(|| FirstAttempt::new(command, nodes, &inputs, !is_peer));
         Ok(Self { inputs, pipes, first, mark, own, command, keep_state, resumed, replaced, is_local, is_peer })
     }
 
     /// Makes a task of `srun` the node that the others take it for, with a folder that may have had another number.
     pub fn become_node(&mut self, node: usize, nodes: usize, folder: Option<Found>) {
         let first = folder.as_ref().and_then(|it| it.first.clone());
-        self.first = first.unwrap_or_else(|| FirstAttempt::new(self.command, nodes, &self.inputs));
+        self.first = first.unwrap_or_else(|| FirstAttempt::new(self.command, nodes, &self.inputs, true));
         self.own = node..node + 1;
         // Any other folder that this task has looked at may be another task's by now.
         self.replaced.retain(|it| it.node == node && folder.is_none());

@@ -206,13 +206,15 @@ pub struct FirstAttempt {
     pub command: u64,
     pub nodes: usize,
     pub inputs: Vec<Declared>,
+    /// Whether it is certain that the folder has batches of no other inputs, such as another node's under `--peers`.
+    pub has_all_inputs: bool,
     /// Whether the job has run to its end, so that its state is here only because of `--keep-state`.
     pub has_succeeded: bool,
 }
 
 impl FirstAttempt {
-    pub fn new(command: u64, nodes: usize, inputs: &[Declared]) -> Self {
-        Self { id: fastrand::u64(..), command, nodes, inputs: inputs.to_vec(), has_succeeded: false }
+    pub fn new(command: u64, nodes: usize, inputs: &[Declared], has_all_inputs: bool) -> Self {
+        Self { id: fastrand::u64(..), command, nodes, inputs: inputs.to_vec(), has_all_inputs, has_succeeded: false }
     }
 
     /// Makes a node's folder if it is not there, and notes this in it.
@@ -220,7 +222,8 @@ impl FirstAttempt {
         let folder = state.node(node_id);
         folder.create(mark)?;
         if folder.first_attempt()?.is_none() {
-            folder.note_first_attempt(self)?;
+            let has_all_inputs = self.has_all_inputs && !folder.has_saved_reads()?;
+            folder.note_first_attempt(&Self { has_all_inputs, ..self.clone() })?;
         }
         Ok(())
     }

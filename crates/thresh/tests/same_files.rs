@@ -286,6 +286,23 @@ fn a_slurm_job_does_not_vouch_for_the_reads_of_a_pipe() {
 }
 
 #[test]
+fn the_id_of_a_run_vouches_for_a_pipe_and_is_no_part_of_the_job() {
+    let sandbox = Sandbox::new();
+    sandbox.write("whole.fq", reads(1));
+    sandbox.write("cut.fq", &reads(2)[..1000]);
+    sandbox.write("empty.fq", "");
+    let run = |command: &str, id: &str, file: &str| {
+        let mut command = sandbox.command(&format!("{command} {EXACT} --nodes 1 --keep-state --force -o out -"));
+        command.env("THRESH_RUN_ID", id).stdin(File::open(sandbox.path(file)).unwrap());
+        sandbox.spawn(&mut command).0.wait().unwrap().success()
+    };
+    let passes = |id| run("check", id, "whole.fq");
+    assert!(run("assemble", "7", "whole.fq") && passes("7") && !passes("8"));
+    assert!(run("assemble --use-saved-pipes", "8", "empty.fq") && passes("8") && !passes("7"));
+    assert!(!run("assemble", "8", "cut.fq") && !passes("8"));
+}
+
+#[test]
 fn a_name_does_not_vouch_for_a_result_that_a_later_command_of_that_name_has_failed_to_replace() {
     let sandbox = Sandbox::new();
     sandbox.write("whole.fq", reads(1));

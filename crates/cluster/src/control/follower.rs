@@ -26,7 +26,6 @@ use crate::protocol::messages::{Heartbeat, Hello, JobUpdate, Report, State, hear
 use crate::protocol::view::LEAST_LINK_TIMEOUT;
 use crate::protocol::{Request, Response};
 use crate::rpc::{CALL_LIMIT, RpcClient};
-use crate::source::Source;
 use crate::source::hash_of;
 use crate::store::Store;
 
@@ -154,13 +153,7 @@ impl Follower {
         }
         (latest.sources, latest.arguments) = (latest.sources.or(known.sources), latest.arguments.or(known.arguments));
         if let Some(manifest) = latest.manifest() {
-            let has_batches = |source: &Source| source.is_stream() && !self.store.replicas(source.id).is_empty();
-            let other =
-                self.manifest.latest().filter(|it| it.job != latest.job && !latest.finished_jobs.contains(&it.job));
-            other
-                .filter(|it| it.sources.iter().any(has_batches))
-                .into_iter()
-                .for_each(|it| self.manifest.keep_displaced(it));
+            self.keep_other_batches(&manifest, &latest.finished_jobs);
             self.manifest.merge(manifest);
             // The id of the assembly depends on the closings, so none is forgotten while a new leader catches up.
             latest.sources = self.manifest.latest().map(|merged| merged.sources);
@@ -168,6 +161,22 @@ impl Follower {
         let outcome = latest.outcome.clone();
         self.job_update.send_replace(latest);
         outcome.map_or(Ok(()), Err)
+    }
+
+    /// If this node is joining a job, has it noted on the disk whose any other batches there are.
+    fn keep_other_batches(&self, joined: &JobManifest, finished_jobs: &[u64]) {
+        let earlier_job = self.manifest.inspect(|it| it.job);
+        if earlier_job.is_some_and(|job| job == joined.job || finished_jobs.contains(&job)) {
+            return;
+        }
+        let (held, earlier) = (self.store.sources(), self.manifest.latest());
+        let are_any_at_stake = match &earlier {
+            Some(earlier) => earlier.sources.iter().any(|source| held.contains(&source.id)),
+            None => held.iter().any(|&source| joined.source(source).is_none()),
+        };
+        if are_any_at_stake {
+            self.manifest.keep_displaced(earlier);
+        }
     }
 
     async fn next_job_update(&self) -> Result<JobUpdate, Outcome> {

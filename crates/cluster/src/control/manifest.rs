@@ -6,8 +6,9 @@
 //!
 //! Two files are written in turn, each with a sequence number and a checksum, so a power cut can tear only the newer.
 //!
-//! A node may come with the disk of another job of the same name. If it holds batches of that job's streams, their
-//! manifest is copied to a file `displaced-JOB` before it is written over. Whoever clears the folder away looks for that.
+//! A node may come with the disk of another job of the same name. If it holds batches of that job, their manifest is
+//! copied to a file `displaced-JOB` before it is written over. Batches whose manifest is lost get such a file that is empty.
+//! Whoever clears the folder away looks for these.
 
 use std::io;
 use std::sync::Arc;
@@ -39,8 +40,8 @@ pub(crate) struct ManifestFile {
     synced: watch::Sender<Synced>,
     /// The sequence number of the last write that succeeded. The lock is held while writing.
     sequence: Mutex<u64>,
-    /// The manifests of other jobs that have to be copied before the next write.
-    displaced: Mutex<Vec<JobManifest>>,
+    /// The manifests of other jobs that have to be copied before the next write. `None` stands for one that is lost.
+    displaced: Mutex<Vec<Option<JobManifest>>>,
 }
 
 impl ManifestFile {
@@ -82,8 +83,9 @@ impl ManifestFile {
         self.latest.borrow().as_ref().map(|it| it.voters.clone()).unwrap_or_default()
     }
 
-    /// Has the manifest of another job kept on the disk, though the next write replaces it.
-    pub fn keep_displaced(&self, manifest: JobManifest) {
+    /// Has the manifest of another job kept on the disk, though the next write replaces it. Given `None`, it has it
+    /// noted that there are batches which no manifest accounts for.
+    pub fn keep_displaced(&self, manifest: Option<JobManifest>) {
         self.displaced.lock().push(manifest);
     }
 
@@ -149,7 +151,10 @@ impl ManifestFile {
             let mut sequence = this.sequence.try_lock().ok_or(io::ErrorKind::WouldBlock)?;
             let displaced = this.displaced.lock().clone();
             for other in &displaced {
-                this.write_file(&displaced_name(other.job), 0, other, true)?;
+                match other {
+                    Some(other) => this.write_file(&displaced_name(other.job), 0, other, true)?,
+                    None => this.platform.disk.open(&displaced_name(0)).and_then(|_| this.platform.disk.sync())?,
+                }
             }
             this.displaced.lock().drain(..displaced.len());
             let next = *sequence + 1;
@@ -192,10 +197,11 @@ impl SavedJob {
         out::id_of(JobKey::new(self.id, &self.sources), options, None, parts)
     }
 
-    /// If the folder also holds streamed reads of a job other than `job`, makes it that job's again, and gives `true`.
+    /// If the folder also holds batches of a job other than `job`, makes it that job's again, and gives `true`. If their
+    /// manifest is lost, it is left with none.
     pub fn restore_displaced(disk: &dyn Disk, job: Option<u64>) -> io::Result<bool> {
         let is_of_other = |name: &String| name.starts_with(DISPLACED) && Some(name) != job.map(displaced_name).as_ref();
-        let Some(name) = disk.list()?.into_iter().find(is_of_other) else { return Ok(false) };
+        let Some(name) = disk.list()?.into_iter().filter(is_of_other).max() else { return Ok(false) };
         disk.remove(FILES[1])?;
         disk.sync()?;
         disk.rename(&name, FILES[0])?;

@@ -29,7 +29,7 @@ pub mod submit;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
@@ -161,6 +161,11 @@ impl Store {
     pub fn fence(&self, epoch: u64) {
         let mut state = self.state.lock();
         state.fence = state.fence.max(epoch);
+    }
+
+    /// The sources of which there is any replica.
+    pub fn sources(&self) -> BTreeSet<SourceId> {
+        self.state.lock().replicas.keys().map(|(id, _)| id.source).collect()
     }
 
     /// The replicas of a source's batches, by ascending ordinal.

@@ -138,6 +138,10 @@ pub struct Cluster {
     #[arg(long, value_name = "NAME", env = "THRESH_JOB_NAME", value_parser = NonEmptyStringValueParser::new())]
     pub job_name: Option<String>,
 
+    /// Lets `check` with the same ID vouch for pipes and streams. A run with another ID still resumes the job
+    #[arg(long, value_name = "ID", env = "THRESH_RUN_ID", value_parser = NonEmptyStringValueParser::new())]
+    pub run_id: Option<String>,
+
     /// Every node's host:port, separated by commas, or @FILE with one on each line
     #[arg(long, value_name = "LIST", requires = "rank")]
     pub peers: Option<String>,

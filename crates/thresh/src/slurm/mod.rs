@@ -110,11 +110,11 @@ pub fn run(job: &Job, step: &Step, hook: PlatformHook) -> Result<()> {
 
     let node =
         StandaloneNode { config, node_id, state: &state, listener, secret_file, shows_progress, finished_jobs: None };
-    let outcome = node.run(no_pipes, hook)?;
+    let (outcome, job_id) = node.run(no_pipes, hook)?;
     if cleanup.removes_state(&outcome) {
         lineages.end(list.lineage);
     }
-    cleanup.run(&state, &outcome);
+    cleanup.run(&state, &outcome, job_id);
     rendezvous.clear();
     drop(locks);
     if cleanup.removes_state(&outcome) {

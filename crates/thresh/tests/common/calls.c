@@ -4,6 +4,8 @@
 //   FAULT_AT    the number of the call that fails, counted in the first process only
 //   FAULT_KILLS if this is set, the process is killed there instead
 //   FAULT_MET   a file that is made once that call has come
+//   TRACE       a file to which the path of each deleted file is appended, and `sync` for each call of fsync
+//   DISK_FULL   if this is set, no write at an offset succeeds, as those of manifests and batches are
 
 #define _GNU_SOURCE
 #include <dirent.h>
@@ -44,9 +46,24 @@ static int note_sync(int file, int result) {
     return result;
 }
 
-int fsync(int file) { return fails() ? -1 : note_sync(file, REAL(fsync)(file)); }
+static int trace(const char *line, int result) {
+    if (result == 0 && getenv("TRACE")) {
+        int log = open(getenv("TRACE"), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0600);
+        dprintf(log, "%s\n", line);
+        close(log);
+    }
+    return result;
+}
+
+int fsync(int file) { return fails() ? -1 : trace("sync", note_sync(file, REAL(fsync)(file))); }
 int fdatasync(int file) { return fails() ? -1 : note_sync(file, REAL(fdatasync)(file)); }
 int rename(const char *from, const char *to) { return fails() ? -1 : REAL(rename)(from, to); }
-int unlink(const char *path) { return fails() ? -1 : REAL(unlink)(path); }
+int unlink(const char *path) { return fails() ? -1 : trace(path, REAL(unlink)(path)); }
 int rmdir(const char *path) { return fails() ? -1 : REAL(rmdir)(path); }
 DIR *opendir(const char *path) { return fails() ? NULL : REAL(opendir)(path); }
+
+ssize_t pwrite64(int file, const void *bytes, size_t count, off64_t offset) {
+    if (!getenv("DISK_FULL")) return REAL(pwrite64)(file, bytes, count, offset);
+    errno = ENOSPC;
+    return -1;
+}

@@ -21,7 +21,7 @@ fn jobs_under_slurm() {
 }
 
 fn a_job_that_is_requeued_on_shifted_hosts_keeps_its_closed_stream(slurm: &Slurm) {
-    let job = Job::start_example(slurm, "shifted", "", "--stream early --stream late");
+    let job = Job::start_example(slurm, "shifted", "", "--job-name shifted --stream early --stream late");
     job.submit("early part00");
     let first = slurm.run(&format!("scontrol show hostnames $(squeue -h -j {} -o %N) | head -n 1", job.id));
     job.requeue(&format!("scontrol update NodeName={first} State=DRAIN Reason=test"));
@@ -96,7 +96,7 @@ impl<'a> Job<'a> {
     /// Submits the script that is shipped, as six tasks on three nodes, and waits for them all to join.
     fn start_example(slurm: &'a Slurm, out: &'a str, environment: &str, args: &str) -> Self {
         let sbatch = "sbatch --parsable --nodes=3 --ntasks-per-node=2 --cpus-per-task=2 --mem=1000M";
-        let script = format!("'{EXAMPLE}' {out} --job-name {out} {args} {ASSEMBLY} --batch-size 64K");
+        let script = format!("'{EXAMPLE}' {out} {args} {ASSEMBLY} --batch-size 64K");
         let job = Self { slurm, out, id: slurm.run(&format!("{environment} {sbatch} --output={out}.log {script}")) };
         job.await_members(6);
         job

@@ -7,10 +7,10 @@ use std::process::Command;
 use crate::common::{Running, Sandbox, peer_addresses, until};
 use crate::{ASSEMBLE, OPTIONS, USUAL, assert_resumes, keep_a_pipe, sandbox, touch};
 
-const STREAMS: &str = "--min-count 2 --pause-limit 20 --job-name a --batch-size 1K --stream early --stream late";
+pub const STREAMS: &str = "--min-count 2 --pause-limit 20 --job-name a --batch-size 1K --stream early --stream late";
 
 /// Leaves a local job killed, with `0.fq` acknowledged and closed as its first stream.
-fn interrupt(sandbox: &Sandbox, nodes: usize) {
+pub fn interrupt(sandbox: &Sandbox, nodes: usize) {
     let job =
         sandbox.spawn(sandbox.watch_syncs(&mut sandbox.command(&format!("{ASSEMBLE} {STREAMS} --nodes {nodes}"))));
     sandbox.wait_for_members("--state-dir kept", nodes);
@@ -145,6 +145,17 @@ fn an_error_or_a_power_cut_at_any_call_of_clearing_leaves_the_saved_reads_usable
     });
 }
 
+/// A manifest that came back after a power cut would revive the job, without its batches.
+#[test]
+fn the_deletion_of_the_manifests_is_synced_before_any_batch_goes() {
+    let sandbox = sandbox();
+    let mut command = sandbox.command(&format!("{ASSEMBLE} --min-count 2 --nodes 1 0.fq"));
+    assert!(sandbox.watch_syncs(&mut command).env("TRACE", sandbox.path("trace")).output().unwrap().status.success());
+    let trace = sandbox.read("trace");
+    let between = trace.rsplit_once("/manifest-").unwrap().1.split_once("/batches-").unwrap().0;
+    assert!(between.lines().any(|line| line == "sync"), "{trace}");
+}
+
 #[test]
 fn a_user_who_can_only_read_out_cannot_lock_a_job_out_of_it() {
     let sandbox = sandbox();
@@ -161,11 +172,17 @@ fn a_user_who_can_only_read_out_cannot_lock_a_job_out_of_it() {
 }
 
 /// Starts a job of `--peers`, with each node on the host and with the arguments given. Gives how to reach it.
-fn start_peers(sandbox: &Sandbox, nodes: [(&str, &str); 3]) -> (Vec<Running>, String) {
+/// A host can save nothing if there is a file `HOST-is-full`.
+pub fn start_peers(sandbox: &Sandbox, nodes: [(&str, &str); 3]) -> (Vec<Running>, String) {
     let contact = format!("--peers {} --job-name a --secret-file secret", peer_addresses(3).join(","));
     let start = |(rank, (host, args))| {
         let place = format!("{contact} --rank {rank} --host {host} --state-dir {host}");
-        sandbox.start(&format!("assemble {OPTIONS} --min-count 2 -t 1 --batch-size 1K --pause-limit 20 {place} {args}"))
+        let args = format!("assemble {OPTIONS} --min-count 2 -t 1 --batch-size 1K --pause-limit 20 {place} {args}");
+        let mut command = sandbox.command(&args);
+        if sandbox.path(&format!("{host}-is-full")).exists() {
+            sandbox.watch_syncs(&mut command).env("DISK_FULL", "1");
+        }
+        sandbox.spawn(&mut command)
     };
     let nodes = nodes.into_iter().enumerate().map(start).collect();
     until("the secret", || sandbox.path("secret").exists());
@@ -229,4 +246,16 @@ fn success_does_not_delete_the_folders_of_another_job_of_the_same_name() {
     sandbox.run(&format!("submit {contact} --stream late 1.fq"));
     job.into_iter().for_each(|mut node| assert!(node.0.wait().unwrap().success()));
     sandbox.assert_same("out", "expected", "after the other job");
+}
+
+/// Nodes that share a state folder clear it at the same time, so each may find its own notes deleted by a neighbour.
+#[test]
+fn a_node_whose_notes_have_gone_still_clears_its_job_away() {
+    let sandbox = sandbox();
+    let (job, contact) = start_peers(&sandbox, [("a", "-o out --stream late 0.fq"); 3]);
+    sandbox.wait_for_members(&contact, 3);
+    (0..3).for_each(|node| fs::remove_file(sandbox.path(&format!("a/node-{node}/inputs.json"))).unwrap());
+    sandbox.run(&format!("submit {contact} --stream late 1.fq"));
+    job.into_iter().for_each(|mut node| assert!(node.0.wait().unwrap().success()));
+    assert!((0..3).all(|node| !sandbox.path(&format!("a/node-{node}")).exists()));
 }

@@ -4,6 +4,7 @@
 mod clearing;
 #[path = "../common/mod.rs"]
 mod common;
+mod strangers;
 
 use std::fs::{self, File};
 use std::time::SystemTime;
