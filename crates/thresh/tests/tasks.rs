@@ -147,6 +147,20 @@ fn a_command_with_another_out_uses_the_kept_reads_and_only_if_it_names_them() {
 }
 
 #[test]
+fn the_reads_of_a_file_that_is_gone_come_back_with_their_command_after_force_has_set_them_aside() {
+    let sandbox = sandbox();
+    let run = |step, hosts: [usize; 3], args: &str| {
+        assert_eq!(codes(start_step(&sandbox, step, &hosts, &format!("assemble {OPTIONS} -o out {args}"))), [0; 3]);
+    };
+    run(0, [1, 2, 3], "--keep-state 0.fq 1.fq");
+    fs::remove_file(sandbox.path("0.fq")).unwrap();
+    run(1, [1, 2, 3], "--force 2.fq");
+    run(2, [3, 1, 2], "--force 0.fq 1.fq");
+    sandbox.assert_same("out", "expected", "after the other job");
+    (1..=3).for_each(|host| assert_eq!(sandbox.list(&format!("host-{host}")), [""; 0]));
+}
+
+#[test]
 fn a_task_that_is_run_again_in_its_step_does_not_succeed_without_contigs() {
     let (sandbox, command) = (sandbox(), format!("assemble {OPTIONS} {STREAMS}"));
     drop(start_streams(&sandbox, 0, &[1, 2, 3]));

@@ -8,6 +8,7 @@
 //! A job is known by the folder that has its record, its *home*. A command with another OUT takes up only a job that has
 //! succeeded and kept its state, and only if it names the same reads.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -16,6 +17,7 @@ use thresh_files::{Mark, MarkedFolder};
 
 use super::peer_list::{Claim, Current, Lineage};
 use crate::args::Job;
+use crate::inputs;
 use crate::resume::{self, Found};
 use crate::slurm_step::Step;
 use crate::state::{LINEAGE_PREFIX, StateDir};
@@ -45,7 +47,10 @@ pub struct Lineages<'a> {
 impl<'a> Lineages<'a> {
     /// Those of the command's own job or, if that has not begun, of a job that has kept the same reads in `state`.
     pub fn find(job: &Job, shared: &StateDir, state: &'a StateDir) -> Result<Self> {
-        let own = Self::open(job, shared.path(), state)?;
+        let mut own = Self::open(job, shared.path(), state)?;
+        if own.current.is_none() && job.assembly.paths()?.iter().any(|path| inputs::is_gone(path)) {
+            own.current = own.set_aside()?;
+        }
         if own.current.is_some() || job.cluster.state_dir.is_none() {
             return Ok(own);
         }
@@ -60,6 +65,19 @@ impl<'a> Lineages<'a> {
             }
         }
         Ok(own)
+    }
+
+    /// The lineage of a job of this very command that another has set aside, and whose record went with that one's. It
+    /// never has a stream, since the command might then mean other reads.
+    fn set_aside(&self) -> Result<Option<Current>> {
+        for node in self.state.node_numbers()? {
+            let folder = self.state.waiting(node, self.mark, Some(self.command));
+            let note = if folder.has_mark(self.mark)? { folder.read_json::<Note>(NOTE)? } else { None };
+            if let Some(Note { lineage, .. }) = note.filter(|it| !it.lineage.has_streams) {
+                return Ok(Some(Current { lineage, disks: BTreeSet::new(), home: self.home.clone() }));
+            }
+        }
+        Ok(None)
     }
 
     /// Reads the record in `home`, for the folders in `state`.
