@@ -11,3 +11,5 @@ in that record.
 **Test.** `a_command_with_another_out_uses_the_kept_reads_and_only_if_it_names_them`. Without the fix the tasks exit with 1.
 
 **Cost.** None.
+
+**Independent check.** The reviewers' script holds. No other case was tried.

@@ -12,3 +12,6 @@ resumes, and the job reads the file through.
 fails.
 
 **Cost.** None.
+
+**Independent check.** The reviewers' script holds, given a job's name. The same kind of bug remained for
+[a file that is gone](force-deletes-other-nodes-copies-of-a-file-that-is-gone.md), and is fixed.

@@ -12,3 +12,5 @@ which is refused without `--use-saved-pipes`. If they do bring reads, the old on
 **Test.** `force_is_refused_if_two_saved_pipes_are_gone_or_empty`. Without the fix the command starts afresh.
 
 **Cost.** None.
+
+**Independent check.** The reviewers' script holds. No other case was tried.

@@ -17,3 +17,6 @@ is set aside too.
 
 **Cost.** Disk: what is set aside stays until the user removes it. That happens whenever `--force` meets the state of a
 pipe or of a changed file. Under `--peers`, a file that only another host has counts as gone.
+
+**Independent check.** The reviewers' script holds. Under `srun` the old command
+[did not find its folders again](force-under-srun-strands-the-reads-of-a-file-that-is-gone.md), which is fixed.

@@ -12,3 +12,8 @@ without its batches, and the mark stays if the listing fails.
 rename and deletion of a command fail in turn, and cuts the power at each. Without the fix the saved pipe is gone.
 
 **Cost.** None.
+
+**Independent check.** The reviewers' script holds. A job of three nodes with a closed stream was also resumed and finished under `--peers` and as tasks of
+`srun`, with an error on all nodes, or a power cut, at each listing, sync, rename and deletion in turn. After each of nearly 500 such faults
+OUT had the right contigs, or the same command gave them without the closed stream being sent again. The power cuts emptied unsynced
+files, and did not undo changes to folders. That sweep is not among the tests.

@@ -15,3 +15,6 @@ the folders give the number of nodes.
 empty every file that was never synced. Without the fix the first loses its stream, and the second its note.
 
 **Cost.** A few more syncs for each node at the start.
+
+**Independent check.** The three scripts hold, and so did [a sweep of power cuts](one-failed-listing-discards-acknowledged-batches.md).
+Damage to every manifest [still lost the batches](success-deletes-batches-whose-manifests-are-damaged.md), which is fixed.

@@ -14,3 +14,5 @@ is certain that no node's folder and no record of a job of `srun` is there, and 
 the stream in the second.
 
 **Cost.** None.
+
+**Independent check.** Both scripts hold, and their jobs resume. Reading the code showed no other way to lose the secret.

@@ -20,3 +20,7 @@ more level, and the host that is down keeps its scratch, as the guide says.
 `a_job_resumes_after_the_loss_of_two_state_folders_only_if_it_has_streams` has the same cases in terms of claims.
 `a_job_that_starts_afresh_does_not_use_the_batches_of_a_file_that_has_changed_in_the_middle` removes all of the first
 results, since removing `contigs.fa` no longer frees OUT.
+
+**Independent check.** The reviewers' script holds. The changed tests are as strict as before: a killed task's folder is still cleared by
+its neighbour, and the case of another lineage, which the unit test has lost, is in `a_requeued_job_does_not_return_to_the_reads_of_one_that_was_abandoned`.
+Giving names to all jobs of `jobs_under_slurm` had hidden [a bug](example-script-fails-a-stream-job-without-a-name.md), and has been undone.

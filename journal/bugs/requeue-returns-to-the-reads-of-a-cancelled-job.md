@@ -17,3 +17,6 @@ until it is given those hosts or `OUT/state` is removed.
 
 **Changed tests.** The reviewers' script cannot set its case up any more, since its second job is refused. An adapted
 copy demands that refusal, removes `OUT/state` as the message says, and goes on as before.
+
+**Independent check.** The adapted script is sound. It ends in a refusal, but in the one that names the hosts with the right reads, and its
+`control` finishes with those reads. The original's second job cannot start without stranding acknowledged reads.

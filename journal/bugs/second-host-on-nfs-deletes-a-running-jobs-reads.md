@@ -15,3 +15,5 @@ job locks a private file. Without the fix the job is refused. No real NFS was tr
 
 **Cost.** NFS can keep the lock of a host that has died, and the message then names the file to remove. The jobs of two
 users no longer keep each other out of one OUT, though neither can replace the other's files.
+
+**Independent check.** The reviewers' script holds. No real NFS was tried here either.

@@ -12,3 +12,6 @@ success.
 
 **Cost.** `srun` reports 75 if a task was late, though the others may have finished. `thresh check` judges the job, as
 before.
+
+**Independent check.** The reviewers' script holds, with 75 from all tasks. No task in [the sweep](one-failed-listing-discards-acknowledged-batches.md)
+exited with 0 without the right contigs.

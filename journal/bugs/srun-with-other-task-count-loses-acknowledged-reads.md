@@ -13,3 +13,5 @@ have saved reads which cannot be read again is refused with any other.
 `--force` with other inputs. Without the fix the four tasks start a new job.
 
 **Cost.** Such a job can change its number of tasks or its inputs only once `OUT/state` is removed.
+
+**Independent check.** The reviewers' script holds, and its job resumes. No other case was tried.

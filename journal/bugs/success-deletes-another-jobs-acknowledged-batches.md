@@ -15,3 +15,7 @@ folder is given back to that job and set aside.
  `success_does_not_delete_the_folders_of_another_job_of_the_same_name`. Without the fix the folders are gone.
 
 **Cost.** A job update has one more field.
+
+**Independent check.** The reviewers' script holds. Success still deleted batches that were not its own
+[on a full disk](full-disk-costs-another-job-its-batches.md), [without a manifest](success-deletes-batches-whose-manifests-are-damaged.md) and
+[for a file that is gone](force-deletes-other-nodes-copies-of-a-file-that-is-gone.md). All three are fixed.
