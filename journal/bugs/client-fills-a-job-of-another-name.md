@@ -15,3 +15,5 @@ and `a_job_that_has_been_stopped_takes_no_new_client_for_lookups` is still answe
 **Cost.** `submit`, `query` and `stop` need `--job-name` beside `--peers`. The greeting and the file `peers` have changed.
 
 **Changed tests.** `door.rs` passes over the name in `peers`, and its hand-made greeting has the two new fields. In the copy of `query-answers-from-two-jobs`, clients are given their job's name.
+
+**Independent check.** I read the greeting and found no way past it, but ran no attack on clients. The changes to `door.rs` and to the copy of the script only supply the name and the new fields, and are as strict as before.

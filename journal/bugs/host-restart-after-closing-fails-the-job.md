@@ -18,3 +18,6 @@ The first test has no failing counterpart, since the bug needed a job without a 
 `a_closed_stream_is_resumed_only_when_that_is_asked_for` became `a_closed_stream_is_not_resumed_under_another_job_name`,
 `a_closed_stream_is_not_resumed_because_the_only_node_that_names_it_is_late` became the one of a stream that no command names, and the test of restarting up to half of the nodes became the first.
 `the_closed_stream_of_an_interrupted_job_is_not_taken_for_the_next_sample` still tests a local job without a name.
+
+**Independent check.** With real processes, [a reused name still put a closed stream into another OUT](reused-name-puts-a-closed-stream-into-another-out.md) in two ways, which are fixed. The three old tests could no longer be set up.
+Their replacements had lost two checks, which are restored: that `--force` does not get past the refusal, and that the reads can still be assembled after a command of another name.

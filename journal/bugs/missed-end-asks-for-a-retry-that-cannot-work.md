@@ -15,3 +15,6 @@ The judge of the random seeds no longer excuses giving up after 12 s.
 
 **Changed tests.** Three tests demanded the old behaviour. `a_node_that_misses_the_end_gives_up_soon` became `a_node_that_misses_the_end_gives_up_at_the_pause_limit`. The first test above used to keep the voters
 away for under 12 s, and now does so for up to 100. The second expects 1 in place of 75.
+
+**Independent check.** By reading. The three old tests demanded the very behaviour that was the bug, so they had to change. The new ones bound the exit to 3 s past the limit, and keep the voters away for longer.
+Exit code 1 after a mere crash of the voters is a true cost: a script that retries only on 75 will not start that node again. No read is deleted, and the node cannot tell the two cases apart.

@@ -17,3 +17,6 @@ The simulator demands of every seed that a leftover manifest is matched by a rec
 **Cost.** If a node may have missed the end, an empty file stays in the others' state folders. A member that falls silent at the very end delays the others' exit by up to the time-out of a link.
 
 **Changed tests.** The copy of the independent checker allows that one empty file after a fault, where it allowed no file at all.
+
+**Independent check.** [A kill between deleting the record and deleting the manifest](record-of-the-end-is-deleted-before-the-manifest.md) still revived the job, and is fixed.
+The checker's allowance is as narrow as the record needs: an empty file of that name, and only after a fault. It does ease the promise that success leaves no state, by that file.

@@ -21,3 +21,5 @@ The last now expects the error to name `--gone 3` in place of `--force`.
 
 **Cost.** A job of `--peers` is no longer resumed without a node unless the user says so. That includes a job of three that
 has lost one node for good, and restarts another. There is a new option, `--gone`.
+
+**Independent check.** By reading, I found no way for a late host to be passed over without `--gone`. The seven changed tests resumed without a node, which was the bug. They give a word that the guide asks for, and keep every check.

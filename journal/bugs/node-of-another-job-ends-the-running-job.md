@@ -14,3 +14,5 @@ A node that has never had a leader gives up once a running job of strangers has 
 **Cost.** A host with a wrong option is refused after five seconds, where it used to be at once. In a job of two nodes, both are.
 
 **Changed tests.** In the copy of the first script, `status` is given the job's name.
+
+**Independent check.** By reading only, I found no way for a stranger to vote or lead. The copy of the script differs only in the name that `status` is given.

@@ -16,3 +16,7 @@ its manifest. A node whose job fails while it waits for batches, or for its firs
 which would otherwise find the news in their sockets and not miss the end.
 With the new timing, seed 2067 cut off one of two hosts in a job with only files, which then went on alone, as it may. The simulator's judge took that for leaving out a sound host.
 It now allows it, but only in such a job, to a leader whose own host has had a fault, and if there is just one sound host.
+
+**Independent check.** The two tests need their cuts, since a frozen node may now hear the news. That left no test of nodes that are only frozen, so
+`nodes_that_were_only_paused_while_most_voters_finished_do_not_run_the_job_again` restores that case, and passes. The allowance for seed 2067 follows a real change, that a host may finish a job with files alone.
+I parted two such hosts of `--peers` that named different files by one relative path. After the reads were saved, both published the reference's bytes, also into one OUT under `--force`. Before that, both exited with 75 and published nothing.

@@ -44,3 +44,8 @@ fail with their own rule taken out.
 
 A closing waits for the syncs of most members, and not of two. There is a new option, `--gone`. Views, hellos and heartbeats have new fields,
 and so has the manifest.
+
+**Independent check.** By reading, I found no split without a false `--gone`, but [that word did not help a job that had not begun](gone-does-not-help-a-job-that-has-not-begun.md), which is fixed.
+The two tests of two groups keep their faults and checks, and demand more. The tests that give `--gone` keep their checks, but no longer show that the job goes on unasked, which is the stated cost.
+The recorded schedules give only a true word. The two founding cases follow the new tie-break, and `of_two_sides_exactly_one_wins` tries every tie.
+One doubt is untested: a team is weighed by the hosts in the leader's manifest, and two leaders may know different hosts for a node that has moved.

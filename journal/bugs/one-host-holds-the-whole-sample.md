@@ -18,3 +18,5 @@ found a group, in a shuffled order, and nodes that find most voters gone look fo
 
 **Cost.** In a job of over 32 nodes that has lost more than a quarter of them and its leader, founding a group may wait 5 s, or 30 s if they
 are silent. A thousand nodes on an overloaded machine would otherwise all be polled by one founder after another.
+
+**Independent check.** The copy differs only in `--gone`, and only in the variant `resume`. That is sound, since no node can tell that variant from old disks. It does mean that the original of that variant waits, and does not go on.

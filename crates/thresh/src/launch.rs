@@ -104,7 +104,8 @@ fn run_nodes(job: &Job, forfeited: Option<u64>, state: &StateDir, log: Level) ->
     let peers: Vec<_> = ports.iter().map(PortReservation::address).collect::<Result<_, _>>()?;
     let listeners: Vec<_> = peers.iter().map(thresh_transport::listen).collect::<Result<_, _>>()?;
     let config = setup::configure(job, peers.clone(), attempt.inputs.clone(), mark.job, &resources)?;
-    let config = Config { forfeited, is_first_process: !attempt.is_resuming(), ..config };
+    let mut config = Config { forfeited, is_first_process: !attempt.is_resuming(), ..config };
+    attempt.doubt_streams_of_other_command(job, &mut config);
     let endpoint = Arc::new(Endpoint::new(&Secret::load(&secret_file)?));
     let client = Arc::new(Client::new(endpoint, Some(&config.spec.name()), &peers, config.pause_limit));
     memory::prepare_children(&config);

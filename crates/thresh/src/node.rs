@@ -32,7 +32,7 @@ pub struct StandaloneNode<'a> {
     pub secret_file: PathBuf,
     pub shows_progress: bool,
     /// Where it records its success, if it is to do so.
-    pub finished_jobs: Option<FinishedJobs>,
+    pub finished_jobs: Option<&'a FinishedJobs>,
 }
 
 impl StandaloneNode<'_> {
@@ -49,7 +49,7 @@ impl StandaloneNode<'_> {
             };
             let working = own_pipes.feed_beside(&client, async {
                 let (node, outcome) = run(config, node_id, state, listener, endpoint, hook, record).await?;
-                finished_jobs.iter().for_each(|it| it.tidy(&node));
+                finished_jobs.iter().for_each(|it| it.note_end(&node));
                 job = node.job();
                 Ok(outcome)
             });

@@ -49,21 +49,18 @@ pub fn run(job: &Job, hook: PlatformHook) -> Result<()> {
     let mut config = setup::configure(job, peers, attempt.inputs.clone(), mark.job, &resources)?;
     let finished_jobs = FinishedJobs::new(&state, mark, node_id);
     (config.forfeited, config.finished_jobs) = (forfeited, finished_jobs.list()?);
-
-    if attempt.resumes_other_command() && !job.cluster.use_saved_pipes {
-        // The name may have been used again for the next sample.
-        config.unconfirmed_streams.clone_from(&job.cluster.stream);
-    }
+    attempt.doubt_streams_of_other_command(job, &mut config);
 
     let cleanup = attempt.cleanup();
     let (_, pipes) = attempt.begin(&state)?;
     config.unconfirmed_streams.extend(pipes.unread());
     state.write_peers(&config.spec)?;
     // State that is kept is meant to be used again.
-    let (shows_progress, finished_jobs) = (node_id == 0, (!job.cluster.keep_state).then_some(finished_jobs));
+    let (shows_progress, finished_jobs) = (node_id == 0, (!job.cluster.keep_state).then_some(&finished_jobs));
     let node = StandaloneNode { config, node_id, state: &state, listener, secret_file, shows_progress, finished_jobs };
     let (outcome, job_id) = node.run(pipes, hook)?;
     cleanup.run(&state, &outcome, job_id);
+    finished_jobs.inspect(|it| it.tidy(&state));
     drop(lock);
     if cleanup.removes_state(&outcome) {
         state.remove_if_unused();

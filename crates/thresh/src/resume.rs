@@ -18,7 +18,7 @@ use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Result, bail, ensure};
-use thresh_cluster::{Declared, SourceKind, VERSION};
+use thresh_cluster::{Config, Declared, SourceKind, VERSION};
 use thresh_files::{Mark, MarkedFolder};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -247,9 +247,12 @@ impl Attempt {
         !self.resumed.is_empty()
     }
 
-    /// Whether that state began with another OUT, or other names of reads.
-    pub fn resumes_other_command(&self) -> bool {
-        self.first.command != self.command
+    /// Keeps the job's name from vouching for closed streams if that state began with another OUT, or other names of
+    /// reads. The name may have been used again for the next sample.
+    pub fn doubt_streams_of_other_command(&self, job: &Job, config: &mut Config) {
+        if self.first.command != self.command && !job.cluster.use_saved_pipes {
+            config.unconfirmed_streams.clone_from(&job.cluster.stream);
+        }
     }
 
     pub fn cleanup(&self) -> Cleanup {

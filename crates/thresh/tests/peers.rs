@@ -120,3 +120,16 @@ fn another_version_is_refused_by_name() {
     assert_eq!(start_host(&sandbox, &peers, 1, "0.fq").0.wait().unwrap().code(), Some(1));
     assert!(sandbox.read("log1").contains(&complaint), "{}", sandbox.read("log1"));
 }
+
+/// The others delete their records too, since they know that this node has heard of the end.
+#[test]
+#[cfg(target_os = "linux")]
+fn a_node_that_is_killed_as_it_deletes_its_record_of_the_end_leaves_no_manifest() {
+    let (sandbox, peers) = (Sandbox::new(), peer_addresses(3));
+    sandbox.write_shares_of_reads(1);
+    let mut others = [0, 1].map(|rank| start_host(&sandbox, &peers, rank, &format!("{OPTIONS} 0.fq")));
+    let place = format!("--peers {} --job-name job --rank 2 --host host2 --secret-file secret", peers.join(","));
+    sandbox.run_until_it_deletes(&format!("assemble {place} --batch-size 4K -o out2 {OPTIONS}"), ".thresh-finished-");
+    assert!(others.iter_mut().all(|host| host.0.wait().unwrap().success()));
+    assert!(!sandbox.path("out2/state/node-2").exists(), "it has left {:?}", sandbox.list("out2/state/node-2"));
+}

@@ -6,6 +6,7 @@
 //   FAULT_MET   a file that is made once that call has come
 //   TRACE       a file to which the path of each deleted file is appended, and `sync` for each call of fsync
 //   DISK_FULL   if this is set, no write at an offset succeeds, as those of manifests and batches are
+//   LAST_UNLINK the process is killed once it has deleted a file whose path contains this
 
 #define _GNU_SOURCE
 #include <dirent.h>
@@ -16,6 +17,7 @@
 #include <stdatomic.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -55,10 +57,15 @@ static int trace(const char *line, int result) {
     return result;
 }
 
+static int note_unlink(const char *path, int result) {
+    if (getenv("LAST_UNLINK") && strstr(path, getenv("LAST_UNLINK"))) raise(SIGKILL);
+    return trace(path, result);
+}
+
 int fsync(int file) { return fails() ? -1 : trace("sync", note_sync(file, REAL(fsync)(file))); }
 int fdatasync(int file) { return fails() ? -1 : note_sync(file, REAL(fdatasync)(file)); }
 int rename(const char *from, const char *to) { return fails() ? -1 : REAL(rename)(from, to); }
-int unlink(const char *path) { return fails() ? -1 : trace(path, REAL(unlink)(path)); }
+int unlink(const char *path) { return fails() ? -1 : note_unlink(path, REAL(unlink)(path)); }
 int rmdir(const char *path) { return fails() ? -1 : REAL(rmdir)(path); }
 DIR *opendir(const char *path) { return fails() ? NULL : REAL(opendir)(path); }
 

@@ -36,6 +36,12 @@ impl Sandbox {
         fs::remove_file(met).is_ok()
     }
 
+    /// Runs a command that is killed once it has deleted a file with this in its name.
+    pub fn run_until_it_deletes(&self, args: &str, name: &str) {
+        let output = self.command(args).env("LD_PRELOAD", &*LIBRARY).env("LAST_UNLINK", name).output().unwrap();
+        assert_eq!(output.status.code(), None, "{}", String::from_utf8_lossy(&output.stderr));
+    }
+
     /// Does what a power cut may do to the files in a folder: those that were never synced keep only their names.
     pub fn empty_unsynced_files(&self, folder: &str) {
         let log = self.read("synced");

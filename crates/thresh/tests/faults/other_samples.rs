@@ -236,17 +236,44 @@ fn a_closed_stream_is_resumed_into_another_out_only_when_that_is_asked_for() {
     job.setup.separate_outs = true;
     job.start_all();
     job.fails_saying(&[STREAM, "--use-saved-pipes"]);
+    job.setup.args.push("--force");
+    job.start_all();
+    job.fails_saying(&[STREAM, "--use-saved-pipes"]);
+    job.setup.args.pop();
     job.setup.args.push("--use-saved-pipes");
     job.start_all();
     job.succeeds();
 }
 
 #[test]
+fn a_closed_stream_is_not_resumed_into_another_out_because_the_node_that_names_it_has_lost_its_folder() {
+    let mut job = in_scatter(&["--stream", STREAM]);
+    job.kill(job.all());
+    job.release_all();
+    job.wipe(LAST);
+    job.setup.separate_outs = true;
+    // The second time, that node has the folder that the first has made.
+    for _ in 0..2 {
+        start(&mut job, 0..LAST, &[FILE]);
+        start(&mut job, [LAST], &["--stream", STREAM]);
+        job.fails_saying(&[STREAM, "--use-saved-pipes"]);
+    }
+    start(&mut job, 0..LAST, &[FILE]);
+    start(&mut job, [LAST], &["--stream", STREAM, "--use-saved-pipes"]);
+    job.succeeds();
+}
+
+#[test]
 fn a_closed_stream_is_not_resumed_under_another_job_name() {
     let mut job = interrupted_after_closing();
+    let usual = (job.setup.name, job.setup.pause_limit);
     (job.setup.name, job.setup.pause_limit) = ("next", 3);
     job.start_all();
     job.gives_up_saying(&[STREAM]);
+
+    (job.setup.name, job.setup.pause_limit) = usual;
+    job.start_all();
+    job.succeeds();
 }
 
 #[test]

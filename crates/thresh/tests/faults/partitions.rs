@@ -226,3 +226,24 @@ fn nodes_that_were_paused_while_most_voters_finished_do_not_run_the_job_again() 
         },
     );
 }
+
+/// The news of the end may wait for them in their sockets, so each may either succeed or find no leader.
+#[test]
+fn nodes_that_were_only_paused_while_most_voters_finished_do_not_run_the_job_again() {
+    let mut job = Setup { separate_outs: true, ..Setup::nodes(8) }.without_stream().start();
+    (3..8).for_each(|node| job.node(node).signal(Signal::STOP));
+    job.release_all();
+    (0..3).for_each(|node| job.node(node).succeeds());
+    let began = Vec::from_iter((3..8).map(|node| (node, job.node(node).output().len())));
+    (3..8).for_each(|node| job.node(node).signal(Signal::CONT));
+    for (node, began) in began {
+        eventually("it succeeds, or has twice said that it finds no leader", || {
+            let has_succeeded = job.node(node).exit().is_some_and(|exit| exit.success());
+            (has_succeeded || job.node(node).output()[began..].matches("no leader").count() >= 2).then_some(())
+        });
+    }
+    let has_new_team =
+        |(node, event): &(usize, Event)| *node >= 3 && matches!(event, Event::Entered(at) if at.epoch > 1);
+    assert!(!job.events().iter().any(has_new_team));
+    assert!((3..8).all(|host| !job.out(host).join(CONTIGS).exists()));
+}

@@ -129,6 +129,25 @@ fn the_closed_stream_of_an_interrupted_job_is_not_taken_for_the_next_sample() {
     sandbox.assert_same("out", "expected", "after the refusal");
 }
 
+#[test]
+fn a_name_that_is_used_again_does_not_put_the_last_closed_stream_into_another_out() {
+    let command = format!("{ASSEMBLE} {USUAL} --job-name job --pause-limit 20 --stream early --stream late");
+    let (sandbox, next) = (sandbox(), command.replace("-o out", "-o next"));
+    let first = sandbox.start(&command);
+    sandbox.wait_for_members("--state-dir kept", 3);
+    sandbox.run("submit --state-dir kept --stream early 0.fq");
+    drop(first);
+    until("the nodes to die", || sandbox.processes().is_empty());
+    let refusal = sandbox.fail(&next);
+    assert!(refusal.contains("--use-saved-pipes"), "{refusal}");
+
+    let mut resumed = sandbox.start(&command);
+    sandbox.wait_for_members("--state-dir kept", 3);
+    sandbox.run("submit --state-dir kept --stream late 1.fq");
+    assert!(resumed.0.wait().unwrap().success());
+    sandbox.assert_same("out", "expected", "after the refusal");
+}
+
 /// The launcher's own restart of its nodes is still the same command.
 #[test]
 fn a_stream_that_was_closed_under_this_command_outlasts_the_death_of_all_its_nodes() {

@@ -189,7 +189,13 @@ fn resumption(roster: &Roster, manifest: &JobManifest) -> Result<Command, String
     let own_inputs = roster.config.spec.own_inputs;
     let closed = || manifest.sources.iter().filter(|source| source.closed.is_some());
     let objection = |(&node, it): (&usize, &Follower)| {
-        let is_unconfirmed = |source: &&Source| it.hello.unconfirmed_streams.contains(&source.declared.name);
+        // A node that has lost its folder cannot see for itself that its OUT is another, as the next sample's would be.
+        let has_moved = own_inputs && it.manifest_job != Some(manifest.job) && it.has_other_out(node, manifest);
+        let is_unconfirmed = |source: &&Source| {
+            let is_named = it.hello.inputs.iter().any(|input| input.name == source.declared.name);
+            it.hello.unconfirmed_streams.contains(&source.declared.name)
+                || has_moved && is_named && !it.hello.means_saved_streams
+        };
         let misfit = roster.misfit(manifest, node, &it.hello.inputs).filter(|_| own_inputs);
         let reason = misfit.or_else(|| {
             Some(format!(
@@ -241,7 +247,7 @@ fn new_job(roster: &Roster) -> Result<JobManifest, String> {
     let missing = list_numbers(missing.map(|node| node as u64));
     if present().count() < if spec.own_inputs { roster.nodes() } else { spec.copies() } {
         Err(format!("nodes {missing} have not joined and named their inputs; start them"))
-    } else if !succession::are_most(roster, &JobManifest::default(), is_here) {
+    } else if !succession::may_begin(roster, is_here) {
         Err(format!("nodes {missing} have not joined, and a job needs most nodes to begin; start them"))
     } else {
         if has_stream {

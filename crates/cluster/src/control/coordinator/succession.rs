@@ -51,6 +51,13 @@ pub(super) fn are_most(roster: &Roster, manifest: &JobManifest, counts: impl Fn(
     })
 }
 
+/// Whether these nodes may draw a job. They must be most of all nodes, unless the user has said that the rest are gone.
+pub(super) fn may_begin(roster: &Roster, is_here: impl Fn(usize) -> bool) -> bool {
+    let are_all_heard = unaccounted_for(roster).is_empty();
+    let is_gone = |node| are_all_heard && !roster.followers.contains_key(&node);
+    are_most(roster, &JobManifest::default(), |node| is_here(node) || is_gone(node))
+}
+
 /// Whether these nodes may go on with a job, with no fear that others do so too, or know more of it.
 pub(super) fn may_go_on(roster: &Roster, manifest: &JobManifest, is_member: impl Fn(usize) -> bool) -> bool {
     let is_witness = |it: &Follower| it.report.job.map_or(it.hello.is_first_process, |job| job == manifest.job);

@@ -94,6 +94,7 @@ scenarios! {
     splits::a_host_with_every_third_node_forms_no_team: 1,
     splits::a_host_with_every_third_node_may_be_lost: 1,
     splits::a_job_is_resumed_without_a_host_only_on_the_users_word: 1,
+    splits::a_job_begins_without_most_nodes_on_the_users_word: 3,
     splits::the_users_word_lapses_once_the_job_goes_on: 6,
     splits::any_majority_has_a_founder_and_finds_it: 3,
     streams::a_paused_job_waits_for_a_client_that_is_restoring_its_stream: 6,

@@ -160,3 +160,11 @@ pub fn any_majority_has_a_founder_and_finds_it() -> Script {
     assert!(job.await_whole_team() < seconds(20));
     job
 }
+
+/// Most nodes are lost before there is a job, and the others are told so.
+pub fn a_job_begins_without_most_nodes_on_the_users_word() -> Script {
+    let mut job = Script::new(&[0, 1, 2, 3, 4]);
+    job.start_without([3, 4], &[0, 1, 2]);
+    job.await_whole_team();
+    job
+}
