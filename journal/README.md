@@ -4,7 +4,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 An entry tells how things stood when it was written, so it may name files that have since moved, or use
 [older words](names.md). If its subject is gone or replaced, its first line says so, and links to what there is now.
 
-[The bugs](bugs/README.md) have a folder and an index of their own.
+[The bugs](bugs/README.md) have a folder and an index of their own, and [what their fixes cost](cost-of-the-fixes.md) is summed up.
 
 ## Ten to read first
 

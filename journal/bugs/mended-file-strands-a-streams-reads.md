@@ -13,3 +13,5 @@ an unfinished source would let the next sample's file, or the next job's node, j
 nothing until all files are read would stall clients for as long. The sound way is to record in the manifest which file
 was bad, and to let a resumption replace that source alone. The merging of manifests then has to order two lists of
 sources.
+
+**Test.** [Its script](../../tests/known/inputs/mended-file-strands-a-streams-reads.sh) is expected to fail.
