@@ -26,3 +26,7 @@ beside the same contigs, and `plant` of 3 Mb has 580 kb for 41.
 
 **Changed tests.** `alternates_are_written_and_counted` demanded that no alternate be under 200 bases, which is the bug. It now demands over ten
 that are not, and allows the comma in a count of over a thousand.
+
+**Independent check.** Insertions with pieces of 40 to 180 bases between repeats on either strand, at 0.7% and with reads of 125 bases, lose
+none of their 31-mers, against 17%. Three nodes and `reference` give the same contigs and alternates. The changed test still demands over ten long alternates and exact
+totals. It dropped only the least length, which was the bug.

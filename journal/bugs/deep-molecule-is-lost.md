@@ -41,3 +41,9 @@ fell from 87.88 to 87.78% and the auNG from 13,905 to 13,880, with the same cuts
 
 **Changed tests.** `a_bubble_that_errors_in_a_deep_repeat_explain_is_not_written_and_still_stops_walks` demanded the bug: that a count of
 3 beside 10,000 cut the sequence. It now demands the whole sequence there, and the old result beside a count of 140.
+
+**Independent check.** Circles from 2,500x to 20,000x lost no 31-mer beside nuclear copies of themselves, beside a relative at 40x, and with an inverted
+repeat. Three nodes and `reference` gave the same bytes for the two samples that were compared. But the fix
+[removes true variants of the nuclear copies](nuclear-copies-of-a-deep-molecule-lose-their-variants.md), and one of seven such samples had an inexact contig.
+[Uneven errors](deep-molecule-with-uneven-errors-is-lost.md) and [the estimates](very-deep-reads-give-false-figures.md) are open too; where the estimates are false, k is
+too small, so the nucleus is assembled poorly. The changed test is as strict: it compares exact contigs, and keeps both old outcomes.

@@ -10,3 +10,6 @@
 **Test.** `close_subgenomes_are_not_duplicated_although_the_peak_that_they_share_is_the_fullest` got twice the depth without the fix.
 
 **Cost.** Both haplotypes of a hybrid in one file, from 0.8% apart on, now pass for subgenomes, with the doubt stated. Those of the rice hybrid were called 79% duplicated.
+
+**Independent check.** Of a true octoploid of 440 kb, 1.5% apart, 337 k-mers are called duplicated, against 232,486. Both haplotypes of a diploid at 0.6%
+are still called so. At 1% the figure fell from 65,493 to 436, which is the cost above. The doubt is stated, but `evaluate` has no `--genome-size` to settle it.

@@ -14,3 +14,6 @@ peak. `--unitigs` warns when it falls back. It keeps the first valley, so as to 
 
 **Cost.** A contaminant under about a fifth of the depth no longer counts against completeness, where the first valley counted it. In very deep reads, such as 20,000x,
 the errors make a peak of their own, and it still takes the `--min-count` that the warning names.
+
+**Independent check.** A true hexaploid at 90x, with 1.2% errors that depend on the context, is 99.99% complete, against 14.5%. Three other
+genomes kept their thresholds and their completeness. [The case of 20,000x](very-deep-reads-give-false-figures.md) is open.

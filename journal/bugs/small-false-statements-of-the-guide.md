@@ -20,3 +20,6 @@
 
 **Changed tests.** The reviewers' script was adapted to the two corrected sentences: its circle has 1,200 bases, and its
 adapters have a stem in common.
+
+**Independent check.** The adapted script holds. Its check of the circle is stricter than before, since an absent circle now fails. Its adapters share only
+the 8 bases that the guide asks for. Both corrected sentences describe sensible rules. The three other statements were not tried on further genomes.

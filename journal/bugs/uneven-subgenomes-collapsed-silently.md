@@ -16,3 +16,9 @@ failures, and shows why a tetraploid at a very uneven 2% can only be warned of: 
 
 **Cost.** Up to three more fits on each node, of about 15 ms each. The rice hybrid and some diploids from 0.8% on now get the warning, with the same contigs at 40x.
 A diploid at an uneven 2% is now written twice, with the warning, as one at an even 2% was. Subgenomes that stay apart make shorter contigs than their mosaics did.
+
+**Independent check.** A fresh tetraploid and an octoploid, unevenly 3% apart, stayed apart with reads of 125 bases. Five diploids of 0.5% to 1%, with 5% to 15% of their
+sequence in one haplotype only, were still written once, but all now draw the warning. Three nodes and `reference` gave the same bytes for the three
+samples that were compared. [Very uneven subgenomes](very-uneven-subgenomes-are-collapsed.md),
+[close heterozygous ones](genome-size-does-not-settle-close-heterozygous-subgenomes.md) and [diploids at 2%](unevenly-heterozygous-diploid-is-written-twice.md)
+are open. The guide's promise had been given an exception, which was taken out again. The changed test only follows a field's new name.
