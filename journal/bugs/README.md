@@ -20,6 +20,7 @@ not in this repository, since the tests have taken their place.
 - [Copies that differed in their middles passed as one file](copies-that-differ-on-two-hosts-pass-as-one.md)
 - [A counted shard whose spill was damaged was never counted again](damaged-spill-is-never-counted-again.md)
 - [A plastid or a plasmid vanished from about 5,000x on, and its errors became contigs](deep-molecule-is-lost.md)
+- [A very deep molecule is partly lost if the rate of errors depends strongly on the context (open)](deep-molecule-with-uneven-errors-is-lost.md)
 - [Acknowledged batches whose files were deleted went unnoticed, and vanished with the process](deleted-batches-of-an-idle-job-go-unnoticed.md)
 - [A result that the user had edited was replaced if the edit kept its size and time](edit-that-keeps-size-and-time-is-not-seen.md)
 - [An empty file beside its mates, or an empty pipe beside other reads, was accepted](empty-file-of-mates-is-accepted.md)
@@ -39,6 +40,8 @@ not in this repository, since the tests have taken their place.
 - [Under srun, the reads that `--force` had set aside were never found again](force-under-srun-strands-the-reads-of-a-file-that-is-gone.md)
 - [A forced command with a pipe did not end the run that it was meant to replace](forced-command-with-a-pipe-gets-old-contigs.md)
 - [A node with a full disk deleted the acknowledged batches of the job that it had before](full-disk-costs-another-job-its-batches.md)
+- [`--genome-size` does not keep three or four close subgenomes apart if they are heterozygous too (open)](genome-size-does-not-settle-close-heterozygous-subgenomes.md)
+- [A job that had lost most nodes before it began asked for `--gone`, and then still waited for them](gone-does-not-help-a-job-that-has-not-begun.md)
 - [Restarting most nodes after a stream was closed failed the whole job](host-restart-after-closing-fails-the-job.md)
 - [Machines with the same name kept both copies of a batch on one of them](hosts-with-one-name-keep-both-copies-on-one.md)
 - [The simulator excused failures that it should have caught](judges-excuse-too-much.md)
@@ -72,6 +75,7 @@ not in this repository, since the tests have taken their place.
 - [A node that takes no new connections blocks lookups (open)](node-that-takes-no-new-connections-blocks-lookups.md)
 - [Nodes failed after their job had succeeded, though they could have known](nodes-fail-after-the-job-has-succeeded.md)
 - [Nodes that cleared one state folder at the same time could leave a folder behind](nodes-that-share-a-state-folder-leave-one-behind.md)
+- [Cleaning removes the true variants of a plastid's copies in the nucleus (open)](nuclear-copies-of-a-deep-molecule-lose-their-variants.md)
 - [A job split, and published two different assemblies with exit 0](one-empty-disk-splits-a-job.md)
 - [One failed listing of the state folder had acknowledged batches deleted](one-failed-listing-discards-acknowledged-batches.md)
 - [One full disk failed a job that had a stream](one-full-disk-fails-a-job-with-a-stream.md)
@@ -94,6 +98,7 @@ not in this repository, since the tests have taken their place.
 - [Notes that were never synced came back empty, and stranded the acknowledged batches](power-cut-under-srun-loses-acknowledged-reads.md)
 - [A node that read its manifest while a neighbour deleted it left a folder that blocked the next job](reading-a-manifest-leaves-a-folder-that-blocks-the-next-job.md)
 - [The batches of a gzip file that had failed its checksum were assembled once the file was mended](reads-of-a-corrupt-gzip-are-kept.md)
+- [A node that was killed as it tidied up revived its finished job](record-of-the-end-is-deleted-before-the-manifest.md)
 - [A refused command deleted the secret, without which the saved reads were nobody's](refused-resume-deletes-the-secret.md)
 - [One refused `submit` of the wrong file blocked the stream for good](refused-submit-blocks-the-stream.md)
 - [A job that Slurm requeued on shifted hosts found none of its acknowledged batches](requeue-on-shifted-hosts-loses-acknowledged-reads.md)
@@ -101,6 +106,7 @@ not in this repository, since the tests have taken their place.
 - [A job gave up while a client was restoring its lost batches](restoring-a-stream-is-cut-off-at-the-pause-limit.md)
 - [A resume fails if most nodes take longer than the pause limit to check their batches (open)](resume-fails-while-nodes-check-their-batches.md)
 - [A resume waits for ever if reading the saved batches hangs on all nodes (open)](resume-waits-for-ever-on-a-hung-disk.md)
+- [A name that was used again put the last sample's closed stream into the next one's OUT](reused-name-puts-a-closed-stream-into-another-out.md)
 - [A stream's second copy could rot unseen, until one crash lost the batch](second-copy-rots-unseen.md)
 - [On NFS a second host deleted the reads of a running job, whose locks did not reach it](second-host-on-nfs-deletes-a-running-jobs-reads.md)
 - [A sick host is sometimes left out late, or costs an epoch between sound ones (open)](sick-host-is-left-out-late.md)
@@ -124,7 +130,11 @@ not in this repository, since the tests have taken their place.
 - [A member with a full disk forgot what it had bound, and the next team took other reads](supplier-forgets-acknowledged-batches.md)
 - [A job that read a pipe failed when it woke from a suspension](suspended-job-with-a-pipe-fails.md)
 - [A damaged byte, or zeros, were published in `contigs.fa`](text-from-other-hosts-is-not-read-back.md)
+- [Part of a stretch at 6x is lost in a hexaploid or from single reads, and the completeness is too high (open)](thin-stretches-are-still-partly-lost.md)
 - [Thinly read stretches were dropped, and the completeness did not show it](thin-stretches-dropped-yet-completeness-is-100.md)
 - [BGZF that was cut between two blocks passed for whole](truncated-bgzf-is-taken-as-complete.md)
 - [A tetraploid lost a subgenome with no warning, and its true size did not bring it back](uneven-subgenomes-collapsed-silently.md)
+- [A diploid that is unevenly 2% heterozygous is now written twice (open)](unevenly-heterozygous-diploid-is-written-twice.md)
 - [An input that could not be looked at counted as gone, and got the last sample's contigs](unreadable-input-gets-the-old-samples-contigs.md)
+- [Where a molecule at 10,000x or more has most of the reads, the completeness and the estimates are false (open)](very-deep-reads-give-false-figures.md)
+- [Subgenomes over 2% apart are collapsed if their differences crowd into a small part of the genome (open)](very-uneven-subgenomes-are-collapsed.md)

@@ -9,3 +9,5 @@ whole on three seeds, but another at 20,000x had two wrong contigs beside it and
 **What was tried.** [A limit 2.5 times as high](deep-molecule-is-lost.md) mended the cases with σ = 1, but cost a hexaploid 0.7% of its genome,
 because true variants of young transposons went too. The present limit
 [already removes true variants](nuclear-copies-of-a-deep-molecule-lose-their-variants.md).
+
+**Test.** [Its script](../../tests/known/figures/deep-molecule-with-uneven-errors-is-lost.py) is expected to fail.

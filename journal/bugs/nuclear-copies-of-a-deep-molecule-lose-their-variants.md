@@ -10,3 +10,5 @@ what its errors are allowed to reach, so it is removed.
 **What was tried.** Only to find where it happens. By its count, such a variant cannot be told from a frequent error, and
 [a higher limit](deep-molecule-with-uneven-errors-is-lost.md) is wanted for those. The strands or the mates of its reads might tell. The fix stays, since
 without it the whole molecule is lost from about 5,000x on.
+
+**Test.** [Its script](../../tests/known/figures/nuclear-copies-of-a-deep-molecule-lose-their-variants.py) is expected to fail.

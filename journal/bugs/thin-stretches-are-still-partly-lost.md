@@ -9,3 +9,5 @@ a thin k-mer for an error if its homoeologue is in the contigs.
 
 **What was tried.** A first k of 25, 41, 51 and 63 gave 33, 44, 61 and 76%, and three rounds no more. Three fifths of the last k gave 73%, but made
 three cuts in one thin place of `inbred_plant`, which failed its floor.
+
+**Test.** [Its script](../../tests/known/figures/thin-stretches-are-still-partly-lost.py) is expected to fail.

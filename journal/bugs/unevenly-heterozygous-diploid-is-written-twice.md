@@ -8,3 +8,5 @@
 **What was tried.** No default can serve both: an inbred tetraploid 2% apart has the very same reads, and the guide promises that its
 subgenomes stay apart. The fix stays, since the old bug lost half of a genome in silence. All 16 wrong diploids of the sweep
 had the warning, and the true `--genome-size` settled all 18.
+
+**Test.** [Its script](../../tests/known/figures/unevenly-heterozygous-diploid-is-written-twice.py) is expected to fail.

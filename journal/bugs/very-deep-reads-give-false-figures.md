@@ -10,3 +10,5 @@ nucleus, of 220 kb, was given 4.97 Mb. There the warnings blame low coverage.
 **What was tried.** [The report](deep-molecule-is-lost.md) discounts the errors that the contigs show to be such, but the profile and k are
 settled before there are contigs. [`evaluate`](evaluate-completeness-counts-errors-as-genome.md) warns if the assembly is far deeper than the
 peak, and names the `--min-count` to give. It does not take that itself, since an organelle among a genome's reads looks the same.
+
+**Test.** [Its script](../../tests/known/figures/very-deep-reads-give-false-figures.py) is expected to fail, and so is [a second](../../tests/known/figures/deep-molecule-with-most-reads-misleads-the-estimates.py).

@@ -10,3 +10,5 @@ and the warning says that its copies are 0.24% apart. In the sweep, two such hex
 in one base. By both, and by the pairs that differ in two, the tetraploid
 [equals the rice hybrid](../subgenomes-or-haplotypes.md#what-the-reads-cannot-decide), so a lower line would write that diploid twice. In the
 sweep, the true `--genome-size` settled every sample from 1.3% on.
+
+**Test.** [Its script](../../tests/known/figures/very-uneven-subgenomes-are-collapsed.py) is expected to fail.
