@@ -18,6 +18,7 @@ not in this repository, since the tests have taken their place.
 - [Clients talked to whichever job answered at the addresses](client-fills-a-job-of-another-name.md)
 - [Collapsing alleles lost sequence that only one haplotype has](collapsing-loses-sequence.md)
 - [Copies that differed in their middles passed as one file](copies-that-differ-on-two-hosts-pass-as-one.md)
+- [A node that is cut off until after its job has succeeded asks for a retry that cannot work (open)](cut-off-node-asks-for-a-retry-that-cannot-work.md)
 - [A counted shard whose spill was damaged was never counted again](damaged-spill-is-never-counted-again.md)
 - [A plastid or a plasmid vanished from about 5,000x on, and its errors became contigs](deep-molecule-is-lost.md)
 - [A very deep molecule is partly lost if the rate of errors depends strongly on the context (open)](deep-molecule-with-uneven-errors-is-lost.md)
@@ -56,6 +57,7 @@ not in this repository, since the tests have taken their place.
 - [The leader exceeds `--memory` with many nodes and files (open)](leader-exceeds-memory-with-many-nodes-and-files.md)
 - [Another user's link above OUT had a private assembly replaced](link-above-out-replaces-another-assembly.md)
 - [The files of a `--list` that came from a pipe were left out](list-from-a-pipe-is-dropped.md)
+- [A log could go on after the line that says how the command ended](log-goes-on-after-the-error.md)
 - [A job of one node acknowledged batches as saved](lone-node-acknowledges-batches-as-saved.md)
 - [A long contig takes a node over `--memory` (open)](long-contig-exceeds-memory.md)
 - [The loss of the first of two hosts failed a job that had only files](loss-of-first-of-two-hosts-fails-job.md)
@@ -92,6 +94,7 @@ not in this repository, since the tests have taken their place.
 - [`--force` replaced an assembly that had been given the name of OUT during the run](out-exchanged-during-the-run-costs-another-assembly.md)
 - [Five commands panicked, and `score` overflowed its stack](panics-and-a-stack-overflow.md)
 - [`--parts` on NFS failed with "Stale file handle", attempt after attempt](parts-on-nfs-fail-with-stale-file-handles.md)
+- [A job of `--peers` or `srun` that is killed just after publishing does not resume (open)](peers-killed-after-publishing-do-not-resume.md)
 - [A pipe could not restore its lost batches if its own node had lost its disk](pipe-cannot-restore-once-its-own-node-has-lost-its-disk.md)
 - [A pipe could not supply its lost batches again](pipe-with-lost-batches-cannot-be-supplied-again.md)
 - [A power cut could bring back the manifests of a finished job without its batches](power-cut-revives-a-job-that-is-being-cleared-away.md)

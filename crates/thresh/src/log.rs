@@ -29,6 +29,7 @@ struct Queue {
     /// The first stays here until it has been written.
     messages: VecDeque<Vec<u8>>,
     is_blocked: bool,
+    is_finished: bool,
 }
 
 pub fn start(level: Level) {
@@ -40,9 +41,11 @@ pub fn start(level: Level) {
     tracing_subscriber::registry().with(lines).with(Targets::new().with_target("thresh", level)).init();
 }
 
-/// Waits until all messages have been written.
+/// Waits until all messages have been written. Later ones are dropped, so that a log ends with how the command ended.
 pub fn finish() {
-    CHANGED.wait_while(&mut QUEUE.lock(), has_messages);
+    let mut guard = QUEUE.lock();
+    guard.iter_mut().for_each(|queue| queue.is_finished = true);
+    CHANGED.wait_while(&mut guard, has_messages);
 }
 
 fn has_messages(queue: &mut Option<Queue>) -> bool {
@@ -52,7 +55,7 @@ fn has_messages(queue: &mut Option<Queue>) -> bool {
 fn send(message: Vec<u8>) {
     let mut guard = QUEUE.lock();
     let Some(queue) = &mut *guard else { return write(&message) };
-    if queue.messages.len() < MOST_WAITING {
+    if !queue.is_finished && queue.messages.len() < MOST_WAITING {
         queue.messages.push_back(message);
         CHANGED.notify_all();
     }
@@ -97,5 +100,18 @@ impl Write for Prefixed {
 
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nothing_is_logged_once_the_log_is_finished() {
+        *QUEUE.lock() = Some(Queue::default());
+        finish();
+        send(b"late".to_vec());
+        assert!(!has_messages(&mut QUEUE.lock()));
     }
 }

@@ -1,0 +1,12 @@
+# A log could go on after the line that says how the command ended
+
+**How it showed.** Under `--log debug`, in 4 of 1,000 schedules of the audit, such as seed 20266, a line about a
+connection followed `error: ...`.
+
+**Cause.** A node's threads live until the process exits, and could log after the last line had been written.
+
+**Fix.** Finishing the log also closes it.
+
+**Test.** `nothing_is_logged_once_the_log_is_finished`. Without the fix the message was queued.
+
+**Cost.** None.
