@@ -260,6 +260,12 @@ fn a_node_that_two_leaders_count_on_joins_the_second_team_only_once_its_leader_k
     let mut leader = Leader::in_first_epoch();
     let first = leader.view().clone();
     let rival = View { epoch: first.epoch + 1, absent: vec![0], predecessors: [(first.epoch, vec![])].into(), ..first };
+    // The team has heard of its epoch. Before that, the leader would go on gathering the nodes.
+    leader.now += Duration::from_millis(1);
+    leader.hear(
+        0,
+        Report { job: Some(leader.coordinator.roster.manifest().job), epoch: first.epoch, ..Report::default() },
+    );
     leader.on(Event::Gone(1));
     assert!(leader.view().epoch > rival.epoch && !leader.view().follows(&rival));
 
