@@ -16,3 +16,7 @@ refused.
 **Cost.** A file of `bcl2fastq` that is cut just after one of its short blocks looks whole, as do the blocks of any
 writer that flushes such reads early. By the sizes of its blocks, about one whole file in a hundred ends with a full
 one, and must be piped through `zcat`.
+
+**Independent check.** Made-up BGZF with Illumina's names and reads of 35 to 150 bases was cut after each of 20 blocks,
+filled as `samtools` does and as `bgzip` does. All 40 files were refused. Two whole, unclosed files were taken, also
+from a pipe. No real file of `bcl2fastq` was at hand for this check either.

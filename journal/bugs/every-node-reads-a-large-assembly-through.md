@@ -15,3 +15,7 @@ counted 138 calls, most of them reads. It also edits the file, keeps its size an
 
 **Cost.** If a large result is edited to the same length and its receipt is touched afterwards, as by `chmod -R`, a forced job
 is refused only when it publishes. Files that have been touched since their receipt are still read by every task.
+
+**Independent check.** With 18 MB of contigs, edited to the same length and with the receipt touched afterwards, `check`
+failed, and so did forced runs of `assemble` and `reference`. The file was kept, and the job resumed once it was moved.
+But [`--parts` succeeds and leaves it](parts-leave-large-edited-contigs-beside-them.md).

@@ -13,3 +13,8 @@ closed stream is taken for the next sample's.
 Without the fix the check fails.
 
 **Cost.** One more option. A copy of the old script needs the new line, or a `--job-name`.
+
+**Independent check.** With a local job and a pipe, `check` passed for a second id that had resumed the job, also under
+`--serve`. It failed for an id whose command had been refused, and after a forced failure with the same id. It passes if
+a second sample with the same id is refused for want of `--force`, so each sample does need its own, as the script says.
+Slurm was not run.

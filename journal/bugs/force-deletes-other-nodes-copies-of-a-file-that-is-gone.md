@@ -12,3 +12,7 @@ has none of its batches.
 
 **Cost.** Disk: a file that only another host has counts as gone, so its old batches are set aside. To resume from them, the user has
 to rename the folders.
+
+**Independent check.** A local job's batches of a file that was gone were set aside, also with its manifests deleted,
+its notes, or both. So were those of a file that had grown. [Those of a file that was edited in its
+middle](force-deletes-the-batches-of-an-edited-file.md) were deleted. The case under `--peers` was only read.

@@ -12,3 +12,5 @@ command. That is not done for a job with a stream, which `--force` never replace
 same commands, run by hand, failed as above.
 
 **Cost.** None. The folders still wait for as long as the new job has state of its own.
+
+**Independent check.** By reading only, and no fault was found.

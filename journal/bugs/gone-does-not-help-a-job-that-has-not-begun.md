@@ -9,3 +9,6 @@
 **Test.** `a_job_begins_without_most_nodes_on_the_users_word`. Without the fix, no team forms.
 
 **Cost.** None.
+
+**Independent check.** By reading only, and no fault was found. Nodes count as gone only if every unheard one has been
+named.

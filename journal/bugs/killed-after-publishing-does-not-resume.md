@@ -14,3 +14,8 @@ since one command cannot know what the others name or find; `thresh check` tells
 **Changed tests.** The random sequences of commands demanded that no command succeed without `--force` while OUT holds an
 assembly, and so failed whenever a kill fell just after publishing (seed 354). They now allow that success only to a local
 job with the same reads that was killed and has not succeeded since, and only if the results keep their bytes.
+
+**Independent check.** Of the changed test, by someone who did not write it. The old demand was wrong, since it forbade
+the resumption that is promised. Seeds, timing and workload are unchanged, and the success must still keep every byte
+and be the command's right answer. The new demand is wider than it need be, since it also excuses a job that was killed
+before it published. In five such runs with real processes, the command without `--force` was refused.

@@ -10,3 +10,6 @@ connection followed `error: ...`.
 **Test.** `nothing_is_logged_once_the_log_is_finished`. Without the fix the message was queued.
 
 **Cost.** None.
+
+**Independent check.** By reading, the log is finished in one place, just before the last line, so no message of the
+work is dropped. Four failing nodes under `--log debug` ended with their errors, which is too few to show the race.

@@ -13,3 +13,7 @@ contigs differed from the reference's.
 
 **Cost.** If a node with batches of an earlier run joins while a compressed file is being read, the saved part is
 inflated once more.
+
+**Independent check.** By reading only, and no fault was found while the file is unfinished. A source that is complete
+is not compared on this ground. Whether a misread batch can then stand in for one whose two later copies are both lost
+was not tried.

@@ -12,3 +12,7 @@ itself, and had nothing to tell, so its last look at OUT was a second old when i
 fails`.
 
 **Cost.** None.
+
+**Independent check.** A node that had lost both others exited with 75, and three that waited in vain for a client all
+exited with 75 and that reason. By reading, this narrows the race and cannot close it, since the others may publish at
+any moment after the last look at OUT.

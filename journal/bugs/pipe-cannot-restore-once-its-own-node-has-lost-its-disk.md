@@ -13,3 +13,7 @@ other reads. The case above now succeeds, with a pipe that takes 25 s and a paus
 reads failed.
 
 **Cost.** None.
+
+**Independent check.** With every batch deleted, the right reads restored a local job. Other reads, and a part of the
+right ones, gave 75 and no contigs. If the notes were deleted too, [other reads blocked the right
+ones](wrong-pipe-blocks-the-restoring-of-a-closed-stream.md).

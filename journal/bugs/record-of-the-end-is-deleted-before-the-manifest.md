@@ -10,3 +10,5 @@ its record. The next job of that name, with `--force` and a small sample, exited
 **Test.** `a_node_that_is_killed_as_it_deletes_its_record_of_the_end_leaves_no_manifest`. Without the fix, both manifests and the batches are left.
 
 **Cost.** None.
+
+**Independent check.** By reading only, and no fault was found.

@@ -11,3 +11,7 @@ and `--state-dir`, and another OUT. It exited with 0 and the last sample's conti
 `a_closed_stream_is_not_resumed_into_another_out_because_the_node_that_names_it_has_lost_its_folder`, in which it exits with 0.
 
 **Cost.** In those two cases, resuming a closed stream into another OUT takes `--use-saved-pipes`. After the second, so does going back to the first OUT, since the refused command has made that node's folder.
+
+**Independent check.** The next command was refused, and again when repeated, as a local job and under `--peers` with
+one or two folders lost. [With only a note damaged](reused-name-passes-once-a-note-is-damaged.md), it exits with 0 and
+the last sample's contigs.

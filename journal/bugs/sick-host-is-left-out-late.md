@@ -20,3 +20,9 @@ unchanged, and says so if one passes.
 **Changed tests.** Those seeds were in `seeds_that_once_blamed_the_wrong_host_pass`, which has its other seeds as
 before. They belong there again once this is fixed. The change that moved them was kept, since it stops the loss of
 acknowledged reads.
+
+**Independent check.** Of the changed test, by someone who did not write it. The three seeds fail as described, the
+first two with 20.7 s and 14.7 s. Both misses of time are [on record from before](../leaving-hosts-out.md), in 6 of 400
+and 4 of 500 seeds. Still, seeds that passed were taken out of a test that must pass, and the system was not mended, so
+this is an open bug and no replacement as strict. The new test accepts any failed assertion in `sick_hosts.rs`, however
+long the time. Each seed also stops there, so its job's result is no longer judged.

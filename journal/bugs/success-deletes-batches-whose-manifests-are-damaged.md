@@ -13,3 +13,6 @@ folder whose `inputs.json` is known to list all of its sources, if those are fil
 
 **Cost.** The batches are kept, but no command can resume from them. A kill while a finished job's folder is being deleted
 can leave such batches too, which the user then has to remove. `inputs.json` has one more field.
+
+**Independent check.** Three nodes of `--peers` lost their manifests and kept a stream's batches. A new job with the
+same stream succeeded, and all three folders were set aside.

@@ -13,3 +13,6 @@ the swap for undecided, deletes the other new files, and puts the old assembly b
 
 **Cost.** None. If all nodes are killed at that moment, and the user takes `contigs.fa` away before any other command, the
 swap is still undone. That job has not succeeded, and has kept its saved reads.
+
+**Independent check.** By reading only. A live writer's swap is left alone and is not taken for a success, and a failed
+recovery gives no success. No fault was found.

@@ -10,3 +10,5 @@ back with empty disks, and other reads were acknowledged under the old names, th
 **Test.** `a_supplier_with_a_full_disk_tells_the_next_team_what_has_been_acknowledged`. Without the fix, other reads were acknowledged.
 
 **Cost.** Each team that has such a node begins with two more exchanges.
+
+**Independent check.** By reading only, and no fault was found.

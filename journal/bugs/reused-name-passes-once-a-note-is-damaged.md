@@ -1,0 +1,13 @@
+# A name that is used again gives the last sample's contigs if a node's note is damaged (open)
+
+**How it showed.** In the independent check of [an earlier fix](reused-name-puts-a-closed-stream-into-another-out.md). A
+job was killed after its stream was closed, and `inputs.json` was cut or deleted on the one node that names the stream.
+The next command, with the same name and another OUT, exited with 0 and the last sample's contigs. So did a local job
+with all of its notes cut.
+
+**Cause.** A node that has no note makes one from the present command, and so finds that the command is the same. The
+leader compares the OUTs only for a node without the job's manifest.
+
+**What was tried.** Nothing yet. A note that is made for a folder which already has a manifest should match no command.
+
+**Test.** [Its script](../../tests/known/histories/reused-name-passes-once-a-note-is-damaged.sh) is expected to fail.
