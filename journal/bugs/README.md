@@ -24,6 +24,7 @@ not in this repository, since the tests have taken their place.
 - [A very deep molecule is partly lost if the rate of errors depends strongly on the context (open)](deep-molecule-with-uneven-errors-is-lost.md)
 - [Acknowledged batches whose files were deleted went unnoticed, and vanished with the process](deleted-batches-of-an-idle-job-go-unnoticed.md)
 - [A result that the user had edited was replaced if the edit kept its size and time](edit-that-keeps-size-and-time-is-not-seen.md)
+- [A folder that a cleaner has emptied gets its batches back, but no job resumes from it (open)](emptied-folder-gets-its-batches-back-but-not-its-job.md)
 - [An empty file beside its mates, or an empty pipe beside other reads, was accepted](empty-file-of-mates-is-accepted.md)
 - [Escapes in a file's name reached the terminal](escapes-reach-the-terminal.md)
 - [`evaluate` called a third of a true polyploid falsely duplicated](evaluate-calls-a-subgenome-falsely-duplicated.md)
@@ -37,6 +38,7 @@ not in this repository, since the tests have taken their place.
 - [`--force` and a touched file cost a stream its copies on the nodes that did not name it](force-deletes-acknowledged-batches-of-a-stream.md)
 - [`--force` deleted the saved reads of a file that was gone, on the nodes of `--peers` that had not named it](force-deletes-other-nodes-copies-of-a-file-that-is-gone.md)
 - [`--force` deleted the saved reads of two pipes that were gone or empty](force-deletes-saved-pipes-that-are-gone.md)
+- [`--force` deletes the saved reads of a file that has been edited in its middle](force-deletes-the-batches-of-an-edited-file.md)
 - [`--force` deleted the acknowledged batches of another command](force-discards-another-jobs-acknowledged-reads.md)
 - [Under srun, the reads that `--force` had set aside were never found again](force-under-srun-strands-the-reads-of-a-file-that-is-gone.md)
 - [A forced command with a pipe did not end the run that it was meant to replace](forced-command-with-a-pipe-gets-old-contigs.md)
@@ -93,6 +95,7 @@ not in this repository, since the tests have taken their place.
 - [Other reads with the same size and time passed for the file that had been read](other-reads-of-the-same-size-and-time-are-not-read.md)
 - [`--force` replaced an assembly that had been given the name of OUT during the run](out-exchanged-during-the-run-costs-another-assembly.md)
 - [Five commands panicked, and `score` overflowed its stack](panics-and-a-stack-overflow.md)
+- [`--force --parts` leaves a large, edited `contigs.fa` of the old assembly beside the new parts](parts-leave-large-edited-contigs-beside-them.md)
 - [`--parts` on NFS failed with "Stale file handle", attempt after attempt](parts-on-nfs-fail-with-stale-file-handles.md)
 - [A job of `--peers` or `srun` that is killed just after publishing does not resume (open)](peers-killed-after-publishing-do-not-resume.md)
 - [A pipe could not restore its lost batches if its own node had lost its disk](pipe-cannot-restore-once-its-own-node-has-lost-its-disk.md)
@@ -109,6 +112,7 @@ not in this repository, since the tests have taken their place.
 - [A job gave up while a client was restoring its lost batches](restoring-a-stream-is-cut-off-at-the-pause-limit.md)
 - [A resume fails if most nodes take longer than the pause limit to check their batches (open)](resume-fails-while-nodes-check-their-batches.md)
 - [A resume waits for ever if reading the saved batches hangs on all nodes (open)](resume-waits-for-ever-on-a-hung-disk.md)
+- [A name that is used again gives the last sample's contigs if a node's note is damaged](reused-name-passes-once-a-note-is-damaged.md)
 - [A name that was used again put the last sample's closed stream into the next one's OUT](reused-name-puts-a-closed-stream-into-another-out.md)
 - [A stream's second copy could rot unseen, until one crash lost the batch](second-copy-rots-unseen.md)
 - [On NFS a second host deleted the reads of a running job, whose locks did not reach it](second-host-on-nfs-deletes-a-running-jobs-reads.md)
@@ -141,3 +145,4 @@ not in this repository, since the tests have taken their place.
 - [An input that could not be looked at counted as gone, and got the last sample's contigs](unreadable-input-gets-the-old-samples-contigs.md)
 - [Where a molecule at 10,000x or more has most of the reads, the completeness and the estimates are false (open)](very-deep-reads-give-false-figures.md)
 - [Subgenomes over 2% apart are collapsed if their differences crowd into a small part of the genome (open)](very-uneven-subgenomes-are-collapsed.md)
+- [Other reads block the restoring of a closed stream that has lost every batch (open)](wrong-pipe-blocks-the-restoring-of-a-closed-stream.md)

@@ -1,4 +1,4 @@
-# `--force` deletes the saved reads of a file that has been edited in its middle (open)
+# `--force` deletes the saved reads of a file that has been edited in its middle
 
 **How it showed.** In the independent check of [which batches are
 deleted](force-deletes-other-nodes-copies-of-a-file-that-is-gone.md). A job was killed, and its file was replaced by one
@@ -7,7 +7,10 @@ without a word.
 
 **Cause.** `can_be_read_again` compares the size and both ends of a file, but not its stamp, which shows the edit.
 
-**What was tried.** Nothing yet. Comparing the stamp too would also set aside the folders of a file that has only been
-touched or copied.
+**Fix.** It compares the stamp too, so a file can be read again only if it is known to be the same.
 
-**Test.** [Its script](../../tests/known/histories/force-deletes-the-batches-of-an-edited-file.sh) is expected to fail.
+**Test.** `force_sets_aside_the_batches_of_a_file_that_has_been_edited_in_its_middle`. Without the fix the batches were
+gone.
+
+**Cost.** The folders of a file that has only been touched or copied are set aside too, and take room until the user
+removes them.

@@ -49,3 +49,7 @@ and so has the manifest.
 The two tests of two groups keep their faults and checks, and demand more. The tests that give `--gone` keep their checks, but no longer show that the job goes on unasked, which is the stated cost.
 The recorded schedules give only a true word. The two founding cases follow the new tie-break, and `of_two_sides_exactly_one_wins` tries every tie.
 One doubt is untested: a team is weighed by the hosts in the leader's manifest, and two leaders may know different hosts for a node that has moved.
+
+**A later change of a test.** `a_node_that_two_leaders_count_on_joins_the_second_team_only_once_its_leader_knows_of_the_first` failed at its
+first assertion, which only sets its case up. No follower had reported an epoch, so the leader rightly went on gathering the nodes when
+one was lost. One follower now reports it first. The assertions are unchanged.

@@ -1,4 +1,4 @@
-# `--force --parts` leaves a large, edited `contigs.fa` of the old assembly beside the new parts (open)
+# `--force --parts` leaves a large, edited `contigs.fa` of the old assembly beside the new parts
 
 **How it showed.** In the independent check of [an earlier fix](every-node-reads-a-large-assembly-through.md), which
 caused it. A `contigs.fa` of 18 MB was edited to the same length, and `chmod` then touched its receipt. A forced job
@@ -8,6 +8,9 @@ small file the command is refused.
 **Cause.** The check at the start takes the file for unchanged. The publisher sees that it is not, and so leaves it, but
 refuses only for names that it writes. Under `--parts` that is not one of them.
 
-**What was tried.** Nothing yet. The publisher of an assembly's parts should ask about `contigs.fa` too.
+**Fix.** The publisher asks about the name of the results' last file too, before any part is installed.
 
-**Test.** [Its script](../../tests/known/histories/parts-leave-large-edited-contigs-beside-them.sh) is expected to fail.
+**Test.** `parts_are_not_published_beside_large_contigs_that_have_been_edited`. Without the fix the command exited with
+0.
+
+**Cost.** The refusal comes at the end of the job, whose state is kept.

@@ -1,4 +1,4 @@
-# A name that is used again gives the last sample's contigs if a node's note is damaged (open)
+# A name that is used again gives the last sample's contigs if a node's note is damaged
 
 **How it showed.** In the independent check of [an earlier fix](reused-name-puts-a-closed-stream-into-another-out.md). A
 job was killed after its stream was closed, and `inputs.json` was cut or deleted on the one node that names the stream.
@@ -8,6 +8,9 @@ with all of its notes cut.
 **Cause.** A node that has no note makes one from the present command, and so finds that the command is the same. The
 leader compares the OUTs only for a node without the job's manifest.
 
-**What was tried.** Nothing yet. A note that is made for a folder which already has a manifest should match no command.
+**Fix.** A note that is made for a folder which may already hold a job matches no command.
 
-**Test.** [Its script](../../tests/known/histories/reused-name-passes-once-a-note-is-damaged.sh) is expected to fail.
+**Test.** `a_name_does_not_vouch_for_a_closed_stream_once_the_notes_of_its_command_are_damaged`. Without the fix the
+second command exited with 0.
+
+**Cost.** Resuming a closed stream from such a folder takes `--use-saved-pipes`.

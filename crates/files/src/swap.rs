@@ -61,8 +61,10 @@ fn not_undone(out: &Folder, writer: Writer, error: &io::Error) -> io::Error {
 impl Drafts {
     /// Fails if publishing these files would overwrite one of the user's, or replace another assembly than the one that
     /// is `forfeited`. The user may have put either here while the job was running.
-    pub fn ensure_publishable(&self, files: &[Entry], forfeited: Option<u64>) -> io::Result<()> {
-        ensure_no_clash_in(self.folder()?, files.iter().map(Entry::name))?;
+    ///
+    /// The results are known by the name `last_file`, even if they are left in parts, so no other file may keep that name.
+    pub fn ensure_publishable(&self, files: &[Entry], last_file: &str, forfeited: Option<u64>) -> io::Result<()> {
+        ensure_no_clash_in(self.folder()?, files.iter().map(Entry::name).chain([last_file]))?;
         self.ensure_replaceable(forfeited)
     }
 

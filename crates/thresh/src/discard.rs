@@ -86,7 +86,7 @@ fn holds_only_copy_of_other_job(folder: &NodeDir) -> Result<bool> {
 
 fn can_be_read_again(declared: &Declared) -> bool {
     let (SourceKind::File(then), files) = (declared.kind.clone(), declared.files()) else { return false };
-    let is_same = |now: FileFacts| (now.size, now.fingerprint) == (then.size, then.fingerprint);
+    let is_same = |now: FileFacts| (now.size, now.fingerprint, now.stamp) == (then.size, then.fingerprint, then.stamp);
     files.files().all(|path| std::path::Path::new(path).is_file())
         && FileFacts::of(&files, declared.batch_size, Stamp::of).is_ok_and(is_same)
 }

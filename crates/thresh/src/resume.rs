@@ -58,6 +58,11 @@ pub struct Found {
     pub first: Option<FirstAttempt>,
 }
 
+/// The command to note for folders that have no note. If they may hold a job, nobody knows which command began it.
+fn first_command(folders: &[Found], present: u64) -> u64 {
+    if folders.iter().all(|it| matches!(it.folder.saved_job(), Ok(None))) { present } else { 0 }
+}
+
 /// The folders with this mark that a command may resume as one node, wherever they are.
 pub fn candidates(state: &StateDir, node: usize, mark: Mark, command: u64) -> Result<Vec<Found>> {
     let mut found = Vec::new();
@@ -224,14 +229,19 @@ impl Attempt {
         }
         let (resumed, replaced) = if starts_afresh { (Vec::new(), found) } else { (found, Vec::new()) };
         let (command, keep_state) = (command_digest(job)?, job.cluster.keep_state);
-        let first = earlier.unwrap_or_else(|| FirstAttempt::new(command, nodes, &inputs, !is_peer));
+        let first = match earlier {
+            Some(earlier) => earlier,
+            None => FirstAttempt::new(first_command(&resumed, command), nodes, &inputs, !is_peer),
+        };
         Ok(Self { inputs, pipes, first, mark, own, command, keep_state, resumed, replaced, is_local, is_peer })
     }
 
     /// Makes a task of `srun` the node that the others take it for, with a folder that may have had another number.
     pub fn become_node(&mut self, node: usize, nodes: usize, folder: Option<Found>) {
         let first = folder.as_ref().and_then(|it| it.first.clone());
-        self.first = first.unwrap_or_else(|| FirstAttempt::new(self.command, nodes, &self.inputs, true));
+        self.first = first.unwrap_or_else(|| {
+            FirstAttempt::new(first_command(folder.as_slice(), self.command), nodes, &self.inputs, true)
+        });
         self.own = node..node + 1;
         // Any other folder that this task has looked at may be another task's by now.
         self.replaced.retain(|it| it.node == node && folder.is_none());

@@ -237,6 +237,26 @@ fn across_hosts_the_same_content_must_have_the_same_path() {
     sandbox.assert_same("out", "expected", "with one path on two hosts");
 }
 
+/// A file of over 16 MiB is not read through at the start, if its receipt is newer than it.
+#[test]
+fn parts_are_not_published_beside_large_contigs_that_have_been_edited() {
+    let (sandbox, mut rng) = (sandbox(), fastrand::Rng::with_seed(1));
+    sandbox.write(
+        "large.fa",
+        String::from_iter((0..1700).map(|_| format!(">r\n{}\n", common::random_letters(&mut rng, 10_000)))),
+    );
+    let command = "assemble -k 31 --unitigs --min-count 1 --nodes 1 -t 2 -o out";
+    sandbox.run(&format!("{command} large.fa"));
+    let contigs = fs::File::options().write(true).open(sandbox.path("out/contigs.fa")).unwrap();
+    std::os::unix::fs::FileExt::write_all_at(&contigs, b"N", 5000).unwrap();
+    std::thread::sleep(std::time::Duration::from_millis(100));
+    let receipt = sandbox.path("out/thresh-assembly.json");
+    fs::set_permissions(&receipt, receipt.metadata().unwrap().permissions()).unwrap();
+    let forced = sandbox.command(&format!("{command} --force --parts 0.fq")).output().unwrap();
+    assert!(!forced.status.success() && String::from_utf8_lossy(&forced.stderr).contains("contigs.fa was not made"));
+    assert!(!sandbox.path("out/manifest.json").exists());
+}
+
 #[test]
 fn a_job_without_contigs_fails_and_says_why() {
     let sandbox = sandbox();

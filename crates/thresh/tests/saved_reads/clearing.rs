@@ -71,6 +71,37 @@ fn force_deletes_the_batches_of_files_only_if_those_are_still_there() {
     assert_resumes(&sandbox, "0.fq 1.fq");
 }
 
+/// The file is long enough for an edit to miss both of its ends.
+#[test]
+fn force_sets_aside_the_batches_of_a_file_that_has_been_edited_in_its_middle() {
+    let sandbox = sandbox();
+    let reads = sandbox.read("0.fq");
+    sandbox.write("long.fq", reads.repeat(9));
+    sandbox.run(&format!("{ASSEMBLE} {USUAL} --keep-state long.fq"));
+    sandbox.write("long.fq", [reads.repeat(4), reads.replace('A', "N"), reads.repeat(4)].concat());
+    sandbox.run(&format!("{ASSEMBLE} {USUAL} 2.fq"));
+    let has_batches = |folder: &String| {
+        folder.starts_with("node-")
+            && sandbox.list(&format!("kept/{folder}")).iter().any(|it| it.starts_with("batches-"))
+    };
+    assert!(sandbox.path("kept").exists() && sandbox.list("kept").iter().any(has_batches), "the batches are gone");
+}
+
+#[test]
+fn a_name_does_not_vouch_for_a_closed_stream_once_the_notes_of_its_command_are_damaged() {
+    let sandbox = sandbox();
+    let command = format!("assemble {OPTIONS} --nodes 2 --job-name a --state-dir kept --stream s --pause-limit 20");
+    let mut job = sandbox.start(&format!("{command} --serve -o first"));
+    sandbox.wait_for_members("--state-dir kept", 2);
+    sandbox.run("submit --state-dir kept --stream s 0.fq");
+    sandbox.wait_for("first/contigs.fa", &mut job);
+    drop(job);
+    until("the nodes to die", || sandbox.processes().is_empty());
+    (0..2).for_each(|node| sandbox.write(&format!("kept/node-{node}/inputs.json"), "{"));
+    assert!(sandbox.fail(&format!("{command} -o second")).contains("--use-saved-pipes"));
+    sandbox.run(&format!("{command} --use-saved-pipes -o second"));
+}
+
 #[test]
 fn force_is_refused_if_two_saved_pipes_are_gone_or_empty() {
     let (sandbox, args) = (sandbox(), format!("{ASSEMBLE} {USUAL} --keep-state one two"));

@@ -93,7 +93,9 @@ impl OutFolder<'_> {
         };
 
         // The swap looks at this again, but by then parts or the results of rank 0 have their names.
-        step(publishes && (parts || rank != 0), &|| drafts.ensure_publishable(&files, config.forfeited))?;
+        step(publishes && (parts || rank != 0), &|| {
+            drafts.ensure_publishable(&files, config.spec.last_file(), config.forfeited)
+        })?;
         if parts {
             step(true, &|| drafts.install_parts(&parts_of(&|holder| holder == rank)))?;
         }
