@@ -97,3 +97,28 @@ Among those that hold, two prove less than they seem to:
 
 `files/refused-local-command-strands-a-slurm-jobs-stream` and `files/srun-with-other-task-count-loses-acknowledged-reads` each failed twice to set up, since `submit` found no job
 within its 8 s. They then held in five runs of five. The load is the likely cause, but that was not shown.
+
+## A repeat, after more fixes
+
+A second auditor, who wrote none of the code either, checked `e18e19f` with the same checker, on the new seeds 40000 to 40999. The machine was overloaded again.
+**Of 1,000 schedules, 2 broke a promise, both P19. None lost an acknowledged batch or gave a wrong count or contig.** P19 was checked in 292 schedules, P3 in 540, P14 in 929,
+P20 in 257 and P27 in all. Both breaches are faults of thresh.
+
+1. **One broken link, just as a job with a stream begins, fails the job** (seed 40890, and 1 of 8 reruns of it). All three nodes had named their reads, and nodes 1 and 2 had begun
+   to ingest, when the link between nodes 0 and 1 began to refuse packets. Nodes 0 and 2 paused with "most of the team may be going on elsewhere", and all three exited with 75.
+   Node 0 had not begun the epoch in either record. So it was probably no witness, which leaves one of three: a cost of [the rule for absent nodes](bugs/one-empty-disk-splits-a-job.md).
+   Once the link was mended, the same commands finished the job. This breach is new.
+2. **[A node that takes no new connections blocks lookups](bugs/node-that-takes-no-new-connections-blocks-lookups.md)** (seed 40738). A `query` failed after 46 s. That bug is known and open.
+
+No log went on after its error. The first audit's other two breaches did not show, but are still open, and the added schedules were not repeated.
+
+Of the reviewers' scripts, 111 were run: all but those whose copies in `tests/known` are expected to fail. Of these, 104 hold, most of them run only once. The other seven are those
+of the last three rows of the table above, with the same results:
+
+- Three still give **exit 0 with another sample's reads if both samples have the same name**, and `figures/small-false-statements-of-the-guide` still shows as first written.
+- Three cannot set their case up. All eight adapted copies hold.
+
+In `disks/batches-are-acknowledged-into-deleted-files`, `submit` was again still waiting when the script gave up. `coordination/submit-to-a-resumed-job-dials-the-old-ports` shows
+if it is started with SIGINT ignored, since its first job then never stops. Started properly, it held in five runs of five.
+
+An attempt to break the latest fixes found one more bug: [large, edited contigs stay in another host's OUT](bugs/parts-leave-large-edited-contigs-beside-them.md), with exit 0.

@@ -14,3 +14,7 @@ gone.
 
 **Cost.** The folders of a file that has only been touched or copied are set aside too, and take room until the user
 removes them.
+
+**Independent check.** It held. The batches were set aside after the file was replaced, edited in place with its time set
+back, or reached by a link that had been changed. So they were if the forced command named the same file, if the notes or
+the manifests were deleted, and after a refused attempt. Those of an unchanged file were deleted. Only local jobs were tried.

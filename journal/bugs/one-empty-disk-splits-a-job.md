@@ -53,3 +53,7 @@ One doubt is untested: a team is weighed by the hosts in the leader's manifest, 
 **A later change of a test.** `a_node_that_two_leaders_count_on_joins_the_second_team_only_once_its_leader_knows_of_the_first` failed at its
 first assertion, which only sets its case up. No follower had reported an epoch, so the leader rightly went on gathering the nodes when
 one was lost. One follower now reports it first. The assertions are unchanged.
+
+**Independent check.** The new set-up is as strict, and the old one was wrong. With every report at epoch 0, the leader takes the loss for part of a cold start,
+and gathers for 5 s, while the test's clock stands still. That rule is older than the test, so the change hides no regression. The first assertion still demands
+a view that does not follow the rival, and the last one a view that does. The test was seen to pass, but was not run against a leader that lacks the rule which it tests.

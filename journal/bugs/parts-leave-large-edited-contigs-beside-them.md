@@ -14,3 +14,10 @@ refuses only for names that it writes. Under `--parts` that is not one of them.
 0.
 
 **Cost.** The refusal comes at the end of the job, whose state is kept.
+
+**Independent check.** The fix holds under `--parts`, on one host or two: the job ends with 75 and installs no part.
+Contigs that have not been edited are replaced. **But the cause remains for a host that publishes nothing.** Two nodes of
+`--peers` were forced without `--parts`, and the edited assembly was in the OUT of node 1. Both exited with 0 and no warning,
+and that OUT was left with only the old `contigs.fa`. `check` fails there, and the log names the host with the new contigs.
+With a small file the command is refused. The guide says that such a host removes the old assembly or exits with an error,
+but `remove_old_assembly` passes over an edited file, and only publishers call `ensure_publishable`.

@@ -14,3 +14,8 @@ leader compares the OUTs only for a node without the job's manifest.
 second command exited with 0.
 
 **Cost.** Resuming a closed stream from such a folder takes `--use-saved-pipes`.
+
+**Independent check.** It held. Three nodes of `--peers` were run with another OUT, twice for each case: the note cut, all
+notes deleted, the note deleted under `--force`, and the note and the manifests both deleted or both cut. Each run was
+refused with exit 1, and `--use-saved-pipes` gave the right contigs. A local job without notes refused a pipe of other
+reads. The change for `srun` was only read.
