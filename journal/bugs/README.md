@@ -55,9 +55,11 @@ not in this repository, since the tests have taken their place.
 - [Kept state kept the k that was chosen for another `--haplotypes`](kept-state-ignores-haplotypes.md)
 - [A fault in the second join of the pairs gave other contigs](kill-in-the-second-join-gives-other-contigs.md)
 - [A job that was killed just after publishing could not be resumed](killed-after-publishing-does-not-resume.md)
+- [Large, edited contigs of an old assembly stay in another host's OUT (open)](large-edited-contigs-stay-on-another-host.md)
 - [A later client replaced acknowledged reads while their holders were away](later-client-displaces-acknowledged-reads.md)
 - [The leader exceeds `--memory` with many nodes and files (open)](leader-exceeds-memory-with-many-nodes-and-files.md)
 - [Another user's link above OUT had a private assembly replaced](link-above-out-replaces-another-assembly.md)
+- [One link that breaks just as a job with a stream begins can fail the job (open)](link-that-breaks-at-the-start-fails-a-stream-job.md)
 - [The files of a `--list` that came from a pipe were left out](list-from-a-pipe-is-dropped.md)
 - [A log could go on after the line that says how the command ended](log-goes-on-after-the-error.md)
 - [A job of one node acknowledged batches as saved](lone-node-acknowledges-batches-as-saved.md)
