@@ -1,12 +1,16 @@
-# One writer of two named pipes can hang the job (open)
+# One writer of two named pipes could hang the job
 
-**How it showed.** A program that writes all of R1 and then all of R2 blocks the job for ever from 96 MiB on. `reference
---unitigs` hangs even if it writes them in turn.
+**How it showed.** In `inputs/one-writer-of-two-pipes-hangs`, a program that wrote all of R1 and then all of R2 blocked
+the job for ever from 96 MiB on. `reference --unitigs` hung even if the program wrote them in turn.
 
-**Cause.** Each pipe has a bounded queue, and nothing limits the wait for the other while one is full. The reference
-reads one lane after another.
+**Cause.** Each pipe has a bounded queue, and nothing limited the wait for the other while one was full. The reference
+read one lane after another.
 
-**What was tried.** Nothing yet. That wait should fail after the pause limit, and the reference should read its pipes
-side by side.
+**Fix.** That wait fails after the pause limit, with the pipe's name and the remedy. It is counted in short steps, so a
+suspension does not count. The reference reads each lane of pipes on a thread of its own.
 
-**Test.** [Its script](../../tests/known/inputs/one-writer-of-two-pipes-hangs.sh) is expected to fail.
+**Test.** `a_writer_that_fills_one_pipe_before_the_other_ends_the_job_with_the_remedy` and
+`the_reference_reads_pipes_side_by_side`. Without the fix, the command hangs in both.
+
+**Cost.** Two programs that write the two pipes may no longer be further apart than `--pause-limit`, or `--timeout` for
+`submit`, or 120 s for the reference. A late writer cannot be told from a blocked one.

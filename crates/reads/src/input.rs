@@ -20,7 +20,7 @@ use crate::compression::{Codec, Decompressed, ensure_may_be_empty};
 use crate::direct::{AlignedBuffer, Direct, Reader};
 use crate::error::{Cause, InputError};
 use crate::parse::{Format, Limit, Parser};
-use crate::read_ahead::ReadAhead;
+use crate::read_ahead::{Mates, ReadAhead};
 use crate::window::{Text, Window, sized_buffer};
 
 /// The bytes at either end of a file that make its fingerprint. They also hold the last block of BGZF.
@@ -178,6 +178,7 @@ impl Input {
         ReadAhead::start(
             move || Ok(WholeFile { file: file?, size, offset: 0, direct, aligned_buffer }),
             READ_AHEAD_BYTES,
+            Mates::new(std::time::Duration::MAX),
         )
     }
 

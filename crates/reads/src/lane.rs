@@ -5,11 +5,12 @@ use std::fs::File;
 use std::io::{self, BufRead, BufReader};
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Cause, InputError};
-use crate::read_ahead::ReadAhead;
+use crate::read_ahead::{Mates, ReadAhead};
 
 /// The path that stands for standard input.
 pub const STANDARD_INPUT: &str = "/dev/stdin";
@@ -20,9 +21,15 @@ pub fn open_file(path: &Path) -> io::Result<File> {
     if path == STANDARD_INPUT { io::stdin().as_fd().try_clone_to_owned().map(File::from) } else { File::open(path) }
 }
 
-/// Whether a path leads to a file that can be read from its start, again and again.
+/// Whether a path can be read only once, or means something only to this process even if it leads to a regular file.
+pub fn is_pipe(path: &Path) -> io::Result<bool> {
+    let is_descriptor = path.starts_with("/dev/fd") || path.starts_with("/proc/self");
+    Ok(path == STANDARD_INPUT || !path.metadata()?.is_file() || is_descriptor)
+}
+
+/// Whether a path is known to lead to a file that any process can read from its start, again and again.
 pub fn is_regular_file(path: &Path) -> bool {
-    path != STANDARD_INPUT && path.is_file()
+    matches!(is_pipe(path), Ok(false))
 }
 
 /// The files, or the streams, that are read together as one source of batches.
@@ -132,16 +139,18 @@ impl<'a> Stream<'a> {
 
 impl<T: AsRef<Path>> Lane<T> {
     /// Opens the files or pipes, to be cut into batches of `batch_bytes` of text. Two pipes may have one writer.
-    pub fn open(&self, batch_bytes: u64) -> Result<Lane<Stream<'static>>, InputError> {
+    /// Reading them fails once one has brought nothing for as long as `patience`, while the other is full.
+    pub fn open(&self, batch_bytes: u64, patience: Duration) -> Result<Lane<Stream<'static>>, InputError> {
         // While a batch is taken from one pipe, its mates collect in the other, and they may be longer reads.
         let most_ahead = batch_bytes.saturating_mul(8).saturating_add(32 << 20) as usize;
+        let mates = Mates::new(patience);
         self.as_ref().try_map(|path| {
             let (path, name) = (path.as_ref(), path.as_ref().display().to_string());
             let unreadable = |error| Cause::from(error).in_file(&name);
-            let is_pipe = path == STANDARD_INPUT || !path.metadata().map_err(unreadable)?.is_file();
+            let is_pipe = is_pipe(path).map_err(unreadable)?;
             let stream = if self.second().is_some() && is_pipe {
                 let path = path.to_owned();
-                Stream::new(name, ReadAhead::start(move || open_file(&path), most_ahead))
+                Stream::new(name, ReadAhead::start(move || open_file(&path), most_ahead, mates.clone()))
             } else {
                 Stream::new(&name, BufReader::new(open_file(path).map_err(unreadable)?))
             };

@@ -51,7 +51,7 @@ pub use builder::BatchBuilder;
 pub use error::{Cause, Damage, InputError, MateError, Place};
 pub use fasta::{Labels, for_each_fasta_batch};
 pub use input::{Input, Scratch};
-pub use lane::{Lane, ReadFiles, STANDARD_INPUT, Stream, is_regular_file, open_file};
+pub use lane::{Lane, ReadFiles, STANDARD_INPUT, Stream, is_pipe, is_regular_file, open_file};
 pub use mates::{first_template_names, may_be_mates};
 pub use names::mate_file_names;
 pub use quality::{LEAST_QUALITY, low_quality_tail};

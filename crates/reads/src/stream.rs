@@ -28,6 +28,9 @@ const PIPELINE_THREADS: usize = 4;
 /// One thread parses all the text, and cannot keep up with more inflating threads than this.
 const MAX_GZIP_WORKERS: usize = 8;
 
+/// How long a command without `--pause-limit` waits for one pipe of mates while the other is full.
+const PATIENCE: std::time::Duration = std::time::Duration::from_secs(120);
+
 impl<P: AsRef<Path>> Lane<P> {
     /// Calls `deliver` with every batch of the lane's files or named pipes and its ordinal, and returns their number.
     ///
@@ -48,7 +51,7 @@ impl<P: AsRef<Path>> Lane<P> {
         deliver: impl Fn(u64, Batch) -> Result<(), E> + Sync,
     ) -> Result<u64, E> {
         if !self.files().all(|path| is_regular_file(path.as_ref())) {
-            return self.open(batch_bytes)?.cut(batch_bytes, threads, deliver);
+            return self.open(batch_bytes, PATIENCE)?.cut(batch_bytes, threads, deliver);
         }
         let inputs = self.as_ref().try_map(Input::open)?;
         if let Lane::Single(input) = &inputs

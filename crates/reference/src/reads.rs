@@ -1,10 +1,11 @@
 //! All the reads of a job, packed in memory.
 
 use std::ops::Range;
+use std::sync::mpsc;
 
 use parking_lot::Mutex;
 use rayon::prelude::*;
-use thresh_reads::{Batch, BatchBuilder, InputError, ReadFiles, Summary};
+use thresh_reads::{Batch, BatchBuilder, InputError, ReadFiles, Summary, is_regular_file};
 
 /// The size of a batch. It is one thread's task, and the thread holds all of its k-mers at once.
 const BATCH_BASES: usize = 1 << 20;
@@ -44,21 +45,28 @@ impl Reads {
         Self::from_batches(batches)
     }
 
-    /// Reads FASTQ and FASTA files, plain or compressed.
-    pub fn from_files(lanes: &[ReadFiles]) -> Result<Self, InputError> {
-        let batches = Mutex::new(Vec::new());
-        for lane in lanes {
-            lane.for_each_batch(
-                2 * BATCH_BASES as u64,
-                rayon::current_num_threads(),
-                || (),
-                |_, batch| {
-                    batches.lock().push(batch);
-                    Ok::<_, InputError>(())
-                },
-            )?;
+    /// Reads FASTQ and FASTA files, plain or compressed. Each of the first lanes, so many, is a library of mate pairs.
+    ///
+    /// Files are read one lane after another. Pipes are read side by side, since one program may be writing to all.
+    pub fn from_files(lanes: &[ReadFiles], mate_libraries: usize) -> Result<Self, InputError> {
+        let (files, pipes): (Vec<_>, Vec<_>) =
+            lanes.iter().cloned().enumerate().partition(|(_, lane)| lane.files().all(|path| is_regular_file(path)));
+        let (sender, results) = mpsc::channel();
+        for share in pipes.into_iter().map(|pipe| vec![pipe]).chain([files]) {
+            // After a failure nobody waits for the other threads, since their writers may never come.
+            let sender = sender.clone();
+            std::thread::spawn(move || {
+                share.iter().all(|(index, lane)| sender.send((*index, batches_of(lane))).is_ok())
+            });
         }
-        Ok(Self::from_batches(batches.into_inner()))
+        drop(sender);
+        let mut batches = Vec::from_iter(lanes.iter().map(|_| Vec::new()));
+        for (index, result) in results {
+            batches[index] = result?;
+        }
+        let mut reads = Self::from_batches(batches.drain(mate_libraries..).flatten().collect());
+        batches.into_iter().for_each(|library| reads.add_mate_pairs(Self::from_batches(library)));
+        Ok(reads)
     }
 
     /// Takes reads that are already packed. Batches of pairs and of single reads may be mixed.
@@ -92,4 +100,14 @@ impl Reads {
         }
         reads
     }
+}
+
+fn batches_of(lane: &ReadFiles) -> Result<Vec<Batch>, InputError> {
+    let batches = Mutex::new(Vec::new());
+    let keep = |_, batch| {
+        batches.lock().push(batch);
+        Ok::<_, InputError>(())
+    };
+    lane.for_each_batch(2 * BATCH_BASES as u64, rayon::current_num_threads(), || (), keep)?;
+    Ok(batches.into_inner())
 }

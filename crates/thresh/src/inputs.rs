@@ -2,10 +2,11 @@
 
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use thresh_cluster::{Declared, FileFacts, FileIdentity, Pairing, SourceKind};
-use thresh_reads::{Input, Lane, ReadFiles, Stamp};
+use thresh_reads::{Input, Lane, ReadFiles, Stamp, is_pipe, is_regular_file};
 
 use crate::args::{Assembly, Job};
 
@@ -16,6 +17,7 @@ pub struct Pipe {
     /// One pipe, or two of mates. If one of two is a regular file, it is read like a pipe too.
     pub files: ReadFiles,
     pub batch_size: u64,
+    pub pause_limit: Duration,
     /// Whether the job has no other reads. It then fails by itself if the pipe is empty, and clears its state away.
     pub is_only_input: bool,
 }
@@ -77,7 +79,7 @@ fn declare_all(
     host: &str,
     may_be_absent: bool,
 ) -> Result<(Vec<Declared>, Vec<Pipe>)> {
-    let batch_size = job.cluster.batch_size;
+    let (batch_size, pause_limit) = (job.cluster.batch_size, Duration::from_secs(job.cluster.pause_limit));
     let declared = |name, pairing, kind| Declared {
         name,
         pairing,
@@ -108,12 +110,12 @@ fn declare_all(
             }
             _ => (names.first().clone(), Pairing::of(&names)),
         };
-        let pipe = Pipe { stream: format!("{name}{reader}"), files, batch_size, is_only_input };
+        let pipe = Pipe { stream: format!("{name}{reader}"), files, batch_size, pause_limit, is_only_input };
         let (mut has_pipe, mut has_absent) = (false, false);
         for path in pipe.files.files() {
-            match path.metadata() {
-                Ok(metadata) if metadata.is_dir() => bail!("{} is a folder; name the files in it", path.display()),
-                Ok(metadata) => has_pipe |= !metadata.is_file() || is_descriptor(path),
+            match is_pipe(path) {
+                Ok(_) if path.is_dir() => bail!("{} is a folder; name the files in it", path.display()),
+                Ok(is_pipe) => has_pipe |= is_pipe,
                 Err(error) if error.kind() != ErrorKind::NotFound => {
                     bail!("cannot read {}: {error}; check the path, and that this host can reach it", path.display())
                 }
@@ -144,7 +146,7 @@ fn declare_all(
 /// Logs and returns the warnings about files that seem to hold pairs, and are taken as single reads without the user
 /// having asked for that. Pipes cannot be looked at.
 pub fn warn_of_overlooked_mates(assembly: &Assembly, lanes: impl IntoIterator<Item = ReadFiles>) -> Vec<String> {
-    let is_suspect = |lane: &ReadFiles| !lane.has_pairs() && lane.first().is_file() && !is_descriptor(lane.first());
+    let is_suspect = |lane: &ReadFiles| !lane.has_pairs() && is_regular_file(lane.first());
     let singles: Vec<_> = lanes.into_iter().filter(|lane| !assembly.pairs_nothing() && is_suspect(lane)).collect();
     let warnings = crate::lanes::overlooked_mates(singles.iter().map(|lane| lane.first().as_path()));
     warnings.iter().for_each(|warning| tracing::warn!("{warning}"));
@@ -158,9 +160,8 @@ pub fn check_assemblies(job: &Job) -> Result<()> {
         if is_gone(path) && (job.cluster.peers.is_some() || thresh_files::parts::locate(path).is_some()) {
             continue;
         }
-        let metadata = path.metadata().with_context(|| format!("cannot read {}; check the path", path.display()))?;
-        let is_file = metadata.is_file() && !is_descriptor(path);
-        ensure!(is_file, "{} is not a regular file; give the assembly as one, compressed or not", path.display());
+        let is_pipe = is_pipe(path).with_context(|| format!("cannot read {}; check the path", path.display()))?;
+        ensure!(!is_pipe, "{} is not a regular file; give the assembly as one, compressed or not", path.display());
         Input::open(path)?.ensure_fasta()?;
     }
     let files: Vec<_> = job.evaluated.iter().map(|path| path.canonicalize().unwrap_or(path.clone())).collect();
@@ -181,11 +182,6 @@ pub fn likely_letters(assembly: &Path) -> u64 {
 /// Whether there is known to be no such file. One that cannot be looked at may well be there.
 pub fn is_gone(path: &Path) -> bool {
     path.try_exists().is_ok_and(|exists| !exists)
-}
-
-/// Whether a path means something only to this process, even if it leads to a regular file.
-fn is_descriptor(path: &Path) -> bool {
-    path == "/dev/stdin" || path.starts_with("/dev/fd") || path.starts_with("/proc/self")
 }
 
 /// Refuses a job that names nothing to read.

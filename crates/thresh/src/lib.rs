@@ -204,15 +204,11 @@ fn reference(args: &args::Reference) -> Result<()> {
     let forfeited = output::check_for_reference(&args.assembly)?;
     let _lock = lock::FolderLock::exclusive(&[&args.assembly.out])?;
     rayon::ThreadPoolBuilder::new().num_threads(args.threads.map_or(0, |it| it.get().into())).build_global()?;
-    let (libraries, lanes) = lanes.split_at(args.assembly.mate_libraries());
-    let mut reads = thresh_reference::Reads::from_files(lanes)?;
-    for library in libraries {
-        reads.add_mate_pairs(thresh_reference::Reads::from_files(std::slice::from_ref(library))?);
-    }
+    let reads = thresh_reference::Reads::from_files(&lanes, args.assembly.mate_libraries())?;
     let assembly = thresh_reference::assemble(&reads, &options);
     assembly.unusable_pairs.inspect(|reason| tracing::warn!("{reason}"));
     assembly.mate_pair_percent.inspect(|&percent| tracing::warn!("{}", thresh_rules::pairs::distant::warning(percent)));
-    for (library, measured) in libraries.iter().zip(&assembly.mate_libraries) {
+    for (library, measured) in lanes.iter().zip(&assembly.mate_libraries) {
         measured.as_ref().err().inspect(|reason| tracing::warn!("{}", reason.warning(library)));
     }
     assembly.ensure_contigs(&options)?;

@@ -104,6 +104,43 @@ fn every_way_of_giving_pairs_gives_the_same_assembly() {
 }
 
 #[test]
+fn a_writer_that_fills_one_pipe_before_the_other_ends_the_job_with_the_remedy() {
+    let sandbox = Sandbox::new();
+    ["pipe_R1", "pipe_R2"].iter().for_each(|name| mkfifoat(CWD, sandbox.path(name), Mode::RWXU).unwrap());
+    for text in [b"@r\nACGT\n+\nIIII\n".repeat(1 << 12), common::gzip(b"@r\nACGT\n+\nIIII\n").repeat(1 << 12)] {
+        let args = "assemble -t 2 --nodes 2 --pause-limit 5 --force -o found pipe_R1 pipe_R2";
+        let mut job = sandbox.start_logged(args, "log");
+        let mut pipes = ["pipe_R1", "pipe_R2"].map(|name| File::create(sandbox.path(name)).unwrap());
+        pipes[1].write_all(&text).unwrap();
+        while pipes[0].write_all(&text).is_ok() {}
+        assert_eq!(job.0.wait().unwrap().code(), Some(1));
+        let log = sandbox.read("log");
+        let error = log.lines().find(|line| line.starts_with("error")).unwrap();
+        assert!(
+            error.contains("pipe_R2") && error.contains("both written at the same time") && !error.contains("corrupt")
+        );
+    }
+}
+
+#[test]
+fn the_reference_reads_pipes_side_by_side() {
+    let sandbox = Sandbox::new();
+    let [first, second] = simulate(&sandbox);
+    sandbox.run("reference --unitigs -o expected all_1.fq all_2.fq");
+    ["pipe_R1", "pipe_R2"].iter().for_each(|name| mkfifoat(CWD, sandbox.path(name), Mode::RWXU).unwrap());
+    let mut reference = sandbox.start("reference --unitigs -o found -1 pipe_R1 -2 pipe_R2");
+    let paths = ["pipe_R1", "pipe_R2"].map(|name| sandbox.path(name));
+    std::thread::spawn(move || {
+        let mut pipes = paths.map(|path| File::create(path).unwrap());
+        for (first, second) in first.iter().zip(&second) {
+            pipes.iter_mut().zip([first, second]).for_each(|(pipe, it)| pipe.write_all(it.as_bytes()).unwrap());
+        }
+    });
+    common::until("the reference has ended", || reference.0.try_wait().unwrap().is_some());
+    sandbox.assert_same("found", "expected", "two pipes");
+}
+
+#[test]
 fn single_reads_may_stand_beside_pairs_and_nothing_is_paired_on_request() {
     let sandbox = Sandbox::new();
     let records = simulate(&sandbox);

@@ -76,7 +76,7 @@ pub fn run(args: &Args) -> Result<()> {
     args.contact.with_client(async |client| {
         tokio::spawn(client.clone().keep_job_waiting());
         let (stream, runtime) = (client.stream(&args.stream).await?, Handle::current());
-        let reads = files.open(stream.source().declared.batch_size)?;
+        let reads = files.open(stream.source().declared.batch_size, Duration::from_secs(args.contact.timeout))?;
         let saved = |batch: &SavedBatch| Ok(writeln!(stdout(), "saved {} {}", batch.ordinal, batch.reads)?);
         let digests = tokio::task::block_in_place(|| submit_all(&runtime, &stream, reads, saved))?;
         if !args.no_close {
