@@ -1,9 +1,16 @@
-# The loss of the batch script's host is not requeued (open)
+# The loss of the batch script's host was not requeued
 
-**How it showed.** In Slurm 22.05 the other tasks finish, but nothing runs `check`, and the allocation stays, idle.
+**How it showed.** In `slurm/loss-of-the-batch-host-is-not-requeued`, under Slurm 22.05, the other tasks finished, but
+nothing ran `check`, and the allocation stayed, idle.
 
-**Cause.** `#SBATCH --no-kill` keeps the allocation even when its script is gone.
+**Cause.** `#SBATCH --no-kill` keeps the allocation even when its script is gone. Without that line, the loss of any host
+ends the job.
 
-**What was tried.** Nothing yet. The example needs something on another host that notices the loss and requeues the job.
+**Fix.** The example starts a small step on up to three hosts, which requeues the job once the script's host has left
+the allocation. The job then resumes from its state.
 
-**Test.** [Its script](../../tests/known/slurm/loss-of-the-batch-host-is-not-requeued.sh) is expected to fail.
+**Test.** `a_job_that_loses_the_host_of_its_script_is_requeued`, in `jobs_under_slurm`. With the old script the job is
+never requeued. The reviewers' case has a copy of the old script, and holds when it is given the new one.
+
+**Cost.** Three calls of `squeue` in ten seconds, and a step that Slurm's accounts show as cancelled. A user's own script
+needs the same lines, and they need Slurm 20.11.

@@ -18,6 +18,7 @@ fn jobs_under_slurm() {
     a_requeued_job_resumes_from_a_shared_state(&slurm);
     a_job_starts_without_a_task_that_never_does_and_names_missing_flags(&slurm);
     without_srun_the_job_is_local(&slurm);
+    a_job_that_loses_the_host_of_its_script_is_requeued(&slurm);
 }
 
 fn a_job_that_is_requeued_on_shifted_hosts_keeps_its_closed_stream(slurm: &Slurm) {
@@ -86,6 +87,18 @@ fn without_srun_the_job_is_local(slurm: &Slurm) {
     Job::start_wrapped(slurm, "local", "--nodes=2", "thresh assemble").succeeds();
 }
 
+/// This leaves that host down.
+fn a_job_that_loses_the_host_of_its_script_is_requeued(slurm: &Slurm) {
+    slurm.run("for node in $(sinfo -h -N -t down -o %N); do scontrol update NodeName=$node State=RESUME; done");
+    slurm.await_output("sinfo -h -t idle -o %T/%D", |idle| idle == "idle/4");
+    let job = Job::start_example(slurm, "beheaded", "", "--job-name beheaded --stream early --stream late");
+    job.submit("early part00");
+    slurm.cut_power(&slurm.run(&format!("squeue -h -j {} -o %B", job.id)));
+    job.start_again("true");
+    job.submit("late part01");
+    job.succeeds();
+}
+
 struct Job<'a> {
     slurm: &'a Slurm,
     id: String,
@@ -121,6 +134,11 @@ impl<'a> Job<'a> {
     /// Runs a shell command between the job's two attempts.
     fn requeue(&self, meanwhile: &str) {
         self.slurm.run(&format!("scontrol requeue {}", self.id));
+        self.start_again(meanwhile);
+    }
+
+    /// Waits for the job to be requeued, runs a shell command, and then has the job start at once.
+    fn start_again(&self, meanwhile: &str) {
         self.slurm.await_output(&format!("squeue -h -j {} -o %T", self.id), |state| state == "PENDING");
         self.slurm.run(meanwhile);
         // Slurm would wait two minutes, and refuses a start in the very second of the requeueing.

@@ -86,6 +86,21 @@ impl Slurm {
         String::from_utf8(output.stdout).unwrap().trim().to_owned()
     }
 
+    /// Ends a host's daemon and all that it has started, so that none can tell Slurm, and marks the host as down.
+    pub fn cut_power(&self, host: &str) {
+        self.run(&format!(
+            r#"victims=$(cat slurm/{host}.pid)
+            for it in /proc/[0-9]*; do
+                if grep -qzx "SLURM_CONF=$SLURM_CONF" $it/environ && grep -qzx SLURMD_NODENAME={host} $it/environ; then
+                    victims+=" ${{it#/proc/}} $(awk '/^PPid/ && $2 > 1 {{ print $2 }}' $it/status || true)"
+                fi
+            done
+            kill -STOP $victims || true
+            kill -KILL $victims || true
+            scontrol update NodeName={host} State=DOWN Reason=test"#
+        ));
+    }
+
     /// Runs a shell command again and again until its output is as wanted.
     #[track_caller]
     pub fn await_output(&self, script: &str, is_wanted: impl Fn(&str) -> bool) {
