@@ -1,10 +1,15 @@
-# `check` cannot judge an evaluation (open)
+# `check` could not judge an evaluation
 
-**How it showed.** After a task was killed, srun reported a failure though the evaluation was whole, and `check` refused
-it.
+**How it showed.** In `slurm/check-cannot-judge-an-evaluation`, srun reported a failure after a task was killed, though
+the evaluation was whole, and `check` refused it.
 
-**Cause.** `check` takes only the arguments of `assemble`.
+**Cause.** `check` took only the arguments of `assemble`, and the receipt did not say which assembly had been read.
 
-**What was tried.** Nothing yet. It needs `--assembly`, and must then compare those files too.
+**Fix.** `check` takes `--assembly`. The receipt has the stamp of each copy that the nodes saw, or the checksum of an
+assembly in parts, and `check` compares those. One that is gone needs a name to vouch for it, as reads do.
 
-**Test.** [Its script](../../tests/known/slurm/check-cannot-judge-an-evaluation.sh) is expected to fail.
+**Test.** `check_judges_an_evaluation_by_its_reads_its_options_and_its_assemblies`. Without the fix, `check` does not
+know the option.
+
+**Cost.** The receipt has one more field. An assembly that has merely been touched or copied counts as changed, since no
+digest of its bytes is kept.

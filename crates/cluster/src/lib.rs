@@ -41,7 +41,7 @@ pub use node::Node;
 pub use platform::{Disk, File, Network, Observer, Platform};
 pub use protocol::job_state::Outcome;
 pub use protocol::status::{NodeStatus, Pause, Role, Status};
-pub use provenance::{Provenance, ReadLane, digest_of_names};
+pub use provenance::{AssemblyVersion, Provenance, ReadLane, digest_of_names};
 pub use source::FileIdentity;
 pub use source::{BatchDigests, Declared, FileFacts, Pairing, Source, SourceChecksum, SourceKind, likely_text_bytes};
 pub use thresh_assembly::{Course, LocalSample, Phase, Room, Workload, mebibytes};

@@ -1,11 +1,13 @@
 //! Records which reads a result was made of, on all nodes, so that `thresh check` can compare them with the files.
 
-use std::collections::BTreeMap;
-use std::path::Path;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use thresh_reads::{InputError, Lane, Stamp};
+use thresh_reads::{InputError, Lane, Stamp, Stamper};
 
 use crate::source::{Declared, FileFacts, SourceChecksum, hash_of};
 
@@ -18,6 +20,31 @@ pub struct Provenance {
     pub streams: Vec<String>,
     /// The [`digest_of_names`] of each node that has named its own inputs.
     pub names: BTreeMap<usize, u64>,
+    /// For each assembly that was evaluated against them, the versions of it that the nodes saw.
+    pub assemblies: Vec<BTreeSet<AssemblyVersion>>,
+}
+
+/// Tells the versions of an assembly apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum AssemblyVersion {
+    /// It is one file. Copies with different stamps may yet be equal.
+    File(Stamp),
+    /// It is in parts, and their manifest has this checksum.
+    Parts(u32),
+}
+
+impl AssemblyVersion {
+    /// Gives the version that this host has, if any, and the path of each of its files that is here.
+    pub fn find(path: &Path, stamper: Stamper) -> io::Result<Option<(Self, Vec<Option<PathBuf>>)>> {
+        match stamper(path) {
+            Ok(stamp) => File::open(path).map(|_| Some((Self::File(stamp), vec![Some(path.to_owned())]))),
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                Ok(thresh_files::parts::locate(path).map(|(crc32, paths)| (Self::Parts(crc32), paths)))
+            }
+            // The file may well be there, and the parts beside it may be those of another assembly.
+            Err(error) => Err(error),
+        }
+    }
 }
 
 /// What a job has read from one file, or from two of mates.

@@ -17,8 +17,16 @@ pub const PANICKED: i32 = 101;
 #[error("{0}")]
 pub struct Transient(pub String);
 
+/// A job has failed since its nodes keep meeting a bug.
+#[derive(Debug, thiserror::Error)]
+#[error("nodes have panicked again and again, so thresh has a bug; please report the messages above")]
+pub struct Panicked;
+
 /// Gives the exit code for a command that has failed.
 pub fn code(error: &anyhow::Error) -> i32 {
+    if error.is::<Panicked>() {
+        return PANICKED;
+    }
     let is_shortage = |cause: &io::Error| {
         use ErrorKind::{OutOfMemory, QuotaExceeded, StaleNetworkFileHandle, StorageFull, WouldBlock};
         // Starting a process fails with `WouldBlock` when there are too many.

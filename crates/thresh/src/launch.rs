@@ -27,7 +27,7 @@ use tracing::Level;
 
 use crate::args::Job;
 use crate::client::progress;
-use crate::exit::Transient;
+use crate::exit::{PANICKED, Panicked, Transient};
 use crate::node::{self, PlatformHook};
 use crate::resources::Resources;
 use crate::resume::{self, Attempt};
@@ -117,10 +117,11 @@ fn run_nodes(job: &Job, forfeited: Option<u64>, state: &StateDir, log: Level) ->
     state.write(LAUNCH, &serde_json::to_string(&launch)?)?;
     state.write_peers(&launch.config.spec)?;
     let (mut children, outcome) = Children::start(state, peers, listeners, log, !is_resuming)?;
-    let outcome = machine::runtime(2)?.block_on(pipes.feed_beside(&client, children.supervise(&client, outcome)))?;
+    let outcome = machine::runtime(2)?.block_on(pipes.feed_beside(&client, children.supervise(&client, outcome)));
+    let panics = children.panics;
     drop(children);
-    cleanup.run(state, &outcome, None);
-    node::into_result(job, outcome)
+    let result = outcome.inspect(|it| cleanup.run(state, it, None)).and_then(|outcome| node::into_result(job, outcome));
+    result.map_err(|error| if panics > 1 && error.is::<Transient>() { error.context(Panicked) } else { error })
 }
 
 /// Runs one of the nodes that [`run`] has started.
@@ -161,6 +162,8 @@ struct Children {
     outcome_pipe: PipeWriter,
     /// Each node's process, and the number of times that it has been restarted.
     processes: Vec<(Child, usize)>,
+    /// How many processes have been restarted after a panic. If that recurs, another attempt will not help either.
+    panics: usize,
 }
 
 impl Children {
@@ -177,7 +180,8 @@ impl Children {
             let mut outcomes = BufReader::new(reader).lines().filter_map(|line| serde_json::from_str(&line.ok()?).ok());
             outcomes.next().map(|outcome| sender.send(outcome))
         });
-        let mut children = Self { state: state.clone(), peers, log, owns_state, outcome_pipe, processes: Vec::new() };
+        let mut children =
+            Self { state: state.clone(), peers, log, owns_state, outcome_pipe, processes: Vec::new(), panics: 0 };
         let started: Vec<_> =
             listeners.into_par_iter().enumerate().map(|(node, listener)| children.spawn(node, listener)).collect();
         let mut all_started = Ok(());
@@ -232,6 +236,7 @@ impl Children {
             are_any_left |= exit.is_none() || restarts < MOST_RESTARTS;
             if let Some(exit) = exit.filter(|_| restarts < MOST_RESTARTS) {
                 tracing::warn!("restarting node {node} ({exit}), since the job cannot go on");
+                self.panics += usize::from(exit.code() == Some(PANICKED));
                 self.processes[node] = (self.spawn(node, thresh_transport::listen(&self.peers[node])?)?, restarts + 1);
             }
         }

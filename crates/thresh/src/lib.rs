@@ -45,7 +45,7 @@ use std::ffi::OsString;
 use std::io::Write;
 
 use anyhow::Result;
-use clap::{CommandFactory, Parser, Subcommand};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use tracing::Level;
 
 pub use crate::allocator::Allocator;
@@ -103,8 +103,8 @@ enum Command {
     /// Judge any assembly against the reads: its QV, its completeness, and where its errors are
     #[command(after_help = WAYS_TO_EVALUATE, mut_arg("serve", |serve| serve.hide(true)))]
     Evaluate(args::Evaluate),
-    /// Exit with 0 if OUT holds the result of `assemble` with the same arguments, whole and unchanged
-    Check(args::Job),
+    /// Exit with 0 if OUT holds the result of `assemble` or `evaluate` with the same arguments, whole and unchanged
+    Check(args::Check),
     /// Estimate the nodes, memory, disk and network traffic that an assembly will need
     Plan(plan::Args),
     /// Assemble reads in one process, plainly: the definition of the right answer
@@ -134,13 +134,20 @@ enum Command {
 
 /// Parses a command line, or ends the process. The parser's coloured messages quote arguments as they are.
 fn parse(args: Vec<OsString>) -> Cli {
-    Cli::try_parse_from(&args).unwrap_or_else(|error| {
+    let matches = ignoring_empty_variables(Cli::command()).try_get_matches_from(&args);
+    matches.and_then(|matches| Cli::from_arg_matches(&matches)).unwrap_or_else(|error| {
         if !error.use_stderr() || !args.iter().any(|arg| arg.to_string_lossy().contains(char::is_control)) {
             error.exit();
         }
         let _ = write!(std::io::stderr(), "{}", log::without_controls(&error.to_string()));
         std::process::exit(error.exit_code())
     })
+}
+
+/// Pipelines often export a variable that has no value, and mean none by it.
+fn ignoring_empty_variables(command: clap::Command) -> clap::Command {
+    let is_empty = |arg: &clap::Arg| arg.get_env().and_then(std::env::var_os).is_some_and(|value| value.is_empty());
+    command.mut_args(|arg| if is_empty(&arg) { arg.env(None) } else { arg }).mut_subcommands(ignoring_empty_variables)
 }
 
 /// Carries out a command line, and ends the process.
@@ -170,7 +177,7 @@ fn run(command: Command, log: Level, hook: PlatformHook) -> Result<()> {
         Command::Assemble(job) | Command::Node(job) => run_job(&job, log, hook),
         Command::Evaluate(args) => run_job(&args.into_job()?, log, hook),
         Command::LaunchedNode(args) => launch::run_child(&args, hook),
-        Command::Check(job) => output::check_result(&job),
+        Command::Check(args) => output::check_result(&args.into_job()?),
         Command::Plan(args) => plan::run(&args),
         Command::Reference(args) => reference(&args),
         Command::Simulate(args) => thresh_simulate::run(args),

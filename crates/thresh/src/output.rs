@@ -5,10 +5,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
-use thresh_cluster::{Provenance, ReadLane, VERSION, digest_of_names};
+use thresh_cluster::{AssemblyVersion, Provenance, ReadLane, VERSION, digest_of_names};
 use thresh_files::out::{
     self, AGP, ALTERNATES, CONTIGS, COPIES, ERRORS, GRAPH, MANIFEST, SCAFFOLDS, SEQUENCES, SPECTRUM, TABLE,
 };
+use thresh_reads::Stamp;
 
 use crate::args::{Assembly, Job};
 use crate::{inputs, machine};
@@ -121,7 +122,7 @@ fn vouches_for(job: &Job, request: &Value) -> bool {
     is_same("job_name", &job.cluster.job_name) || is_same("run_id", &job.cluster.run_id)
 }
 
-/// `thresh check`: succeeds if OUT holds the whole, unchanged result of `thresh assemble` with these arguments.
+/// `thresh check`: succeeds if OUT holds the whole, unchanged result of `assemble` or `evaluate` with these arguments.
 pub fn check_result(job: &Job) -> Result<()> {
     recover(&job.assembly.out)?;
     let (found, wanted, place) = (out::verify(&job.assembly.out)?, request(job)?, job.assembly.out.display());
@@ -144,11 +145,11 @@ pub fn check_result(job: &Job) -> Result<()> {
 
     // What cannot be compared, the user has to vouch for. A Slurm job cannot, since it may assemble many samples.
     let unsure = compare_files(&reads.files, job)?.or(reads.streams.first().map(|name| format!("`{name}`")));
-    let Some(unsure) = unsure else { return Ok(()) };
+    let Some(unsure) = unsure.or(compare_assemblies(&reads.assemblies, job)?) else { return Ok(()) };
     let doubt = format!(
-        "cannot tell whether {place} is of these reads, since {unsure} was a pipe or a stream, is gone, or is another node's"
+        "cannot tell whether {place} is of these inputs, since {unsure} was a pipe or a stream, is gone, or is another node's"
     );
-    ensure!(vouches_for(job, &found), "{doubt}; give both `assemble` and `check` a --job-name that no other job has");
+    ensure!(vouches_for(job, &found), "{doubt}; give both the job and `check` a --job-name that no other job has");
     ensure!(
         !out::is_given_up(&job.assembly.out)?,
         "{doubt}, and a later command with the same --job-name or --run-id has not succeeded; run that again"
@@ -174,6 +175,23 @@ fn compare_files(lanes: &[ReadLane], job: &Job) -> Result<Option<String>> {
         // Another node may have named other files in a later command.
         let is_own = own.contains(Path::new(lanes[0].paths.first()));
         unsure = unsure.or((is_gone || lanes.len() > 1 || !is_own).then_some(name));
+    }
+    Ok(unsure)
+}
+
+/// Fails unless each evaluated assembly that this host sees is known to be the one that was read. Gives the name of one
+/// that it does not see, if there is any.
+fn compare_assemblies(versions: &[BTreeSet<AssemblyVersion>], job: &Job) -> Result<Option<String>> {
+    let mut unsure = None;
+    for (path, versions) in job.evaluated.iter().zip(versions) {
+        let name = path.display();
+        match AssemblyVersion::find(path, Stamp::of).with_context(|| format!("cannot read {name}; check the path"))? {
+            Some((found, _)) => ensure!(
+                versions.contains(&found),
+                "{name} has been changed, touched or replaced since it was evaluated; evaluate it again"
+            ),
+            None => unsure = Some(name.to_string()),
+        }
     }
     Ok(unsure)
 }

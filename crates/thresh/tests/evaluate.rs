@@ -331,3 +331,29 @@ fn an_evaluation_replaces_only_an_evaluation_and_only_by_force() {
     sandbox.write("out/errors.bed", "edited");
     assert_refused("out", &format!("evaluate {ONE} --force"));
 }
+
+#[test]
+fn check_judges_an_evaluation_by_its_reads_its_options_and_its_assemblies() {
+    let sandbox = sample(12);
+    let args = format!("{BOTH} {PAIRS} -k 21 -o judged --nodes 2 -t 2");
+    let (check, named) = (format!("check {args}"), format!("{args} --job-name wheat --force"));
+    assert!(sandbox.fail(&check).contains("holds no finished"));
+    sandbox.run(&format!("evaluate {args}"));
+    sandbox.run(&check);
+    for other in [check.replace(BOTH, ONE), check.replace(BOTH, ""), check.replace("-k 21", "-k 23")] {
+        assert!(sandbox.fail(&other).contains("the result of another command"), "{other}");
+    }
+
+    // The edit keeps the length.
+    sandbox.write("two.fa", sandbox.read("two.fa").replacen("AC", "CA", 1));
+    assert!(sandbox.fail(&check).contains("two.fa has been changed"));
+    fs::rename(sandbox.path("two.fa"), sandbox.path("away.fa")).unwrap();
+    assert!(sandbox.fail(&check).contains("cannot tell"));
+
+    fs::rename(sandbox.path("away.fa"), sandbox.path("two.fa")).unwrap();
+    sandbox.run(&format!("evaluate {named}"));
+    fs::remove_file(sandbox.path("two.fa")).unwrap();
+    sandbox.run(&format!("check {named}"));
+    sandbox.write(READS[0], sandbox.read(READS[0]).replacen("AC", "CA", 1));
+    assert!(sandbox.fail(&format!("check {named}")).contains("reads_1.fq has changed"));
+}

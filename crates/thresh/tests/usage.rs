@@ -378,3 +378,26 @@ fn one_node_says_that_it_keeps_one_copy() {
     assert!(job.0.wait().unwrap().success() && sandbox.read("log").contains("only one copy"));
     sandbox.assert_same("out", "expected", "on one node");
 }
+
+#[test]
+fn a_panic_that_recurs_is_not_offered_for_a_retry() {
+    for (of_nodes, expected) in [(101, 101), (134, 75)] {
+        let sandbox = Sandbox::new();
+        sandbox.write_shares_of_reads(1);
+        let mut command = sandbox.command("assemble --nodes 2 -t 2 --pause-limit 10 -o out 0.fq");
+        let mut job = sandbox.spawn(sandbox.watch_syncs(&mut command).env("EXIT_CODE", of_nodes.to_string()));
+        assert_eq!(job.0.wait().unwrap().code(), Some(expected));
+    }
+}
+
+#[test]
+fn empty_variables_count_as_unset() {
+    let sandbox = Sandbox::new();
+    sandbox.write_shares_of_reads(1);
+    let variables = ["THRESH_LOG", "THRESH_JOB_NAME", "THRESH_RUN_ID", "THRESH_ADDRESS"].map(|name| (name, ""));
+    let run = |args: &str| sandbox.spawn(sandbox.command(args).envs(variables)).0.wait().unwrap().code();
+    assert_eq!(run("assemble --unitigs --nodes 2 -t 2 -o out 0.fq"), Some(0));
+    sandbox.run("check --unitigs -o out 0.fq");
+    assert_eq!(run("assemble --peers 127.0.0.1:1 --rank 0 -o other 0.fq"), Some(1));
+    assert_eq!(run("assemble --job-name= -o other 0.fq"), Some(2));
+}

@@ -4,16 +4,15 @@
 //! that sees a file reads it, and the team keeps its batches in a checkpoint. Only the memory of the members holds the key
 //! of that checkpoint, so a command that is started again reads the file again, and never judges an older version of it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
-use std::io::{BufRead, BufReader, ErrorKind};
+use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 
-use serde::{Deserialize, Serialize};
 use thresh_assembly::{Checkpoint, Context, Role, Tables};
 use thresh_evaluate::FastaFile;
 use thresh_exchange::{Interrupted, Result};
-use thresh_reads::{InputError, Stamp, Stamper};
+use thresh_reads::{InputError, Stamper};
 use xxhash_rust::xxh3::Xxh3;
 
 use super::context::Member;
@@ -23,6 +22,7 @@ use crate::config::EvaluationSpec;
 use crate::control::progress::Reporter;
 use crate::protocol::job_state::Outcome;
 use crate::protocol::messages::State;
+use crate::provenance::{AssemblyVersion as Version, Provenance};
 
 pub(super) struct Evaluator<'a> {
     pub member: &'a Member,
@@ -31,14 +31,10 @@ pub(super) struct Evaluator<'a> {
     pub stamper: Stamper,
 }
 
-/// Tells the versions of an assembly apart.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-enum Version {
-    /// It is one file. Copies with different stamps may yet be equal.
-    File(Stamp),
-    /// It is in parts, and their manifest has this checksum.
-    Parts(u32),
-}
+/// The keys under which a team has begun to save the assemblies, each with the versions of them that its members saw.
+pub(super) type SavedAssemblies = BTreeMap<u64, Versions>;
+/// For each assembly, the versions that are known to be equal to the one that is read.
+type Versions = Vec<BTreeSet<Version>>;
 
 impl Evaluator<'_> {
     /// Evaluates the assemblies, and publishes the result. `keys` are those under which they may have been saved.
@@ -48,37 +44,38 @@ impl Evaluator<'_> {
         reads: &Reads,
         stages: &Context,
         tables: &Tables,
-        keys: &mut BTreeSet<u64>,
+        keys: &mut SavedAssemblies,
     ) -> Result<()> {
-        let saved = self.find_or_save(stages, keys)?;
+        let (saved, assemblies) = self.find_or_save(stages, keys)?;
         let names: Vec<_> = self.spec.assemblies.iter().map(|path| path.display().to_string()).collect();
         let (comparison, places) = thresh_evaluate::evaluate(stages, tables, &saved, &names)?
             .map_err(|refusal| self.reporter.fail(Outcome::Refused(refusal)))?;
-        publisher.publish_evaluation(reads, &names, &comparison, &places)
+        let provenance = Provenance { assemblies, ..reads.provenance.clone() };
+        publisher.publish_evaluation((reads, &provenance), &names, &comparison, &places)
     }
 
-    fn find_or_save(&self, stages: &Context, remembered: &mut BTreeSet<u64>) -> Result<Checkpoint> {
+    fn find_or_save(&self, stages: &Context, remembered: &mut SavedAssemblies) -> Result<(Checkpoint, Versions)> {
         let own = (remembered.clone(), self.member.unique_id);
-        let (earlier, fresh) = self.member.team.all_reduce(own, |a, b| (&a.0 | &b.0, a.1))?;
+        let (earlier, fresh) = self.member.team.all_reduce(own, |a, b| (a.0.into_iter().chain(b.0).collect(), a.1))?;
         *remembered = earlier;
         // Some keys may be of teams that were interrupted before they had saved everything.
-        for &key in &*remembered {
+        for (&key, versions) in &*remembered {
             if let Some(found) = stages.checkpoints.find(key, Role::Supplement)? {
-                return Ok(found);
+                return Ok((found, versions.clone()));
             }
         }
-        let files = loop {
+        let (files, versions) = loop {
             match self.assign_readers()? {
-                Ok(files) => break files,
+                Ok(found) => break found,
                 Err(shortfall) => self.reporter.set_state(State::Paused(shortfall)),
             }
             self.member.pause()?;
         };
         self.reporter.set_state(State::Working);
         self.check_parts(&files)?;
-        remembered.insert(fresh);
-        thresh_evaluate::save(stages, fresh, &files, self.spec.batch_letters)?
-            .map_err(|refusal| self.reporter.fail(Outcome::Refused(refusal)))
+        remembered.insert(fresh, versions.clone());
+        let saved = thresh_evaluate::save(stages, fresh, &files, self.spec.batch_letters)?;
+        Ok((saved.map_err(|refusal| self.reporter.fail(Outcome::Refused(refusal)))?, versions))
     }
 
     /// Ends the job if this member is to read a part whose bases have changed, which would look like errors of the assembly.
@@ -96,11 +93,12 @@ impl Evaluator<'_> {
     }
 
     /// Gives each file to the member that sees it and has the fewest. If no member sees some file, it says which.
-    fn assign_readers(&self) -> Result<Result<Vec<FastaFile>, String>> {
-        let (team, mut files) = (&*self.member.team, Vec::new());
+    fn assign_readers(&self) -> Result<Result<(Vec<FastaFile>, Versions), String>> {
+        let (team, mut files, mut all_versions) = (&*self.member.team, Vec::new(), Vec::new());
         let mut loads = vec![0; team.size()];
         for (assembly, path) in self.spec.assemblies.iter().enumerate() {
-            let own = self.find_files(path);
+            // A host that cannot read it leaves that to the others.
+            let own = Version::find(path, self.stamper).unwrap_or(None);
             let seen =
                 own.as_ref().map(|(version, paths)| (*version, Vec::from_iter(paths.iter().map(Option::is_some))));
             let seen: Vec<_> = (0..).zip(team.all_gather(seen)?).filter_map(|(rank, it)| Some((rank, it?))).collect();
@@ -113,6 +111,7 @@ impl Evaluator<'_> {
                 let complaint = format!("{} differs on {first} and on {other}; remove the wrong one", path.display());
                 return Err(self.reporter.fail(Outcome::Refused(complaint)));
             }
+            all_versions.push(versions.iter().map(|&(_, version)| version).collect());
             for part in 0..parts.len() {
                 let readers = seen.iter().filter(|(_, (_, sees))| sees[part]).map(|&(rank, _)| rank);
                 let Some(reader) = readers.min_by_key(|&rank| loads[rank]) else {
@@ -123,19 +122,7 @@ impl Evaluator<'_> {
                 files.push(FastaFile { assembly, path });
             }
         }
-        Ok(Ok(files))
-    }
-
-    /// Gives the version of an assembly that this host can read, and the path of each of its files that it has.
-    fn find_files(&self, path: &Path) -> Option<(Version, Vec<Option<PathBuf>>)> {
-        match (self.stamper)(path) {
-            Ok(stamp) => File::open(path).ok().map(|_| (Version::File(stamp), vec![Some(path.to_owned())])),
-            Err(error) if error.kind() == ErrorKind::NotFound => {
-                thresh_files::parts::locate(path).map(|(crc32, paths)| (Version::Parts(crc32), paths))
-            }
-            // The file may well be there, and the parts beside it may be those of another assembly.
-            Err(_) => None,
-        }
+        Ok(Ok((files, all_versions)))
     }
 
     /// Takes the version that each rank sees, and gives a rank whose assembly differs from that of the first. Files with

@@ -16,7 +16,6 @@ mod preflight;
 mod publish;
 mod reads;
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -41,8 +40,7 @@ pub(crate) struct Cache {
     tails: TailCache,
     tables: Tables,
     pairs: PairsMemo,
-    /// The keys under which a team has begun to save the assemblies that are evaluated.
-    assemblies: BTreeSet<u64>,
+    assemblies: evaluate::SavedAssemblies,
 }
 
 /// Runs the job as far as this team can take it.

@@ -270,6 +270,31 @@ impl Evaluate {
 }
 
 #[derive(Args)]
+pub struct Check {
+    /// Ask about the result of `evaluate` with this assembly
+    #[arg(long, value_name = "FASTA", conflicts_with_all = NOT_FOR_EVALUATIONS)]
+    assembly: Vec<PathBuf>,
+
+    #[command(flatten)]
+    job: Job,
+}
+
+const NOT_FOR_EVALUATIONS: [&str; 9] =
+    ["mate_pairs", "single", "unitigs", "no_trim", "min_contig_len", "haplotypes", "genome_size", "prefix", "gfa"];
+
+impl Check {
+    /// Gives the job that is asked about.
+    pub fn into_job(self) -> Result<Job> {
+        if self.assembly.is_empty() {
+            return Ok(self.job);
+        }
+        let Job { assembly: Assembly { files, out, k, min_count, force, .. }, cluster, .. } = self.job;
+        ensure!(k.len() < 2, "an evaluation has one value of k; give that of `evaluate`");
+        Evaluate { assembly: self.assembly, files, out, k: k.first().copied(), min_count, force, cluster }.into_job()
+    }
+}
+
+#[derive(Args)]
 pub struct Reference {
     #[command(flatten)]
     pub assembly: Assembly,

@@ -6,6 +6,7 @@
 //   FAULT_MET   a file that is made once that call has come
 //   TRACE       a file to which the path of each deleted file is appended, and `sync` for each call of fsync
 //   DISK_FULL   if this is set, no write at an offset succeeds, as those of manifests and batches are
+//   EXIT_CODE   the process exits with this code at its first write at an offset
 //   LAST_UNLINK the process is killed once it has deleted a file whose path contains this
 
 #define _GNU_SOURCE
@@ -70,6 +71,7 @@ int rmdir(const char *path) { return fails() ? -1 : REAL(rmdir)(path); }
 DIR *opendir(const char *path) { return fails() ? NULL : REAL(opendir)(path); }
 
 ssize_t pwrite64(int file, const void *bytes, size_t count, off64_t offset) {
+    if (getenv("EXIT_CODE")) _exit(atoi(getenv("EXIT_CODE")));
     if (!getenv("DISK_FULL")) return REAL(pwrite64)(file, bytes, count, offset);
     errno = ENOSPC;
     return -1;

@@ -132,5 +132,6 @@ pub(super) fn provenance(
         files: sources.iter().zip(inventories).filter_map(lane).collect(),
         streams: sources.iter().filter(|it| it.is_stream()).map(|it| it.declared.name.clone()).collect(),
         names: updates.arguments().inputs.iter().map(|(&node, ids)| (node, digest(ids))).collect(),
+        assemblies: Vec::new(),
     }
 }

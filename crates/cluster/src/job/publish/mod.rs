@@ -42,6 +42,7 @@ use crate::job::context::{Phases, Publication};
 use crate::job::ingest::Reads;
 use crate::protocol::job_state::Outcome;
 use crate::protocol::messages::Phase;
+use crate::provenance::Provenance;
 use crate::store::Store;
 
 /// Publishing comes after all stages of the assembly, however many there are.
@@ -85,7 +86,7 @@ impl Publisher<'_> {
     /// Does the same for the evaluation of the assemblies with these names.
     pub fn publish_evaluation(
         &self,
-        reads: &Reads,
+        (reads, provenance): (&Reads, &Provenance),
         names: &[String],
         comparison: &Comparison,
         places: &Places,
@@ -103,7 +104,7 @@ impl Publisher<'_> {
             reports: if team.rank() == 0 { render() } else { Vec::new() },
             summary: evaluation.summary(),
             warnings: evaluation.warnings,
-            provenance: &reads.provenance,
+            provenance,
         };
         self.put_in_place((&drafts, &folders), &manifest, &small)
     }
