@@ -286,16 +286,27 @@ impl Node {
             Request::Directory | Request::Lookup { .. } if !context.config.spec.serve => {
                 Response::Refused("this job keeps no table for lookups; start it with --serve".to_owned())
             }
-            // A client that comes now may mean the next job of this name.
-            Request::Directory if context.job_update.borrow().is_stopping => {
-                Response::Later("the job has been stopped".to_owned())
+            Request::Directory => {
+                let job = context.job_update.borrow().job;
+                let directory = self
+                    .query_index()
+                    .map_or_else(Response::Later, |query_index| Response::Directory(query_index.directory.clone()));
+                self.if_still_serving(job, directory).await
             }
-            Request::Directory => self
-                .query_index()
-                .map_or_else(Response::Later, |query_index| Response::Directory(query_index.directory.clone())),
+            Request::IsServing { job } => self.leader.is_serving(job),
             Request::Lookup { plan, keys } => {
                 self.look_up(plan, keys).await.map_or_else(Response::Later, Response::Counts)
             }
+        }
+    }
+
+    /// Only the leader knows that the job has not been stopped. After that, a client may mean the next job of this name.
+    async fn if_still_serving(&self, job: u64, directory: Response) -> Response {
+        let Response::Directory(_) = directory else { return directory };
+        match self.follower.ask_leader(Request::IsServing { job }).await {
+            Some(Response::Done) => directory,
+            Some(later @ Response::Later(_)) => later,
+            _ => Response::Later(format!("node {} is out of touch with the leader", self.context.config.node)),
         }
     }
 

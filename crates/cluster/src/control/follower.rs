@@ -334,9 +334,19 @@ impl Follower {
             sources_version: known.sources.map(|_| known.sources_version),
             foreign_version: (known.job != 0 && known.leader != route.to).then_some(known.version),
         };
-        let request = Request::Heartbeat(Box::new(heartbeat));
+        (route, self.call(route, Request::Heartbeat(Box::new(heartbeat))).await)
+    }
+
+    /// Asks whoever has answered the last heartbeat, unless the next answer is overdue.
+    pub async fn ask_leader(&self, request: Request) -> Option<Response> {
+        let contact = *self.contact.borrow();
+        let (route, _) = contact.leader(&self.config).and(contact.answered)?;
+        self.call(route, request).await.ok()
+    }
+
+    async fn call(&self, route: Route, request: Request) -> io::Result<Response> {
         let request = if route.via.is_some() { request.forwarded_to(route.to) } else { request };
-        (route, self.rpc.call_within(CALL_LIMIT, route.via.unwrap_or(route.to), &request).await)
+        self.rpc.call_within(CALL_LIMIT, route.via.unwrap_or(route.to), &request).await
     }
 
     /// OUT may be on a file server that hangs, so this waits only for a moment.

@@ -238,6 +238,20 @@ impl Leader {
         status.map_or_else(|| self.not_leader(), |status| Response::Status(Box::new(status)))
     }
 
+    /// Confirms that this job is the one that is running, and has not been stopped.
+    pub fn is_serving(&self, job: u64) -> Response {
+        self.refresh();
+        let is_serving = |term: &mut Term| {
+            let state = term.coordinator.state();
+            state.manifest.job == job && !state.is_stopping && state.outcome.is_none()
+        };
+        match self.in_office(is_serving) {
+            Some(true) => Response::Done,
+            Some(false) => Response::Later("the job has been stopped".to_owned()),
+            None => self.not_leader(),
+        }
+    }
+
     /// Passes on what a client says.
     pub fn tell(&self, event: Event) -> Response {
         self.in_office(|term| term.feed(self.now(), event)).map_or_else(|| self.not_leader(), |()| Response::Done)

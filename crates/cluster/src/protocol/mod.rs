@@ -91,6 +91,8 @@ pub(crate) enum Request {
     Directory,
     /// To an owner: the counts of k-mers, each with its place under that plan.
     Lookup { plan: u64, keys: Bytes },
+    /// To the leader, from a node that has been asked for the directory: whether the job with this id still serves lookups.
+    IsServing { job: u64 },
 }
 
 impl Request {

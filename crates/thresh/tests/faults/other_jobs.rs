@@ -70,6 +70,22 @@ fn a_job_that_has_been_stopped_takes_no_new_client_for_lookups() {
 }
 
 #[test]
+fn a_node_that_has_missed_the_stop_takes_no_new_client_for_lookups() {
+    for was_leader in [false, true] {
+        let mut job = serving();
+        job.await_whole_raft_group();
+        let absent = if was_leader { job.leader() } else { job.followers()[0] };
+        let others = Vec::from_iter(job.all().filter(|&node| node != absent));
+        job.node(absent).signal(Signal::STOP);
+        job.await_status("it is left out", |status| status.nodes[absent].role != Role::Member);
+        job.stop();
+        others.iter().for_each(|&node| job.node(node).succeeds());
+        job.node(absent).signal(Signal::CONT);
+        assert!((0..3).all(|_| !job.answers_lookups()), "it answers for a job that has ended");
+    }
+}
+
+#[test]
 fn a_node_of_another_job_at_the_address_of_the_leader_is_refused_and_the_job_goes_on() {
     let mut job = Setup::nodes(3).run();
     let leader = job.leader();
