@@ -16,4 +16,4 @@ copies on one machine.
 streams.
 
 **Independent check.** By reading only: a job whose second host is merely late or absent is not refused, since its
-view spans hosts. A machine that may bind any address (`ip_nonlocal_bind`) takes all peers for its own, and is not protected.
+view spans hosts. A machine that may bind any address (`ip_nonlocal_bind`) [took all peers for its own](machine-that-may-bind-any-address-takes-all-peers-for-its-own.md), which is mended.

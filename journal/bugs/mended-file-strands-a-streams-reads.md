@@ -1,17 +1,22 @@
-# A job with a stream cannot go on once a file that was cut short has been mended (open)
+# A job with a stream could not go on once a file that was cut short had been mended
 
 **How it showed.** A job had a gzip file that was cut short, and a stream that was closed and acknowledged. It failed,
-and advised copying the file again. With the whole file it is refused, since that "has changed"
-(`inputs/mended-file-strands-a-streams-reads`). `--force` sets the stream's reads aside, and they must be submitted
-again. Nothing is deleted, and no wrong result appears.
+and advised copying the file again. With the whole file it was refused, since that "has changed"
+(`inputs/mended-file-strands-a-streams-reads`). `--force` set the stream's reads aside. A file that was still growing when
+the job began had the same effect.
 
-**Cause.** A file's size and ends are part of its source's id, and the sources in a job's manifest never change. Only a
-mending that keeps both [is taken up](reads-of-a-corrupt-gzip-are-kept.md).
+**Cause.** A file's size and ends are part of its source's id, and the sources in a job's manifest never changed.
 
-**What was tried.** Three designs were weighed against the code, and none was built. Letting a changed file stand in for
-an unfinished source would let the next sample's file, or the next job's node, join this job's stream. Acknowledging
-nothing until all files are read would stall clients for as long. The sound way is to record in the manifest which file
-was bad, and to let a resumption replace that source alone. The merging of manifests then has to order two lists of
-sources.
+**Fix.** Before a job with a stream ends for a damaged or changed file, its manifest notes that it awaits mending. The note
+goes once all files have been read. Until then, a resumption takes a changed file in place of its source, under a new id.
+That holds for any of its files, since reading stops at the first damage. The file must begin with the same reads, or
+else `--use-saved-pipes` must vouch for it, so that the next sample's file does not join this stream. A node that joins a
+running job replaces nothing. Copies of the manifest need no new order: the replacement comes before the next epoch, and
+the copy of the latest epoch wins. The id of the assembly now depends on those of the sources. `--force` does not start
+afresh for such a file.
 
-**Test.** [Its script](../../tests/known/inputs/mended-file-strands-a-streams-reads.sh) is expected to fail.
+**Test.** Those in `mended_files.rs`, and `force_does_not_give_up_a_job_with_a_stream_because_its_damaged_file_has_been_mended`.
+Without the fix, the mended file was refused, and `--force` began another job.
+
+**Cost.** The manifest, the heartbeats and Raft's commands have a new field or kind. A mended file is read from its start.
+A job that is killed before it has met the damage still refuses the mended file.

@@ -22,4 +22,4 @@ more.
 zstd, on one to four nodes. It was mended with its size and time kept, and most resumptions were killed once. All gave
 the reference's contigs and spectrum. [Misread batches returned with a late
 holder](misread-batches-return-with-a-late-holder.md), which is mended. [A mending that changes the
-size](mended-file-strands-a-streams-reads.md) still blocks a job with a stream.
+size](mended-file-strands-a-streams-reads.md) blocked a job with a stream, which is mended too.

@@ -1,14 +1,18 @@
-# Other reads block the restoring of a closed stream that has lost every batch (open)
+# Other reads blocked the restoring of a closed stream that had lost every batch
 
 **How it showed.** In the independent check of [restoring from a
-pipe](pipe-cannot-restore-once-its-own-node-has-lost-its-disk.md). Every node lost its batches and its note of the pipe,
+pipe](pipe-cannot-restore-once-its-own-node-has-lost-its-disk.md)
+(`histories/wrong-pipe-blocks-the-restoring-of-a-closed-stream`). Every node lost its batches and its note of the pipe,
 and kept its manifest. A command with `--use-saved-pipes` and other reads failed, as it should. Then so did the one with
-the right reads, with 75. No contigs were written, and the job has to be started afresh.
+the right reads, with 75.
 
-**Cause.** By reading: only the checksum of the whole stream is left, so single batches cannot be refused. The wrong
-ones are saved and bound, and rule out the right ones.
+**Cause.** Only the checksum of the whole stream was left, so the batches of both samples were saved. Neither was bound.
+The list of digests tells such versions apart, and `submit` sends it as it closes the stream. A pipe that restored a stream
+did not.
 
-**What was tried.** Nothing yet. The pipe could be spooled, and compared with that checksum, before any of it is sent.
+**Fix.** It closes the stream again. The list is taken only if it has the stream's checksum.
 
-**Test.** [Its script](../../tests/known/histories/wrong-pipe-blocks-the-restoring-of-a-closed-stream.sh) is expected to
-fail.
+**Test.** `other_reads_do_not_keep_a_pipe_from_restoring_a_stream_that_has_lost_every_batch`. Without the fix, the right
+reads failed at the pause limit.
+
+**Cost.** None.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use thresh_assembly::Workload;
 use thresh_exchange::{Grid, Routing};
-use thresh_files::out::{CONTIGS, ERRORS};
+use thresh_files::out::{CONTIGS, ERRORS, SEQUENCES, large_files_of_assembly};
 use thresh_rules::Options;
 
 use crate::source::{Declared, hash_of};
@@ -59,6 +59,14 @@ impl JobSpec {
     /// The large result that appears last, unless it is left in parts.
     pub(crate) fn last_file(&self) -> &'static str {
         if self.evaluation.is_some() { ERRORS } else { CONTIGS }
+    }
+
+    /// All of the large results.
+    pub(crate) fn large_files(&self) -> Vec<&'static str> {
+        match self.evaluation {
+            Some(_) => vec![ERRORS, SEQUENCES],
+            None => large_files_of_assembly(self.options.unitigs, self.options.gfa),
+        }
     }
 
     /// Each term as text, so that a difference can be named. The peers are cut down to a digest.

@@ -67,7 +67,9 @@ pub(crate) fn finish(config: &Config, job: JobKey, place: String) -> Outcome {
     };
     let removed = if config.forfeited == Some(other) {
         let drafts = Drafts::new(&config.out, id, 0, config.incarnation);
-        drafts.make_private_folder().and_then(|()| drafts.remove_old_assembly(config.forfeited))
+        drafts
+            .make_private_folder()
+            .and_then(|()| drafts.remove_old_assembly(&config.spec.large_files(), config.forfeited))
     } else {
         Err(io::Error::other("it has appeared since this command began"))
     };

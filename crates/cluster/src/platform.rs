@@ -3,7 +3,11 @@
 //! They are traits so that tests can replace them: the simulator with its own, and the fault tests with ones that fail.
 
 use std::fs;
-use std::io;
+use std::io::{
+    self,
+    ErrorKind::{AddrNotAvailable, HostUnreachable, NetworkUnreachable},
+};
+use std::net::{Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::Arc;
 
@@ -43,6 +47,11 @@ pub trait Disk: Send + Sync {
     fn remove(&self, name: &str) -> io::Result<()>;
     /// Makes the creating, renaming and deleting of files durable.
     fn sync(&self) -> io::Result<()>;
+    /// Writes again whatever has been deleted of the notes by which a later process finds the folder, and gives whether
+    /// any had.
+    fn restore_notes(&self) -> io::Result<bool> {
+        Ok(false)
+    }
 }
 
 /// A file on a [`Disk`].
@@ -111,8 +120,20 @@ impl Network for Endpoint {
     }
 
     fn may_be_local(&self, address: &str) -> bool {
-        let bound = std::net::UdpSocket::bind(format!("{}:0", host_part(address)));
-        !bound.is_err_and(|error| error.kind() == io::ErrorKind::AddrNotAvailable)
+        let Ok(mut found) = format!("{}:9", host_part(address)).to_socket_addrs() else { return true };
+        found.any(|address| is_local(address).unwrap_or(true))
+    }
+}
+
+/// A machine may let its programs bind any address, so this asks its routes. To connect such a socket sends nothing.
+fn is_local(address: SocketAddr) -> io::Result<bool> {
+    // IPv4 has no route from a foreign address. IPv6 may have one, but chooses an own address as the source for itself.
+    let source = if address.is_ipv4() { address.ip() } else { Ipv6Addr::UNSPECIFIED.into() };
+    let routed =
+        UdpSocket::bind((source, 0)).and_then(|socket| socket.connect(address).and_then(|()| socket.local_addr()));
+    match routed {
+        Err(error) if matches!(error.kind(), AddrNotAvailable | NetworkUnreachable | HostUnreachable) => Ok(false),
+        routed => Ok(routed?.ip() == address.ip()),
     }
 }
 
@@ -135,6 +156,10 @@ impl Disk for NodeFiles {
 
     fn sync(&self) -> io::Result<()> {
         NodeFiles::sync(self)
+    }
+
+    fn restore_notes(&self) -> io::Result<bool> {
+        NodeFiles::restore_notes(self)
     }
 }
 
@@ -185,12 +210,37 @@ impl File for fs::File {
 mod tests {
     use super::*;
 
+    fn endpoint() -> Endpoint {
+        let folder = tempfile::tempdir().unwrap();
+        Endpoint::new(&thresh_transport::Secret::load_or_create(&folder.path().join("secret")).unwrap())
+    }
+
     /// The last address is reserved for documentation. Nothing is sent to it.
     #[test]
     fn only_this_machines_addresses_may_be_local() {
-        let folder = tempfile::tempdir().unwrap();
-        let endpoint = Endpoint::new(&thresh_transport::Secret::load_or_create(&folder.path().join("secret")).unwrap());
+        let endpoint = endpoint();
         let addresses = ["127.0.0.1:7000", "127.0.0.2:7000", "203.0.113.77:7000"];
         assert_eq!(addresses.map(|address| endpoint.may_be_local(address)), [true, true, false]);
+    }
+
+    /// It runs itself again in a network namespace, if this user may make one.
+    #[test]
+    fn a_machine_that_may_bind_any_address_still_knows_its_own() {
+        const INSIDE: &str = "THRESH_IN_NAMESPACE";
+        const SETUP: &str = "ip link set lo up && ip link add type veth && ip link set veth0 up && ip link set veth1 up \
+            && ip addr add 10.0.0.1/24 dev veth0 && ip addr add 10.0.0.2/24 dev veth0 \
+            && ip addr add fd00::1/64 dev veth0 nodad && echo 1 | tee /proc/sys/net/ipv[46]/ip_nonlocal_bind";
+        if std::env::var_os(INSIDE).is_some() {
+            let endpoint = endpoint();
+            let hosts = ["10.0.0.1", "10.0.0.2", "[fd00::1]", "10.0.0.3", "[fd00::3]"];
+            let found = hosts.map(|host| endpoint.may_be_local(&format!("{host}:7000")));
+            return assert_eq!(found, [true, true, true, false, false]);
+        }
+        let script = format!("{SETUP} && echo ready && exec \"$0\" a_machine_that_may_bind");
+        let mut unshare = std::process::Command::new("unshare");
+        unshare.args(["--net", "sh", "-c", &script]).arg(std::env::current_exe().unwrap()).env(INSIDE, "1");
+        let Ok(output) = unshare.output() else { return };
+        let log = String::from_utf8_lossy(&output.stdout);
+        assert!(output.status.success() || !log.contains("ready"), "{log}");
     }
 }

@@ -138,7 +138,7 @@ impl FileFacts {
 
     /// Whether the files are known to be as they were when these facts were taken. One that has lost its path is not,
     /// since a reader that has it open would see what is written to it under another.
-    pub(crate) fn are_current(&self, files: &Lane<&str>, stamper: Stamper) -> bool {
+    pub fn are_current(&self, files: &Lane<&str>, stamper: Stamper) -> bool {
         stamp_of(files, stamper).is_ok_and(|stamp| stamp == self.stamp)
     }
 }
@@ -274,6 +274,20 @@ impl Declared {
     pub fn likely_bases(&self) -> u64 {
         let SourceKind::File(facts) = self.kind else { return 0 };
         facts.likely_text_bytes / 2
+    }
+
+    /// Whether this may be what has become of a file that was `damaged`. The next sample's reads may have got its path
+    /// instead, so it must begin with the same reads, unless the user vouches for it.
+    pub(crate) fn mends(&self, damaged: &Self, is_vouched_for: bool) -> bool {
+        let starts = |it: &Self| Vec::from_iter(it.identities.iter().map(|file| file.start));
+        self.is_named_like(damaged)
+            && matches!((&self.kind, &damaged.kind), (SourceKind::File(_), SourceKind::File(_)))
+            && (is_vouched_for || starts(self) == starts(damaged))
+    }
+
+    /// Whether the command lines say the same of both.
+    pub(crate) fn is_named_like(&self, other: &Self) -> bool {
+        (&self.name, &self.pairing, self.batch_size) == (&other.name, &other.pairing, other.batch_size)
     }
 
     /// Returns the id of the source, or `None` if its file is absent.

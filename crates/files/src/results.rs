@@ -31,6 +31,12 @@ pub(crate) const PART_PREFIX: &str = "part-";
 const SERVING_PREFIX: &str = ".serving-";
 pub(crate) const GIVEN_UP_PREFIX: &str = ".given-up-";
 
+/// The results of an assembly that grow with the genome. It may consist of `unitigs`, and may have a `graph`.
+pub fn large_files_of_assembly(unitigs: bool, graph: bool) -> Vec<&'static str> {
+    let beside_contigs = if unitigs { &[][..] } else { &[ALTERNATES, TABLE, SCAFFOLDS, AGP] };
+    [CONTIGS].into_iter().chain(beside_contigs.iter().copied()).chain(graph.then_some(GRAPH)).collect()
+}
+
 /// Whether a result gets this name only when all of its other files are in place.
 pub(crate) fn is_last(name: &str) -> bool {
     [CONTIGS, ERRORS, MANIFEST].contains(&name)

@@ -102,10 +102,9 @@ impl SharedFolder {
         doomed.extend(folder.own_names(is_helper)?);
         doomed.iter().try_for_each(|name| destructive::remove_file(folder, name))?;
         drop(lock);
-        if is_folder_ours {
-            let _ = Folder::above(&self.0).and_then(|(parent, name)| destructive::remove_folder(&parent, &name));
-        }
-        Ok(())
+        let remove = |(parent, name): (Folder, String)| destructive::remove_folder(&parent, &name).map(|()| parent);
+        let parent = is_folder_ours.then(|| Folder::above(&self.0).and_then(remove).ok()).flatten();
+        parent.as_ref().unwrap_or(folder).sync()
     }
 }
 

@@ -32,6 +32,9 @@ const NODE_FILES: &[&str] = &[
     "pipe-#.json",
 ];
 
+/// The files by which a later command finds a node's folder. They are written before the node starts.
+const NOTES: [&str; 2] = ["inputs.json", "lineage.json"];
+
 /// The beginnings of the names that are deleted before the rest, in this order.
 const DELETED_FIRST: [&str; 3] = ["pipe-", MANIFESTS, "batches-"];
 const MANIFESTS: &str = "manifest-";
@@ -104,13 +107,19 @@ impl MarkedFolder {
 
     /// Opens the folder for a node, and makes its name survive a power cut, which the files in it depend on.
     pub fn open(&self) -> io::Result<NodeFiles> {
-        let found = self.find_marked()?;
-        found.parent.sync().map(|()| NodeFiles { folder: found.folder, may_create: true, is_closed: false.into() })
+        let Found { parent, folder, mark, .. } = self.find_marked()?;
+        let mut notes = Vec::new();
+        for name in folder.own_names(|name| NOTES.contains(&name))? {
+            notes.push((name.clone(), folder.read(&name, REMEDY)?));
+        }
+        parent.sync().map(|()| NodeFiles { folder, mark, notes, may_create: true, is_closed: false.into() })
     }
 
     /// Opens it for somebody who only looks, and who therefore makes no file in a folder that another is deleting.
     pub fn open_to_read(&self) -> io::Result<NodeFiles> {
-        Ok(NodeFiles { may_create: false, ..self.open()? })
+        let Found { parent, folder, mark, .. } = self.find_marked()?;
+        parent.sync()?;
+        Ok(NodeFiles { folder, mark, notes: Vec::new(), may_create: false, is_closed: false.into() })
     }
 
     /// The names of the files in it.
@@ -140,10 +149,7 @@ impl MarkedFolder {
 
     /// Replaces a small file in one step. After a power cut or a full disk, it has its old content or its new.
     pub fn write(&self, name: &str, content: &[u8]) -> io::Result<()> {
-        let (folder, draft) = (&self.find_marked()?.folder, note_draft());
-        folder.create(&draft, PRIVATE, content)?.sync_data()?;
-        destructive::rename((folder, &draft), (folder, name))?;
-        folder.sync()
+        write_note(&self.find_marked()?.folder, name, content)
     }
 
     /// The same for a file that is of no use once its writer has ended. It is not synced, so it may be found empty.
@@ -166,7 +172,8 @@ impl MarkedFolder {
     }
 
     /// Deletes the files whose names `is_ours` accepts, and then the mark and the folder. If the user has put other
-    /// files here, those stay, and the folder is theirs from then on. A folder without a mark is left alone.
+    /// files here, those stay, and the folder is theirs from then on. A folder without a mark is left alone. No power cut
+    /// brings back what has been deleted.
     pub fn remove(&self, is_ours: impl Fn(&str) -> bool) -> io::Result<()> {
         let Ok(Found { parent, name, folder, mark: Some(mark) }) = &self.find() else { return Ok(()) };
         let mark = job_mark(*mark);
@@ -187,9 +194,10 @@ impl MarkedFolder {
                 folder.sync()?;
             }
         }
+        // Files that came back without their mark would be taken for the user's.
+        folder.sync()?;
         destructive::remove_file(folder, &mark)?;
-        let _ = destructive::remove_folder(parent, name);
-        Ok(())
+        if destructive::remove_folder(parent, name).is_ok() { parent.sync() } else { folder.sync() }
     }
 
     /// Deletes the files whose names `is_ours` accepts, so that no power cut brings them back. The folder stays.
@@ -236,6 +244,9 @@ struct Found {
 /// What a node may do to its own files. Its folder stays open, so it does not matter what becomes of the folder's name.
 pub struct NodeFiles {
     folder: Folder,
+    mark: Option<Mark>,
+    /// The names and the contents of the notes, as they were when the folder was opened.
+    notes: Vec<(String, Vec<u8>)>,
     may_create: bool,
     /// Whoever makes a name in the folder holds this for reading.
     is_closed: RwLock<bool>,
@@ -275,6 +286,24 @@ impl NodeFiles {
         self.folder.sync()
     }
 
+    /// Writes the folder's mark and its notes again if they have been deleted, and gives whether any had.
+    pub fn restore_notes(&self) -> io::Result<bool> {
+        let (_open, mut has_restored) = (self.keep_open()?, false);
+        if let Some(mark) = self.mark.map(job_mark)
+            && !self.folder.has(&mark)?
+        {
+            self.folder.touch(&mark, REMEDY).and_then(|_| self.folder.sync())?;
+            has_restored = true;
+        }
+        for (name, content) in &self.notes {
+            if !self.folder.has(name)? {
+                write_note(&self.folder, name, content)?;
+                has_restored = true;
+            }
+        }
+        Ok(has_restored)
+    }
+
     /// Cuts an open file to a length.
     pub fn truncate(file: &File, bytes: u64) -> io::Result<()> {
         destructive::truncate(file, bytes)
@@ -291,6 +320,13 @@ impl NodeFiles {
     fn keep_open(&self) -> io::Result<RwLockReadGuard<'_, bool>> {
         Some(self.is_closed.read()).filter(|it| !**it).ok_or_else(|| io::Error::other("the node has ended"))
     }
+}
+
+fn write_note(folder: &Folder, name: &str, content: &[u8]) -> io::Result<()> {
+    let draft = note_draft();
+    folder.create(&draft, PRIVATE, content)?.sync_data()?;
+    destructive::rename((folder, &draft), (folder, name))?;
+    folder.sync()
 }
 
 /// A fresh name for the draft of a small file of the state.

@@ -9,6 +9,7 @@
 //! decided, clearing the private folder undoes it. A writer that fails does that itself. If it is killed, the next
 //! writer does, or the next command, by [`recover`].
 
+use std::collections::BTreeSet;
 use std::fs::{File, TryLockError};
 use std::io::{self, ErrorKind};
 use std::path::Path;
@@ -62,9 +63,10 @@ impl Drafts {
     /// Fails if publishing these files would overwrite one of the user's, or replace another assembly than the one that
     /// is `forfeited`. The user may have put either here while the job was running.
     ///
-    /// The results are known by the name `last_file`, even if they are left in parts, so no other file may keep that name.
-    pub fn ensure_publishable(&self, files: &[Entry], last_file: &str, forfeited: Option<u64>) -> io::Result<()> {
-        ensure_no_clash_in(self.folder()?, files.iter().map(Entry::name).chain([last_file]))?;
+    /// No other file may keep one of the names of the `results`, even if those are left in parts or go to another folder.
+    pub fn ensure_publishable(&self, files: &[Entry], results: &[&str], forfeited: Option<u64>) -> io::Result<()> {
+        let names = BTreeSet::from_iter(files.iter().map(Entry::name).chain(results.iter().copied()));
+        ensure_no_clash_in(self.folder()?, names)?;
         self.ensure_replaceable(forfeited)
     }
 
@@ -105,11 +107,14 @@ impl Drafts {
         })
     }
 
-    /// Removes the assembly that is `forfeited`, once its replacement has been published in another folder.
-    pub fn remove_old_assembly(&self, forfeited: Option<u64>) -> io::Result<()> {
+    /// Removes the assembly that is `forfeited`, once its replacement has been published in another folder. It fails if a
+    /// file would stay that has the name of one of the `results`, and could be taken for that.
+    pub fn remove_old_assembly(&self, results: &[&str], forfeited: Option<u64>) -> io::Result<()> {
         self.swap(forfeited, |private, old| {
-            let old = old.filter(|old| old.id != self.id).map(|old| old.intact(self.folder()?).map(|it| (old.id, it)));
-            self.set_old_aside(private, old.transpose()?)?;
+            let (out, old) = (self.folder()?, old.filter(|old| old.id != self.id));
+            let intact = old.as_ref().map_or(Ok(Vec::new()), |old| old.intact(out))?;
+            ensure_no_clash_in(out, results.iter().copied().filter(|name| intact.iter().all(|it| it.name != *name)))?;
+            self.set_old_aside(private, old.map(|old| (old.id, intact)))?;
             // Without its receipt, nothing of it comes back.
             let Some((hidden, _)) = private.old_receipt()? else { return Ok(()) };
             destructive::remove_file(&private.folder, &hidden).and_then(|()| private.sync())

@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use rayon::prelude::*;
-use thresh_cluster::{Declared, FileFacts, Outcome, SourceKind};
+use thresh_cluster::{Declared, Outcome, SourceKind};
 use thresh_files::Mark;
-use thresh_reads::Stamp;
+use thresh_reads::{Input, Stamp};
 
 use crate::state::{FirstAttempt, NodeDir, StateDir};
 
@@ -27,11 +27,14 @@ pub enum Reason {
 pub fn clear_away(state: &StateDir, node: usize, folder: &NodeDir, reason: Reason) -> Result<()> {
     let Some(found) = folder.mark()? else { return Ok(()) };
     let Reason::Unwanted(mark, command) = reason else {
-        return if holds_only_copy_of_other_job(folder)? { keep_apart(state, node, folder) } else { folder.remove() };
+        return if restore_job_with_only_copy(folder)? { keep_apart(state, node, folder) } else { folder.remove() };
     };
     // The files of another build cannot be read, so nothing is known of its batches.
     let is_this_build = found.build == mark.build;
-    let must_stay = if is_this_build { found != mark || holds_only_copy(folder)? } else { folder.has_saved_reads()? };
+    let must_stay = match is_this_build {
+        true => found != mark || holds_only_copy(folder)? || restore_job_with_only_copy(folder)?,
+        false => folder.has_saved_reads()?,
+    };
     if !must_stay {
         return folder.remove();
     }
@@ -67,7 +70,7 @@ fn keep_apart(state: &StateDir, node: usize, folder: &NodeDir) -> Result<()> {
     Ok(())
 }
 
-/// Whether a folder has batches that this host could not make again, or of which nobody can tell.
+/// Whether the job that a folder is of has batches there that this host could not make again, or of which nobody can tell.
 fn holds_only_copy(folder: &NodeDir) -> Result<bool> {
     if !folder.has_saved_reads()? {
         return Ok(false);
@@ -76,19 +79,23 @@ fn holds_only_copy(folder: &NodeDir) -> Result<bool> {
         Some(job) => job.sources.iter().all(|source| can_be_read_again(&source.declared)),
         None => folder.first_attempt()?.is_some_and(|it| it.has_all_inputs && it.inputs.iter().all(can_be_read_again)),
     };
-    Ok(!can_be_made_again || holds_only_copy_of_other_job(folder)?)
+    Ok(!can_be_made_again)
 }
 
-/// The same for the jobs that had the folder before this one. If it gives `true`, the folder is such a job's again.
-fn holds_only_copy_of_other_job(folder: &NodeDir) -> Result<bool> {
-    Ok(folder.restore_displaced_job()? && holds_only_copy(folder)?)
+/// Makes the folder that of each job that has had it before, until one holds the only copy of its reads there. Gives
+/// whether one does.
+fn restore_job_with_only_copy(folder: &NodeDir) -> Result<bool> {
+    while folder.restore_displaced_job()? {
+        if holds_only_copy(folder)? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 fn can_be_read_again(declared: &Declared) -> bool {
-    let (SourceKind::File(then), files) = (declared.kind.clone(), declared.files()) else { return false };
-    let is_same = |now: FileFacts| (now.size, now.fingerprint, now.stamp) == (then.size, then.fingerprint, then.stamp);
-    files.files().all(|path| std::path::Path::new(path).is_file())
-        && FileFacts::of(&files, declared.batch_size, Stamp::of).is_ok_and(is_same)
+    let (SourceKind::File(then), files) = (&declared.kind, declared.files()) else { return false };
+    then.are_current(&files, Stamp::of) && files.files().all(|path| Input::open(path).is_ok())
 }
 
 /// Deals with the state of a job once it has ended.

@@ -6,9 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use thresh_cluster::{AssemblyVersion, Provenance, ReadLane, VERSION, digest_of_names};
-use thresh_files::out::{
-    self, AGP, ALTERNATES, CONTIGS, COPIES, ERRORS, GRAPH, MANIFEST, SCAFFOLDS, SEQUENCES, SPECTRUM, TABLE,
-};
+use thresh_files::out::{self, CONTIGS, COPIES, ERRORS, GRAPH, MANIFEST, SEQUENCES, SPECTRUM};
 use thresh_reads::Stamp;
 
 use crate::args::{Assembly, Job};
@@ -63,11 +61,10 @@ fn check_for_assembly(
     other_files: impl IntoIterator<Item = &'static str>,
     may_be_own: impl Fn(u64) -> bool,
 ) -> Result<Option<u64>> {
-    let (folder, graph) = (&assembly.out, assembly.options()?.gfa.then_some(GRAPH));
-    let beside_contigs = if assembly.options()?.unitigs { &[][..] } else { &[ALTERNATES, TABLE, SCAFFOLDS, AGP] };
-    let files = [CONTIGS, SPECTRUM].into_iter().chain(beside_contigs.iter().copied()).chain(graph);
+    let (folder, options) = (&assembly.out, assembly.options()?);
+    let files = out::large_files_of_assembly(options.unitigs, options.gfa).into_iter().chain([SPECTRUM]);
     let forfeited = check(assembly, files.chain(other_files), &[], may_be_own)?;
-    if graph.is_none() && out::is_foreign(folder, GRAPH)? {
+    if !options.gfa && out::is_foreign(folder, GRAPH)? {
         tracing::warn!("{} stays as it is, and is not the graph of this assembly", folder.join(GRAPH).display());
     }
     Ok(forfeited)

@@ -10,6 +10,7 @@
 //! | Another job | Set aside, and brought back when that job is resumed | The same |
 //! | This job, with other inputs | Refused by the leader, which can say what differs | Cleared away |
 //! | This job, with the same inputs | Resumed | Resumed |
+//! | This job, which has a stream and has met a damaged file, with mended files | Resumed | Resumed |
 //!
 //! Saved batches may be the only copy of their reads. So they are not cleared away for a command that needs them, and
 //! [`crate::discard`] decides whether that deletes them or sets them aside.
@@ -18,7 +19,7 @@ use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Result, bail, ensure};
-use thresh_cluster::{Config, Declared, SourceKind, VERSION};
+use thresh_cluster::{Config, Declared, SavedJob, SourceKind, VERSION};
 use thresh_files::{Mark, MarkedFolder};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -178,7 +179,11 @@ impl Attempt {
             // A file that has only been touched is not worth the loss of reads that cannot be read again. The job then
             // reads that file through, and fails if it has really changed.
             let (has_streams, use_saved) = (!job.cluster.stream.is_empty(), job.cluster.use_saved_pipes);
-            let is_changed = is_resized || !inputs::are_same(&earlier.inputs, &inputs, has_streams || use_saved);
+            let is_same = inputs::are_same(&earlier.inputs, &inputs, has_streams || use_saved)
+                || force
+                    && inputs::have_same_names(&earlier.inputs, &inputs)
+                    && are_mended(&inputs, &folders, use_saved)?;
+            let is_changed = is_resized || !is_same;
             // What a pipe brings is known only once it has been used up. So --force reads it anew, unless that would
             // cost reads that clients have submitted, or other hosts would keep their copies of the old reads.
             let may_reread_pipes = force && is_local && !has_streams;
@@ -211,6 +216,13 @@ impl Attempt {
                     "starting afresh would discard the reads that --use-saved-pipes asks for; {remedy}"
                 );
             } else if !starts_afresh {
+                // The leader compares those of files, but a pipe is read before there is one.
+                let batch_size = earlier.inputs.first().map_or(job.cluster.batch_size, |it| it.batch_size);
+                ensure!(
+                    pipes.is_empty() || batch_size == job.cluster.batch_size,
+                    "the job in {place} began with --batch-size {batch_size}; give that, or remove the state folder on \
+                     every host to start afresh"
+                );
                 // The job would end at once, without waiting to see whether a client brings another sample.
                 ensure!(
                     !(earlier.has_succeeded && has_streams) || use_saved,
@@ -292,6 +304,17 @@ impl Attempt {
         self.first.create_folder(state, self.own.start, self.mark)?;
         Ok((self.first, self.pipes))
     }
+}
+
+/// Whether the folders hold a job with a stream, which has taken these inputs in place of damaged ones, or will do so.
+fn are_mended(inputs: &[Declared], folders: &[NodeDir], is_vouched_for: bool) -> Result<bool> {
+    for folder in folders {
+        let job = folder.saved_job()?.filter(SavedJob::has_stream);
+        if job.is_some_and(|job| inputs.iter().all(|input| job.admits(input, is_vouched_for))) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Fails if something that may not be moved has the name of a node's folder.

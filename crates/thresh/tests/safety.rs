@@ -237,21 +237,38 @@ fn across_hosts_the_same_content_must_have_the_same_path() {
     sandbox.assert_same("out", "expected", "with one path on two hosts");
 }
 
-/// A file of over 16 MiB is not read through at the start, if its receipt is newer than it.
-#[test]
-fn parts_are_not_published_beside_large_contigs_that_have_been_edited() {
+/// A file of over 16 MiB is not read through at the start, if its receipt is newer than it. `out` gets such contigs.
+fn sandbox_with_large_edited_contigs() -> Sandbox {
     let (sandbox, mut rng) = (sandbox(), fastrand::Rng::with_seed(1));
     sandbox.write(
         "large.fa",
         String::from_iter((0..1700).map(|_| format!(">r\n{}\n", common::random_letters(&mut rng, 10_000)))),
     );
-    let command = "assemble -k 31 --unitigs --min-count 1 --nodes 1 -t 2 -o out";
-    sandbox.run(&format!("{command} large.fa"));
+    sandbox.run("assemble -k 31 --unitigs --min-count 1 --nodes 1 -t 2 -o out large.fa");
     let contigs = fs::File::options().write(true).open(sandbox.path("out/contigs.fa")).unwrap();
     std::os::unix::fs::FileExt::write_all_at(&contigs, b"N", 5000).unwrap();
     std::thread::sleep(std::time::Duration::from_millis(100));
     let receipt = sandbox.path("out/thresh-assembly.json");
     fs::set_permissions(&receipt, receipt.metadata().unwrap().permissions()).unwrap();
+    sandbox
+}
+
+#[test]
+fn large_contigs_that_have_been_edited_do_not_stay_on_another_host_of_a_job_that_succeeds() {
+    let (sandbox, peers) = (sandbox_with_large_edited_contigs(), peer_addresses(2).join(","));
+    let command = format!("assemble {OPTIONS} --peers {peers} --job-name a --secret-file secret --force 0.fq");
+    let start = |rank, out| sandbox.start_logged(&format!("{command} --rank {rank} -o {out}"), &format!("{rank}.log"));
+    for mut node in [start(0, "first"), start(1, "out")] {
+        assert!(!node.0.wait().unwrap().success());
+    }
+    assert!(sandbox.read("1.log").contains("contigs.fa was not made"));
+    assert!(!sandbox.path("first/contigs.fa").exists() && sandbox.path("out/thresh-assembly.json").exists());
+}
+
+#[test]
+fn parts_are_not_published_beside_large_contigs_that_have_been_edited() {
+    let sandbox = sandbox_with_large_edited_contigs();
+    let command = "assemble -k 31 --unitigs --min-count 1 --nodes 1 -t 2 -o out";
     let forced = sandbox.command(&format!("{command} --force --parts 0.fq")).output().unwrap();
     assert!(!forced.status.success() && String::from_utf8_lossy(&forced.stderr).contains("contigs.fa was not made"));
     assert!(!sandbox.path("out/manifest.json").exists());

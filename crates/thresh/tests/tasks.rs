@@ -9,23 +9,9 @@ use common::{Running, Sandbox, until};
 const OPTIONS: &str = "-k 31 --min-count 1 --unitigs -t 1";
 const STREAMS: &str = "--job-name sample --stream early --stream late --batch-size 1K --pause-limit 20 -o out";
 
-/// Starts a task on each of these hosts, which have a TMPDIR of their own. A host that is named twice has two tasks.
 fn start_step(sandbox: &Sandbox, step: usize, hosts: &[usize], args: &str) -> Vec<Running> {
-    let per_host = Vec::from_iter(hosts.chunk_by(|a, b| a == b).map(|tasks| tasks.len().to_string())).join(",");
-    let start = |(task, host): (usize, &usize)| {
-        let (mut command, scratch) = (sandbox.command(args), sandbox.path(&format!("host-{host}")));
-        fs::create_dir_all(&scratch).unwrap();
-        let local = hosts[..task].iter().filter(|other| *other == host).count();
-        let host_number = hosts[..=task].chunk_by(|a, b| a == b).count() - 1;
-        let numbers = [("JOB_ID", 1), ("STEP_ID", step), ("STEP_NUM_TASKS", hosts.len()), ("NODEID", host_number)];
-        for (name, number) in numbers.into_iter().chain([("PROCID", task), ("LOCALID", local)]) {
-            command.env(format!("SLURM_{name}"), number.to_string());
-        }
-        command.env("SLURM_STEP_TASKS_PER_NODE", &per_host).env("SLURMD_NODENAME", format!("n{host}"));
-        command.env("TMPDIR", scratch).env("THRESH_ADDRESS", "127.0.0.1");
-        sandbox.spawn(sandbox.watch_syncs(&mut command))
-    };
-    hosts.iter().enumerate().map(start).collect()
+    let start = |mut task| sandbox.spawn(sandbox.watch_syncs(&mut task));
+    sandbox.tasks(step, hosts, args).into_iter().map(start).collect()
 }
 
 fn codes(tasks: Vec<Running>) -> Vec<i32> {

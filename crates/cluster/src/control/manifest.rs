@@ -20,11 +20,11 @@ use tokio::time::sleep;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::out;
-use crate::platform::{Disk, Platform};
+use crate::platform::{Disk, File, Platform};
 use crate::protocol::job_state::{JobKey, JobManifest};
 use crate::protocol::messages::heartbeat_interval;
 use crate::protocol::raft::LastTeam;
-use crate::source::Source;
+use crate::source::{Declared, Source};
 
 const FILES: [&str; 2] = ["manifest-0", "manifest-1"];
 const DISPLACED: &str = "displaced-";
@@ -40,6 +40,8 @@ pub(crate) struct ManifestFile {
     synced: watch::Sender<Synced>,
     /// The sequence number of the last write that succeeded. The lock is held while writing.
     sequence: Mutex<u64>,
+    /// The file that the last write which succeeded went to.
+    latest_file: Mutex<Option<Arc<dyn File>>>,
     /// The manifests of other jobs that have to be copied before the next write. `None` stands for one that is lost.
     displaced: Mutex<Vec<Option<JobManifest>>>,
 }
@@ -57,6 +59,7 @@ impl ManifestFile {
             latest,
             synced,
             sequence: Mutex::new(sequence.unwrap_or(0)),
+            latest_file: Mutex::default(),
             displaced: Mutex::default(),
         })
     }
@@ -115,6 +118,12 @@ impl ManifestFile {
         result.expect("the sender is a field of this").clone().map(drop)
     }
 
+    /// Waits until the latest sources and arguments are on this node's disk, however many attempts that takes.
+    pub async fn await_latest(&self) {
+        let latest = self.inspect(|it| (it.job, it.sources_version()));
+        let _ = self.synced.subscribe().wait_for(|it| *it == Ok(latest)).await;
+    }
+
     /// Writes and syncs the manifest after each change. It never returns.
     pub async fn keep_saving(self: Arc<Self>) {
         let mut changes = self.latest.subscribe();
@@ -135,6 +144,18 @@ impl ManifestFile {
         }
     }
 
+    /// Saves the manifest again if its file has been deleted, and gives whether it had.
+    pub async fn restore(self: Arc<Self>) -> io::Result<bool> {
+        let Some(file) = self.latest_file.lock().clone() else { return Ok(false) };
+        if !self.platform.scheduler.offload(move || file.is_deleted()).await {
+            return Ok(false);
+        }
+        let mut synced = self.synced.subscribe();
+        self.latest.send_modify(|_| ());
+        synced.changed().await.expect("the sender is a field of this");
+        synced.borrow().as_ref().map(|_| true).map_err(|cause| io::Error::other(cause.clone()))
+    }
+
     /// Notes that the run has succeeded, so that a later run on kept state does not report this one's faults as its own.
     /// Nothing depends on that, so it is not synced.
     pub async fn note_success(self: &Arc<Self>, nodes: usize) {
@@ -152,20 +173,20 @@ impl ManifestFile {
             let displaced = this.displaced.lock().clone();
             for other in &displaced {
                 match other {
-                    Some(other) => this.write_file(&displaced_name(other.job), 0, other, true)?,
+                    Some(other) => drop(this.write_file(&displaced_name(other.job), 0, other, true)?),
                     None => this.platform.disk.open(&displaced_name(0)).and_then(|_| this.platform.disk.sync())?,
                 }
             }
             this.displaced.lock().drain(..displaced.len());
             let next = *sequence + 1;
-            this.write_file(FILES[next as usize % 2], next, &manifest, sync)?;
-            *sequence = next;
+            let file = this.write_file(FILES[next as usize % 2], next, &manifest, sync)?;
+            (*sequence, *this.latest_file.lock()) = (next, Some(file));
             Ok(())
         };
         self.platform.scheduler.offload(write).await
     }
 
-    fn write_file(&self, name: &str, sequence: u64, manifest: &JobManifest, sync: bool) -> io::Result<()> {
+    fn write_file(&self, name: &str, sequence: u64, manifest: &JobManifest, sync: bool) -> io::Result<Arc<dyn File>> {
         let body = postcard::to_stdvec(&(sequence, manifest)).expect("a manifest can be encoded");
         let header = [body.len() as u64, xxh3_64_with_seed(&body, self.seed)].map(u64::to_le_bytes);
         let file = self.platform.disk.open(name)?;
@@ -174,7 +195,7 @@ impl ManifestFile {
             file.sync()?;
             self.platform.disk.sync()?;
         }
-        Ok(())
+        Ok(file)
     }
 }
 
@@ -184,12 +205,23 @@ pub struct SavedJob {
     pub id: u64,
     /// The sources of all of its nodes.
     pub sources: Arc<Vec<Source>>,
+    awaits_mending: bool,
 }
 
 impl SavedJob {
     /// Gives `None` if there is no sound manifest of a job with this [`crate::Config::job_id`].
     pub fn read(disk: &dyn Disk, job_id: u64) -> io::Result<Option<Self>> {
-        Ok(read_latest(disk, job_id)?.map(|(_, manifest)| Self { id: manifest.job, sources: manifest.sources }))
+        let of =
+            |it: JobManifest| Self { id: it.job, sources: it.sources, awaits_mending: it.arguments.awaits_mending };
+        Ok(read_latest(disk, job_id)?.map(|(_, manifest)| of(manifest)))
+    }
+
+    /// Whether the job would go on with this input, as one of its sources or as the mending of one.
+    pub fn admits(&self, input: &Declared, is_vouched_for: bool) -> bool {
+        self.sources.iter().filter(|source| input.is_named_like(&source.declared)).any(|source| {
+            input.id(self.id).is_none_or(|id| id == source.id)
+                || self.awaits_mending && input.mends(&source.declared, is_vouched_for)
+        })
     }
 
     /// The id that the receipt in OUT has if this job has published its assembly with these options.

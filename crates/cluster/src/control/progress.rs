@@ -197,6 +197,10 @@ impl Reporter {
         self.update(|report| report.saved = true);
     }
 
+    pub fn note_damage(&self, is_met: bool) {
+        self.update(|report| report.has_met_damage = is_met);
+    }
+
     /// Ends the job. Gives what the program should return.
     pub fn fail(&self, outcome: Outcome) -> Interrupted {
         self.set_state(State::Reached(outcome));

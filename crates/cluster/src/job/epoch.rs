@@ -54,12 +54,13 @@ impl EpochContext {
 
     pub(super) fn ingest(&self) -> Ingest<'_> {
         let Self { node, member, updates, reporter, replicator } = self;
-        let NodeContext { config, store, submit_handler, observer, .. } = &**node;
+        let NodeContext { config, store, manifest, submit_handler, observer, .. } = &**node;
         Ingest {
             member,
             config,
             updates,
             store,
+            manifest,
             replicator,
             submit_handler,
             reporter,

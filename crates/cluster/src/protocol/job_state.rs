@@ -16,8 +16,9 @@ const MOST_FAULTS: usize = 200;
 
 /// The facts that outlive any node, and any restart of the whole job. Every node keeps a copy on its disk.
 ///
-/// Copies of one job's manifest can be merged: the id and the sources never change, a stream that is closed in any copy
-/// is closed, and the rest is taken from the copy with the highest epoch.
+/// Copies of one job's manifest can be merged: the id and the streams never change, a stream that is closed in any copy
+/// is closed, and the rest is taken from the copy with the highest epoch. That includes the files, which change only when
+/// a job that has met a damaged one is resumed, before its next epoch.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct JobManifest {
     /// Drawn at random once all inputs have been named. It is 0 until then.
@@ -34,17 +35,20 @@ pub(crate) struct JobManifest {
 /// Says which reads a job has, as far as that is known.
 #[derive(Clone, Copy)]
 pub(crate) struct JobKey {
-    /// The job's id, which stands for its files.
     pub job: u64,
-    /// A digest of what its streams were closed with. It is `None` while one is open.
+    /// A digest of its sources, and of what its streams were closed with. It is `None` while one is open.
     pub closings: Option<u64>,
 }
 
 impl JobKey {
     pub fn new(job: u64, sources: &[Source]) -> Self {
         let closings: Option<Vec<_>> = sources.iter().filter(|it| it.is_stream()).map(|it| it.closed).collect();
-        Self { job, closings: closings.as_ref().map(hash_of) }
+        Self { job, closings: closings.map(|it| hash_of(&(it, digest_of_ids(sources)))) }
     }
+}
+
+fn digest_of_ids(sources: &[Source]) -> u64 {
+    sources.iter().map(|source| source.id).fold(0, u64::wrapping_add)
 }
 
 /// What each node was started with, so that a process that is meant for another job is not taken for a restarted one.
@@ -56,6 +60,9 @@ pub(crate) struct Arguments {
     pub outs: BTreeMap<usize, Out>,
     /// A digest of the name of the host on which each node last was a member. One host may have several addresses.
     pub hosts: BTreeMap<usize, u64>,
+    /// Whether the job has a stream, has met a damaged file, and has not read all of its files since. The next command may
+    /// then name mended ones. Reading stops at the first damage, so any of the others may need that too.
+    pub awaits_mending: bool,
 }
 
 /// What a node's command says about its OUT.
@@ -121,6 +128,8 @@ pub(crate) enum Command {
     Adopt(JobManifest),
     /// Ends a stream, unless it has been ended.
     Close(SourceId, SourceChecksum),
+    /// Sets [`Arguments::awaits_mending`].
+    AwaitMending(bool),
     /// Starts an epoch.
     ChangeView(Box<ViewChange>),
     /// Has a job that serves lookups confirm its contigs and end.
@@ -165,6 +174,7 @@ impl JobState {
                 manifest.faults.drain(..manifest.faults.len().saturating_sub(MOST_FAULTS));
             }
             Command::Adopt(_) | Command::ChangeView(_) => {}
+            Command::AwaitMending(awaits) => Arc::make_mut(&mut manifest.arguments).awaits_mending = awaits,
             Command::Stop => self.is_stopping = true,
             Command::End(outcome) => drop(self.outcome.get_or_insert(outcome)),
         }
@@ -213,7 +223,27 @@ impl JobManifest {
 
     /// Differs whenever the sources or the arguments do. They grow with the job, so they are sent only then.
     pub fn sources_version(&self) -> u64 {
-        hash_of(&(self.job, Vec::from_iter(self.closings()), &self.arguments.outs, &self.arguments.hosts))
+        let Arguments { inputs: _, outs, hosts, awaits_mending } = &*self.arguments;
+        hash_of(&(self.job, digest_of_ids(&self.sources), Vec::from_iter(self.closings()), outs, hosts, awaits_mending))
+    }
+
+    /// If the job awaits that, takes the mended files among the `inputs` of `node` in place of their sources. They get new
+    /// ids, so nothing that was saved of the damaged ones counts.
+    pub fn take_mended(&mut self, node: usize, inputs: &[Declared], is_vouched_for: bool) {
+        for new in inputs.iter().filter(|_| self.arguments.awaits_mending).collect::<Vec<_>>() {
+            let named = self.arguments.inputs.get(&node).into_iter().flatten();
+            let is_mended = |old: &&Source| new.mends(&old.declared, is_vouched_for);
+            let mut alike = self.sources.iter().filter(is_mended).map(|old| old.id);
+            let old = alike.find(|old| named.clone().any(|id| id == old));
+            let Some((old, id)) = old.zip(new.id(self.job)).filter(|(old, id)| old != id) else { continue };
+            // Another node may have named a sound copy from the start.
+            let mended = self.source(id).is_none().then(|| Source { id, declared: new.clone(), closed: None });
+            let sources = Arc::make_mut(&mut self.sources);
+            sources.retain(|source| source.id != old);
+            sources.extend(mended);
+            let all_named = Arc::make_mut(&mut self.arguments).inputs.values_mut().flatten();
+            all_named.filter(|named| **named == old).for_each(|named| *named = id);
+        }
     }
 
     /// Says how `inputs` differ from those that are listed under `node`, if they do.
@@ -225,8 +255,13 @@ impl JobManifest {
         inputs.iter().find_map(|new| match named.iter().find(|old| old.declared.name == new.name) {
             None => Some(format!("`{}` was not among them", new.name)),
             Some(old) if new.pairing != old.declared.pairing => Some(format!("{old} is now paired differently")),
+            Some(old) if !old.is_stream() && new.batch_size != old.declared.batch_size => {
+                Some(format!("{old} was saved with --batch-size {}", old.declared.batch_size))
+            }
             Some(old) if new.id(self.job).map_or(old.is_stream(), |id| id != old.id) => {
-                Some(format!("{old} has changed"))
+                let may_be_mended = self.arguments.awaits_mending && new.mends(&old.declared, true);
+                let hint = " (if it has only been mended, mend every copy, and resume with --use-saved-pipes)";
+                Some(format!("{old} has changed{}", if may_be_mended { hint } else { "" }))
             }
             Some(_) => None,
         })

@@ -146,6 +146,8 @@ pub(crate) struct Report {
     pub effort: Effort,
     /// Whether the input is complete, and all that it holds of it is synced.
     pub saved: bool,
+    /// Whether it has found a file of reads to be malformed or cut short, or to have changed before it was all read.
+    pub has_met_damage: bool,
     /// Where the contigs are, if the work is over and this node has seen them in its own output folder.
     pub published: Option<String>,
     /// Whether a sync has been under way for longer than a link may be silent, or the node has been left out and its

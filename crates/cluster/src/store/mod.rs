@@ -7,7 +7,7 @@
 //! |---|---|
 //! | [`submit`] | Takes batches from clients, and refuses other reads than those that were acknowledged |
 //! | [`replicator`] | Sends the second replica to another node |
-//! | `patrol` | Looks for damage to the replicas of streams |
+//! | `patrol` | Looks for damage to the replicas of streams, and saves again what has been deleted |
 //! | `segment` | The format of the files |
 //!
 //! # Invariants
@@ -126,6 +126,8 @@ struct State {
     has_dropped_replicas: bool,
     /// The earliest epoch that is not over.
     fence: u64,
+    /// All segments, except those that have been deleted and made good.
+    segments: Vec<Arc<dyn File>>,
     /// Segments that no thread is writing, with their lengths. Writers to one file would wait for each other.
     idle_segments: Vec<(Arc<dyn File>, u64)>,
     segments_made: usize,
@@ -151,7 +153,7 @@ impl Store {
             state.unscanned.extend(gaps.into_iter().map(|(gap, _)| (file.clone(), gap)));
             // The process that wrote the file may have died before it synced.
             state.note_unsynced(&file);
-            state.has_unsynced_names = true;
+            state.add_segment(file);
         }
         let (syncing, scrubbing, disk_work) = Default::default();
         Ok(Self { platform, incarnation, state: Mutex::new(state), syncing, scrubbing, disk_work })
@@ -207,7 +209,7 @@ impl Store {
     /// Writes the list with which a client wants to close a stream, and does not sync it. The list binds the whole stream.
     /// Returns `false` if `epoch`, in which it came, is over.
     pub fn put_digests(&self, epoch: u64, source: SourceId, digests: Arc<BatchDigests>) -> io::Result<bool> {
-        self.append(|file, offset| segment::write_digests(file, offset, epoch, source, &digests))?;
+        self.append(|file, offset| segment::write_of_stream(file, offset, epoch, source, &*digests))?;
         self.note_digests(source, digests.clone());
         Ok(self.state.lock().bind(epoch, source, Bindings::of_closing(&digests, epoch)))
     }
@@ -219,7 +221,7 @@ impl Store {
 
     /// Writes bindings of a stream, and does not sync them. Returns `false` if `epoch`, in which they came, is over.
     pub fn put_bindings(&self, epoch: u64, source: SourceId, bindings: Bindings) -> io::Result<bool> {
-        self.append(|file, offset| segment::write_bindings(file, offset, epoch, source, &bindings))?;
+        self.append(|file, offset| segment::write_of_stream(file, offset, epoch, source, &bindings))?;
         Ok(self.state.lock().bind(epoch, source, bindings))
     }
 
@@ -276,7 +278,7 @@ impl Store {
             state.segments_made
         };
         let file = self.platform.disk.open(&format!("{SEGMENT_PREFIX}{:016x}-{number}", self.incarnation))?;
-        self.state.lock().has_unsynced_names = true;
+        self.state.lock().add_segment(file.clone());
         Ok((file, 0))
     }
 
@@ -444,6 +446,11 @@ impl State {
         let all = self.replicas.range((*names.start(), 0)..=(*names.end(), u64::MAX));
         all.filter(move |&(&(id, digest), _)| selected.is_none_or(|digests| digests.get(id.ordinal) == Some(digest)))
             .map(|(_, replica)| replica)
+    }
+
+    fn add_segment(&mut self, file: Arc<dyn File>) {
+        self.segments.push(file);
+        self.has_unsynced_names = true;
     }
 
     fn note_unsynced(&mut self, file: &Arc<dyn File>) {

@@ -1,7 +1,8 @@
 //! Reads the replicas of streams again and again, so that damage to one copy is found while the other is still there.
 //!
 //! Nothing else would read a second copy until the first is lost, and a stream cannot be read again. A copy whose file has
-//! been deleted can still be read until this process ends, so it is written anew.
+//! been deleted can still be read until this process ends, so it is written anew. So is all that a later process needs in
+//! order to find it. A node that cannot do that has a broken disk, and no longer counts as holding a copy.
 
 use std::io;
 use std::sync::Arc;
@@ -19,54 +20,77 @@ const REST: Duration = Duration::from_secs(10);
 const REST_FOR_EACH_READ: u32 = 50;
 
 impl Store {
-    /// Returns only once a replica has been dropped from the list, and says why.
-    pub async fn patrol(self: Arc<Self>, streams: Vec<SourceId>) -> io::Error {
+    /// Returns only once a replica has been dropped from the list or cannot be kept, and says why. `restore_manifest` saves
+    /// the job's manifest again if that has been deleted, and gives whether it had.
+    pub async fn patrol<F: Future<Output = io::Result<bool>>>(
+        self: Arc<Self>,
+        streams: Vec<SourceId>,
+        restore_manifest: impl Fn() -> F,
+    ) -> io::Error {
+        const REMEDY: &str = "keep cleaners away from that folder";
         loop {
             sleep(REST).await;
             if self.state.lock().has_dropped_replicas {
                 return io::Error::other("a saved copy of a batch is damaged");
             }
-            let (mut uncached, mut deleted): (Vec<Arc<dyn File>>, _) = (Vec::new(), Vec::new());
+            match self.restore_folder(streams.clone(), restore_manifest()).await {
+                Ok(false) => {}
+                Ok(true) => tracing::warn!("files that were deleted from the state folder are saved again; {REMEDY}"),
+                Err(cause) => {
+                    return io::Error::other(format!("cannot keep the files in the state folder: {cause}; {REMEDY}"));
+                }
+            }
+            let mut uncached: Vec<Arc<dyn File>> = Vec::new();
             for replica in streams.iter().flat_map(|&stream| self.replicas(stream)) {
                 let is_cached = !uncached.iter().any(|file| Arc::ptr_eq(file, &replica.file));
                 uncached.extend(is_cached.then(|| replica.file.clone()));
                 let (store, began) = (self.clone(), Instant::now());
-                let look = move || match replica.file.is_deleted() {
-                    true => Ok(Some(replica)),
-                    false => store.verify(&replica, is_cached).map(|()| None),
-                };
-                match self.platform.scheduler.offload(look).await {
-                    Ok(Some(replica)) => deleted.push(replica),
-                    Ok(None) => sleep((began.elapsed() * REST_FOR_EACH_READ).min(REST)).await,
-                    Err(error) => return error,
+                if let Err(error) = self.platform.scheduler.offload(move || store.verify(&replica, is_cached)).await {
+                    return error;
                 }
-            }
-            if !deleted.is_empty() {
-                self.rescue(deleted).await;
+                sleep((began.elapsed() * REST_FOR_EACH_READ).min(REST)).await;
             }
         }
     }
 
-    /// Saves again replicas whose files have been deleted. If that fails, the job may still finish with them as they are.
-    async fn rescue(self: &Arc<Self>, deleted: Vec<Replica>) {
+    /// Saves again whatever has been deleted, and gives whether anything had.
+    async fn restore_folder(
+        self: &Arc<Self>,
+        streams: Vec<SourceId>,
+        restore_manifest: impl Future<Output = io::Result<bool>>,
+    ) -> io::Result<bool> {
         let store = self.clone();
-        let saved = async {
-            self.platform.scheduler.offload(move || store.write_anew(&deleted)).await?;
-            self.sync().await
-        };
-        let result =
-            saved.await.map_or_else(|it| format!("cannot be saved again ({it})"), |()| "are saved again".into());
-        tracing::warn!("batches that were deleted from the state folder {result}; keep cleaners away from that folder");
+        // The mark comes first, since a folder that has files and no mark is taken for the user's.
+        let restore = move || io::Result::Ok(store.platform.disk.restore_notes()? | store.restore_segments(&streams)?);
+        if !(self.platform.scheduler.offload(restore).await? | restore_manifest.await?) {
+            return Ok(false);
+        }
+        self.sync().await.map(|()| true)
     }
 
-    /// Writes these replicas and all bindings to new segments.
+    fn restore_segments(&self, streams: &[SourceId]) -> io::Result<bool> {
+        let mut deleted = self.state.lock().segments.clone();
+        deleted.retain(|file| file.is_deleted());
+        if deleted.is_empty() {
+            return Ok(false);
+        }
+        let is_deleted = |file: &Arc<dyn File>| deleted.iter().any(|it| Arc::ptr_eq(it, file));
+        self.state.lock().idle_segments.retain(|(file, _)| !is_deleted(file));
+        let replicas = streams.iter().flat_map(|&stream| self.replicas(stream));
+        self.write_anew(&Vec::from_iter(replicas.filter(|replica| is_deleted(&replica.file))))?;
+        self.state.lock().segments.retain(|file| !is_deleted(file));
+        Ok(true)
+    }
+
+    /// Writes these replicas again, with all bindings and the lists of the closed streams.
     fn write_anew(&self, replicas: &[Replica]) -> io::Result<()> {
-        let epoch = {
-            let mut state = self.state.lock();
-            // The rest may have been deleted too.
-            state.idle_segments.clear();
-            state.fence
+        let (epoch, lists) = {
+            let state = self.state.lock();
+            (state.fence, state.selected.clone())
         };
+        for (source, digests) in lists {
+            self.put_digests(epoch, source, digests)?;
+        }
         for (source, bindings) in self.bindings() {
             self.put_bindings(epoch, source, bindings)?;
         }

@@ -10,6 +10,7 @@ use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable};
 use bytes::Bytes;
+use serde::Serialize;
 use thresh_reads::{Batch, Stamp};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -74,28 +75,29 @@ pub(super) fn write_replica(
     )
 }
 
-/// Writes a stream's list of digests at `offset`, and returns the offset of the next record.
-pub(super) fn write_digests(
-    file: &dyn File,
-    offset: u64,
-    epoch: u64,
-    source: SourceId,
-    digests: &BatchDigests,
-) -> io::Result<u64> {
-    let body = postcard::to_stdvec(digests).expect("plain data can be encoded");
-    write(file, offset, [source, 0, epoch, DIGEST_LIST, 0, body.len() as u64, xxh3_64(&body)], &body)
+/// What a record can say of a whole stream.
+pub(super) trait OfStream: Serialize {
+    const FLAG: u64;
 }
 
-/// Writes bindings of a stream at `offset`, and returns the offset of the next record.
-pub(super) fn write_bindings(
+impl OfStream for BatchDigests {
+    const FLAG: u64 = DIGEST_LIST;
+}
+
+impl OfStream for Bindings {
+    const FLAG: u64 = BINDINGS;
+}
+
+/// Writes a stream's list of digests or its bindings at `offset`, and returns the offset of the next record.
+pub(super) fn write_of_stream<T: OfStream>(
     file: &dyn File,
     offset: u64,
     epoch: u64,
     source: SourceId,
-    bindings: &Bindings,
+    content: &T,
 ) -> io::Result<u64> {
-    let body = postcard::to_stdvec(bindings).expect("plain data can be encoded");
-    write(file, offset, [source, 0, epoch, BINDINGS, 0, body.len() as u64, xxh3_64(&body)], &body)
+    let body = postcard::to_stdvec(content).expect("plain data can be encoded");
+    write(file, offset, [source, 0, epoch, T::FLAG, 0, body.len() as u64, xxh3_64(&body)], &body)
 }
 
 fn write(file: &dyn File, offset: u64, fields: [u64; 7], body: &[u8]) -> io::Result<u64> {

@@ -67,6 +67,19 @@ fn a_swap_that_stops_at_any_new_file_leaves_the_old_assembly() {
     }
 }
 
+/// A node that was not in the team does this without asking first.
+#[test]
+fn an_old_assembly_is_not_removed_from_around_a_result_that_has_been_edited() {
+    let folder = tempfile::tempdir().unwrap();
+    let out = folder.path();
+    publish(out, 1, 1, &[GRAPH, SPECTRUM, CONTIGS], "old", false).unwrap();
+    fs::write(out.join(GRAPH), "own").unwrap();
+    assert!(draft(out, 2, 1, &[], "").0.remove_old_assembly(&[CONTIGS, GRAPH], Some(1)).is_err());
+    assert_eq!(out::finished(out).unwrap(), Some(1));
+    draft(out, 2, 1, &[], "").0.remove_old_assembly(&[CONTIGS], Some(1)).unwrap();
+    assert_eq!([GRAPH, CONTIGS].map(|name| out.join(name).exists()), [true, false]);
+}
+
 /// If this fails, users' existing folders would be taken for files of their own. Keep reading the old formats.
 #[test]
 fn receipts_and_marks_of_earlier_builds_are_understood() {

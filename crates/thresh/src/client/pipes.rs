@@ -18,9 +18,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use thresh_cluster::{BatchDigests, Client, ClientError, Outcome, Phase, SourceChecksum};
-use thresh_reads::{Lane, Stream};
+use thresh_reads::{Batch, Lane, Stream};
 use tokio::runtime::Handle;
-use tokio::task::JoinSet;
+use tokio::sync::watch;
+use tokio::task::{AbortHandle, JoinSet};
 
 use super::spool::Spool;
 use super::submit::{measure, submit_all};
@@ -190,17 +191,19 @@ impl Feeder {
         let noted = folders.iter().find_map(|folder| Some((folder, read_json(folder.path(), &self.note())?)));
         let Some((folder, saved)) = noted else { return Ok(()) };
         let checksum = self.saved.insert(saved).checksum();
-        self.confirm(checksum, folder.path())
+        self.confirm(checksum, folder.path(), |_, _| ())
     }
 
-    /// Makes sure that the pipe brings the reads that have been saved from it, and spools them in `folder`.
-    fn confirm(&mut self, saved: SourceChecksum, folder: &Path) -> Result<()> {
+    /// Makes sure that the pipe brings the reads that have been saved from it, and spools them in `folder`. It calls
+    /// `offer` with each batch as it comes.
+    fn confirm(&mut self, saved: SourceChecksum, folder: &Path, offer: impl Fn(u64, &Batch) + Sync) -> Result<()> {
         let (name, batch_size) = (self.name(), self.pipe.batch_size);
         if !self.use_saved {
             tracing::info!("{name} has been saved before; reading it to see that it brings the same reads");
             let spool = Spool::new(folder);
             let keep = |ordinal, batch: &_| {
                 spool.add(ordinal, batch);
+                offer(ordinal, batch);
                 Ok(())
             };
             let checksum = |reads| measure(batch_size, reads, keep).map(|it| it.checksum());
@@ -223,7 +226,7 @@ impl Feeder {
         Ok(())
     }
 
-    fn feed(&mut self, runtime: &Handle, client: &Client) -> Result<()> {
+    fn feed(&mut self, runtime: &Handle, client: &Arc<Client>) -> Result<()> {
         let (stream, name) = (runtime.block_on(client.stream(&self.pipe.stream))?, self.name());
         if let Some(saved) = &self.saved {
             // The batch of an empty pipe can be sent again even if the pipe has not been read.
@@ -234,7 +237,17 @@ impl Feeder {
             return Ok(runtime.block_on(stream.close(saved))?);
         }
         if let Some(closed) = stream.source().closed {
-            return self.confirm(closed, self.folders[0].clone().path());
+            // A job that has paused for these batches waits only for as long as they keep coming.
+            let (is_paused, watching) = watch_for_pause(runtime, client);
+            let offer = |ordinal, batch: &Batch| {
+                let mut is_paused = is_paused.clone();
+                runtime.block_on(async {
+                    tokio::select! { biased; _ = is_paused.wait_for(|it| !it) => {}, _ = stream.save(ordinal, batch) => {} }
+                });
+            };
+            let confirmed = self.confirm(closed, self.folders[0].clone().path(), offer);
+            watching.abort();
+            return confirmed;
         }
         ensure!(
             !self.is_resuming || self.has_reads(),
@@ -252,7 +265,7 @@ impl Feeder {
     }
 
     /// Sends the pipe's batches again if the job pauses before it has all of its reads. Their stream is closed by now, and
-    /// refuses any others.
+    /// counts no others. It is closed again, since the job may have lost the list that tells them from any others.
     fn restore(&mut self, runtime: &Handle, client: &Client) -> Result<()> {
         loop {
             match runtime.block_on(client.status()) {
@@ -262,12 +275,26 @@ impl Feeder {
             }
         }
         let stream = runtime.block_on(client.stream(&self.pipe.stream))?;
-        match self.spool.take() {
-            Some(spool) => spool.for_each(|ordinal, batch| Ok(runtime.block_on(stream.submit(ordinal, batch))?)),
-            None if self.has_reads() => submit_all(runtime, &stream, self.open()?, |_| Ok(())).map(drop),
-            None => Ok(()),
-        }
+        let digests = match self.spool.take() {
+            Some(spool) => spool.for_each(|ordinal, batch| Ok(runtime.block_on(stream.submit(ordinal, batch))?))?,
+            None if self.has_reads() => submit_all(runtime, &stream, self.open()?, |_| Ok(()))?,
+            None => return Ok(()),
+        };
+        Ok(runtime.block_on(stream.close(&digests))?)
     }
+}
+
+/// Keeps asking whether the job is paused, until the task is aborted.
+fn watch_for_pause(runtime: &Handle, client: &Arc<Client>) -> (watch::Receiver<bool>, AbortHandle) {
+    let ((sender, is_paused), client) = (watch::channel(false), client.clone());
+    let watching = runtime.spawn(async move {
+        loop {
+            let status = tokio::time::timeout(4 * SPOOL_POLL, client.status()).await;
+            sender.send_replace(matches!(status, Ok(Ok(status)) if status.pause.is_some()));
+            tokio::time::sleep(SPOOL_POLL).await;
+        }
+    });
+    (is_paused, watching.abort_handle())
 }
 
 /// Waits for the first byte. A pipe that is gone has no reads, and neither has a terminal.

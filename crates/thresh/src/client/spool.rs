@@ -7,6 +7,7 @@ use std::path::Path;
 
 use anyhow::Result;
 use parking_lot::Mutex;
+use thresh_cluster::BatchDigests;
 use thresh_reads::Batch;
 
 /// A file without a name. The job seldom needs it, so a spool that cannot be written is given up, and frees its room.
@@ -32,15 +33,18 @@ impl Spool {
         }
     }
 
-    /// Visits each batch, or fails if not all could be kept.
-    pub fn for_each(self, mut visit: impl FnMut(u64, &Batch) -> Result<()>) -> Result<()> {
+    /// Visits each batch and gives their digests, or fails if not all could be kept.
+    pub fn for_each(self, mut visit: impl FnMut(u64, &Batch) -> Result<()>) -> Result<BatchDigests> {
         let (Kept { file, batches }, mut offset) = (self.0.into_inner()?, 0);
+        let mut digests = BatchDigests::default();
         for (ordinal, length) in batches {
             let mut bytes = vec![0; length];
             file.read_exact_at(&mut bytes, offset)?;
             offset += length as u64;
-            visit(ordinal, &Batch::decode(bytes.into())?)?;
+            let batch = Batch::decode(bytes.into())?;
+            digests.insert(ordinal, batch.digest());
+            visit(ordinal, &batch)?;
         }
-        Ok(())
+        Ok(digests)
     }
 }

@@ -3,6 +3,7 @@
 //   SYNCED      a file to which the inode and the time of birth of each synced file are appended
 //   FAULT_AT    the number of the call that fails, counted in the first process only
 //   FAULT_KILLS if this is set, the process is killed there instead
+//   FAULT_SPARES the calls of threads whose names begin with this are not counted
 //   FAULT_MET   a file that is made once that call has come
 //   TRACE       a file to which the path of each deleted file is appended, and `sync` for each call of fsync
 //   DISK_FULL   if this is set, no write at an offset succeeds, as those of manifests and batches are
@@ -19,6 +20,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/prctl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -32,6 +34,8 @@ __attribute__((constructor)) static void begin(void) {
 }
 
 static int fails(void) {
+    char thread[16] = "", *spared = getenv("FAULT_SPARES");
+    if (spared && prctl(PR_GET_NAME, thread) == 0 && strncmp(thread, spared, strlen(spared)) == 0) return 0;
     if (calls_left-- != 1) return 0;
     close(creat(getenv("FAULT_MET"), 0600));
     if (getenv("FAULT_KILLS")) raise(SIGKILL);

@@ -30,10 +30,19 @@ impl Sandbox {
 
     /// Runs a command in which one call fails, or kills it. Gives `false` if it makes fewer calls than that.
     pub fn run_with_fault(&self, args: &str, call: usize, kills: bool) -> bool {
-        let (mut command, met) = (self.command(args), self.path("fault-met"));
-        self.watch_syncs(&mut command).env("FAULT_AT", call.to_string()).env("FAULT_MET", &met);
-        command.envs(kills.then_some(("FAULT_KILLS", "1"))).output().unwrap();
-        fs::remove_file(met).is_ok()
+        self.add_fault(&mut self.command(args), call, kills).output().unwrap();
+        self.has_met_fault()
+    }
+
+    /// Has one of a command's calls fail, or kill it.
+    pub fn add_fault<'a>(&self, command: &'a mut Command, call: usize, kills: bool) -> &'a mut Command {
+        self.watch_syncs(command).env("FAULT_AT", call.to_string()).env("FAULT_MET", self.path("fault-met"));
+        command.envs(kills.then_some(("FAULT_KILLS", "1")))
+    }
+
+    /// Whether any command has come to that call since this was last asked.
+    pub fn has_met_fault(&self) -> bool {
+        fs::remove_file(self.path("fault-met")).is_ok()
     }
 
     /// Runs a command that is killed once it has deleted a file with this in its name.

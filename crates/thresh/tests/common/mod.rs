@@ -83,6 +83,25 @@ impl Sandbox {
         command
     }
 
+    /// The tasks of a step of `srun` on these hosts, which have a TMPDIR of their own. A host that is named twice has two.
+    pub fn tasks(&self, step: usize, hosts: &[usize], args: &str) -> Vec<Command> {
+        let per_host = Vec::from_iter(hosts.chunk_by(|a, b| a == b).map(|tasks| tasks.len().to_string())).join(",");
+        let command = |(task, host): (usize, &usize)| {
+            let (mut command, scratch) = (self.command(args), self.path(&format!("host-{host}")));
+            fs::create_dir_all(&scratch).unwrap();
+            let local = hosts[..task].iter().filter(|other| *other == host).count();
+            let host_number = hosts[..=task].chunk_by(|a, b| a == b).count() - 1;
+            let numbers = [("JOB_ID", 1), ("STEP_ID", step), ("STEP_NUM_TASKS", hosts.len()), ("NODEID", host_number)];
+            for (name, number) in numbers.into_iter().chain([("PROCID", task), ("LOCALID", local)]) {
+                command.env(format!("SLURM_{name}"), number.to_string());
+            }
+            command.env("SLURM_STEP_TASKS_PER_NODE", &per_host).env("SLURMD_NODENAME", format!("n{host}"));
+            command.env("TMPDIR", scratch).env("THRESH_ADDRESS", "127.0.0.1");
+            command
+        };
+        hosts.iter().enumerate().map(command).collect()
+    }
+
     /// A command can open `/dev/stdin` only if that belongs to its user.
     pub fn give_to_user(&self, pipe: impl std::os::fd::AsFd) {
         std::os::unix::fs::fchown(pipe, self.users_thresh.as_ref().map(|_| users::USER), None).unwrap();

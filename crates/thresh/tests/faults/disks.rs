@@ -132,14 +132,16 @@ fn a_disk_that_fails_to_sync_acknowledges_nothing() {
     acknowledges_nothing(DiskFault::SyncsFail);
 }
 
-/// A process can go on writing to such a file, and sync it, but the file is gone when the process is.
+/// A process can go on writing to such a file, and sync it, but the file is gone when the process is. The node may notice
+/// the deletion first, and save its batches again. Only then may it acknowledge any.
 #[test]
 fn a_file_of_batches_that_has_been_deleted_acknowledges_nothing() {
     let job = Setup { args: vec!["--stream", STREAM], ..Setup::nodes(2) }.run();
     let (stream, [_, second]) = (job.half_saved(), Stream::halves());
     job.delete_batches(1);
-    assert_eq!(stream.try_to_save([second.start]), [0; 0]);
-    assert_eq!(stream.try_to_save([0]), [0; 0]);
+    for ordinal in [second.start, 0].into_iter().flat_map(|ordinal| stream.try_to_save([ordinal])) {
+        assert_eq!(job.durable_copies(SAMPLE.batches[ordinal].bytes()), 2, "batch {ordinal}");
+    }
 }
 
 /// Nothing more is written to those files, so no sync shows that they are gone.
@@ -157,6 +159,36 @@ fn batches_whose_files_are_deleted_from_an_idle_job_are_saved_again() {
     stream.save(second);
     stream.close();
     job.all().for_each(|node| job.node(node).succeeds());
+}
+
+/// A cleaner that goes by age takes the mark and the notes first, and may leave the batches.
+#[test]
+fn a_job_resumes_from_a_folder_that_a_cleaner_has_emptied() {
+    let resume_after_cleaning = |spared: &str| {
+        let mut job = Setup { args: vec!["--stream", STREAM], ..Setup::nodes(2) }.run();
+        let (stream, names) = (job.half_saved(), fs::read_dir(job.disk(0)).unwrap().flatten());
+        let note = fs::read(job.disk(0).join("inputs.json")).unwrap();
+        let doomed = Vec::from_iter(names.filter(|it| !it.file_name().to_string_lossy().starts_with(spared)));
+        doomed.iter().for_each(|file| fs::remove_file(file.path()).unwrap());
+        eventually("they are back", || job.node(0).output().contains("are saved again").then_some(()));
+        job.cut_power();
+        job.wipe(1);
+        assert_eq!(fs::read(job.disk(0).join("inputs.json")).unwrap(), note);
+        job.start_all();
+        assert_refused(stream.submit(1, &SAMPLE.batches[0]), "with other reads");
+        stream.finish();
+        job.ends_well();
+    };
+    std::thread::scope(|scope| ["nothing", "batches-"].map(|it| scope.spawn(move || resume_after_cleaning(it))).len());
+}
+
+#[test]
+fn the_batches_of_a_node_whose_whole_folder_is_deleted_are_copied_to_the_others() {
+    let job = Setup { args: vec!["--stream", STREAM], ..Setup::nodes(3) }.run();
+    let (_stream, [first, _]) = (job.half_saved(), Stream::halves());
+    let bytes = Vec::from_iter(first.map(|ordinal| SAMPLE.batches[ordinal].bytes()));
+    job.wipe(job.holders(bytes[0])[0]);
+    eventually("both copies are back", || bytes.iter().all(|it| job.holders(it).len() == 2).then_some(()));
 }
 
 /// What is acknowledged meanwhile must be on two sound disks, since one of those is lost afterwards.

@@ -32,6 +32,7 @@ mod launcher;
 mod lookups;
 mod losses;
 mod lost_contigs;
+mod mended_files;
 mod messages;
 mod old_disks;
 mod other_jobs;

@@ -187,6 +187,17 @@ fn the_deletion_of_the_manifests_is_synced_before_any_batch_goes() {
     assert!(between.lines().any(|line| line == "sync"), "{trace}");
 }
 
+/// The next job would move into a folder that had come back, and could not tell whose the batches there are.
+#[test]
+fn all_that_success_deletes_is_synced_before_the_command_ends() {
+    let sandbox = sandbox();
+    let mut command = sandbox.command(&format!("{ASSEMBLE} --min-count 2 --nodes 1 0.fq"));
+    assert!(sandbox.watch_syncs(&mut command).env("TRACE", sandbox.path("trace")).output().unwrap().status.success());
+    let trace = sandbox.read("trace");
+    let (before, after) = trace.rsplit_once("/.thresh-job-").unwrap();
+    assert_eq!([before.lines().nth_back(1), after.lines().nth(1), after.lines().last()], [Some("sync"); 3], "{trace}");
+}
+
 #[test]
 fn a_user_who_can_only_read_out_cannot_lock_a_job_out_of_it() {
     let sandbox = sandbox();

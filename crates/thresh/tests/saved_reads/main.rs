@@ -5,9 +5,12 @@ mod clearing;
 #[path = "../common/mod.rs"]
 mod common;
 mod strangers;
+mod sweeps;
 
 use std::fs::{self, File};
-use std::time::SystemTime;
+use std::io::Write;
+use std::process::Stdio;
+use std::time::{Duration, SystemTime};
 
 use common::{Sandbox, until};
 use rustix::process::{Pid, Signal, kill_process};
@@ -196,7 +199,7 @@ fn an_empty_pipe_whose_batch_is_gone_is_refused_as_empty_again() {
     let sandbox = Sandbox::new();
     for _ in 0..2 {
         let mut command = sandbox.command("assemble -k 21 --nodes 2 -t 2 --keep-state --pause-limit 5 -o out -");
-        let output = command.stdin(std::process::Stdio::piped()).output().unwrap();
+        let output = command.stdin(Stdio::piped()).output().unwrap();
         let log = String::from_utf8_lossy(&output.stderr);
         assert!(output.status.code() == Some(1) && log.contains("holds no reads"), "{log}");
         for folder in ["out/state/node-0", "out/state/node-1"] {
@@ -230,6 +233,78 @@ fn a_pipe_that_is_vouched_for_restores_lost_batches_but_only_with_the_same_reads
     assert!(!resume("--batch-size 1K --pause-limit 3", "2.fq").success());
     assert!(resume(args, "0.fq").success());
     sandbox.assert_same("out", "expected", "the pipe");
+}
+
+/// Leaves the state of a job with a pipe, which has lost every batch and every note of that pipe.
+fn lose_all_of_a_pipe(sandbox: &Sandbox) {
+    keep_a_pipe(sandbox, "--batch-size 1K");
+    fs::remove_dir_all(sandbox.path("out")).unwrap();
+    for folder in (0..3).map(|node| format!("kept/node-{node}")) {
+        let lost = sandbox.list(&folder).into_iter().filter(|it| it.starts_with("batches-") || it.starts_with("pipe-"));
+        lost.for_each(|name| fs::remove_file(sandbox.path(&folder).join(name)).unwrap());
+    }
+}
+
+/// Only the checksum of the whole stream is left, so no single batch can be refused.
+#[test]
+fn other_reads_do_not_keep_a_pipe_from_restoring_a_stream_that_has_lost_every_batch() {
+    for vouching in ["--use-saved-pipes", ""] {
+        let sandbox = sandbox();
+        lose_all_of_a_pipe(&sandbox);
+        let resume = |args: &str, reads| {
+            let words = format!("assemble {OPTIONS} --state-dir kept -o out {USUAL} --batch-size 1K {args} - 1.fq");
+            sandbox.spawn(sandbox.command(&words).stdin(File::open(sandbox.path(reads)).unwrap())).0.wait().unwrap()
+        };
+        assert!(!resume("--use-saved-pipes --pause-limit 3", "2.fq").success());
+        assert!(resume(&format!("{vouching} --pause-limit 20"), "0.fq").success());
+        sandbox.assert_same("out", "expected", "the pipe");
+    }
+}
+
+/// The pipe takes twice the pause limit.
+#[test]
+fn a_paused_job_waits_for_a_slow_pipe_of_which_no_note_is_left() {
+    let sandbox = sandbox();
+    lose_all_of_a_pipe(&sandbox);
+    let words = format!("assemble {OPTIONS} --state-dir kept -o out {USUAL} --batch-size 1K --pause-limit 5 - 1.fq");
+    let mut job = sandbox.spawn(sandbox.command(&words).stdin(Stdio::piped()));
+    let (mut pipe, reads) = (job.0.stdin.take().unwrap(), sandbox.read("0.fq"));
+    for piece in reads.as_bytes().chunks(reads.len() / 100) {
+        pipe.write_all(piece).unwrap();
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    drop(pipe);
+    assert!(job.0.wait().unwrap().success());
+    sandbox.assert_same("out", "expected", "the pipe");
+}
+
+#[test]
+fn force_does_not_give_up_a_job_with_a_stream_because_its_damaged_file_has_been_mended() {
+    let (sandbox, command) = (sandbox(), format!("{ASSEMBLE} {USUAL} --batch-size 1K --stream s reads.gz"));
+    let whole = common::gzip(sandbox.read("1.fq").as_bytes());
+    sandbox.write("reads.gz", &whole[..whole.len() - 10]);
+    assert!(sandbox.fail(&command).contains("cut off"));
+    let first_attempt = sandbox.read("kept/node-0/inputs.json");
+    sandbox.write("reads.gz", whole);
+    let mut job = sandbox.start(&command);
+    sandbox.wait_for_members("--state-dir kept", 3);
+    assert_eq!(sandbox.read("kept/node-0/inputs.json"), first_attempt);
+    sandbox.run("submit --state-dir kept --stream s 0.fq");
+    assert!(job.0.wait().unwrap().success());
+    sandbox.assert_same("out", "expected", "after the mending");
+}
+
+#[test]
+fn a_resume_with_another_batch_size_is_refused_for_that() {
+    let (sandbox, command) = (sandbox(), format!("assemble {OPTIONS} {USUAL} --state-dir kept -o next"));
+    keep_a_pipe(&sandbox, "--batch-size 1K");
+    let mut resume = sandbox.command(&format!("{command} --batch-size 2K - 1.fq"));
+    let log = resume.stdin(File::open(sandbox.path("0.fq")).unwrap()).output().unwrap().stderr;
+    assert!(String::from_utf8_lossy(&log).contains("--batch-size 1024"), "{}", String::from_utf8_lossy(&log));
+
+    sandbox.run(&format!("{ASSEMBLE} {USUAL} --keep-state --batch-size 1K 0.fq"));
+    let complaint = sandbox.fail(&format!("{command} --batch-size 2K 0.fq"));
+    assert!(complaint.contains("--batch-size 1024") && !complaint.contains("has changed"), "{complaint}");
 }
 
 #[test]

@@ -8,12 +8,13 @@
 //! side may have a group of its own. Only one job would survive their meeting, and the other's nodes would be refused.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use super::roster::{Follower, Roster};
 use super::succession;
 use crate::protocol::job_state::{Command, JobManifest, Outcome};
-use crate::protocol::messages::{GATHERING, Hello};
+use crate::protocol::messages::{GATHERING, Hello, Phase};
 use crate::source::{Source, SourceKind, hash_of, list_numbers};
 
 #[derive(Default)]
@@ -55,6 +56,8 @@ impl Adoption {
         let age = |it: &JobManifest| (it.view.epoch, it.view.absent.len());
         if age(&manifest) > age(&known) {
             std::mem::swap(&mut manifest, &mut known);
+        } else if age(&manifest) == age(&known) && manifest.arguments.awaits_mending {
+            Arc::make_mut(&mut known.arguments).awaits_mending = true;
         }
         manifest.closings().for_each(|(source, checksum)| known.close(source, checksum));
         if manifest.job == roster.manifest().job || roster.manifest().job == 0 {
@@ -140,7 +143,11 @@ impl Adoption {
                 if first.has_stream() || roster.config.spec.own_inputs && is_any_new {
                     succession::await_absent(roster, first)?;
                 }
-                if is_being_resumed(roster) { resumption(roster, first) } else { Ok(Command::Adopt(first.clone())) }
+                if is_being_resumed(roster) {
+                    resumption(roster, &mended(roster, first))
+                } else {
+                    Ok(Command::Adopt(first.clone()))
+                }
             }
         }
     }
@@ -181,6 +188,28 @@ impl Adoption {
 fn is_being_resumed(roster: &Roster) -> bool {
     let new = roster.followers.values().filter(|it| it.report.epoch == 0).count();
     2 * new > roster.followers.len()
+}
+
+/// The manifest with the files that the new commands have mended.
+fn mended(roster: &Roster, manifest: &JobManifest) -> JobManifest {
+    let mut mended = manifest.clone();
+    let naming = roster.followers.iter().take(if roster.config.spec.own_inputs { usize::MAX } else { 1 });
+    for (&node, Follower { hello, .. }) in naming {
+        mended.take_mended(roster.naming_node(node), &hello.inputs, hello.means_saved_streams);
+    }
+    mended
+}
+
+/// The change to whether the job awaits mended files, if one is due. It must come before the end that the damage causes.
+pub(super) fn news_of_damage(roster: &Roster) -> Option<Command> {
+    let (manifest, has_met_damage) = (roster.manifest(), roster.reports().any(|(_, it)| it.has_met_damage));
+    let is_due = match manifest.arguments.awaits_mending {
+        false => has_met_damage && manifest.has_stream(),
+        true => {
+            !has_met_damage && roster.reports().any(|(_, it)| it.phase != Phase::START && it.phase != Phase::INGEST)
+        }
+    };
+    is_due.then_some(Command::AwaitMending(has_met_damage))
 }
 
 /// Adopts a job that is being resumed, unless the new commands may mean other reads than it began with. Going

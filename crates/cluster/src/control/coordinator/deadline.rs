@@ -178,7 +178,10 @@ impl Deadline {
             State::Reached(outcome) => Some(outcome.clone()),
             _ => None,
         });
-        reached.or_else(|| self.failure.clone()).or_else(|| self.exhaustion(roster, latest_fault).map(Outcome::Failed))
+        // It is no use to try again with a file that has changed, unless the job may take it for mended.
+        let is_final = roster.reports().any(|(_, it)| it.has_met_damage) && !roster.manifest().has_stream();
+        let end = if is_final { Outcome::Refused } else { Outcome::Failed };
+        reached.or_else(|| self.failure.clone()).or_else(|| self.exhaustion(roster, latest_fault).map(end))
     }
 
     /// Says what the job has waited for, if it has waited for as long as it may.

@@ -246,6 +246,10 @@ impl Coordinator {
         if self.is_proposing || roster.state.outcome.is_some() {
             return;
         }
+        if let Some(command) = adoption::news_of_damage(roster) {
+            self.is_proposing = true;
+            return self.effects.push(Effect::Propose(command));
+        }
         let has_job = roster.manifest().job != 0;
         let next = match adoption.forgotten_command(roster) {
             Some(command) => Ok(command),

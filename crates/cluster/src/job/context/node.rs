@@ -14,6 +14,7 @@ use super::publication::Publication;
 use super::query_index::QueryIndex;
 use super::run_stats::RunStats;
 use crate::config::Config;
+use crate::control::manifest::ManifestFile;
 use crate::platform::{Disk, Network, Observer};
 use crate::protocol::messages::JobUpdate;
 use crate::source::Source;
@@ -25,6 +26,7 @@ use crate::store::submit::SubmitHandler;
 pub(crate) struct NodeContext {
     pub config: Arc<Config>,
     pub store: Arc<Store>,
+    pub manifest: Arc<ManifestFile>,
     /// The node's folder, which holds the checkpoints.
     pub disk: Arc<dyn Disk>,
     pub network: Arc<dyn Network>,

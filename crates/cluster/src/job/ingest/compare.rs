@@ -8,7 +8,7 @@
 //! The batches of a compressed file are sound only once its checksum has been passed, which the last batch shows. A run
 //! that finds such a file unfinished therefore compares it whatever its stamp, and does so again if a member comes with
 //! batches of an earlier run. If it differs, the batches are taken to be of a damaged file that has since been mended, and
-//! are made anew.
+//! are made anew. So are those of any unfinished file, if the job has ended for damage and awaits the mending.
 
 use std::collections::BTreeSet;
 
@@ -48,7 +48,9 @@ impl Ingest<'_> {
                 }
                 if self.whole_reader().checksum_of(source, inventory)? == held {
                     unchanged.insert(finding);
-                } else if source.is_compressed() && !inventory.is_complete() {
+                } else if (source.is_compressed() || self.updates.arguments().awaits_mending)
+                    && !inventory.is_complete()
+                {
                     tracing::warn!("{source} no longer gives the reads that were saved of it, so all are read anew");
                     damaged.insert(source.id);
                 } else {

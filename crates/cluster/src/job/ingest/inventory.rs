@@ -28,6 +28,8 @@ pub(super) struct BatchInventory {
     readers: BTreeMap<Stamp, FixedBitSet>,
     /// Why some member that sees the file cannot read it.
     pub read_error: Option<String>,
+    /// Whether some member that has named the file now sees one of another size, or with other ends, in its place.
+    pub has_changed: bool,
     /// The stamps that the file had when the batches that are held were read.
     origins: BTreeSet<Stamp>,
     /// For a compressed file, the epoch since which some member has seen it being read without any damage.
@@ -48,6 +50,7 @@ impl BatchInventory {
             lacks_digests: !has_digests,
             readers: stamp.map(|stamp| (stamp, [rank].into_iter().collect())).into_iter().collect(),
             read_error: None,
+            has_changed: false,
             origins: replicas.iter().map(|held| held.version.origin).collect(),
             sound_since: None,
             earliest_unseen: None,
@@ -65,6 +68,7 @@ impl BatchInventory {
             has_digests: self.has_digests || other.has_digests,
             lacks_digests: self.lacks_digests || other.lacks_digests,
             read_error: self.read_error.or(other.read_error),
+            has_changed: self.has_changed || other.has_changed,
             sound_since: self.sound_since.into_iter().chain(other.sound_since).min(),
             earliest_unseen: self.earliest_unseen.into_iter().chain(other.earliest_unseen).min(),
             ..self
@@ -143,16 +147,24 @@ impl BatchInventory {
         (0..self.known_batches().unwrap_or(0)).filter(|&ordinal| !self.holds(ordinal))
     }
 
-    /// Returns a message that says which batches the team lacks and cannot make, and what the user can do about it. A
-    /// stream that is still open does not count as lacking any.
-    pub fn shortfall(&self, source: &Source) -> Option<String> {
-        if self.is_complete() || !self.readers.is_empty() || source.is_stream() && self.closed.is_none() {
+    /// Whether the team lacks batches that it cannot make. A stream that is still open does not count as lacking any.
+    pub fn is_short(&self, source: &Source) -> bool {
+        !(self.is_complete() || !self.readers.is_empty() || source.is_stream() && self.closed.is_none())
+    }
+
+    /// Returns a message that says which batches those are, and what the user can do about it.
+    pub fn shortfall(&self, source: &Source, has_job_a_stream: bool) -> Option<String> {
+        if !self.is_short(source) {
             return None;
         }
         let batches =
             if self.known_batches().is_some() { format!(" {}", list_numbers(self.missing())) } else { String::new() };
         let remedy = if source.is_stream() {
             "submit the stream again, or supply a pipe's reads again"
+        } else if self.has_changed && has_job_a_stream {
+            "restore the file, which has changed since the job began; if it has only been completed, resume the job"
+        } else if self.has_changed {
+            "restore the file, which has changed since the job began; or else start afresh with --force"
         } else {
             "let a node read the file, as it was when the job began"
         };

@@ -39,6 +39,7 @@ pub(crate) use self::streams::StreamBindings;
 use self::streams::hindrance_to_streams;
 use self::whole::WholeReader;
 use crate::config::Config;
+use crate::control::manifest::ManifestFile;
 use crate::control::progress::Reporter;
 use crate::job::context::{JobUpdates, Member};
 use crate::platform::Observer;
@@ -66,6 +67,7 @@ pub(super) struct Ingest<'a> {
     pub config: &'a Config,
     pub updates: &'a JobUpdates,
     pub store: &'a Arc<Store>,
+    pub manifest: &'a Arc<ManifestFile>,
     pub replicator: &'a Arc<Replicator>,
     /// Where the node finds the handler for the batches of clients.
     pub submit_handler: &'a watch::Sender<Option<Arc<SubmitHandler>>>,
@@ -90,6 +92,8 @@ impl Ingest<'_> {
             if self.share_digests(&sources, &inventories)? {
                 continue;
             }
+            let is_lost = |(it, source): (&BatchInventory, _)| it.has_changed && it.is_short(source);
+            self.reporter.note_damage(inventories.iter().zip(sources.iter()).any(is_lost));
             let is_complete = inventories.iter().all(BatchInventory::is_complete);
             let mut ambiguity = None;
             let would_mix = inventories.iter().any(|it| !it.is_complete() && it.doubted().next().is_some());
@@ -170,10 +174,12 @@ impl Ingest<'_> {
         cache: &FileCache,
     ) -> Result<(Vec<Replica>, Vec<BatchInventory>)> {
         let (team, store, job, mut seen) = (&self.member.team, self.store, self.updates.job(), BTreeMap::new());
-        for file in files.iter_mut().filter(|file| file.kind != SourceKind::Stream) {
+        let mut changed = BTreeSet::new();
+        for (file, named) in files.iter_mut().zip(&self.config.inputs).filter(|(it, _)| it.kind != SourceKind::Stream) {
             file.look_again(self.stamper);
             if let SourceKind::File(facts) = file.kind {
                 seen.extend(file.id(job).map(|id| (id, facts.stamp)));
+                changed.extend(named.id(job).filter(|&id| file.id(job) != Some(id)));
             }
         }
         store.retry_unreadable();
@@ -186,6 +192,7 @@ impl Ingest<'_> {
             let stamp = stamp.filter(|_| read_error.is_none());
             let mut inventory = BatchInventory::of(source, &held, has_digests, team.rank(), stamp);
             inventory.read_error = read_error.map(|error| error.to_string());
+            inventory.has_changed = changed.contains(&source.id);
             if source.is_compressed() {
                 inventory.sound_since = cache.under_way.get(&source.id).copied();
                 let earliest = held.iter().map(|replica| replica.version.epoch).min();
@@ -200,8 +207,9 @@ impl Ingest<'_> {
 
     /// With nothing left to read, either pauses for what is lost or waits for clients to close their streams.
     fn await_rest(&self, sources: &[Source], inventories: &[BatchInventory], ambiguity: Option<String>) -> Result<()> {
-        let mut shortfalls: Vec<String> =
-            inventories.iter().zip(sources).filter_map(|(inventory, source)| inventory.shortfall(source)).collect();
+        let has_stream = sources.iter().any(Source::is_stream);
+        let shortfall = |(inventory, source): (&BatchInventory, _)| inventory.shortfall(source, has_stream);
+        let mut shortfalls: Vec<String> = inventories.iter().zip(sources).filter_map(shortfall).collect();
         if shortfalls.len() > MOST_SHORTFALLS_NAMED {
             let more = shortfalls.drain(MOST_SHORTFALLS_NAMED..).count();
             shortfalls.push(format!("and so for {more} more sources"));

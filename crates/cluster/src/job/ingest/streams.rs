@@ -58,7 +58,8 @@ impl Ingest<'_> {
             bindings: Mutex::new(bindings),
         })));
         if !streams.is_empty() {
-            let patrol = self.store.clone().patrol(streams);
+            let manifest = self.manifest.clone();
+            let patrol = self.store.clone().patrol(streams, move || manifest.clone().restore());
             // The next team finds that a replica is missing, and makes another.
             self.member.team.spawn(async move {
                 tokio::select! {

@@ -73,6 +73,7 @@ impl WholeReader<'_> {
         if !error.is_bad_content() {
             return Interrupted::Local(error.to_string());
         }
+        self.reporter.note_damage(true);
         self.reporter.fail(self.updates.outcome_of_bad_input(error.to_string()))
     }
 }

@@ -64,6 +64,9 @@ impl OutFolder<'_> {
         let (team, config) = (&*self.member.team, self.config);
         let (rank, parts) = (team.rank(), config.spec.parts);
         let publishes = rank == 0 || parts && folders.is_publisher(rank) || folders.second == Some(rank);
+        // An older assembly must not stay in another folder, to be taken for this one.
+        let changes_folder = publishes || folders.is_publisher(rank) && config.forfeited.is_some();
+        let results = config.spec.large_files();
         if folders.is_publisher(rank) {
             self.reporter.become_publisher();
         }
@@ -93,8 +96,8 @@ impl OutFolder<'_> {
         };
 
         // The swap looks at this again, but by then parts or the results of rank 0 have their names.
-        step(publishes && (parts || rank != 0), &|| {
-            drafts.ensure_publishable(&files, config.spec.last_file(), config.forfeited)
+        step(changes_folder && (parts || rank != 0), &|| {
+            drafts.ensure_publishable(&files, &results, config.forfeited)
         })?;
         if parts {
             step(true, &|| drafts.install_parts(&parts_of(&|holder| holder == rank)))?;
@@ -112,9 +115,8 @@ impl OutFolder<'_> {
             tracing::info!("{host} keeps a second copy of the results, since streamed reads cannot be read again");
         }
         if folders.are_several() {
-            // An older assembly must not stay in another folder, to be taken for this one.
-            let has_work = rank != 0 && folders.is_publisher(rank) && (publishes || config.forfeited.is_some());
-            step(has_work, &|| if publishes { publish() } else { drafts.remove_old_assembly(config.forfeited) })?;
+            let replace = || if publishes { publish() } else { drafts.remove_old_assembly(&results, config.forfeited) };
+            step(changes_folder && rank != 0, &replace)?;
         }
         // A host that is not in the team may hold an earlier manifest, whose parts must then stay.
         if parts && publishes && self.member.view.absent.is_empty() {

@@ -52,6 +52,10 @@ impl Disk for Unreliable {
     fn sync(&self) -> io::Result<()> {
         unless(DiskFault::SyncsFail).and_then(|()| self.0.sync())
     }
+
+    fn restore_notes(&self) -> io::Result<bool> {
+        self.0.restore_notes()
+    }
 }
 
 impl File for UnreliableFile {

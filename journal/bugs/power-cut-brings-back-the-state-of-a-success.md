@@ -1,0 +1,13 @@
+# A power cut soon after a success brought its saved reads back
+
+**How it showed.** `histories/power-cut-brings-back-the-state-of-a-success`: the next job moved into those folders, and on
+its own success set them aside for good, with its reads, since no manifest accounted for the older batches.
+
+**Cause.** Only the deletion of the manifests was synced.
+
+**Fix.** A node's folder is synced before its mark goes, and its parent afterwards. So is the state folder, or its parent.
+
+**Test.** `all_that_success_deletes_is_synced_before_the_command_ends`. Without the fix, no sync followed those deletions.
+
+**Cost.** Two more syncs of folders for each node, and one for the job. A power cut in the midst of the clearing can still
+leave batches, which are then set aside and not deleted.
