@@ -58,7 +58,7 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
 
     let (alone, together) = (Saved::default(), Saved::default());
     let keep = |ordinal, batch| Ok::<_, InputError>(alone.save(0, ordinal, batch).unwrap());
-    let is_sound = files.for_each_batch(batch_bytes, 1, || (), keep).is_ok();
+    let is_sound = files.for_each_batch(batch_bytes, 1, || true, keep).is_ok();
     let files = files.as_ref().map(|file| file.path().to_str().unwrap());
     let tasks = [Task { id: 0, files, batch_bytes, readers: (0..nodes).collect(), missing: 0..u64::MAX }];
     let read = |team: &Team| thresh_slices::read(team, &tasks, 1 << 30, &mut AccessPoints::default(), &together);

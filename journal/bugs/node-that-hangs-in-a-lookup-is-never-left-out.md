@@ -1,11 +1,15 @@
-# A node that hangs in a lookup is never left out (open)
+# A node that hung in a lookup was never left out
 
 **How it showed.** Under `--serve`, one node's disk hung when its spilled table was read. Every query that touched its
-shards failed, and the job's log said nothing.
+shards failed, and the job's log said nothing (`disks/node-that-hangs-in-a-lookup-is-never-left-out`).
 
-**Cause.** A lookup has no time limit, and after publishing no rule looks at a node.
+**Cause.** A lookup had no time limit, and after publishing no rule looks at a node.
 
-**What was tried.** Nothing yet. A lookup that outlasts the time-out of a disk should interrupt the team, as a damaged
-spill does.
+**Fix.** A lookup that finishes no shard for the time-out of a disk, or for half of the pause limit if that is less,
+hangs. Until it ends, its node reports itself as stuck and interrupts every team that it is in, so it is left out and
+stays out.
 
-**Test.** [Its script](../../tests/known/disks/node-that-hangs-in-a-lookup-is-never-left-out.py) is expected to fail.
+**Test.** `a_node_that_hangs_in_a_lookup_is_left_out`. Without the fix the query fails at its time-out.
+
+**Cost.** A job that cannot do without that node now fails at the pause limit, where it used to stay up and answer some
+lookups.

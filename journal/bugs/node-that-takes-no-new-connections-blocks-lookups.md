@@ -1,11 +1,16 @@
-# A node that takes no new connections blocks lookups (open)
+# A node that took no new connections blocked lookups
 
 **How it showed.** Behind a firewall that had begun to drop new connections, the job kept the node and every `query`
-failed.
+failed (`histories/node-that-takes-no-new-connections-blocks-lookups`).
 
-**Cause.** A relay's ping uses an old connection, but lookups are forwarded over a new one.
+**Cause.** The team works on old connections, and nobody reported that new ones failed. Nor would the leader have seen
+it, since it checked a link in one direction.
 
-**What was tried.** Nothing yet. The relay should use an old connection, or report the link as broken.
+**Fix.** In a job that serves lookups, a member that is asked to relay a ping tries a new connection to that node, and
+reports the link as broken if that fails. The leader checks the links of such a job in both directions. Falling back on
+an old connection would not do, since most nodes have none to each other.
 
-**Test.** [Its script](../../tests/known/histories/node-that-takes-no-new-connections-blocks-lookups.sh) is expected to
-fail.
+**Test.** `a_node_that_takes_no_new_connections_is_left_out_once_a_lookup_needs_it`. Without the fix the query fails at
+its time-out.
+
+**Cost.** Three handshakes for each lookup that takes over half a second, and twice the checks of links under `--serve`.

@@ -1,11 +1,15 @@
-# A resume fails if most nodes take longer than the pause limit to check their batches (open)
+# A resume failed if nodes took longer than the pause limit to check their batches
 
-**How it showed.** On a slow disk, a node whose folder was empty gave up for want of a leader, in every attempt.
+**How it showed.** On a slow disk, a node whose folder was empty gave up for want of a leader, in every attempt
+(`disks/resume-fails-while-nodes-check-their-batches`). A job that was paused for one such node failed likewise, and so
+did a client.
 
-**Cause.** A node answers nobody until it has read its batches, and the launcher takes any child's failure for the
-job's.
+**Cause.** A node answered nobody until it had read its batches, so the others could not tell it from one that hangs.
 
-**What was tried.** Nothing yet. A node should answer that it is still checking, and that should count as progress.
-Until then, a greater `--pause-limit` gets past it.
+**Fix.** From its first second on, such a node answers every call. While its check advances it says so, and that
+restarts the time limits of a node without a leader, of a paused job and of a client.
 
-**Test.** [Its script](../../tests/known/disks/resume-fails-while-nodes-check-their-batches.py) is expected to fail.
+**Test.** `a_node_without_a_leader_waits_for_those_that_check_their_batches` and
+`a_paused_job_waits_for_a_node_that_checks_its_batches`. Without the fix the client and the job give up.
+
+**Cost.** One more kind of response in the protocol.

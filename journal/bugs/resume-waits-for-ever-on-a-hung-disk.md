@@ -1,10 +1,13 @@
-# A resume waits for ever if reading the saved batches hangs on all nodes (open)
+# A resume waited for ever if reading the saved batches hung on all nodes
 
-**How it showed.** A local job with `--pause-limit 10` was still waiting after 90 s, without a warning.
+**How it showed.** A local job with `--pause-limit 10` was still waiting after 90 s, without a warning
+(`disks/resume-waits-for-ever-on-a-hung-disk`).
 
-**Cause.** `Node::start` reads every saved batch with no time limit, and the launcher has none of its own.
+**Cause.** A node read every saved batch with no time limit, and the launcher has none of its own.
 
-**What was tried.** Nothing yet. That reading should count its progress, and fail once it has made none for the pause
-limit.
+**Fix.** The check counts its records. A node whose check stands still for the pause limit names its folder and exits
+with 75. The launcher does not restart a node that has given up so, and fails once none is left.
 
-**Test.** [Its script](../../tests/known/disks/resume-waits-for-ever-on-a-hung-disk.py) is expected to fail.
+**Test.** `nodes_whose_checks_of_their_batches_hang_give_up`. Without the fix no node exits.
+
+**Cost.** A local node that exits with 75 for want of room at its start is no longer restarted either.

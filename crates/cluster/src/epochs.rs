@@ -11,6 +11,7 @@ use futures_util::future::{BoxFuture, FutureExt, join_all};
 use parking_lot::Mutex;
 use thresh_exchange::{Interrupted, Setup, Team};
 use thresh_transport::Stream;
+use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
@@ -63,6 +64,7 @@ impl PendingLinks {
 pub(crate) struct Epochs {
     pub node_context: Arc<NodeContext>,
     pub network: Arc<dyn Network>,
+    pub link_readers: Option<Handle>,
     pub pending_links: Arc<PendingLinks>,
     pub progress: Arc<Progress>,
     pub manifest: Arc<ManifestFile>,
@@ -166,6 +168,7 @@ impl Epochs {
                 link_timeout,
                 spans_hosts: job_update.view.spans_hosts,
                 scheduler,
+                link_readers: self.link_readers.clone(),
                 pool: self.node_context.pool.clone(),
                 gauges,
             },

@@ -4,7 +4,9 @@
 //!
 //! | Module | What it is for |
 //! |---|---|
+//! | `startup` | Answers for a node while it checks its disk |
 //! | `node`, `client` | The two ends of every request |
+//! | `lookups` | Answers lookups, and notices one that hangs |
 //! | `epochs` | Forms each team, and runs the program on it |
 //! | `job` | What every member of a team runs: save the reads, call the `assembly` crate, publish |
 //! | `control` | Who is in the team, and whether the job is over |
@@ -12,6 +14,7 @@
 //! | `rpc`, `greeting`, `platform` | Calls between the processes of one job, and the network, disk and threads beneath them |
 //! | `protocol` | What is said, and the job state |
 //! | `out` | The output folder, and whose assembly it holds |
+//! | `stopwatch` | How long something has been waited for |
 //! | `config`, `source`, `duplicates` | What a job is, where its reads come from, and whether a file is named twice |
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
@@ -24,6 +27,7 @@ mod duplicates;
 mod epochs;
 mod greeting;
 mod job;
+mod lookups;
 mod node;
 mod out;
 mod platform;
@@ -31,6 +35,8 @@ mod protocol;
 mod provenance;
 mod rpc;
 mod source;
+mod startup;
+mod stopwatch;
 mod store;
 
 pub use client::{Client, ClientError, SavedBatch, Submission};
@@ -44,5 +50,6 @@ pub use protocol::status::{NodeStatus, Pause, Role, Status};
 pub use provenance::{AssemblyVersion, Provenance, ReadLane, digest_of_names};
 pub use source::FileIdentity;
 pub use source::{BatchDigests, Declared, FileFacts, Pairing, Source, SourceChecksum, SourceKind, likely_text_bytes};
+pub use startup::Startup;
 pub use thresh_assembly::{Course, LocalSample, Phase, Room, Workload, mebibytes};
 pub use thresh_files::out::{CONTIGS, MANIFEST};

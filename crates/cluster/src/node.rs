@@ -1,8 +1,9 @@
 //! A node: its parts put together, and the answers that it gives.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,7 +11,7 @@ use parking_lot::Mutex;
 use thresh_exchange::Interrupted;
 use thresh_reads::Batch;
 use thresh_transport::Stream;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 use tokio::time::timeout;
 
 use crate::config::Config;
@@ -24,7 +25,8 @@ use crate::control::progress::Progress;
 use crate::control::raft::RaftNode;
 use crate::epochs::{Epochs, PendingLinks};
 use crate::greeting::Greeting;
-use crate::job::context::{NodeContext, QueryIndex, RunStats};
+use crate::job::context::{NodeContext, RunStats};
+use crate::lookups::Lookups;
 use crate::out;
 use crate::platform::Platform;
 use crate::protocol::job_state::Outcome;
@@ -39,8 +41,6 @@ use crate::store::submit::SubmitHandler;
 
 /// A batch that comes while the team is forming waits this long for the team to be ready.
 const SUBMIT_WAIT: Duration = Duration::from_millis(500);
-/// A lookup waits this long for a thread. Its client then asks again, so lookups that nobody waits for cannot pile up.
-const LOOKUP_WAIT: Duration = Duration::from_millis(500);
 /// After the end, voters stay up to this long, so that whoever has yet to hear of it can. Those
 /// that are turned away at the start stay for the whole gathering, or a latecomer would find nobody to tell it why.
 const LINGER: Duration = Duration::from_secs(1);
@@ -62,16 +62,27 @@ pub struct Node {
     pending_links: Arc<PendingLinks>,
     /// Forwarded batches have connections of their own, so that they cannot delay this node's heartbeats.
     batch_forwarder: RpcClient,
-    /// One permit for each of the node's threads, since its memory allows for no more lookups at a time.
-    lookup_threads: Arc<Semaphore>,
+    lookups: Lookups,
+    /// The nodes to which this one is trying to make a new connection, since a client cannot.
+    doubted: Mutex<BTreeSet<usize>>,
 }
 
 impl Node {
     /// Reads and checks what is on the node's disk.
     pub async fn start(config: Config, platform: Platform) -> io::Result<Arc<Self>> {
+        Self::start_counting(config, platform, Arc::default()).await
+    }
+
+    /// The same, while it counts the records that it has checked.
+    pub(crate) async fn start_counting(
+        config: Config,
+        platform: Platform,
+        checked: Arc<AtomicU64>,
+    ) -> io::Result<Arc<Self>> {
         let config = Arc::new(config);
         let (own, incarnation, job_id) = (platform.clone(), config.incarnation, config.job_id);
-        let open = move || io::Result::Ok((Store::open(own.clone(), incarnation)?, ManifestFile::open(own, job_id)?));
+        let open =
+            move || io::Result::Ok((Store::open(own.clone(), incarnation, checked)?, ManifestFile::open(own, job_id)?));
         let (store, manifest) = platform.scheduler.offload(open).await?;
         let (store, manifest) = (Arc::new(store), Arc::new(manifest));
 
@@ -117,6 +128,7 @@ impl Node {
                 &context.config,
                 context.gauges.clone(),
                 context.traffic.clone(),
+                (context.store.clone(), context.pool.clone()),
                 platform.observer.clone(),
             )),
             manifest,
@@ -129,7 +141,7 @@ impl Node {
         let batch_forwarder = follower.rpc.unconnected();
         let ending = Ending::new(context.config.clone(), follower.rpc.clone());
         let greeting = Greeting::of_node(&context.config.spec);
-        let (pending_links, lookup_threads) = (Arc::default(), Arc::new(Semaphore::new(context.config.threads)));
+        let lookups = Lookups::new(context.clone(), follower.progress.clone());
         Ok(Arc::new(Self {
             context,
             platform,
@@ -140,9 +152,10 @@ impl Node {
             follower,
             ending,
             must_keep_record: true.into(),
-            pending_links,
+            pending_links: Arc::default(),
             batch_forwarder,
-            lookup_threads,
+            lookups,
+            doubted: Mutex::default(),
         }))
     }
 
@@ -167,6 +180,7 @@ impl Node {
         let epochs = Epochs {
             node_context: self.context.clone(),
             network: self.platform.network.clone(),
+            link_readers: self.platform.link_readers.clone(),
             pending_links: self.pending_links.clone(),
             progress: self.follower.progress.clone(),
             manifest: self.follower.manifest.clone(),
@@ -176,8 +190,7 @@ impl Node {
         tasks.spawn(self.discovery.clone().run());
         tasks.spawn(self.leader.clone().run());
         tasks.spawn(self.follower.manifest.clone().keep_saving());
-        let (store, scheduler) = (self.context.store.clone(), self.platform.scheduler.clone());
-        tasks.spawn(self.follower.progress.clone().keep_measuring(store, scheduler));
+        tasks.spawn(self.follower.progress.clone().keep_measuring(self.platform.scheduler.clone()));
         tasks.spawn(epochs.run());
         let peers = &config.spec.peers;
         let mut outcome = self.follower.run().await;
@@ -293,14 +306,11 @@ impl Node {
             }
             Request::Directory => {
                 let job = context.job_update.borrow().job;
-                let directory = self
-                    .query_index()
-                    .map_or_else(Response::Later, |query_index| Response::Directory(query_index.directory.clone()));
-                self.if_still_serving(job, directory).await
+                self.if_still_serving(job, self.lookups.directory()).await
             }
             Request::IsServing { job } => self.leader.is_serving(job),
             Request::Lookup { plan, keys } => {
-                self.look_up(plan, keys).await.map_or_else(Response::Later, Response::Counts)
+                self.lookups.look_up(plan, keys).await.map_or_else(Response::Later, Response::Counts)
             }
         }
     }
@@ -326,30 +336,6 @@ impl Node {
         }
     }
 
-    fn query_index(&self) -> Result<Arc<QueryIndex>, String> {
-        self.context.query_index.lock().clone().ok_or_else(|| "counting is not over".to_owned())
-    }
-
-    async fn look_up(&self, plan: u64, keys: Bytes) -> Result<Vec<u64>, String> {
-        let Ok(Ok(permit)) = timeout(LOOKUP_WAIT, self.lookup_threads.clone().acquire_owned()).await else {
-            return Err(format!("node {} is busy with other lookups", self.context.config.node));
-        };
-        let query_index = self.query_index()?;
-        let asked = query_index.clone();
-        let look_up = move || {
-            let _permit = permit;
-            asked.look_up(plan, &keys)
-        };
-        // Each of the many threads that sit idle in the pool would keep the memory of the last lookup that it had done.
-        let counts = self.context.scheduler.offload_apart(look_up).await;
-        if let (Err(cause), Some(handler)) = (&counts, &*self.context.submit_handler.borrow())
-            && query_index.is_damaged.load(Relaxed)
-        {
-            handler.interrupter.interrupt(Interrupted::Local(cause.clone()));
-        }
-        counts
-    }
-
     /// A node that is cut off from the leader does not pass on what it knows, which may be long out of date.
     fn job_update(&self) -> Response {
         let latest = self.context.job_update.borrow().clone();
@@ -364,15 +350,30 @@ impl Node {
         rpc.call_within(limit, to, &Request::Ping).await.unwrap_or_else(|error| Response::Later(error.to_string()))
     }
 
-    async fn forward(&self, to: usize, request: &[u8]) -> Response {
+    async fn forward(self: &Arc<Self>, to: usize, request: &[u8]) -> Response {
         let Ok(request) = postcard::from_bytes(request) else {
             return Response::Refused("the request to be forwarded is malformed".to_owned());
         };
+        if matches!(request, Request::Ping) && self.context.config.spec.serve {
+            tokio::spawn(self.clone().ensure_reachable(to));
+        }
         let rpc = if Request::is_bulky(&request) { &self.batch_forwarder } else { &self.follower.rpc };
         let answer = rpc.call_within(CALL_LIMIT, to, &request).await;
         answer.unwrap_or_else(|error| {
             Response::Later(format!("node {} cannot reach node {to}: {error}", self.context.config.node))
         })
+    }
+
+    /// A member that takes no new connections could work on with its old ones, but would answer no lookups. So if this
+    /// node can no more connect to it than a client, it reports the link as broken.
+    async fn ensure_reachable(self: Arc<Self>, node: usize) {
+        let Some(handler) = self.context.submit_handler.borrow().clone() else { return };
+        let peer = handler.replicator.members.binary_search(&node).ok().filter(|_| node != self.context.config.node);
+        let Some(peer) = peer.filter(|_| self.doubted.lock().insert(node)) else { return };
+        if let Response::Later(cause) = self.check_link(node, handler.replicator.link_timeout).await {
+            handler.interrupter.interrupt(Interrupted::Link { peer, cause: format!("no new connection: {cause}") });
+        }
+        self.doubted.lock().remove(&node);
     }
 
     /// Finds the stream that a client names, and the handler of the client's epoch or of a later one.

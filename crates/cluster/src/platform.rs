@@ -8,8 +8,10 @@ use std::io::{
     ErrorKind::{AddrNotAvailable, HostUnreachable, NetworkUnreachable},
 };
 use std::net::{Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use futures_util::future::BoxFuture;
 use thresh_assembly::Room;
@@ -17,9 +19,15 @@ use thresh_exchange::Scheduler;
 use thresh_files::NodeFiles;
 use thresh_reads::{Stamp, Stamper};
 use thresh_transport::{Endpoint, Stream};
+use tokio::runtime::Handle;
 
 use crate::config::host_part;
 use crate::protocol::messages::Phase;
+
+/// A file is written back in pieces that take about this long, within these bounds on their size.
+const PIECE_TIME: Duration = Duration::from_secs(1);
+const LEAST_PIECE_BYTES: u64 = 16 << 10;
+const MOST_PIECE_BYTES: u64 = 64 << 20;
 
 /// Makes connections. Incoming ones are handed to [`crate::Node::accept`].
 pub trait Network: Send + Sync {
@@ -64,6 +72,11 @@ pub trait File: Send + Sync {
     fn read_at(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()>;
     /// Writes all of the bytes, or fails.
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    /// Does most of the work of a sync, in steps. If that takes long, it calls `on_progress` every few seconds. A failure
+    /// counts as that of the sync, which may not report it again.
+    fn write_back(&self, _on_progress: &dyn Fn()) -> io::Result<()> {
+        Ok(())
+    }
     /// Makes the content durable. It fails if the file has been deleted, since that would not outlive the process.
     fn sync(&self) -> io::Result<()>;
     /// Whether the file has lost its name. It can be read only until this process ends.
@@ -101,12 +114,14 @@ pub struct Platform {
     pub observer: Arc<dyn Observer>,
     /// Tells the versions of an input file apart.
     pub stamper: Stamper,
+    /// See [`thresh_exchange::Setup::link_readers`].
+    pub link_readers: Option<Handle>,
 }
 
 impl Platform {
     /// Makes a platform without an observer.
     pub fn new(network: Arc<dyn Network>, disk: Arc<dyn Disk>, scheduler: Arc<dyn Scheduler>) -> Self {
-        Self { network, disk, scheduler, observer: Arc::new(()), stamper: Stamp::of }
+        Self { network, disk, scheduler, observer: Arc::new(()), stamper: Stamp::of, link_readers: None }
     }
 }
 
@@ -187,6 +202,31 @@ impl File for fs::File {
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.write_all_at(bytes, offset)
+    }
+
+    #[cfg(target_os = "linux")]
+    fn write_back(&self, on_progress: &dyn Fn()) -> io::Result<()> {
+        use libc::{SYNC_FILE_RANGE_WAIT_AFTER, SYNC_FILE_RANGE_WAIT_BEFORE, SYNC_FILE_RANGE_WRITE};
+        let flags = SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
+        let (size, mut offset, mut piece, mut shown) = (self.size()?, 0, LEAST_PIECE_BYTES, Instant::now());
+        while offset + piece < size {
+            let began = Instant::now();
+            // SAFETY: the call takes no pointer.
+            if unsafe { libc::sync_file_range(self.as_raw_fd(), offset as _, piece as _, flags) } != 0 {
+                let error = io::Error::last_os_error();
+                let is_unsupported =
+                    [libc::ENOSYS, libc::EINVAL, libc::ESPIPE, libc::EOPNOTSUPP, libc::EPERM, libc::EINTR];
+                return if is_unsupported.map(Some).contains(&error.raw_os_error()) { Ok(()) } else { Err(error) };
+            }
+            if shown.elapsed() >= PIECE_TIME {
+                on_progress();
+                shown = Instant::now();
+            }
+            offset += piece;
+            let growth = PIECE_TIME.div_duration_f64(began.elapsed()).min(8.0);
+            piece = ((piece as f64 * growth) as u64).clamp(LEAST_PIECE_BYTES, MOST_PIECE_BYTES);
+        }
+        Ok(())
     }
 
     fn sync(&self) -> io::Result<()> {

@@ -71,7 +71,7 @@ impl ReadLane {
             checksum.lock().add(ordinal, batch.digest());
             Ok::<_, InputError>(())
         };
-        paths.for_each_batch(self.batch_size, threads, || (), add)?;
+        paths.for_each_batch(self.batch_size, threads, || true, add)?;
         Ok(checksum.into_inner() == self.checksum)
     }
 }

@@ -70,6 +70,7 @@ impl Team {
                     send_budget,
                     link_timeout,
                     spans_hosts: false,
+                    link_readers: None,
                     scheduler,
                     pool,
                     gauges: Arc::default(),

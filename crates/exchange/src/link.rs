@@ -180,6 +180,7 @@ mod tests {
             send_budget: 4096,
             link_timeout: Duration::from_secs(3600),
             spans_hosts,
+            link_readers: None,
             scheduler: Arc::new(Threads),
             pool: thresh_pool::Pool::unlimited(),
             gauges: Arc::default(),

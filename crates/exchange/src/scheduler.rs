@@ -32,11 +32,6 @@ pub trait Scheduler: Send + Sync {
     /// Tells the scheduler that the calling program has stopped waiting for other nodes and goes back to work.
     fn carry_on(&self) {}
 
-    /// Lets an asynchronous task do work that may block for a long time, without holding up the other tasks.
-    fn step_aside(&self, work: &mut dyn FnMut()) {
-        work();
-    }
-
     /// For how long all of this node's threads together have computed.
     fn processor_time(&self) -> Duration {
         Duration::ZERO
@@ -98,10 +93,6 @@ impl Scheduler for Threads {
         pollster::block_on(future);
     }
 
-    fn step_aside(&self, work: &mut dyn FnMut()) {
-        tokio::task::block_in_place(work);
-    }
-
     fn processor_time(&self) -> Duration {
         clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
     }
@@ -123,16 +114,5 @@ mod tests {
         let (_within, (lifeline, end)) = (runtime.enter(), channel());
         Threads.spawn_apart(Box::new(|| LIFELINE.set(Some(lifeline))));
         assert_eq!(end.recv_timeout(Duration::from_secs(60)), Err(RecvTimeoutError::Disconnected));
-    }
-
-    #[test]
-    fn a_task_that_steps_aside_lets_others_use_the_only_worker() {
-        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).build().unwrap();
-        let blocked = runtime.spawn(async {
-            let (beat, beats) = channel();
-            tokio::spawn(async move { beat.send(()) });
-            Threads.step_aside(&mut || beats.recv_timeout(Duration::from_secs(60)).unwrap());
-        });
-        runtime.block_on(blocked).unwrap();
     }
 }

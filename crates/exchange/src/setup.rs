@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use thresh_pool::Pool;
+use tokio::runtime::Handle;
 
 use crate::{Gauges, Grid, Scheduler};
 
@@ -24,6 +25,9 @@ pub struct Setup {
     pub spans_hosts: bool,
     /// What blocks the program while it waits for other nodes.
     pub scheduler: Arc<dyn Scheduler>,
+    /// Where the links are read, if not on the current runtime. A sink may wait for a disk, and with it the thread that
+    /// reads its link. That must not be a thread which sends pings and heartbeats.
+    pub link_readers: Option<Handle>,
     /// The memory of the node, in which the program keeps what it receives.
     pub pool: Arc<Pool>,
     /// Where traffic is counted.

@@ -42,12 +42,12 @@ impl<P: AsRef<Path>> Lane<P> {
     ///
     /// If a gzip file then proves damaged or unusual, one thread inflates it again from its start, and no batch comes
     /// until that thread has caught up. `on_rereading` is called for every 8 MiB of text meanwhile, so that the caller
-    /// can show that it is not stuck.
+    /// can show that it is not stuck. If it gives `false`, the reading ends with an error.
     pub fn for_each_batch<E: From<InputError> + Send>(
         &self,
         batch_bytes: u64,
         threads: usize,
-        on_rereading: impl Fn() + Sync,
+        on_rereading: impl Fn() -> bool + Sync,
         deliver: impl Fn(u64, Batch) -> Result<(), E> + Sync,
     ) -> Result<u64, E> {
         if !self.files().all(|path| is_regular_file(path.as_ref())) {
@@ -112,7 +112,7 @@ pub fn for_each_batch<E: From<InputError> + Send>(
     threads: usize,
     deliver: impl Fn(u64, Batch) -> Result<(), E> + Sync,
 ) -> Result<u64, E> {
-    Lane::Single(path).for_each_batch(batch_bytes, threads, || (), deliver)
+    Lane::Single(path).for_each_batch(batch_bytes, threads, || true, deliver)
 }
 
 /// A short form of [`Lane::cut`] for one stream of single reads, which errors will call `name`.

@@ -108,6 +108,6 @@ fn batches_of(lane: &ReadFiles) -> Result<Vec<Batch>, InputError> {
         batches.lock().push(batch);
         Ok::<_, InputError>(())
     };
-    lane.for_each_batch(2 * BATCH_BASES as u64, rayon::current_num_threads(), || (), keep)?;
+    lane.for_each_batch(2 * BATCH_BASES as u64, rayon::current_num_threads(), || true, keep)?;
     Ok(batches.into_inner())
 }

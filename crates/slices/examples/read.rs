@@ -53,7 +53,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             totals.add(&batch);
             Ok::<_, InputError>(())
         };
-        files.for_each_batch(BATCH_BYTES, threads, || (), add).map_err(|error| error.to_string())?;
+        files.for_each_batch(BATCH_BYTES, threads, || true, add).map_err(|error| error.to_string())?;
     } else {
         let tasks =
             [Task { id: 0, files, batch_bytes: BATCH_BYTES, readers: (0..nodes).collect(), missing: 0..u64::MAX }];

@@ -1,11 +1,11 @@
 //! One node's part in the supersteps that the crate's documentation describes.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::OnceLock;
+use std::sync::Arc;
 
 use thresh_exchange::{Interrupted, Message, Result, Team};
 use thresh_reads::slices::{Carry, Chunk, SliceFailure, SliceReader, SliceSummary};
-use thresh_reads::{Cause, Input, InputError};
+use thresh_reads::{Cause, Input, InputError, OpenInputs};
 
 use crate::batches::{NumberedChunk, Refusal, choose_owners, overlapping};
 use crate::lane::{CompleteBatch, FileState, LaneState};
@@ -28,7 +28,6 @@ type FileId = (usize, usize);
 /// What this node alone has of a file.
 #[derive(Default)]
 struct LocalFile {
-    input: OnceLock<Input>,
     /// For gzip, the carry of all slices so far. It is up to date only on the rank that reads the next slice.
     carry: Option<Carry>,
     /// The chunks that this node has parsed and that a batch may still need, in order.
@@ -47,6 +46,7 @@ pub(crate) struct Reading<'a> {
     access_points: &'a mut AccessPoints,
     lanes: Vec<LaneState<'a>>,
     local: Vec<[LocalFile; 2]>,
+    inputs: OpenInputs,
     /// For each gzip file, the rank that read its latest slice and so has its carry.
     carry_holders: BTreeMap<FileId, usize>,
     /// The threads of each rank.
@@ -68,12 +68,12 @@ impl<'a> Reading<'a> {
         node: &'a dyn Node,
     ) -> Result<Self> {
         let mut local: Vec<[LocalFile; 2]> = tasks.iter().map(|_| Default::default()).collect();
-        let mut described = Vec::new();
+        let (mut described, inputs) = (Vec::new(), OpenInputs::for_threads(team.threads()));
         for (lane, task) in
             tasks.iter().enumerate().filter(|(lane, task)| task.readers[lane % task.readers.len()] == team.rank())
         {
             for (file, path) in task.files.files().enumerate() {
-                let input = local[lane][file].input(path).map_err(|error| node.interrupt(lane, error, 0..0))?;
+                let input = inputs.get(path).map_err(|error| node.interrupt(lane, error, 0..0))?;
                 described.push(((lane, file), (input.size(), input.is_gzip(), input.is_compressed())));
             }
             node.ensure_unmodified(lane)?;
@@ -108,7 +108,20 @@ impl<'a> Reading<'a> {
         let saved =
             (0..team.size()).filter(|&rank| !is_anyone_fit || node.should_save(rank)).map(|rank| (rank, 0)).collect();
         let (saver, (carry_holders, readers)) = (Saver::new(team, tasks, node), Default::default());
-        Ok(Self { team, node, access_points, lanes, local, carry_holders, threads, unit_bytes, readers, saved, saver })
+        Ok(Self {
+            team,
+            node,
+            access_points,
+            lanes,
+            local,
+            inputs,
+            carry_holders,
+            threads,
+            unit_bytes,
+            readers,
+            saved,
+            saver,
+        })
     }
 
     pub fn run(mut self) -> Result<Vec<Outcome>> {
@@ -142,9 +155,8 @@ impl<'a> Reading<'a> {
         self.lanes[slice.lane].task.files.files().nth(slice.file).expect("the lane has this file")
     }
 
-    fn input(&self, slice: &Slice) -> Result<&Input> {
-        let input = self.local[slice.lane][slice.file].input(self.path(slice));
-        input.map_err(|error| self.node.interrupt(slice.lane, error, 0..0))
+    fn input(&self, slice: &Slice) -> Result<Arc<Input>> {
+        self.inputs.get(self.path(slice)).map_err(|error| self.node.interrupt(slice.lane, error, 0..0))
     }
 
     /// Uncompressed files are left out, because they are read past the page cache where that is faster.
@@ -167,7 +179,7 @@ impl<'a> Reading<'a> {
         let to_inflate = own.iter().zip(&mut readers).filter(|(slice, _)| self.is_gzip(slice));
         let carries = self.saver.map_and_save(to_inflate.collect(), |(&slice, reader)| {
             let before = self.local[slice.lane][slice.file].carry.as_ref().filter(|_| slice.is_first);
-            let carry = reader.inflate(self.input(slice)?, slice.range.clone(), before);
+            let carry = reader.inflate(&*self.input(slice)?, slice.range.clone(), before);
             carry.map_err(|error| unreadable(slice, error))
         })?;
         if own.is_empty() {
@@ -179,7 +191,7 @@ impl<'a> Reading<'a> {
         let parsed = self.saver.map_and_save(to_parse.collect(), |((&slice, reader), before)| {
             let packing = self.lanes[slice.lane].packing(slice.file);
             let outcome = match &before {
-                Ok(before) => reader.parse(self.input(slice)?, slice.range.clone(), before.as_ref(), packing),
+                Ok(before) => reader.parse(&*self.input(slice)?, slice.range.clone(), before.as_ref(), packing),
                 Err(failure) => Ok(Err(*failure)),
             };
             self.node.note_progress();
@@ -359,16 +371,5 @@ impl Tag {
 impl Slice {
     fn file_id(&self) -> FileId {
         (self.lane, self.file)
-    }
-}
-
-impl LocalFile {
-    /// Opens the file when it is first needed.
-    fn input(&self, path: &str) -> Result<&Input, InputError> {
-        if let Some(input) = self.input.get() {
-            return Ok(input);
-        }
-        let input = Input::open(path)?;
-        Ok(self.input.get_or_init(|| input))
     }
 }

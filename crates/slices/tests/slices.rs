@@ -126,7 +126,7 @@ impl Job {
             files.for_each_batch(
                 self.batch_bytes,
                 1,
-                || (),
+                || true,
                 |ordinal, batch| {
                     batches.lock().insert((lane, ordinal), batch);
                     Ok::<_, InputError>(())

@@ -8,7 +8,7 @@ use std::io::{self, ErrorKind};
 /// The input, the options or the folders are at fault, and the same command would fail again.
 const REFUSED: i32 = 1;
 /// The machines or the network are at fault, and the same command resumes the job. This is `EX_TEMPFAIL` of sysexits.h.
-const TRY_AGAIN: i32 = 75;
+pub const TRY_AGAIN: i32 = 75;
 /// A bug in thresh. This is the code that Rust gives a panic.
 pub const PANICKED: i32 = 101;
 

@@ -27,7 +27,7 @@ use tracing::Level;
 
 use crate::args::Job;
 use crate::client::progress;
-use crate::exit::{PANICKED, Panicked, Transient};
+use crate::exit::{PANICKED, Panicked, TRY_AGAIN, Transient};
 use crate::node::{self, PlatformHook};
 use crate::resources::Resources;
 use crate::resume::{self, Attempt};
@@ -233,8 +233,11 @@ impl Children {
         for node in 0..self.processes.len() {
             let (process, restarts) = &mut self.processes[node];
             let (exit, restarts) = (process.try_wait()?, *restarts);
-            are_any_left |= exit.is_none() || restarts < MOST_RESTARTS;
-            if let Some(exit) = exit.filter(|_| restarts < MOST_RESTARTS) {
+            // It has said why, and may have waited for its disk for the whole pause limit.
+            let has_given_up = exit.is_some_and(|exit| exit.code() == Some(TRY_AGAIN));
+            let may_restart = restarts < MOST_RESTARTS && !has_given_up;
+            are_any_left |= exit.is_none() || may_restart;
+            if let Some(exit) = exit.filter(|_| may_restart) {
                 tracing::warn!("restarting node {node} ({exit}), since the job cannot go on");
                 self.panics += usize::from(exit.code() == Some(PANICKED));
                 self.processes[node] = (self.spawn(node, thresh_transport::listen(&self.peers[node])?)?, restarts + 1);
@@ -242,7 +245,7 @@ impl Children {
         }
         ensure!(
             are_any_left,
-            Transient(format!("every node has died {} times; see the messages above", MOST_RESTARTS + 1))
+            Transient(format!("every node has given up or died {} times; see the messages above", MOST_RESTARTS + 1))
         );
         Ok(())
     }

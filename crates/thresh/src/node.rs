@@ -1,11 +1,12 @@
 //! Makes this process one node of a job.
 
+use std::io::{self, ErrorKind};
 use std::net::{IpAddr, TcpListener};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, anyhow};
-use thresh_cluster::{Client, Config, Node, Outcome, Platform};
+use anyhow::{Result, anyhow};
+use thresh_cluster::{Client, Config, Node, Outcome, Platform, Startup};
 use thresh_exchange::Threads;
 use thresh_transport::{Endpoint, Secret};
 use tokio::runtime::Runtime;
@@ -85,14 +86,26 @@ pub async fn run(
     own.note_process()?;
     let config = Config { node, incarnation: fastrand::u64(..), spill_dir: own.path().to_owned(), ..config };
     let platform = Platform::new(endpoint.clone(), files.clone(), Arc::new(Threads));
-    let platform = hook(Platform { observer: Arc::new(AllocatorTuning::new(&config)), ..platform });
-    let node = Node::start(config, platform).await.with_context(|| format!("cannot use {}", own.path().display()))?;
-    let outcome = tokio::select! {
-        outcome = node.run(|outcome| on_end(&node, outcome)) => Ok(outcome),
-        Err(error) = endpoint.serve(listener, |stream| drop(tokio::spawn(node.clone().accept(stream)))) => Err(error.into()),
+    let link_readers = Some(machine::runtime(config.threads)?.handle().clone());
+    let platform = hook(Platform { observer: Arc::new(AllocatorTuning::new(&config)), link_readers, ..platform });
+    let startup = Startup::new(config);
+    let work = async {
+        let node = startup.run(platform).await.map_err(|error| cannot_start(own.path(), error))?;
+        let outcome = node.run(|outcome| on_end(&node, outcome)).await;
+        Ok((node, outcome))
+    };
+    let ended = tokio::select! {
+        ended = work => ended,
+        Err(error) = endpoint.serve(listener, |stream| drop(tokio::spawn(startup.clone().accept(stream)))) => Err(error.into()),
     };
     files.close();
-    outcome.map(|outcome| (node, outcome))
+    ended
+}
+
+/// A disk that hangs may answer again later.
+fn cannot_start(folder: &Path, error: io::Error) -> anyhow::Error {
+    let error = if error.kind() == ErrorKind::TimedOut { Transient(error.to_string()).into() } else { anyhow!(error) };
+    error.context(format!("cannot use {}", folder.display()))
 }
 
 /// Turns any outcome but success into an error.
@@ -109,7 +122,7 @@ pub fn into_result(job: &Job, outcome: Outcome) -> Result<()> {
 }
 
 /// Listens on `host` alone if that is an IP address. A host name may stand for several, so then it listens on all.
-pub fn listen(host: &str, port: u16) -> std::io::Result<TcpListener> {
+pub fn listen(host: &str, port: u16) -> io::Result<TcpListener> {
     let is_literal = host == "localhost" || host.trim_matches(['[', ']']).parse::<IpAddr>().is_ok();
     thresh_transport::listen(format!("{}:{port}", if is_literal { host } else { "0.0.0.0" }))
 }

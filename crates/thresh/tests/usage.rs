@@ -371,6 +371,21 @@ fn a_full_out_leaves_no_contigs_and_the_same_command_resumes() {
     sandbox.assert_same("out", "expected", "once there is room");
 }
 
+/// Single reads are read batch by batch, and mates in slices.
+#[test]
+fn a_job_may_have_more_files_than_descriptors() {
+    let sandbox = Sandbox::new();
+    sandbox.write_shares_of_reads(600);
+    let singles = String::from_iter((0..300).map(|file| format!(" {file}.fq")));
+    let mates = String::from_iter((300..450).map(|file| format!(" -1 {file}.fq -2 {}.fq", file + 150)));
+    sandbox.run(&format!("reference {OPTIONS} -o expected {singles} {mates}"));
+    let args = format!("assemble {OPTIONS} --nodes 1 --pause-limit 10 -o out {singles} {mates}");
+    let mut limited = std::process::Command::new("prlimit");
+    limited.args(["--nofile=128", env!("CARGO_BIN_EXE_thresh")]).args(args.split_whitespace());
+    assert!(sandbox.spawn(limited.current_dir(sandbox.path(""))).0.wait().unwrap().success());
+    sandbox.assert_same("out", "expected", "with few descriptors");
+}
+
 #[test]
 fn one_node_says_that_it_keeps_one_copy() {
     let sandbox = sandbox();

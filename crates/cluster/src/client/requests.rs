@@ -97,6 +97,10 @@ impl Client {
                 _ => {}
             }
         }
+        if let Some(Ok(Response::Advancing(work))) = answers.iter().find(|it| matches!(it, Ok(Response::Advancing(_))))
+        {
+            return Some(format!("the job has not started yet: {work}"));
+        }
         let silent: Vec<u64> = (0..).zip(&answers).filter(|(_, it)| it.is_err()).map(|(node, _)| node).collect();
         Some(match silent.len() {
             0 => "the job is paused: it has no leader; see that its nodes can reach each other".to_owned(),

@@ -1,13 +1,13 @@
 //! Decides when a client tries a request again, and when it gives up.
 
 use std::io::{self, ErrorKind};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use crate::protocol::Response;
+use crate::stopwatch::Stopwatch;
 
 /// A first attempt counts for no more than this, since the client may have been stopped meanwhile.
 const MOST_FOR_FIRST_ATTEMPT: Duration = Duration::from_secs(2);
@@ -24,42 +24,18 @@ pub enum ClientError {
     Unanswered(u64, String),
 }
 
-/// Spaces out the attempts at one request, and gives up after the client's time-out.
+/// Spaces out the attempts at one request, and gives up once the job has not advanced for the client's time-out.
 pub(super) struct Retries {
     timeout: Duration,
     began: Instant,
     failures: u32,
-    /// It is started by the first failure, since most requests have none.
-    stopwatch: Option<Stopwatch>,
-}
-
-/// Counts time tick by tick, so that it leaves out the time for which the process was stopped, as by Ctrl-Z.
-struct Stopwatch {
-    before: Duration,
-    ticks: Arc<AtomicU32>,
-}
-
-impl Stopwatch {
-    fn start(before: Duration) -> Self {
-        let ticks = Arc::new(AtomicU32::new(0));
-        let counted = Arc::downgrade(&ticks);
-        tokio::spawn(async move {
-            while counted.strong_count() > 0 {
-                sleep(TICK).await;
-                counted.upgrade().map(|ticks| ticks.fetch_add(1, Relaxed));
-            }
-        });
-        Self { before, ticks }
-    }
-
-    fn elapsed(&self) -> Duration {
-        self.before + TICK * self.ticks.load(Relaxed)
-    }
+    /// The time of the first attempt, and the time since. That is counted only after a failure, since most requests have none.
+    waited: Option<(Duration, watch::Receiver<Duration>)>,
 }
 
 impl Retries {
     pub fn new(timeout: Duration) -> Self {
-        Self { timeout, began: Instant::now(), failures: 0, stopwatch: None }
+        Self { timeout, began: Instant::now(), failures: 0, waited: None }
     }
 
     /// The time limit for the next call. Each failure adds an eighth, in case the job is merely busy.
@@ -75,11 +51,16 @@ impl Retries {
                 return Err(ClientError::Refused(error.to_string()));
             }
             Ok(Response::Later(reason)) => reason,
+            Ok(Response::Advancing(reason)) => {
+                self.waited = Some((Duration::ZERO, Stopwatch::start(TICK).run()));
+                reason
+            }
             Ok(_) => "it has no leader yet, or its nodes have not started work".to_owned(),
             Err(error) => error.to_string(),
         };
-        let start = || Stopwatch::start(self.began.elapsed().min(MOST_FOR_FIRST_ATTEMPT));
-        let waited = self.stopwatch.get_or_insert_with(start).elapsed();
+        let start = || (self.began.elapsed().min(MOST_FOR_FIRST_ATTEMPT), Stopwatch::start(TICK).run());
+        let (first, since) = self.waited.get_or_insert_with(start);
+        let waited = *first + *since.borrow();
         if waited > self.timeout {
             return Err(ClientError::Unanswered(waited.as_secs(), cause));
         }

@@ -34,6 +34,7 @@ use futures_util::future::join_all;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::coordinator::Event;
 use super::follower::Contact;
 use super::leader::Leader;
 use super::majority::Electorate;
@@ -155,6 +156,10 @@ impl Discovery {
         match self.rpc.call_within(limit, node, &Request::Presence).await {
             Ok(Response::Presence(presence)) => Answer::Present(*presence, began.elapsed()),
             Err(error) if error.kind() == ErrorKind::ConnectionRefused => Answer::Gone,
+            Ok(Response::Advancing(_)) => {
+                self.leader.tell(Event::NodeStarting);
+                Answer::Silent
+            }
             _ => Answer::Silent,
         }
     }

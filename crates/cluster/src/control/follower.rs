@@ -27,6 +27,7 @@ use crate::protocol::view::LEAST_LINK_TIMEOUT;
 use crate::protocol::{Request, Response};
 use crate::rpc::{CALL_LIMIT, RpcClient};
 use crate::source::hash_of;
+use crate::stopwatch::Stopwatch;
 use crate::store::Store;
 
 /// While searching, the next node is tried after this long, whether or not the last has answered.
@@ -191,7 +192,7 @@ impl Follower {
         let mut asked = usual.clone();
         let mut next_try = began + last.map_or(Duration::ZERO, |_| answer_limit(&self.config));
         let (mut retry, mut other_version, mut has_met_other_secret) = (STAGGER / 128, None, false);
-        let (mut seconds, mut next_second) = (0, began + Duration::from_secs(1));
+        let mut leaderless = Stopwatch::start(Duration::from_secs(1));
         loop {
             tokio::select! {
                 biased;
@@ -217,6 +218,7 @@ impl Follower {
                             calls.push(self.send_heartbeat(route, true));
                             continue;
                         }
+                        Ok(Response::Advancing(_)) => leaderless.reset(),
                         Ok(Response::NotLeader(Some(leader))) if leader < nodes => search.follow_hint(route.to, leader),
                         Err(_) if is_refused && last == Some(route) && route.via.is_none() => {
                             self.contact.send_modify(|contact| contact.is_leader_gone = true);
@@ -243,10 +245,8 @@ impl Follower {
                     }
                     next_try = Instant::now() + STAGGER;
                 }
-                // Seconds are counted one by one, so that time for which this process was stopped does not count.
-                () = sleep_until(next_second) => {
-                    (seconds, next_second) = (seconds + 1, Instant::now() + Duration::from_secs(1));
-                    self.after_leaderless(seconds, &search, other_version.as_deref()).await?;
+                waited = leaderless.tick() => {
+                    self.after_leaderless(waited.as_secs(), &search, other_version.as_deref()).await?;
                 }
             }
         }
@@ -318,6 +318,7 @@ impl Follower {
         });
         let report = Report {
             is_stuck: self.store.sync_age() > LEAST_LINK_TIMEOUT
+                || self.progress.hung_lookups.load(Relaxed) > 0
                 || !known.admitted && self.progress.is_program_running(),
             is_superseded: self.is_superseded.load(Relaxed),
             synced_manifest: self.manifest.synced_version(),

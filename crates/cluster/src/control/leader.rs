@@ -146,8 +146,12 @@ impl Leader {
             }
             Effect::CheckLinks { ordered, links, limit } => {
                 let own = self.config.node;
+                // A team needs only one end of a link to take connections, but lookups need every member to.
+                let ways = if self.config.spec.serve { 2 } else { 1 };
+                let dials = move |(a, b): Link| if b == own { [(b, a), (a, b)] } else { [(a, b), (b, a)] };
                 tasks.spawn(async move {
-                    let checks = join_all(links.into_iter().map(|link| check_link(&rpc, own, link, limit))).await;
+                    let dials = links.into_iter().flat_map(|link| dials(link).into_iter().take(ways));
+                    let checks = join_all(dials.map(|dial| check_link(&rpc, own, dial, limit))).await;
                     let [working, broken] =
                         [true, false].map(|works| checks.iter().filter(|it| it.1 == works).map(|it| it.0).collect());
                     Some(Event::LinksChecked { ordered, working, broken })
@@ -346,8 +350,7 @@ impl Term {
 ///
 /// The usual connection to it may have died silently with a former process, or still wait for TCP to retry after a fault that
 /// is over. That must not pass for a broken link, so a late answer is also asked for over a new connection.
-async fn check_link(rpc: &RpcClient, own: usize, (a, b): Link, limit: Duration) -> (Link, bool) {
-    let (from, to) = if b == own { (b, a) } else { (a, b) };
+async fn check_link(rpc: &RpcClient, own: usize, (from, to): (usize, usize), limit: Duration) -> (Link, bool) {
     let request = Request::CheckLink { to, limit };
     let anew = async {
         sleep(limit / 2).await;
@@ -355,8 +358,8 @@ async fn check_link(rpc: &RpcClient, own: usize, (a, b): Link, limit: Duration) 
     };
     tokio::select! {
         biased;
-        Ok(answer) = rpc.call_within(2 * limit, from, &request) => ((a, b), matches!(answer, Response::Done)),
-        Ok(answer) = anew => ((a, b), matches!(answer, Response::Done)),
+        Ok(answer) = rpc.call_within(2 * limit, from, &request) => (link(from, to), matches!(answer, Response::Done)),
+        Ok(answer) = anew => (link(from, to), matches!(answer, Response::Done)),
         else => (link(own, from), from == own),
     }
 }

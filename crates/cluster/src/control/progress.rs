@@ -1,13 +1,14 @@
 //! What a node has to report, which its program writes and each heartbeat reads.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use thresh_assembly::Course;
 use thresh_exchange::{Gauges, Inflow, Interrupted, Scheduler, Team};
+use thresh_pool::Pool;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
@@ -15,7 +16,7 @@ use super::effort::{EffortMeter, Reading};
 use crate::config::Config;
 use crate::platform::Observer;
 use crate::protocol::job_state::Outcome;
-use crate::protocol::messages::{Phase, Report, State};
+use crate::protocol::messages::{LATELY, Phase, Report, State};
 use crate::protocol::view::epoch_counter;
 use crate::store::Store;
 use crate::store::replicator::Traffic;
@@ -29,8 +30,13 @@ pub(crate) struct Progress {
     is_program_running: AtomicBool,
     /// Where the contigs were when this node last heard that its team had found them.
     pub contigs: Mutex<Option<String>>,
+    pub hung_lookups: AtomicUsize,
+    /// When the program was last seen to make progress.
+    advanced: Mutex<Option<Instant>>,
     gauges: Arc<Gauges>,
     traffic: Arc<Traffic>,
+    store: Arc<Store>,
+    pool: Arc<Pool>,
     /// The latest team, and the node number of each of its ranks.
     team: Mutex<(Weak<Team>, Vec<usize>)>,
     effort: Mutex<EffortMeter>,
@@ -45,13 +51,23 @@ pub(crate) struct Reporter {
 }
 
 impl Progress {
-    pub fn new(config: &Config, gauges: Arc<Gauges>, traffic: Arc<Traffic>, observer: Arc<dyn Observer>) -> Self {
+    pub fn new(
+        config: &Config,
+        gauges: Arc<Gauges>,
+        traffic: Arc<Traffic>,
+        (store, pool): (Arc<Store>, Arc<Pool>),
+        observer: Arc<dyn Observer>,
+    ) -> Self {
         Self {
             report: watch::Sender::default(),
             is_program_running: false.into(),
             contigs: Mutex::default(),
+            hung_lookups: 0.into(),
+            advanced: Mutex::default(),
             gauges,
             traffic,
+            store,
+            pool,
             team: Mutex::default(),
             effort: Mutex::new(EffortMeter::new(config.node, &config.spec.peers)),
             observer,
@@ -67,7 +83,14 @@ impl Progress {
     }
 
     pub fn report(&self) -> Report {
-        Report { waiting: self.gauges.is_waiting(), activity: self.gauges.activity(), ..self.report.borrow().clone() }
+        // One task may go through much of the disk. What is read back from spills does not count, since lookups do that too.
+        let activity = self.gauges.activity() + self.store.activity() + self.pool.spilled_bytes();
+        Report { waiting: self.gauges.is_waiting(), activity, ..self.report.borrow().clone() }
+    }
+
+    /// Whether the program has lately made progress.
+    pub fn is_advancing(&self) -> bool {
+        self.advanced.lock().is_some_and(|time| time.elapsed() < LATELY)
     }
 
     /// Adds to the report how the node has spent its time, and which peers it has not heard for longer than `limit`.
@@ -76,10 +99,14 @@ impl Progress {
         Report { unheard: unheard.collect(), effort: self.effort.lock().effort, ..self.report() }
     }
 
-    pub async fn keep_measuring(self: Arc<Self>, store: Arc<Store>, scheduler: Arc<dyn Scheduler>) {
-        let interval = self.effort.lock().interval();
+    pub async fn keep_measuring(self: Arc<Self>, scheduler: Arc<dyn Scheduler>) {
+        let (interval, mut seen) = (self.effort.lock().interval(), (0, 0));
         loop {
             let (report, (sent, received)) = (self.report(), self.traffic.bytes());
+            let is_paused = matches!(report.state, State::Paused(_));
+            if std::mem::replace(&mut seen, (report.done, report.activity)) != seen && !is_paused {
+                *self.advanced.lock() = Some(Instant::now());
+            }
             let mut links = BTreeMap::from_iter(self.inflows());
             let is_at_work = report.state == State::Working && self.team.lock().0.strong_count() > 0;
             // Calls to former members may stay open for a while, but nobody waits for them.
@@ -96,8 +123,8 @@ impl Progress {
                 is_at_work,
                 is_assembling: is_at_work && report.phase != Phase::INGEST,
                 is_running: is_at_work && !report.waiting,
-                is_disk_busy: store.is_disk_busy(),
-                latest_disk_work: store.latest_disk_work(),
+                is_disk_busy: self.store.is_disk_busy(),
+                latest_disk_work: self.store.latest_disk_work(),
                 processor_time: scheduler.processor_time(),
                 bytes_sent: sent + self.gauges.sent().1,
                 bytes_received: received + self.gauges.received(),

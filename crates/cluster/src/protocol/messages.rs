@@ -16,6 +16,9 @@ use crate::source::{Declared, Source};
 /// The first team waits this long after the latest arrival for nodes that have not come.
 pub(crate) const GATHERING: Duration = Duration::from_secs(5);
 
+/// Work that has made progress within this time is [advancing](super::Response::Advancing).
+pub(crate) const LATELY: Duration = Duration::from_secs(2);
+
 /// The time between a node's heartbeats. It grows with the job so that the leader hears at most a thousand a second.
 pub(crate) fn heartbeat_interval(nodes: usize) -> Duration {
     Duration::from_millis(nodes.max(250) as u64)
@@ -135,7 +138,7 @@ pub(crate) struct Report {
     /// Units of this phase's work.
     pub done: u64,
     pub total: u64,
-    /// Rises with each task that it finishes and each frame that it sends, even where a phase counts no units.
+    /// Rises with each task that it finishes, each frame that it sends and long work on its disk, even where a phase counts no units.
     pub activity: u64,
     /// Whether it is held up by other nodes at this moment.
     pub waiting: bool,
@@ -150,7 +153,7 @@ pub(crate) struct Report {
     pub has_met_damage: bool,
     /// Where the contigs are, if the work is over and this node has seen them in its own output folder.
     pub published: Option<String>,
-    /// Whether a sync has been under way for longer than a link may be silent, or the node has been left out and its
+    /// Whether a sync has been under way for longer than a link may be silent, a lookup hangs, or the node has been left out and its
     /// program has not ended.
     pub is_stuck: bool,
     /// Whether it has `--force`, and a later command with that option and the same OUT has named other reads for its node.

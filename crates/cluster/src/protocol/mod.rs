@@ -126,4 +126,6 @@ pub(crate) enum Response {
     Status(Box<Status>),
     Directory(Directory),
     Counts(Vec<u64>),
+    /// Not yet, but the work that must come first has just made progress. So the caller's time limit begins anew.
+    Advancing(String),
 }

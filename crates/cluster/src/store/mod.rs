@@ -33,6 +33,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -94,6 +95,7 @@ pub(crate) struct Store {
     scrubbing: Mutex<()>,
     /// Whatever waits for the disk holds a clone of this, and leaves in it when it began and ended.
     disk_work: Arc<Mutex<Option<Range<Instant>>>>,
+    activity: Arc<AtomicU64>,
 }
 
 /// Counts as waiting for the disk until it is dropped.
@@ -139,14 +141,15 @@ struct State {
 }
 
 impl Store {
-    /// Lists every sound record in the node's folder.
-    pub fn open(platform: Platform, incarnation: u64) -> io::Result<Self> {
+    /// Lists every sound record in the node's folder. It counts its [`Self::activity`] in the number that it is given.
+    pub fn open(platform: Platform, incarnation: u64, activity: Arc<AtomicU64>) -> io::Result<Self> {
         let mut state = State::default();
         let mut names = platform.disk.list()?;
         names.sort();
         for name in names.iter().filter(|name| name.starts_with(SEGMENT_PREFIX)) {
             let file = platform.disk.open(name)?;
-            let gaps = segment::scan(&*file, 0..u64::MAX, |offset, record| state.take_in(&file, offset, record));
+            let gaps =
+                segment::scan(&*file, 0..u64::MAX, &activity, |offset, record| state.take_in(&file, offset, record));
             if let Some((_, error)) = gaps.first() {
                 tracing::warn!("cannot read all of {name}: {error}; other copies of its batches will be used");
             }
@@ -156,7 +159,16 @@ impl Store {
             state.add_segment(file);
         }
         let (syncing, scrubbing, disk_work) = Default::default();
-        Ok(Self { platform, incarnation, state: Mutex::new(state), syncing, scrubbing, disk_work })
+        Ok(Self { platform, incarnation, state: Mutex::new(state), syncing, scrubbing, disk_work, activity })
+    }
+
+    /// Rises during work that goes through whole files, which is checking them and syncing them.
+    pub fn activity(&self) -> u64 {
+        self.activity.load(Relaxed)
+    }
+
+    pub fn note_activity(&self) {
+        self.activity.fetch_add(1, Relaxed);
     }
 
     /// Refuses from now on every batch that is sent in an earlier epoch.
@@ -316,7 +328,10 @@ impl Store {
     fn scrub(&self) {
         let Some(_alone) = self.scrubbing.try_lock() else { return };
         let all: Vec<Replica> = self.state.lock().replicas.values().cloned().collect();
-        let damaged = all.iter().filter(|replica| replica.read().is_err_and(|error| is_damage(&error)));
+        let damaged = all
+            .iter()
+            .inspect(|_| self.note_activity())
+            .filter(|replica| replica.read().is_err_and(|error| is_damage(&error)));
         for replica in damaged {
             self.forget(replica.version);
             self.state.lock().has_dropped_replicas = true;
@@ -328,13 +343,18 @@ impl Store {
         self.state.lock().has_dropped_replicas = false;
         let unscanned = std::mem::take(&mut self.state.lock().unscanned);
         for (file, part) in unscanned {
-            let gaps = segment::scan(&*file, part, |offset, record| self.state.lock().take_in(&file, offset, record));
+            let gaps = segment::scan(&*file, part, &self.activity, |offset, record| {
+                self.state.lock().take_in(&file, offset, record)
+            });
             self.state.lock().unscanned.extend(gaps.into_iter().map(|(gap, _)| (file.clone(), gap)));
         }
         let unreadable = std::mem::take(&mut self.state.lock().unreadable);
         for replica in unreadable {
             match replica.read() {
-                Ok(_) => self.state.lock().list(replica),
+                Ok(_) => {
+                    self.note_activity();
+                    self.state.lock().list(replica);
+                }
                 Err(error) if is_damage(&error) => {}
                 Err(_) => self.state.lock().unreadable.push(replica),
             }
@@ -358,7 +378,8 @@ impl Store {
             };
             // After a failed sync Linux still serves the lost writes from its cache, and the next process would take
             // them to be saved.
-            let synced = files.iter().try_for_each(|file| file.sync().inspect_err(|_| file.uncache()));
+            let sync = |file: &dyn File| file.write_back(&|| store.note_activity()).and_then(|()| file.sync());
+            let synced = files.iter().try_for_each(|file| sync(&**file).inspect_err(|_| file.uncache()));
             let synced = synced.and_then(|()| if names { store.platform.disk.sync() } else { Ok(()) });
             let mut state = store.state.lock();
             state.syncing_since = None;

@@ -7,6 +7,7 @@
 
 use std::io::{self, ErrorKind};
 use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytemuck::{Pod, Zeroable};
 use bytes::Bytes;
@@ -150,10 +151,11 @@ pub(super) fn is_damage(error: &io::Error) -> bool {
 }
 
 /// Visits every sound record in a part of a file, with its offset. Gives the gaps that could not be read for a reason
-/// that may pass, each with that reason.
+/// that may pass, each with that reason. It adds to `progress` for each record, and while it searches past damage.
 pub(super) fn scan(
     file: &dyn File,
     part: Range<u64>,
+    progress: &AtomicU64,
     mut visit: impl FnMut(u64, Record),
 ) -> Vec<(Range<u64>, io::Error)> {
     let end = match file.size() {
@@ -165,11 +167,12 @@ pub(super) fn scan(
         match read_with_length(file, offset) {
             Ok((record, length)) => {
                 visit(offset, record);
+                progress.fetch_add(1, Relaxed);
                 offset += length;
             }
             Err(error) => {
                 let (next, error) =
-                    next_header(file, offset + 1, end).map_or_else(|it| (end, it), |next| (next, error));
+                    next_header(file, offset + 1, end, progress).map_or_else(|it| (end, it), |next| (next, error));
                 gaps.extend((!is_damage(&error)).then_some((offset..next, error)));
                 offset = next;
             }
@@ -179,13 +182,14 @@ pub(super) fn scan(
 }
 
 /// The first place from `offset` on at which a header may begin, or `size` if there is none.
-fn next_header(file: &dyn File, mut offset: u64, size: u64) -> io::Result<u64> {
+fn next_header(file: &dyn File, mut offset: u64, size: u64, progress: &AtomicU64) -> io::Result<u64> {
     while offset + HEADER_BYTES as u64 <= size {
         let mut window = vec![0; SEARCH_BYTES.min((size - offset) as usize)];
         file.read_at(offset, &mut window)?;
         if let Some(found) = window.windows(MAGIC.len()).position(|bytes| bytes == MAGIC) {
             return Ok(offset + found as u64);
         }
+        progress.fetch_add(1, Relaxed);
         offset += (window.len() + 1 - MAGIC.len()) as u64;
     }
     Ok(size)

@@ -47,7 +47,7 @@ impl File for Flaky {
 
 fn open(folder: &tempfile::TempDir, incarnation: u64) -> Store {
     let disk = disk_in(folder.path());
-    Store::open(Platform::new(Arc::new(NoNetwork), disk, Arc::new(Threads)), incarnation).unwrap()
+    Store::open(Platform::new(Arc::new(NoNetwork), disk, Arc::new(Threads)), incarnation, Arc::default()).unwrap()
 }
 
 /// Saves one read under [`ID`], and returns the batch's digest.

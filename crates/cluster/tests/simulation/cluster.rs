@@ -153,6 +153,7 @@ impl Cluster {
         let hosts = &self.judge.workload.hosts;
         let neighbours = (0..hosts.len()).filter(|&node| hosts[node] == hosts[port]).collect();
         let platform = Platform {
+            link_readers: None,
             stamper: crate::workload::FIXED_STAMP,
             network: Arc::new(Dialler(self.network.clone(), port, neighbours)),
             disk: Arc::new(disk),

@@ -124,7 +124,7 @@ fn draw_lane(number: usize, pairs: &[Pair], are_paired: bool, spec: &JobSpec) ->
             batches.lock().push(batch);
             Ok::<_, InputError>(())
         };
-        files.for_each_batch(batch_size, 1, || (), keep).unwrap();
+        files.for_each_batch(batch_size, 1, || true, keep).unwrap();
         SourceKind::Stream
     } else {
         SourceKind::File(FileFacts::of(&files, batch_size, FIXED_STAMP).unwrap())

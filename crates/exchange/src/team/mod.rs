@@ -61,11 +61,12 @@ impl Team {
         let switch = Arc::new(switch);
         // Nodes that relay share their hosts with many others, and there the frames cost more than the losses.
         let pings_tails = setup.spans_hosts && !setup.grid.is_relayed();
+        let link_readers = setup.link_readers.unwrap_or_else(Handle::current);
         let (mut tasks, mut values) = (JoinSet::new(), Vec::new());
         for (port, ((reader, writer), queue)) in readers.into_iter().zip(writers).zip(queues).enumerate() {
             let (value_sender, value_receiver) = mpsc::channel(1);
             let link = Link { switch: switch.clone(), port, link_timeout: setup.link_timeout, pings_tails };
-            tasks.spawn(link.clone().read(reader, value_sender));
+            tasks.spawn_on(link.clone().read(reader, value_sender), &link_readers);
             tasks.spawn(link.write(writer, queue));
             values.push(Mutex::new(value_receiver));
         }

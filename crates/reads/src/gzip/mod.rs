@@ -76,7 +76,7 @@ pub struct ParallelGzip<'a> {
     member_bytes: u32,
     earlier_crc: Hasher,
     serial: Option<Decompressed<'a>>,
-    on_rereading: &'a (dyn Fn() + Sync),
+    on_rereading: &'a (dyn Fn() -> bool + Sync),
 }
 
 /// The reader's connection to a worker. A worker that fails hangs up, and so in turn do all after it.
@@ -88,13 +88,14 @@ struct Link {
 impl<'a> ParallelGzip<'a> {
     /// Starts up to `threads` workers. Each has the memory for three slices' text.
     ///
-    /// If the serial decoder has to take over, `on_rereading` is called for every [`REREAD_STEP_BYTES`] that it skips.
+    /// If the serial decoder has to take over, `on_rereading` is called for every [`REREAD_STEP_BYTES`] that it skips,
+    /// and says whether to go on.
     pub fn spawn(
         scope: &'a Scope<'a, '_>,
         input: &'a Input,
         slice_bytes: u64,
         threads: usize,
-        on_rereading: &'a (dyn Fn() + Sync),
+        on_rereading: &'a (dyn Fn() -> bool + Sync),
     ) -> Self {
         let slicing = Slicing { file_bytes: input.size(), slice_bytes, workers: threads as u64 };
         let (file, slices) = (input.file(), slicing.slices());
@@ -150,8 +151,8 @@ impl<'a> ParallelGzip<'a> {
             let wanted = buffer.len().min((offset - skipped) as usize);
             let count @ 1.. = serial.read(skipped, &mut buffer[..wanted])? else { return Err(wrong_crc(offset)) };
             crc.update(&buffer[..count]);
-            if skipped % REREAD_STEP_BYTES + count as u64 >= REREAD_STEP_BYTES {
-                (self.on_rereading)();
+            if skipped % REREAD_STEP_BYTES + count as u64 >= REREAD_STEP_BYTES && !(self.on_rereading)() {
+                return Err(std::io::Error::other("the reading was called off").into());
             }
             skipped += count as u64;
         }

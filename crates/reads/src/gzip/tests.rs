@@ -51,7 +51,7 @@ fn in_parallel(content: &[u8], slice_bytes: u64, threads: usize) -> Option<(Vec<
     file.write_all(content).unwrap();
     let input = Input::open(file.path()).ok()?;
     std::thread::scope(|scope| {
-        let mut gzip = ParallelGzip::spawn(scope, &input, slice_bytes, threads, &|| ());
+        let mut gzip = ParallelGzip::spawn(scope, &input, slice_bytes, threads, &|| true);
         Some((read_all(&mut gzip).ok()?, gzip.serial.is_none()))
     })
 }
@@ -115,15 +115,16 @@ fn a_reader_that_starts_again_shows_that_it_is_not_stuck() {
     let read: Vec<u8> = (0..1 << 20).map(|_| b"ACGT"[random.usize(..4)]).collect();
     member.write_all(&[&b">read\n"[..], &read, b"\n"].concat()).unwrap();
     let content = member.finish().unwrap().repeat(48);
-    let rereads_of = |content: &[u8]| {
+    let rereads_of = |content: &[u8], wanted| {
         let (mut file, rereads) = (tempfile::NamedTempFile::new().unwrap(), AtomicU64::new(0));
         file.write_all(content).unwrap();
-        let note = || _ = rereads.fetch_add(1, Relaxed);
+        let note = || rereads.fetch_add(1, Relaxed) + 1 < wanted;
         let read = crate::Lane::Single(&file).for_each_batch(8 << 20, 4, note, |_, _| Ok::<_, crate::InputError>(()));
         (read.is_ok(), rereads.into_inner())
     };
-    assert_eq!(rereads_of(&content), (true, 0));
-    assert!(matches!(rereads_of(&content[..content.len() - 1000]), (false, 4..=5)));
+    assert_eq!(rereads_of(&content, u64::MAX), (true, 0));
+    assert!(matches!(rereads_of(&content[..content.len() - 1000], u64::MAX), (false, 4..=5)));
+    assert_eq!(rereads_of(&content[..content.len() - 1000], 2), (false, 2), "it went on after it was called off");
 }
 
 #[test]

@@ -35,7 +35,7 @@ pub fn sample_lane(random: &mut Rng, records: usize, batch_bytes: u64) -> (Lane<
 
 pub fn from_lane(contents: &Lane<Vec<u8>>, batch_bytes: u64, threads: usize) -> Outcome {
     let files = contents.as_ref().map(|content| file(content));
-    gather(|deliver| files.for_each_batch(batch_bytes, threads, || (), deliver))
+    gather(|deliver| files.for_each_batch(batch_bytes, threads, || true, deliver))
 }
 
 pub fn fastq(names: impl IntoIterator<Item = usize>) -> Vec<u8> {
@@ -93,7 +93,7 @@ fn one_program_may_write_both_pipes_in_turn() {
                 ends.iter_mut().for_each(|end| end.write_all(&fastq(step * 100..step * 100 + 100)).unwrap())
             });
         });
-        gather(|deliver| pipes.for_each_batch::<InputError>(1 << 19, 1, || (), deliver)).unwrap()
+        gather(|deliver| pipes.for_each_batch::<InputError>(1 << 19, 1, || true, deliver)).unwrap()
     });
     assert_eq!(batches.iter().map(|batch| batch.summary().pairs).sum::<u64>(), 50_000);
 }

@@ -52,7 +52,7 @@ pub struct Contact {
     #[arg(long, value_name = "FILE")]
     secret_file: Option<PathBuf>,
 
-    /// How long to keep trying each request
+    /// How long to keep trying each request, unless the job is getting on with what must come first
     #[arg(long, value_name = "SECONDS", default_value_t = 120, value_parser = crate::args::parse_seconds)]
     timeout: u64,
 }

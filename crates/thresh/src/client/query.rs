@@ -13,7 +13,8 @@ use super::Contact;
 /// This many k-mers are looked up together.
 const BATCH: usize = 1 << 17;
 
-const DETAILS: &str = "It waits until counting is over, then prints each k-mer and its count, with a tab between them.";
+const DETAILS: &str = "It waits until counting is over, unless the job makes no progress for --timeout. Then it prints each \
+                       k-mer and its count, with a tab between them.";
 
 #[derive(clap::Args)]
 #[command(after_help = DETAILS)]

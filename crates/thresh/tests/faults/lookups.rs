@@ -8,7 +8,7 @@ use rustix::process::Signal;
 use thresh_cluster::{Phase, Status};
 use thresh_dna::Kmer;
 
-use crate::harness::{Assembly, Job, SAMPLE, Setup};
+use crate::harness::{Assembly, FILE, Job, SAMPLE, Setup};
 use crate::rig::Spot;
 
 const K: usize = 31;
@@ -102,5 +102,22 @@ fn a_client_that_is_told_to_wait_finds_its_way_back_to_the_leader() {
     thread::sleep(std::time::Duration::from_secs(3));
     job.release_all();
     stopping.join().unwrap();
+    job.succeeds();
+}
+
+/// The reads come slowly, so counting ends long after the time-out.
+#[test]
+fn a_query_waits_for_as_long_as_the_job_advances() {
+    let mut job = Setup { assembly: Assembly::Unitigs, ..Setup::nodes(3) }.with("--serve").run();
+    let stream = job.half_saved();
+    let mut query = job.client_command(&format!("query --fasta {FILE} --timeout 3"), job.peers());
+    for _ in 0..30 {
+        stream.save([0]);
+        thread::sleep(std::time::Duration::from_millis(200));
+    }
+    stream.finish();
+    query.succeeds();
+    job.await_status("it has published", |status| status.published);
+    job.stop();
     job.succeeds();
 }

@@ -46,6 +46,7 @@ mod resuming;
 mod saving;
 mod sick_hosts;
 mod slices;
+mod slow_disks;
 mod slurm;
 mod stalls;
 mod unreachable;

@@ -85,12 +85,24 @@ fn a_file_that_is_damaged_after_some_of_it_was_saved_ends_the_job_at_once() {
 fn a_file_that_no_node_can_read_any_more_pauses_the_job_without_epoch_after_epoch() {
     let mut job = start_on_gzip_files();
     let epoch = job.run_until([2], LATE);
-    // A node that was still reading would see the change of the file's stamp, and end its epoch for that.
+    fs::set_permissions(job.path(STREAM), Permissions::from_mode(0o000)).unwrap();
+    job.destroy(2);
+    pauses_until_it_can_be_read(job, epoch);
+}
+
+#[test]
+fn so_does_a_file_that_loses_its_permissions_between_two_epochs() {
+    let mut job = start_on_gzip_files();
+    let epoch = job.run_until([2], LATE);
     [0, 1, 3].into_iter().for_each(|node| job.hold(node, Spot::START.after_epoch(epoch)));
     job.destroy(2);
     [0, 1, 3].into_iter().for_each(|node| _ = job.await_hold(node));
     fs::set_permissions(job.path(STREAM), Permissions::from_mode(0o000)).unwrap();
     job.release_all();
+    pauses_until_it_can_be_read(job, epoch);
+}
+
+fn pauses_until_it_can_be_read(mut job: Job, epoch: u64) {
     job.await_pause(&format!("{STREAM}: cannot be read: Permission denied"));
     let is_late = |pause: &Pause| pause.seconds_left + 5 < job.setup.pause_limit;
     job.await_status("the pause has lasted", |status| status.pause.as_ref().is_some_and(is_late));

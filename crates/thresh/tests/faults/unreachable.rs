@@ -2,7 +2,7 @@
 
 use std::net::TcpListener;
 
-use crate::harness::{Assembly, FILE, Process, STREAM, Setup};
+use crate::harness::{Assembly, FILE, Job, Process, STREAM, Setup};
 
 /// The client is given an address for one node that leads nowhere.
 fn a_client_goes_round(picks_leader: bool, address: &str) {
@@ -47,6 +47,31 @@ fn a_client_goes_round_a_leader_that_is_silent_to_it() {
 #[test]
 fn a_client_goes_round_a_node_that_refuses_its_connections() {
     a_client_goes_round(false, "127.0.0.1:1");
+}
+
+/// No relay can connect to it either. Node 0 is the hardest case, since it dials all links of a team itself.
+#[test]
+fn a_node_that_takes_no_new_connections_is_left_out_once_a_lookup_needs_it() {
+    let mut job = Setup { assembly: Assembly::Unitigs, ..Setup::nodes(3).without_stream() }.with("--serve").run();
+    job.await_status("it has published", |status| status.published);
+    let (query, mut peers) = (format!("query --fasta {FILE} --timeout 60"), job.peers().to_vec());
+    let counts = |job: &Job, peers: &[String]| {
+        let mut client = job.client_command(&query, peers);
+        client.succeeds();
+        Vec::from_iter(client.output().lines().filter(|line| line.contains('\t')).map(str::to_owned))
+    };
+    let before = counts(&job, &peers);
+    job.change(|script| script.firewalled = [0].into());
+    with_silent_address(|address| {
+        peers[0] = address.to_owned();
+        assert!(!before.is_empty() && counts(&job, &peers) == before, "the counts differ");
+    });
+    let faults = job.await_status("it answers", |_| true).faults;
+    assert!(faults.iter().any(|fault| fault.node == Some(0)), "{faults:?}");
+    job.change(|script| script.firewalled.clear());
+    job.await_status("it is back", |status| status.published && status.nodes.iter().all(|it| it.phase.is_some()));
+    job.stop();
+    job.succeeds();
 }
 
 /// Asking them one after another would take minutes, and `status` gives up after five seconds.

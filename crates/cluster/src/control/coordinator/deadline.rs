@@ -7,8 +7,9 @@
 //! left out, the same team tries again. That seldom helps, and a long step on all nodes looks the same, so the first deadline is
 //! longer. The job fails if the retry stands still for the whole pause limit.
 //!
-//! **A team that only computes.** One task, such as a shard with a giant partition, may take any time, and would take as long
-//! elsewhere. It cannot be told from an endless loop, so the user is told again and again whom the job is waiting for.
+//! **A team that only computes.** One task, such as a shard with a giant partition, may take very long, and would take as long
+//! elsewhere. It cannot be told from an endless loop, so it gets ten times the pause limit, and the user is told again and again
+//! whom the job is waiting for. Then those members are left out, if they can be spared. If that happens twice, the job fails.
 //!
 //! **A job in trouble.** It fails once it has been pausing or changing its team for the whole pause limit, without getting
 //! further than before, saving a client's batch in the pause, or running calmly for a good while. A new leader goes on counting
@@ -27,6 +28,8 @@ use crate::protocol::status::Pause;
 use crate::source::list_numbers;
 
 const FIRST_DEADLINE: Duration = Duration::from_secs(10);
+/// Members may compute for so many pause limits while none makes progress.
+const PAUSE_LIMITS_TO_COMPUTE: u32 = 10;
 /// A broken team is repaired within this many link time-outs, so it gets them however short the pause limit is.
 const TIMEOUTS_TO_SETTLE: u32 = 4;
 
@@ -38,6 +41,8 @@ pub(super) struct Deadline {
     fruitless: Duration,
     /// How often the team has changed since the job last got further than `furthest`.
     retries: u32,
+    /// Whether one of those times was for members that only computed.
+    has_cut_computing_short: bool,
     /// The furthest position that a whole team has reached.
     furthest: u32,
     pause: Option<String>,
@@ -69,6 +74,11 @@ impl Deadline {
 
     pub fn note_client(&mut self, now: Duration) {
         self.client_seen = now;
+    }
+
+    /// A paused job may be waiting for that node.
+    pub fn note_starting_node(&mut self, now: Duration) {
+        self.troubled_since = self.pause.as_ref().map(|_| now).or(self.troubled_since);
     }
 
     pub fn note_retry(&mut self) {
@@ -123,6 +133,7 @@ impl Deadline {
         let has_lasted = roster.now - roster.epoch_began > time_to_settle(roster) && self.stillness <= FIRST_DEADLINE;
         if let Some(position) = position.filter(|&it| self.pause.is_none() && it > self.furthest) {
             (self.furthest, self.retries, self.troubled_since) = (position, 0, None);
+            self.has_cut_computing_short = false;
         }
         self.troubled_since.take_if(|_| self.pause.is_none() && has_lasted);
     }
@@ -138,7 +149,8 @@ impl Deadline {
         let is_reminder_due = reminders(self.fruitless + passed) > reminders(self.fruitless);
         [self.stillness, self.fruitless] = [self.stillness, self.fruitless].map(|it| (it + passed) * is_at_work.into());
 
-        let complaint = |doing| {
+        let computing_limit = long_limit(1).saturating_mul(PAUSE_LIMITS_TO_COMPUTE);
+        let complaint = |doing: &str| {
             let (seconds, nodes) = (self.fruitless.as_secs(), list_numbers(busy.iter().map(|&it| it as u64)));
             match busy.first().map(|&node| roster.host_of(node)) {
                 None => format!("no progress for {seconds} s: all nodes wait for each other, or for a disk"),
@@ -160,10 +172,17 @@ impl Deadline {
         } else if self.retries == 0 && self.stillness > long_limit(2) {
             self.retries += 1;
             return vec![Order::Rebuild(complaint("may hang on a file"))];
+        } else if self.fruitless > computing_limit && self.stillness < FIRST_DEADLINE {
+            if can_spare && !std::mem::replace(&mut self.has_cut_computing_short, true) {
+                let why = format!("it computed for {} s without finishing a task", self.fruitless.as_secs());
+                return busy.iter().map(|&node| Order::Evict(node, why.clone(), None)).collect();
+            }
+            let remedy = "raise --pause-limit if the task is only large, and run the same command again";
+            self.failure =
+                Some(Outcome::Failed(format!("{}; {remedy}", complaint("compute without finishing a task"))));
         } else if is_reminder_due && is_at_work && self.stillness < FIRST_DEADLINE {
-            return vec![Order::Do(Effect::Warn(complaint(
-                "compute without finishing a task; that has no time limit",
-            )))];
+            let doing = format!("compute without finishing a task, and may for {} s", computing_limit.as_secs());
+            return vec![Order::Do(Effect::Warn(complaint(&doing)))];
         }
         Vec::new()
     }

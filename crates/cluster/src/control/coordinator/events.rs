@@ -22,6 +22,8 @@ pub(crate) enum Event {
     Answered,
     /// A client has more reads to come.
     ClientSeen,
+    /// A node that has yet to join is getting on with the check of its disk.
+    NodeStarting,
     /// A client wants the job to end without its contigs.
     Stop,
 }

@@ -105,6 +105,7 @@ impl Coordinator {
             Event::Committed(state) => self.take_state(state),
             Event::Answered => self.is_proposing = false,
             Event::ClientSeen => self.deadline.note_client(now),
+            Event::NodeStarting => self.deadline.note_starting_node(now),
             Event::Stop => self.deadline.stop(),
         }
         self.decide();

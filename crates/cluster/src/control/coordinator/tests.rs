@@ -433,6 +433,23 @@ fn a_member_that_computes_for_ever_is_named_again_and_again() {
     assert!(leader.warnings[3].contains("200 s: waiting for nodes 1 (the first on host1)"), "{:?}", leader.warnings);
 }
 
+/// The second member of the first team spins, and so does the second of each later team if the task is at fault.
+#[test]
+fn a_task_that_never_ends_is_done_elsewhere_once_and_then_fails_the_job() {
+    for is_task_at_fault in [false, true] {
+        let mut leader = Leader::in_first_epoch();
+        leader.run(21 * PAUSE_LIMIT.as_secs(), |leader, node| {
+            let (epoch, members) = leader.team();
+            let spins = node == 1 || is_task_at_fault && node == members[1];
+            let effort = Effort { running: spins.into(), cores: spins.into(), ..Effort::default() };
+            let activity = if epoch > 1 && !is_task_at_fault && !spins { leader.now.as_secs() } else { 0 };
+            Report { waiting: !spins, is_stuck: spins && epoch > 1, effort, activity, ..Report::default() }
+        });
+        assert_eq!(leader.team(), (2, vec![0, 2, 3]));
+        assert_eq!(leader.failure().contains("raise --pause-limit"), is_task_at_fault, "{}", leader.failure());
+    }
+}
+
 #[test]
 fn a_host_whose_link_has_half_the_usual_speed_stays_and_one_with_a_tenth_does_not() {
     let busy = |node, speed| Some((node, LinkUse { busy: 1.0, speed }));

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use thresh_dna::with_width;
 use thresh_table::Shard;
@@ -20,21 +20,22 @@ pub(crate) struct QueryIndex {
 }
 
 impl QueryIndex {
-    /// Keys of one shard are best given together. It blocks.
-    pub fn look_up(&self, plan: u64, keys: &[u8]) -> Result<Vec<u64>, String> {
+    /// Keys of one shard are best given together. It blocks, and counts each shard that it has done.
+    pub fn look_up(&self, plan: u64, keys: &[u8], shards_done: &AtomicU64) -> Result<Vec<u64>, String> {
         if plan != self.directory.digest {
             return Err("the plan has changed".to_owned());
         }
-        with_width!(self.directory.plan.k(), W => self.counts::<W>(keys))
+        with_width!(self.directory.plan.k(), W => self.counts::<W>(keys, shards_done))
     }
 
-    fn counts<const W: usize>(&self, keys: &[u8]) -> Result<Vec<u64>, String> {
+    fn counts<const W: usize>(&self, keys: &[u8], shards_done: &AtomicU64) -> Result<Vec<u64>, String> {
         let keys = read_keys::<W>(keys);
         let mut counts = Vec::with_capacity(keys.len());
         for keys in keys.chunk_by(|a, b| a.0.shard == b.0.shard) {
             let shard = self.shards.get(&keys[0].0.shard).ok_or("another node owns these k-mers")?;
             let found = shard.lookup(keys, &mut counts).inspect_err(|_| self.is_damaged.store(true, Relaxed));
             found.map_err(|error| error.to_string())?;
+            shards_done.fetch_add(1, Relaxed);
         }
         Ok(counts)
     }

@@ -1,12 +1,11 @@
 //! Reads the files that have been assigned to this member, alone or with its team, and saves their batches.
 
-use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::{ControlFlow, Range};
 
 use thresh_assembly::TailCache;
 use thresh_exchange::{Interrupted, Result};
-use thresh_reads::{Batch, Input, InputError, Scratch, Stamper};
+use thresh_reads::{Batch, InputError, OpenInputs, Scratch, Stamper};
 use thresh_slices::AccessPoints;
 
 use super::assign::ReadTask;
@@ -93,17 +92,11 @@ impl FileReader<'_> {
     /// Runs this member's own tasks.
     pub fn read_alone(&self, tasks: &[ReadTask]) -> Result<()> {
         let (team, sources) = (&*self.member.team, self.sources);
-        let (mut batches, mut wholes, mut inputs) = (Vec::new(), Vec::new(), BTreeMap::new());
+        let (mut batches, mut wholes, inputs) = (Vec::new(), Vec::new(), OpenInputs::for_threads(team.threads()));
         for &task in tasks {
             match task {
                 ReadTask::Whole { source } => wholes.push(source),
-                ReadTask::Batch { source, ordinal } => {
-                    batches.push((source, ordinal));
-                    if let Entry::Vacant(unopened) = inputs.entry(source) {
-                        let input = Input::open(&sources[source].declared.name);
-                        unopened.insert(input.map_err(|error| self.interrupt(source, error, 0..0))?);
-                    }
-                }
+                ReadTask::Batch { source, ordinal } => batches.push((source, ordinal)),
             }
         }
         let save =
@@ -128,7 +121,10 @@ impl FileReader<'_> {
             let (source, ordinal) = batches[index];
             let size = sources[source].declared.batch_size;
             let stop = |error| self.interrupt(source, error, ordinal * size..(ordinal + 1) * size);
-            let batch = inputs[&source].read_batch(ordinal, size, scratch);
+            let input = inputs.get(&sources[source].declared.name).map_err(|it| self.interrupt(source, it, 0..0))?;
+            // A file that has been cut short since the inventory may not have this batch.
+            self.ensure_unmodified(source)?;
+            let batch = input.read_batch(ordinal, size, scratch);
             save(source, ordinal, batch.map_err(stop)?)
         };
         team.for_each(batches.len(), Scratch::default, read_batch).map(drop)

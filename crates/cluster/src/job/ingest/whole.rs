@@ -1,6 +1,7 @@
 //! Reads a source from its start to its end on one member, and shows progress meanwhile.
 
 use std::ops::ControlFlow;
+use std::sync::OnceLock;
 
 use parking_lot::Mutex;
 use thresh_exchange::{Interrupted, Result, Team};
@@ -36,11 +37,15 @@ impl WholeReader<'_> {
             Ok(ControlFlow::Break(())) => Err(ReadError::Enough),
             Err(cause) => Err(ReadError::Team(cause)),
         };
-        let on_rereading = || self.note_progress();
+        let called_off = OnceLock::new();
+        let on_rereading = || {
+            self.note_progress();
+            self.team.check().map_err(|cause| called_off.set(cause)).is_ok()
+        };
         let read = source.declared.files().for_each_batch(source.declared.batch_size, threads, on_rereading, take);
         match read {
             Ok(_) | Err(ReadError::Enough) => Ok(()),
-            Err(ReadError::Input(error)) => Err(stop(error)),
+            Err(ReadError::Input(error)) => Err(called_off.into_inner().unwrap_or_else(|| stop(error))),
             Err(ReadError::Team(cause)) => Err(cause),
         }
     }

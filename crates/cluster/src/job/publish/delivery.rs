@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use thresh_exchange::{Post, Result, Scheduler, Sink};
+use thresh_exchange::{Post, Result, Sink};
 use thresh_graph::Text;
 
 use super::checksum::combined;
@@ -36,12 +36,7 @@ struct Span {
 }
 
 /// Writes or sends all of this member's pieces, as their routes say. Gives the checksum of its range of each result.
-pub(super) fn deliver(
-    out: &OutFolder,
-    scheduler: Arc<dyn Scheduler>,
-    texts: &[(&'static str, Text)],
-    routes: &[Route],
-) -> Result<Vec<u32>> {
+pub(super) fn deliver(out: &OutFolder, texts: &[(&'static str, Text)], routes: &[Route]) -> Result<Vec<u32>> {
     let mut pieces = Vec::new();
     for (number, ((_, text), route)) in texts.iter().zip(routes).enumerate() {
         let offsets =
@@ -53,7 +48,7 @@ pub(super) fn deliver(
     out.reporter.expect(pieces.len());
     let by_result = routes.iter().map(|route| route.made.clone()).collect();
     let received = (!out.config.spec.parts).then(AtomicU64::default);
-    let files = Arc::new(Files { by_result, received, scheduler, failure: Mutex::default() });
+    let files = Arc::new(Files { by_result, received, failure: Mutex::default() });
     let delivered = out.member.team.exchange_into(files.clone(), |post| {
         out.member.team.for_each(pieces.len(), <(Vec<u8>, Vec<_>)>::default, |(buffer, spans), task| {
             let ((number, piece, offset), route) = (pieces[task], &routes[pieces[task].0]);
@@ -102,7 +97,6 @@ fn send(member: &Member, post: &Post, to: usize, tag: u64, text: &[u8]) -> Resul
 /// Receives text from other members, and writes it into the draft that is meant for its result and its sender.
 struct Files {
     by_result: Vec<BTreeMap<usize, Arc<File>>>,
-    scheduler: Arc<dyn Scheduler>,
     /// The bytes that have come, unless the drafts are parts, which are small enough to stay in the cache.
     received: Option<AtomicU64>,
     /// Why a draft could not be written. Any other local error, such as one in reading a spill, is not OUT's.
@@ -127,14 +121,9 @@ impl Sink for Files {
     fn accept(&self, from: usize, tag: u64, bytes: &[u8]) -> io::Result<()> {
         let (result, offset) = ((tag & !IS_PACKED) >> OFFSET_BITS, tag % (1 << OFFSET_BITS));
         let file = &self.by_result[result as usize][&from];
-        let text = || if tag & IS_PACKED == 0 { Cow::Borrowed(bytes) } else { Cow::Owned(unpack(bytes)) };
-        // OUT may be on a slow file server, and the threads that serve links also send this node's heartbeats.
-        let mut written = Ok(());
-        self.scheduler.step_aside(&mut || {
-            let text = text();
-            written = write_out(file, &text, offset);
-            self.note_received(text.len() as u64);
-        });
+        let text = if tag & IS_PACKED == 0 { Cow::Borrowed(bytes) } else { Cow::Owned(unpack(bytes)) };
+        let written = write_out(file, &text, offset);
+        self.note_received(text.len() as u64);
         written.map_err(|error| io::Error::other(self.failure.lock().insert(error).to_string()))
     }
 }

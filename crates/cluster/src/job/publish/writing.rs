@@ -13,7 +13,6 @@ use serde::{Deserialize, Serialize};
 use thresh_exchange::{Interrupted, Result, Scheduler};
 use thresh_files::Drafts;
 use thresh_graph::Text;
-use tokio::time::timeout;
 
 use super::checksum::{self, combined};
 use super::delivery::deliver;
@@ -21,6 +20,8 @@ use super::folder::OutFolder;
 use super::folders::Folders;
 use super::manifest::{Document, Manifest, Part};
 use super::routes::{self, Route};
+use crate::platform::File as _;
+use crate::stopwatch::unless_still;
 use crate::store::Store;
 
 /// A sync that is slower than this is taken to hang.
@@ -38,7 +39,7 @@ pub(super) struct DraftWriter<'a> {
     pub folders: &'a Folders,
     pub scheduler: &'a Arc<dyn Scheduler>,
     /// It keeps the account of this node's work on disks, to which the syncs belong.
-    pub store: &'a Store,
+    pub store: &'a Arc<Store>,
 }
 
 impl DraftWriter<'_> {
@@ -54,7 +55,7 @@ impl DraftWriter<'_> {
             true => routes::to_parts(self.out, drafts, texts)?,
             false => routes::to_whole(self.out, drafts, self.folders.second, texts)?,
         };
-        let checksums = deliver(self.out, self.scheduler.clone(), texts, &routes)?;
+        let checksums = deliver(self.out, texts, &routes)?;
 
         // Rank 0 syncs what its whole host has written.
         let is_remote = !self.out.member.shares_host_with(0);
@@ -79,25 +80,31 @@ impl DraftWriter<'_> {
         Ok((manifest, done_meanwhile))
     }
 
-    /// Syncs drafts, with a time-out that grows with their size. One host may have to sync what the whole team has written,
+    /// Syncs drafts. They may show no progress for a time that grows with their size, since some filesystems do it all
+    /// in one call. One host may have to sync what the whole team has written,
     /// so the leader must not take it for a slow node meanwhile.
     fn sync<T>(&self, files: Vec<Arc<File>>, meanwhile: impl FnOnce() -> Result<T>) -> Result<T> {
         let bytes: u64 = files.iter().filter_map(|file| file.metadata().ok()).map(|metadata| metadata.len()).sum();
         let limit = sync_limit(bytes, self.out.member.view.disk_timeout(), self.out.config.pause_limit);
         // Files that are synced together can share the commits of the filesystem's journal.
-        let syncs: Vec<_> = files.into_iter().map(|file| self.scheduler.offload(move || file.sync_data())).collect();
+        let start = |file: Arc<File>| {
+            let store = self.store.clone();
+            let sync = move || file.write_back(&|| store.note_activity()).and_then(|()| file.sync_data());
+            self.scheduler.offload(sync)
+        };
+        let syncs: Vec<_> = files.into_iter().map(start).collect();
         let done_meanwhile = meanwhile()?;
         let _writing = self.store.begin_disk_work();
         let syncing = async {
             for sync in syncs {
                 sync.await?;
+                self.store.note_activity();
             }
             io::Result::Ok(())
         };
-        let hung =
-            |_| Interrupted::Local(format!("{} has not answered for {limit:.0?}", self.out.config.out.display()));
-        let synced = self.out.member.team.wait(async { timeout(limit, syncing).await })?;
-        synced.map_err(hung)?.map_err(|error| self.out.cannot_write(error))?;
+        let hung = || Interrupted::Local(format!("{} has not answered for {limit:.0?}", self.out.config.out.display()));
+        let synced = self.out.member.team.wait(unless_still(limit, || self.store.activity(), syncing))?;
+        synced.ok_or_else(hung)?.map_err(|error| self.out.cannot_write(error))?;
         Ok(done_meanwhile)
     }
 

@@ -1,6 +1,7 @@
 //! A disk that fills up or fails, and that says what has been synced.
 
 use std::io::{self, ErrorKind};
+use std::path::Path;
 use std::sync::Arc;
 
 use thresh_cluster::{Disk, File};
@@ -20,6 +21,17 @@ fn unless(fault: DiskFault) -> io::Result<()> {
     }
     RIG.record(Event::DiskFailed(fault));
     Err(if fault == DiskFault::Full { ErrorKind::StorageFull.into() } else { io::Error::from_raw_os_error(libc::EIO) })
+}
+
+pub fn hang_while(fault: DiskFault) {
+    while unless(fault).is_err() {
+        std::thread::sleep(100 * POLL);
+    }
+}
+
+/// Whether this is a file of spills, which has no name.
+pub fn is_spill(path: &Path) -> bool {
+    path.to_str().is_some_and(|path| path.contains("/node-") && path.ends_with("(deleted)"))
 }
 
 impl Unreliable {
@@ -72,6 +84,12 @@ impl File for UnreliableFile {
     }
 
     fn read_at(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
+        if self.name.starts_with("batches-") {
+            hang_while(DiskFault::ReadsHang);
+            if unless(DiskFault::ReadsCrawl).is_err() {
+                std::thread::sleep(10 * POLL);
+            }
+        }
         unless(DiskFault::ReadsFail).and_then(|()| self.sound.read_at(offset, bytes))
     }
 
@@ -80,14 +98,16 @@ impl File for UnreliableFile {
         self.sound.write_at(offset, if room.is_ok() { bytes } else { &bytes[..bytes.len() / 2] }).and(room)
     }
 
+    fn write_back(&self, on_progress: &dyn Fn()) -> io::Result<()> {
+        self.sound.write_back(on_progress)
+    }
+
     fn sync(&self) -> io::Result<()> {
         let bytes = self.sound.size()?;
         if unless(DiskFault::SyncsCrawl).is_err() {
             std::thread::sleep(std::time::Duration::from_millis(400));
         }
-        while unless(DiskFault::SyncsHang).is_err() {
-            std::thread::sleep(100 * POLL);
-        }
+        hang_while(DiskFault::SyncsHang);
         unless(DiskFault::SyncsFail).and_then(|()| self.sound.sync())?;
         RIG.record(Event::Synced { file: self.name.clone(), bytes });
         Ok(())

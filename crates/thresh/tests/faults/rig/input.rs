@@ -1,10 +1,11 @@
-//! Damages what a node reads from an input, as a bad disk or cache would: the file's times stay as they are.
+//! Damages what a node reads from an input, as a bad disk or cache would: the file's times stay as they are. It also
+//! holds up the reading of spills.
 //!
 //! It does so by replacing the C library's `pread64`.
 
 use std::ffi::{c_int, c_void};
 
-use super::{RIG, VARIABLE};
+use super::{DiskFault, RIG, VARIABLE, disk};
 
 /// # Safety
 ///
@@ -15,6 +16,9 @@ unsafe extern "C" fn pread64(descriptor: c_int, buffer: *mut c_void, count: usiz
     let filled = unsafe { libc::syscall(libc::SYS_pread64, descriptor, buffer, count, offset) } as isize;
     if filled > 0 && std::env::var_os(VARIABLE).is_some() {
         let path = std::fs::read_link(format!("/proc/self/fd/{descriptor}")).unwrap_or_default();
+        if disk::is_spill(&path) {
+            disk::hang_while(DiskFault::SpilledReadsHang);
+        }
         if path.extension().is_some_and(|extension| extension == "fq") {
             // SAFETY: the kernel has just written so many bytes there.
             let bytes = unsafe { std::slice::from_raw_parts_mut(buffer.cast::<u8>(), filled as usize) };

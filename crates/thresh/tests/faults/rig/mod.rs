@@ -81,6 +81,6 @@ fn hook(sound: Platform) -> Platform {
         disk: Arc::new(disk::Unreliable::new(sound.disk)),
         scheduler: stepper.clone(),
         observer: stepper,
-        stamper: sound.stamper,
+        ..sound
     }
 }

@@ -48,6 +48,9 @@ impl Network for Unreliable {
             let (out, back) = (Route { from: RIG.node, to: peer }, Route { from: peer, to: RIG.node });
             out.await_open().await;
             back.await_open().await;
+            while peer != RIG.node && RIG.script().firewalled.contains(&peer) {
+                sleep(5 * POLL).await;
+            }
             let (far_reader, far_writer) = split(self.sound.dial(address).await?);
             let (given, near) = duplex(BUFFER_BYTES);
             let (mut near_reader, near_writer) = split(near);

@@ -1,6 +1,7 @@
 //! Records which files are synced and renamed in an output folder, and injects the faults of such folders.
 //!
-//! It does so by replacing the C library's `fsync`, `fdatasync`, `pwrite64` and `rename`, which nodes call for that folder.
+//! It does so by replacing the C library's `fsync`, `fdatasync`, `sync_file_range`, `pwrite64` and `rename`, which nodes call
+//! for that folder. Spills are written in the same way, so they are held up here too.
 
 use std::collections::BTreeMap;
 use std::ffi::{CStr, OsStr, c_char, c_int, c_long, c_void};
@@ -13,7 +14,7 @@ use parking_lot::Mutex;
 use thresh_cluster::CONTIGS;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Event, OutEvent, OutFault, POLL, RIG, VARIABLE};
+use super::{DiskFault, Event, OutEvent, OutFault, POLL, RIG, VARIABLE, disk};
 
 /// Gives the name of the folder, if this process is a node and the folder is an output folder.
 fn watched(folder: &Path) -> Option<String> {
@@ -34,7 +35,36 @@ fn about_to_sync(descriptor: c_int) -> Option<Event> {
     Some(Event::Out(out, OutEvent::ContentSynced(xxh3_64(&fs::read(&link).ok()?))))
 }
 
+/// Takes the time that a slow disk would take to write what is left of the largest draft, up to an offset.
+fn crawl(descriptor: c_int, end: u64) {
+    static WRITTEN: Mutex<Option<(PathBuf, u64)>> = Mutex::new(None);
+    let path = fs::read_link(format!("/proc/self/fd/{descriptor}")).unwrap_or_default();
+    let Some(out) = path.parent().filter(|out| watched(out).is_some() && fault() == Some(OutFault::SyncsCrawl)) else {
+        return;
+    };
+    let size = |path: &PathBuf| fs::metadata(path).map_or(0, |it| it.len());
+    let largest = || fs::read_dir(out).unwrap().flatten().map(|entry| entry.path()).max_by_key(size).unwrap();
+    let (mut written, end) = (WRITTEN.lock(), end.min(size(&path)));
+    let (slow, before) = written.get_or_insert_with(|| (largest(), 0));
+    if *slow == path {
+        let part = end.saturating_sub(std::mem::replace(before, end)) as f64 / size(&path) as f64;
+        drop(written);
+        RIG.record(Event::OutFailed(OutFault::SyncsCrawl));
+        std::thread::sleep(std::time::Duration::from_secs_f64(24.0 * part));
+    }
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn sync_file_range(descriptor: c_int, offset: i64, count: i64, flags: u32) -> c_int {
+    if flags & libc::SYNC_FILE_RANGE_WAIT_AFTER != 0 {
+        crawl(descriptor, (offset + count) as u64);
+    }
+    // SAFETY: the call takes no pointer.
+    unsafe { libc::syscall(libc::SYS_sync_file_range, descriptor, offset, count, flags) as c_int }
+}
+
 fn sync(call: c_long, descriptor: c_int) -> c_int {
+    crawl(descriptor, u64::MAX);
     let event = about_to_sync(descriptor);
     // SAFETY: both calls take a descriptor, and no pointer.
     let result = unsafe { libc::syscall(call, descriptor) } as c_int;
@@ -97,6 +127,11 @@ unsafe extern "C" fn pwrite64(descriptor: c_int, bytes: *const c_void, count: us
         libc::syscall(libc::SYS_pwrite64, descriptor, bytes, count, offset)
     };
     let link = format!("/proc/self/fd/{descriptor}");
+    // The threads of the program have no names.
+    let is_from_link = || std::env::var_os(VARIABLE).is_some() && std::thread::current().name().is_some();
+    if fs::read_link(&link).is_ok_and(|path| disk::is_spill(&path)) && is_from_link() {
+        disk::hang_while(DiskFault::SpillingHangs);
+    }
     let is_in_out = fs::read_link(&link).is_ok_and(|path| path.parent().and_then(watched).is_some());
     match is_in_out.then(fault).flatten() {
         Some(OutFault::Stale) => {
@@ -117,7 +152,7 @@ unsafe extern "C" fn pwrite64(descriptor: c_int, bytes: *const c_void, count: us
             });
             write(shared.as_raw_fd(), vec![0_u8; count].as_ptr().cast());
         }
-        Some(OutFault::HangsInSwap | OutFault::MovesCrawl) | None => {}
+        Some(OutFault::HangsInSwap | OutFault::MovesCrawl | OutFault::SyncsCrawl) | None => {}
     }
     write(descriptor, bytes) as isize
 }

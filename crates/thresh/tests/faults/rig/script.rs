@@ -81,6 +81,13 @@ pub enum DiskFault {
     SyncsCrawl,
     /// Writes of the manifest go on for as long as the process lives, like one that is slow to begin.
     WritesLinger,
+    /// Each read of a saved batch takes a tenth of a second.
+    ReadsCrawl,
+    /// Reads of saved batches hang.
+    ReadsHang,
+    SpilledReadsHang,
+    /// The spills of what comes from other nodes hang.
+    SpillingHangs,
 }
 
 /// What is wrong with a node's output folder.
@@ -94,6 +101,8 @@ pub enum OutFault {
     HangsInSwap,
     /// Moving a part away takes half a second.
     MovesCrawl,
+    /// The largest draft takes 24 s to go to the disk.
+    SyncsCrawl,
 }
 
 /// What is wrong with all of a node's connections to other nodes.
@@ -122,6 +131,8 @@ pub struct Script {
     pub slow: BTreeSet<usize>,
     /// Nothing gets from the first node to the second.
     pub cuts: BTreeSet<(usize, usize)>,
+    /// Nodes that take no new connections, while their old ones go on.
+    pub firewalled: BTreeSet<usize>,
     /// Nodes that die as in a power cut: whoever dialled them finds the connection closed only by writing to it.
     pub dying_silently: BTreeSet<usize>,
     /// Frames are doubled, delayed and reordered.

@@ -58,10 +58,6 @@ impl Scheduler for Stepper {
         self.scheduler.spawn_apart(program);
     }
 
-    fn step_aside(&self, work: &mut dyn FnMut()) {
-        self.scheduler.step_aside(work);
-    }
-
     fn processor_time(&self) -> Duration {
         self.scheduler.processor_time()
     }

@@ -1,0 +1,11 @@
+# A job with more files than a node may have descriptors failed
+
+**How it showed.** 10,668 plain files under a hard limit of 1,024 descriptors failed after 120 s.
+
+**Cause.** A node kept every file open that it had looked at, both when it read alone and in slices.
+
+**Fix.** It keeps open only those that it has used last: two for each thread, and at least 16.
+
+**Test.** `a_job_may_have_more_files_than_descriptors`. Without the fix the job fails with "Too many open files".
+
+**Cost.** A file may be opened more than once.
