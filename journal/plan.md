@@ -111,3 +111,17 @@ default options, measured before the last two mendings:
 | 80x | **+52%** | -1% |
 
 A run that is given far more memory also uses more, since its allocator then keeps what is freed.
+
+## Checkpoints and spills on disk
+
+The disk was planned up to a third too low, since it left out the checkpoints and what is spilled even in the planned memory. These are the MB
+of the fullest of four nodes, with that memory, in one run each. The rates in `demand.rs` were fitted to them and to the runs at 4 Gbases, and the
+last column is computed from those rates.
+
+| Input | Batches | Checkpoints | Spills | In all | Planned before | Now |
+|---|---|---|---|---|---|---|
+| `plant`, 8 Mb | 41.9 | 5.7 | 0 | 47.6 | 42.2 | 57 |
+| `wheat`, 8 Mb | 40.1 | 3.4 | 9.0 | 52.5 | 40.4 | 52 |
+| `plant`, 4 Mb at 80x | 41.8 | 2.9 | 17.0 | 61.6 | 42.2 | 54 |
+| `plant`, 8 Mb at 20x | 21.0 | 6.1 | 0 | 27.1 | 21.1 | 32 |
+| `plant`, 8 Mb, `--unitigs` | 41.9 | 0 | 5.6 | 47.4 | 42.2 | 45 |

@@ -39,6 +39,15 @@ pub struct JobSpec {
     pub work_stealing_from: usize,
 }
 
+/// What a node knows of its disk, and of what its own files will take there.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct DiskRoom {
+    /// The bytes that are free in its folder.
+    pub free_bytes: u64,
+    /// The bytes of one copy of the batches, for each byte of those files.
+    pub packed_per_byte: f64,
+}
+
 /// What `thresh evaluate` compares with the reads.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct EvaluationSpec {
@@ -130,6 +139,8 @@ pub struct Config {
     pub incarnation: u64,
     /// Whether it is certain that this node has had no earlier process in this job. An empty folder does not show that.
     pub is_first_process: bool,
+    /// If all nodes give this, the leader refuses a new job that cannot fit.
+    pub disk_room: Option<DiskRoom>,
     /// The nodes that are gone for good, by the user's word.
     pub gone: BTreeSet<usize>,
     /// Tells this job's Raft state from that of other jobs.

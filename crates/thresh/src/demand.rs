@@ -1,4 +1,4 @@
-//! What a job needs of memory and of the network for each base of its reads. `journal/plan.md` has the measurements.
+//! What a job needs of memory, of disk and of the network for each base of its reads. `journal/plan.md` has the measurements.
 //!
 //! Part of either need goes with the reads, and the rest with the size of the graph. That grows with the genome and with its
 //! heterozygosity, so the same amount of reads needs more if it covers a larger genome less deeply.
@@ -29,6 +29,9 @@ struct Rates(f64, f64);
 
 const MEMORY: Rates = Rates(0.3, 12.5);
 const MEMORY_FOR_UNITIGS: Rates = Rates(0.2, 10.0);
+/// These are the two copies of the checkpoints, and what is spilled even with that memory. Saved batches come on top.
+const DISK: Rates = Rates(0.1, 1.5);
+const DISK_FOR_UNITIGS: Rates = Rates(0.03, 0.0);
 /// These are the bytes that go to their owners, whether on the sender's own node or not. Copies of batches come on top.
 const TRAFFIC: Rates = Rates(1.3, 27.0);
 const TRAFFIC_FOR_UNITIGS: Rates = Rates(0.63, 9.5);
@@ -66,6 +69,11 @@ impl Genome {
     /// The most that the nodes hold at one time, for each base of the reads.
     pub fn memory_per_base(self, options: &Options) -> f64 {
         self.per_base(if options.unitigs { MEMORY_FOR_UNITIGS } else { MEMORY })
+    }
+
+    /// The most that the nodes have on disk besides their batches if they have enough memory, for each base of the reads.
+    pub fn disk_per_base(self, options: &Options) -> f64 {
+        self.per_base(if options.unitigs { DISK_FOR_UNITIGS } else { DISK })
     }
 
     /// What the nodes send to the owners of k-mers and unitigs, themselves included, for each base of the reads.

@@ -5,9 +5,12 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use anyhow::Result;
 use parking_lot::Mutex;
+use rayon::prelude::*;
+use thresh_cluster::{Declared, SourceKind};
 use thresh_reads::{Batch, Input, InputError};
 
 const SAMPLE_BYTES: u64 = 1 << 20;
+const SAMPLED_LANES: usize = 32;
 
 /// A file's first batch, and the factor by which the whole file is larger.
 pub struct InputSize {
@@ -17,6 +20,19 @@ pub struct InputSize {
     pub likely_text_bytes: u64,
     /// Several nodes can share the reading of a file, unless it is compressed with zstd.
     pub is_divisible: bool,
+}
+
+/// Estimates the bytes of packed batches for each byte of these inputs' files, from some of them. A file that cannot be
+/// read counts for nothing, and is reported when the job reads it.
+pub fn packed_per_byte(inputs: &[Declared]) -> f64 {
+    let files = inputs.iter().filter_map(|input| match input.kind {
+        SourceKind::File(facts) => Some((input.files(), facts.size)),
+        _ => None,
+    });
+    let sampled = Vec::from_iter(files.step_by(inputs.len() / SAMPLED_LANES + 1));
+    let packed = |path: &str| InputSize::of(Path::new(path)).map_or(0, |it| it.packed_bytes());
+    let packed: u64 = sampled.par_iter().map(|(lane, _)| lane.files().map(|path| packed(path)).sum::<u64>()).sum();
+    packed as f64 / sampled.iter().map(|(_, size)| size).sum::<u64>().max(1) as f64
 }
 
 /// Why reading the sample has ended early.

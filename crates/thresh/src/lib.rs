@@ -37,6 +37,7 @@ mod plan;
 mod resources;
 mod resume;
 mod setup;
+mod sick_disk;
 mod slurm;
 mod slurm_step;
 mod state;

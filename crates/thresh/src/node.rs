@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Result, anyhow};
-use thresh_cluster::{Client, Config, Node, Outcome, Platform, Startup};
+use thresh_cluster::{Client, Config, Disk, Node, Outcome, Platform, Startup};
 use thresh_exchange::Threads;
 use thresh_transport::{Endpoint, Secret};
 use tokio::runtime::Runtime;
@@ -63,8 +63,8 @@ impl StandaloneNode<'_> {
     }
 }
 
-/// The runtime for a node's connections. It has at least two threads, so that one slow write to disk cannot stop the
-/// node's heartbeats.
+/// The runtime for a node's connections. It has at least two threads, so that one busy task cannot stop the node's
+/// heartbeats.
 pub fn runtime_for(config: &Config) -> Result<&'static Runtime> {
     machine::raise_descriptor_limit();
     machine::runtime(config.threads.max(2))
@@ -84,22 +84,35 @@ pub async fn run(
     let _lock = state.lock_node(node, TIME_TO_DIE)?;
     let files = Arc::new(own.open()?);
     own.note_process()?;
-    let config = Config { node, incarnation: fastrand::u64(..), spill_dir: own.path().to_owned(), ..config };
-    let platform = Platform::new(endpoint.clone(), files.clone(), Arc::new(Threads));
+    let config = Config { node, spill_dir: own.path().to_owned(), ..config };
+    let ended = run_on(files.clone(), config, listener, endpoint, hook, on_end).await;
+    files.close();
+    ended
+}
+
+/// The same on any disk, for the node that the configuration names.
+pub async fn run_on(
+    disk: Arc<dyn Disk>,
+    config: Config,
+    listener: TcpListener,
+    endpoint: Arc<Endpoint>,
+    hook: PlatformHook,
+    on_end: impl FnOnce(&Node, &Outcome),
+) -> Result<(Arc<Node>, Outcome)> {
+    let (folder, config) = (config.spill_dir.clone(), Config { incarnation: fastrand::u64(..), ..config });
+    let platform = Platform::new(endpoint.clone(), disk, Arc::new(Threads));
     let link_readers = Some(machine::runtime(config.threads)?.handle().clone());
     let platform = hook(Platform { observer: Arc::new(AllocatorTuning::new(&config)), link_readers, ..platform });
     let startup = Startup::new(config);
     let work = async {
-        let node = startup.run(platform).await.map_err(|error| cannot_start(own.path(), error))?;
+        let node = startup.run(platform).await.map_err(|error| cannot_start(&folder, error))?;
         let outcome = node.run(|outcome| on_end(&node, outcome)).await;
         Ok((node, outcome))
     };
-    let ended = tokio::select! {
+    tokio::select! {
         ended = work => ended,
         Err(error) = endpoint.serve(listener, |stream| drop(tokio::spawn(startup.clone().accept(stream)))) => Err(error.into()),
-    };
-    files.close();
-    ended
+    }
 }
 
 /// A disk that hangs may answer again later.

@@ -1,22 +1,25 @@
 //! Starts one node of a job whose addresses the user has listed with `--peers`.
 
 use std::net::TcpListener;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use thresh_cluster::Client;
-use thresh_files::Access;
+use thresh_cluster::{Client, Config, Declared, DiskRoom};
+use thresh_files::{Access, Mark};
 use thresh_transport::{Endpoint, Secret};
 
 use crate::args::{Job, peer_list};
+use crate::exit::Transient;
 use crate::finished::FinishedJobs;
-use crate::lock::TIME_TO_DIE;
+use crate::lock::{FolderLock, TIME_TO_DIE};
 use crate::node::{self, PlatformHook, StandaloneNode};
 use crate::resources::Resources;
 use crate::resume::{self, Attempt};
+use crate::sick_disk::SickDisk;
 use crate::state::{PEERS, StateDir};
-use crate::{machine, output, setup};
+use crate::{input_size, inputs, machine, output, setup};
 
 /// Runs the node until the job ends.
 pub fn run(job: &Job, hook: PlatformHook) -> Result<()> {
@@ -29,6 +32,12 @@ pub fn run(job: &Job, hook: PlatformHook) -> Result<()> {
     let node_id = job.cluster.rank.filter(|&node_id| node_id < peers.len());
     let node_id = node_id.with_context(|| format!("--rank must be below {}, the number of peers", peers.len()))?;
     let forfeited = output::check_for_job(job)?;
+    // Without a folder, only the command can say what the secret is. The others must be enough for two copies.
+    if let Some(secret_file) = job.cluster.secret_file.as_deref().filter(|_| peers.len() > 2)
+        && let Some(disk) = SickDisk::find(&StateDir::path_of(job), Duration::from_secs(job.cluster.pause_limit))
+    {
+        return run_without_folder(job, (peers, node_id), secret_file, forfeited, disk, hook);
+    }
     let state = StateDir::of(job)?;
     let lock = state.lock(&job.assembly.out, Access::Shared)?;
     if job.assembly.force {
@@ -37,16 +46,11 @@ pub fn run(job: &Job, hook: PlatformHook) -> Result<()> {
     state.lock_node(node_id, TIME_TO_DIE)?;
     state.ensure_replaceable(&[PEERS])?;
     let secret_file = state.secret_file(job)?;
-    // The addresses are left out, so that a job can be resumed after a host has been replaced.
-    let mark =
-        resume::identity(job, &[b"peers", &thresh_files::read_secret(&secret_file)?, &peers.len().to_le_bytes()]);
+    let mark = identity(job, &secret_file, &peers)?;
 
     let attempt = Attempt::check(job, &state, mark, node_id..node_id + 1, peers.len(), &setup::host(job))?;
     let listener = listen_as_peer(&peers[node_id])?;
-    let neighbours = peers.iter().filter(|peer| host_of(peer) == host_of(&peers[node_id])).count();
-    state.ensure_room(&attempt.inputs, 1, peers.len())?;
-    let resources = Resources::of_one_node(job, machine::cores() / neighbours, neighbours)?;
-    let mut config = setup::configure(job, peers, attempt.inputs.clone(), mark.job, &resources)?;
+    let mut config = configure(job, (peers, node_id), attempt.inputs.clone(), mark)?;
     let finished_jobs = FinishedJobs::new(&state, mark, node_id);
     (config.forfeited, config.finished_jobs) = (forfeited, finished_jobs.list()?);
     attempt.doubt_streams_of_other_command(job, &mut config);
@@ -54,6 +58,7 @@ pub fn run(job: &Job, hook: PlatformHook) -> Result<()> {
     let cleanup = attempt.cleanup();
     let (_, pipes) = attempt.begin(&state)?;
     config.unconfirmed_streams.extend(pipes.unread());
+    config.disk_room = Some(room_for(&config, state.free_bytes()));
     state.write_peers(&config.spec)?;
     // State that is kept is meant to be used again.
     let (shows_progress, finished_jobs) = (node_id == 0, (!job.cluster.keep_state).then_some(&finished_jobs));
@@ -66,6 +71,45 @@ pub fn run(job: &Job, hook: PlatformHook) -> Result<()> {
         state.remove_if_unused();
     }
     node::into_result(job, outcome)
+}
+
+/// See [`crate::sick_disk`].
+fn run_without_folder(
+    job: &Job,
+    (peers, node_id): (Vec<String>, usize),
+    secret_file: &Path,
+    forfeited: Option<u64>,
+    disk: SickDisk,
+    hook: PlatformHook,
+) -> Result<()> {
+    let (inputs, pipes) = inputs::declare(job, &[], &format!(" of node {node_id}"), &setup::host(job))?;
+    // What a pipe brings is compared with notes in the folder.
+    ensure!(pipes.is_empty(), Transient(format!("{}; repair that disk, or choose another --state-dir", disk.trouble)));
+    tracing::warn!("{}; this node only supplies its reads, and leaves the work to the others", disk.trouble);
+    let _lock = FolderLock::take(&[&job.assembly.out], Access::Shared)?;
+    let endpoint = Endpoint::new(&Secret::load_or_create(secret_file)?);
+    let (mark, listener) = (identity(job, secret_file, &peers)?, listen_as_peer(&peers[node_id])?);
+    let config = configure(job, (peers, node_id), inputs, mark)?;
+    let disk_room = disk.is_full.then(|| room_for(&config, 0));
+    let config = Config { node: node_id, spill_dir: StateDir::path_of(job), forfeited, disk_room, ..config };
+    let (runtime, endpoint) = (node::runtime_for(&config)?, Arc::new(endpoint.for_links(config.workload(0).links)));
+    let (_, outcome) = runtime.block_on(node::run_on(Arc::new(disk), config, listener, endpoint, hook, |_, _| ()))?;
+    node::into_result(job, outcome)
+}
+
+/// The addresses are left out, so that a job can be resumed after a host has been replaced.
+fn identity(job: &Job, secret_file: &Path, peers: &[String]) -> Result<Mark> {
+    Ok(resume::identity(job, &[b"peers", &thresh_files::read_secret(secret_file)?, &peers.len().to_le_bytes()]))
+}
+
+fn configure(job: &Job, (peers, node_id): (Vec<String>, usize), inputs: Vec<Declared>, mark: Mark) -> Result<Config> {
+    let neighbours = peers.iter().filter(|peer| host_of(peer) == host_of(&peers[node_id])).count();
+    let resources = Resources::of_one_node(job, machine::cores() / neighbours, neighbours)?;
+    setup::configure(job, peers, inputs, mark.job, &resources)
+}
+
+fn room_for(config: &Config, free_bytes: u64) -> DiskRoom {
+    DiskRoom { free_bytes, packed_per_byte: input_size::packed_per_byte(&config.inputs) }
 }
 
 /// A forced run takes forced commands on other hosts for restarts of its nodes, and they would succeed with its contigs. So

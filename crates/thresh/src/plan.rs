@@ -67,7 +67,7 @@ struct Plan {
     /// With this much, little is spilled to disk.
     memory_bytes: u64,
     least_memory_bytes: u64,
-    /// The saved batches, and what is spilled.
+    /// The saved batches, the checkpoints, and what is spilled.
     disk_bytes: u64,
     /// What each node sends in all. It receives as much.
     sent_bytes: u64,
@@ -110,7 +110,8 @@ impl Plan {
             Some(nodes) => nodes,
             None => fewest(&liked).unwrap_or(fewest_nodes).max(FEWEST_NODES),
         };
-        let disk_bytes = most_saved(sizes, nodes) + workload(nodes).spilled(memory);
+        let besides = bases as f64 * genome.disk_per_base(&options) / nodes as f64;
+        let disk_bytes = most_saved(sizes, nodes) + besides as u64 + workload(nodes).spilled(memory);
         let to_owners = bases as f64 * share_sent * genome.traffic_per_base(&options) * mean_hops(&workload(nodes));
         let copies = if nodes > 1 { sizes.iter().map(InputSize::packed_bytes).sum() } else { 0 };
         Ok(Self {

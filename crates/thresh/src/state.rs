@@ -152,6 +152,10 @@ impl StateDir {
         self.write(PEERS, &format!("{}{BEFORE_NAME}{}", spec.peers.join("\n"), spec.name()))
     }
 
+    pub fn free_bytes(&self) -> u64 {
+        rustix::fs::statvfs(self.path()).map_or(u64::MAX, |it| it.f_bavail.saturating_mul(it.f_frsize))
+    }
+
     /// Refuses a new job if the saved batches of the nodes `here`, out of `nodes` that share the inputs, cannot fit.
     pub fn ensure_room(&self, inputs: &[Declared], here: usize, nodes: usize) -> Result<()> {
         let files = inputs.iter().filter_map(|input| match input.kind {
@@ -160,7 +164,7 @@ impl StateDir {
         });
         let files: Vec<_> = files.collect();
         let share = |bytes: u64| bytes / nodes as u64 * here as u64;
-        let free = rustix::fs::statvfs(self.path()).map_or(u64::MAX, |it| it.f_bavail.saturating_mul(it.f_frsize));
+        let free = self.free_bytes();
         if share(files.iter().map(|(_, size)| size).sum()) < free / MOST_GROWTH || self.has_node_folder()? {
             return Ok(());
         }

@@ -133,3 +133,32 @@ fn a_node_that_is_killed_as_it_deletes_its_record_of_the_end_leaves_no_manifest(
     assert!(others.iter_mut().all(|host| host.0.wait().unwrap().success()));
     assert!(!sandbox.path("out2/state/node-2").exists(), "it has left {:?}", sandbox.list("out2/state/node-2"));
 }
+
+/// The two copies of each host's reads would fit if all three hosts named the same.
+#[test]
+fn hosts_whose_reads_together_cannot_fit_on_their_disks_are_refused_at_once() {
+    /// The most that common filesystems allow in one file.
+    const SPARSE_BYTES: u64 = 1 << 40;
+    let (sandbox, peers) = (Sandbox::new(), peer_addresses(3));
+    sandbox.write_shares_of_reads(1);
+    let start = sandbox.read("0.fq").repeat(100);
+    sandbox.write("start.fq", &start);
+    sandbox.write("plan.json", sandbox.run(&format!("plan {OPTIONS} --nodes 1 --json start.fq")));
+    let packed_per_byte = sandbox.json("plan.json")["disk_bytes"].as_f64().unwrap() / start.len() as f64;
+    let disk = rustix::fs::statvfs(sandbox.path("")).unwrap();
+    let bytes = (1.2 * (disk.f_bavail * disk.f_frsize) as f64 / packed_per_byte) as u64;
+    let files = bytes.div_ceil(SPARSE_BYTES);
+    let hosts = [0, 1, 2].map(|rank| {
+        let write = |number| {
+            let name = format!("huge-{rank}-{number}.fq");
+            sandbox.write(&name, format!("@{name}\nACGT\n+\nIIII\n{start}"));
+            std::fs::File::options().write(true).open(sandbox.path(&name)).unwrap().set_len(bytes / files).unwrap();
+            name
+        };
+        start_host(&sandbox, &peers, rank, &format!("{OPTIONS} {}", Vec::from_iter((0..files).map(write)).join(" ")))
+    });
+    for (rank, mut host) in hosts.into_iter().enumerate() {
+        assert_eq!(host.0.wait().unwrap().code(), Some(1));
+        assert!(sandbox.read(&format!("log{rank}")).contains("is free; make room"));
+    }
+}

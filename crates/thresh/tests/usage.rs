@@ -202,6 +202,18 @@ fn a_plan_foresees_the_bases_and_the_disk_and_takes_more_nodes_for_less_memory()
 }
 
 #[test]
+fn the_disk_of_a_plan_has_room_for_the_checkpoints() {
+    let sandbox = Sandbox::new();
+    let reads = sandbox.simulate("--profile plant --genome-size 300k --coverage 20").join(" ");
+    sandbox.write("plan.json", sandbox.run(&format!("plan --json --nodes 3 -t 1 --memory 1G {reads}")));
+    sandbox.run(&format!("assemble --nodes 3 -t 3 --keep-state --batch-size 64K -o out {reads}"));
+    let files = (0..3).flat_map(|node| fs::read_dir(sandbox.path(&format!("out/state/node-{node}"))).unwrap());
+    let used = files.map(|file| file.unwrap().metadata().unwrap().len()).sum::<u64>() / 3;
+    let planned = sandbox.json("plan.json")["disk_bytes"].as_u64().unwrap();
+    assert!((used..used * 3 / 2).contains(&planned), "{planned} were planned, and {used} used");
+}
+
+#[test]
 fn the_least_memory_of_a_plan_is_accepted() {
     let sandbox = Sandbox::new();
     for compression in ["", "--gzip"] {
@@ -384,6 +396,7 @@ fn a_job_may_have_more_files_than_descriptors() {
     limited.args(["--nofile=128", env!("CARGO_BIN_EXE_thresh")]).args(args.split_whitespace());
     assert!(sandbox.spawn(limited.current_dir(sandbox.path(""))).0.wait().unwrap().success());
     sandbox.assert_same("out", "expected", "with few descriptors");
+    assert_eq!(sandbox.json("out/run.json")["faults"], serde_json::json!([]));
 }
 
 #[test]

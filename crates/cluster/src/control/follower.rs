@@ -312,6 +312,7 @@ impl Follower {
             manifest: self.manifest.latest(),
             view: known.view.clone(),
             is_first_process: self.config.is_first_process,
+            disk_room: self.config.disk_room,
             gone: self.config.gone.clone(),
             finished_jobs: self.config.finished_jobs.clone(),
             is_stopping: known.is_stopping,

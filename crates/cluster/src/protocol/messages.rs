@@ -10,7 +10,7 @@ use thresh_report::Fault;
 
 use super::job_state::{Arguments, JobManifest, Out, Outcome};
 use super::view::View;
-use crate::config::Location;
+use crate::config::{DiskRoom, Location};
 use crate::source::{Declared, Source};
 
 /// The first team waits this long after the latest arrival for nodes that have not come.
@@ -40,6 +40,8 @@ pub(crate) struct Hello {
     pub view: View,
     /// See [`crate::Config::is_first_process`].
     pub is_first_process: bool,
+    /// See [`crate::Config::disk_room`].
+    pub disk_room: Option<DiskRoom>,
     /// See [`crate::Config::gone`].
     pub gone: BTreeSet<usize>,
     /// See [`crate::Config::finished_jobs`].

@@ -157,6 +157,7 @@ impl Workload {
             node,
             incarnation,
             is_first_process: false,
+            disk_room: None,
             gone: Default::default(),
             job_id: 1,
             finished_jobs: Vec::new(),

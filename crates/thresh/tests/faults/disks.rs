@@ -4,7 +4,7 @@ use std::fs;
 
 use thresh_cluster::Phase;
 
-use crate::harness::{Job, SAMPLE, STREAM, Setup, Stream, assert_refused, eventually, thresh};
+use crate::harness::{FILE, Job, SAMPLE, STREAM, Setup, Stream, assert_refused, eventually, thresh};
 use crate::rig::{DiskFault, Event, Spot};
 
 /// Node 1's copies are damaged while the job is down. Once they have been made good, node 2's are lost.
@@ -219,6 +219,30 @@ fn the_job_goes_on_without_a_leader_whose_disk_fails_to_sync() {
 #[test]
 fn the_job_goes_on_without_a_leader_whose_disk_hangs() {
     is_done_without(DiskFault::SyncsHang);
+}
+
+/// Only the sick host names the second file.
+fn is_sick_from_the_start(sick: usize, error: Option<i32>) {
+    let mut job = Setup { shares_state_dir: false, pause_limit: 40, ..Setup::nodes(3) }.prepare();
+    job.change(|script| script.disks = [(sick, DiskFault::Unusable(error))].into());
+    job.release_all();
+    for node in job.all() {
+        job.setup.args = if node == sick { vec![FILE, STREAM] } else { vec![FILE] };
+        job.start_node(node);
+    }
+    job.succeeds();
+    assert!(job.node(sick).output().contains("only supplies its reads"));
+}
+
+#[test]
+fn a_host_whose_disk_is_full_or_fails_from_the_start_supplies_its_reads() {
+    is_sick_from_the_start(0, Some(libc::ENOSPC));
+    is_sick_from_the_start(2, Some(libc::EIO));
+}
+
+#[test]
+fn a_host_whose_disk_hangs_from_the_start_supplies_its_reads() {
+    is_sick_from_the_start(1, None);
 }
 
 #[test]

@@ -13,6 +13,7 @@
 //! | `quarantine` | When a node that was left out alive may come back |
 //!
 //! The other modules only read: `admission` says which processes belong to the job, `blame` what time the team loses to whom,
+//! `room` whether a new job fits on the disks,
 //! `view_change` who is in the next team or why the job pauses, `succession` whether a job may go on without the absent nodes,
 //! and `status` what nodes, clients and Raft are told.
 
@@ -25,6 +26,7 @@ mod holdups;
 mod links;
 mod liveness;
 mod quarantine;
+mod room;
 mod roster;
 mod slow_links;
 mod status;
@@ -256,7 +258,7 @@ impl Coordinator {
             Some(command) => Ok(command),
             None if (!has_job || roster.is_cold_start()) && adoption.is_gathering(roster) => Err(None),
             None if has_job => self.view_change().map(Box::new).map(Command::ChangeView),
-            None => adoption.command(roster).map_err(Some),
+            None => adoption.command(roster).map(|command| room::check(roster, command)).map_err(Some),
         };
         let (change, pause) = next.map_or_else(|pause| (None, pause), |command| (Some(command), None));
         let faults = if let Some(Command::ChangeView(change)) = &change { &change.faults[..] } else { &[] };

@@ -65,6 +65,15 @@ extern "C" fn sync_file_range(descriptor: c_int, offset: i64, count: i64, flags:
 
 fn sync(call: c_long, descriptor: c_int) -> c_int {
     crawl(descriptor, u64::MAX);
+    if std::env::var_os(VARIABLE).is_some()
+        && let Some(&fault @ DiskFault::Unusable(error)) = RIG.script().disks.get(&RIG.node)
+        && fs::read_link(format!("/proc/self/fd/{descriptor}")).is_ok_and(|it| it.to_string_lossy().contains("/state"))
+    {
+        error.is_none().then(|| disk::hang_while(fault));
+        // SAFETY: the pointer is to this thread's `errno`.
+        unsafe { *libc::__errno_location() = error.unwrap_or(libc::EIO) };
+        return -1;
+    }
     let event = about_to_sync(descriptor);
     // SAFETY: both calls take a descriptor, and no pointer.
     let result = unsafe { libc::syscall(call, descriptor) } as c_int;
