@@ -74,11 +74,10 @@ pub struct Statistics {
     pub(crate) sample: Option<Sample>,
 }
 
-/// Saves an assembly, with one part for each chunk of unitigs. The whole team must call this.
+/// Saves an assembly. The whole team must call this.
 pub(crate) fn save(assembly: Assembly, slot: Slot) -> Result<Assembly> {
-    let (summary, chunks) =
-        ((assembly.rules, assembly.kmers, assembly.surveyed, &assembly.statistics), assembly.graph.chunks());
-    slot.save(&summary, chunks.len(), |index| Ok(chunks[index].read()?.to_bytes()))?;
+    let (summary, graph) = ((assembly.rules, assembly.kmers, assembly.surveyed, &assembly.statistics), &assembly.graph);
+    slot.save(&summary, graph.parts(), |index| Ok(graph.part(index)?))?;
     Ok(assembly)
 }
 

@@ -14,22 +14,31 @@ use std::sync::Arc;
 
 use thresh_dna::with_width;
 use thresh_exchange::{Result, Team};
-use thresh_pool::Loaded;
+use thresh_pool::{Loaded, Spill};
 use thresh_rules::Coverage;
 use thresh_rules::pairs::{DepthSurvey, PairRules};
 use thresh_rules::table::SHORTEST_CIRCLE;
 
 use crate::checksum::KmerChecksum;
+use crate::contigs::{ContigList, StoredContigs};
 use crate::ids::{IdRanges, UnitigEnd, UnitigId};
 use crate::piece::Piece;
+use crate::record::Record;
 use crate::sequence::Sequence;
 use crate::sorted::{Chunk, SortedSequences, StoredChunk};
-use crate::storage::Source;
+use crate::storage::{RecordList, Source};
+
+/// A saved part ends with one of these bytes, which says what it holds.
+const UNITIGS: u8 = 0;
+const VARIANTS: u8 = 1;
 
 /// One node's share of a graph of unitigs. No k-mer is in the graph twice.
 pub struct UnitigGraph {
     /// This is shared with the [`Contigs`](crate::Contigs) that are made from the graph, to save a copy.
     pub(crate) unitigs: Arc<SortedSequences>,
+    /// The [minor variants](thresh_rules::Rules::is_minor_variant) that cleaning has taken out. They have no ids and no
+    /// links, and any node may hold any of them.
+    pub(crate) variants: Vec<RecordList>,
 }
 
 /// A unitig that this node holds.
@@ -112,10 +121,10 @@ impl<'a> UnitigBucket<'a> {
 impl UnitigGraph {
     /// Makes a graph of the whole unitigs in the sources of all nodes, which must be records in canonical form.
     pub(crate) fn new<const W: usize>(team: &Team, k: usize, sources: Vec<Source>) -> Result<Self> {
-        Ok(Self { unitigs: Arc::new(SortedSequences::sort::<W>(team, k, sources)?) })
+        Ok(Self { unitigs: Arc::new(SortedSequences::sort::<W>(team, k, sources)?), variants: Vec::new() })
     }
 
-    /// Rebuilds a graph from the [`Chunk::to_bytes`] of all its chunks. Each node reads any share of those, which
+    /// Rebuilds a graph from all its [saved parts](Self::part). Each node reads any share of those, which
     /// it numbers from 0 to `count`. The unitigs get the same ids as before, even if the team is of another size.
     pub fn restore(
         team: &Team,
@@ -123,10 +132,40 @@ impl UnitigGraph {
         count: usize,
         read: impl Fn(usize) -> io::Result<Vec<u8>> + Sync,
     ) -> Result<Self> {
-        Ok(Self { unitigs: Arc::new(SortedSequences::restore(team, k, count, read)?) })
+        let parts = team.map((0..count).collect(), |index| {
+            let bytes = read(index)?;
+            Ok((bytes.last() == Some(&VARIANTS), RecordList::new(bytes.as_chunks().0.to_vec(), team.pool())?))
+        })?;
+        let (variants, unitigs): (Vec<_>, Vec<_>) = parts.into_iter().partition(|&(are_variants, _)| are_variants);
+        let sources = unitigs.iter().map(|(_, list)| Source::List(list)).collect();
+        let graph = with_width!(k, W => Self::new::<W>(team, k, sources))?;
+        Ok(Self { variants: variants.into_iter().map(|(_, list)| list).collect(), ..graph })
     }
 
-    /// The contents of each of this node's buckets, for saving.
+    /// The number of parts in which this node saves its share.
+    pub fn parts(&self) -> usize {
+        self.chunks().len() + self.variants.len()
+    }
+
+    /// Encodes one of them.
+    pub fn part(&self, index: usize) -> io::Result<Vec<u8>> {
+        Ok(match index.checked_sub(self.chunks().len()) {
+            None => [&self.chunks()[index].read()?.to_bytes()[..], &[UNITIGS]].concat(),
+            Some(list) => [self.variants[list].read()?.as_flattened(), &[VARIANTS]].concat(),
+        })
+    }
+
+    /// Lists this node's minor variants as alternates.
+    pub fn variants(&self, team: &Team) -> Result<Vec<StoredContigs>> {
+        team.map(self.variants.iter().collect(), |variants| {
+            let mut list = ContigList::new(self.k());
+            Piece::read_all(&variants.read()?)
+                .for_each(|it| list.push_alternate(it.sequence, it.total_count, [None; 2]));
+            list.store(team)
+        })
+    }
+
+    /// The contents of each of this node's buckets.
     pub fn chunks(&self) -> &[StoredChunk] {
         &self.unitigs.chunks
     }
@@ -158,13 +197,17 @@ impl UnitigGraph {
         })
     }
 
-    /// Computes the checksum of the k-mers in this node's unitigs from their sequences. No other node is involved.
+    /// Computes the checksum of the k-mers in this node's unitigs and variants from their sequences. No other node is
+    /// involved.
     pub fn kmer_checksum(&self, team: &Team) -> Result<KmerChecksum> {
         let (k, chunks) = (self.k(), self.unitigs.chunks.iter().collect());
         let sums = team.map(chunks, |chunk: &StoredChunk| {
             Ok(with_width!(k, W => KmerChecksum::of::<W>(chunk.read()?.pieces(), k)))
         })?;
-        Ok(sums.into_iter().sum())
+        let of_variants = team.map(self.variants.iter().collect(), |list| {
+            Ok(with_width!(k, W => KmerChecksum::of::<W>(Piece::read_all(&list.read()?), k)))
+        })?;
+        Ok(sums.into_iter().chain(of_variants).sum())
     }
 }
 

@@ -8,7 +8,6 @@ use std::borrow::Cow;
 use std::io;
 use std::sync::{Arc, OnceLock};
 
-use thresh_dna::with_width;
 use thresh_exchange::{Result, Team};
 use thresh_pool::{Loaded, Spill, SpillCell};
 use thresh_rules::sort_key;
@@ -16,7 +15,7 @@ use thresh_rules::sort_key;
 use crate::ids::IdRanges;
 use crate::piece::Piece;
 use crate::sequence::Sequence;
-use crate::shuffle::{self, Bucket, BucketLayout, Record, RecordList, Word};
+use crate::shuffle::{self, Bucket, BucketLayout, Record, Word};
 use crate::storage::Source;
 
 /// One node's contiguous range of the sorted sequences.
@@ -40,19 +39,6 @@ impl SortedSequences {
         })?;
         let chunks = inbox.map(team, |bucket| Chunk::sorted::<W>(bucket, k).store(team))?;
         Self::number(team, k, layout, chunks)
-    }
-
-    /// Sorts the sequences of saved chunks over the team, which need not be the team that saved them. This node reads
-    /// `count` chunks by calling `read`.
-    pub fn restore(
-        team: &Team,
-        k: usize,
-        count: usize,
-        read: impl Fn(usize) -> io::Result<Vec<u8>> + Sync,
-    ) -> Result<Self> {
-        let keep = |index| Ok(RecordList::new(read(index)?.as_chunks().0.to_vec(), team.pool())?);
-        let lists = team.map((0..count).collect(), keep)?;
-        with_width!(k, W => Self::sort::<W>(team, k, lists.iter().map(Source::List).collect()))
     }
 
     /// Numbers sequences that are already in order.
@@ -115,11 +101,6 @@ impl Chunk {
         let first_kmer = |offset| piece_at(offset).sequence.kmer::<W>(0, k);
         order.sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| first_kmer(a.1).cmp(&first_kmer(b.1))));
         Self::of(order.iter().map(|&(_, offset)| piece_at(offset)), unsorted.len())
-    }
-
-    /// Encodes the chunk so that it can be saved, and later passed to [`UnitigGraph::restore`](crate::UnitigGraph::restore).
-    pub fn to_bytes(&self) -> Vec<u8> {
-        self.records.as_flattened().to_vec()
     }
 
     /// The sequences, in order.

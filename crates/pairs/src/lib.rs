@@ -168,7 +168,8 @@ fn join<const W: usize>(
     drop((index, recruiter));
 
     announce(Step::Spell);
-    let alternates = layout.alternates(team)?;
+    let mut alternates = layout.alternates(team)?;
+    alternates.extend(graph.variants(team)?);
     let (contigs, figures) = layout.spell(team)?;
     let mut sequences = Sequences::of_lists(team, rules.k, contigs, alternates)?;
     let mate_libraries = scaffolds::add(team, rules, Some((setting, &placed)), batches, &mut sequences, totals)?;

@@ -4,6 +4,7 @@ use rayon::prelude::*;
 use thresh_dna::with_width;
 use thresh_rules::{Coverage, Rules};
 
+use crate::contigs::Contig;
 use crate::junctions::End;
 use crate::unitig::Unitig;
 use crate::walk::{junctions, unitigs};
@@ -15,6 +16,8 @@ pub struct UnitigGraph {
     pub k: usize,
     /// The unitigs in canonical form and order. The id of a unitig is its position here.
     pub unitigs: Vec<Unitig>,
+    /// The [minor variants](Rules::is_minor_variant) that cleaning has taken out.
+    pub variants: Vec<Unitig>,
 }
 
 /// The links of a graph. Two ends are linked if a path that leaves one unitig by the first can enter a unitig by the
@@ -61,18 +64,31 @@ impl UnitigGraph {
     }
 
     /// Removes the tips, bubbles, erroneous connections and islands, all at once, and compacts what is left.
-    pub(crate) fn without_artifacts(self, rules: &Rules, pass: usize) -> Self {
+    pub(crate) fn without_artifacts(mut self, rules: &Rules, pass: usize) -> Self {
         let k = self.k;
         let kinds = self.map_ends(|own, neighbours, branches| rules.end_kind(own, neighbours.is_empty(), branches));
-        let left = self.subgraph(|id, unitig| {
-            rules.artifact(unitig.coverage(k), End::both(id).map(|end| kinds[end.index()]), pass).is_none()
-        });
-        Self { k, unitigs: with_width!(k, W => unitigs::<W>(&left.unitigs, k)) }
+        let mut left = Vec::new();
+        for (id, unitig) in self.unitigs.into_iter().enumerate() {
+            let (coverage, ends) = (unitig.coverage(k), End::both(id).map(|end| kinds[end.index()]));
+            if rules.artifact(coverage, ends, pass).is_none() {
+                left.push(unitig);
+            } else if rules.is_minor_variant(coverage, ends) {
+                self.variants.push(unitig);
+            }
+        }
+        Self { unitigs: with_width!(k, W => unitigs::<W>(&left, k)), ..self }
+    }
+
+    /// The minor variants, as alternates.
+    pub(crate) fn alternates(&self) -> Vec<Contig> {
+        let alternate =
+            |it: &Unitig| Contig { bases: it.bases.clone(), total_count: it.total_count, ..Contig::default() };
+        self.variants.iter().map(alternate).collect()
     }
 
     fn subgraph(self, keep: impl Fn(usize, &Unitig) -> bool) -> Self {
         let kept = self.unitigs.into_iter().enumerate().filter(|(id, unitig)| keep(*id, unitig));
-        Self { k: self.k, unitigs: kept.map(|(_, unitig)| unitig).collect() }
+        Self { unitigs: kept.map(|(_, unitig)| unitig).collect(), ..self }
     }
 
     /// Computes a value for each end, and returns the values indexed by [`End::index`]. `value` is given the coverage

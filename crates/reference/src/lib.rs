@@ -76,7 +76,7 @@ pub fn assemble(reads: &Reads, options: &Options) -> Assembly {
         let built = build_graph(reads, options, &series.without_pairs);
         let (k, unitigs) = (built.graph.k, built.graph.unitigs.iter().enumerate());
         let contigs = unitigs.map(|(id, unitig)| Contig::of_unitig(id, unitig, k)).collect();
-        let sequences = Sequences { k, contigs, alternates: Vec::new(), scaffolds: None };
+        let sequences = Sequences { k, contigs, alternates: built.graph.alternates(), scaffolds: None };
         let scaffold = |sorted| pairs::scaffold_unitigs(&built.graph, sorted, reads, options, built.rules.copy_tenths);
         (if options.unitigs { (sequences, Vec::new()) } else { scaffold(sequences.sorted()) }, built)
     });

@@ -27,7 +27,7 @@ pub fn run<const W: usize>(reads: &Reads, options: &Options, spec: RoundSpec, pr
     let kmers = table.graph_kmers();
     // If nothing is to be rescued, the counts are dropped here, so that compaction can use their memory.
     let table = (!options.unitigs).then_some(table);
-    let mut graph = UnitigGraph { k, unitigs: unitigs(&kmers, k) };
+    let mut graph = UnitigGraph { k, unitigs: unitigs(&kmers, k), variants: Vec::new() };
     drop(kmers);
     if let Some(table) = table {
         graph.unitigs = rescue(graph.unitigs, &table);

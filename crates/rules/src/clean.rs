@@ -6,6 +6,8 @@
 //!
 //! The errors of a very deep molecule, such as a plastid, recur until they are as frequent as the genome's own k-mers. So a
 //! short branch is also removed if it is [so faint](EndKind::FaintBranch) beside another that it could be that one's error.
+//! But the nucleus has copies of pieces of the plastid, whose own variants can be just as faint. No count tells one of those
+//! from a frequent error, so a branch that could be either is taken out of the graph and [kept](Rules::is_minor_variant).
 //!
 //! The rules judge each end of a unitig by what is at its junction, the (k-1)-mer at that end:
 //!
@@ -22,15 +24,19 @@ use crate::Rules;
 
 /// The most times that artifacts are removed. The first pass finds nearly all of them, except in a very deep molecule, whose
 /// errors have errors of their own.
-pub const MOST_CLEANING_PASSES: usize = 8;
+pub const MOST_CLEANING_PASSES: usize = 16;
 /// In so many passes, both ends of a unitig must show it to be an artifact. That frees most errors of their own branches,
 /// so that each is removed whole. Cleaning ends with the first later pass that removes nothing.
 pub const CAUTIOUS_PASSES: usize = 3;
 
-/// No branch is faint beside one that has less than so many times its mean count.
+/// No branch of one copy is faint beside one that has less than so many times its mean count.
 const LEAST_FAINT_RATIO: u64 = 50;
+/// The same for a branch of more than one copy. Such a branch marks no place in the genome, so less is lost with it.
+const LEAST_FAINT_RATIO_OF_REPEAT: u64 = 16;
+/// A branch has more than one copy if it is deeper than so many tenths of one.
+const MOST_SINGLE_COPY_TENTHS: u64 = 16;
 /// Errors are not spread evenly, and a faint branch may have so many times the usual count of one, if the deeper branch has
-/// k k-mers. In a repeat of many copies true variants are everywhere, so there no deep unitig is nearly as long.
+/// k/2 k-mers. In a repeat of many copies true variants are everywhere, so there no deep unitig is nearly as long.
 const MOST_UNEVENNESS: u64 = 14;
 
 /// A deep branch of so many k-mers makes a faint one [lone](EndKind::LoneFaintBranch).
@@ -97,8 +103,12 @@ impl Coverage {
 pub enum EndKind {
     /// No unitig continues from this end.
     DeadEnd,
+    /// It is a doubtful branch, and lone like the next kind.
+    LoneDoubtfulBranch,
     /// It is faint beside a branch that runs on for several k-mers, as one seldom does in a repeat of many copies.
     LoneFaintBranch,
+    /// It is faint, but only an unusually frequent error would reach its count, so it may be true.
+    DoubtfulBranch,
     /// The unitig is short, and another branch is so deep that an error in its reads can reach the unitig's count.
     FaintBranch,
     /// Another branch at the same place has more than twice the mean count.
@@ -132,11 +142,16 @@ impl Rules {
         if is_dead_end {
             return EndKind::DeadEnd;
         }
+        let is_doubtful = |branch| !unitig.mean_is_at_most(self.error_tenths + self.usual_error_tenths(branch));
         let kind = |branch: Coverage| match branch.is_much_deeper_than(unitig) {
             false => EndKind::Supported,
             true if !self.could_be_misread(unitig, branch) => EndKind::WeakBranch,
-            true if branch.kmers < LEAST_UNBRANCHED_KMERS => EndKind::FaintBranch,
-            true => EndKind::LoneFaintBranch,
+            true => match (branch.kmers >= LEAST_UNBRANCHED_KMERS, is_doubtful(branch)) {
+                (true, true) => EndKind::LoneDoubtfulBranch,
+                (true, false) => EndKind::LoneFaintBranch,
+                (false, true) => EndKind::DoubtfulBranch,
+                (false, false) => EndKind::FaintBranch,
+            },
         };
         branches.into_iter().map(kind).min().unwrap_or(EndKind::Supported)
     }
@@ -147,7 +162,7 @@ impl Rules {
     /// Unless a unitig [could be an error](Rules::could_be_error) by its count alone, the cluster tells it only of its dead
     /// and its faint ends. A new rule that needs to know more of it must change that too.
     pub fn artifact(&self, unitig: Coverage, ends: [EndKind; 2], pass: usize) -> Option<Artifact> {
-        use EndKind::{DeadEnd, LoneFaintBranch, Supported, WeakBranch};
+        use EndKind::{DeadEnd, LoneDoubtfulBranch, LoneFaintBranch, Supported, WeakBranch};
         let k = self.k as u64;
         let [looser, firmer] = [ends[0].min(ends[1]), ends[0].max(ends[1])];
         let is_artifact = match firmer {
@@ -162,17 +177,40 @@ impl Rules {
             (_, DeadEnd) if is_artifact => Some(Artifact::Island),
             (DeadEnd, _) if is_artifact => Some(Artifact::Tip),
             _ if is_artifact => Some(Artifact::BubbleOrErroneousConnection),
-            (LoneFaintBranch, _) if unitig.kmers <= k && pass >= CAUTIOUS_PASSES => Some(Artifact::PartOfError),
+            (LoneDoubtfulBranch | LoneFaintBranch, _) if unitig.kmers <= k && pass >= CAUTIOUS_PASSES => {
+                Some(Artifact::PartOfError)
+            }
             _ => None,
         }
+    }
+
+    /// Whether an artifact of the last round is a *minor variant*, which is written as an alternate. It stands out from the
+    /// usual errors of what it branches off, and is not too thin for one haplotype of the genome.
+    pub fn is_minor_variant(&self, unitig: Coverage, ends: [EndKind; 2]) -> bool {
+        use EndKind::{DoubtfulBranch, FaintBranch, LoneDoubtfulBranch, LoneFaintBranch};
+        ends.iter().any(|end| matches!(end, LoneDoubtfulBranch | DoubtfulBranch))
+            && !ends.iter().any(|end| matches!(end, LoneFaintBranch | FaintBranch))
+            && !unitig.mean_is_at_most(self.copy_tenths.unwrap_or(0) / 3)
+    }
+
+    /// The mean count, in tenths, that the usual errors in the reads of a very deep unitig stay below.
+    fn usual_error_tenths(&self, deep: Coverage) -> u64 {
+        (u128::from(deep.mean_tenths()) * u128::from(self.misread_millionths) / 1_000_000) as u64
     }
 
     /// Whether a unitig could come from one or two errors that recur in the reads of a much deeper one.
     fn could_be_misread(&self, unitig: Coverage, deeper: Coverage) -> bool {
         let k = self.k as u64;
-        let usual = || (u128::from(deeper.mean_tenths()) * u128::from(self.misread_millionths) / 1_000_000) as u64;
-        let most = |usual| self.error_tenths + usual + usual * (MOST_UNEVENNESS - 1) * deeper.kmers.min(k) / k;
-        unitig.kmers <= 2 * k && unitig.mean_is_at_most(most(usual()).min(deeper.mean_tenths() / LEAST_FAINT_RATIO))
+        if unitig.kmers > 2 * k || !unitig.mean_is_at_most(deeper.mean_tenths() / LEAST_FAINT_RATIO_OF_REPEAT) {
+            return false;
+        }
+        let usual = self.usual_error_tenths(deeper);
+        let most = self.error_tenths + usual + usual * (MOST_UNEVENNESS - 1) * (2 * deeper.kmers).min(k) / k;
+        // The true variants of a repeat are mostly of one copy. If errors could reach that, they may also go beyond it.
+        match self.copy_tenths.filter(|&copy| !unitig.mean_is_at_most(copy * MOST_SINGLE_COPY_TENTHS / 10)) {
+            Some(copy) => copy <= most,
+            None => unitig.mean_is_at_most(most.min(deeper.mean_tenths() / LEAST_FAINT_RATIO)),
+        }
     }
 
     /// Whether a unitig is short enough and rare enough to come from errors. One wrong base makes at most k false

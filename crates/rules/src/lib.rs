@@ -39,7 +39,7 @@
 //!    unitigs.
 //! 4. **Join.** The ordinary pairs join those unitigs into contigs, as [`pairs`] describes. Where alleles are
 //!    [collapsed](Haplotypes), those of a simple bubble are merged first, and those that joining sets aside
-//!    become the [`alternates`]. If there are no ordinary pairs, the unitigs are the contigs, and there is no alternate.
+//!    become the [`alternates`]. If there are no ordinary pairs, the unitigs are the contigs.
 //!    - If the contigs show that many of the ordinary pairs are [mate pairs after all](pairs::distant), they are joined
 //!      once more from the same graph. The distant pairs take no part in that, nor in step 5.
 //!    - If the pairs turn out to be [unusable](pairs::Unusable), step 3 is done again with the series for single reads,
@@ -67,13 +67,14 @@
 //!    walks find is added once. The graph is then compacted again. A bridge meets the graph only at the ends of
 //!    unitigs, so this joins unitigs and never splits one.
 //! 5. **Clean.** Remove all unitigs that are an [`Artifact`] according to [`Rules::artifact`], all at once, and compact
-//!    the graph again. [`CAUTIOUS_PASSES`] and [`MOST_CLEANING_PASSES`] say how often this is done.
+//!    the graph again. [`CAUTIOUS_PASSES`] and [`MOST_CLEANING_PASSES`] say how often this is done. In the last round,
+//!    those that are [minor variants](Rules::is_minor_variant) become alternates, and take no part in any later step.
 //! 6. **Filter**, in the last round only. Leave out each unitig for which [`Rules::is_likely_error`] holds at either
 //!    end. Unless pairs are to join them, also leave out those that fail [`Rules::is_long_enough`]. All ends are judged
 //!    before any unitig is left out, and the graph is not compacted afterwards.
 //!
 //! No rule of a round depends on a strand, an order or a name, so there are no ties to settle. Cleaning removes a
-//! unitig with credible coverage only if it is short, and fifty times rarer than sequence whose error it could be. That
+//! unitig with credible coverage only if it is short, and far rarer than sequence whose error it could be. That
 //! keeps the subgenomes of a polyploid apart. The filter may leave out further short ones, but that joins nothing.
 //!
 //! # An evaluation

@@ -33,7 +33,7 @@ use crate::glue::{OverlapLength, glue};
 use crate::graph::{UnitigGraph, survey};
 use crate::join::Unitigs;
 use crate::piece::Piece;
-use crate::shuffle::{self, BucketLayout, Inbox, RecordBuckets};
+use crate::shuffle::{self, BucketLayout, Inbox, RecordBuckets, RecordList};
 
 /// The k-mers that one node added to the graph and removed from it. Summed over all nodes, the k-mers before cleaning
 /// plus the rescued ones equal the k-mers after cleaning plus the removed ones and those of merged alleles.
@@ -70,7 +70,7 @@ pub struct Filter {
     pub min_len: usize,
 }
 
-/// Returns the cleaned graph. Without a filter, its unitigs are maximal again.
+/// Returns the cleaned graph. Without a filter, its unitigs are maximal again. With one, it keeps its minor variants.
 pub fn clean<'a, const W: usize>(
     team: &'a Team,
     unitigs: Unitigs,
@@ -84,7 +84,7 @@ pub fn clean<'a, const W: usize>(
     while pass < MOST_CLEANING_PASSES {
         graph.update_ends(Purpose::ClassifyEnds(rules))?;
         // After a pass that removes nothing, the ends stay as they are, and the other cautious passes would do the same.
-        while !graph.remove_artifacts(rules, pass)? {
+        while !graph.remove_artifacts(rules, pass, filter.is_some())? {
             if pass >= CAUTIOUS_PASSES {
                 return graph.filtered(rules, filter);
             }
@@ -101,6 +101,8 @@ pub struct EditableGraph<'a, const W: usize> {
     team: &'a Team,
     k: usize,
     changes: Changes,
+    /// The minor variants that have been taken out of this node's stores.
+    variants: Vec<RecordList>,
     /// One store for each of this node's buckets in `store_layout`.
     stores: Vec<StoreCell>,
     store_layout: BucketLayout,
@@ -137,14 +139,33 @@ impl<'a, const W: usize> EditableGraph<'a, W> {
         let junctions = (0..junction_layout.buckets_per_node)
             .map(|_| SpillCell::new(JunctionTable::default(), team.pool()))
             .collect::<Result<_, _>>()?;
-        Ok(Self { team, k, changes, stores, store_layout, junctions, junction_layout, changed_ends_max, replies: 0 })
+        Ok(Self {
+            team,
+            k,
+            changes,
+            variants: Vec::new(),
+            stores,
+            store_layout,
+            junctions,
+            junction_layout,
+            changed_ends_max,
+            replies: 0,
+        })
     }
 
     /// Removes all unitigs that the rules take for artifacts of sequencing errors, all at once. Says whether any node had one.
-    fn remove_artifacts(&mut self, rules: &Rules, pass: usize) -> Result<bool> {
+    fn remove_artifacts(&mut self, rules: &Rules, pass: usize, keeps_variants: bool) -> Result<bool> {
         // One reply can be enough for a unitig to go.
         self.changed_ends_max = 2 * self.replies;
-        self.remove(|store| store.remove_artifacts::<W>(rules, pass))?;
+        let pool = self.team.pool();
+        let removed = self.team.map(self.stores.iter_mut().collect(), |store| {
+            let (variants, dropped) = store.update(|store| store.remove_artifacts::<W>(rules, pass, keeps_variants))?;
+            Ok(((!variants.is_empty()).then(|| RecordList::new(variants, pool)).transpose()?, dropped))
+        })?;
+        for (variants, dropped) in removed {
+            self.variants.extend(variants);
+            self.changes.removed = self.changes.removed + dropped;
+        }
         Ok(shuffle::total(self.team, self.stores.iter().map(|store| store.unannounced).sum())? > 0)
     }
 
@@ -161,11 +182,8 @@ impl<'a, const W: usize> EditableGraph<'a, W> {
         // One reply is enough for a likely error to go, and a short unitig needs none.
         self.changed_ends_max =
             if rules.min_contig_len <= rules.k { 2 * self.changed_ends_max } else { u32::MAX.into() };
-        self.remove(|store| store.leave_out::<W>(rules))
-    }
-
-    fn remove(&mut self, from_store: impl Fn(&mut UnitigStore) -> KmerChecksum + Sync) -> Result<()> {
-        let removed = self.team.map(self.stores.iter_mut().collect(), |store| store.update(&from_store))?;
+        let leave_out = |store: &mut StoreCell| store.update(|store| store.leave_out::<W>(rules));
+        let removed = self.team.map(self.stores.iter_mut().collect(), leave_out)?;
         self.changes.removed = self.changes.removed + removed.into_iter().sum();
         Ok(())
     }
@@ -268,7 +286,8 @@ impl<'a, const W: usize> EditableGraph<'a, W> {
         self.team.map(self.stores.into_iter().enumerate().collect(), |(index, store)| {
             Ok(left.append(index, &store.into_inner()?.into_records())?)
         })?;
-        Ok((UnitigGraph::new::<W>(self.team, self.k, left.sources().collect())?, self.changes))
+        let graph = UnitigGraph::new::<W>(self.team, self.k, left.sources().collect())?;
+        Ok((UnitigGraph { variants: self.variants, ..graph }, self.changes))
     }
 }
 

@@ -22,39 +22,41 @@ pub(super) struct ReplyRecord {
 }
 
 /// A reply is sent as its position in this list.
-const REPLIES: [Reply; 7] = [
+const REPLIES: [Reply; 9] = [
     Reply::Kind(EndKind::DeadEnd),
     Reply::Kind(EndKind::WeakBranch),
     Reply::Kind(EndKind::FaintBranch),
     Reply::Kind(EndKind::LoneFaintBranch),
+    Reply::Kind(EndKind::DoubtfulBranch),
+    Reply::Kind(EndKind::LoneDoubtfulBranch),
     Reply::Kind(EndKind::Supported),
     Reply::Glue,
     Reply::LikelyError,
 ];
 
 impl Reply {
-    /// Encodes the reply in three bits.
+    /// Encodes the reply in four bits.
     #[inline]
     pub fn code(self) -> u64 {
         REPLIES.iter().position(|&reply| reply == self).expect("every reply is listed") as u64
     }
 
-    /// Decodes the lowest three bits of a word.
+    /// Decodes the lowest four bits of a word.
     #[inline]
     pub fn from_code(word: u64) -> Self {
-        REPLIES[word as usize & 7]
+        REPLIES[word as usize & 15]
     }
 }
 
 impl Record<'_> for ReplyRecord {
     #[inline]
     fn write(&self, out: &mut Vec<Word>) {
-        (u64::from(self.end) << 3 | self.reply.code()).write(out);
+        (u64::from(self.end) << 4 | self.reply.code()).write(out);
     }
 
     #[inline]
     fn take(words: &mut &[Word]) -> Self {
         let word = u64::take(words);
-        Self { end: (word >> 3) as u32, reply: Reply::from_code(word) }
+        Self { end: (word >> 4) as u32, reply: Reply::from_code(word) }
     }
 }

@@ -112,20 +112,32 @@ impl UnitigStore {
         records
     }
 
-    /// Removes the tips, bubbles, erroneous connections and islands, and returns the checksum of their k-mers.
-    pub fn remove_artifacts<const W: usize>(&mut self, rules: &Rules, pass: usize) -> KmerChecksum {
+    /// Removes the tips, bubbles, erroneous connections and islands. If it `keeps_variants`, it returns the records of those
+    /// that are minor variants. It also returns the checksum of the k-mers of the others.
+    pub fn remove_artifacts<const W: usize>(
+        &mut self,
+        rules: &Rules,
+        pass: usize,
+        keeps_variants: bool,
+    ) -> (Vec<Word>, KmerChecksum) {
         assert!(self.removed.is_empty(), "earlier removals have been announced");
+        let (mut variants, mut dropped) = (Vec::new(), Vec::new());
         for (index, entry) in self.entries.iter_mut().enumerate().filter(|(_, entry)| entry.is_present) {
             let [Reply::Kind(first), Reply::Kind(last)] = entry.replies else {
                 unreachable!("a unitig that is to be glued has left the store")
             };
-            let coverage = Piece::read(&self.records[entry.offset as usize..]).coverage(rules.k);
-            if rules.artifact(coverage, [first, last], pass).is_some() {
+            let piece = Piece::read(&self.records[entry.offset as usize..]);
+            let (coverage, ends) = (piece.coverage(rules.k), [first, last]);
+            if rules.artifact(coverage, ends, pass).is_some() {
                 entry.is_present = false;
                 self.removed.push(index);
+                match keeps_variants && rules.is_minor_variant(coverage, ends) {
+                    true => piece.write(&mut variants),
+                    false => dropped.push(index),
+                }
             }
         }
-        KmerChecksum::of::<W>(self.removed.iter().map(|&index| self.piece(index)), rules.k)
+        (variants, KmerChecksum::of::<W>(dropped.into_iter().map(|index| self.piece(index)), rules.k))
     }
 
     /// Removes the unitigs that are too short, and those that have been called likely errors. Returns the checksum of
@@ -177,7 +189,7 @@ impl UnitigStore {
     }
 }
 
-/// On disk, an entry takes one word: its offset, and then seven bits for its presence and its two replies.
+/// On disk, an entry takes one word: its offset, and then nine bits for its presence and its two replies.
 impl Spill for UnitigStore {
     fn heap_bytes(&self) -> usize {
         self.records.heap_bytes() + self.removed.heap_bytes() + self.entries.capacity() * size_of::<Entry>()
@@ -185,7 +197,7 @@ impl Spill for UnitigStore {
 
     fn to_bytes(&self) -> Cow<'_, [u8]> {
         let pack = |&Entry { offset, replies, is_present }: &Entry| {
-            u64::from(offset) << 7 | u64::from(is_present) << 6 | replies[1].code() << 3 | replies[0].code()
+            u64::from(offset) << 9 | u64::from(is_present) << 8 | replies[1].code() << 4 | replies[0].code()
         };
         let entries: Vec<Word> = self.entries.iter().map(|entry| pack(entry).to_le_bytes()).collect();
         let removed: Vec<Word> = self.removed.iter().map(|&index| (index as u64).to_le_bytes()).collect();
@@ -199,9 +211,9 @@ impl Spill for UnitigStore {
         let ([bucket_id, announced], entries, removed, records): ([u64; 2], &[Word], &[Word], &[Word]) =
             Record::take(&mut bytes.as_chunks().0);
         let unpack = |word: u64| Entry {
-            offset: (word >> 7) as u32,
-            replies: [word, word >> 3].map(Reply::from_code),
-            is_present: word & 64 != 0,
+            offset: (word >> 9) as u32,
+            replies: [word, word >> 4].map(Reply::from_code),
+            is_present: word & 256 != 0,
         };
         Self {
             bucket_id: bucket_id as BucketId,

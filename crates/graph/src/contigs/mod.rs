@@ -46,7 +46,7 @@ impl Sequences {
         Self { contigs, alternates: None, scaffolds: None, alternate_bases: 0, listed: 0, accounted_for: 0 }
     }
 
-    /// Takes each unitig of a graph as a contig. No unitig can hold another.
+    /// Takes each unitig of a graph as a contig, and each of its minor variants as an alternate. No unitig can hold another.
     pub fn of_unitigs(team: &Team, graph: &UnitigGraph) -> Result<Self> {
         let lists = team.map(graph.buckets(), |bucket| {
             let mut list = ContigList::new(graph.k());
@@ -56,7 +56,7 @@ impl Sequences {
             }
             Ok((list.store(team)?, Vec::new()))
         })?;
-        Self::sort(team, graph.k(), [lists, Vec::new()])
+        Self::sort(team, graph.k(), [lists, graph.variants(team)?.into_iter().map(|list| (list, Vec::new())).collect()])
     }
 
     /// Takes the contigs and the alternates in the lists of all nodes, except those that a longer contig holds.

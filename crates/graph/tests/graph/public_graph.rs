@@ -37,7 +37,7 @@ fn check<const W: usize>(reads: &[Vec<u8>], k: usize, layout: Layout) -> usize {
             }
         }
         assert_linked_ends_overlap(team, &graph);
-        graph.chunks().iter().map(|chunk| chunk.read().unwrap().to_bytes()).collect::<Vec<_>>()
+        (0..graph.parts()).map(|index| graph.part(index).unwrap()).collect::<Vec<_>>()
     });
 
     // A team of another size gives the same ids to a graph that it restores.
@@ -53,7 +53,7 @@ fn check<const W: usize>(reads: &[Vec<u8>], k: usize, layout: Layout) -> usize {
 
     // Without a least length, the filter leaves out just the likely errors.
     for min_len in [0, rules.min_contig_len] {
-        let whole = thresh_reference::UnitigGraph { k, unitigs: expected.unitigs.clone() };
+        let whole = thresh_reference::UnitigGraph { k, unitigs: expected.unitigs.clone(), variants: Vec::new() };
         let filtered = whole.without_flagged(&Rules { min_contig_len: min_len, ..expected_rules });
         let inspect = |team: &Team, graph| assert_same_unitigs(team, &graph, &filtered);
         toy::with_cleaned_graph(&table, &rules, Some(Filter { min_len }), layout, inspect);

@@ -34,5 +34,6 @@ pub(super) fn merge_alleles(graph: &UnitigGraph, rules: &PairRules) -> UnitigGra
         }
     }
     let left: Vec<_> = left.into_iter().flatten().collect();
-    UnitigGraph { k, unitigs: with_width!(k, W => joined_at::<W>(&left, k, |end| left[end.path()].has_alleles)) }
+    let unitigs = with_width!(k, W => joined_at::<W>(&left, k, |end| left[end.path()].has_alleles));
+    UnitigGraph { k, unitigs, variants: graph.variants.clone() }
 }

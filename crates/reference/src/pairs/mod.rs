@@ -94,7 +94,8 @@ fn join<const W: usize>(
         }
     }
     loops::close_loops(&mut layout, anchors, &ends);
-    let (k, contigs, alternates) = (anchors.rules.k, layout.spell(anchors, &ends), layout.alternates(anchors));
+    let (k, contigs) = (anchors.rules.k, layout.spell(anchors, &ends));
+    let alternates = [layout.alternates(anchors), anchors.graph.alternates()].concat();
     let sequences = Sequences { k, contigs, alternates, scaffolds: None }.sorted();
 
     let reaches = |rules: &ScaffoldRules| index.reaches(batches, rules);

@@ -1,6 +1,7 @@
 //! Sequence is written however deeply or thinly it is read, and whichever haplotype has it.
 
 use super::{Sample, both_strands, kmers, share_found};
+use crate::common::reverse_complement;
 
 /// Checks that a circle beside a genome of repeats is one contig, and that no other contig has any of it.
 fn assert_whole(depth: usize, error_spacing: usize, options: &str) {
@@ -29,6 +30,43 @@ fn a_deep_molecule_is_whole_and_its_errors_make_no_contig() {
 fn a_deep_molecule_is_whole_from_noisy_reads_and_from_single_ones() {
     assert_whole(20_000, 100, "");
     assert_whole(20_000, 500, "--single");
+}
+
+#[test]
+fn a_deep_molecule_is_whole_though_its_errors_depend_on_the_context() {
+    let mut sample = Sample::new(7);
+    sample.make_errors_uneven(1.5);
+    let (genome, circle) = (sample.blocks_of_repeats(6).concat(), sample.random(1200));
+    sample.read(&genome, 40);
+    sample.read_circle(&circle, 30_000);
+    sample.assemble("");
+
+    let turns = both_strands(&[circle.repeat(3)]);
+    let (of_circle, mut contigs) = (kmers(&turns), sample.sequences("out/contigs.fa"));
+    contigs.retain(|contig| contig.as_bytes().windows(31).any(|kmer| of_circle.contains(kmer)));
+    let lengths = Vec::from_iter(contigs.iter().map(String::len));
+    assert!(matches!(lengths[..], [1200..]) && turns.iter().any(|it| it.contains(&contigs[0])), "{lengths:?}");
+    sample.assert_same_as_reference("");
+}
+
+#[test]
+fn the_variants_of_nuclear_copies_of_a_deep_molecule_are_written() {
+    let mut sample = Sample::new(8);
+    let (circle, mut genome, mut variants) = (sample.random(3000), String::new(), Vec::new());
+    for (place, block) in sample.blocks_of_repeats(6).iter().enumerate() {
+        let mut piece = circle.repeat(2)[500 * place..][..1201].to_owned();
+        piece.replace_range(600..601, &reverse_complement(&piece[600..601]));
+        variants.push(piece[585..616].to_owned());
+        genome += &(piece + block);
+    }
+    let start = sample.random(1000);
+    sample.read(&(start + &genome), 40);
+    sample.read_circle(&circle, 4000);
+    for options in ["", "--single"] {
+        sample.assemble(options);
+        assert_eq!(share_found(&variants, &sample.written()), 1.0, "{options}");
+        sample.assert_same_as_reference(options);
+    }
 }
 
 /// Reads a genome of repeats at 40x, and ten stretches of it at 6x. Gives the genome and those stretches.

@@ -20,12 +20,20 @@ struct Sample {
     error_spacing: usize,
     /// The text of the files of first and of second mates.
     mates: [String; 2],
+    /// If there are any, they replace the spacing of errors with one for each five letters that end in the wrong one.
+    spacings_by_context: Vec<usize>,
     sandbox: Sandbox,
 }
 
 impl Sample {
     fn new(seed: u64) -> Self {
-        Self { rng: Rng::with_seed(seed), error_spacing: 500, mates: Default::default(), sandbox: Sandbox::new() }
+        Self {
+            rng: Rng::with_seed(seed),
+            error_spacing: 500,
+            mates: Default::default(),
+            spacings_by_context: Vec::new(),
+            sandbox: Sandbox::new(),
+        }
     }
 
     fn random(&mut self, len: usize) -> String {
@@ -42,6 +50,27 @@ impl Sample {
             }
         }
         String::from_utf8(letters).unwrap()
+    }
+
+    /// Makes the rate of errors depend on the context, log-normally with this σ.
+    fn make_errors_uneven(&mut self, sigma: f64) {
+        let mut normal = || (0..12).map(|_| self.rng.f64()).sum::<f64>() - 6.0;
+        let spacing = |_| 1 + (self.error_spacing as f64 * (sigma * (normal() + sigma / 2.0)).exp()) as usize;
+        self.spacings_by_context = (0..1024).map(spacing).collect();
+    }
+
+    fn misread(&mut self, read: &str) -> String {
+        if self.spacings_by_context.is_empty() {
+            return self.mutated(read, self.error_spacing);
+        }
+        let mut context = 0;
+        let call = |letter| {
+            let base = "ACGT".find(letter).unwrap();
+            context = (4 * context + base) % 1024;
+            let is_wrong = self.rng.usize(..self.spacings_by_context[context]) == 0;
+            if is_wrong { b"ACGT"[(base + self.rng.usize(1..4)) % 4].into() } else { letter }
+        };
+        read.chars().map(call).collect()
     }
 
     /// Stretches of 22 kb that are mostly copies of four transposons, each 2% from its ancestor.
@@ -67,7 +96,7 @@ impl Sample {
             pair.rotate_left(self.rng.usize(..2));
             let name = self.mates[0].len();
             for (mate, read) in pair.iter().enumerate() {
-                let read = self.mutated(read, self.error_spacing);
+                let read = self.misread(read);
                 writeln!(self.mates[mate], ">{name}\n{read}").unwrap();
             }
         }
@@ -88,8 +117,11 @@ impl Sample {
 
     /// The contigs and the alternates.
     fn written(&self) -> Vec<String> {
-        let text = self.sandbox.read("out/contigs.fa") + &self.sandbox.read("out/alternates.fa");
-        text.lines().skip(1).step_by(2).map(str::to_owned).collect()
+        [self.sequences("out/contigs.fa"), self.sequences("out/alternates.fa")].concat()
+    }
+
+    fn sequences(&self, file: &str) -> Vec<String> {
+        self.sandbox.read(file).lines().skip(1).step_by(2).map(str::to_owned).collect()
     }
 }
 
