@@ -8,7 +8,6 @@ use thresh_dna::Stretches;
 use thresh_exchange::{Result, Team};
 use thresh_graph::{Contig, Contigs};
 use thresh_report::{ContigDepths, Measurements, SampledKmer};
-use thresh_rules::Sampling;
 use thresh_table::Window;
 
 use crate::contigs::Statistics;
@@ -111,8 +110,7 @@ impl Tally {
             packed.extend_from_slice(contig.sequence.packed());
         })?;
         packed.resize(packed.len() + Stretches::PADDING, 0);
-        let sampling = Sampling::new(sample.centre_occurrences);
-        let Ok(()) = Window::find_all(Stretches { packed: &packed, spans: &spans }, sampling, |window| {
+        let Ok(()) = Window::find_all(Stretches { packed: &packed, spans: &spans }, sample.sampling, |window| {
             if let Some(kmer) = sample.sketch.find(&window) {
                 self.copies[kmer] = self.copies[kmer].saturating_add(1);
             }

@@ -1,7 +1,7 @@
 //! The stage that chooses the k and the solid threshold of each round, from the profile of the genome that a sample of
 //! the k-mers gives.
 //!
-//! The sample is defined by [`Sampling`], and the choice by [`Series::choose`]. One pass over the reads finds the
+//! The sample is defined by [`Sampling`], and the choice by [`Series::of_reads`]. One pass over the reads finds the
 //! occurrences of the sampled centres. Each is sent to the node that owns its centre, unless the centre is plainly too
 //! frequent to be sampled. Each node counts what it has received, and the team adds up the spectra.
 
@@ -11,10 +11,13 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use thresh_dna::Stretches;
 use thresh_exchange::{Result, Team};
 use thresh_pool::Buckets;
 use thresh_reads::{Batch, Summary};
-use thresh_rules::{CENTRE_LENGTH, GenomeProfile, MOST_CENTRE_OCCURRENCES, Options, ReadFacts, Sampling, Series};
+use thresh_rules::{
+    CENTRE_LENGTH, DeepReads, GenomeProfile, MarkCounts, Options, ReadFacts, Sampled, Sampler, Sampling, Series,
+};
 use thresh_table::{Spectra, Window};
 
 use crate::checkpoint::save_value;
@@ -32,8 +35,7 @@ const APPENDED_BYTES: usize = 4 << 10;
 /// What is kept of the sample for the report.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Sample {
-    /// The argument of [`Sampling::new`].
-    pub centre_occurrences: u64,
+    pub sampling: Sampling,
     pub profile: Option<GenomeProfile>,
     pub sketch: Sketch,
 }
@@ -41,20 +43,18 @@ pub(crate) struct Sample {
 /// Chooses the rounds, and gives the sample if they needed one. The whole team must call this.
 pub(crate) fn choose(context: &Context) -> Result<(Series, Option<Sample>)> {
     let (options, summary) = (context.options, context.reads.summary);
-    let choose = |(spectra, sketch): (Spectra, Sketch)| {
-        let series = choose_from(options, summary, context.reads.ordinary_pairs(), &spectra, &sketch);
-        let sample = options.needs_sample().then(|| Sample {
-            centre_occurrences: summary.kmers(CENTRE_LENGTH),
-            profile: series.profile,
-            sketch,
-        });
-        (series, sample)
-    };
     if !options.needs_sample() {
-        return Ok(choose(Default::default()));
+        let series = TeamSampler(context).with_facts(&Default::default(), |facts| Series::choose(options, facts));
+        return Ok((series, None));
     }
+    let choose = |()| {
+        let Sampled { series, sample: (_, sketch), sampling, least_count } =
+            Series::of_reads(options, summary.kmers(CENTRE_LENGTH), &TeamSampler(context))?;
+        let sample = Sample { sampling, profile: series.profile, sketch: sketch.at_least(least_count) };
+        Ok((series, Some(sample)))
+    };
     Stage::first(context, ())
-        .then("choose the rounds", key_options(options), |()| sample(context).map(choose))
+        .then("choose the rounds", key_options(options), choose)
         .checkpoint(save_value, |_, saved| Ok(Some(saved.summary())))
         .run()
 }
@@ -76,22 +76,55 @@ fn key_options(options: &Options) -> impl Serialize {
     (ks, min_count, unitigs, haplotypes, genome_size)
 }
 
-fn choose_from(options: &Options, summary: &Summary, pairs: u64, spectra: &Spectra, sketch: &Sketch) -> Series {
-    let facts = ReadFacts {
+fn with_facts<T>(
+    summary: &Summary,
+    pairs: u64,
+    (spectra, sketch): &(Spectra, Sketch),
+    judge: impl FnOnce(&ReadFacts) -> T,
+) -> T {
+    judge(&ReadFacts {
         reads: summary.reads,
         pairs,
         occurrences: &|k| summary.kmers(k),
         sampled_spectrum: &|k| spectra.at(k).clone(),
         variant_pairs: Some(&sketch.variant_pairs),
-    };
-    Series::choose(options, &facts)
+    })
 }
 
-fn sample(context: &Context) -> Result<(Spectra, Sketch)> {
+/// Samples the reads of the whole team.
+struct TeamSampler<'a>(&'a Context<'a>);
+
+impl Sampler for TeamSampler<'_> {
+    type Sample = (Spectra, Sketch);
+    type Error = thresh_exchange::Interrupted;
+
+    fn sample(&self, sampling: Sampling, without: Option<&DeepReads>) -> Result<Self::Sample> {
+        sample(self.0, sampling, without)
+    }
+
+    fn count_marks(&self) -> Result<MarkCounts> {
+        self.0.enter(0, SAMPLE);
+        let counts = MarkCounts::default();
+        self.0.scan_reads(
+            |_| true,
+            Vec::new,
+            |spans, _, batch| {
+                counts.add(batch.stretches(spans));
+                Ok(())
+            },
+        )?;
+        self.0.team.all_reduce(counts, MarkCounts::merge)
+    }
+
+    fn with_facts<T>(&self, sample: &Self::Sample, judge: impl FnOnce(&ReadFacts) -> T) -> T {
+        with_facts(self.0.reads.summary, self.0.reads.ordinary_pairs(), sample, judge)
+    }
+}
+
+fn sample(context: &Context, sampling: Sampling, without: Option<&DeepReads>) -> Result<(Spectra, Sketch)> {
     context.enter(0, SAMPLE);
-    let (team, occurrences) = (context.team, context.reads.summary.kmers(CENTRE_LENGTH));
-    let (sampling, nodes) = (Sampling::new(occurrences), team.size() as u64);
-    let expected_windows = occurrences / u64::from(u32::MAX / sampling.greatest_hash);
+    let (team, nodes) = (context.team, context.team.size() as u64);
+    let expected_windows = context.reads.summary.kmers(CENTRE_LENGTH) / sampling.one_in();
     let buckets_per_node = 1 + expected_windows / nodes / WINDOWS_PER_BUCKET;
 
     let found = Buckets::new(1, team.pool());
@@ -100,9 +133,11 @@ fn sample(context: &Context) -> Result<(Spectra, Sketch)> {
         |_| true,
         || (Vec::new(), Vec::new(), CentreCounts::default()),
         |(spans, windows, kept), _, batch| {
+            let all = batch.stretches(spans);
+            let others = without.map(|deep| deep.others(all));
             // The threads would spend most of their time on the bucket's lock if they appended each window by itself.
-            Window::find_all(batch.stretches(spans), sampling, |window| {
-                if kept.is_needed(&window) {
+            Window::find_all(Stretches { spans: others.as_deref().unwrap_or(all.spans), ..all }, sampling, |window| {
+                if kept.is_needed(&window, sampling) {
                     windows.extend_from_slice(&window.to_bytes());
                 }
                 if windows.len() < APPENDED_BYTES { Ok(()) } else { append(windows) }
@@ -111,7 +146,7 @@ fn sample(context: &Context) -> Result<(Spectra, Sketch)> {
         },
     )?;
     let counts = counts.into_iter().map(|(.., counts)| counts).fold(CentreCounts::default(), CentreCounts::merge);
-    let buckets = send_to_owners(team, &found, counts, buckets_per_node)?;
+    let buckets = send_to_owners(team, &found, counts, sampling, buckets_per_node)?;
 
     let count = |bucket| {
         let mut windows = Vec::new();
@@ -119,7 +154,7 @@ fn sample(context: &Context) -> Result<(Spectra, Sketch)> {
             windows.extend(bytes.as_chunks().0.iter().map(Window::from_bytes));
             Result::<()>::Ok(())
         })?;
-        Ok((Spectra::of(&mut windows), Sketch::of(&windows)))
+        Ok((Spectra::of(&mut windows, sampling), Sketch::of(&windows, sampling)))
     };
     let merge = |a: (Spectra, Sketch), b: (Spectra, Sketch)| (a.0.merge(b.0), a.1.merge(b.1));
     let own = team.map((0..buckets.count()).collect(), count)?.into_iter().fold(Default::default(), merge);
@@ -134,9 +169,10 @@ fn send_to_owners(
     team: &Team,
     found: &Buckets,
     mut counts: CentreCounts,
+    sampling: Sampling,
     buckets_per_node: u64,
 ) -> Result<Arc<Buckets>> {
-    counts.0.retain(|_, count| *count > MOST_CENTRE_OCCURRENCES / team.size());
+    counts.0.retain(|_, count| *count > sampling.most_occurrences / team.size());
     let named = team.all_reduce(counts, CentreCounts::merge)?;
     let (buckets, nodes) = (Arc::new(Buckets::new(buckets_per_node as usize, team.pool())), team.size() as u64);
     team.exchange_into(buckets.clone(), |post| {
@@ -144,7 +180,7 @@ fn send_to_owners(
             bytes.as_chunks().0.iter().try_for_each(|encoded| {
                 let centre = Window::from_bytes(encoded).centre();
                 let place = thresh_dna::mix(centre.into()) % (nodes * buckets_per_node);
-                if named.is_too_frequent(centre) {
+                if named.is_too_frequent(centre, sampling) {
                     return Ok(());
                 }
                 post.send((place % nodes) as usize, place / nodes, encoded)
@@ -175,14 +211,14 @@ impl LocalSample {
         });
         let (more, (summary, windows, kept)) = (batch.summary(), &mut *self.taken.lock());
         summary.merge(&more);
-        windows.extend(found.into_iter().filter(|window| kept.is_needed(window)));
+        windows.extend(found.into_iter().filter(|window| kept.is_needed(window, self.sampling)));
     }
 
     /// Profiles the genome, if the reads cover it well enough.
     pub fn profile(self) -> Option<GenomeProfile> {
         let (summary, mut windows, _) = self.taken.into_inner();
-        let spectra = Spectra::of(&mut windows);
-        choose_from(&Options::DEFAULT, &summary, summary.pairs, &spectra, &Sketch::of(&windows)).profile
+        let sample = (Spectra::of(&mut windows, self.sampling), Sketch::of(&windows, self.sampling));
+        with_facts(&summary, summary.pairs, &sample, |facts| GenomeProfile::of(facts, None))
     }
 }
 
@@ -192,15 +228,15 @@ struct CentreCounts(BTreeMap<u32, usize>);
 
 impl CentreCounts {
     /// Counts a window. It is not needed if those before it already show that its centre is too frequent to be sampled.
-    fn is_needed(&mut self, window: &Window) -> bool {
+    fn is_needed(&mut self, window: &Window, sampling: Sampling) -> bool {
         let count = self.0.entry(window.centre()).or_default();
-        let is_needed = *count <= MOST_CENTRE_OCCURRENCES;
+        let is_needed = *count <= sampling.most_occurrences;
         *count += usize::from(is_needed);
         is_needed
     }
 
-    fn is_too_frequent(&self, centre: u32) -> bool {
-        self.0.get(&centre).is_some_and(|&count| count > MOST_CENTRE_OCCURRENCES)
+    fn is_too_frequent(&self, centre: u32, sampling: Sampling) -> bool {
+        self.0.get(&centre).is_some_and(|&count| count > sampling.most_occurrences)
     }
 
     fn merge(mut self, other: Self) -> Self {
@@ -211,6 +247,8 @@ impl CentreCounts {
 
 #[cfg(test)]
 mod tests {
+    use thresh_rules::MOST_CENTRE_OCCURRENCES;
+
     use super::*;
 
     #[test]
@@ -225,11 +263,11 @@ mod tests {
                 let mut encoded = [0; Window::BYTES];
                 encoded[32] = centre;
                 for _ in 0..copies {
-                    assert!(counts.is_needed(&Window::from_bytes(&encoded)));
+                    assert!(counts.is_needed(&Window::from_bytes(&encoded), Sampling::new(0)));
                     found.append(0, &encoded).unwrap();
                 }
             }
-            send_to_owners(team, &found, counts, 1).unwrap().bytes(0) / Window::BYTES
+            send_to_owners(team, &found, counts, Sampling::new(0), 1).unwrap().bytes(0) / Window::BYTES
         });
         assert_eq!(received.iter().sum::<usize>(), MOST_CENTRE_OCCURRENCES);
     }

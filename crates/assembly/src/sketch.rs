@@ -9,7 +9,7 @@
 use serde::{Deserialize, Serialize};
 use thresh_dna::mix;
 use thresh_report::RareKmers;
-use thresh_rules::{CENTRE_LENGTH, MOST_CENTRE_OCCURRENCES, VARIANT_K, VariantPairs};
+use thresh_rules::{CENTRE_LENGTH, Sampling, VARIANT_K, VariantPairs};
 use thresh_table::Window;
 
 /// With so many k-mers, a completeness is right to within half a percentage point.
@@ -40,10 +40,10 @@ impl Counted {
 
 impl Sketch {
     /// Counts the k-mers of windows that [`Spectra::of`](thresh_table::Spectra::of) has sorted.
-    pub fn of(windows: &[Window]) -> Self {
+    pub fn of(windows: &[Window], sampling: Sampling) -> Self {
         let mut sketch = Self::default();
         let centres = windows.chunk_by(|a, b| a.centre() == b.centre());
-        for same_centre in centres.filter(|same| same.len() <= MOST_CENTRE_OCCURRENCES) {
+        for same_centre in centres.filter(|same| same.len() <= sampling.most_occurrences) {
             let kmers: Vec<_> = same_centre.iter().filter_map(|it| Some((it.arms_of_31mer()?, it))).collect();
             let distinct = kmers.chunk_by(|a, b| a.0 == b.0);
             for same in distinct.clone().filter(|same| same[0].1.reaches_an_end()) {
@@ -69,6 +69,12 @@ impl Sketch {
         self.variant_pairs.merge(&other.variant_pairs);
         self.rare_kmers.once += other.rare_kmers.once;
         self.rare_kmers.in_two_equal_reads += other.rare_kmers.in_two_equal_reads;
+        self
+    }
+
+    /// Forgets the k-mers below a count.
+    pub fn at_least(mut self, least_count: u64) -> Self {
+        self.kmers.retain(|kmer| u64::from(kmer.count) >= least_count);
         self
     }
 

@@ -25,12 +25,9 @@ mod trim;
 mod unitig;
 mod walk;
 
-use std::cell::RefCell;
-use std::collections::HashMap;
-
 use thresh_dna::{Spectrum, with_width};
 use thresh_rules::pairs::Unusable;
-use thresh_rules::{Options, ReadFacts, RoundSpec, Rules, Series};
+use thresh_rules::{CENTRE_LENGTH, Options, ReadFacts, RoundSpec, Rules, Series};
 
 pub use crate::contigs::{Contig, Sequences};
 pub use crate::evaluation::{Evaluation, Record, evaluate, records};
@@ -45,16 +42,14 @@ pub use crate::unitig::Unitig;
 
 /// Chooses the rounds for reads that need no more trimming.
 pub fn series(reads: &Reads, options: &Options) -> Series {
-    let variant_pairs = options.needs_sample().then(|| sample::variant_pairs(reads));
-    let spectra = RefCell::new(HashMap::new());
-    let facts = ReadFacts {
-        reads: reads.summary.reads,
-        pairs: reads.ordinary().iter().map(|batch| batch.summary().pairs).sum(),
-        occurrences: &|k| reads.summary.kmers(k),
-        sampled_spectrum: &|k| spectra.borrow_mut().entry(k).or_insert_with(|| sample::spectrum(reads, k)).clone(),
-        variant_pairs: variant_pairs.as_ref(),
-    };
-    Series::choose(options, &facts)
+    if !options.needs_sample() {
+        let (occurrences, sampled_spectrum) = (&|k| reads.summary.kmers(k), &|_| Spectrum::default());
+        let facts =
+            ReadFacts { reads: reads.summary.reads, pairs: 0, occurrences, sampled_spectrum, variant_pairs: None };
+        return Series::choose(options, &facts);
+    }
+    let Ok(sampled) = Series::of_reads(options, reads.summary.kmers(CENTRE_LENGTH), &sample::PlainSampler(reads));
+    sampled.series
 }
 
 /// Assembles reads. Every k of `options` must be odd and from 15 to 127.

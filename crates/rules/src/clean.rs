@@ -190,7 +190,12 @@ impl Rules {
         use EndKind::{DoubtfulBranch, FaintBranch, LoneDoubtfulBranch, LoneFaintBranch};
         ends.iter().any(|end| matches!(end, LoneDoubtfulBranch | DoubtfulBranch))
             && !ends.iter().any(|end| matches!(end, LoneFaintBranch | FaintBranch))
-            && !unitig.mean_is_at_most(self.copy_tenths.unwrap_or(0) / 3)
+            && !self.is_too_thin_for_genome(unitig)
+    }
+
+    /// Whether a unitig has at most half of the depth of one haplotype.
+    fn is_too_thin_for_genome(&self, unitig: Coverage) -> bool {
+        self.copy_tenths.is_some_and(|copy| unitig.mean_is_at_most(copy / 4))
     }
 
     /// The mean count, in tenths, that the usual errors in the reads of a very deep unitig stay below.
@@ -209,6 +214,7 @@ impl Rules {
         // The true variants of a repeat are mostly of one copy. If errors could reach that, they may also go beyond it.
         match self.copy_tenths.filter(|&copy| !unitig.mean_is_at_most(copy * MOST_SINGLE_COPY_TENTHS / 10)) {
             Some(copy) => copy <= most,
+            None if self.is_too_thin_for_genome(unitig) && !self.could_be_error(unitig) => true,
             None => unitig.mean_is_at_most(most.min(deeper.mean_tenths() / LEAST_FAINT_RATIO)),
         }
     }

@@ -33,6 +33,7 @@
 //!
 //! 1. **Trim.** The reads are [trimmed](trim), if [`Options::trim`] is set. No later step sees what was cut off.
 //! 2. **Profile.** A [sample](Sampling) of their k-mers gives the [`GenomeProfile`], unless it has no peak.
+//!    [`Series::of_reads`] leaves the reads of very deep molecules out of it, if they are many.
 //!    [`Series::choose`] then chooses each k and solid threshold that the options leave open. It gives one series for
 //!    single reads and, if there are ordinary pairs, another for use with those.
 //! 3. **Build the graph.** Each k of the series has one *round*, as described below. The last leaves a cleaned graph of
@@ -87,6 +88,7 @@
 pub mod agp;
 pub mod alternates;
 mod clean;
+mod deep_reads;
 mod ends;
 pub mod evaluation;
 pub mod format;
@@ -97,6 +99,7 @@ mod peak;
 mod profile;
 mod rescue;
 mod sample;
+mod sampler;
 mod series;
 pub mod table;
 mod thresholds;
@@ -105,6 +108,7 @@ pub mod trim;
 use thresh_dna::Kmer;
 
 pub use crate::clean::{Artifact, CAUTIOUS_PASSES, Coverage, EndKind, MOST_CLEANING_PASSES};
+pub use crate::deep_reads::{DeepReads, MarkCounts};
 pub use crate::ends::{UnitigEnd, UnitigId};
 pub use crate::no_contigs::NoContigs;
 pub use crate::options::{Haplotypes, Options};
@@ -112,6 +116,7 @@ pub use crate::peak::{LEAST_MIN_COUNT, SpectrumPeak};
 pub use crate::profile::{Contaminant, GenomeProfile, ReadFacts, SimilarCopies, VARIANT_K, VariantPairs};
 pub use crate::rescue::{JunctionCounts, RESCUE_STEPS, RescueStep};
 pub use crate::sample::{CENTRE_LENGTH, MOST_CENTRE_OCCURRENCES, Sampling};
+pub use crate::sampler::{Sampled, Sampler};
 pub use crate::series::Series;
 pub use crate::thresholds::{RoundSpec, Rules};
 

@@ -17,7 +17,7 @@ pub const LEAST_MIN_COUNT: u64 = 2;
 /// If the median k-mer is deeper than so many copies of the genome, it belongs to something else.
 const MOST_MEDIAN_COPIES: u64 = 3;
 /// Depth beyond this does not make a peak weigh more. Otherwise an organelle could outweigh the nucleus.
-const AMPLE_COUNT: u64 = 48;
+pub(crate) const AMPLE_COUNT: u64 = 48;
 
 /// Describes the genome's peak in a spectrum, and the valley that separates it from the errors.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

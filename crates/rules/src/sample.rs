@@ -8,6 +8,7 @@
 //! A centre that occurs more than [`MOST_CENTRE_OCCURRENCES`] times in the reads is left out, with all of its k-mers.
 //! It belongs to a satellite or an adapter, says nothing about coverage, and could outweigh the rest of the sample.
 
+use serde::{Deserialize, Serialize};
 use thresh_dna::Kmer;
 
 /// The length of a centre. It is the least k, and it is odd, so both strands of a k-mer have their centre in one place.
@@ -21,17 +22,29 @@ const WANTED_OCCURRENCES: u64 = 1 << 19;
 const SPARSEST: u64 = 1 << 15;
 
 /// Says which centres are sampled.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Sampling {
     /// A centre is sampled if its [`Sampling::hash`] is at most this.
     pub greatest_hash: u32,
+    /// A centre that occurs more often than this is left out.
+    pub most_occurrences: usize,
 }
 
 impl Sampling {
     /// The sampling of reads that hold so many k-mers of length [`CENTRE_LENGTH`]. Small inputs are sampled in full.
     pub fn new(occurrences: u64) -> Self {
         let one_in = (occurrences / WANTED_OCCURRENCES).clamp(1, SPARSEST);
-        Self { greatest_hash: u32::MAX / one_in as u32 }
+        Self { greatest_hash: u32::MAX / one_in as u32, most_occurrences: MOST_CENTRE_OCCURRENCES }
+    }
+
+    /// The same for a genome that is itself as deep as a satellite.
+    pub(crate) fn of_deep_molecule(occurrences: u64) -> Self {
+        Self { most_occurrences: WANTED_OCCURRENCES as usize / 2, ..Self::new(occurrences) }
+    }
+
+    /// One centre in so many is sampled.
+    pub fn one_in(self) -> u64 {
+        (u32::MAX / self.greatest_hash).into()
     }
 
     /// Whether a centre, on either strand, is sampled.

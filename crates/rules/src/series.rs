@@ -48,8 +48,13 @@ pub struct Series {
 impl Series {
     /// Chooses the rounds.
     pub fn choose(options: &Options, facts: &ReadFacts) -> Self {
+        Self::choose_despite(options, facts, false)
+    }
+
+    /// The same, given whether the reads have recurrent errors of deep molecules, which the sample lacks.
+    pub(crate) fn choose_despite(options: &Options, facts: &ReadFacts, has_deep_errors: bool) -> Self {
         let profile = options.needs_sample().then(|| GenomeProfile::of(facts, options.genome_size)).flatten();
-        let choice = Choice { options, facts, profile };
+        let choice = Choice { options, facts, profile, has_deep_errors };
         let rounds = |ks: Vec<usize>| ks.iter().map(|&k| choice.round(k, ks.len() > 1 && k == ks[0])).collect();
         Self {
             with_pairs: (facts.pairs > 0 && !options.unitigs).then(|| rounds(choice.ks_with_pairs())),
@@ -69,6 +74,7 @@ struct Choice<'a> {
     options: &'a Options,
     facts: &'a ReadFacts<'a>,
     profile: Option<GenomeProfile>,
+    has_deep_errors: bool,
 }
 
 impl Choice<'_> {
@@ -93,13 +99,15 @@ impl Choice<'_> {
             _ => SpectrumPeak::min_count(peak),
         };
         let times = self.profile.map_or(1, |profile| profile.times_given());
-        let is_misleading = times > 1 || self.profile.is_some_and(|profile| profile.contaminant.is_some());
+        let is_misleading =
+            self.has_deep_errors || times > 1 || self.profile.is_some_and(|profile| profile.contaminant.is_some());
         RoundSpec {
             k,
             // Where only one of the two copies of a read was trimmed, a count is odd.
             min_count: given.min_count.or(Some(times * (min_count - 1) + 1)),
             peak: peak.filter(|_| is_misleading).map(|peak| peak.times(times)),
             copy_tenths: self.profile.map(|it| (10.0 * it.depth(self.facts, k)).round() as u64),
+            wrong_millionths: self.profile.filter(|_| self.has_deep_errors).map(|it| (1e6 * it.error_rate) as u64),
         }
     }
 

@@ -12,7 +12,7 @@ use crate::peak::{LEAST_MIN_COUNT, SpectrumPeak, Totals};
 use crate::table::DepthScale;
 
 /// From about this count on, most errors in the reads of a k-mer are made more than once.
-const DEEP_COUNT: u64 = 1000;
+pub(crate) const DEEP_COUNT: u64 = 1000;
 /// Fewer k-mers than this make no molecule, but may be those of an adapter.
 const DEEPEST_KMERS: u64 = 500;
 
@@ -24,16 +24,19 @@ pub struct RoundSpec {
     /// The least count of a solid k-mer. It is `None` only for unitigs without a given threshold, which then follows
     /// from the spectrum of all k-mers.
     pub min_count: Option<u64>,
-    /// The genome's peak, if a contaminant or reads that were given twice would hide it in the spectrum of all k-mers.
+    /// The genome's peak, if a contaminant, a deep molecule or reads that were given twice would hide it in the spectrum of
+    /// all k-mers.
     pub peak: Option<SpectrumPeak>,
     /// The mean count, in tenths, that the [profile](crate::GenomeProfile) gives a k-mer of one copy.
     pub copy_tenths: Option<u64>,
+    /// The wrong calls in a million bases by the profile, if so many errors recur that the singletons understate them.
+    pub wrong_millionths: Option<u64>,
 }
 
 impl RoundSpec {
     /// A round of which nothing is decided but what the options say.
     pub fn given(options: &Options, k: usize) -> Self {
-        Self { k, min_count: options.min_count, peak: None, copy_tenths: None }
+        Self { k, min_count: options.min_count, peak: None, copy_tenths: None, wrong_millionths: None }
     }
 }
 
@@ -79,13 +82,15 @@ impl Rules {
         // growing with the error rate.
         let shallow = Totals::of(spectrum, LEAST_MIN_COUNT..DEEP_COUNT).occurrences;
         let odds_of_singleton = (1_000_000 * u128::from(spectrum.at(1)) / shallow.max(1)).min(3_000_000);
+        // A base can be wrong in three ways, and one of those seldom has twice its share.
+        let least_misread = 2 * round.wrong_millionths.unwrap_or(0) / 3;
         let min_count = round.min_count.unwrap_or(SpectrumPeak::min_count(peak));
         Self {
             k,
             min_count,
             error_tenths: (10 * valley + 5).min(coverage / 3).max(10 * LEAST_MIN_COUNT),
             recurrent_error_millionths: singletons as u64 / (2 * k as u64),
-            misread_millionths: 3 * odds_of_singleton as u64 / (4 * k as u64),
+            misread_millionths: least_misread.max(3 * odds_of_singleton as u64 / (4 * k as u64)),
             deepest_count: deepest_count(spectrum),
             min_contig_len: options.min_contig_len,
             copy_tenths: round.copy_tenths,

@@ -18,6 +18,7 @@
 mod copies;
 mod mixture;
 mod peaks;
+mod recurrent;
 mod variants;
 
 use std::iter::successors;
@@ -114,7 +115,10 @@ impl GenomeProfile {
         let (occurrences, sampled_spectrum) = (&|_| spectrum.occurrences(), &|_| spectrum.clone());
         let facts = ReadFacts { reads: 0, pairs: 0, occurrences, sampled_spectrum, variant_pairs: None };
         let sample = Sample::new(&facts, k, share_given_twice(spectrum));
-        Some(sample.profiles(peaks(&sample.spectrum)?[0])[0])
+        let peaks = peaks(&sample.spectrum)?;
+        let least_count = recurrent::end_of_errors(k, &sample.spectrum, &peaks).unwrap_or(0);
+        let peak = peaks.into_iter().find(|it| it.depth() > least_count as f64)?;
+        Some(sample.profile(sample.readings(peak, least_count)[0], None))
     }
 
     /// Whether an estimate of a genome's size is near enough to a given size to be of the same genome.

@@ -61,3 +61,40 @@ fn the_errors_of_a_deep_molecule_are_taken_neither_for_genome_nor_for_a_contamin
     assert_size(&run, SIZE);
     assert!(run["kmer_completeness"].as_f64().unwrap() > 0.98, "{}", run["kmer_completeness"]);
 }
+
+#[test]
+fn a_genome_is_profiled_though_a_deep_molecule_has_nine_tenths_of_the_reads() {
+    let mut sample = Sample::new(9);
+    let (genome, circle) = (sample.blocks_of_repeats(3).concat(), sample.random(2400));
+    sample.read(&genome, 40);
+    sample.read_circle(&circle, 10_000);
+    let run = sample.assemble("");
+    assert_eq!(run["warnings"].to_string(), "[]");
+    assert_size(&run, genome.len());
+    assert!((36.0..44.0).contains(&run["estimated_coverage"].as_f64().unwrap()), "{}", run["estimated_coverage"]);
+    sample.assert_same_as_reference("");
+    assert_complete_by_evaluation(&sample, &[genome, circle.repeat(2)]);
+}
+
+#[test]
+fn a_very_deep_molecule_that_is_read_alone_is_complete() {
+    let mut sample = Sample::new(10);
+    let circle = sample.random(1200);
+    sample.read_circle(&circle, 20_000);
+    let run = sample.assemble("");
+    assert_eq!(run["warnings"].to_string(), "[]");
+    assert_size(&run, circle.len());
+    assert_eq!(run["kmer_completeness"], 1.0);
+    sample.assert_same_as_reference("");
+    assert_complete_by_evaluation(&sample, &[circle.clone() + &circle[..100]]);
+}
+
+#[track_caller]
+fn assert_complete_by_evaluation(sample: &Sample, truth: &[String]) {
+    let records = truth.iter().enumerate().map(|(name, letters)| format!(">{name}\n{letters}\n"));
+    sample.sandbox.write("truth.fa", &String::from_iter(records));
+    sample.sandbox.run("evaluate -t 3 --assembly truth.fa -o judged reads_1.fa reads_2.fa");
+    let run = sample.sandbox.json("judged/run.json");
+    assert!(run["kmer_completeness"].as_f64().unwrap() > 0.98, "{}", run["kmer_completeness"]);
+    assert_eq!(run["warnings"].to_string(), "[]");
+}

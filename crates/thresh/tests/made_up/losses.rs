@@ -45,7 +45,10 @@ fn a_deep_molecule_is_whole_though_its_errors_depend_on_the_context() {
     let (of_circle, mut contigs) = (kmers(&turns), sample.sequences("out/contigs.fa"));
     contigs.retain(|contig| contig.as_bytes().windows(31).any(|kmer| of_circle.contains(kmer)));
     let lengths = Vec::from_iter(contigs.iter().map(String::len));
-    assert!(matches!(lengths[..], [1200..]) && turns.iter().any(|it| it.contains(&contigs[0])), "{lengths:?}");
+    assert!(
+        matches!(lengths[..], [len] if len >= 1200) && turns.iter().any(|it| it.contains(&contigs[0])),
+        "{lengths:?}"
+    );
     sample.assert_same_as_reference("");
 }
 
