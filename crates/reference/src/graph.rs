@@ -66,13 +66,16 @@ impl UnitigGraph {
     /// Removes the tips, bubbles, erroneous connections and islands, all at once, and compacts what is left.
     pub(crate) fn without_artifacts(mut self, rules: &Rules, pass: usize) -> Self {
         let k = self.k;
-        let kinds = self.map_ends(|own, neighbours, branches| rules.end_kind(own, neighbours.is_empty(), branches));
+        let kinds = self.map_ends(|own, neighbours, branches| {
+            let beyond = neighbours.iter().map(|end| self.unitigs[end.path()].coverage(k));
+            rules.end_kind(own, neighbours.is_empty(), rules.continued(branches.into_iter(), beyond))
+        });
         let mut left = Vec::new();
         for (id, unitig) in self.unitigs.into_iter().enumerate() {
             let (coverage, ends) = (unitig.coverage(k), End::both(id).map(|end| kinds[end.index()]));
             if rules.artifact(coverage, ends, pass).is_none() {
                 left.push(unitig);
-            } else if rules.is_minor_variant(coverage, ends) {
+            } else if Rules::is_minor_variant(ends) {
                 self.variants.push(unitig);
             }
         }

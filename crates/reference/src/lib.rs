@@ -123,11 +123,12 @@ pub fn join_by_pairs(graph: &mut UnitigGraph, reads: &Reads, options: &Options) 
     Ok(pairs::contigs(graph, reads, options, None)?.0.0)
 }
 
-/// Builds the cleaned graph of a single round at `k`, with all of its unitigs, and returns it with that round's rules.
+/// Builds the cleaned graph of a single round at `k`, with all of its unitigs and without minor variants, and returns it
+/// with that round's rules.
 pub fn cleaned_graph(reads: &Reads, options: &Options, k: usize) -> (UnitigGraph, Rules) {
     let Outcome { graph, rules, .. } =
         with_width!(k, W => round::run::<W>(reads, options, RoundSpec::given(options, k), &[]));
-    (graph, rules)
+    (UnitigGraph { variants: Vec::new(), ..graph }, rules)
 }
 
 fn figures(Outcome { rules, spectrum, graph }: &Outcome) -> Round {

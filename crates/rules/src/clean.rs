@@ -39,6 +39,9 @@ const MOST_SINGLE_COPY_TENTHS: u64 = 16;
 /// k/2 k-mers. In a repeat of many copies true variants are everywhere, so there no deep unitig is nearly as long.
 const MOST_UNEVENNESS: u64 = 14;
 
+/// Below this mean count, in tenths, the errors of a molecule seldom recur.
+const LEAST_DEEP_TENTHS: u64 = 2000;
+
 /// A deep branch of so many k-mers makes a faint one [lone](EndKind::LoneFaintBranch).
 const LEAST_UNBRANCHED_KMERS: u64 = 4;
 
@@ -132,6 +135,25 @@ pub enum Artifact {
 }
 
 impl Rules {
+    /// The branches of a junction as [`Rules::end_kind`] is to see them, given the unitigs on its other side.
+    ///
+    /// Where frequent errors lie side by side, each would keep the other's deep branch too short to show it up. So a branch
+    /// that continues a long unitig of its own depth counts as unbranched itself.
+    pub fn continued(
+        &self,
+        branches: impl Iterator<Item = Coverage>,
+        neighbours: impl Iterator<Item = Coverage>,
+    ) -> impl Iterator<Item = Coverage> {
+        let trunk = neighbours.filter(|it| 2 * it.kmers >= self.k as u64).max_by_key(|it| it.mean_tenths());
+        let is_deep = move |it: Coverage| {
+            it.mean_tenths() >= LEAST_DEEP_TENTHS && trunk.is_some_and(|trunk| !it.is_much_deeper_than(trunk))
+        };
+        branches.map(move |it| match it.kmers < LEAST_UNBRANCHED_KMERS && is_deep(it) {
+            true => Coverage::new(LEAST_UNBRANCHED_KMERS, it.total_count * LEAST_UNBRANCHED_KMERS / it.kmers),
+            false => it,
+        })
+    }
+
     /// Classifies one end of a unitig. `branches` are the unitigs that end on the same side of its junction.
     pub fn end_kind(
         &self,
@@ -184,13 +206,12 @@ impl Rules {
         }
     }
 
-    /// Whether an artifact of the last round is a *minor variant*, which is written as an alternate. It stands out from the
-    /// usual errors of what it branches off, and is not too thin for one haplotype of the genome.
-    pub fn is_minor_variant(&self, unitig: Coverage, ends: [EndKind; 2]) -> bool {
+    /// Whether an artifact of the last round with these ends is a *minor variant*, which is written as an alternate. It stands out from the
+    /// usual errors of what it branches off.
+    pub fn is_minor_variant(ends: [EndKind; 2]) -> bool {
         use EndKind::{DoubtfulBranch, FaintBranch, LoneDoubtfulBranch, LoneFaintBranch};
         ends.iter().any(|end| matches!(end, LoneDoubtfulBranch | DoubtfulBranch))
             && !ends.iter().any(|end| matches!(end, LoneFaintBranch | FaintBranch))
-            && !self.is_too_thin_for_genome(unitig)
     }
 
     /// Whether a unitig has at most half of the depth of one haplotype.
@@ -210,11 +231,14 @@ impl Rules {
             return false;
         }
         let usual = self.usual_error_tenths(deeper);
-        let most = self.error_tenths + usual + usual * (MOST_UNEVENNESS - 1) * (2 * deeper.kmers).min(k) / k;
+        let most = self.error_tenths + usual + usual * (MOST_UNEVENNESS - 1) * (2 * deeper.kmers - 1).min(k) / k;
         // The true variants of a repeat are mostly of one copy. If errors could reach that, they may also go beyond it.
         match self.copy_tenths.filter(|&copy| !unitig.mean_is_at_most(copy * MOST_SINGLE_COPY_TENTHS / 10)) {
             Some(copy) => copy <= most,
-            None if self.is_too_thin_for_genome(unitig) && !self.could_be_error(unitig) => true,
+            // Here the deep molecule is itself the genome, and no true variant is at stake.
+            None if self.is_too_thin_for_genome(unitig) && deeper.mean_tenths() >= LEAST_DEEP_TENTHS => {
+                unitig.mean_is_at_most(most + 2 * MOST_UNEVENNESS * usual)
+            }
             None => unitig.mean_is_at_most(most.min(deeper.mean_tenths() / LEAST_FAINT_RATIO)),
         }
     }

@@ -105,7 +105,10 @@ fn classify<const W: usize>(
     rules: &Rules,
     outbox: &mut Outbox,
 ) -> Result<()> {
-    let kind = |end: &EndRecord<W>, all| rules.end_kind(end.coverage, end.is_dead_end(all), end.branches(all));
+    let kind = |end: &EndRecord<W>, all| {
+        let branches = rules.continued(end.branches(all), end.neighbours(all).map(|it| it.coverage));
+        rules.end_kind(end.coverage, end.is_dead_end(all), branches)
+    };
     for end in ends {
         let now = kind(end, ends);
         let can_remove = now < EndKind::WeakBranch;

@@ -57,9 +57,9 @@ fn the_variants_of_nuclear_copies_of_a_deep_molecule_are_written() {
     let mut sample = Sample::new(8);
     let (circle, mut genome, mut variants) = (sample.random(3000), String::new(), Vec::new());
     for (place, block) in sample.blocks_of_repeats(6).iter().enumerate() {
-        let mut piece = circle.repeat(2)[500 * place..][..1201].to_owned();
-        piece.replace_range(600..601, &reverse_complement(&piece[600..601]));
-        variants.push(piece[585..616].to_owned());
+        let mut piece = circle.repeat(2)[500 * place..][..1501].to_owned();
+        piece.replace_range(750..751, &reverse_complement(&piece[750..751]));
+        variants.push(piece[735..766].to_owned());
         genome += &(piece + block);
     }
     let start = sample.random(1000);
