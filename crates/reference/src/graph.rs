@@ -75,7 +75,7 @@ impl UnitigGraph {
             let (coverage, ends) = (unitig.coverage(k), End::both(id).map(|end| kinds[end.index()]));
             if rules.artifact(coverage, ends, pass).is_none() {
                 left.push(unitig);
-            } else if Rules::is_minor_variant(ends) {
+            } else if rules.is_minor_variant(coverage, ends) {
                 self.variants.push(unitig);
             }
         }

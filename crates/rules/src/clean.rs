@@ -130,7 +130,7 @@ pub enum Artifact {
     /// It branches off a deeper path at both ends. That is the weak side of a bubble if the two paths are the same, and
     /// an erroneous connection if they are not. Both are removed, so there is no need to find out which it is.
     BubbleOrErroneousConnection,
-    /// It is a lone faint branch at one end. At the other it meets further errors, which are about as frequent as itself.
+    /// It is a lone faint branch at one end, or what is left of one. At the other it meets further errors, which are about as frequent as itself.
     PartOfError,
 }
 
@@ -164,11 +164,10 @@ impl Rules {
         if is_dead_end {
             return EndKind::DeadEnd;
         }
-        let is_doubtful = |branch| !unitig.mean_is_at_most(self.error_tenths + self.usual_error_tenths(branch));
         let kind = |branch: Coverage| match branch.is_much_deeper_than(unitig) {
             false => EndKind::Supported,
             true if !self.could_be_misread(unitig, branch) => EndKind::WeakBranch,
-            true => match (branch.kmers >= LEAST_UNBRANCHED_KMERS, is_doubtful(branch)) {
+            true => match (branch.kmers >= LEAST_UNBRANCHED_KMERS, self.stands_out(unitig, branch)) {
                 (true, true) => EndKind::LoneDoubtfulBranch,
                 (true, false) => EndKind::LoneFaintBranch,
                 (false, true) => EndKind::DoubtfulBranch,
@@ -190,9 +189,7 @@ impl Rules {
         let is_artifact = match firmer {
             Supported => false,
             WeakBranch => self.could_be_error(unitig),
-            DeadEnd => {
-                self.could_be_error(unitig) || self.could_be_misread(unitig, Coverage::new(k, k * self.deepest_count))
-            }
+            DeadEnd => self.could_be_error(unitig) || self.could_be_misread(unitig, self.deepest()),
             _ => true,
         };
         match (looser, firmer) {
@@ -202,16 +199,40 @@ impl Rules {
             (LoneDoubtfulBranch | LoneFaintBranch, _) if unitig.kmers <= k && pass >= CAUTIOUS_PASSES => {
                 Some(Artifact::PartOfError)
             }
+            // No true repeat comes to a dead end, but a tangle of errors does once it has been cut off.
+            (DeadEnd, _)
+                if pass >= CAUTIOUS_PASSES
+                    && self.is_repeat(unitig)
+                    && self.could_be_misread(unitig, self.deepest()) =>
+            {
+                Some(Artifact::PartOfError)
+            }
             _ => None,
         }
     }
 
-    /// Whether an artifact of the last round with these ends is a *minor variant*, which is written as an alternate. It stands out from the
+    /// Whether an artifact of the last round is a *minor variant*, which is written as an alternate. It stands out from the
     /// usual errors of what it branches off.
-    pub fn is_minor_variant(ends: [EndKind; 2]) -> bool {
+    pub fn is_minor_variant(&self, unitig: Coverage, ends: [EndKind; 2]) -> bool {
         use EndKind::{DoubtfulBranch, FaintBranch, LoneDoubtfulBranch, LoneFaintBranch};
-        ends.iter().any(|end| matches!(end, LoneDoubtfulBranch | DoubtfulBranch))
+        let is_doubtful = ends.iter().any(|end| matches!(end, LoneDoubtfulBranch | DoubtfulBranch));
+        (is_doubtful || self.is_repeat(unitig) && self.stands_out(unitig, self.deepest()))
             && !ends.iter().any(|end| matches!(end, LoneFaintBranch | FaintBranch))
+    }
+
+    /// Whether a unitig is more frequent than the usual errors of a very deep one.
+    fn stands_out(&self, unitig: Coverage, deep: Coverage) -> bool {
+        !unitig.mean_is_at_most(self.error_tenths + self.usual_error_tenths(deep))
+    }
+
+    /// Stands for the deep branch of a unitig that has lost its own.
+    fn deepest(&self) -> Coverage {
+        Coverage::new(self.k as u64, self.k as u64 * self.deepest_count)
+    }
+
+    /// Whether a unitig is deeper than one copy.
+    fn is_repeat(&self, unitig: Coverage) -> bool {
+        self.copy_tenths.is_some_and(|copy| !unitig.mean_is_at_most(copy * MOST_SINGLE_COPY_TENTHS / 10))
     }
 
     /// Whether a unitig has at most half of the depth of one haplotype.
@@ -233,7 +254,7 @@ impl Rules {
         let usual = self.usual_error_tenths(deeper);
         let most = self.error_tenths + usual + usual * (MOST_UNEVENNESS - 1) * (2 * deeper.kmers - 1).min(k) / k;
         // The true variants of a repeat are mostly of one copy. If errors could reach that, they may also go beyond it.
-        match self.copy_tenths.filter(|&copy| !unitig.mean_is_at_most(copy * MOST_SINGLE_COPY_TENTHS / 10)) {
+        match self.copy_tenths.filter(|_| self.is_repeat(unitig)) {
             Some(copy) => copy <= most,
             // Here the deep molecule is itself the genome, and no true variant is at stake.
             None if self.is_too_thin_for_genome(unitig) && deeper.mean_tenths() >= LEAST_DEEP_TENTHS => {

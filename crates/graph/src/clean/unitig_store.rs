@@ -131,7 +131,7 @@ impl UnitigStore {
             if rules.artifact(coverage, ends, pass).is_some() {
                 entry.is_present = false;
                 self.removed.push(index);
-                match keeps_variants && Rules::is_minor_variant(ends) {
+                match keeps_variants && rules.is_minor_variant(coverage, ends) {
                     true => piece.write(&mut variants),
                     false => dropped.push(index),
                 }
