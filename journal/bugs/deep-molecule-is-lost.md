@@ -27,7 +27,7 @@ A circle of 3 kb beside 500 kb of repeats, with pairs of 150 bases and 0.2% erro
 | σ = 1, at 50,000x | **Absent**, with that warning | 0 |
 
 A limit 2.5 times as high mends both, but costs the hexaploid of 40 Mb below 0.7% of its genome, because true variants of
-young transposons go too. **That is left.** So is this: where the molecule has
+young transposons go too. That was left at first. So was this: where the molecule has
 nine tenths of the reads and the nucleus is thin or noisy, or absent, the profile takes the molecule's errors for the genome. The contigs are right,
 but the estimates and the completeness are not, and a warning may speak of a mixture.
 
@@ -45,5 +45,5 @@ fell from 87.88 to 87.78% and the auNG from 13,905 to 13,880, with the same cuts
 **Independent check.** Circles from 2,500x to 20,000x lost no 31-mer beside nuclear copies of themselves, beside a relative at 40x, and with an inverted
 repeat. Three nodes and `reference` gave the same bytes for the two samples that were compared. But the fix
 [removes true variants of the nuclear copies](nuclear-copies-of-a-deep-molecule-lose-their-variants.md), and one of seven such samples had an inexact contig.
-[Uneven errors](deep-molecule-with-uneven-errors-is-lost.md) and [the estimates](very-deep-reads-give-false-figures.md) are open too; where the estimates are false, k is
-too small, so the nucleus is assembled poorly. The changed test is as strict: it compares exact contigs, and keeps both old outcomes.
+[Uneven errors](deep-molecule-with-uneven-errors-is-lost.md) and [the estimates](very-deep-reads-give-false-figures.md) were still wrong too. All three have since
+been mended. The changed test is as strict: it compares exact contigs, and keeps both old outcomes.

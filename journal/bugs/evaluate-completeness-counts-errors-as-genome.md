@@ -12,8 +12,7 @@ peak. `--unitigs` warns when it falls back. It keeps the first valley, so as to 
 **Test.** Without the fix, `the_errors_of_deep_and_noisy_reads_do_not_count_as_genome` got 19%, and `errors_that_recur_in_repeats_may_outnumber_the_peak` a threshold of 2.
 `an_assembly_that_is_far_deeper_than_the_peak_gets_a_warning` and `unitigs_whose_threshold_has_no_valley_to_go_by_get_a_warning` got no warning.
 
-**Cost.** A contaminant under about a fifth of the depth no longer counts against completeness, where the first valley counted it. In very deep reads, such as 20,000x,
-the errors make a peak of their own, and it still takes the `--min-count` that the warning names.
+**Cost.** A contaminant under about a fifth of the depth no longer counts against completeness, where the first valley counted it.
 
 **Independent check.** A true hexaploid at 90x, with 1.2% errors that depend on the context, is 99.99% complete, against 14.5%. Three other
-genomes kept their thresholds and their completeness. [The case of 20,000x](very-deep-reads-give-false-figures.md) is open.
+genomes kept their thresholds and their completeness. [The case of 20,000x](very-deep-reads-give-false-figures.md) was mended later.

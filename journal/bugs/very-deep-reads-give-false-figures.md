@@ -1,14 +1,28 @@
-# Where a molecule at 10,000x or more has most of the reads, the completeness and the estimates are false (open)
+# Where a molecule at 10,000x or more had most of the reads, the completeness and the estimates were false
 
-**How it showed.** In `figures/very-deep-reads-give-false-figures`, a circle is read alone at 20,000x. `evaluate` calls it 2.2% complete, with a
-warning. `assemble` writes it whole and gives a completeness of 0.0%, with none. In `figures/deep-molecule-with-most-reads-misleads-the-estimates`,
-a circle at 10,000x has nine tenths of the reads. The nucleus of 88 kb at 40x is given 51 kb and 6.2x, so k is 37 and the N50 3.3 kb. Another
-nucleus, of 220 kb, was given 4.97 Mb. There the warnings blame low coverage.
+**How it showed.** In `figures/very-deep-reads-give-false-figures`, a circle is read alone at 20,000x. `evaluate` called it 2.2% complete, and
+`assemble` 0.0%. In `figures/deep-molecule-with-most-reads-misleads-the-estimates`, a circle at 10,000x has nine tenths of the reads. The nucleus of
+88 kb at 40x was given 51 kb and 6.2x, so k was 37 and the N50 3.3 kb. The same gave a genome of 5 kb at 20,000x "a coverage of 11x" at `9a3407d`.
 
-**Cause.** The molecule's errors recur and make a peak of their own, which the profile takes for the genome's.
+**Cause.** The molecule's errors recur and make a peak of their own, which the profile took for the genome's. The molecule itself was left out of the sample from about 18,000x on.
 
-**What was tried.** [The report](deep-molecule-is-lost.md) discounts the errors that the contigs show to be such, but the profile and k are
-settled before there are contigs. [`evaluate`](evaluate-completeness-counts-errors-as-genome.md) warns if the assembly is far deeper than the
-peak, and names the `--min-count` to give. It does not take that itself, since an organelle among a genome's reads looks the same.
+**Fix.** If a quarter of the sample is very deep, a pass counts marks in all reads, which tells the reads of small, deep molecules from the others. The genome is
+profiled from a sample of the others. If there are next to none, the molecule is the genome, and its errors are counted as singletons. `evaluate` has no sample, but it
+knows the errors' peak by its having 3k k-mers for each of the molecule's.
 
-**Test.** [Its script](../../tests/known/figures/very-deep-reads-give-false-figures.py) is expected to fail, and so is [a second](../../tests/known/figures/deep-molecule-with-most-reads-misleads-the-estimates.py).
+On fresh seeds, with 0.2% errors unless the row says otherwise:
+
+| Sample | Coverage before | Now | Size now |
+|---|---|---|---|
+| 90 kb and 216 kb at 40x, beside 10,000x | 6, 6 | 40, 40 | 86 kb, 208 kb |
+| 90 kb at 15x beside 20,000x, and at 40x beside 50,000x | 14, 36 | 15, 40 | 85 kb, 87 kb |
+| 90 kb at 40x beside 6,000x, with 1% errors | 16 | 40 | 88 kb |
+| 5 kb alone at 20,000x | 19,763, and 0% complete | 19,887, and 100% | 5,028 |
+| 600 kb at 3x beside 10,000x | 49 | None, with the warning that there is no peak | None |
+
+**Test.** `a_genome_is_profiled_though_a_deep_molecule_has_nine_tenths_of_the_reads` found the warning of 6.2x without the fix, and
+`a_very_deep_molecule_that_is_read_alone_is_complete` a completeness of 0. Both also evaluate the true sequences.
+
+**Cost.** One more pass over the reads and a table of 4 MB on each node, if a quarter of the sample is very deep and there are under 34 Gb of reads. Two or three more if it is a molecule's.
+The completeness of `assemble` is then that of the genome without the molecule. `plan` still takes one sample. Where the errors' peak and the
+genome's coincide, `evaluate` cannot part them, and still warns if the assembly is much deeper than its peak.

@@ -82,7 +82,7 @@ impl Run {
         let is_collapsed = self.pairing.as_ref().is_some_and(|pairing| pairing.collapsed_alleles);
         (is_collapsed || self.alternates > 0).then(|| {
             format!(
-                "alternates: {} of the other haplotype, total {} bp ({} of the contigs' length), in alternates.fa",
+                "alternates: {} of the other haplotype or of minor variants, total {} bp ({} of the contigs' length), in alternates.fa",
                 plural(self.alternates as usize, "sequence"),
                 exact(self.alternate_bases),
                 text::percent(self.alternate_bases as f64 / self.contig_bases.max(1) as f64),

@@ -70,6 +70,10 @@ fn the_variants_of_nuclear_copies_of_a_deep_molecule_are_written() {
         assert_eq!(share_found(&variants, &sample.written()), 1.0, "{options}");
         sample.assert_same_as_reference(options);
     }
+    // The second of these takes the graph from the checkpoint.
+    sample.assemble("--keep-state");
+    sample.assemble("--keep-state --gfa");
+    assert_eq!(share_found(&variants, &sample.written()), 1.0);
 }
 
 /// Reads a genome of repeats at 40x, and ten stretches of it at 6x. Gives the genome and those stretches.

@@ -1,16 +1,16 @@
 #!/usr/bin/env python3
 # Promise: organelles and plasmids are contigs (guide, "The table of contigs"), and wrong contigs are never emitted.
 # A circle of 2 kb is read at 30,000x beside a genome at 40x. Its reads have 0.2% errors, as the others do, but the rate of
-# each substitution depends on the five bases that end with it, log-normally with a sigma of 1.5.
+# each substitution depends on the five bases that end with it, log-normally with a sigma of 2.5.
 # Should: it is whole, and no contig is made of its errors.
-# Does: the most frequent errors are too deep to be cleaned away, so it is in pieces or absent.
+# Does: the most frequent errors are too deep to be cleaned away, so it is in pieces.
 import collections, itertools
 from lib import *
 
 start()
 families, circle = [bases(3000) for _ in range(5)], bases(2000)
 nucleus = "".join(bases(3000) + rng.choice(families) for _ in range(60))
-weights, strands = collections.defaultdict(lambda: rng.lognormvariate(-1.125, 1.5)), [circle * 3, reverse(circle) * 3]
+weights, strands = collections.defaultdict(lambda: rng.lognormvariate(-3.125, 2.5)), [circle * 3, reverse(circle) * 3]
 
 
 def errors_at(strand, start):

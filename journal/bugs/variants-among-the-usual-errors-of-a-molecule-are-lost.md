@@ -1,0 +1,14 @@
+# A variant that is no more frequent than a deep molecule's usual errors is lost (open)
+
+**How it showed.** In `figures/variants-among-the-usual-errors-of-a-molecule-are-lost`, a nucleus at 40x has five pieces of a plastid at 50,000x,
+each with one base of its own. Four of those bases are in no file, with no warning, as at `9a3407d`. With 0.2% errors, a fifth are lost at 20,000x
+and at 30,000x.
+
+**Cause.** At 50,000x each of the three errors at each base is in 33 reads, and the variant adds 40. A branch is kept as an alternate only
+if it has over twice the count of a usual error.
+
+**What was tried.** [Variants that stand out are kept](nuclear-copies-of-a-deep-molecule-lose-their-variants.md). With a limit that was lower for some samples,
+hundreds of ordinary errors became alternates of a circle of 3 kb. The limit that chance alone calls for would keep about half of these variants. Neither strands nor
+mates can help, since even errors are on both strands too, and no pair reaches from such a base to the nucleus.
+
+**Test.** [Its script](../../tests/known/figures/variants-among-the-usual-errors-of-a-molecule-are-lost.py) is expected to fail.
