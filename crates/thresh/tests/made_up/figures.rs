@@ -92,7 +92,7 @@ fn a_very_deep_molecule_that_is_read_alone_is_complete() {
 #[track_caller]
 fn assert_complete_by_evaluation(sample: &Sample, truth: &[String]) {
     let records = truth.iter().enumerate().map(|(name, letters)| format!(">{name}\n{letters}\n"));
-    sample.sandbox.write("truth.fa", &String::from_iter(records));
+    sample.sandbox.write("truth.fa", String::from_iter(records));
     sample.sandbox.run("evaluate -t 3 --assembly truth.fa -o judged reads_1.fa reads_2.fa");
     let run = sample.sandbox.json("judged/run.json");
     assert!(run["kmer_completeness"].as_f64().unwrap() > 0.98, "{}", run["kmer_completeness"]);
