@@ -22,5 +22,5 @@ record of `srun` in `OUT/state`.
 
 **Changed tests.** `a_file_of_batches_that_has_been_deleted_acknowledges_nothing` demanded that nothing be acknowledged
 after the deletion. That is wrong if the patrol passes between the deletion and the next batch, since the files are then
-sound again. It now demands two synced copies, in files that have names, of whatever is acknowledged. It still fails if
+sound again: with a wait of 13 s there, it failed for a batch that had both copies. It now demands two synced copies, in files that have names, of whatever is acknowledged. It still fails if
 the sync of a deleted file succeeds.

@@ -9,5 +9,5 @@ its own success set them aside for good, with its reads, since no manifest accou
 
 **Test.** `all_that_success_deletes_is_synced_before_the_command_ends`. Without the fix, no sync followed those deletions.
 
-**Cost.** Two more syncs of folders for each node, and one for the job. A power cut in the midst of the clearing can still
-leave batches, which are then set aside and not deleted.
+**Cost.** Two more syncs of folders for each node, and one for the job. A power cut in the midst of the clearing is
+[like a kill](killed-while-clearing-away-leaves-the-reads-for-good.md).

@@ -27,11 +27,17 @@ pub enum Reason {
 pub fn clear_away(state: &StateDir, node: usize, folder: &NodeDir, reason: Reason) -> Result<()> {
     let Some(found) = folder.mark()? else { return Ok(()) };
     let Reason::Unwanted(mark, command) = reason else {
-        return if restore_job_with_only_copy(folder)? { keep_apart(state, node, folder) } else { folder.remove() };
+        if restore_job_with_only_copy(folder)? {
+            return keep_apart(state, node, folder);
+        }
+        // Once the manifests have gone, only this shows that the batches may go too. A full disk is no reason to keep them.
+        let _ = amend_note(folder, |first| &mut first.is_spent);
+        return folder.remove();
     };
     // The files of another build cannot be read, so nothing is known of its batches.
     let is_this_build = found.build == mark.build;
     let must_stay = match is_this_build {
+        true if folder.is_half_deleted()? => false,
         true => found != mark || holds_only_copy(folder)? || restore_job_with_only_copy(folder)?,
         false => folder.has_saved_reads()?,
     };
@@ -147,7 +153,7 @@ impl Cleanup {
             // A job with a stream blames its input only if that holds no reads.
             let is_spent = saved.is_some_and(|it| matches!(outcome, Outcome::Published(_)) || it.has_stream());
             match (self.keep_state, is_of_job) {
-                (true, true) => note_success(&folder),
+                (true, true) => amend_note(&folder, |first| &mut first.has_succeeded),
                 (false, true) => clear_away(state, node, &folder, if is_spent { Reason::Spent } else { unwanted }),
                 (false, false) if self.replaces_others || !folder.has_saved_reads()? => {
                     clear_away(state, node, &folder, unwanted)
@@ -160,7 +166,8 @@ impl Cleanup {
     }
 }
 
-fn note_success(folder: &NodeDir) -> Result<()> {
-    let first = folder.first_attempt()?.filter(|it| !it.has_succeeded);
-    first.map_or(Ok(()), |first| folder.note_first_attempt(&FirstAttempt { has_succeeded: true, ..first }))
+/// Sets a flag in a folder's note, if it has one.
+fn amend_note(folder: &NodeDir, flag: fn(&mut FirstAttempt) -> &mut bool) -> Result<()> {
+    let Some(mut first) = folder.first_attempt()? else { return Ok(()) };
+    if std::mem::replace(flag(&mut first), true) { Ok(()) } else { folder.note_first_attempt(&first) }
 }

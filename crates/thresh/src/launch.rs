@@ -71,6 +71,9 @@ pub struct ChildArgs {
 /// Runs a whole job on this machine.
 pub fn run(job: &Job, log: Level) -> Result<()> {
     machine::raise_descriptor_limit();
+    if finish_cleanup(job)? {
+        return Ok(());
+    }
     let forfeited = output::check_for_resumed_job(job, &resume::own_assemblies(job)?)?;
     let state = StateDir::of(job)?;
     let lock = state.lock(&job.assembly.out, Access::Exclusive)?;
@@ -81,12 +84,28 @@ pub fn run(job: &Job, log: Level) -> Result<()> {
     result
 }
 
+/// Goes on clearing the state away, if this command was killed while it did that. Gives whether nothing else is left to
+/// do, since OUT is known to hold its result.
+fn finish_cleanup(job: &Job) -> Result<bool> {
+    // Whatever cannot be read is left for later checks to report.
+    let Some(Ok(state)) = StateDir::path_of(job).is_dir().then(|| StateDir::of(job)) else { return Ok(false) };
+    let Ok(Some(cleanup)) = resume::unfinished_cleanup(job, &state) else { return Ok(false) };
+    let lock = state.lock(&job.assembly.out, Access::Exclusive)?;
+    // Nothing is left with which a pipe could be compared.
+    let has_pipe = job.assembly.paths()?.iter().any(|path| !thresh_reads::is_regular_file(path));
+    let is_done =
+        !job.assembly.force && (job.cluster.use_saved_pipes || !has_pipe) && output::check_result(job).is_ok();
+    let outcome = Outcome::Published(job.assembly.out.display().to_string());
+    cleanup.run(&state, &outcome, None);
+    drop(lock);
+    state.remove_if_unused();
+    if is_done { node::into_result(job, outcome).map(|()| true) } else { Ok(false) }
+}
+
 fn run_nodes(job: &Job, forfeited: Option<u64>, state: &StateDir, log: Level) -> Result<()> {
     state.ensure_replaceable(&[PEERS, LAUNCH])?;
     let secret_file = state.secret_file(job)?;
-    // A secret that thresh has made says nothing about the job, and its loss must not strand the saved reads.
-    let given_secret = job.cluster.secret_file.as_deref().map(thresh_files::read_secret).transpose()?;
-    let mark = resume::identity(job, &[b"local", &given_secret.unwrap_or_default()]);
+    let mark = resume::local_identity(job)?;
     let resources = Resources::of_local_job(job, resume::earlier_nodes(job, state, mark)?)?;
     let nodes = resources.nodes();
     let attempt = Attempt::check(job, state, mark, 0..nodes, nodes, &setup::host(job))?;

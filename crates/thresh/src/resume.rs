@@ -37,6 +37,12 @@ pub fn identity(job: &Job, origin: &[&[u8]]) -> Mark {
     Mark { build: xxh3_64(VERSION.as_bytes()), job: xxh3_64(&digests) }
 }
 
+/// The mark of a local job. A secret that thresh has made says nothing about it, and its loss must not strand the saved reads.
+pub fn local_identity(job: &Job) -> Result<Mark> {
+    let given_secret = job.cluster.secret_file.as_deref().map(thresh_files::read_secret).transpose()?;
+    Ok(identity(job, &[b"local", &given_secret.unwrap_or_default()]))
+}
+
 /// A digest of the names of a command's reads.
 pub fn reads_digest(job: &Job) -> Result<u64> {
     let (mut paths, mut streams) = (job.assembly.paths()?, job.cluster.stream.clone());
@@ -68,7 +74,7 @@ fn first_command(folders: &[Found], present: u64) -> u64 {
 pub fn candidates(state: &StateDir, node: usize, mark: Mark, command: u64) -> Result<Vec<Found>> {
     let mut found = Vec::new();
     for folder in [state.node(node), state.waiting(node, mark, Some(command)), state.waiting(node, mark, None)] {
-        if folder.has_mark(mark)? {
+        if folder.has_mark(mark)? && !folder.is_half_deleted()? {
             found.push(Found { node, first: folder.first_attempt()?, folder });
         }
     }
@@ -107,6 +113,25 @@ pub fn own_assemblies(job: &Job) -> Result<Vec<u64>> {
         Some(folder.saved_job().ok()??.assembly_id(&options, job.cluster.parts))
     };
     Ok(state.node_numbers().into_iter().flatten().filter_map(id).collect())
+}
+
+/// If this local command has succeeded before, and was killed while it cleared its state away, gives how to finish that.
+pub fn unfinished_cleanup(job: &Job, state: &StateDir) -> Result<Option<Cleanup>> {
+    let (mark, command) = (local_identity(job)?, command_digest(job)?);
+    for node in state.nodes_marked(mark)? {
+        if let Some(first) = state.node(node).first_attempt()?.filter(|it| it.is_spent && it.command == command) {
+            let id = first.id;
+            return Ok(Some(Cleanup {
+                mark,
+                command,
+                id,
+                keep_state: false,
+                is_resuming: true,
+                replaces_others: false,
+            }));
+        }
+    }
+    Ok(None)
 }
 
 /// Whether a node of `--peers` has state here that it began with other reads than this command names. Nothing

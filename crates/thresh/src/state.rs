@@ -214,20 +214,23 @@ pub struct FirstAttempt {
     pub has_all_inputs: bool,
     /// Whether the job has run to its end, so that its state is here only because of `--keep-state`.
     pub has_succeeded: bool,
+    /// Whether the job has no more use for its reads, and has begun to delete this folder.
+    pub is_spent: bool,
 }
 
 impl FirstAttempt {
     pub fn new(command: u64, nodes: usize, inputs: &[Declared], has_all_inputs: bool) -> Self {
-        Self { id: fastrand::u64(..), command, nodes, inputs: inputs.to_vec(), has_all_inputs, has_succeeded: false }
+        let (id, inputs) = (fastrand::u64(..), inputs.to_vec());
+        Self { id, command, nodes, inputs, has_all_inputs, has_succeeded: false, is_spent: false }
     }
 
     /// Makes a node's folder if it is not there, and notes this in it.
     pub fn create_folder(&self, state: &StateDir, node_id: usize, mark: Mark) -> Result<()> {
         let folder = state.node(node_id);
         folder.create(mark)?;
-        if folder.first_attempt()?.is_none() {
+        if folder.first_attempt()?.is_none_or(|first| first.is_spent) {
             let has_all_inputs = self.has_all_inputs && !folder.has_saved_reads()?;
-            folder.note_first_attempt(&Self { has_all_inputs, ..self.clone() })?;
+            folder.note_first_attempt(&Self { has_all_inputs, is_spent: false, ..self.clone() })?;
         }
         Ok(())
     }
@@ -281,6 +284,11 @@ impl NodeDir {
 
     pub fn note_first_attempt(&self, first: &FirstAttempt) -> Result<()> {
         self.write_json(FIRST_ATTEMPT, first)
+    }
+
+    /// Whether it is what a success has left, whose deleting was cut short after the manifests had gone.
+    pub fn is_half_deleted(&self) -> Result<bool> {
+        Ok(self.first_attempt()?.is_some_and(|first| first.is_spent) && self.saved_job()?.is_none())
     }
 
     /// Notes which process runs the node, for the user.

@@ -199,6 +199,41 @@ fn all_that_success_deletes_is_synced_before_the_command_ends() {
 }
 
 #[test]
+fn a_command_that_is_killed_while_it_deletes_its_batches_succeeds_when_it_is_run_again() {
+    for nodes in [1, 3] {
+        let command = format!("assemble {OPTIONS} --min-count 2 --nodes {nodes} --state-dir kept -o out 0.fq 1.fq");
+        let sandbox = sandbox();
+        sandbox.run_until_it_deletes(&command, "/batches-");
+        sandbox.run(&command);
+        sandbox.assert_same("out", "expected", "after the kill");
+        assert!(!sandbox.path("kept").exists());
+    }
+}
+
+#[test]
+fn a_command_that_was_killed_while_it_deleted_its_batches_does_not_succeed_with_other_reads() {
+    let (sandbox, command) = (sandbox(), format!("assemble {OPTIONS} --nodes 1 --state-dir kept -o out 0.fq"));
+    sandbox.run_until_it_deletes(&command, "/batches-");
+    sandbox.write("0.fq", sandbox.read("1.fq"));
+    assert!(sandbox.fail(&command).contains("holds a finished assembly"));
+    assert!(!sandbox.path("kept").exists());
+}
+
+/// The batches are the only copy of their file, and no manifest says any more that they have been assembled.
+#[test]
+fn the_next_job_deletes_what_a_success_was_killed_while_deleting() {
+    let (sandbox, command) = (sandbox(), format!("assemble {OPTIONS} --min-count 2 --nodes 1 --state-dir kept"));
+    sandbox.run(&format!("{command} --keep-state -o first 2.fq"));
+    fs::remove_file(sandbox.path("2.fq")).unwrap();
+    sandbox.run_until_it_deletes(&format!("{command} -o second 2.fq"), "/manifest-");
+    sandbox.list("kept/node-0").iter().filter(|name| name.starts_with("manifest-")).for_each(|name| {
+        fs::remove_file(sandbox.path("kept/node-0").join(name)).unwrap();
+    });
+    sandbox.run(&format!("{command} -o out 0.fq 1.fq"));
+    assert!(!sandbox.path("kept").exists());
+}
+
+#[test]
 fn a_user_who_can_only_read_out_cannot_lock_a_job_out_of_it() {
     let sandbox = sandbox();
     let folders =

@@ -1,5 +1,6 @@
 //! Under `--peers` and `srun`, each node clears its own folder. No fault in that costs a stream its acknowledged reads.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::process::{Command, Stdio};
 use std::time::Duration;
@@ -8,7 +9,7 @@ use crate::common::{Running, Sandbox, peer_addresses};
 use crate::{OPTIONS, sandbox};
 
 const THREADS: usize = 3;
-const KEPT: &str = "--job-name kept --keep-state --use-saved-pipes --stream s 1.fq";
+const KEPT: &str = "--job-name kept --pause-limit 20 --keep-state --use-saved-pipes --stream s 1.fq";
 const OTHER: &str = "--job-name other 2.fq";
 
 /// Two hosts, on which jobs are run one after another with the same OUT.
@@ -71,6 +72,17 @@ impl Hosts {
         self.remove_results();
     }
 
+    /// The names of the files of batches on both hosts, whichever folders they are in.
+    fn segments(&self) -> BTreeSet<String> {
+        let (mut found, mut left) = (BTreeSet::new(), vec!["host-0".to_owned(), "host-1".to_owned()]);
+        while let Some(folder) = left.pop() {
+            let (names, path) = (self.sandbox.list(&folder), |name: &String| format!("{folder}/{name}"));
+            left.extend(names.iter().map(path).filter(|it| self.sandbox.path(it).is_dir()));
+            found.extend(names.into_iter().filter(|name| name.starts_with("batches-")));
+        }
+        found
+    }
+
     fn remove_results(&self) {
         for entry in fs::read_dir(self.sandbox.path("out")).into_iter().flatten().map(Result::unwrap) {
             if entry.file_name() != "state" {
@@ -89,11 +101,14 @@ fn sweep(has_peers: bool, first_call: usize, cuts_power: bool) {
     hosts.sandbox.wait_for(if has_peers { "host-0/peers" } else { "out/state/peers" }, &mut nodes[0]);
     hosts.sandbox.run(&format!("submit {contact} --secret-file secret --stream s 0.fq"));
     hosts.assert_finishes(nodes, "before any fault");
+    let segments = hosts.segments();
     for call in (first_call..).step_by(THREADS) {
         if !hosts.run_with_fault(OTHER, call, cuts_power) {
             return assert!(call > 20);
         }
         hosts.run_with_fault(KEPT, call, cuts_power);
+        // The job would make good the loss of one copy.
+        assert!(hosts.segments().is_superset(&segments), "call {call}");
         let nodes = hosts.start(KEPT, |_, _| ());
         hosts.assert_finishes(nodes, &format!("call {call}, with a power cut: {cuts_power}"));
     }
