@@ -10,9 +10,11 @@ the right reads, with 75.
 The list of digests tells such versions apart, and `submit` sends it as it closes the stream. A pipe that restored a stream
 did not.
 
-**Fix.** It closes the stream again. The list is taken only if it has the stream's checksum.
+**Fix.** It closes the stream again. The list is taken only if it has the stream's checksum. The new test still failed now
+and then, since a client did not send the list of a closed stream again if it had named an epoch that was over. It now
+offers it to the present team.
 
 **Test.** `other_reads_do_not_keep_a_pipe_from_restoring_a_stream_that_has_lost_every_batch`. Without the fix, the right
-reads failed at the pause limit.
+reads failed at the pause limit. So did the job of `a_client_that_has_missed_an_epoch_still_brings_a_closed_stream_its_list`.
 
-**Cost.** None.
+**Cost.** Closing a stream again can take 4 s longer, if the job has just ended or has no whole team.

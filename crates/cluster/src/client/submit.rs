@@ -177,12 +177,32 @@ impl Submission<'_> {
         loop {
             let request = Request::PrepareClose { epoch: job_update.view.epoch, source, digests: digests.clone() };
             let answer = self.tell_members(&job_update.view, &request, &retries).await;
-            // A job whose stream is closed already may end at any moment, and need not get the list again.
-            if matches!(answer, Ok(Response::Done)) || self.is_closed_in(&job_update) {
-                return client.tell(&Request::Close { source, checksum: digests.checksum() }).await;
+            let has_list = matches!(answer, Ok(Response::Done));
+            if has_list || self.is_closed_in(&job_update) {
+                client.tell(&Request::Close { source, checksum: digests.checksum() }).await?;
+                if !has_list {
+                    // A job whose stream is closed already may end at any moment, so this is not waited for to the end.
+                    let _ = tokio::time::timeout(SAVING_LIMIT, self.offer_list(digests, job_update)).await;
+                }
+                return Ok(());
             }
             retries.after(answer).await?;
             job_update = client.job_update(Some(&job_update)).await?;
+        }
+    }
+
+    /// Gives the list of a closed stream to a later team than the `stale` one, in case the job has lost it.
+    async fn offer_list(&self, digests: &BatchDigests, mut stale: Arc<JobUpdate>) -> Result<(), ClientError> {
+        let mut retries = self.client.retries();
+        loop {
+            let latest = self.client.job_update(Some(&stale)).await?;
+            let request =
+                Request::PrepareClose { epoch: latest.view.epoch, source: self.source.id, digests: digests.clone() };
+            match self.tell_members(&latest.view, &request, &retries).await {
+                answer if matches!(answer, Ok(Response::Done)) || latest.outcome.is_some() => return Ok(()),
+                failure => retries.after(failure).await?,
+            }
+            stale = latest;
         }
     }
 

@@ -91,6 +91,28 @@ fn other_reads_under_a_saved_name_are_refused_in_any_epoch_and_after_a_restart()
     job.succeeds();
 }
 
+/// Every copy of the list of digests is lost, and only that tells the true batch from the other.
+#[test]
+fn a_client_that_has_missed_an_epoch_still_brings_a_closed_stream_its_list() {
+    let mut job = Setup { args: vec!["--stream", STREAM], pause_limit: 30, ..Setup::nodes(3) }.start();
+    job.change(|script| script.holds = [(0, Spot::SCATTER)].into());
+    job.half_saved().finish();
+    job.kill(job.all());
+    job.all().for_each(|node| job.delete_batches(node));
+    job.start_all();
+    job.await_pause("on no live node");
+    let stream = job.stream();
+    stream.submit(1, &SAMPLE.batches[0]).unwrap();
+    stream.save(0..SAMPLE.batches.len());
+    job.await_pause("not just those");
+
+    let epoch = job.await_whole_raft_group().epoch;
+    job.kill([2]);
+    job.await_status("the next team pauses", |status| status.epoch > epoch && status.pause.is_some());
+    stream.close();
+    job.ends_well();
+}
+
 #[test]
 fn a_stream_cannot_be_closed_short_nor_grow_once_closed() {
     let mut job = Setup::nodes(3).start();
