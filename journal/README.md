@@ -15,7 +15,7 @@ An entry tells how things stood when it was written, so it may name files that h
 5. [Stages and checkpoints](stages.md): the chain that a new step has to fit into.
 6. [Epochs](epochs.md): why starting, recovering and resuming are one code path.
 7. [Simpler coordination](coordination.md): what Raft is still used for, and what was thrown away.
-8. [One pool of memory](pool.md): why a job that has started does not run out of it.
+8. [One pool of memory](pool.md), [small findings about memory](small-findings-memory.md): why a job that has started does not run out of it.
 9. [The seeded simulator](fault-simulation.md): how a failure that needs three faults is found and replayed.
 10. [The full job](full-job.md): where the time of 16 Gb on 240 hosts goes, and what to try next.
 

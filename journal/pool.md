@@ -108,7 +108,7 @@ These are covered by the overhead and the slack, by measurement and not by const
   and exceed the limit if that is not enough. Splitting hot minimizers keeps them to a few megabytes unless it is turned off.
 - Some lists with a few words for each unitig or anchor: the filter's flags, the labels of chains, and the sources of
   connections. They are a few percent of the graph, but do not spill.
-- A batch larger than the default, and the page cache.
+- The page cache. A batch larger than the default [is counted now](bugs/memory-exceeded-with-large-batches.md).
 
 ## Measured again with the smaller index
 

@@ -1,10 +1,13 @@
 # A long contig takes a node over `--memory` (open)
 
-**How it showed.** One contig of 40 Mb took a node to 212M of 58M.
+**How it showed.** One contig of 40 Mb took a node to 212M of 58M (`disks/long-contig-exceeds-memory`). It now takes 93M.
 
-**Cause.** By reading, the search for contigs that others hold takes four bytes for each base, and spelling takes one,
-outside the pool.
+**Cause.** Sampling each node's memory shows that a contig is whole, outside the pool, in every phase after counting. The search for contigs that others hold took four bytes for each
+base, and publishing over two. Joining, cleaning, carrying, anchoring and sorting each hold two to five packed copies, at a quarter of a byte for each base.
 
-**What was tried.** Nothing yet. Both should work on a long contig in pieces.
+**What was tried.** The first two now work on a long contig in pieces. That cannot be enough: in the least memory a node has about 13M to spare, and one
+packed copy of this contig is 10M. The rest needs every record of a unitig or a contig to come in pieces, which was not attempted. Nor can it be refused at the start, since nothing
+then tells how long a contig will be. Allow each thread about two bytes for each base of the longest contig.
 
-**Test.** [Its script](../../tests/known/disks/long-contig-exceeds-memory.py) is expected to fail.
+**Test.** [Its script](../../tests/known/disks/long-contig-exceeds-memory.py) is expected to fail. `a_long_sequence_is_never_held_whole_as_text` and
+`the_seeds_are_the_least_kmers_of_all_windows_on_either_strand` cover the work in pieces.

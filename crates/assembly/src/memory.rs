@@ -16,13 +16,27 @@ const MIB: u64 = 1 << 20;
 
 /// Code, stacks and the runtime. The default assembly runs through 22 MiB of code, which the system counts as resident.
 const PROCESS_BYTES: u64 = 32 * MIB;
-/// The plan, the placement and each thread's list of shards grow with the team.
-const BYTES_PER_MEMBER: u64 = 8 << 10;
+/// The plan, the placement and each thread's list of shards grow with the team. Any node may also come to lead it, and
+/// then has a connection from every member.
+const BYTES_PER_MEMBER: u64 = 32 << 10;
+/// What a node keeps of each of the job's inputs, and what a leader adds to that for each node that names it.
+const BYTES_PER_INPUT: u64 = 8 << 10;
+const BYTES_PER_NAMING: u64 = 16;
+/// What a node keeps of the two replicas of each batch of its share, and sends of them to reconcile them.
+const BYTES_PER_BATCH: u64 = 2 << 10;
+/// The bytes of the process allow this much for its inputs and batches.
+const OWN_LIST_BYTES: u64 = 3 * MIB;
 /// What a link holds in TLS and in the frame being read, if it is busy.
 const BYTES_PER_LINK: u64 = 192 << 10;
 /// What a thread uses without asking the pool. That is a batch of the default size, as text or as messages; or its
 /// smallest hash tables; or one bucket of the graph and the block of records that it is about to send.
 const BYTES_PER_THREAD: u64 = 16 * MIB;
+/// What a thread needs besides for each byte by which batches are larger than that.
+const BYTES_PER_BATCH_BYTE: u64 = 3;
+/// The part of a thread's own bytes that is free for the text of gzip slices.
+const OWN_SLICE_BYTES: u64 = 10 * MIB;
+/// A job may need this much more than a node has foreseen, without that being counted.
+const TOLERANCE_BYTES: u64 = 3 * MIB;
 /// What a thread needs besides to inflate a slice of a gzip file.
 const BYTES_PER_INFLATER: u64 = 16 * MIB;
 /// What the allocator wastes grows with what it is asked for, so there is a byte of slack for so many of the pool.
@@ -50,6 +64,12 @@ pub struct Workload {
     pub bases: u64,
     /// About the most that the table and the graph hold at one time, for each of those bases.
     pub peak_bytes_per_base: f64,
+    /// The files, pairs of files and streams of the whole job.
+    pub inputs: usize,
+    /// Their batches.
+    pub batches: u64,
+    /// The most text in one of those, or the most bases if a long record has brought more.
+    pub batch_bytes: u64,
     /// The size of the team.
     pub nodes: usize,
     /// The connections of each node.
@@ -74,6 +94,9 @@ pub enum Room {
 impl Workload {
     /// What nodes assume for [`Self::peak_bytes_per_base`], which suits a slightly heterozygous genome at 40x.
     pub const USUAL_PEAK_BYTES_PER_BASE: f64 = 0.85;
+
+    /// The default of `--batch-size`.
+    pub const USUAL_BATCH_BYTES: u64 = 8 * MIB;
 
     /// The send budget that suits its threads, whose bursts it evens out, and its links, which each fill a frame.
     pub fn usual_send_budget(&self) -> usize {
@@ -112,7 +135,29 @@ impl Workload {
 
     /// Makes the pool of a node that has this much memory in all.
     pub fn pool(&self, memory: u64, spill_dir: &Path) -> Arc<Pool> {
-        Pool::new(self.without_slack(memory.saturating_sub(self.overhead())), spill_dir)
+        Pool::new(self.pool_bytes(memory), spill_dir)
+    }
+
+    /// What must be set aside in the pool if the job turns out to have the `actual` workload. Other nodes and clients bring
+    /// inputs of their own, and nothing shows a long record before it is read.
+    pub fn unforeseen(&self, actual: &Self) -> u64 {
+        actual.overhead().saturating_sub(self.overhead() + TOLERANCE_BYTES)
+    }
+
+    /// The least memory with which a node can set so many bytes aside, since that may take half of its pool.
+    pub fn minimum_to_set_aside(&self, bytes: u64) -> u64 {
+        self.overhead() + self.with_slack(2 * bytes)
+    }
+
+    /// The most bases in a batch for which a node with this much memory can set room aside.
+    pub fn most_batch_bases(&self, memory: u64) -> u64 {
+        let room = self.pool_bytes(memory) / 2 + TOLERANCE_BYTES;
+        self.batch_bytes.max(Self::USUAL_BATCH_BYTES) + room / self.threads as u64 / BYTES_PER_BATCH_BYTE
+    }
+
+    /// The most text in a slice of a gzip file. A thread holds it twice, beside the slice's compressed bytes and its reads.
+    pub fn most_slice_bytes(&self, memory: u64) -> u64 {
+        (self.ingest_bytes(memory) / self.threads as u64 + OWN_SLICE_BYTES) * 2 / 5
     }
 
     /// The part of a node's `memory` that is free for reading files, which comes before the table needs any.
@@ -131,8 +176,18 @@ impl Workload {
 
     fn overhead(&self) -> u64 {
         let (nodes, links, threads) = (self.nodes as u64, self.links as u64, self.threads as u64);
-        let sending = self.send_budget as u64;
-        PROCESS_BYTES + nodes * BYTES_PER_MEMBER + links * BYTES_PER_LINK + sending + threads * BYTES_PER_THREAD
+        let team = nodes * BYTES_PER_MEMBER + links * BYTES_PER_LINK + self.send_budget as u64;
+        let lists = self.inputs as u64 * (BYTES_PER_INPUT + nodes * BYTES_PER_NAMING)
+            + (self.batches / nodes) * BYTES_PER_BATCH;
+        let beyond_usual = self.batch_bytes.saturating_sub(Self::USUAL_BATCH_BYTES);
+        PROCESS_BYTES
+            + team
+            + lists.saturating_sub(OWN_LIST_BYTES)
+            + threads * (BYTES_PER_THREAD + beyond_usual * BYTES_PER_BATCH_BYTE)
+    }
+
+    fn pool_bytes(&self, memory: u64) -> u64 {
+        self.without_slack(memory.saturating_sub(self.overhead()))
     }
 
     fn with_slack(&self, pool: u64) -> u64 {

@@ -182,11 +182,19 @@ pub struct Config {
 impl Config {
     /// What this node's need for memory depends on, if the reads of the job have so many bases.
     pub fn workload(&self, bases: u64) -> Workload {
-        let nodes = self.spec.peers.len();
+        self.workload_of(&self.inputs, bases)
+    }
+
+    /// The same, if the job has these inputs.
+    pub(crate) fn workload_of<'a>(&self, inputs: impl IntoIterator<Item = &'a Declared>, bases: u64) -> Workload {
+        let (nodes, inputs) = (self.spec.peers.len(), Vec::from_iter(inputs));
         let links = self.spec.grid(nodes).peers(0).len();
         Workload {
             bases,
             peak_bytes_per_base: Workload::USUAL_PEAK_BYTES_PER_BASE,
+            inputs: inputs.len(),
+            batches: inputs.iter().map(|input| 2 * input.likely_bases() / input.batch_size).sum(),
+            batch_bytes: inputs.iter().map(|input| input.largest_batch_bytes()).max().unwrap_or(0),
             nodes,
             links,
             threads: self.threads,

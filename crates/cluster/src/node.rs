@@ -29,6 +29,7 @@ use crate::job::context::{NodeContext, RunStats};
 use crate::lookups::Lookups;
 use crate::out;
 use crate::platform::Platform;
+use crate::protocol::encoding::ResponseEncoder;
 use crate::protocol::job_state::Outcome;
 use crate::protocol::messages::GATHERING;
 use crate::protocol::raft::VoterId;
@@ -60,6 +61,7 @@ pub struct Node {
     /// See [`Node::must_keep_record`].
     must_keep_record: AtomicBool,
     pending_links: Arc<PendingLinks>,
+    encoder: Arc<ResponseEncoder>,
     /// Forwarded batches have connections of their own, so that they cannot delay this node's heartbeats.
     batch_forwarder: RpcClient,
     lookups: Lookups,
@@ -153,6 +155,7 @@ impl Node {
             ending,
             must_keep_record: true.into(),
             pending_links: Arc::default(),
+            encoder: Arc::default(),
             batch_forwarder,
             lookups,
             doubted: Mutex::default(),
@@ -255,7 +258,8 @@ impl Node {
         match self.greeting.answer(&mut stream, has_ended).await {
             Ok(Purpose::Link { job, epoch, from }) => self.pending_links.arrive(job, epoch, from, stream),
             Ok(Purpose::Calls) => {
-                rpc::serve(stream, &self.context.traffic.received, |request| self.clone().answer(request)).await;
+                let answer = |request| self.clone().answer(request);
+                rpc::serve(stream, &self.context.traffic.received, &self.encoder, answer).await;
             }
             Err(error) => tracing::debug!("a connection ended before its greeting: {error}"),
         }

@@ -12,9 +12,9 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use serde::{Serialize, de::DeserializeOwned};
+use serde::de::DeserializeOwned;
 use thresh_transport::{Stream, read_frame, write_frame};
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, ReadBuf};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
@@ -22,6 +22,7 @@ use tokio::time::{Instant, timeout};
 use crate::config::JobSpec;
 use crate::greeting::{Greeting, Stranger};
 use crate::platform::Network;
+use crate::protocol::encoding::{ResponseEncoder, encode};
 use crate::protocol::{Purpose, Request, Response};
 
 /// No message may be larger. A batch that holds the longest known chromosome as one read still fits.
@@ -40,6 +41,7 @@ pub(crate) const CALL_LIMIT: Duration = Duration::from_secs(10);
 pub(crate) async fn serve<F: Future<Output = Response> + Send + 'static>(
     stream: Stream,
     received: &AtomicU64,
+    encoder: &Arc<ResponseEncoder>,
     answer: impl Fn(Request) -> F,
 ) {
     let (reader, writer) = tokio::io::split(stream);
@@ -48,11 +50,11 @@ pub(crate) async fn serve<F: Future<Output = Response> + Send + 'static>(
     let room = Arc::new(Semaphore::new(SERVED_BYTES));
     while let Ok(((number, request), size)) = receive::<(u64, Request)>(&mut reader, LARGEST_MESSAGE).await {
         let claim = room.clone().acquire_many_owned(size.clamp(LEAST_REQUEST_BYTES, SERVED_BYTES) as u32).await;
-        let (response, writer) = (answer(request), writer.clone());
+        let (response, writer, encoder) = (answer(request), writer.clone(), encoder.clone());
         tokio::spawn(async move {
-            let response = response.await;
+            let parts = encoder.encode(number, response.await);
             // If sending fails, so does the next read, which ends the loop.
-            let _ = send(&mut *writer.lock().await, &(number, response)).await;
+            let _ = write_frame(&mut *writer.lock().await, &parts.each_ref().map(|part| &part[..])).await;
             drop(claim);
         });
     }
@@ -199,17 +201,6 @@ fn copy(error: &io::Error) -> io::Error {
         Some(stranger) => io::Error::new(error.kind(), stranger.clone()),
         None => io::Error::new(error.kind(), error.to_string()),
     }
-}
-
-/// Encodes a message. Its size is computed first, because growing the buffer would copy a batch once more.
-fn encode(message: &impl Serialize) -> Vec<u8> {
-    let size = postcard::serialize_with_flavor(message, postcard::ser_flavors::Size::default());
-    let encoded = size.and_then(|size| postcard::to_io(message, Vec::with_capacity(size)));
-    encoded.expect("messages can be encoded")
-}
-
-async fn send(stream: &mut (impl AsyncWrite + Unpin), message: &impl Serialize) -> io::Result<()> {
-    write_frame(stream, &[&encode(message)]).await
 }
 
 /// Reads one message of at most `limit` bytes, and returns it with its size.

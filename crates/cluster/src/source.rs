@@ -8,7 +8,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
-use thresh_reads::{Input, InputError, Lane, Stamp, Stamper, for_each_record};
+use thresh_reads::{BatchBuilder, Input, InputError, Lane, Stamp, Stamper, for_each_record_digest};
 
 /// FASTQ text is typically this many times the size of its compressed file.
 const TYPICAL_COMPRESSION: u64 = 5;
@@ -210,7 +210,7 @@ impl FileIdentity {
     pub fn of(path: &str, host: &str) -> Result<Option<Self>, InputError> {
         let metadata = std::fs::metadata(path).map_err(|error| InputError::unreadable(path.as_ref(), error))?;
         let mut records = Vec::new();
-        let read = for_each_record(path, |name, letters| {
+        let read = for_each_record_digest(path, |name, letters| {
             records.push(hash_of(&(name, letters)));
             if records.len() < TELLING_RECORDS { Ok(()) } else { Err(None::<InputError>) }
         });
@@ -288,6 +288,14 @@ impl Declared {
     /// Whether the command lines say the same of both.
     pub(crate) fn is_named_like(&self, other: &Self) -> bool {
         (&self.name, &self.pairing, self.batch_size) == (&other.name, &other.pairing, other.batch_size)
+    }
+
+    /// The most text in one of its batches, apart from the end of a long record.
+    pub fn largest_batch_bytes(&self) -> u64 {
+        match self.kind {
+            SourceKind::File(facts) if !facts.is_compressed => self.batch_size.min(facts.size),
+            _ => self.batch_size.min(BatchBuilder::MAX_BASES as u64),
+        }
     }
 
     /// Returns the id of the source, or `None` if its file is absent.

@@ -67,7 +67,7 @@ impl Startup {
         }
         let answer = async {
             if let Ok(Purpose::Calls) = Greeting::of_node(&self.config.spec).answer(&mut stream, false).await {
-                rpc::serve(stream, &AtomicU64::default(), |_| std::future::ready(self.answer())).await;
+                rpc::serve(stream, &AtomicU64::default(), &Arc::default(), |_| std::future::ready(self.answer())).await;
             }
         };
         tokio::select! { () = answer => {}, _ = self.started() => {} }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use thresh_dna::Stretches;
 use thresh_graph::{Compactor, Fragments};
 use thresh_pool::{Pool, SpillCell};
-use thresh_table::{Bins, Counter, Cutter, Keep, Origin, Plan, Remedies, Routes, Sample};
+use thresh_table::{Bins, Counter, Cutter, Keep, Origin, Plan, Remedies, Routes, Sample, Tally};
 
 const MIB: usize = 1 << 20;
 /// What a compactor keeps, and small change.
@@ -89,6 +89,17 @@ fn a_giant_partition_is_compacted_within_a_pool_that_was_full() {
         assert!((0..).zip(&buffers).all(|(number, cell)| *cell.read().unwrap() == content(number)));
     });
     assert!(peak <= pool_bytes + OWN_BYTES, "{peak} bytes were taken");
+}
+
+#[test]
+fn a_giant_partition_takes_no_more_inserts_in_a_small_pool_than_in_a_large_one() {
+    let dir = tempfile::tempdir().unwrap();
+    let [small, large] = [Pool::new(MIB as u64 / 2, dir.path()), Pool::unlimited()].map(|pool| {
+        let (plan, bins) = giant(&pool);
+        Counter::<1>::new(&plan).count(&bins, 0, 1, Keep::Nothing, |_| Ok(())).unwrap().tally
+    });
+    assert!(small.inserts <= 2 * large.inserts, "{} and {}", small.inserts, large.inserts);
+    assert_eq!(Tally { inserts: 0, ..small }, Tally { inserts: 0, ..large });
 }
 
 #[test]

@@ -16,7 +16,7 @@ mod batches;
 mod compare;
 mod places;
 
-use thresh_assembly::{Checkpoint, Context, Course, Phase, Tables};
+use thresh_assembly::{Checkpoint, Context, Course, Phase, Tables, Workload, mebibytes};
 use thresh_dna::with_width;
 use thresh_exchange::Result;
 use thresh_rules::evaluation::{Comparison, choose_k, choose_min_count};
@@ -41,6 +41,15 @@ pub fn evaluate(
     let batches = Batches::deal(team, saved, names.len())?;
     if let Some((assembly, flaw)) = batches.find_flaw(team)? {
         return Ok(Err(format!("{} {flaw}", names[assembly])));
+    }
+    // A host that lacks an assembly, or has it highly compressed, could not tell this at its start.
+    let (workload, memory) = (Workload { bases: 0, ..context.node.workload }, context.node.memory);
+    let least = workload.minimum_to_evaluate(batches.letters.iter().sum());
+    if (workload.minimum()..least).contains(&memory) {
+        let [least, memory] = [least, memory].map(mebibytes);
+        return Ok(Err(format!(
+            "each node needs at least {least} of memory for these assemblies, and one has {memory}; raise --memory"
+        )));
     }
     let largest = batches.letters.iter().copied().max().unwrap_or(0);
     let k = options.ks.first().copied().unwrap_or_else(|| choose_k(largest, context.reads.summary.bases));

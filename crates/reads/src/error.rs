@@ -162,8 +162,8 @@ pub enum Damage {
     UnequalQuality { letters: u64, qualities: u64 },
     #[error("the file ends in the middle of it")]
     CutOff,
-    #[error("it takes its batch past {} letters", crate::BatchBuilder::MAX_BASES)]
-    TooLong,
+    #[error("it takes its batch past {most} letters")]
+    TooLong { most: usize },
 }
 
 impl Damage {
@@ -174,7 +174,10 @@ impl Damage {
                 "If sequences span several lines, unwrap them with `seqkit seq -w 0`; if not, copy the file again"
             }
             Self::CarriageReturn => "If its lines end in those alone, convert it with `tr '\\r' '\\n'`",
-            Self::TooLong => "Split the sequence into overlapping pieces with `seqkit sliding`",
+            Self::TooLong { most } if most < crate::BatchBuilder::MAX_BASES => {
+                "Raise --memory or lower --threads, or split the sequence into overlapping pieces with `seqkit sliding`"
+            }
+            Self::TooLong { .. } => "Split the sequence into overlapping pieces with `seqkit sliding`",
             Self::CutOff | Self::ZeroByte => "The file is incomplete: copy or download it again",
             _ => "Copy or download the file again, or remove its broken records with `seqkit sana`",
         }

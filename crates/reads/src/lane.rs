@@ -3,6 +3,7 @@
 use std::fmt;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader};
+use std::ops::RangeInclusive;
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -30,6 +31,12 @@ pub fn is_pipe(path: &Path) -> io::Result<bool> {
 /// Whether a path is known to lead to a file that any process can read from its start, again and again.
 pub fn is_regular_file(path: &Path) -> bool {
     matches!(is_pipe(path), Ok(false))
+}
+
+/// The least and the usual size of the queue of each of two pipes. While a batch is taken from one pipe, its mates collect
+/// in the other, and they may be longer reads.
+pub fn queue_bytes(batch_bytes: u64) -> RangeInclusive<u64> {
+    batch_bytes.saturating_mul(2).saturating_add(2 << 20)..=batch_bytes.saturating_mul(8).saturating_add(32 << 20)
 }
 
 /// The files, or the streams, that are read together as one source of batches.
@@ -141,9 +148,12 @@ impl<T: AsRef<Path>> Lane<T> {
     /// Opens the files or pipes, to be cut into batches of `batch_bytes` of text. Two pipes may have one writer.
     /// Reading them fails once one has brought nothing for as long as `patience`, while the other is full.
     pub fn open(&self, batch_bytes: u64, patience: Duration) -> Result<Lane<Stream<'static>>, InputError> {
-        // While a batch is taken from one pipe, its mates collect in the other, and they may be longer reads.
-        let most_ahead = batch_bytes.saturating_mul(8).saturating_add(32 << 20) as usize;
-        let mates = Mates::new(patience);
+        self.open_with_queues(*queue_bytes(batch_bytes).end(), patience)
+    }
+
+    /// Does the same, if each of two pipes may have a queue of so many bytes.
+    pub fn open_with_queues(&self, queue_bytes: u64, patience: Duration) -> Result<Lane<Stream<'static>>, InputError> {
+        let (most_ahead, mates) = (queue_bytes as usize, Mates::new(patience));
         self.as_ref().try_map(|path| {
             let (path, name) = (path.as_ref(), path.as_ref().display().to_string());
             let unreadable = |error| Cause::from(error).in_file(&name);

@@ -33,6 +33,7 @@ mod gzip;
 mod input;
 mod lane;
 mod layout;
+mod limits;
 mod mates;
 mod names;
 mod open_inputs;
@@ -52,12 +53,16 @@ pub use builder::BatchBuilder;
 pub use error::{Cause, Damage, InputError, MateError, Place};
 pub use fasta::{Labels, for_each_fasta_batch};
 pub use input::{Input, Scratch};
-pub use lane::{Lane, ReadFiles, STANDARD_INPUT, Stream, is_pipe, is_regular_file, open_file};
+pub use lane::{Lane, ReadFiles, STANDARD_INPUT, Stream, is_pipe, is_regular_file, open_file, queue_bytes};
+pub use limits::limit_reading;
 pub use mates::{first_template_names, may_be_mates};
 pub use names::mate_file_names;
 pub use open_inputs::OpenInputs;
 pub use quality::{LEAST_QUALITY, low_quality_tail};
 pub use read::{PackedRead, PackedReads};
 pub use stamp::{Stamp, Stamper};
-pub use stream::{PARALLEL_GZIP_THREADS, for_each_batch, for_each_batch_of, for_each_record, for_each_record_of};
+pub use stream::{
+    PARALLEL_GZIP_THREADS, for_each_batch, for_each_batch_of, for_each_record, for_each_record_digest,
+    for_each_record_of,
+};
 pub use summary::Summary;

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use crate::error::InputError;
 use crate::names::template_name;
-use crate::stream::for_each_record;
+use crate::stream::for_each_record_digest;
 
 /// Returns whether two regular files may hold each other's mates, judging by the read names at their starts.
 ///
@@ -20,7 +20,7 @@ pub fn may_be_mates(first: &Path, second: &Path) -> Result<bool, InputError> {
 /// Returns the names of the first reads in a regular file, without the endings that tell mates apart.
 pub fn first_template_names(path: &Path, most: usize) -> Result<Vec<Vec<u8>>, InputError> {
     let mut names = Vec::new();
-    let end = for_each_record(path, |name, _| {
+    let end = for_each_record_digest(path, |name, _| {
         names.push(template_name(name.as_bytes()).to_vec());
         if names.len() < most { Ok(()) } else { Err(None::<InputError>) }
     });

@@ -5,8 +5,11 @@
 //! alphabet or of `.-*?`. No line may hold a zero byte, since those are the holes of an unfinished download. Lines end in
 //! LF or CR LF. A FASTA header may hold no other CR, or a file with CR alone would pass for one empty read.
 
+use xxhash_rust::xxh3::Xxh3Default;
+
 use crate::builder::BatchBuilder;
 use crate::error::{Cause, Damage, Place};
+use crate::limits;
 use crate::names::{MAX_HEADER_BYTES, name_in};
 use crate::pack::is_letter;
 use crate::quality::{SCORES_SEARCHED, low_quality_tail};
@@ -68,8 +71,9 @@ pub trait Sink {
 impl Sink for BatchBuilder {
     #[inline]
     fn take(&mut self, letters: &[u8]) -> Result<(), Damage> {
-        if self.bases() + letters.len() > Self::MAX_BASES {
-            return Err(Damage::TooLong);
+        let most = limits::batch_letters();
+        if self.bases() + letters.len() > most {
+            return Err(Damage::TooLong { most });
         }
         if self.extend(letters) { Ok(()) } else { check_letters(letters) }
     }
@@ -78,6 +82,13 @@ impl Sink for BatchBuilder {
 impl Sink for Vec<u8> {
     fn take(&mut self, letters: &[u8]) -> Result<(), Damage> {
         self.extend_from_slice(letters);
+        check_letters(letters)
+    }
+}
+
+impl Sink for Xxh3Default {
+    fn take(&mut self, letters: &[u8]) -> Result<(), Damage> {
+        self.update(letters);
         check_letters(letters)
     }
 }
@@ -189,7 +200,7 @@ impl<'a, T: Text> Parser<'a, T> {
     ) -> Result<(), Cause> {
         let (bytes, reads_before) = (limit.offset.saturating_sub(self.offset()) as usize, builder.reads());
         let text = self.window.peek(0)?;
-        let fits = builder.bases() + text.len() <= BatchBuilder::MAX_BASES;
+        let fits = builder.bases() + text.len() <= limits::batch_letters();
         if self.format == Format::Fastq && fits && crate::pack::avx2::is_available() {
             // SAFETY: the CPU has the features that the function is compiled for.
             let taken = unsafe { crate::fast_path::pack_records(text, bytes, limit.reads, builder, on_header) };

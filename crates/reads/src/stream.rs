@@ -10,6 +10,7 @@ use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
+use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::batch::Batch;
 use crate::compression::{Codec, Decompressed, ensure_may_be_empty};
@@ -18,7 +19,7 @@ use crate::error::{Cause, InputError};
 use crate::gzip::{ParallelGzip, SLICE_BYTES};
 use crate::input::{FromStart, Input, Scratch};
 use crate::lane::{Lane, Stream, is_regular_file, open_file};
-use crate::parse::Parser;
+use crate::parse::{Parser, Sink};
 use crate::window::{Text, WINDOW_BYTES, Window, sized_buffer};
 
 /// Inflating a file in parallel takes twice the work, so it gains too little with fewer threads than this.
@@ -187,14 +188,32 @@ pub fn for_each_record_of<E: From<InputError>>(
     stream: impl Read + Send,
     mut visit: impl FnMut(&str, &[u8]) -> Result<(), E>,
 ) -> Result<(), E> {
+    for_each_in_sink(name, stream, |name, letters: &mut Vec<u8>| visit(name, letters).map(|()| letters.clear()))
+}
+
+/// Does the same as [`for_each_record`], but gives a digest of the letters, so that a long record takes no memory.
+pub fn for_each_record_digest<E: From<InputError>>(
+    path: impl AsRef<Path>,
+    mut visit: impl FnMut(&str, u64) -> Result<(), E>,
+) -> Result<(), E> {
+    let name = path.as_ref().display().to_string();
+    let file = open_file(path.as_ref()).map_err(|error| Cause::from(error).in_file(&name))?;
+    for_each_in_sink(&name, file, |name, letters: &mut Xxh3Default| visit(name, std::mem::take(letters).digest()))
+}
+
+/// Puts each record's letters into a sink, which `visit` must empty.
+fn for_each_in_sink<S: Sink + Default, E: From<InputError>>(
+    name: &str,
+    stream: impl Read + Send,
+    mut visit: impl FnMut(&str, &mut S) -> Result<(), E>,
+) -> Result<(), E> {
     let in_file = |cause: Cause| cause.in_file(name);
-    let (mut buffer, mut letters) = (vec![0; WINDOW_BYTES], Vec::new());
+    let (mut buffer, mut letters) = (vec![0; WINDOW_BYTES], S::default());
     let text = Decompressed::new(stream).map_err(in_file)?;
     let mut parser = Parser::from_start(Window::new(text, 0, &mut buffer)).map_err(in_file)?;
     while !parser.is_at_end().map_err(in_file)? {
-        letters.clear();
         parser.record(&mut letters).map_err(in_file)?;
-        visit(&String::from_utf8_lossy(parser.name()), &letters)?;
+        visit(&String::from_utf8_lossy(parser.name()), &mut letters)?;
     }
     Ok(())
 }

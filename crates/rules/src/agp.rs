@@ -39,14 +39,23 @@ impl ScaffoldWriter {
 
     /// Appends the FASTA record of the scaffold at a position. `spell` appends its letters, with any in its gaps.
     pub fn write_fasta(&self, out: &mut Vec<u8>, position: u64, visits: &[Visit], spell: impl FnOnce(&mut Vec<u8>)) {
+        let (gaps, first) = (self.write_fasta_header(out, position, visits), out.len());
+        spell(out);
+        gaps.into_iter().for_each(|gap| out[first..][gap].fill(b'N'));
+        out.push(b'\n');
+    }
+
+    /// Appends the first line of that record, and gives the gaps in its letters.
+    pub fn write_fasta_header(
+        &self,
+        out: &mut Vec<u8>,
+        position: u64,
+        visits: &[Visit],
+    ) -> Vec<std::ops::Range<usize>> {
         self.scaffolds.write(out, b">", position);
         write_number(out, b" LN:i:", visits.last().map_or(0, |last| last.start + last.len) as u64);
         out.push(b'\n');
-        let first = out.len();
-        spell(out);
-        let gaps = visits.windows(2).map(|two| two[0].start + two[0].len..two[1].start);
-        gaps.filter(|gap| !gap.is_empty()).for_each(|gap| out[first..][gap].fill(b'N'));
-        out.push(b'\n');
+        visits.windows(2).map(|two| two[0].start + two[0].len..two[1].start).filter(|gap| !gap.is_empty()).collect()
     }
 
     /// Appends its lines of AGP.

@@ -4,8 +4,8 @@
 //! [`KmerRuns`] instead.
 //!
 //! A partition can be far larger than usual, for instance if it holds the copies of a repeat. If its table does not fit
-//! in memory, it is counted in several *passes*, each of which takes the k-mers in one range of hashes. If even its
-//! solid k-mers do not fit, its junctions are divided by their hash into *parts*, and each part is handed over as a
+//! in memory, its k-mers are dealt by their hash into buckets that can spill, and each of those is counted by itself. If
+//! even its solid k-mers do not fit, its junctions are divided by their hash into *parts*, and each part is handed over as a
 //! partition of its own. That is the last resort, because it cuts unitigs into many short fragments.
 
 use std::io;
@@ -14,9 +14,10 @@ use std::sync::Arc;
 use thresh_dna::{Kmer, Solid};
 use thresh_pool::Pool;
 
-use crate::hash_table::{CARRIED_FLAG, Counts, FLAG_BITS, STAGE, State, bytes_per_key, state_of};
+use crate::hash_table::{CARRIED_FLAG, Counts, FLAG_BITS, State, bytes_per_key, state_of};
+use crate::kmer_buckets::KmerBuckets;
 use crate::kmer_runs::{self, KmerRuns};
-use crate::quota::{ListQuota, TableQuota};
+use crate::quota::{ListQuota, TableQuota, own_bytes};
 use crate::record::{Entry, HEADER_BASES, RecordSlice, bases_at};
 use crate::tally::Tallier;
 use thresh_dna::Instructions;
@@ -39,6 +40,9 @@ const EXPECTED_MAX: usize = 1 << 17;
 
 /// The greatest factor by which [`KmerRuns`] grow at a time. It is large because growing hashes every k-mer again.
 const GROWTH_MAX: usize = 16;
+
+/// A partition that does not fit asks for a table that holds one part in so many of its k-mers.
+const AIMED_BUCKETS: usize = 64;
 
 /// The memory that the receiver of solid k-mers may use for each, to compact or to copy them.
 const HANDLING_BYTES: usize = 20;
@@ -99,10 +103,10 @@ impl<const W: usize> KmerCounter<W> {
         );
         let inserts = match filled {
             Ok(inserts) if self.has_room_for_solids(min_count, pool) => inserts,
-            Ok(_) => return self.count_in_passes(records, self.kmers_held(), min_count, pool, tallier, visit),
+            Ok(_) => return self.count_in_buckets(records, self.kmers_held(), min_count, pool, tallier, visit),
             Err(Overflow { offset }) => {
                 let kmers = self.kmers_held() * (records.len() / offset.max(1) + 1);
-                return self.count_in_passes(records, kmers, min_count, pool, tallier, visit);
+                return self.count_in_buckets(records, kmers, min_count, pool, tallier, visit);
             }
         };
         tallier.add_inserts(inserts);
@@ -112,7 +116,7 @@ impl<const W: usize> KmerCounter<W> {
                 if Self::USES_RUNS {
                     self.sift_runs(records, min_count, tallier, each_once)
                 } else {
-                    self.sift(0, min_count, tallier)
+                    self.sift(min_count, tallier)
                 }
             },
         );
@@ -204,7 +208,7 @@ impl<const W: usize> KmerCounter<W> {
 
     /// Does the work of [`KmerCounter::count`] for a partition of about so many distinct k-mers that does not fit.
     #[cold]
-    fn count_in_passes(
+    fn count_in_buckets(
         &mut self,
         records: RecordSlice,
         kmers: usize,
@@ -214,62 +218,90 @@ impl<const W: usize> KmerCounter<W> {
         mut visit: impl FnMut(&[Solid<W>]) -> io::Result<()>,
     ) -> io::Result<Option<&[Solid<W>]>> {
         *self = Self::new();
-        // The records of other threads' shards may fill all that is usually granted, and the smallest table could then
-        // need hundreds of passes.
+        // The records of other threads' shards may fill all that is usually granted.
         (self.table_quota.is_urgent, self.solids_quota.is_urgent) = (true, true);
-        let is_in = |kmer: Kmer<W>, pass, passes| scaled(kmer.digest(), passes) == pass;
-        let key_bytes = bytes_per_key::<Kmer<W>>();
+        self.table_quota.admits(kmers / AIMED_BUCKETS, bytes_per_key::<Kmer<W>>(), pool);
+        // The buckets may fill the pool, so what the table and then the list have without asking is counted too.
+        let own = pool.reserve(own_bytes(pool))?;
+        let all = self.deal(records, kmers, pool, tallier)?;
+        let solids = self.sift_buckets(all, min_count, pool, tallier);
+        // The table is freed even after an error, since this counter may be given another partition.
+        (self.kmers, self.table_quota) = Default::default();
+        drop(own);
+        let solids = solids?;
 
-        // A trial pass with the smallest table tells how many solid k-mers there are. They are given memory before the
-        // table is, because more passes cost less than more parts.
-        self.table_quota.admits(0, key_bytes, pool);
-        let passes = kmers.div_ceil(self.table_quota.keys()).max(1);
-        self.fill_selected(records, tallier, |kmer, state| is_in(kmer, 0, passes).then_some(state));
-        let solids = self.sift(0, min_count, &mut Tallier::new()) * passes * 17 / 16;
         // A k-mer has two junctions, and so nearly always touches two of several parts.
-        let share = |whole: usize, parts: usize| whole.min((2 * whole).div_ceil(parts));
+        let whole = solids.len(0);
+        let share = |parts: usize| whole.min((2 * whole).div_ceil(parts) * 17 / 16);
         let mut parts = 1;
-        while !self.solids_quota.admits(solids_bytes::<W>(share(solids, parts)), pool) {
+        while !self.solids_quota.admits(solids_bytes::<W>(share(parts)), pool) {
             parts = 2 * parts + 1;
         }
-        self.solids = Vec::with_capacity(share(solids, parts) + self.table_quota.keys());
-        self.table_quota.admits(share(kmers, parts), key_bytes, pool);
-        let passes = share(kmers, parts).div_ceil(self.table_quota.keys()).max(1);
-
-        let mut solid = 0;
+        let _own = pool.reserve(own_bytes(pool))?;
+        let solids = if parts > 1 { divide(&solids, records.k, parts, pool)? } else { solids };
         for part in 0..parts {
-            solid = 0;
-            for pass in 0..passes {
-                self.fill_selected(records, tallier, |kmer, state| match is_in(kmer, pass, passes) {
-                    true if parts > 1 => state_in_part(kmer, state, records.k, part, parts),
-                    is_in_pass => is_in_pass.then_some(state),
-                });
-                solid = self.sift(solid, min_count, tallier);
-            }
-            visit(&self.solids[..solid])?;
+            let (bucket, list) = (part % solids.buckets(), &mut self.solids);
+            list.clear();
+            list.reserve_exact(share(parts));
+            solids.scan(bucket, |kmer, state| {
+                let state = if parts > 1 { state_in_part(kmer, state, records.k, part, parts) } else { Some(state) };
+                list.extend(state.map(|state| solid_of(kmer, state)));
+            })?;
+            visit(list)?;
         }
-        (self.kmers, self.table_quota, self.solids_quota.is_urgent) = Default::default();
-        Ok((parts == 1).then(|| &self.solids[..solid]))
+        self.solids_quota.is_urgent = false;
+        Ok((parts == 1).then_some(&self.solids))
     }
 
-    /// Puts into the hash table each k-mer for which `select` gives a state.
-    fn fill_selected(
+    /// Deals the k-mers of the records into buckets. Those that are in the table together are merged first.
+    fn deal(
         &mut self,
         records: RecordSlice,
+        kmers: usize,
+        pool: &Arc<Pool>,
         tallier: &mut Tallier<W>,
-        select: impl Fn(Kmer<W>, State) -> Option<State>,
-    ) {
-        let mut of_record = Counts::default();
-        of_record.expect(4 * STAGE);
+    ) -> io::Result<KmerBuckets<W>> {
+        let keys = self.table_quota.keys();
+        let mut dealt = KmerBuckets::new(2 * kmers / keys + 1, pool);
         for (_, entry) in records.entries() {
-            add_kmers(records, entry, &mut of_record);
+            add_kmers(records, entry, &mut self.kmers);
             tallier.add_inserts(entry.header.kmers());
-            of_record.drain(|kmer, state| {
-                if let Some(state) = select(kmer, state) {
-                    self.kmers.add(kmer, state);
-                }
-            });
+            if self.kmers.len_bound() >= keys || entry.end == records.len() {
+                self.kmers.drain(|kmer, state| dealt.push(scaled(kmer.digest(), dealt.buckets()), kmer, state));
+            }
         }
+        dealt.finish()
+    }
+
+    /// Tallies the k-mers of all buckets, and gives the solid ones in one. A bucket that the table cannot hold is read
+    /// several times.
+    fn sift_buckets(
+        &mut self,
+        all: KmerBuckets<W>,
+        min_count: u64,
+        pool: &Arc<Pool>,
+        tallier: &mut Tallier<W>,
+    ) -> io::Result<KmerBuckets<W>> {
+        let mut solids = KmerBuckets::new(1, pool);
+        for bucket in 0..all.buckets() {
+            let passes = (all.len(bucket) * 17 / 16).div_ceil(self.table_quota.keys());
+            for pass in 0..passes {
+                all.scan(bucket, |kmer, state| {
+                    if scaled(kmer.digest() << 32, passes) == pass {
+                        self.kmers.add(kmer, state);
+                    }
+                })?;
+                self.kmers.drain(|kmer, state| {
+                    let solid = solid_of(kmer, state);
+                    tallier.add_count(solid.count, solid.owned);
+                    if solid.count >= min_count || solid.carried {
+                        tallier.add_solids(&[solid]);
+                        solids.push(0, kmer, state);
+                    }
+                });
+            }
+        }
+        solids.finish()
     }
 
     /// Moves the solid k-mers from the runs to `solids`, and returns their number.
@@ -287,13 +319,13 @@ impl<const W: usize> KmerCounter<W> {
         self.solids.len()
     }
 
-    /// Empties the hash table. It writes the solid k-mers to `solids` from the index `first` on, and returns their end.
+    /// Empties the hash table. It writes the solid k-mers to `solids`, and returns their number.
     #[inline(always)]
-    fn sift(&mut self, first: usize, min_count: u64, tallier: &mut Tallier<W>) -> usize {
-        if self.solids.len() < first + self.kmers.len_bound() {
-            self.solids.resize(first + self.kmers.len_bound(), solid_of(Kmer([0; W]), 0));
+    fn sift(&mut self, min_count: u64, tallier: &mut Tallier<W>) -> usize {
+        if self.solids.len() < self.kmers.len_bound() {
+            self.solids.resize(self.kmers.len_bound(), solid_of(Kmer([0; W]), 0));
         }
-        let (solids, mut len) = (&mut *self.solids, first);
+        let (solids, mut len) = (&mut *self.solids, 0);
         self.kmers.drain(
             #[inline(always)]
             |kmer, state| {
@@ -303,7 +335,7 @@ impl<const W: usize> KmerCounter<W> {
                 len += usize::from((solid.count >= min_count) | solid.carried);
             },
         );
-        tallier.add_solids(&solids[first..len]);
+        tallier.add_solids(&solids[..len]);
         len
     }
 }
@@ -313,11 +345,34 @@ struct Overflow {
     offset: usize,
 }
 
+/// Puts each of the solid k-mers into the buckets of the one or two parts that it touches. Parts may share a bucket.
+fn divide<const W: usize>(
+    solids: &KmerBuckets<W>,
+    k: usize,
+    parts: usize,
+    pool: &Arc<Pool>,
+) -> io::Result<KmerBuckets<W>> {
+    let mut divided = KmerBuckets::new(parts, pool);
+    solids.scan(0, |kmer, state| {
+        let [first, last] = parts_of(kmer, k, parts).map(|part| part % divided.buckets());
+        divided.push(first, kmer, state);
+        if last != first {
+            divided.push(last, kmer, state);
+        }
+    })?;
+    divided.finish()
+}
+
+/// The parts into which a k-mer's two junctions fall.
+fn parts_of<const W: usize>(kmer: Kmer<W>, k: usize, parts: usize) -> [usize; 2] {
+    [kmer.prefix(k - 1), kmer.suffix()].map(|junction| scaled(junction.canonical(k - 1).digest(), parts))
+}
+
 /// What a k-mer's state becomes in one of the `parts` of a divided partition, or `None` if it does not touch that part.
 /// The junctions that fall into the other parts are marked as foreign, just like those of other partitions.
 fn state_in_part<const W: usize>(kmer: Kmer<W>, state: State, k: usize, part: usize, parts: usize) -> Option<State> {
-    let is_foreign = |junction: Kmer<W>| scaled(junction.canonical(k - 1).digest(), parts) != part;
-    let state = state | u64::from(is_foreign(kmer.prefix(k - 1))) | u64::from(is_foreign(kmer.suffix())) << 1;
+    let [first, last] = parts_of(kmer, k, parts).map(|it| u64::from(it != part));
+    let state = state | first | last << 1;
     (state & 3 != 3).then_some(state)
 }
 

@@ -32,6 +32,7 @@ mod bins;
 mod count;
 mod cut;
 mod hash_table;
+mod kmer_buckets;
 mod kmer_counter;
 mod kmer_runs;
 mod layout;

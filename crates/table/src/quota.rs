@@ -16,7 +16,7 @@ pub const OWN_BYTES_MAX: u64 = 2 << 20;
 const KEPT_BYTES_MAX: u64 = 64 << 20;
 
 /// The memory that a table or a list may use without asking. Nodes count it as part of their fixed overhead.
-fn own_bytes(pool: &Pool) -> usize {
+pub fn own_bytes(pool: &Pool) -> usize {
     (pool.limit() / 3 * 2).clamp(16 << 10, OWN_BYTES_MAX) as usize
 }
 

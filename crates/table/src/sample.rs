@@ -68,10 +68,12 @@ const CORE_SHARE_MAX: f64 = 0.25;
 /// Long pieces are combined if a record shares its core with so many others in its batch, on average.
 const RECURRENCES_MIN: f64 = 4.0;
 
+const LONGEST_SHORT_RUN: u8 = 5;
+
 /// The run with which a slot is split if its cores are light. A core must stay long enough for the copies of a repeat to
 /// differ in it, so there is no long run for a small k.
 fn long_run(k: usize) -> Option<u8> {
-    Some((k.saturating_sub(22) * 3 / 8) as u8 | 1).filter(|&run| run > 5)
+    Some((k.saturating_sub(22) * 3 / 8) as u8 | 1).filter(|&run| run > LONGEST_SHORT_RUN)
 }
 
 /// The least run with which any slot is split. Each piece repeats k-1 bases, and is one more exchange for a walk that
@@ -110,7 +112,7 @@ struct SlotCounts {
     second: u32,
     /// An estimate of distinct sequence: the k-mers of the lone records, less those that repeats explain.
     novelty: i64,
-    /// The pairs of records in one window that would have the same core under a long run.
+    /// The pairs of records in one window that would have the same core under the longest run that k allows.
     pairs_with_one_core: u64,
 }
 
@@ -187,18 +189,13 @@ impl Sample {
             let seen = self.window.seen.entry(hash(&record)).or_default();
             let before = std::mem::replace(seen, seen.saturating_add(1));
             let mut counts = SlotCounts::of(run.kmers, before);
-            if let Some(long_run) = long_run(layout.k) {
-                let middle = bases_at::<W>(&record.bytes(), HEADER_BASES + run.kmers / 2, layout.k - 1);
-                let core = self
-                    .window
-                    .cores
-                    .entry(block.instructions.run(
-                        #[inline(always)]
-                        || core_hash(layout, middle, long_run),
-                    ))
-                    .or_default();
-                counts.pairs_with_one_core = std::mem::replace(core, *core + 1).into();
-            }
+            let middle = bases_at::<W>(&record.bytes(), HEADER_BASES + run.kmers / 2, layout.k - 1);
+            let core = block.instructions.run(
+                #[inline(always)]
+                || core_hash(layout, middle, long_run(layout.k).unwrap_or(LONGEST_SHORT_RUN)),
+            );
+            let core = self.window.cores.entry(core).or_default();
+            counts.pairs_with_one_core = std::mem::replace(core, *core + 1).into();
             self.slots[layout.slot_of(run.home)].add(counts);
             self.pairs += self.window.records;
             self.window.records += 1;
@@ -240,8 +237,15 @@ impl Sample {
         let (mut weights, mut split_load) = (vec![0.0; layout.shards()], 0.0);
         for (slot, &load) in loads.iter().enumerate() {
             if to_split[slot] {
-                let long_run = long_run(layout.k).filter(|_| self.are_cores_light(&self.slots[slot], total));
-                let short_run = || self.slots[slot].short_run(usual_lone_share, total, is_mostly_spared);
+                let are_cores_light = self.are_cores_light(&self.slots[slot], total);
+                // With a small k, a motif can hold whole cores. The pieces around one differ too much to be combined,
+                // unless each is a single junction.
+                let has_heavy_core = long_run(layout.k).is_none() && !are_cores_light;
+                let long_run = long_run(layout.k).filter(|_| are_cores_light);
+                let short_run = || match has_heavy_core {
+                    true => 1,
+                    false => self.slots[slot].short_run(usual_lone_share, total, is_mostly_spared),
+                };
                 let run = long_run.unwrap_or_else(|| short_run().max(least_run(layout.k, self.nodes)));
                 let has_repeats =
                     heat[slot] == Heat::Combined || remedies.combine && self.do_cores_recur(&self.slots[slot]);
@@ -266,7 +270,7 @@ impl Sample {
         }
     }
 
-    /// Whether a slot may be split with a long run, because the copies of its repeat differ enough for no core to get
+    /// Whether a slot may be split with the longest run, because the copies of its repeat differ enough for no core to get
     /// much of the job. `total_load` is the number of sampled records that are left after combining.
     ///
     /// The chance that two records share a core of this slot is the sum of the squares of those cores' shares, so its
@@ -364,7 +368,7 @@ impl SlotCounts {
                     3
                 }
             }
-            _ => 5,
+            _ => LONGEST_SHORT_RUN,
         }
     }
 

@@ -13,11 +13,12 @@ use thresh_dna::{Kmer, Solid};
 use thresh_pool::{Cache, Pool, Priority, SpillCell};
 use thresh_rules::JunctionCounts;
 
-use crate::hash_table::{FLAG_BITS, State, hash};
+use crate::hash_table::{FLAG_BITS, hash};
+use crate::kmer_buckets::{row, row_bytes, write_row};
 use crate::kmer_counter::{KmerCounter, solid_of, solids_bytes, state_of_solid};
 use crate::plan::Place;
 use crate::quota::ListQuota;
-use crate::record::{RecordSlice, word_at};
+use crate::record::RecordSlice;
 use crate::seed_index::{self, HashIndex, IndexEntry, JunctionFinder};
 use crate::tally::Tallier;
 
@@ -66,8 +67,7 @@ impl Shard {
         let rows = solids.zip(self.kept_min).map(|(solids, kept_min)| {
             let mut rows = Vec::with_capacity(solids.len() * row_bytes::<W>());
             for solid in solids.iter().filter(|solid| solid.count >= kept_min || solid.carried) {
-                solid.kmer.0.iter().for_each(|word| rows.extend_from_slice(&word.to_le_bytes()));
-                rows.extend_from_slice(&state_of_solid(solid).to_le_bytes());
+                write_row(solid.kmer, state_of_solid(solid), &mut rows);
             }
             Indexed::new(rows, &self.pool)
         });
@@ -193,14 +193,6 @@ impl Shard {
             visit(&mut JunctionFinder::new(RecordSlice { padded, k: self.k }, index))
         })
     }
-}
-
-const fn row_bytes<const W: usize>() -> usize {
-    8 * (W + 1)
-}
-
-fn row<const W: usize>(bytes: &[u8]) -> (Kmer<W>, State) {
-    (Kmer(std::array::from_fn(|at| word_at(bytes, 8 * at))), word_at(bytes, 8 * W))
 }
 
 fn index_rows<const W: usize>(rows: &[u8]) -> io::Result<HashIndex> {

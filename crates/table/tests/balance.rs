@@ -42,6 +42,16 @@ fn a_minimizer_of_many_distinct_kmers_is_spread() {
     check(Profile::Motif);
 }
 
+/// A junction is then no longer than the motif.
+#[test]
+fn a_motif_is_spread_though_k_is_small() {
+    let batches = job::batches(&Recipe::new(Profile::Motif, 2_000_000, 5));
+    let plan = job::plan(&batches, 21, 1000, Remedies::default());
+    let all_bins = job::scatter(&plan, &batches, &job::place(&plan, 1000), Bins::add).unwrap();
+    let imbalance = job::imbalance(all_bins.iter().map(Bins::bytes));
+    assert!(imbalance <= 2.0, "{imbalance}");
+}
+
 /// Combining leaves so little of them that the pieces of an adapter, sent with every batch, can outweigh an owner's share.
 #[test]
 fn sorted_reads_are_spread_over_a_thousand_owners() {

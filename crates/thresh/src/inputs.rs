@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use thresh_cluster::{Declared, FileFacts, FileIdentity, Pairing, SourceKind};
-use thresh_reads::{Input, Lane, ReadFiles, Stamp, is_pipe, is_regular_file};
+use thresh_reads::{Input, InputError, Lane, ReadFiles, Stamp, Stream, is_pipe, is_regular_file};
 
 use crate::args::{Assembly, Job};
+use crate::pipe_memory::PipeMemory;
 
 /// An input that can be read only once. Whoever opens it submits it as a stream.
 #[derive(Clone)]
@@ -18,8 +19,16 @@ pub struct Pipe {
     pub files: ReadFiles,
     pub batch_size: u64,
     pub pause_limit: Duration,
+    /// See [`PipeMemory::queue_bytes`].
+    queue_bytes: u64,
     /// Whether the job has no other reads. It then fails by itself if the pipe is empty, and clears its state away.
     pub is_only_input: bool,
+}
+
+impl Pipe {
+    pub fn open(&self) -> Result<Lane<Stream<'static>>, InputError> {
+        self.files.open_with_queues(self.queue_bytes, self.pause_limit)
+    }
 }
 
 /// Gives the inputs, and the pipes that feed some of them.
@@ -110,7 +119,8 @@ fn declare_all(
             }
             _ => (names.first().clone(), Pairing::of(&names)),
         };
-        let pipe = Pipe { stream: format!("{name}{reader}"), files, batch_size, pause_limit, is_only_input };
+        let pipe =
+            Pipe { stream: format!("{name}{reader}"), files, batch_size, pause_limit, queue_bytes: 0, is_only_input };
         let (mut has_pipe, mut has_absent) = (false, false);
         for path in pipe.files.files() {
             match is_pipe(path) {
@@ -140,7 +150,8 @@ fn declare_all(
             inputs.push(Declared { identities, ..declared(name, pairing, kind) });
         }
     }
-    Ok((inputs, pipes))
+    let queue_bytes = PipeMemory::of(job, &inputs).queue_bytes;
+    Ok((inputs, pipes.into_iter().map(|pipe| Pipe { queue_bytes, ..pipe }).collect()))
 }
 
 /// Logs and returns the warnings about files that seem to hold pairs, and are taken as single reads without the user

@@ -33,6 +33,7 @@ mod memory;
 mod node;
 mod output;
 mod peers;
+mod pipe_memory;
 mod plan;
 mod resources;
 mod resume;
@@ -153,6 +154,7 @@ fn ignoring_empty_variables(command: clap::Command) -> clap::Command {
 
 /// Carries out a command line, and ends the process.
 pub fn main(args: impl IntoIterator<Item = OsString>, hook: PlatformHook) -> ! {
+    machine::spare_addresses();
     let cli = parse(args.into_iter().collect());
     log::start(cli.log);
     // A panic in any thread ends the whole process. The other nodes then take over its work, which is safer than going

@@ -156,6 +156,12 @@ fn set_purge_delay(milliseconds: std::ffi::c_long) {
     unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, milliseconds) };
 }
 
+/// Keeps what this process reads within what a node with this configuration has memory for.
+pub fn limit_reading(config: &Config) {
+    let workload = config.workload(0);
+    thresh_reads::limit_reading(workload.most_batch_bases(config.memory), workload.most_slice_bytes(config.memory));
+}
+
 /// Decides on huge pages for the nodes that this process will start. They inherit the setting, and would have taken
 /// some huge pages already by the time that they could decide for themselves.
 ///

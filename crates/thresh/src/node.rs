@@ -18,7 +18,7 @@ use crate::exit::Transient;
 use crate::finished::FinishedJobs;
 use crate::lock::TIME_TO_DIE;
 use crate::machine;
-use crate::memory::AllocatorTuning;
+use crate::memory::{self, AllocatorTuning};
 use crate::state::StateDir;
 
 /// Replaces parts of the platform that a node runs on. The fault tests give it a network and a disk that can fail.
@@ -100,6 +100,7 @@ pub async fn run_on(
     on_end: impl FnOnce(&Node, &Outcome),
 ) -> Result<(Arc<Node>, Outcome)> {
     let (folder, config) = (config.spill_dir.clone(), Config { incarnation: fastrand::u64(..), ..config });
+    memory::limit_reading(&config);
     let platform = Platform::new(endpoint.clone(), disk, Arc::new(Threads));
     let link_readers = Some(machine::runtime(config.threads)?.handle().clone());
     let platform = hook(Platform { observer: Arc::new(AllocatorTuning::new(&config)), link_readers, ..platform });

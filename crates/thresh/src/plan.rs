@@ -90,9 +90,21 @@ impl Plan {
         let (threads, memory) = (usize::from(args.threads.get()), args.memory.unwrap_or_else(machine::memory));
         let share_sent = 1.0 - share_spared(sizes, &options);
         let peak_bytes_per_base = share_sent * genome.memory_per_base(&options);
+        let (inputs, batch_bytes) = (sizes.len(), Workload::USUAL_BATCH_BYTES);
+        let batches = sizes.iter().map(|it| it.likely_text_bytes).sum::<u64>() / batch_bytes;
         let workload = |nodes| {
             let links = Grid::new(nodes, Routing::Auto.on_hosts(nodes, 1)).peers(0).len();
-            let workload = Workload { bases, peak_bytes_per_base, nodes, links, threads, send_budget: 0 };
+            let workload = Workload {
+                bases,
+                peak_bytes_per_base,
+                inputs,
+                batches,
+                batch_bytes,
+                nodes,
+                links,
+                threads,
+                send_budget: 0,
+            };
             Workload { send_budget: workload.usual_send_budget(), ..workload }
         };
         // A node checks its memory before it has read anything, and takes half of the text to be bases.

@@ -1,14 +1,15 @@
 //! Divides `--threads` and `--memory` among the nodes that one command runs.
 //!
 //! Both options are totals for the command. A command that starts nodes on this machine shares them out. With `--peers`
-//! or under `srun` the command is a single node, which gets all of them.
+//! or under `srun` the command is a single node, which gets all of them. What reading its pipes takes is set aside first.
 
 use anyhow::{Result, ensure};
-use thresh_cluster::{Config, mebibytes};
+use thresh_cluster::{Config, Workload, mebibytes};
 
 use crate::args::Job;
 use crate::inputs::likely_letters;
 use crate::machine;
+use crate::pipe_memory::PipeMemory;
 
 /// By default a command starts one node for so many threads.
 const THREADS_PER_NODE: usize = 4;
@@ -72,11 +73,13 @@ impl Resources {
 
     /// Sets the threads, the memory and the send buffer of a node, and fails if that memory is below the minimum. If the
     /// threads do not divide evenly, the number is rounded up, and [`Resources::threads_of_nodes`] has the exact ones.
-    pub fn assign(&self, config: &mut Config, send_buffer: Option<u64>) -> Result<()> {
+    pub fn assign(&self, config: &mut Config, send_buffer: Option<u64>, pipes: &PipeMemory) -> Result<()> {
         let bases = config.inputs.iter().map(|input| input.likely_bases()).sum();
         let letters = config.spec.evaluation.iter().flat_map(|it| &it.assemblies).map(|it| likely_letters(it)).sum();
-        (config.threads, config.memory) = (self.threads.div_ceil(self.nodes), self.memory / self.nodes as u64);
+        let share = self.memory.saturating_sub(pipes.bytes()) / self.nodes as u64;
+        config.threads = self.threads.div_ceil(self.nodes);
         loop {
+            config.memory = share.min(machine::memory_of_process(config.threads));
             config.send_budget =
                 send_buffer.map_or_else(|| config.workload(0).usual_send_budget(), |bytes| bytes as usize);
             let workload = config.workload(bases);
@@ -84,16 +87,25 @@ impl Resources {
             if config.memory >= minimum {
                 return Ok(());
             }
-            // Whole mebibytes for each node keep the figures exact when they are divided again.
-            let total = |bytes: u64| mebibytes(bytes.next_multiple_of(1 << 20) * self.nodes as u64);
+            let can_spare_thread = !self.are_threads_given && config.threads > 1;
             ensure!(
-                !self.are_threads_given && config.threads > 1,
+                can_spare_thread || share < minimum,
+                "each process needs {} KiB of addresses for this input, and may not have them; raise `ulimit -v` and \
+                 `ulimit -d`, or limit the memory in another way",
+                machine::addresses_for(minimum, config.threads).div_ceil(1 << 10),
+            );
+            let is_usual = config.inputs.iter().all(|input| input.batch_size == Workload::USUAL_BATCH_BYTES);
+            // Whole mebibytes for each node keep the figures exact when they are divided again.
+            let total = |bytes: u64| mebibytes(pipes.added_to(bytes.next_multiple_of(1 << 20) * self.nodes as u64));
+            ensure!(
+                can_spare_thread,
                 "this command needs at least {} of memory for this input, would like {}, and has {}; raise --memory, \
-                 or lower --threads{}",
+                 or lower --threads{}{}",
                 total(minimum),
                 total(workload.liked().max(minimum)),
                 mebibytes(self.memory),
                 if self.nodes > 1 { " or --nodes" } else { "" },
+                if is_usual { "" } else { ", or use the default --batch-size" },
             );
             config.threads -= 1;
         }

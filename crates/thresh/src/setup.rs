@@ -8,9 +8,10 @@ use thresh_cluster::{Config, Declared, EvaluationSpec, JobSpec, Location, Source
 use thresh_exchange::Routing;
 
 use crate::args::Job;
+use crate::pipe_memory::PipeMemory;
 use crate::resources::{NODES_FOR_A_STREAM, Resources};
 use crate::slurm_step::Step;
-use crate::{machine, output};
+use crate::{machine, memory, output};
 
 /// Work stealing is used from this many batches for each node. With fewer, its messages cost more time than it saves.
 const WORK_STEALING_FROM_BATCHES: usize = 64;
@@ -75,8 +76,10 @@ pub fn configure(
         send_budget: 0,
         pause_limit: Duration::from_secs(cluster.pause_limit),
     };
-    resources.assign(&mut config, cluster.send_buffer)?;
+    let pipes = PipeMemory::of(job, &config.inputs);
+    resources.assign(&mut config, cluster.send_buffer, &pipes)?;
     resources.log(&config);
+    memory::limit_reading(&config);
     Ok(config)
 }
 

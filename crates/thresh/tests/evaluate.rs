@@ -161,6 +161,15 @@ fn the_least_memory_grows_with_the_assembly() {
 }
 
 #[test]
+fn an_assembly_that_turns_out_too_large_for_the_memory_is_refused() {
+    let sandbox = sample(25);
+    sandbox.write("one.fa", common::gzip(format!(">long\n{}\n", "ACGGT".repeat(4 << 20)).as_bytes()));
+    let job = format!("{ONE} --nodes 1 -t 1 {PAIRS}");
+    let complaint = sandbox.fail(&format!("evaluate -o out {job} --memory {}M", least_mebibytes(&sandbox, &job)));
+    assert!(complaint.contains("of memory for these assemblies"), "{complaint}");
+}
+
+#[test]
 fn satellites_are_evaluated_in_the_least_memory_that_is_accepted() {
     for profile in ["skew --genome-size 1M --coverage 4", "hot --genome-size 100k"] {
         let sandbox = Sandbox::new();

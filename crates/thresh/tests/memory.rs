@@ -3,7 +3,10 @@
 mod common;
 
 use std::fs;
+use std::io::Write;
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use common::Sandbox;
 use rustix::process::{Pid, Signal, kill_process};
@@ -52,6 +55,155 @@ fn thousands_of_small_batches_of_pairs_are_held_to_the_limit_too() {
     sandbox.assert_same("out", "expected", team);
     let peak = sandbox.json("out/run.json")["peak_memory_bytes"].as_u64().unwrap();
     assert!(peak <= mebibytes << 20, "{peak} bytes were resident, of {mebibytes}M");
+}
+
+/// Runs a job in the least memory that it accepts, which `team` must divide evenly among its nodes.
+fn assert_least_is_kept(sandbox: &Sandbox, team: &str, job: &str) {
+    let mebibytes = needed(&sandbox.fail(&format!("assemble -o out {team} --memory 8M {job}")));
+    sandbox.run(&format!("assemble -o out {team} --memory {mebibytes}M {job}"));
+    sandbox.run(&format!("reference -o expected -t 2 {job}"));
+    sandbox.assert_same("out", "expected", job);
+    let peaks = peaks(sandbox);
+    assert!(peaks.iter().all(|peak| peak * peaks.len() as u64 <= mebibytes << 20), "{peaks:?} of {mebibytes}M in all");
+}
+
+fn peaks(sandbox: &Sandbox) -> Vec<u64> {
+    let run = sandbox.json("out/run.json");
+    run["per_node"].as_array().unwrap().iter().map(|node| node["peak_rss_bytes"].as_u64().unwrap()).collect()
+}
+
+#[test]
+fn the_least_memory_follows_the_size_and_the_number_of_the_batches() {
+    for (batch_size, genome_size) in [("128M", "1500k"), ("512", "500k")] {
+        let sandbox = Sandbox::new();
+        let reads = sandbox.simulate(&format!("--profile haploid --files 2 --genome-size {genome_size}")).join(" ");
+        assert_least_is_kept(
+            &sandbox,
+            &format!("--nodes 1 -t 1 --batch-size {batch_size}"),
+            &format!("{UNITIGS} {reads}"),
+        );
+    }
+}
+
+#[test]
+fn gzip_whose_later_reads_compress_far_better_is_read_within_the_limit() {
+    let sandbox = Sandbox::new();
+    let reads = sandbox.simulate("--profile haploid --files 2 --genome-size 400k");
+    let tile = format!("@failed\n{}\n+\n{}\n", "N".repeat(150), "#".repeat(150)).repeat(10_000);
+    let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::best());
+    encoder.write_all(tile.as_bytes()).unwrap();
+    let members = [common::gzip(sandbox.read(&reads[0]).as_bytes()), encoder.finish().unwrap().repeat(100)];
+    sandbox.write("tiles.fq.gz", members.concat());
+    assert_least_is_kept(&sandbox, "--nodes 4 -t 4 --batch-size 2M", &format!("{UNITIGS} tiles.fq.gz"));
+}
+
+#[test]
+fn a_record_that_cannot_fit_is_refused_and_one_that_can_is_held_to_the_limit() {
+    let sandbox = Sandbox::new();
+    let letters = common::random_letters(&mut fastrand::Rng::with_seed(1), 100_000).repeat(300);
+    sandbox.write("long.fa", format!(">chromosome\n{letters}\n"));
+    let job = format!("assemble -o out --nodes 1 -t 1 {UNITIGS} long.fa --memory");
+    let complaint = sandbox.fail(&format!("{job} {}M", needed(&sandbox.fail(&format!("{job} 8M")))));
+    assert!(complaint.contains("chromosome") && complaint.contains("Raise --memory"), "{complaint}");
+    sandbox.run(&format!("{job} 220M"));
+    assert!(peaks(&sandbox)[0] <= 220 << 20);
+}
+
+#[test]
+fn the_queues_of_pipes_are_held_to_the_limit_too() {
+    let sandbox = Sandbox::new();
+    let pipes = ["a1", "a2", "b1", "b2", "c1", "c2"];
+    assert!(std::process::Command::new("mkfifo").args(pipes.map(|it| sandbox.path(it))).status().unwrap().success());
+    let job = "assemble -o out --nodes 2 -t 2 --batch-size 1M -1 a1 -2 a2 -1 b1 -2 b2 -1 c1 -2 c2";
+    let mebibytes = needed(&sandbox.fail(&format!("{job} --memory 8M")));
+    let _job = sandbox.start(&format!("{job} --memory {mebibytes}M"));
+    // No first mate comes, so the second ones are taken only until their queues are full.
+    let taken = Arc::new(AtomicU64::new(0));
+    for name in ["a2", "b2", "c2"] {
+        let (path, taken) = (sandbox.path(name), taken.clone());
+        std::thread::spawn(move || {
+            let mut pipe = fs::File::create(path).unwrap();
+            while pipe.write_all(&[b'A'; 1 << 16]).is_ok() {
+                taken.fetch_add(1 << 16, Relaxed);
+            }
+        });
+    }
+    common::until("the queues are full", || {
+        let before = taken.load(Relaxed);
+        std::thread::sleep(std::time::Duration::from_millis(500));
+        before >= 3 << 20 && before == taken.load(Relaxed)
+    });
+    let for_nodes = 2 * sandbox.json("out/state/launch.json")["config"]["memory"].as_u64().unwrap();
+    assert!(for_nodes + taken.load(Relaxed) <= mebibytes << 20, "{taken:?} bytes are queued");
+}
+
+/// If the sample that makes the plan missed them, one node would have to hold all their k-mers at once.
+#[test]
+fn an_amplicon_in_the_second_mates_is_spread_over_the_nodes() {
+    let (sandbox, mut rng) = (Sandbox::new(), fastrand::Rng::with_seed(1));
+    let amplicon = common::random_letters(&mut rng, 150);
+    let mut pair = |number| {
+        let first = common::random_letters(&mut rng, 150);
+        let misread = |base| if rng.u8(..50) == 0 { ['A', 'C', 'G', 'T'][rng.usize(..4)] } else { base };
+        format!(">{number}/1\n{first}\n>{number}/2\n{}\n", String::from_iter(amplicon.chars().map(misread)))
+    };
+    sandbox.write("pairs.fa", String::from_iter((0..40_000).map(&mut pair)));
+    sandbox.run("assemble -o out --nodes 6 -t 6 --unitigs -k 127 --min-count 2 --no-trim --interleaved pairs.fa");
+    let run = sandbox.json("out/run.json");
+    let inserts = Vec::from_iter(run["per_node"].as_array().unwrap().iter().map(|it| it["inserts"].as_u64().unwrap()));
+    assert!(inserts.iter().all(|own| 4 * own < inserts.iter().sum()), "{inserts:?}");
+}
+
+#[test]
+fn a_limit_on_addresses_is_refused_with_a_figure_that_will_do() {
+    let sandbox = Sandbox::new();
+    let reads = sandbox.simulate("--profile haploid --genome-size 1M").join(" ");
+    let run_within = |kibibytes: &str| {
+        let script = format!("ulimit -v {kibibytes} && exec \"$0\" assemble -o out --nodes 2 -t 4 {reads}");
+        let mut shell = std::process::Command::new("sh");
+        shell.args(["-c", &script, env!("CARGO_BIN_EXE_thresh")]).current_dir(sandbox.path("")).output().unwrap()
+    };
+    let refused = run_within("500000");
+    let complaint = String::from_utf8_lossy(&refused.stderr);
+    assert!(refused.status.code() == Some(1) && complaint.contains("ulimit -v"), "{complaint}");
+    let accepted = run_within(complaint.split_once("process needs ").unwrap().1.split(' ').next().unwrap());
+    assert!(accepted.status.success(), "{}", String::from_utf8_lossy(&accepted.stderr));
+}
+
+/// Starts one node of a job of --peers.
+fn start_peer(sandbox: &Sandbox, peers: &[String], rank: usize, args: &str) -> common::Running {
+    let place = format!("--peers {} --job-name job --secret-file secret --rank {rank}", peers.join(","));
+    let own = format!("--host host{rank} --state-dir state{rank} -o out -t 1");
+    sandbox.start_logged(&format!("assemble {place} {own} {UNITIGS} {args}"), &format!("log{rank}"))
+}
+
+#[test]
+fn the_leader_keeps_the_limit_though_many_nodes_name_many_files() {
+    let (sandbox, peers, mut rng) = (Sandbox::new(), common::peer_addresses(24), fastrand::Rng::with_seed(1));
+    let (folder, genome) = (["long-name"; 25].join("-"), common::random_letters(&mut rng, 1200));
+    let folder = [&*folder; 4].join("/");
+    fs::create_dir_all(sandbox.path(&folder)).unwrap();
+    let files = Vec::from_iter((0..800).map(|file| format!("{folder}/{file}.fa")));
+    (0..).zip(&files).for_each(|(at, file)| sandbox.write(file, format!(">{at}\n{}\n", &genome[at..at + 100])));
+    let args = format!("--single {} --memory", files.join(" "));
+    start_peer(&sandbox, &peers, 0, &format!("{args} 8M")).0.wait().unwrap();
+    let mebibytes = needed(&sandbox.read("log0"));
+    let start = |rank| start_peer(&sandbox, &peers, rank, &format!("{args} {mebibytes}M"));
+    let mut nodes = Vec::from_iter((0..peers.len()).map(start));
+    assert!(nodes.iter_mut().all(|node| node.0.wait().unwrap().success()));
+    let peaks = peaks(&sandbox);
+    assert!(peaks.iter().all(|&peak| peak <= mebibytes << 20), "{peaks:?} of {mebibytes}M");
+}
+
+#[test]
+fn a_node_refuses_the_large_batches_of_another_if_it_has_no_room_for_them() {
+    let (sandbox, peers) = (Sandbox::new(), common::peer_addresses(2));
+    sandbox.write_shares_of_reads(1);
+    sandbox.write("0.fq.gz", common::gzip(sandbox.read("0.fq").as_bytes()));
+    let args = ["--batch-size 64M --memory 400M 0.fq.gz", "--memory 100M"];
+    let mut nodes = [0, 1].map(|rank| start_peer(&sandbox, &peers, rank, args[rank]));
+    assert!(nodes.iter_mut().all(|node| node.0.wait().unwrap().code() == Some(1)));
+    assert!(needed(&sandbox.read("log1")) > 200);
 }
 
 #[test]

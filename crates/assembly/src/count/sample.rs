@@ -26,7 +26,8 @@ pub(super) fn plan(context: &Context, k: usize, least_kmers: u64) -> Result<Plan
     let (team, kmers) = (context.team, reads.summary.kmers(k).max(least_kmers));
     let sparseness = (reads.summary.bases / Sample::wanted_bases(kmers, team.size())).max(1) as usize;
     let batch_stride = (reads.batches / team.size() / SAMPLED_BATCHES).clamp(1, sparseness);
-    let read_stride = sparseness / batch_stride;
+    // Mates alternate in a batch, so an even stride would sample only the first ones.
+    let read_stride = (sparseness / batch_stride) | 1;
     let batches: Vec<_> = reads.share.iter().copied().step_by(batch_stride).collect();
 
     let empty = || Sample::new(k, kmers, team.size());

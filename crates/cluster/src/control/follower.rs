@@ -37,6 +37,9 @@ const STAGGER: Duration = Duration::from_millis(250);
 const REMINDER_SECONDS: u64 = 10;
 /// A node that is elected in the usual way has heard from the former leader within this time.
 const TROUBLE_VALID_FOR: Duration = LEAST_LINK_TIMEOUT.saturating_mul(2);
+/// About what an input, a source or a fault adds to a hello, and what a node of the job does.
+const HELLO_BYTES_PER_ENTRY: usize = 512;
+const HELLO_BYTES_PER_NODE: usize = 32;
 
 pub(crate) struct Follower {
     pub config: Arc<Config>,
@@ -307,7 +310,7 @@ impl Follower {
             unconfirmed_streams: self.config.unconfirmed_streams.clone(),
             means_saved_streams: self.config.means_saved_streams,
             location: location.clone(),
-            inputs: inputs.clone(),
+            inputs: inputs.iter().cloned().map(Arc::new).collect(),
             out: self.out(),
             manifest: self.manifest.latest(),
             view: known.view.clone(),
@@ -330,6 +333,7 @@ impl Follower {
             incarnation: *incarnation,
             number: 1 + self.heartbeats_sent.fetch_add(1, Relaxed),
             hello,
+            hello_bytes: self.hello_bytes(),
             is_forwarded: route.via.is_some(),
             report,
             version: self.contact.borrow().version,
@@ -349,6 +353,12 @@ impl Follower {
     async fn call(&self, route: Route, request: Request) -> io::Result<Response> {
         let request = if route.via.is_some() { request.forwarded_to(route.to) } else { request };
         self.rpc.call_within(CALL_LIMIT, route.via.unwrap_or(route.to), &request).await
+    }
+
+    fn hello_bytes(&self) -> usize {
+        let known = self.manifest.inspect(|it| (it.sources.len() + it.faults.len(), it.arguments.outs.len()));
+        let (entries, nodes) = known.unwrap_or_default();
+        (self.config.inputs.len() + entries) * HELLO_BYTES_PER_ENTRY + nodes * HELLO_BYTES_PER_NODE
     }
 
     /// OUT may be on a file server that hangs, so this waits only for a moment.

@@ -14,6 +14,7 @@ use tokio::time::{Instant, MissedTickBehavior, sleep, timeout};
 
 use super::coordinator::{Coordinator, Effect, Event, Rejection};
 use super::follower::Contact;
+use super::invitations::Invitations;
 use super::raft::{Group, RaftNode, failover_time};
 use crate::config::Config;
 use crate::protocol::job_state::{Command, Link, link};
@@ -33,6 +34,7 @@ pub(crate) struct Leader {
     contact: watch::Receiver<Contact>,
     started: Instant,
     term: Mutex<Option<Term>>,
+    invitations: Invitations,
     /// What followers are told. It is `None` while this node does not lead.
     job_update: watch::Sender<Option<JobUpdate>>,
     /// Counts the heartbeats, for the run's report.
@@ -56,7 +58,8 @@ impl Leader {
         messages: Arc<AtomicU64>,
     ) -> Self {
         let (term, job_update) = Default::default();
-        Self { config, raft, rpc, contact, started: Instant::now(), term, job_update, messages }
+        let invitations = Invitations::new(config.spec.peers.len());
+        Self { config, raft, rpc, contact, started: Instant::now(), term, invitations, job_update, messages }
     }
 
     /// Leads whenever Raft elects this node, in whichever group. It never returns.
@@ -204,14 +207,21 @@ impl Leader {
             // An election may be under way, and this node may win it.
             let _ = timeout(TICK, async { drop(job_update.wait_for(Option::is_some).await) }).await;
         }
-        let Heartbeat { node, incarnation, version, sources_version, .. } = heartbeat;
+        let Heartbeat { node, incarnation, version, sources_version, foreign_version, hello_bytes, .. } = heartbeat;
+        if heartbeat.hello.is_some() {
+            self.invitations.note_hello(node);
+        }
         let taken = self.in_office(|term| {
             self.messages.fetch_add(1, Relaxed);
             term.coordinator.on_heartbeat(self.now(), heartbeat).map(|effects| term.queue(effects))
         });
         match taken {
             None => return self.not_leader(),
-            Some(Err(Rejection::Unknown)) => return Response::Introduce,
+            Some(Err(Rejection::Unknown)) => {
+                let is_known = |term: &mut Term| term.coordinator.is_introduced(node, incarnation, foreign_version);
+                self.invitations.await_turn(node, hello_bytes, || self.in_office(is_known) == Some(false)).await;
+                return Response::Introduce;
+            }
             Some(Err(Rejection::Early)) => return Response::NotLeader(None),
             Some(Err(Rejection::Refused(reason))) => return Response::Refused(reason),
             Some(Ok(())) => {}

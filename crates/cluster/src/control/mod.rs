@@ -15,6 +15,7 @@ pub mod discovery;
 pub mod effort;
 pub mod ending;
 pub mod follower;
+mod invitations;
 pub mod leader;
 mod majority;
 pub mod manifest;

@@ -58,9 +58,12 @@ fn run_steps(context: &EpochContext, bindings: StreamBindings, cache: &mut Cache
     let (spec, phases, publisher) = (&node.config.spec, context.phases(), context.publisher());
     preflight::check(&member.team, &node.config, updates, reporter)?;
     preflight::check_host_names(member, &node.config, &*node.network, updates, reporter)?;
+    let set_aside = |reads| preflight::set_aside_memory(&member.team, &node.config, updates, reporter, reads);
+    drop(set_aside(None)?);
     phases.enter(0, Phase::INGEST);
     let reads = context.ingest().run(bindings, &mut cache.files, &cache.tails)?;
     let reads = if spec.options.single { reads.unpaired() } else { reads };
+    let _unforeseen = set_aside(Some(&reads))?;
     let (saved_reads, checkpoints) = (context.saved_reads(&reads), DiskCheckpoints::open(member, &*node.disk)?);
     let untrimmed = context.for_stages(&saved_reads, &checkpoints, &phases);
     if let Some(spec) = &spec.evaluation {

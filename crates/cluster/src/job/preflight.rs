@@ -2,11 +2,14 @@
 
 use std::collections::BTreeMap;
 
+use thresh_assembly::{Workload, mebibytes};
 use thresh_exchange::{Result, Team};
+use thresh_pool::Reservation;
 
 use crate::config::{Config, host_part};
 use crate::control::progress::Reporter;
 use crate::job::context::{JobUpdates, Member};
+use crate::job::ingest::Reads;
 use crate::platform::Network;
 use crate::protocol::job_state::Outcome;
 use crate::source::Source;
@@ -25,6 +28,36 @@ pub(super) fn check(team: &Team, config: &Config, updates: &JobUpdates, reporter
         out::ensure_replaceable(config, job).map_err(|error| reporter.fail(Outcome::Refused(error.to_string())))?;
     }
     Ok(())
+}
+
+/// Sets aside in the pool what the job needs beyond the inputs of this node's own command, and ends the job if there is no room
+/// for that. It is called once the sources are known, and again once the `reads` are.
+pub(super) fn set_aside_memory(
+    team: &Team,
+    config: &Config,
+    updates: &JobUpdates,
+    reporter: &Reporter,
+    reads: Option<&Reads>,
+) -> Result<Reservation> {
+    let (foreseen, sources) = (config.workload(0), updates.sources());
+    let mut actual = config.workload_of(sources.iter().map(|source| &source.declared), 0);
+    actual.batch_bytes = actual.batch_bytes.max(reads.map_or(0, |reads| reads.largest_batch));
+    let bytes = foreseen.unforeseen(&actual);
+    let minimum = foreseen.minimum_to_set_aside(bytes);
+    if bytes > 0 && config.memory < minimum {
+        return Err(reporter.fail(Outcome::Refused(format!(
+            "node {} needs at least {} of memory for the job's {} inputs and their batches of up to {}, and has {}; raise \
+             --memory, or lower --threads",
+            config.node,
+            mebibytes(minimum),
+            actual.inputs,
+            mebibytes(actual.batch_bytes),
+            mebibytes(config.memory),
+        ))));
+    }
+    // The lists of the batches are in memory by now, so it would be no use to refuse on their account.
+    let actual = Workload { batches: reads.map_or(actual.batches, |reads| reads.batches as u64), ..actual };
+    Ok(team.pool().reserve(foreseen.unforeseen(&actual).min(team.pool().limit() / 2) as usize)?)
 }
 
 /// Hosts are told apart by their names. If all nodes give the same name though they are on several machines, both copies

@@ -1,7 +1,9 @@
 //! The state of a job: the part that outlives a run, and the part that Raft replicates during one.
 
+use std::borrow::Borrow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -54,8 +56,10 @@ fn digest_of_ids(sources: &[Source]) -> u64 {
 /// What each node was started with, so that a process that is meant for another job is not taken for a restarted one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Arguments {
-    /// The sources that each node named. If all must name the same, they are listed under node 0 only.
-    pub inputs: BTreeMap<usize, Vec<SourceId>>,
+    /// How many nodes have named inputs, or none. If all must name the same, only node 0 counts.
+    pub naming_nodes: usize,
+    /// The nodes that named each source. They are kept as runs, since a thousand nodes may all name a thousand files.
+    namers: BTreeMap<SourceId, Vec<Range<usize>>>,
     /// The OUT of each node that has been a member since all nodes were last restarted together.
     pub outs: BTreeMap<usize, Out>,
     /// A digest of the name of the host on which each node last was a member. One host may have several addresses.
@@ -63,6 +67,13 @@ pub(crate) struct Arguments {
     /// Whether the job has a stream, has met a damaged file, and has not read all of its files since. The next command may
     /// then name mended ones. Reading stops at the first damage, so any of the others may need that too.
     pub awaits_mending: bool,
+}
+
+impl Arguments {
+    /// Those of the job's sources that are listed under this node.
+    pub fn named_by<'a>(&self, node: usize, sources: &'a [Source]) -> impl Iterator<Item = &'a Source> {
+        sources.iter().filter(move |source| self.namers[&source.id].iter().any(|run| run.contains(&node)))
+    }
 }
 
 /// What a node's command says about its OUT.
@@ -182,16 +193,20 @@ impl JobState {
 }
 
 impl JobManifest {
-    /// The manifest of a new job, given what each node names. A file that several nodes name is one source.
-    pub fn new<'a>(job: u64, named: impl IntoIterator<Item = (usize, &'a [Declared])>) -> Self {
-        let (mut sources, mut arguments, mut seen) = (Vec::new(), Arguments::default(), BTreeSet::new());
+    /// The manifest of a new job, given what each node names, in order. A file that several nodes name is one source.
+    pub fn new<'a>(job: u64, named: impl IntoIterator<Item = (usize, impl IntoIterator<Item = &'a Declared>)>) -> Self {
+        let (mut sources, mut arguments) = (Vec::new(), Arguments::default());
         for (node, inputs) in named {
-            let ids = arguments.inputs.entry(node).or_default();
+            arguments.naming_nodes = node + 1;
             for declared in inputs {
                 let id = declared.id(job).expect("a node that cannot find its files is refused");
-                ids.push(id);
-                if seen.insert(id) {
+                let runs = arguments.namers.entry(id).or_default();
+                if runs.is_empty() {
                     sources.push(Source { id, declared: declared.clone(), closed: None });
+                }
+                match runs.last_mut() {
+                    Some(run) if run.end >= node => run.end = node + 1,
+                    _ => runs.push(node..node + 1),
                 }
             }
         }
@@ -223,36 +238,40 @@ impl JobManifest {
 
     /// Differs whenever the sources or the arguments do. They grow with the job, so they are sent only then.
     pub fn sources_version(&self) -> u64 {
-        let Arguments { inputs: _, outs, hosts, awaits_mending } = &*self.arguments;
+        let Arguments { naming_nodes: _, namers: _, outs, hosts, awaits_mending } = &*self.arguments;
         hash_of(&(self.job, digest_of_ids(&self.sources), Vec::from_iter(self.closings()), outs, hosts, awaits_mending))
     }
 
     /// If the job awaits that, takes the mended files among the `inputs` of `node` in place of their sources. They get new
     /// ids, so nothing that was saved of the damaged ones counts.
-    pub fn take_mended(&mut self, node: usize, inputs: &[Declared], is_vouched_for: bool) {
-        for new in inputs.iter().filter(|_| self.arguments.awaits_mending).collect::<Vec<_>>() {
-            let named = self.arguments.inputs.get(&node).into_iter().flatten();
+    pub fn take_mended<'a>(&mut self, node: usize, inputs: impl Iterator<Item = &'a Declared>, is_vouched_for: bool) {
+        for new in inputs.filter(|_| self.arguments.awaits_mending).collect::<Vec<_>>() {
             let is_mended = |old: &&Source| new.mends(&old.declared, is_vouched_for);
-            let mut alike = self.sources.iter().filter(is_mended).map(|old| old.id);
-            let old = alike.find(|old| named.clone().any(|id| id == old));
+            let old = self.arguments.named_by(node, &self.sources).find(is_mended).map(|old| old.id);
             let Some((old, id)) = old.zip(new.id(self.job)).filter(|(old, id)| old != id) else { continue };
             // Another node may have named a sound copy from the start.
             let mended = self.source(id).is_none().then(|| Source { id, declared: new.clone(), closed: None });
             let sources = Arc::make_mut(&mut self.sources);
             sources.retain(|source| source.id != old);
             sources.extend(mended);
-            let all_named = Arc::make_mut(&mut self.arguments).inputs.values_mut().flatten();
-            all_named.filter(|named| **named == old).for_each(|named| *named = id);
+            let namers = &mut Arc::make_mut(&mut self.arguments).namers;
+            let runs = namers.remove(&old).unwrap_or_default();
+            namers.entry(id).or_default().extend(runs);
         }
     }
 
     /// Says how `inputs` differ from those that are listed under `node`, if they do.
-    pub fn changed_input(&self, node: usize, inputs: &[Declared]) -> Option<String> {
-        let named: Vec<&Source> = self.arguments.inputs.get(&node)?.iter().filter_map(|&id| self.source(id)).collect();
-        if let Some(dropped) = named.iter().find(|old| inputs.iter().all(|new| new.name != old.declared.name)) {
+    pub fn changed_input(&self, node: usize, inputs: &[impl Borrow<Declared>]) -> Option<String> {
+        if node >= self.arguments.naming_nodes {
+            return None;
+        }
+        let (named, inputs) = (|| self.arguments.named_by(node, &self.sources), || inputs.iter().map(Borrow::borrow));
+        let names: BTreeSet<_> = inputs().map(|new| &new.name).collect();
+        if let Some(dropped) = named().find(|old| !names.contains(&old.declared.name)) {
             return Some(format!("{dropped} is no longer named"));
         }
-        inputs.iter().find_map(|new| match named.iter().find(|old| old.declared.name == new.name) {
+        let named: BTreeMap<_, _> = named().map(|old| (&old.declared.name, old)).collect();
+        inputs().find_map(|new| match named.get(&new.name) {
             None => Some(format!("`{}` was not among them", new.name)),
             Some(old) if new.pairing != old.declared.pairing => Some(format!("{old} is now paired differently")),
             Some(old) if !old.is_stream() && new.batch_size != old.declared.batch_size => {

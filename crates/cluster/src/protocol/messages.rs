@@ -28,7 +28,7 @@ pub(crate) fn heartbeat_interval(nodes: usize) -> Duration {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Hello {
     pub location: Location,
-    pub inputs: Vec<Declared>,
+    pub inputs: Vec<Arc<Declared>>,
     pub out: Out,
     /// See [`crate::Config::unconfirmed_streams`].
     pub unconfirmed_streams: Vec<String>,
@@ -171,6 +171,8 @@ pub(crate) struct Heartbeat {
     /// Rises with each heartbeat, so that a late one cannot undo a newer.
     pub number: u64,
     pub hello: Option<Hello>,
+    /// About how large its hello is, or would be.
+    pub hello_bytes: usize,
     /// Whether it comes through another node, because the leader has not answered directly.
     pub is_forwarded: bool,
     pub report: Report,
@@ -201,13 +203,14 @@ pub(crate) struct JobUpdate {
     /// Whether the process that asked is a member of the team.
     pub admitted: bool,
     pub sources_version: u64,
-    /// This and `arguments` grow with the job, so they are left out if the node has this version of them.
-    pub sources: Option<Arc<Vec<Source>>>,
-    pub arguments: Option<Arc<Arguments>>,
-    pub faults: Vec<Fault>,
     /// Whether a client has asked a job that serves lookups to end.
     pub is_stopping: bool,
     pub outcome: Option<Outcome>,
+    /// This and `arguments` grow with the job, so they are left out if the node has this version of them. They and the
+    /// faults must come last, for [`crate::protocol::encoding`].
+    pub sources: Option<Arc<Vec<Source>>>,
+    pub arguments: Option<Arc<Arguments>>,
+    pub faults: Vec<Fault>,
 }
 
 impl JobUpdate {

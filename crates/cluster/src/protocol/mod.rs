@@ -3,6 +3,7 @@
 //! Every request may be repeated, delayed or overtaken without harm.
 
 pub mod directory;
+pub mod encoding;
 pub mod job_state;
 pub mod messages;
 pub mod raft;

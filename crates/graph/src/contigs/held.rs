@@ -11,6 +11,8 @@
 //! A sequence asks about the seed in the middle of its longest unitig. No k-mer is in two unitigs, so hardly any seed is
 //! asked about twice, and a repeat of many copies costs no more than its length in the contigs.
 
+use std::ops::Range;
+
 use thresh_dna::{Instructions, Kmer, mix};
 use thresh_exchange::{Result, Team};
 use thresh_rules::LEAST_HELD_KMERS;
@@ -25,6 +27,8 @@ use crate::shuffle::{BucketId, BucketLayout, Record, RecordList, Word, all_to_al
 const WINDOW: usize = 200;
 /// K-mers are ranked by at most so many bases in their middle, which fit in a word and are the same on both strands.
 const RANKED_BASES: usize = 31;
+/// A rank takes sixteen times the room of a base, so a long contig is ranked in pieces.
+const WINDOWS_AT_ONCE: usize = if cfg!(test) { 150 } else { 1 << 16 };
 
 /// Some bits of a seed's fingerprint, with the list that has it or asks about it. A chance match costs one comparison.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -191,11 +195,19 @@ fn most_central(contig: &Contig, seeds: &[usize], k: usize) -> usize {
 /// Where the seeds of a sequence start. If several k-mers of a window have the least rank, all are seeds, so that both
 /// strands have the same.
 fn seeds_of(sequence: Sequence, k: usize, window: usize) -> Vec<usize> {
-    let (ranks, width) = (ranks_of(sequence, k), window + 1 - k);
-    Instructions::best().run(
-        #[inline(always)]
-        || least_of_windows(&ranks, width),
-    )
+    let (kmers, width, mut seeds) = (sequence.len() + 1 - k, window + 1 - k, Vec::new());
+    for first in (0..=kmers - width).step_by(WINDOWS_AT_ONCE) {
+        let ranks = ranks_of(sequence, k, first..kmers.min(first + WINDOWS_AT_ONCE + width - 1));
+        let found = Instructions::best().run(
+            #[inline(always)]
+            || least_of_windows(&ranks, width),
+        );
+        seeds.extend(found.into_iter().map(|at| first + at));
+    }
+    // Windows that were ranked apart may share seeds.
+    seeds.sort_unstable();
+    seeds.dedup();
+    seeds
 }
 
 #[inline(always)]
@@ -228,9 +240,9 @@ fn first_at_most(ranks: &[u32], limit: u32) -> Option<usize> {
     rest.iter().position(|&rank| rank <= limit).map(|at| 16 * blocks.len() + at)
 }
 
-fn ranks_of(sequence: Sequence, k: usize) -> Vec<u32> {
+fn ranks_of(sequence: Sequence, k: usize, starts: Range<usize>) -> Vec<u32> {
     let ranked = RANKED_BASES.min(k);
-    let (first, kmers) = ((k - ranked) / 2, sequence.len() + 1 - k);
+    let (first, kmers) = (starts.start + (k - ranked) / 2, starts.len());
     let mut ranks = vec![0; kmers.next_multiple_of(32)];
     // Each k-mer is cut out of the words around it, so that the compiler can work on several at once.
     Instructions::best().run(
@@ -262,7 +274,7 @@ mod tests {
             let (window, unit) = (k + rng.usize(..100), Vec::from_iter((0..rng.usize(1..900)).map(|_| rng.u8(..4))));
             let bases: SequenceBuf = unit.iter().copied().cycle().take(window + rng.usize(..700)).collect();
             let (sequence, mut expected) = (bases.sequence(), std::collections::BTreeSet::new());
-            for (start, ranks) in ranks_of(sequence, k).windows(window + 1 - k).enumerate() {
+            for (start, ranks) in ranks_of(sequence, k, 0..sequence.len() + 1 - k).windows(window + 1 - k).enumerate() {
                 expected.extend((start..).zip(ranks).filter(|it| Some(it.1) == ranks.iter().min()).map(|it| it.0));
             }
             assert!(seeds_of(sequence, k, window).iter().eq(&expected));

@@ -1,7 +1,9 @@
 //! The text of `contigs.fa`, `alternates.fa`, `contigs.tsv` and the scaffolds.
 //!
-//! A file consists of the texts of all nodes in the order of their ranks. A node's text is divided into pieces of at
-//! most about a megabyte, one for each of its buckets. Any thread can write any piece without involving another node.
+//! A file consists of the texts of all nodes in the order of their ranks. A node's text is divided into pieces of about
+//! a megabyte, one for each of its buckets. Any thread can write any piece without involving another node.
+
+use std::ops::Range;
 
 use thresh_dna::Spectrum;
 use thresh_exchange::{Result, Team};
@@ -13,8 +15,14 @@ use thresh_rules::table::{DepthScale, Row, TABLE_HEADER};
 use super::list::Contig;
 use super::places::Places;
 use super::sorted::Contigs;
+use crate::sequence::Sequence;
 
-type WritePiece<'a> = dyn Fn(usize, &mut Vec<u8>) -> Result<()> + Sync + 'a;
+/// The most letters of one sequence that are held as text.
+const LETTERS_AT_ONCE: usize = 1 << 20;
+
+/// Passes on the text that has been written so far, and empties its buffer.
+type Flush<'a> = dyn FnMut(&mut Vec<u8>) -> Result<()> + 'a;
+type WritePiece<'a> = dyn Fn(usize, &mut Vec<u8>, &mut Flush) -> Result<()> + Sync + 'a;
 
 /// One node's range of a file.
 pub struct Text<'a> {
@@ -30,25 +38,35 @@ impl<'a> Text<'a> {
         pieces: usize,
         write_piece: impl Fn(usize, &mut Vec<u8>) -> Result<()> + Sync + 'a,
     ) -> Result<Self> {
-        let size = |piece| {
-            let mut text = Vec::new();
-            write_piece(piece, &mut text).map(|()| text.len() as u64)
-        };
+        Self::measured_in_steps(team, pieces, move |piece, out, _| write_piece(piece, out))
+    }
+
+    fn measured_in_steps(
+        team: &Team,
+        pieces: usize,
+        write_piece: impl Fn(usize, &mut Vec<u8>, &mut Flush) -> Result<()> + Sync + 'a,
+    ) -> Result<Self> {
+        let size = |piece| write_in_steps(&write_piece, piece, &mut Vec::new(), |_, _| Ok(()));
         Ok(Self { sizes: team.map((0..pieces).collect(), size)?, write_piece: Box::new(write_piece) })
     }
 
-    /// Appends a piece to `out`.
-    pub fn write(&self, piece: usize, out: &mut Vec<u8>) -> Result<()> {
-        let before = out.len();
-        (self.write_piece)(piece, out)?;
-        assert_eq!((out.len() - before) as u64, self.sizes[piece], "a piece has the size that it was said to");
+    /// Gives `take` a piece's text, with its offset in the piece. One with a long sequence comes in several steps.
+    pub fn write(&self, piece: usize, buffer: &mut Vec<u8>, take: impl FnMut(u64, &[u8]) -> Result<()>) -> Result<()> {
+        let bytes = write_in_steps(&self.write_piece, piece, buffer, take)?;
+        assert_eq!(bytes, self.sizes[piece], "a piece has the size that it was said to");
         Ok(())
     }
 
     /// All pieces together.
     pub fn to_vec(&self) -> Result<Vec<u8>> {
         let mut text = Vec::new();
-        (0..self.sizes.len()).try_for_each(|piece| self.write(piece, &mut text)).map(|()| text)
+        for piece in 0..self.sizes.len() {
+            self.write(piece, &mut Vec::new(), |_, step| {
+                text.extend_from_slice(step);
+                Ok(())
+            })?;
+        }
+        Ok(text)
     }
 
     /// The text of `contigs.fa`. No other node is involved.
@@ -58,11 +76,10 @@ impl<'a> Text<'a> {
             let mut bytes = 0;
             contigs.for_each(chunk, |name, contig| bytes += contig.header(name, k).fasta_bytes(&names)).map(|()| bytes)
         })?;
-        let write_piece = move |chunk, out: &mut Vec<u8>| {
-            contigs.for_each(chunk, |name, contig| {
+        let write_piece = move |chunk, out: &mut Vec<u8>, flush: &mut Flush| {
+            contigs.try_for_each(chunk, |name, contig| {
                 contig.header(name, k).write_fasta_header(out, &names);
-                contig.sequence.write_letters(out);
-                out.push(b'\n');
+                write_line(contig.sequence, &[], out, flush)
             })
         };
         Ok(Self { sizes, write_piece: Box::new(write_piece) })
@@ -86,11 +103,10 @@ impl<'a> Text<'a> {
     /// The texts of `scaffolds.fa` and `scaffolds.agp`. No other node is involved.
     pub fn of_scaffolds(team: &Team, scaffolds: &'a Contigs, options: &Options) -> Result<[Self; 2]> {
         let (writer, is_first_node) = (ScaffoldWriter::new(options), team.rank() == 0);
-        let fasta = Self::measured(team, scaffolds.chunks(), move |chunk, out| {
-            scaffolds.for_each(chunk, |name, scaffold| {
-                writer.write_fasta(out, name, &Vec::from_iter(scaffold.visits()), |out| {
-                    scaffold.sequence.write_letters(out)
-                });
+        let fasta = Self::measured_in_steps(team, scaffolds.chunks(), move |chunk, out, flush| {
+            scaffolds.try_for_each(chunk, |name, scaffold| {
+                let gaps = writer.write_fasta_header(out, name, &Vec::from_iter(scaffold.visits()));
+                write_line(scaffold.sequence, &gaps, out, flush)
             })
         })?;
         let writer = ScaffoldWriter::new(options);
@@ -125,5 +141,68 @@ impl<'a> Text<'a> {
             }
             contigs.for_each(chunk, |name, contig| table.write(out, &names, &row(name, contig)))
         })
+    }
+}
+
+/// Does the work of [`Text::write`], and gives the size of the piece.
+fn write_in_steps(
+    write_piece: &WritePiece,
+    piece: usize,
+    buffer: &mut Vec<u8>,
+    mut take: impl FnMut(u64, &[u8]) -> Result<()>,
+) -> Result<u64> {
+    let mut bytes = 0;
+    let mut flush = |text: &mut Vec<u8>| {
+        take(bytes, text)?;
+        bytes += text.len() as u64;
+        text.clear();
+        Ok(())
+    };
+    buffer.clear();
+    write_piece(piece, buffer, &mut flush)?;
+    flush(buffer).map(|()| bytes)
+}
+
+/// Appends the line of a sequence's letters, with N in its gaps.
+fn write_line(sequence: Sequence, gaps: &[Range<usize>], out: &mut Vec<u8>, flush: &mut Flush) -> Result<()> {
+    for start in (0..sequence.len()).step_by(LETTERS_AT_ONCE) {
+        let (end, first) = (sequence.len().min(start + LETTERS_AT_ONCE), out.len());
+        if end - start == sequence.len() {
+            sequence.write_letters(out);
+        } else {
+            sequence.part(start..end).sequence().write_letters(out);
+        }
+        for gap in gaps.iter().filter(|gap| gap.start < end && start < gap.end) {
+            out[first..][gap.start.max(start) - start..gap.end.min(end) - start].fill(b'N');
+        }
+        if end < sequence.len() {
+            flush(out)?;
+        }
+    }
+    out.push(b'\n');
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::SequenceBuf;
+
+    #[test]
+    fn a_long_sequence_is_never_held_whole_as_text() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        let bases: SequenceBuf = (0..2 * LETTERS_AT_ONCE + 5).map(|_| rng.u8(..4)).collect();
+        let (sequence, gaps) = (bases.sequence().reversed_if(true), [7..9, LETTERS_AT_ONCE - 3..LETTERS_AT_ONCE + 4]);
+        let (mut expected, mut found) = (Vec::new(), Vec::new());
+        sequence.write_letters(&mut expected);
+        gaps.iter().for_each(|gap| expected[gap.clone()].fill(b'N'));
+        expected.push(b'\n');
+        let take = |offset, step: &[u8]| {
+            assert!(offset == found.len() as u64 && step.len() <= LETTERS_AT_ONCE);
+            found.extend_from_slice(step);
+            Ok(())
+        };
+        write_in_steps(&|_, out, flush| write_line(sequence, &gaps, out, flush), 0, &mut Vec::new(), take).unwrap();
+        assert!(found == expected);
     }
 }

@@ -21,6 +21,7 @@ use super::history::{self, HISTORY_BYTES, History};
 
 const GROWTH_BYTES: usize = 1 << 20;
 const SEARCH_STEP_BYTES: usize = 16 << 10;
+use crate::limits;
 
 /// Why a slice could not be inflated.
 #[derive(Debug)]
@@ -142,7 +143,7 @@ impl Slicer {
     /// the piece's text is wrong until [`History::fill_in`] has corrected it.
     pub fn inflate(&mut self, known: Option<&History>, piece: &mut Piece) -> Result<(), Failure> {
         let (lead_in, body, ends_file) = (&self.lead_in[..], &self.compressed[self.body_start..], self.ends_file);
-        let (decoder, most_bytes) = (&mut self.decoder, self.limits.text_bytes);
+        let (decoder, most_bytes) = (&mut self.decoder, self.limits.text_bytes.min(limits::slice_text_bytes()));
         // Input that runs out in any other slice means that its end was not really the start of a block.
         let mut inflate =
             |parts: &[&[u8]], text: &mut Vec<u8>, start| match inflate(decoder, parts, text, start, most_bytes) {

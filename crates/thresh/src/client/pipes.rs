@@ -95,7 +95,7 @@ impl Pipes {
         for feeder in &mut self.0 {
             let (pipe, sender) = (feeder.pipe.clone(), sender.clone());
             feeder.opening = Some(std::thread::spawn(move || {
-                let mut opened = pipe.files.open(pipe.batch_size, pipe.pause_limit).ok();
+                let mut opened = pipe.open().ok();
                 let _ = sender.send(has_reads(&pipe, &mut opened));
                 opened
             }));
@@ -176,8 +176,7 @@ impl Feeder {
         if let Some(thread) = self.opening.take() {
             self.opened = thread.join().expect("a panic ends the process");
         }
-        let streams =
-            self.opened.take().map_or_else(|| self.pipe.files.open(self.pipe.batch_size, self.pipe.pause_limit), Ok)?;
+        let streams = self.opened.take().map_or_else(|| self.pipe.open(), Ok)?;
         Ok(streams.map(|it| Stream { must_have_bytes: it.must_have_bytes && !self.pipe.is_only_input, ..it }))
     }
 

@@ -195,7 +195,8 @@ fn mended(roster: &Roster, manifest: &JobManifest) -> JobManifest {
     let mut mended = manifest.clone();
     let naming = roster.followers.iter().take(if roster.config.spec.own_inputs { usize::MAX } else { 1 });
     for (&node, Follower { hello, .. }) in naming {
-        mended.take_mended(roster.naming_node(node), &hello.inputs, hello.means_saved_streams);
+        let inputs = hello.inputs.iter().map(|input| roster.inputs.as_first_named(input));
+        mended.take_mended(roster.naming_node(node), inputs, hello.means_saved_streams);
     }
     mended
 }
@@ -283,7 +284,10 @@ fn new_job(roster: &Roster) -> Result<JobManifest, String> {
             succession::await_absent(roster, &JobManifest::default())?;
         }
         let job = hash_of(&roster.config.incarnation).max(1);
-        Ok(JobManifest::new(job, named().map(|(&node, it)| (roster.naming_node(node), &it.hello.inputs[..]))))
+        let inputs = named().map(|(&node, it)| {
+            (roster.naming_node(node), it.hello.inputs.iter().map(|input| roster.inputs.as_first_named(input)))
+        });
+        Ok(JobManifest::new(job, inputs))
     }
 }
 

@@ -23,6 +23,7 @@ mod blame;
 mod deadline;
 mod events;
 mod holdups;
+mod inputs;
 mod links;
 mod liveness;
 mod quarantine;
@@ -116,7 +117,8 @@ impl Coordinator {
 
     pub fn on_heartbeat(&mut self, now: Duration, mut heartbeat: Heartbeat) -> Result<Vec<Effect>, Rejection> {
         let now = self.advance(now);
-        let (node, is_new) = (heartbeat.node, !self.roster.is_introduced(&heartbeat));
+        let node = heartbeat.node;
+        let is_new = !self.is_introduced(node, heartbeat.incarnation, heartbeat.foreign_version);
         if is_new {
             let hello = heartbeat.hello.take().filter(|_| node < self.roster.nodes()).ok_or(Rejection::Unknown)?;
             self.adoption.note_finished(&hello.finished_jobs);
@@ -148,6 +150,11 @@ impl Coordinator {
             }
         }
         Ok(std::mem::take(&mut self.effects))
+    }
+
+    /// Whether this process has introduced itself, and has heard from no other leader since.
+    pub fn is_introduced(&self, node: usize, incarnation: u64, foreign_version: Option<u64>) -> bool {
+        self.roster.is_introduced(node, incarnation, foreign_version)
     }
 
     fn advance(&mut self, now: Duration) -> Duration {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::inputs::Inputs;
 use crate::config::Config;
 use crate::protocol::job_state::{JobManifest, JobState, Outcome};
 use crate::protocol::messages::{Heartbeat, Hello, Phase, Report, State};
@@ -15,7 +16,7 @@ const OWN_STALL: Duration = Duration::from_millis(500);
 /// A process that is alive, as far as the leader knows.
 pub(super) struct Follower {
     pub incarnation: u64,
-    /// Its manifest has been taken out, for the adoption of a job.
+    /// Its manifest has been taken out, for the adoption of a job. Its inputs are [shared](Inputs::share).
     pub hello: Hello,
     /// The job of that manifest.
     pub manifest_job: Option<u64>,
@@ -44,6 +45,7 @@ pub(super) struct Roster {
     pub stalled: Duration,
     pub state: Arc<JobState>,
     pub followers: BTreeMap<usize, Follower>,
+    pub inputs: Inputs,
     /// The node numbers of the present team.
     pub members: BTreeSet<usize>,
     /// Members that are to be left out of the next team.
@@ -59,8 +61,21 @@ pub(super) struct Roster {
 
 impl Roster {
     pub fn new(now: Duration, config: Arc<Config>) -> Self {
-        let (stalled, state, followers, members, lost, departures, breakdown, reached) = Default::default();
-        Self { config, now, stalled, state, followers, members, lost, departures, breakdown, reached, epoch_began: now }
+        let (stalled, state, followers, inputs, members, lost, departures, breakdown, reached) = Default::default();
+        Self {
+            config,
+            now,
+            stalled,
+            state,
+            followers,
+            inputs,
+            members,
+            lost,
+            departures,
+            breakdown,
+            reached,
+            epoch_began: now,
+        }
     }
 
     /// Moves on to the time of an event, and gives for how long the leader has not run before it.
@@ -92,6 +107,7 @@ impl Roster {
         let &Heartbeat { node, incarnation, ref report, foreign_version, .. } = heartbeat;
         let manifest = hello.manifest.take();
         let misfit = self.misfit(self.manifest(), node, &hello.inputs);
+        self.inputs.share(node, &mut hello.inputs);
         let (manifest_job, report) = (manifest.as_ref().map(|it| it.job), report.clone());
         let follower =
             Follower { incarnation, hello, manifest_job, misfit, heartbeat_number: 0, foreign_version, report };
@@ -196,8 +212,7 @@ impl Roster {
     }
 
     /// Whether this leader has heard all that the sender knows of the job.
-    pub fn is_introduced(&self, heartbeat: &Heartbeat) -> bool {
-        let &Heartbeat { node, incarnation, foreign_version, .. } = heartbeat;
+    pub fn is_introduced(&self, node: usize, incarnation: u64, foreign_version: Option<u64>) -> bool {
         self.knows(node, incarnation)
             && (foreign_version.is_none() || foreign_version == self.followers[&node].foreign_version)
     }
@@ -234,7 +249,7 @@ impl Roster {
     }
 
     /// Why a node's inputs are not those of the job with this manifest, if they are not.
-    pub fn misfit(&self, manifest: &JobManifest, node: usize, inputs: &[Declared]) -> Option<String> {
+    pub fn misfit(&self, manifest: &JobManifest, node: usize, inputs: &[Arc<Declared>]) -> Option<String> {
         // A replacement for a lost host, which has none of its files, can still do its share of the work.
         if inputs.is_empty() && self.config.spec.own_inputs {
             return None;

@@ -107,6 +107,7 @@ impl Leader {
             incarnation,
             number,
             hello,
+            hello_bytes: 0,
             is_forwarded: false,
             report,
             version: 0,

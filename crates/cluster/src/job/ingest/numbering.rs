@@ -21,6 +21,8 @@ pub(in crate::job) struct Reads {
     pub summary: Summary,
     /// How many batches there are in all.
     pub batches: usize,
+    /// The most bases in one of those that this member holds.
+    pub largest_batch: u64,
     /// The sources, in the order of their batches.
     pub lanes: Vec<Lane>,
     /// The sources that are libraries of mate pairs.
@@ -100,6 +102,7 @@ pub(super) fn number_batches(
         manifest,
         summary,
         batches,
+        largest_batch: replicas.iter().map(|held| held.summary.bases).max().unwrap_or(0),
         lanes,
         mate_libraries,
         mate_pairs,
@@ -126,12 +129,12 @@ pub(super) fn provenance(
             stamps: inventory.stamps().collect(),
         })
     };
-    let declared: BTreeMap<_, _> = sources.iter().map(|source| (source.id, &source.declared)).collect();
-    let digest = |ids: &Vec<_>| digest_of_names(ids.iter().filter_map(|id| declared.get(id).copied()));
+    let arguments = updates.arguments();
+    let digest = |node| digest_of_names(arguments.named_by(node, sources).map(|source| &source.declared));
     Provenance {
         files: sources.iter().zip(inventories).filter_map(lane).collect(),
         streams: sources.iter().filter(|it| it.is_stream()).map(|it| it.declared.name.clone()).collect(),
-        names: updates.arguments().inputs.iter().map(|(&node, ids)| (node, digest(ids))).collect(),
+        names: (0..arguments.naming_nodes).map(|node| (node, digest(node))).collect(),
         assemblies: Vec::new(),
     }
 }

@@ -52,26 +52,30 @@ pub(super) fn deliver(out: &OutFolder, texts: &[(&'static str, Text)], routes: &
     let delivered = out.member.team.exchange_into(files.clone(), |post| {
         out.member.team.for_each(pieces.len(), <(Vec<u8>, Vec<_>)>::default, |(buffer, spans), task| {
             let ((number, piece, offset), route) = (pieces[task], &routes[pieces[task].0]);
-            buffer.clear();
-            texts[number].1.write(piece, buffer)?;
+            texts[number].1.write(piece, buffer, |start, text| {
+                let offset = offset + start;
+                let direct = route.direct.as_ref().map_or(0..0, |(_, direct)| direct.clone());
+                let [from, to] =
+                    [direct.start, direct.end].map(|at| (at.saturating_sub(offset) as usize).min(text.len()));
+                for (span, draft) in [(0..from, None), (from..to, route.direct.as_ref()), (to..text.len(), None)] {
+                    let (at, bytes) = (offset + span.start as u64, &text[span]);
+                    if bytes.is_empty() {
+                        continue;
+                    }
+                    let crc32 = crc32fast::hash(bytes);
+                    spans.push(Span { result: number, offset: at, bytes: bytes.len() as u64, crc32 });
+                    assert!(at < 1 << OFFSET_BITS, "an offset fits into a tag");
+                    let tag = (number as u64) << OFFSET_BITS | at;
+                    match draft {
+                        Some((draft, _)) => write_out(draft, bytes, at).map_err(|error| out.cannot_write(error))?,
+                        None => {
+                            route.holders.iter().try_for_each(|&holder| send(out.member, post, holder, tag, bytes))?
+                        }
+                    }
+                }
+                Ok(())
+            })?;
             out.reporter.advance();
-            let direct = route.direct.as_ref().map_or(0..0, |(_, direct)| direct.clone());
-            let [from, to] =
-                [direct.start, direct.end].map(|at| (at.saturating_sub(offset) as usize).min(buffer.len()));
-            for (span, draft) in [(0..from, None), (from..to, route.direct.as_ref()), (to..buffer.len(), None)] {
-                let (at, bytes) = (offset + span.start as u64, &buffer[span]);
-                if bytes.is_empty() {
-                    continue;
-                }
-                let crc32 = crc32fast::hash(bytes);
-                spans.push(Span { result: number, offset: at, bytes: bytes.len() as u64, crc32 });
-                assert!(at < 1 << OFFSET_BITS, "an offset fits into a tag");
-                let tag = (number as u64) << OFFSET_BITS | at;
-                match draft {
-                    Some((draft, _)) => write_out(draft, bytes, at).map_err(|error| out.cannot_write(error))?,
-                    None => route.holders.iter().try_for_each(|&holder| send(out.member, post, holder, tag, bytes))?,
-                }
-            }
             Ok(())
         })
     });

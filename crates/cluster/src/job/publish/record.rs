@@ -132,9 +132,7 @@ impl Recorder<'_> {
         let Config { node, memory, .. } = *self.config;
         if peak_rss_bytes > memory {
             let (peak, memory) = (mebibytes(peak_rss_bytes), mebibytes(memory));
-            tracing::warn!(
-                "node {node} took {peak} of memory, though it was given {memory}; raise --memory, or use the default --batch-size"
-            );
+            tracing::warn!("node {node} took {peak} of memory, though it was given {memory}; raise --memory");
         }
         let sources = self.updates.sources();
         let replicas = sources.iter().flat_map(|source| self.store.replicas(source.id));

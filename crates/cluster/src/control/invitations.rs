@@ -1,0 +1,69 @@
+//! Has the followers introduce themselves to a leader a few at a time.
+//!
+//! A hello lists its node's inputs and the job's sources. All nodes find a new leader at the same moment, and it could not
+//! hold the hellos of a large job all at once.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, oneshot};
+use tokio::time::timeout;
+
+/// The most bytes of hellos that are on their way to the leader.
+const INVITED_BYTES: usize = 2 << 20;
+/// A node that has not answered its invitation by then may be dead, and keeps the others waiting no longer.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+pub(super) struct Invitations {
+    nodes: usize,
+    room: Arc<Semaphore>,
+    /// Dropping a node's sender frees the room that its hello has.
+    awaited: Mutex<BTreeMap<usize, oneshot::Sender<()>>>,
+}
+
+impl Invitations {
+    pub fn new(nodes: usize) -> Self {
+        Self { nodes, room: Arc::new(Semaphore::new(INVITED_BYTES)), awaited: Mutex::default() }
+    }
+
+    /// Waits until there is room for this node's hello. The room is kept for it, if it `is_needed` even then.
+    pub async fn await_turn(&self, node: usize, bytes: usize, is_needed: impl FnOnce() -> bool) {
+        if self.nodes * bytes <= INVITED_BYTES {
+            return;
+        }
+        let room = self.room.clone().acquire_many_owned(bytes.min(INVITED_BYTES) as u32).await;
+        if is_needed() {
+            let (sender, arrival) = oneshot::channel();
+            self.awaited.lock().insert(node, sender);
+            tokio::spawn(async move {
+                let _ = timeout(PATIENCE, arrival).await;
+                drop(room);
+            });
+        }
+    }
+
+    pub fn note_hello(&self, node: usize) {
+        self.awaited.lock().remove(&node);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::Instant;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_large_hello_waits_for_the_one_before_it_but_not_for_ever() {
+        let (invitations, began) = (Invitations::new(100), Instant::now());
+        invitations.await_turn(0, INVITED_BYTES, || true).await;
+        invitations.await_turn(1, 1000, || true).await;
+        invitations.note_hello(0);
+        invitations.await_turn(2, INVITED_BYTES, || true).await;
+        assert_eq!(began.elapsed(), Duration::ZERO);
+        invitations.await_turn(3, INVITED_BYTES, || true).await;
+        assert_eq!(began.elapsed(), PATIENCE);
+    }
+}

@@ -1,0 +1,25 @@
+//! Bounds on the two things in a file that can make reading it take any amount of memory.
+//!
+//! They hold for a whole process, since they follow from its memory. There are none but those of the formats until they are set.
+
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use crate::builder::BatchBuilder;
+
+static BATCH_LETTERS: AtomicUsize = AtomicUsize::new(BatchBuilder::MAX_BASES);
+static SLICE_TEXT_BYTES: AtomicUsize = AtomicUsize::new(usize::MAX);
+
+/// Has a record refused if it takes its batch past `batch_letters`, since a record is never split. Also has a gzip file read
+/// by one thread if a slice of it has more than `slice_text_bytes`.
+pub fn limit_reading(batch_letters: u64, slice_text_bytes: u64) {
+    BATCH_LETTERS.store(BatchBuilder::MAX_BASES.min(batch_letters as usize), Relaxed);
+    SLICE_TEXT_BYTES.store(slice_text_bytes as usize, Relaxed);
+}
+
+pub(crate) fn batch_letters() -> usize {
+    BATCH_LETTERS.load(Relaxed)
+}
+
+pub(crate) fn slice_text_bytes() -> usize {
+    SLICE_TEXT_BYTES.load(Relaxed)
+}
