@@ -7,7 +7,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -33,8 +32,8 @@ pub(super) struct Routes {
     bulk: RpcClient,
     /// For each node that is out of the client's reach, the node that forwards requests to it.
     relays: Mutex<BTreeMap<usize, usize>>,
-    /// Makes each search try other relays than the one before.
-    searches: AtomicUsize,
+    /// How often a relay has been sought for each node. Each search tries other relays than the one before.
+    searches: Mutex<BTreeMap<usize, usize>>,
     /// The nodes that the user has been told are out of reach.
     reported: Mutex<BTreeSet<usize>>,
 }
@@ -100,7 +99,7 @@ impl Routes {
             matches!(self.small.call_within(PING_LIMIT, to, &request).await, Ok(Response::Done)).then_some(to)
         };
         let others = self.peers.len() - 1;
-        let first = self.searches.fetch_add(RELAYS_TRIED, Relaxed);
+        let first = RELAYS_TRIED * *self.searches.lock().entry(node).and_modify(|count| *count += 1).or_default();
         let candidates = (first..).take(RELAYS_TRIED.min(others)).map(|turn| (node + 1 + turn % others) % (others + 1));
         let indirect: FuturesUnordered<_> =
             candidates.map(|relay| ping(relay, Request::Ping.forwarded_to(node))).collect();
@@ -118,5 +117,37 @@ impl Routes {
 
     fn name(&self, node: usize) -> String {
         format!("node {node} at {}", self.peers.get(node).map_or("an unknown address", String::as_str))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::future::BoxFuture;
+    use thresh_transport::Stream;
+
+    use super::*;
+
+    /// Notes each address that is dialled.
+    #[derive(Default)]
+    struct Refusing(Mutex<BTreeSet<String>>);
+
+    impl Network for Refusing {
+        fn dial<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>> {
+            self.0.lock().insert(address.to_owned());
+            Box::pin(async { Err(io::ErrorKind::ConnectionRefused.into()) })
+        }
+    }
+
+    #[tokio::test]
+    async fn every_relay_is_tried_for_a_node_whatever_is_sought_in_between() {
+        let (network, peers) = (Arc::new(Refusing::default()), Vec::from_iter((0..7).map(|node| format!("{node}:1"))));
+        let (routes, mut tried) = (Routes::new(network.clone(), None, &peers), BTreeSet::new());
+        for _ in 0..2 {
+            routes.find_relay(1).await;
+            network.0.lock().clear();
+            routes.find_relay(0).await;
+            tried.append(&mut network.0.lock());
+        }
+        assert_eq!(Vec::from_iter(tried), peers);
     }
 }
