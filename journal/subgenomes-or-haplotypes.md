@@ -71,9 +71,29 @@ allotetraploid of *A. thaliana* and *A. arenosa*, 20 Mb of `wheat`, `plant` at 0
 
 The contigs of the polyploids are short because they end at each stretch that the subgenomes share. The long ones were mosaics.
 
+## The second sweep
+
+The first left [samples that a given size did not settle](bugs/genome-size-does-not-settle-close-heterozygous-subgenomes.md), and
+[some with no warning or a false one](bugs/very-uneven-subgenomes-are-collapsed.md). Those rules were made on 600 samples of 600 kb. These are the profiles of
+230 others: one to four subgenomes, 0.5% to 4% apart, down to shape 0.1, up to 0.8% heterozygous, 10x to 40x for each subgenome, and 0.1% to 0.5% errors.
+A size is right from 0.8 to 1.25 times the truth.
+
+| Samples | Before | Now |
+|---|---|---|
+| A wrong size and no warning of doubt, except for two subgenomes under 1.4% apart | 13 | 3 |
+| Three or four subgenomes from 2% on are collapsed | 4 | 2 |
+| Two are | 9 | 9 |
+| The profile's size is wrong although the true one was given | 15 | 3 |
+| It is wrong if 0.8 or 1.25 times the true one is given | 25 | 22 |
+| Twice the true size of a polyploid is accepted | 15 | 32 |
+| Three times that of a diploid is | 3 | 3 |
+| A diploid is wrong, or draws the warning | 0 | 0 |
+
+Of 70 more with a contaminant at 15% to 50% of the shared depth, one diploid was wrong both before and now, and 8 draw the warning of doubt, against 5.
+
 ## Where it is wrong
 
-- At 10x, two tetraploids were collapsed without this warning, at 1.6% and at 2% with shape 0.5. Such reads get the warning of low coverage only if
-  the estimate, which is then too high, is under 15x.
-- In three or four subgenomes that are up to 1% apart and mostly heterozygous too, six or eight haplotypes run together. A given size did not settle 7 of 30.
-- In two hexaploids with shape 0.1, what one subgenome has alone was named as a contaminant. A given size settles that.
+- The three samples without the warning are under 1.5% apart and 0.5% heterozygous. They have the doubt only in the log.
+- The three that a size did not settle are read as subgenomes, but at a depth that is up to 29% off.
+- Subgenomes that are close and heterozygous too need a size that is nearer than a quarter, since it alone says how many they are.
+- One octoploid that is 3.7% apart was said to have 3% of contamination.

@@ -1,12 +1,15 @@
-# `--genome-size` does not keep three or four close subgenomes apart if they are heterozygous too (open)
+# `--genome-size` did not keep three or four close subgenomes apart if they were heterozygous too
 
 **How it showed.** In `figures/genome-size-does-not-settle-close-heterozygous-subgenomes`, three subgenomes are 1% apart and 0.5% heterozygous.
-At 20x, their true size of 600 kb "fits no peak", and the contigs have 221 kb. So it was at 0.5% apart, at 20x and 30x.
+At 20x, their true size of 600 kb "fits no peak", and the contigs had 221 kb. They now have 571 kb.
 
-**Cause.** The peaks of six or eight haplotypes run together, so no reading of the spectrum has the given size.
+**Cause.** The peaks of six or eight haplotypes run together, so no reading of the spectrum had the given size.
 
-**What was tried.** [The fix](uneven-subgenomes-collapsed-silently.md) fits two, three and four copies below the fullest peak, and offers each
-reading to the given size. In [the sweep](../subgenomes-or-haplotypes.md#the-sweep) that settled 23 of 30 such samples, against 9 before.
-No attempt to take the depth from the given size alone, where no reading fits, is recorded.
+**Fix.** If no reading is within a quarter of the size, the size says how many subgenomes share the main peak, however badly that fits. A wrong size
+is still refused if the peak has no variants, if their pairs share the reads as evenly as a diploid's do, or if it would take more than four
+subgenomes. [The second sweep](../subgenomes-or-haplotypes.md#the-second-sweep) has the figures. A further peak in the mixture, for the
+k-mers that all haplotypes but one have, was tried and settled no more.
 
-**Test.** [Its script](../../tests/known/figures/genome-size-does-not-settle-close-heterozygous-subgenomes.py) is expected to fail.
+**Test.** `a_given_size_keeps_close_heterozygous_subgenomes_apart_and_a_wrong_one_is_noticed`. Without the fix the size fitted no peak, and 35% was written.
+
+**Cost.** Twice the true size of a heterozygous polyploid is more often taken at its word, as that of a diploid always was: each haplotype is then a subgenome.

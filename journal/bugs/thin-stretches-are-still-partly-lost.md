@@ -1,13 +1,42 @@
-# Part of a stretch at 6x is lost in a hexaploid or from single reads, and the completeness is too high (open)
+# Part of a stretch at 6x is lost in a polyploid (open)
 
-**How it showed.** In `figures/thin-stretches-are-still-partly-lost`, 62% of a hexaploid's stretches at 6x in 40x is written. The completeness is
-98.2% for a true 96.7%. From single reads about 80% is written, and [67% in another genome](thin-stretches-dropped-yet-completeness-is-100.md).
-The pairs of a haploid give 95%.
+**How it showed.** In `figures/thin-stretches-are-still-partly-lost`, 62% of a hexaploid's stretches at 6x in 40x was written, and the completeness was
+98.2% for a true 96.7%. From single reads about 80% was written. The pairs of a haploid give 95%.
 
-**Cause.** A small k cuts a polyploid into unitigs that are too short to be carried, and a great k has too few reads at 6x. The completeness takes
-a thin k-mer for an error if its homoeologue is in the contigs.
+**Cause.** A small k cuts a polyploid into unitigs that are too short to be carried, and a great k has too few reads at 6x. Besides:
 
-**What was tried.** A first k of 25, 41, 51 and 63 gave 33, 44, 61 and 76%, and three rounds no more. Three fifths of the last k gave 73%, but made
-three cuts in one thin place of `inbred_plant`, which failed its floor.
+- A polyploid with few repeats passed for mostly unique, and got the smallest first k.
+- The pieces that the last round made of a thin stretch were removed as islands, or left out as errors of a repeat.
+- Single reads began at k=63.
+- The completeness took a thin k-mer for an error if its homoeologue was in the contigs, and knew nothing of k-mers that were read once or never.
 
-**Test.** [Its script](../../tests/known/figures/thin-stretches-are-still-partly-lost.py) is expected to fail.
+**What is fixed.** A genome with subgenomes gets the greater first k. An island of more than k k-mers stays, and so does a lone anchor that is too thin for an
+error of a repeat. Single reads of a mostly unique genome begin at k=25. The completeness counts a thin k-mer whose variant is thin too, and allows for those that were hardly read.
+
+| Stretches of 2 kb at 6x in 40x | Written before, % | Now |
+|---|---|---|
+| The script's hexaploid | 62 | **78** |
+| A hexaploid with fewer repeats, two fresh seeds | 22, 23 | **81, 81** |
+| The same from single reads | 34, 33 | **61, 63** |
+| A haploid from single reads | 81, 85 | 99, 99 |
+
+With 28% of a hexaploid thin, the completeness is 95.7% for a true 94.4%, where the old rule gave 98.3%. With `-k 103` it is 82.5% for 82.6%, against 88.0%.
+
+**What was tried for the rest.** Both ways to more make false joins in `inbred_plant`, whose floor is 2.9 cuts a Mb, and which has 2.6.
+
+| Rounds | Written, % | Cuts a Mb in `inbred_plant` |
+|---|---|---|
+| 57 and 103, as now | 81 | 2.6 |
+| 63 and 103 | 86 | 3.1 |
+| 51, 77 and 103, the first two with a threshold of 2; 40% more time | 90 | 3.8 |
+
+A threshold of 2 in the last round gave 85%. Sparing the weak branches beside thin ones gave nothing.
+
+**Test.** [Its script](../../tests/known/figures/thin-stretches-are-still-partly-lost.py) is expected to fail. Without the fixes,
+`most_of_the_thin_stretches_of_a_hexaploid_is_written` found 29%, `thin_stretches_are_written_from_single_reads` 79%, and
+`the_completeness_shows_thin_kmers_whose_homoeologues_are_in_the_contigs` was given 88.8% for 85.3%.
+
+**Cost.** A contig can switch between subgenomes in a thin stretch, and more such contigs are now written: 11 and 19 were inexact in those two hexaploids, against 6 and 5.
+The completeness of `noisy` is 0.4 points too low, and that of PAO1 falls from 98.7% to 98.2%. For single reads, `spectrum.tsv` and lookups are often at k=25.
+
+**Changed tests.** `the_series_follows_read_length_and_coverage` pins the first k of single reads, and now has 25 in three rows.

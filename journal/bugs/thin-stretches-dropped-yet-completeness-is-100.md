@@ -45,6 +45,6 @@ gain nothing by it, and `-k` with one value saves it. `spectrum.tsv` and lookups
 case now also gives `-k 103`, which was the default there.
 
 **Independent check.** Of stretches of 1 kb at 7x in 60x, with reads of 125 bases and 0.4% errors, 99% is written, against 8%. No contig is inexact, the
-completeness of 99.8% is true, and three nodes and `reference` give the same bytes. [The hexaploid](thin-stretches-are-still-partly-lost.md) is open, and the
+completeness of 99.8% is true, and three nodes and `reference` give the same bytes. [The hexaploid](thin-stretches-are-still-partly-lost.md) has since been partly mended, and the
 guide no longer excepts it from the completeness. The changed test is sound: it demands the same warning of the same k. Without `-k`, `--min-count 16` now
 gives 98% of the k-mers and an N50 of 7.7 kb for 17.0, and no warning.

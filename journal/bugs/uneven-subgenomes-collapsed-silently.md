@@ -21,4 +21,4 @@ A diploid at an uneven 2% is now written twice, with the warning, as one at an e
 sequence in one haplotype only, were still written once, but all now draw the warning. Three nodes and `reference` gave the same bytes for the three
 samples that were compared. [Very uneven subgenomes](very-uneven-subgenomes-are-collapsed.md),
 [close heterozygous ones](genome-size-does-not-settle-close-heterozygous-subgenomes.md) and [diploids at 2%](unevenly-heterozygous-diploid-is-written-twice.md)
-are open. The guide's promise had been given an exception, which was taken out again. The changed test only follows a field's new name.
+were dealt with later. The guide's promise had been given an exception, which was taken out again. The changed test only follows a field's new name.

@@ -1,12 +1,17 @@
-# A diploid that is unevenly 2% heterozygous is now written twice (open)
+# A diploid that is unevenly 2% heterozygous is written twice unless its size is given, which no rule can mend
 
 **How it showed.** In `figures/unevenly-heterozygous-diploid-is-written-twice`, a diploid of 300 kb gives 602 kb, with the warning of doubt. At
 `9a3407d` it gave 318 kb. In [the sweep](../subgenomes-or-haplotypes.md#the-sweep), 2 of 18 diploids at 2% have the right size, against 11 before.
 
 **Cause.** [The fix for uneven tetraploids](uneven-subgenomes-collapsed-silently.md) takes these reads for a tetraploid's.
 
-**What was tried.** No default can serve both: an inbred tetraploid 2% apart has the very same reads, and the guide promises that its
-subgenomes stay apart. The fix stays, since the old bug lost half of a genome in silence. All 16 wrong diploids of the sweep
-had the warning, and the true `--genome-size` settled all 18.
+**Why no fix is possible.** A cell with the chromosomes A and B, and one with A, A, B and B, give each fragment with the same chance. The first is a
+diploid, to be written once. The second is an inbred tetraploid, to be written whole. The result depends only on the reads and the options, so
+without an option it is wrong for one of them. The default keeps both copies, which loses nothing, and warns.
 
-**Test.** [Its script](../../tests/known/figures/unevenly-heterozygous-diploid-is-written-twice.py) is expected to fail.
+**Test.** `the_same_reads_are_of_a_diploid_and_of_a_tetraploid_and_its_size_gives_each` sequences both cells, and finds the files equal byte for byte. It
+then demands the warning, and one copy or both from `--genome-size` alone, at three degrees of unevenness. It is a proof and no fix, so it passed before too.
+
+**Cost.** None.
+
+**Changed tests.** That test replaces the script, and the case is now under [what is not promised](../../docs/promises.md#what-is-not-promised).

@@ -19,7 +19,8 @@ pub struct JobSpec {
     pub job_name: Option<String>,
     /// What to assemble.
     pub options: Options,
-    /// If this is given, the job evaluates assemblies and makes none. Of the options, only k and the threshold then count.
+    /// If this is given, the job evaluates assemblies and makes none. Of the options, only k, the threshold and
+    /// the size of the genome then count.
     pub evaluation: Option<EvaluationSpec>,
     /// Every node's `host:port`. A node's number is its place in this list.
     pub peers: Vec<String>,

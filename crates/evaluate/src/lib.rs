@@ -72,6 +72,7 @@ pub fn evaluate(
     let excess = found.rows().find(|&(count, kmers)| kmers > table.spectrum.at(count));
     context.verify("the k-mers that were found beyond those of the reads", excess, None)?;
     table.spectrum.rows().for_each(|(count, kmers)| copies.add(count, [0; _], kmers - found.at(count)));
-    let min_count = options.min_count.unwrap_or_else(|| choose_min_count(k, &table.spectrum));
-    Ok(Ok((Comparison { k, min_count, copies, assemblies }, places)))
+    let genome_size = options.genome_size;
+    let min_count = options.min_count.unwrap_or_else(|| choose_min_count(k, &table.spectrum, genome_size));
+    Ok(Ok((Comparison { k, min_count, genome_size, copies, assemblies }, places)))
 }

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::path::Path;
 
 use thresh_reads::{InputError, for_each_record};
+use thresh_rules::Options;
 use thresh_rules::evaluation::{
     Comparison, CopySpectrum, MANY_COPIES, MOST_ASSEMBLIES, SEQUENCES_HEADER, SequenceRow, Support, Totals, choose_k,
     choose_min_count, depth_of, write_stretch,
@@ -45,8 +46,9 @@ pub fn records(path: &Path) -> Result<Vec<Record>, InputError> {
     for_each_record(path, keep).map(|()| records)
 }
 
-/// Compares assemblies with reads. Both `k` and `min_count` are chosen unless they are given.
-pub fn evaluate(reads: &[Vec<u8>], assemblies: &[Vec<Record>], k: Option<usize>, min_count: Option<u64>) -> Evaluation {
+/// Compares assemblies with reads. Of the options, only k, the threshold and the genome's size count.
+pub fn evaluate(reads: &[Vec<u8>], assemblies: &[Vec<Record>], options: &Options) -> Evaluation {
+    let (k, &Options { min_count, genome_size, .. }) = (options.ks.first().copied(), options);
     let size = |assembly: &Vec<Record>| assembly.iter().map(|(_, letters)| letters.len() as u64).sum();
     let read_bases = reads.iter().map(|read| read.len() as u64).sum();
     let k = k.unwrap_or_else(|| choose_k(assemblies.iter().map(size).max().unwrap_or(0), read_bases));
@@ -89,13 +91,13 @@ pub fn evaluate(reads: &[Vec<u8>], assemblies: &[Vec<Record>], k: Option<usize>,
         }
     }
     let spectrum = copies.spectrum(|_| true);
-    let min_count = min_count.unwrap_or_else(|| choose_min_count(k, &spectrum));
+    let min_count = min_count.unwrap_or_else(|| choose_min_count(k, &spectrum, genome_size));
     Evaluation {
         sequences,
         errors,
         copies: copies.tsv(assemblies.len()).into_bytes(),
         spectrum: spectrum_tsv(&spectrum).into_bytes(),
-        comparison: Comparison { k, min_count, copies, assemblies: totals },
+        comparison: Comparison { k, min_count, genome_size, copies, assemblies: totals },
     }
 }
 
@@ -129,7 +131,11 @@ mod tests {
     fn files(reads: &[&str], assemblies: &[&[(&str, &str)]]) -> [String; 4] {
         let record = |&(name, letters): &(&str, &str)| (name.into(), letters.into());
         let assemblies = Vec::from_iter(assemblies.iter().map(|records| records.iter().map(record).collect()));
-        let evaluation = evaluate(&Vec::from_iter(reads.iter().map(|&read| read.into())), &assemblies, Some(3), None);
+        let evaluation = evaluate(
+            &Vec::from_iter(reads.iter().map(|&read| read.into())),
+            &assemblies,
+            &Options { ks: vec![3], ..Options::DEFAULT },
+        );
         evaluation.texts().map(|(_, text)| {
             let lines = str::from_utf8(text).unwrap().lines();
             let rows = lines.filter(|line| !line.starts_with("name") && !line.starts_with("count"));

@@ -32,7 +32,7 @@ const AMPLE_DEPTH: f64 = 10.0;
 impl Run {
     /// Fills in the estimates and the completeness, and adds the warnings that they and the contigs call for.
     pub fn assess(&mut self, measurements: &Measurements) {
-        let of_whole_spectrum = || GenomeProfile::of_spectrum(self.rounds.first()?.k, &measurements.spectrum);
+        let of_whole_spectrum = || GenomeProfile::of_spectrum(self.rounds.first()?.k, &measurements.spectrum, None);
         let profile = if self.options.needs_sample() { measurements.profile } else { of_whole_spectrum() };
         self.estimate = profile.and_then(|profile| self.estimate_from(&profile, measurements));
         self.kmer_completeness = measurements.completeness();
@@ -62,7 +62,7 @@ impl Run {
         ];
         self.warnings.extend(causes.into_iter().flatten());
         let effect = self.wrong_size().or_else(|| self.short_contigs());
-        self.warnings.extend(self.no_pairs().into_iter().chain(effect));
+        self.warnings.extend(self.no_pairs(measurements.may_have_overlooked_mates).into_iter().chain(effect));
     }
 
     fn estimate_from(&self, profile: &GenomeProfile, measurements: &Measurements) -> Option<Estimate> {
@@ -190,8 +190,8 @@ impl Run {
         })
     }
 
-    fn no_pairs(&self) -> Option<String> {
-        (4 * self.job.pairs < self.job.reads && self.n50 < MODEST_N50).then(|| {
+    fn no_pairs(&self, is_suspected: bool) -> Option<String> {
+        (4 * self.job.pairs < self.job.reads && (is_suspected || self.n50 < MODEST_N50)).then(|| {
             format!(
                 "{} of the reads were given as single reads; if they have mates, give them with -1 and -2 or \
                  --interleaved, since pairs make contigs several times longer",
@@ -223,7 +223,7 @@ impl Run {
     }
 
     fn advice_on_repeats(&self) -> &'static str {
-        if !self.warnings.is_empty() || self.no_pairs().is_some() {
+        if !self.warnings.is_empty() || self.no_pairs(false).is_some() {
             "see the warnings above for the likely cause"
         } else if self.options.min_contig_len > thresh_rules::Options::DEFAULT.min_contig_len {
             "try a lower --min-contig-len"

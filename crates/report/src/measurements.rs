@@ -45,6 +45,8 @@ pub struct Measurements {
     pub rare_kmers: RareKmers,
     /// The number of the reads of over 512 bases, and their bases.
     pub long_reads: (u64, u64),
+    /// Whether some reads were taken as single reads although nobody could look for their mates, as in a stream.
+    pub may_have_overlooked_mates: bool,
     /// The depth and the GC content of the contigs.
     pub depths: ContigDepths,
 }
@@ -104,20 +106,36 @@ impl Measurements {
     pub(crate) fn completeness(&self) -> Option<f64> {
         let profile = self.profile?;
         let has_contaminant = self.contaminant(&profile).is_some();
-        // This gives `None` for a k-mer that says nothing, such as one that the contigs show to be an error.
-        let is_true = |it: &SampledKmer| match profile.is_true_kmer(it.count, 0) {
-            true if it.is_error_of_deep_contig() => None,
-            true => Some(profile.is_true_kmer(it.count, it.variant_count)),
-            false if has_contaminant || it.relative_depth > 0 => None,
-            false => Some(it.variant_count < LEAST_RATIO_TO_ERROR * it.count),
-        };
-        let count = |wanted: bool, is_found: bool| {
-            self.sampled_kmers.iter().filter(|it| is_true(it) == Some(wanted) && (it.copies > 0) == is_found).count()
-                as f64
-        };
-        // A variant is seen only outside the centre of a k-mer, so errors within the centre pass for missing k-mers.
-        let unseen_errors = count(false, false) * CENTRE_LENGTH as f64 / (COMPLETENESS_K - CENTRE_LENGTH) as f64;
-        let (found, missing) = (count(true, true), (count(true, false) - unseen_errors).max(0.0));
+        // A variant is seen only outside the centre of a k-mer, so each that is seen stands for so many more.
+        let unseen_variants = CENTRE_LENGTH as f64 / (COMPLETENESS_K - CENTRE_LENGTH) as f64;
+        let (mut found, mut missing) = (0.0, 0.0);
+        for it in &self.sampled_kmers {
+            let is_thin = !profile.is_true_kmer(it.count, 0);
+            if it.is_error_of_deep_contig() || is_thin && has_contaminant {
+                continue;
+            }
+            let is_true = match is_thin {
+                true => {
+                    it.variant_count < LEAST_RATIO_TO_ERROR * it.count || !profile.is_true_kmer(it.variant_count, 0)
+                }
+                false => profile.is_true_kmer(it.count, it.variant_count),
+            };
+            if it.copies > 0 {
+                found += f64::from(is_true);
+                continue;
+            }
+            let kmers = match (is_thin && it.relative_depth > 0, is_true) {
+                // It is an error of a contig, unless its variant is seen to be thin too, as a homoeologue is. Of the k-mers
+                // that were read only twice, too many errors would pass that test.
+                (true, _) => f64::from(is_true && it.variant_count > 0 && it.count > 2) * (1.0 + unseen_variants),
+                (false, true) => 1.0,
+                // As many errors within the centre have passed for missing k-mers.
+                (false, false) => -unseen_variants,
+            };
+            // A thin stretch lacks about as many k-mers that were read too seldom to be judged as k-mers that were read three times.
+            missing += if is_thin && it.count == 3 { 2.0 * kmers } else { kmers };
+        }
+        let missing = f64::max(missing, 0.0);
         (found + missing > 0.0).then(|| found / (found + missing))
     }
 }

@@ -21,7 +21,7 @@ impl Run {
         let ploidy = profile.copies.filter(|it| it.is_doubtful && !is_settled);
         let warnings = [
             profile.given_twice.or(measurements.rare_kmers.share_given_twice()).map(given_twice),
-            measurements.contaminant(profile).and_then(|it| thin_contaminant(it, estimate)),
+            measurements.contaminant(profile).and_then(|it| thin_contaminant(it, estimate, is_settled)),
             self.deep_contaminant(profile, estimate, measurements),
             // The errors of noisy reads recur often enough to pass for such variants.
             profile
@@ -58,14 +58,21 @@ fn given_twice(share: f64) -> String {
     )
 }
 
-fn thin_contaminant(contaminant: Contaminant, estimate: Estimate) -> Option<String> {
+fn thin_contaminant(contaminant: Contaminant, estimate: Estimate, is_settled: bool) -> Option<String> {
     let coverage = contaminant.relative_depth * estimate.coverage;
     let what = if coverage < LEAST_MEASURED_COVERAGE {
         "sequence with too little coverage to assemble".to_owned()
     } else {
         format!("sequence at about {}x", rounded(coverage))
     };
-    foreign_reads(contaminant.share, &what, estimate)
+    let doubt = contaminant.as_subgenomes().filter(|_| !is_settled).map(|count| {
+        let size = count as f64 * estimate.genome_size as f64 / (1.0 - contaminant.share);
+        format!(
+            "; k-mers cannot tell it from the places where {count} close subgenomes differ densely, so give {} if the genome has those",
+            size_option(size)
+        )
+    });
+    Some(foreign_reads(contaminant.share, &what, estimate)? + &doubt.unwrap_or_default())
 }
 
 fn foreign_reads(share: f64, what: &str, estimate: Estimate) -> Option<String> {
@@ -102,20 +109,22 @@ fn doubtful_ploidy(copies: SimilarCopies, estimate: Estimate, haplotypes: Haplot
         3 => ["three", "all", "triploid", "hexaploid"],
         _ => ["four", "all", "autotetraploid", "octoploid"],
     };
-    let option =
-        |size: f64| format!("--genome-size {}", text::bases(size).replace(' ', "").trim_end_matches(['b', 'p']));
     let advice = if copies.are_haplotypes && haplotypes != Haplotypes::Keep {
-        format!("it was taken for the {outbred}, so give {} to keep {each} copies", option(all))
+        format!("it was taken for the {outbred}, so give {} to keep {each} copies", size_option(all))
     } else {
-        format!("{each} copies were kept, so give --haplotypes collapse {} to get one", option(one))
+        format!("{each} copies were kept, so give --haplotypes collapse {} to get one", size_option(one))
     };
     format!(
-        "the genome has {count} copies that differ at about {} of their bases, and k-mers cannot tell a very heterozygous \
-         {outbred} of {} from an inbred {inbred} of {}; {advice}",
+        "the genome has {count} copies that differ at about {} of their bases, or more if the differences crowd together, and \
+         k-mers cannot tell a very heterozygous {outbred} of {} from an inbred {inbred} of {}; {advice}",
         percent(copies.divergence),
         text::bases(one),
         text::bases(all),
     )
+}
+
+pub(crate) fn size_option(size: f64) -> String {
+    format!("--genome-size {}", text::bases(size).replace(' ', "").trim_end_matches(['b', 'p']))
 }
 
 fn unlikely_size(given: u64, profile: &GenomeProfile, estimate: Estimate) -> Option<String> {

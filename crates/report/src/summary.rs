@@ -2,8 +2,12 @@
 
 use thresh_rules::Haplotypes;
 
+use crate::sample_warnings::size_option;
 use crate::text::{self, exact, plural, rounded};
-use crate::{Job, MatePairs, Pairing, Run};
+use crate::{Estimate, Job, MatePairs, Pairing, Run};
+
+/// A lower estimate may be noise.
+const LEAST_HETEROZYGOSITY: f64 = 0.001;
 
 impl Run {
     /// The closing lines of the log. The warnings are not among them.
@@ -14,6 +18,7 @@ impl Run {
             pairing.map(Pairing::describe_inserts),
             pairing.map(|pairing| pairing.describe_haplotypes(self.options.haplotypes)),
             Some(self.describe_genome()),
+            self.doubt_of_haplotypes(),
             Some(self.describe_contigs()),
             self.describe_mate_pairs(),
             self.describe_scaffolds(),
@@ -45,6 +50,18 @@ impl Run {
             ),
             None => "genome: its size cannot be estimated, since the k-mer spectrum has no clear peak".to_owned(),
         }
+    }
+
+    /// The reads of any heterozygous sample are also those of a polyploid. That is seldom worth a warning, but always true.
+    fn doubt_of_haplotypes(&self) -> Option<String> {
+        let has_collapsed = self.pairing.as_ref().is_some_and(|it| it.collapsed_alleles);
+        let is_in_doubt = |it: &Estimate| {
+            self.options.genome_size.is_none() && (has_collapsed || it.heterozygosity >= LEAST_HETEROZYGOSITY)
+        };
+        let option = size_option(2.0 * self.estimate.filter(is_in_doubt)?.genome_size as f64);
+        Some(format!(
+            "ploidy: k-mers cannot tell haplotypes from close subgenomes; if these are subgenomes, give {option}"
+        ))
     }
 
     fn describe_contigs(&self) -> String {

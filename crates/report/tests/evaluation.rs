@@ -4,6 +4,7 @@ use std::path::Path;
 
 use serde_json::Value;
 use thresh_report::{Discrepancies, Evaluation, Job, render_evaluation};
+use thresh_rules::Options;
 use thresh_simulate::{Profile, Recipe, Simulation};
 
 type Sequences = Vec<Vec<u8>>;
@@ -19,9 +20,14 @@ fn sample(length: u64, coverage: f64, divergence: Option<f64>, seed: u64) -> (Se
 
 /// Gives the record as it is read back from `run.json`, and the page.
 fn evaluate(reads: &Sequences, assemblies: &[&[Vec<u8>]]) -> (Evaluation, String) {
+    evaluate_with_size(reads, assemblies, None)
+}
+
+fn evaluate_with_size(reads: &Sequences, assemblies: &[&[Vec<u8>]], genome_size: Option<u64>) -> (Evaluation, String) {
+    let options = Options { ks: vec![21], genome_size, ..Options::DEFAULT };
     let named = |sequences: &&[Vec<u8>]| (0..).map(|number| format!("<b>{number}")).zip(sequences.to_vec()).collect();
     let assemblies: Vec<_> = assemblies.iter().map(named).collect();
-    let comparison = thresh_reference::evaluate(reads, &assemblies, Some(21), None).comparison;
+    let comparison = thresh_reference::evaluate(reads, &assemblies, &options).comparison;
     let paths = ["<b>.fa", "second.fa"].map(String::from);
     let evaluation = Evaluation::new(Job::default(), &paths[..assemblies.len()], &comparison, Vec::new());
     let [(_, json), (_, page)] = render_evaluation(Path::new("out"), &evaluation, &comparison).try_into().unwrap();
@@ -33,6 +39,8 @@ fn evaluate(reads: &Sequences, assemblies: &[&[Vec<u8>]]) -> (Evaluation, String
         for text in [&json, &page, &evaluation.summary().concat()] {
             assert!(text.contains("too low in a genome"), "the amounts are not said to be too low: {text}");
         }
+        let log = evaluation.summary().concat();
+        assert!(log.contains("at least") && log.contains("uneven coverage alone"), "{log}");
     }
     (serde_json::from_str(&json).unwrap(), page)
 }
@@ -94,6 +102,22 @@ fn two_copies_in_one_file_are_duplicated_alleles_if_alike_and_subgenomes_if_not(
         assert_amounts(&evaluation, [0, 0, shared_kilobases, 0, 0]);
         assert_eq!(page.contains("or of a polyploid"), shared_kilobases == 0);
     }
+}
+
+#[test]
+fn a_given_size_says_whether_two_copies_in_one_file_are_duplicated() {
+    for (divergence, shared_kilobases) in [(0.005, 90), (0.01, 81), (0.025, 59)] {
+        let (chromosomes, reads) = sample(100_000, 20.0, Some(divergence), 4);
+        for (size, duplicated) in [(100_000, shared_kilobases), (200_000, 0)] {
+            let (evaluation, _) = evaluate_with_size(&reads, &[&chromosomes], Some(size));
+            assert_amounts(&evaluation, [0, 0, duplicated, 0, 0]);
+            assert!(!evaluation.ploidy_is_doubtful);
+        }
+    }
+    let (chromosomes, reads) = sample(100_000, 20.0, Some(0.01), 4);
+    let (unsettled, _) = evaluate_with_size(&reads, &[&chromosomes], Some(1_000_000));
+    assert!(unsettled.warnings.concat().contains("fits no peak"), "{unsettled:?}");
+    assert!(unsettled.summary().concat().contains("give --genome-size to settle it"), "{unsettled:?}");
 }
 
 #[test]

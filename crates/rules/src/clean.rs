@@ -189,7 +189,10 @@ impl Rules {
         let is_artifact = match firmer {
             Supported => false,
             WeakBranch => self.could_be_error(unitig),
-            DeadEnd => self.could_be_error(unitig) || self.could_be_misread(unitig, self.deepest()),
+            // Two errors seldom recur together without their flanks, so a longer island is a thinly read stretch.
+            DeadEnd => {
+                unitig.kmers <= k && self.could_be_error(unitig) || self.could_be_misread(unitig, self.deepest())
+            }
             _ => true,
         };
         match (looser, firmer) {

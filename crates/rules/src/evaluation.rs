@@ -53,8 +53,8 @@ pub fn choose_k(assembly_bases: u64, read_bases: u64) -> usize {
 
 /// The least count of the k-mers that completeness is about. They lie beyond the valley between the errors and the genome,
 /// if the reads' [profile](GenomeProfile) finds a peak.
-pub fn choose_min_count(k: usize, reads: &Spectrum) -> u64 {
-    let valley = GenomeProfile::of_spectrum(k, reads).and_then(|profile| profile.lowest_point(reads));
+pub fn choose_min_count(k: usize, reads: &Spectrum, genome_size: Option<u64>) -> u64 {
+    let valley = GenomeProfile::of_spectrum(k, reads, genome_size).and_then(|profile| profile.lowest_point(reads));
     valley.map_or(LEAST_MIN_COUNT, |valley| valley + 1)
 }
 
@@ -217,6 +217,8 @@ pub struct Comparison {
     pub k: usize,
     /// The least count of a solid k-mer.
     pub min_count: u64,
+    /// The size of the genome, if the user has given it.
+    pub genome_size: Option<u64>,
     /// It has every k-mer of the reads and of the assemblies.
     pub copies: CopySpectrum,
     /// The totals of each assembly.

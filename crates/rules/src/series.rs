@@ -2,8 +2,8 @@
 //!
 //! A greater k tells more repeats apart, but fewer reads contain each k-mer. Pairs tell repeats apart and bridge short gaps
 //! themselves, so they need only one round before the last, which assembles the stretches that are read thinly. For single
-//! reads there are at most three rounds. The first has a k that is small enough for ample coverage, and it measures
-//! that coverage. The middle one has the greatest k that still leaves few gaps. The last has the greatest k whose gaps
+//! reads there are at most three rounds. The first has a k that is small enough for ample coverage, or for thin stretches
+//! if the later ones have that. The middle one has the greatest k that still leaves few gaps. The last has the greatest k whose gaps
 //! can be filled by carried and rescued k-mers.
 //!
 //! In this file, `occurrences(k)` is the number of k-mers in the reads, counted with repetition.
@@ -124,9 +124,13 @@ impl Choice<'_> {
     /// great k, and that no pair spans. A small k covers them best. But only unitigs of at least `k` bases are carried, so
     /// among subgenomes and repeats the unitig that one substitution makes must be longer than that.
     fn gap_filling_k(&self, k: usize) -> Option<usize> {
-        let is_mostly_unique = self.peak(GAP_FILLING_K).is_none_or(|it| it.0.unique_permille >= MOSTLY_UNIQUE_PERMILLE);
-        let smaller = if is_mostly_unique { 0 } else { (k / 2 + 5) | 1 }.clamp(GAP_FILLING_K, GREATEST_FIRST_K);
+        let smaller = if self.is_mostly_unique() { 0 } else { (k / 2 + 5) | 1 }.clamp(GAP_FILLING_K, GREATEST_FIRST_K);
         (k >= smaller + LEAST_RISE).then_some(smaller)
+    }
+
+    fn is_mostly_unique(&self) -> bool {
+        self.profile.is_none_or(|it| !it.has_subgenomes)
+            && self.peak(GAP_FILLING_K).is_none_or(|it| it.0.unique_permille >= MOSTLY_UNIQUE_PERMILLE)
     }
 
     /// The alleles of a very heterozygous diploid are merged between k-mers that both haplotypes have, and a great k leaves
@@ -157,7 +161,11 @@ impl Choice<'_> {
         }
         let first = self.options.first_k(self.facts.occurrences);
         let peak = if self.options.unitigs { None } else { self.peak(first) };
-        [vec![first], peak.map_or(Vec::new(), |(peak, _)| later_ks(first, self.facts.occurrences, peak))].concat()
+        let Some((peak, _)) = peak else { return vec![first] };
+        let (later, has_gaps) = later_ks(first, self.facts.occurrences, peak);
+        // If the second round has few gaps of its own, the first is needed only for the stretches that are read thinly.
+        let first = if !has_gaps && self.is_mostly_unique() { first.min(GAP_FILLING_K) } else { first };
+        [vec![first], later].concat()
     }
 }
 
@@ -181,14 +189,14 @@ impl Options {
     }
 }
 
-/// Chooses the k of each further round, given the k and the peak of the first.
-fn later_ks(first: usize, occurrences: impl Fn(usize) -> u64, peak: SpectrumPeak) -> Vec<usize> {
+/// Chooses the k of each further round, given the k and the peak of the first. Also says whether they all leave many gaps.
+fn later_ks(first: usize, occurrences: impl Fn(usize) -> u64, peak: SpectrumPeak) -> (Vec<usize>, bool) {
     let coverage_at = |k| expected_coverage(peak, (first, occurrences(first)), (k, occurrences(k)));
     let greatest_with = |tenths, limit| greatest_k(limit, |k| k >= first + LEAST_RISE && coverage_at(k) >= tenths);
-    let Some(last) = greatest_with(LAST_COVERAGE_TENTHS, GREATEST_K) else { return Vec::new() };
+    let Some(last) = greatest_with(LAST_COVERAGE_TENTHS, GREATEST_K) else { return (Vec::new(), true) };
     let last_has_gaps = coverage_at(last) < MIDDLE_COVERAGE_TENTHS;
     let middle = greatest_with(MIDDLE_COVERAGE_TENTHS, last - LEAST_RISE).filter(|_| last_has_gaps);
-    middle.into_iter().chain([last]).collect()
+    (middle.into_iter().chain([last]).collect(), last_has_gaps && middle.is_none())
 }
 
 fn greatest_k(limit: usize, suits: impl Fn(usize) -> bool) -> Option<usize> {

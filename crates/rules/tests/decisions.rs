@@ -75,12 +75,12 @@ fn errors_that_recur_in_repeats_may_outnumber_the_peak() {
     // Most of the reads are of repeats, whose errors are seen up to twenty times.
     let errors = [(3e8, 0.05), (1e6, 1.5), (4e5, 4.0), (1e5, 9.0)];
     let deep = spectrum(&[&errors[..], &[(1e5, 100.0), (2e4, 2000.0)]].concat());
-    for min_count in [choose_min_count(31, &deep), Rules::new(&Options::DEFAULT, 31, &deep).min_count] {
+    for min_count in [choose_min_count(31, &deep, None), Rules::new(&Options::DEFAULT, 31, &deep).min_count] {
         assert!((20..=50).contains(&min_count), "{min_count}");
     }
     // The errors of a family with very many copies make a rise of their own.
     let with_rise = spectrum(&[(3e8, 0.02), (6e4, 12.0), (1e5, 100.0)]);
-    assert!((25..=50).contains(&choose_min_count(31, &with_rise)));
+    assert!((25..=50).contains(&choose_min_count(31, &with_rise, None)));
 }
 
 #[test]
@@ -108,11 +108,11 @@ fn a_given_min_count_is_kept() {
 
 #[test]
 fn the_series_follows_read_length_and_coverage() {
-    assert_eq!(series(&Options::DEFAULT, 150, 40.0), [63, 113, 127]);
-    assert_eq!(series(&Options::DEFAULT, 150, 200.0), [63, 127]);
+    assert_eq!(series(&Options::DEFAULT, 150, 40.0), [25, 113, 127]);
+    assert_eq!(series(&Options::DEFAULT, 150, 200.0), [25, 127]);
     assert_eq!(series(&Options::DEFAULT, 150, 8.0), [63]);
     assert_eq!(series(&Options::DEFAULT, 150, 1.0), [63]);
-    assert_eq!(series(&Options::DEFAULT, 100, 60.0), [47, 79, 91]);
+    assert_eq!(series(&Options::DEFAULT, 100, 60.0), [25, 79, 91]);
     assert_eq!(series(&Options::DEFAULT, 10, 40.0), [15]);
 }
 

@@ -135,6 +135,15 @@ fn three_close_copies_count_once_or_three_times() {
 }
 
 #[test]
+fn what_each_of_three_copies_has_alone_is_no_contaminant() {
+    let shared = Sample::default().with_kmers(1e6, 0.02).with_kmers(1e4, 60.0);
+    let profile = shared.with_sites(40.0, [20.0, 40.0]).with_kmers(6000.0, 20.0).profile(None);
+    assert!(profile.contaminant.is_none() && is_doubtful(profile), "{profile:?}");
+    assert!(profile.copies.unwrap().divergence > 0.014, "{profile:?}");
+    assert_size(profile, 3.0 * 11_240.0 + 6000.0);
+}
+
+#[test]
 fn copies_that_have_alleles_of_their_own_are_subgenomes() {
     let tetraploid = Sample::default().with_kmers(1e6, 0.02).with_kmers(1e4, 60.0).with_sites(150.0, [30.0; 2]);
     let outbred = tetraploid.with_sites(45.0, [15.0; 2]).with_sites(90.0, [15.0, 45.0]);
@@ -154,7 +163,7 @@ fn reads_that_are_given_twice_change_no_estimate() {
 fn the_work_does_not_grow_with_the_depth() {
     let mut spectrum = Spectrum::default();
     spectrum.add(1 << 50, 100);
-    assert!(GenomeProfile::of_spectrum(31, &spectrum).is_some());
+    assert!(GenomeProfile::of_spectrum(31, &spectrum, None).is_some());
 }
 
 #[test]

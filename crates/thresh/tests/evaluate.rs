@@ -8,6 +8,7 @@ use std::process::{Command, Stdio};
 use common::{Sandbox, gzip, peer_addresses, random_letters, reverse_complement};
 use serde_json::Value;
 use thresh_reference::{Evaluation, records};
+use thresh_rules::Options;
 
 const READS: [&str; 2] = ["reads_1.fq", "reads_2.fq"];
 const PAIRS: &str = "-1 reads_1.fq -2 reads_2.fq";
@@ -69,12 +70,12 @@ fn twin(sandbox: &Sandbox, args: &str) -> Evaluation {
     let values = |option: &'static str| words.windows(2).filter(move |two| two[0] == option).map(|two| two[1]);
     let load = |name| records(&sandbox.path(name)).unwrap();
     let reads: Vec<_> = READS.into_iter().flat_map(load).map(|(_, letters)| letters).collect();
-    let [k, min_count] = ["-k", "--min-count"].map(|option| values(option).next().map(|it| it.parse().unwrap()));
+    let [k, min_count, genome_size] =
+        ["-k", "--min-count", "--genome-size"].map(|option| values(option).next().map(|it| it.parse().unwrap()));
     thresh_reference::evaluate(
         &reads,
         &Vec::from_iter(values("--assembly").map(load)),
-        k.map(|k| k as usize),
-        min_count,
+        &Options { ks: Vec::from_iter(k.map(|k| k as usize)), min_count, genome_size, ..Options::DEFAULT },
     )
 }
 
@@ -111,6 +112,19 @@ fn an_evaluation_is_the_twins_at_every_width_of_k() {
     for (seed, k) in (0..).zip([15, 17, 21, 31, 33, 63, 65, 95, 97, 127]) {
         let (assemblies, batch_size) = ([BOTH, ONE][seed as usize % 3 / 2], ["4K", "8M"][seed as usize % 2]);
         check(&sample(seed), &format!("{assemblies} -k {k} --nodes 3 -t 3 --batch-size {batch_size} {PAIRS}"));
+    }
+}
+
+#[test]
+fn a_given_size_reaches_the_figures_of_an_evaluation() {
+    let run = check(&sample(21), &format!("{ONE} --genome-size 5000000 --nodes 3 -t 3 {PAIRS}"));
+    assert!(run["given_genome_size"] == 5_000_000 && run["warnings"].to_string().contains("fits no peak"), "{run}");
+
+    let (sandbox, args) = (sample(21), format!("{ONE} {PAIRS} -o judged --nodes 2 -t 2"));
+    sandbox.run(&format!("evaluate {args} --genome-size 12k"));
+    sandbox.run(&format!("check {args} --genome-size 12k"));
+    for other in ["", "--genome-size 24k"] {
+        assert!(sandbox.fail(&format!("check {args} {other}")).contains("the result of another command"), "{other}");
     }
 }
 

@@ -153,3 +153,29 @@ fn hosts_may_not_differ_in_single() {
     let errors = [0, 1].map(|rank| sandbox.read(&format!("log{rank}")).lines().last().unwrap().to_owned());
     assert!(errors.iter().any(|error| error.contains("single")), "{errors:?}");
 }
+
+#[test]
+fn single_reads_among_which_nobody_could_look_for_mates_draw_a_warning() {
+    let sandbox = Sandbox::new();
+    sandbox.simulate("--profile clean --genome-size 20k");
+    let warns =
+        |out: &str| sandbox.json(&format!("{out}/run.json"))["warnings"].to_string().contains("if they have mates");
+    for (options, expected) in [("", true), ("--single", false)] {
+        let args = format!("{} {options} reads/L1_R1.fq -", COMMANDS[0]);
+        let mut job = sandbox.spawn(sandbox.command(&args).stdin(Stdio::piped()));
+        job.0.stdin.take().unwrap().write_all(sandbox.read("reads/L1_R2.fq").as_bytes()).unwrap();
+        assert!(job.0.wait().unwrap().success());
+        assert_eq!(warns("out"), expected, "{options}");
+    }
+
+    let peers = peer_addresses(2).join(",");
+    let nodes = [0, 1].map(|rank| {
+        let args = format!(
+            "assemble -t 1 --secret-file secret --job-name job --peers {peers} --rank {rank} -o apart reads/L1_R{}.fq",
+            rank + 1
+        );
+        sandbox.spawn(&mut sandbox.command(&args))
+    });
+    nodes.into_iter().for_each(|mut node| assert!(node.0.wait().unwrap().success()));
+    assert!(warns("apart"));
+}

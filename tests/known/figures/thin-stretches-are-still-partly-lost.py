@@ -3,7 +3,7 @@
 # distinct 31-mers that the contigs hold".
 # Should: of stretches of 2 kb that are read 6 times in a genome that is read 40 times, nine tenths are written, as from a haploid's pairs, also
 # in a hexaploid and from single reads. The completeness is within a point of the truth.
-# Does: three to four fifths is written, with no warning, and the hexaploid's completeness is too high.
+# Does: four fifths of the hexaploid's is written. The single reads and the completeness have been mended.
 from lib import *
 
 start()

@@ -26,7 +26,7 @@ pub fn evaluate_instead(workload: &mut Workload, faults: &mut [Fault]) {
     spec.options = Options { ks: Vec::from_iter(k), min_count, unitigs: true, trim: false, ..Options::DEFAULT };
     spec.evaluation = Some(EvaluationSpec { assemblies: paths, batch_letters: pick(&[20, 150, 5000]), command: 0 });
     spec.serve = false;
-    workload.evaluation = Some(thresh_reference::evaluate(&workload.reads, &assemblies, k, min_count));
+    workload.evaluation = Some(thresh_reference::evaluate(&workload.reads, &assemblies, &workload.spec.options));
     for fault in faults {
         if let Trigger::During { phase: phase @ (Phase::LINK | Phase::JOIN | Phase::CLEAN), .. } = &mut fault.trigger {
             *phase = COMPARE;

@@ -15,12 +15,13 @@ pub const ORGANELLE_DEPTH: f64 = 10.0;
 pub(super) const LEAST_BELIEVED_DIVERGENCE: f64 = 0.008;
 
 /// The mean count of the k-mers that the genome has once in each haplotype, if the spectrum has a peak. The flag says that
-/// the spectrum alone left a choice between several peaks.
-pub fn single_copy_depth(Comparison { k, copies, .. }: &Comparison) -> Option<(f64, bool)> {
+/// the spectrum left a choice between several peaks, and that no given size has made it.
+pub fn single_copy_depth(Comparison { k, copies, genome_size, .. }: &Comparison) -> Option<(f64, bool)> {
     let reads = copies.spectrum(|_| true);
-    let profile = GenomeProfile::of_spectrum(*k, &reads)?;
+    let profile = GenomeProfile::of_spectrum(*k, &reads, *genome_size)?;
     let depth = profile.depth_in(&reads);
-    let Some(similar) = profile.copies else { return Some((depth, false)) };
+    let is_settled = genome_size.is_some_and(|size| GenomeProfile::sizes_agree(profile.size, size as f64));
+    let Some(similar) = profile.copies.filter(|_| !is_settled) else { return Some((depth, false)) };
     let kmers_near = |peak: f64, wanted: u8| -> u64 {
         let counts = (0.8 * peak) as u64..=(1.2 * peak).ceil() as u64;
         copies.spectrum(|it| most_copies(it) == wanted).rows_in(counts).map(|(_, kmers)| kmers).sum()

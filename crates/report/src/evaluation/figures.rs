@@ -26,6 +26,8 @@ pub struct Evaluation {
     pub estimated_genome_size: Option<u64>,
     /// Whether the genome could be a very heterozygous diploid or a polyploid, so that the assembly decided that depth.
     pub ploidy_is_doubtful: bool,
+    /// The size that `--genome-size` gave.
+    pub given_genome_size: Option<u64>,
     /// The figures of all assemblies together.
     #[serde(flatten)]
     pub figures: Figures,
@@ -122,6 +124,7 @@ impl Evaluation {
             single_copy_depth: depth,
             estimated_genome_size: depth.map(|depth| (solid_occurrences as f64 / depth) as u64),
             ploidy_is_doubtful: ploidy_is_doubtful == Some(true),
+            given_genome_size: comparison.genome_size,
             figures: Figures::of(comparison, support, depth, most_copies),
             estimated_kmers_note: format!(
                 "k-mers with {MANY_COPIES} or more copies are not judged, so these amounts are too low in a genome of repeats"

@@ -1,5 +1,6 @@
 //! Says in sentences what the figures of an evaluation mean, and when they cannot be trusted.
 
+use thresh_rules::GenomeProfile;
 use thresh_rules::evaluation::{Comparison, MANY_COPIES};
 
 use super::discrepancies::{LEAST_BELIEVED_DIVERGENCE, ORGANELLE_DEPTH, usual_count};
@@ -49,7 +50,24 @@ impl Evaluation {
             )),
             Some(_) => None,
         };
-        of_reads.iter().cloned().chain(self.assemblies.iter().filter_map(of_assembly)).collect()
+        of_reads
+            .iter()
+            .cloned()
+            .chain(self.unlikely_size())
+            .chain(self.assemblies.iter().filter_map(of_assembly))
+            .collect()
+    }
+
+    fn unlikely_size(&self) -> Option<String> {
+        let (given, estimated) = (self.given_genome_size? as f64, self.estimated_genome_size? as f64);
+        (!GenomeProfile::sizes_agree(estimated, given)).then(|| {
+            format!(
+                "--genome-size {} fits no peak of the k-mer spectrum, so the amounts are those for the estimate of {}; give \
+                 the size of one haplotype, with all of its subgenomes",
+                bases(given),
+                bases(estimated),
+            )
+        })
     }
 
     /// What the figures of all assemblies together mean, as lines of the log would say it.
@@ -95,7 +113,7 @@ impl Evaluation {
             format!(
                 "false duplication: about {duplicated} ({duplicated_share}) is there more often than the reads support, \
                  as when both alleles are kept. Uneven coverage alone can account for 1 to 3%, and two subgenomes that \
-                 are under {} apart cannot be told from alleles. {both}",
+                 are under {} apart cannot be told from alleles without --genome-size. {both}",
                 percent(LEAST_BELIEVED_DIVERGENCE),
             ),
             format!(
@@ -120,7 +138,7 @@ impl Evaluation {
         let depth = rounded(self.single_copy_depth.filter(|_| self.ploidy_is_doubtful)?);
         Some(format!(
             "the reads could be of a very heterozygous diploid or of a polyploid. These amounts take the assembly's \
-             word for it that the peak at {depth} is that of one copy"
+             word for it that the peak at {depth} is that of one copy; give --genome-size to settle it"
         ))
     }
 }
@@ -136,7 +154,8 @@ impl Discrepancies {
         let [missing, other_haplotype, duplicated, collapsed, _] = self.in_bases();
         format!(
             "estimated, and too low in a genome of repeats: at least {missing} missing and {other_haplotype} more at half \
-             depth, {duplicated} falsely duplicated, {collapsed} lost in collapsed repeats"
+             depth, {duplicated} falsely duplicated, {collapsed} lost in collapsed repeats; but uneven coverage alone can make 1 \
+             to 3% of an assembly look duplicated"
         )
     }
 }

@@ -15,7 +15,8 @@ impl PairRules {
     ///
     /// An anchor of at most k k-mers, which is what one substitution makes, may be an error that recurs in the reads of
     /// a large repeat. Its reads then come from many copies, so their mates agree on nothing. Two such errors near each
-    /// other make an anchor of up to twice that length, which only a few reads share.
+    /// other make an anchor of up to twice that length, which only a few reads share. One that is thinner still would have been
+    /// cleaned away beside such a repeat, so it is a piece of a thinly read stretch.
     pub fn is_written_alone(&self, unitig: Coverage, role: Role, extensions: [usize; 2]) -> bool {
         let k = self.k as u64;
         let mates_agree = extensions.iter().all(|&len| len as u64 > self.kmers_per_read);
@@ -24,7 +25,8 @@ impl PairRules {
             Role::NoAnchor => true,
             Role::Anchor if unitig.kmers <= k => self.depth(unitig) >= least_depth && mates_agree,
             Role::Anchor => {
-                unitig.kmers > 2 * k || self.depth(unitig) >= Depth::percent(if self.is_heterozygous { 25 } else { 50 })
+                let of_errors = Depth::percent(25)..Depth::percent(if self.is_heterozygous { 25 } else { 50 });
+                unitig.kmers > 2 * k || !of_errors.contains(&self.depth(unitig))
             }
             Role::Repeat => unitig.kmers > LONGEST_REPEAT_KMERS || !self.depth(unitig).is_deep(),
             Role::Allele => false,

@@ -13,8 +13,9 @@
 use serde::{Deserialize, Serialize};
 
 use super::mixture::{MOST_COPIES, Mixture};
+use super::peaks::Foreign;
 use super::variants::{EvenPairs, VARIANT_POSITIONS};
-use super::{Sample, heterozygosity};
+use super::{Contaminant, Sample, heterozygosity};
 use crate::peak::Window;
 
 /// Copies that differ by this much are taken for subgenomes.
@@ -28,6 +29,11 @@ const OUTBRED_SUBGENOME_DIVERGENCE: f64 = 0.01;
 const LEAST_ALLELE_SHARE: f64 = 0.15;
 /// Two copies that are taken for haplotypes could well be subgenomes from this mean divergence on. More than two always could.
 const LEAST_DOUBTFUL_DIVERGENCE: f64 = 0.011;
+/// If the k-mers show so many times the divergence that the pairs do, from this mean divergence on, the differences crowd
+/// together and may be several times as many as can be counted. Two such copies are in doubt, and more are taken for subgenomes.
+const CROWDED_DIFFERENCES: [f64; 2] = [1.8, 0.0065];
+/// If the k-mers show over so many times the divergence that the pairs do, the pairs say no more about the mean.
+const MOST_CROWDING: f64 = 6.0;
 /// Two that are taken for subgenomes could well be haplotypes up to this least divergence.
 const GREATEST_DOUBTFUL_DIVERGENCE: f64 = 0.045;
 /// Repeats and errors can feign a smaller divergence in a genome that has one copy.
@@ -96,18 +102,64 @@ impl Sample<'_> {
             None => (fullest, window.depth()),
         };
         let top = self.top_near(depth);
-        let mut found = self
-            .fits_below(top, least_count)
-            .into_iter()
-            .map(|(count, apart)| Some((self.similar_copies(count, apart, least_count)?, apart)));
+        let mut found = self.fits_below(top, least_count).into_iter().map(|(count, apart)| {
+            let (copies, by_pairs) = self.similar_copies(count, apart, least_count);
+            (by_pairs >= LEAST_MEASURED_DIVERGENCE).then_some((copies, apart))
+        });
         let Some((copies, apart)) = found.next().flatten() else { return vec![Reading { fit: main, copies: None }] };
         // The main fit knows of no more than two haplotypes.
-        let [half, shared] = own_and_shared(apart, copies.count);
-        let of_all =
-            Mixture { depth: copies.count as f64 * apart.depth, half, whole: [shared, 0.0, 0.0, 0.0], ..apart };
-        let mut readings = Reading::both(copies, apart, if copies.count == 2 { main } else { of_all });
+        let mut readings =
+            Reading::both(copies, apart, if copies.count == 2 { main } else { as_haplotypes(apart, copies.count) });
         readings.extend(found.flatten().map(|(copies, apart)| Reading::of(apart, copies, false)));
         readings
+    }
+
+    /// The readings in which foreign sequence is what each copy has alone, if it has the depth of one.
+    /// Where copies differ densely they make no pairs, and so look unrelated. Beside two haplotypes it is as likely a contaminant.
+    pub(super) fn taking_in(&self, foreign: Foreign, likeliest: Reading) -> Option<Vec<Reading>> {
+        let SimilarCopies { count, are_haplotypes, .. } = likeliest.copies?;
+        let top = likeliest.fit.depth * if are_haplotypes { 1.0 } else { count as f64 };
+        if count == 2 && are_haplotypes || !is_of_one_copy(foreign.depth() / top, count) {
+            return None;
+        }
+        let (apart, copies) = self.with_foreign_as_own(top, count);
+        Some(Reading::both(copies, apart, as_haplotypes(apart, count)))
+    }
+
+    /// The readings in which subgenomes share a peak, as far as the pairs do not refute them. Each comes with the sequence that
+    /// is then foreign. The peaks of heterozygous subgenomes run together, so these are not judged by how well they fit.
+    pub(super) fn possible_subgenomes(
+        &self,
+        peak: Window,
+        foreign: Option<Foreign>,
+    ) -> Vec<(Reading, Option<Foreign>)> {
+        let top = self.top_near(peak.depth());
+        let reading = |count| {
+            if foreign.is_some_and(|it| is_of_one_copy(it.depth() / top, count)) {
+                let (apart, copies) = self.with_foreign_as_own(top, count);
+                return Some((Reading::of(apart, copies, false), None));
+            }
+            if count == 2 || !self.could_share(top, count) {
+                return None;
+            }
+            let least_count = foreign.map_or(self.end_of_errors, |it| it.end);
+            let apart = Mixture::fit_below(&self.spectrum, top, count, least_count, self.even_pairs());
+            let (copies, by_pairs) = self.similar_copies(count, apart, least_count);
+            (by_pairs >= LEAST_MEASURED_DIVERGENCE / 2.0).then(|| (Reading::of(apart, copies, false), foreign))
+        };
+        (2..=MOST_COPIES).filter_map(reading).collect()
+    }
+
+    /// Fits so many copies, whose own k-mers need not make pairs.
+    fn with_foreign_as_own(&self, top: f64, count: usize) -> (Mixture, SimilarCopies) {
+        let apart = Mixture::fit_below(&self.spectrum, top, count, 0, None);
+        (apart, SimilarCopies { is_doubtful: true, ..self.similar_copies(count, apart, 0).0 })
+    }
+
+    /// Whether the pairs of the peak at `top` share their reads as unevenly as those of so many copies do.
+    fn could_share(&self, top: f64, count: usize) -> bool {
+        let expected_skew = (1.0 - 2.0 / count as f64) * (1.0 - 2.0 / count as f64);
+        count == 2 || self.skew(top).is_none_or(|skew| skew > expected_skew / 2.0)
     }
 
     fn even_pairs(&self) -> Option<&EvenPairs> {
@@ -127,11 +179,7 @@ impl Sample<'_> {
     /// subgenome. More peaks fit any spectrum better, so more than two copies need evidence of their own.
     fn fits_below(&self, top: f64, least_count: u64) -> Vec<(usize, Mixture)> {
         let fit = |count| (count, Mixture::fit_below(&self.spectrum, top, count, least_count, self.even_pairs()));
-        let (two, skew) = (fit(2), self.skew(top));
-        let is_possible = |&count: &usize| {
-            let expected_skew = (1.0 - 2.0 / count as f64) * (1.0 - 2.0 / count as f64);
-            skew.is_none_or(|skew| skew > expected_skew / 2.0)
-        };
+        let two = fit(2);
         let is_shown = |&(count, fit): &(usize, Mixture)| {
             // Four copies make the same peaks as two with alleles do, but their lowest is then the larger.
             let (least_own, most_misfit) = if count == 3 { (0.5, 0.5) } else { (1.0, 3.0) };
@@ -139,7 +187,7 @@ impl Sample<'_> {
                 && fit.single() > least_own * fit.double()
                 && fit.misfit < most_misfit * two.1.misfit
         };
-        let shown = (3..=MOST_COPIES).filter(is_possible).map(fit).filter(is_shown);
+        let shown = (3..=MOST_COPIES).filter(|&count| self.could_share(top, count)).map(fit).filter(is_shown);
         let more = shown.min_by(|a, b| a.1.misfit.total_cmp(&b.1.misfit));
         match more {
             Some(three @ (3, _)) => vec![three],
@@ -147,24 +195,31 @@ impl Sample<'_> {
         }
     }
 
-    /// Describes so many copies by the fit in which each is a subgenome, unless they are too alike to be measured.
-    fn similar_copies(&self, count: usize, apart: Mixture, least_count: u64) -> Option<SimilarCopies> {
+    /// Describes so many copies by the fit in which each is a subgenome. Also gives the divergence that the pairs show.
+    fn similar_copies(&self, count: usize, apart: Mixture, least_count: u64) -> (SimilarCopies, f64) {
         let [own, shared] = own_and_shared(apart, count);
         let by_peak = heterozygosity(own, shared, self.k);
         let by_pairs = self.divergence_by_pairs(apart, count).unwrap_or(by_peak).min(by_peak);
         // A contaminant that reaches the lowest peak swells it.
         let by_peak = if least_count as f64 > 0.7 * apart.depth { by_pairs } else { by_peak };
-        let divergence = by_peak * by_peak / by_pairs;
+        let divergence = by_peak * by_peak / by_pairs.max(by_peak / MOST_CROWDING).max(f64::MIN_POSITIVE);
         let [least_uneven, mean_uneven] = UNEVEN_SUBGENOME_DIVERGENCES;
+        let [least_crowding, least_crowded] = CROWDED_DIFFERENCES;
+        let is_crowded = by_peak >= least_crowding * by_pairs && divergence >= least_crowded;
         let are_subgenomes = match count {
             2 | 3 if self.has_alleles(apart) && by_peak >= OUTBRED_SUBGENOME_DIVERGENCE => true,
             2 => by_peak >= SUBGENOME_DIVERGENCE || by_peak >= least_uneven && divergence >= mean_uneven,
-            _ => divergence >= SUBGENOME_DIVERGENCE,
+            _ => divergence >= SUBGENOME_DIVERGENCE || is_crowded,
         };
         let is_doubtful = match (count, are_subgenomes) {
-            (2, false) => divergence >= LEAST_DOUBTFUL_DIVERGENCE,
+            (2, false) => {
+                divergence >= LEAST_DOUBTFUL_DIVERGENCE
+                    || is_crowded
+                    // Two haplotypes share the reads of a site evenly, and two heterozygous subgenomes often do not.
+                    || self.pairs.is_some() && self.could_share(2.0 * apart.depth, 3)
+            }
             // A triploid is seldom so heterozygous, but without pairs the lowest peak could be a contaminant's.
-            (3, true) => self.pairs.is_none(),
+            (3, true) => self.pairs.is_none() || is_crowded && divergence < SUBGENOME_DIVERGENCE,
             _ => true,
         };
         let copies = SimilarCopies {
@@ -174,7 +229,7 @@ impl Sample<'_> {
             are_haplotypes: !are_subgenomes,
             is_doubtful,
         };
-        (by_pairs >= LEAST_MEASURED_DIVERGENCE).then_some(copies)
+        (copies, by_pairs)
     }
 
     /// How unequally the two k-mers of a pair share the reads of the peak at `top`, beyond chance. It is the square of the
@@ -221,7 +276,7 @@ impl Sample<'_> {
     }
 
     /// If the genome has two copies of much of its sequence, the share of the bases at which they differ.
-    fn divergence_of_two_copies(&self, fit: Mixture) -> Option<f64> {
+    pub(super) fn divergence_of_two_copies(&self, fit: Mixture) -> Option<f64> {
         // Uneven coverage also puts k-mers at twice the depth, but it makes no pairs.
         let has_two = self.even_pairs().map_or(fit.double() > 0.6 * fit.single(), |pairs| {
             let paired_share = pairs.sharing(2.0, fit.depth) / self.variant_positions(fit);
@@ -238,6 +293,24 @@ impl Sample<'_> {
             of_one < of_two / 2.0 && of_three / of_two < fit.double() / fit.single()
         })
     }
+}
+
+impl Contaminant {
+    /// If it could instead be what each of some close subgenomes has alone, their number.
+    pub fn as_subgenomes(&self) -> Option<usize> {
+        (2..=MOST_COPIES).find(|&count| is_of_one_copy(self.relative_depth, count))
+    }
+}
+
+/// Whether sequence with this share of a peak's depth could be what one of so many copies has alone.
+fn is_of_one_copy(relative_depth: f64, count: usize) -> bool {
+    (0.7..1.2).contains(&(relative_depth * count as f64))
+}
+
+/// What the fit of so many subgenomes becomes if they are haplotypes.
+fn as_haplotypes(apart: Mixture, count: usize) -> Mixture {
+    let [half, shared] = own_and_shared(apart, count);
+    Mixture { depth: count as f64 * apart.depth, half, whole: [shared, 0.0, 0.0, 0.0], ..apart }
 }
 
 /// The shares of the true occurrences whose k-mer one given other copy lacks, and has.

@@ -9,7 +9,8 @@
 //! 4. The figures are read off a [`Mixture`] of peaks. Uneven coverage can look like a peak at half of one copy's depth, so
 //!    that peak may only be as large as the [pairs of k-mers](VariantPairs) that differ in one base allow.
 //!
-//! A given genome size chooses among the peaks in steps 2 and 3.
+//! A given genome size chooses among the peaks in steps 2 and 3. If none fits, the size alone says how many subgenomes share
+//! the main peak, unless the pairs refute that.
 //!
 //! The contigs depend on the result, so it must be the same on every machine. Floating-point arithmetic is, but the
 //! system's logarithms and powers are not, so those of the `libm` crate are used. `journal/right-peak.md` compares the
@@ -42,6 +43,8 @@ const SMALLER_K: usize = 21;
 /// A given genome size picks a peak only if the size that follows from that peak, divided by the given one, is in this
 /// range. Organelles raise the ratio.
 const SIZE_TOLERANCE: Range<f64> = 0.75..1.6;
+/// A given size should be right to within a quarter. A profile that is further from it gives way to any that is nearer.
+const GREATEST_GOOD_DISTANCE: f64 = 4.0 / 3.0;
 /// Only so many peaks are compared with a given size.
 const MOST_PEAKS: usize = 3;
 
@@ -75,6 +78,8 @@ pub struct GenomeProfile {
     pub given_twice: Option<f64>,
     /// Set if the genome has several copies of nearly everything, which could be either haplotypes or subgenomes.
     pub copies: Option<SimilarCopies>,
+    /// Whether the genome is taken to have several subgenomes.
+    pub has_subgenomes: bool,
     /// If most variants within one copy are carried by a minority of the reads, the usual share of that minority.
     pub minor_variant_share: Option<f64>,
     /// The least count of the genome's sampled k-mers. Most rarer ones are errors or foreign.
@@ -101,24 +106,18 @@ impl GenomeProfile {
         let given_twice = share_given_twice(&(facts.sampled_spectrum)(VARIANT_K));
         let mut samples = [VARIANT_K, SMALLER_K].into_iter().map(|k| Sample::new(facts, k, given_twice));
         let (peaks, sample) = samples.find_map(|sample| Some((peaks(&sample.spectrum)?, sample)))?;
-        let of_size = |size: f64, peak| {
-            let distance = |it: &Self| (it.size / size).max(size / it.size);
-            let nearest = sample.profiles(peak).into_iter().min_by(|a, b| distance(a).total_cmp(&distance(b)));
-            nearest.filter(|it| Self::sizes_agree(it.size, size))
-        };
-        let chosen = given_size.and_then(|size| peaks.iter().take(MOST_PEAKS).find_map(|&it| of_size(size as f64, it)));
-        Some(chosen.unwrap_or_else(|| sample.profiles(peaks[0])[0]))
+        Some(sample.choose(&peaks, given_size))
     }
 
     /// Profiles the genome from the spectrum of all k-mers of one length, which shows less than the sample does.
-    pub fn of_spectrum(k: usize, spectrum: &Spectrum) -> Option<Self> {
+    pub fn of_spectrum(k: usize, spectrum: &Spectrum, given_size: Option<u64>) -> Option<Self> {
         let (occurrences, sampled_spectrum) = (&|_| spectrum.occurrences(), &|_| spectrum.clone());
         let facts = ReadFacts { reads: 0, pairs: 0, occurrences, sampled_spectrum, variant_pairs: None };
         let sample = Sample::new(&facts, k, share_given_twice(spectrum));
-        let peaks = peaks(&sample.spectrum)?;
-        let least_count = recurrent::end_of_errors(k, &sample.spectrum, &peaks).unwrap_or(0);
-        let peak = peaks.into_iter().find(|it| it.depth() > least_count as f64)?;
-        Some(sample.profile(sample.readings(peak, least_count)[0], None))
+        let mut peaks = peaks(&sample.spectrum)?;
+        let end_of_errors = recurrent::end_of_errors(k, &sample.spectrum, &peaks).unwrap_or(0);
+        peaks.retain(|it| it.depth() > end_of_errors as f64);
+        (!peaks.is_empty()).then(|| Sample { end_of_errors, ..sample }.choose(&peaks, given_size))
     }
 
     /// Whether an estimate of a genome's size is near enough to a given size to be of the same genome.
@@ -212,6 +211,8 @@ struct Sample<'a> {
     spectrum: Spectrum,
     /// The pairs of variants, which are known only at [`VARIANT_K`].
     pairs: Option<(VariantPairs, EvenPairs)>,
+    /// The count at which the [recurrent] errors of a very deep molecule end, or zero if they make no peak.
+    end_of_errors: u64,
 }
 
 impl<'a> Sample<'a> {
@@ -221,14 +222,49 @@ impl<'a> Sample<'a> {
             let even = EvenPairs::of(&pairs);
             (pairs, even)
         });
-        Self { facts, given_twice, k, spectrum: spectrum_at(facts, k, given_twice), pairs }
+        Self { facts, given_twice, k, spectrum: spectrum_at(facts, k, given_twice), pairs, end_of_errors: 0 }
     }
 
-    /// The profiles that the genome of a peak could have, the likeliest first.
+    /// The profile that agrees with the given size, if there is one, and otherwise the likeliest.
+    fn choose(&self, peaks: &[Window], given_size: Option<u64>) -> GenomeProfile {
+        let likeliest = self.profiles(peaks[0])[0];
+        let Some(size) = given_size.map(|size| size as f64) else { return likeliest };
+        let distance = |it: &GenomeProfile| (it.size / size).max(size / it.size);
+        let nearest = |profiles: Vec<GenomeProfile>| {
+            let nearest = profiles.into_iter().min_by(|a, b| distance(a).total_cmp(&distance(b)));
+            nearest.filter(|it| GenomeProfile::sizes_agree(it.size, size))
+        };
+        let peaks = || peaks.iter().copied().take(MOST_PEAKS);
+        let suggested = peaks().find_map(|peak| nearest(self.profiles(peak)));
+        if likeliest.has_subgenomes || suggested.is_some_and(|it| distance(&it) <= GREATEST_GOOD_DISTANCE) {
+            return suggested.unwrap_or(likeliest);
+        }
+        // The size then says how many subgenomes share a main peak.
+        let heaviest = peaks().map(Window::weight).max().unwrap_or(0);
+        let allowed = peaks().filter(|it| 2 * it.weight() >= heaviest).flat_map(|it| self.unlikely_profiles(it));
+        nearest(allowed.chain(suggested).collect()).unwrap_or(likeliest)
+    }
+
+    fn foreign_below(&self, peak: Window) -> Option<Foreign> {
+        Foreign::below(peak.depth(), &self.spectrum, &self.pairs.as_ref()?.0)
+    }
+
+    /// The profiles that the spectrum suggests for the genome of a peak, the likeliest first.
     fn profiles(&self, peak: Window) -> Vec<GenomeProfile> {
-        let foreign = self.pairs.as_ref().and_then(|(pairs, _)| Foreign::below(peak.depth(), &self.spectrum, pairs));
-        let readings = self.readings(peak, foreign.map_or(0, |it| it.end));
-        readings.into_iter().map(|reading| self.profile(reading, foreign)).collect()
+        let foreign = self.foreign_below(peak);
+        let readings = self.readings(peak, foreign.map_or(self.end_of_errors, |it| it.end));
+        let as_own = foreign.and_then(|it| self.taking_in(it, readings[0])).unwrap_or_default();
+        as_own
+            .into_iter()
+            .map(|reading| self.profile(reading, None))
+            .chain(readings.into_iter().map(|reading| self.profile(reading, foreign)))
+            .collect()
+    }
+
+    /// Further profiles, which the spectrum merely allows. It takes a given size to choose one.
+    fn unlikely_profiles(&self, peak: Window) -> impl Iterator<Item = GenomeProfile> {
+        let readings = self.possible_subgenomes(peak, self.foreign_below(peak));
+        readings.into_iter().map(|(reading, foreign)| self.profile(reading, foreign))
     }
 
     fn profile(&self, Reading { fit, copies }: Reading, foreign: Option<Foreign>) -> GenomeProfile {
@@ -247,11 +283,12 @@ impl<'a> Sample<'a> {
             error_rate,
             contaminant: foreign.map(|foreign| Contaminant {
                 share: 1.0 - (1.0 - fit.erroneous) / pow(1.0 - error_rate, self.k as f64),
-                relative_depth: foreign.occurrences / foreign.kmers / fit.depth,
+                relative_depth: foreign.depth() / fit.depth,
                 relative_end: foreign.end as f64 / fit.depth,
             }),
             given_twice: self.given_twice,
             copies,
+            has_subgenomes: copies.map_or(self.divergence_of_two_copies(fit).is_some(), |it| !it.are_haplotypes),
             minor_variant_share: pairs.and_then(|pairs| self.minor_variant_share(pairs, fit)),
             least_true_count: times * (fit.least_true_count - 1) + 1,
             depth_per_repeated_kmer: times as f64 * fit.depth / repeated_kmers(self.facts, self.k, self.given_twice),

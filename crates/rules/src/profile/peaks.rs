@@ -50,6 +50,11 @@ impl Foreign {
         let foreign = (0..bins.len()).map(with_valley).max_by(|a, b| a.occurrences.total_cmp(&b.occurrences))?;
         (foreign.occurrences >= LEAST_FOREIGN_SHARE * spectrum.occurrences() as f64).then_some(foreign)
     }
+
+    /// The mean count of its k-mers.
+    pub fn depth(self) -> f64 {
+        self.occurrences / self.kmers
+    }
 }
 
 /// A narrow range of counts.

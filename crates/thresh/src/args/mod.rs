@@ -231,6 +231,10 @@ pub struct Evaluate {
     #[arg(long, value_name = "N|auto", default_value = "auto", value_parser = parse_min_count)]
     min_count: MinCount,
 
+    /// The size of one haplotype with all its subgenomes, as in 16G. It decides what is duplicated [default: estimated]
+    #[arg(long, value_name = "BASES", value_parser = thresh_simulate::parse_bases)]
+    genome_size: Option<u64>,
+
     /// Replace a finished evaluation (not under --peers), and discard this job's state if it had other reads
     #[arg(long)]
     force: bool,
@@ -242,7 +246,7 @@ pub struct Evaluate {
 impl Evaluate {
     /// The job counts the reads as `--unitigs` does: as they are given, and without pairing them.
     pub fn into_job(self) -> Result<Job> {
-        let Self { assembly: evaluated, files, out, k, min_count, force, cluster } = self;
+        let Self { assembly: evaluated, files, out, k, min_count, genome_size, force, cluster } = self;
         ensure!(evaluated.len() <= MOST_ASSEMBLIES, "give --assembly at most twice; join the files of one with `cat`");
         ensure!(!cluster.serve, "only `thresh assemble` can stay up for lookups; leave out --serve");
         for path in &evaluated {
@@ -261,7 +265,7 @@ impl Evaluate {
             no_trim: true,
             min_contig_len,
             haplotypes,
-            genome_size: None,
+            genome_size,
             prefix: prefix.into(),
             gfa: false,
         };
@@ -279,8 +283,8 @@ pub struct Check {
     job: Job,
 }
 
-const NOT_FOR_EVALUATIONS: [&str; 9] =
-    ["mate_pairs", "single", "unitigs", "no_trim", "min_contig_len", "haplotypes", "genome_size", "prefix", "gfa"];
+const NOT_FOR_EVALUATIONS: [&str; 8] =
+    ["mate_pairs", "single", "unitigs", "no_trim", "min_contig_len", "haplotypes", "prefix", "gfa"];
 
 impl Check {
     /// Gives the job that is asked about.
@@ -288,9 +292,10 @@ impl Check {
         if self.assembly.is_empty() {
             return Ok(self.job);
         }
-        let Job { assembly: Assembly { files, out, k, min_count, force, .. }, cluster, .. } = self.job;
+        let Job { assembly: Assembly { files, out, k, min_count, genome_size, force, .. }, cluster, .. } = self.job;
         ensure!(k.len() < 2, "an evaluation has one value of k; give that of `evaluate`");
-        Evaluate { assembly: self.assembly, files, out, k: k.first().copied(), min_count, force, cluster }.into_job()
+        Evaluate { assembly: self.assembly, files, out, k: k.first().copied(), min_count, genome_size, force, cluster }
+            .into_job()
     }
 }
 

@@ -96,6 +96,54 @@ fn thin_stretches_of_a_genome_of_repeats_are_written() {
 }
 
 #[test]
+fn thin_stretches_are_written_from_single_reads() {
+    let mut sample = Sample::new(7);
+    let (blocks, thin) = ([(); 11].map(|()| sample.random(5000)), [(); 10].map(|()| sample.random(2000)));
+    let genome = blocks[0].clone() + &String::from_iter((0..10).map(|at| thin[at].clone() + &blocks[at + 1]));
+    sample.read(&genome, 6);
+    blocks.iter().for_each(|block| sample.read(block, 34));
+    sample.assemble("--single");
+    let found = share_found(&thin, &sample.written());
+    assert!(found > 0.93, "{found}");
+    sample.assert_same_as_reference("--single");
+}
+
+/// Reads three subgenomes, 3% apart, at 40x, and twelve stretches of each at 6x. Gives the genome and those stretches.
+fn hexaploid_with_thin_stretches(sample: &mut Sample) -> (Vec<String>, Vec<String>) {
+    let ancestor = Vec::from_iter((0..25).map(|at| sample.random([7000, 2000][at % 2])));
+    let (mut genome, mut thin) = (Vec::new(), Vec::new());
+    for _ in 0..3 {
+        let parts = Vec::from_iter(ancestor.iter().map(|it| sample.mutated(it, 67)));
+        sample.read(&parts.concat(), 6);
+        parts.iter().step_by(2).for_each(|block| sample.read(block, 34));
+        genome.push(parts.concat());
+        thin.extend(parts.into_iter().skip(1).step_by(2));
+    }
+    (genome, thin)
+}
+
+#[test]
+fn most_of_the_thin_stretches_of_a_hexaploid_is_written() {
+    let mut sample = Sample::new(8);
+    let (_, thin) = hexaploid_with_thin_stretches(&mut sample);
+    sample.assemble("");
+    let found = share_found(&thin, &sample.written());
+    assert!(found > 0.77, "{found}");
+    sample.assert_same_as_reference("");
+}
+
+#[test]
+fn the_completeness_shows_thin_kmers_whose_homoeologues_are_in_the_contigs() {
+    let mut sample = Sample::new(9);
+    let (genome, _) = hexaploid_with_thin_stretches(&mut sample);
+    for options in ["", "-k 103"] {
+        let given = sample.assemble(options)["kmer_completeness"].as_f64().unwrap();
+        let truth = share_found(&genome, &sample.written());
+        assert!((given - truth).abs() < 0.015, "{options}: {given} for {truth}");
+    }
+}
+
+#[test]
 fn the_completeness_shows_the_thin_stretches_that_a_given_k_loses() {
     let mut sample = Sample::new(3);
     let (genome, _) = with_thin_stretches(&mut sample);

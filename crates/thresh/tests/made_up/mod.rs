@@ -2,6 +2,7 @@
 
 mod figures;
 mod losses;
+mod subgenomes;
 
 use std::collections::HashSet;
 use std::fmt::Write;
@@ -90,15 +91,17 @@ impl Sample {
 
     /// Adds pairs whose fragments begin at one of the first so many places.
     fn read_from(&mut self, letters: &str, starts: usize, coverage: usize) {
-        for _ in 0..starts * coverage / (2 * READ) {
-            let fragment = &letters[self.rng.usize(..starts)..][..self.rng.usize(320..=LONGEST_INSERT)];
-            let mut pair = [fragment[..READ].to_owned(), reverse_complement(&fragment[fragment.len() - READ..])];
-            pair.rotate_left(self.rng.usize(..2));
-            let name = self.mates[0].len();
-            for (mate, read) in pair.iter().enumerate() {
-                let read = self.misread(read);
-                writeln!(self.mates[mate], ">{name}\n{read}").unwrap();
-            }
+        (0..starts * coverage / (2 * READ)).for_each(|_| self.read_pair(letters, starts));
+    }
+
+    fn read_pair(&mut self, letters: &str, starts: usize) {
+        let fragment = &letters[self.rng.usize(..starts)..][..self.rng.usize(320..=LONGEST_INSERT)];
+        let mut pair = [fragment[..READ].to_owned(), reverse_complement(&fragment[fragment.len() - READ..])];
+        pair.rotate_left(self.rng.usize(..2));
+        let name = self.mates[0].len();
+        for (mate, read) in pair.iter().enumerate() {
+            let read = self.misread(read);
+            writeln!(self.mates[mate], ">{name}\n{read}").unwrap();
         }
     }
 

@@ -10,6 +10,7 @@ use thresh_pool::Pool;
 use thresh_report::{Job, Measurements, NodeLoad, Run, Trimming};
 use tokio::time::Instant;
 
+use crate::SourceKind;
 use crate::config::Config;
 use crate::greeting::VERSION;
 use crate::job::context::{JobUpdates, Member, Phases, resources_used};
@@ -52,7 +53,12 @@ impl Recorder<'_> {
         Measured { lengths, scaffolds, measurements }: Measured,
         contigs_crc32: u32,
     ) -> Result<(Run, Measurements)> {
-        let measurements = Measurements { long_reads: reads.summary.long_stretches(), ..measurements };
+        // A command looks for overlooked mates only among the files that it names itself.
+        let (spec, sources) = (&self.config.spec, self.updates.sources());
+        let may_have_overlooked_mates = !spec.options.single
+            && (spec.own_inputs || sources.iter().any(|it| it.declared.kind == SourceKind::Stream));
+        let measurements =
+            Measurements { long_reads: reads.summary.long_stretches(), may_have_overlooked_mates, ..measurements };
         let job = self.describe_job(reads)?;
         let spectrum = &statistics.tally.spectrum;
         let (nx, lx) = nx_and_lx(&lengths);

@@ -96,7 +96,7 @@ pub static SAMPLE: LazyLock<Sample> = LazyLock::new(|| {
     ASSEMBLIES.iter().zip(&assemblies).for_each(|(name, text)| fs::write(at(name), text).unwrap());
     let records = |name| thresh_reference::records(&at(name)).unwrap();
     let reads = Vec::from_iter([FILE, STREAM].into_iter().flat_map(records).map(|(_, letters)| letters));
-    let evaluation = thresh_reference::evaluate(&reads, &ASSEMBLIES.map(records), None, None);
+    let evaluation = thresh_reference::evaluate(&reads, &ASSEMBLIES.map(records), &thresh_rules::Options::DEFAULT);
     answers.extend(evaluation.texts().map(|(name, text)| ((Assembly::Evaluation, name), text.to_vec())));
     let batches = Mutex::new(BTreeMap::new());
     let keep = |ordinal, batch| {

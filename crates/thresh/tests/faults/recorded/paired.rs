@@ -48,8 +48,11 @@ impl Lanes {
         } else {
             let records = |path: &String| thresh_reference::records(path.as_ref()).unwrap();
             let reads = Vec::from_iter(files.iter().flat_map(records).map(|(_, letters)| letters));
-            let answer =
-                thresh_reference::evaluate(&reads, &Vec::from_iter(assemblies.iter().map(records)), None, None);
+            let answer = thresh_reference::evaluate(
+                &reads,
+                &Vec::from_iter(assemblies.iter().map(records)),
+                &thresh_rules::Options::DEFAULT,
+            );
             answer.texts().iter().for_each(|(name, text)| std::fs::write(out.path().join(name), text).unwrap());
         }
         let lines = Command::new("sh").args(["-c", "gzip -cdf \"$0\" | wc -l", &files[0]]).output().unwrap().stdout;
