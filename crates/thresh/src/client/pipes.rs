@@ -209,7 +209,8 @@ impl Feeder {
             if self.has_reads() {
                 ensure!(
                     checksum(self.open()?)? == saved,
-                    "{name} brings other reads than when this job began; remove the state folder on every host to start afresh"
+                    "{name} brings other reads than when this job began; remove the state folder on every host to start afresh, or \
+                     only on this one if the others have finished that job without it"
                 );
             } else {
                 ensure!(

@@ -171,6 +171,18 @@ fn a_shared_folder_that_has_lost_all_parts_of_a_host_is_not_whole() {
 }
 
 #[test]
+#[cfg(target_os = "linux")]
+fn another_host_keeps_the_second_copy_of_the_results_if_the_first_to_be_asked_has_no_room() {
+    let mut job = Setup { separate_outs: true, ..Setup::nodes(3) }.start();
+    job.change(|script| _ = script.outs.insert(1, OutFault::Full));
+    job.release_all();
+    job.supply_stream();
+    job.survives_losing(&[1]);
+    assert!(job.has_seen(&Event::OutFailed(OutFault::Full)));
+    out::verify(&job.out(2)).unwrap();
+}
+
+#[test]
 fn every_folder_of_parts_gets_the_reports() {
     let mut job = Setup::nodes(3).without_stream().with("--parts").run();
     job.ends_well();

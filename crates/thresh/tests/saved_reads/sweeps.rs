@@ -34,7 +34,7 @@ impl Hosts {
             None => sandbox.tasks(self.steps, &[0, 1], &format!("{args} --secret-file secret")),
         };
         let start = |(node, mut command): (usize, Command)| {
-            prepare(sandbox, sandbox.watch_syncs(&mut command));
+            prepare(sandbox, sandbox.watch_syncs(&mut command).env("RAYON_NUM_THREADS", "1"));
             let log = fs::File::create(sandbox.path(&format!("{node}.log"))).unwrap();
             Running(command.stdin(Stdio::null()).stderr(log).spawn().unwrap())
         };
@@ -101,12 +101,13 @@ fn sweep(has_peers: bool, first_call: usize, cuts_power: bool) {
     hosts.sandbox.wait_for(if has_peers { "host-0/peers" } else { "out/state/peers" }, &mut nodes[0]);
     hosts.sandbox.run(&format!("submit {contact} --secret-file secret --stream s 0.fq"));
     hosts.assert_finishes(nodes, "before any fault");
-    let segments = hosts.segments();
+    let (segments, mut reaches_kept) = (hosts.segments(), true);
     for call in (first_call..).step_by(THREADS) {
         if !hosts.run_with_fault(OTHER, call, cuts_power) {
             return assert!(call > 20);
         }
-        hosts.run_with_fault(KEPT, call, cuts_power);
+        // That command is killed once it has published, so it makes fewer calls.
+        reaches_kept = reaches_kept && hosts.run_with_fault(KEPT, call, cuts_power);
         // The job would make good the loss of one copy.
         assert!(hosts.segments().is_superset(&segments), "call {call}");
         let nodes = hosts.start(KEPT, |_, _| ());

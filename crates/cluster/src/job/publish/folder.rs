@@ -125,15 +125,21 @@ impl OutFolder<'_> {
         Ok(())
     }
 
-    /// A broken disk or mount may be this host's alone, so the others get the chance to go on without it.
+    /// A broken disk or mount may be this host's alone, so the others get the chance to go on without it. So they do if
+    /// only a second copy of the results has no room, and a third host could keep that.
     ///
-    /// Anything else, such as a full folder, ends the job, which can then be resumed. The leader ignores the complaint of
+    /// Anything else, such as another full folder, ends the job, which can then be resumed. The leader ignores the complaint of
     /// a member that a later epoch has fenced off.
     pub(super) fn cannot_write(&self, error: io::Error) -> Interrupted {
         let complaint =
             format!("cannot write in {} on {}: {error}", self.config.out.display(), self.config.location.host);
         let is_broken = error.kind() == ErrorKind::StaleNetworkFileHandle || error.raw_os_error() == Some(libc::EIO);
-        if is_broken && Location::span_hosts(&self.member.locations) {
+        let is_full = matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded);
+        let (locations, rank) = (&self.member.locations, self.member.rank());
+        let is_second = rank != 0 && !self.config.spec.parts && self.reporter.is_publisher();
+        let has_third_host =
+            locations.iter().any(|it| [0, rank].iter().all(|&other| it.distance(&locations[other]) > 0));
+        if is_broken && Location::span_hosts(locations) || is_full && is_second && has_third_host {
             return Interrupted::Local(complaint);
         }
         self.reporter.fail(Outcome::Failed(format!("{complaint}; once that is put right, run the same command again")))

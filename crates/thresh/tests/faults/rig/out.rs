@@ -74,6 +74,13 @@ fn sync(call: c_long, descriptor: c_int) -> c_int {
         unsafe { *libc::__errno_location() = error.unwrap_or(libc::EIO) };
         return -1;
     }
+    let is_contigs = |path: PathBuf| path.to_string_lossy().ends_with(CONTIGS);
+    if fault() == Some(OutFault::Full) && fs::read_link(format!("/proc/self/fd/{descriptor}")).is_ok_and(is_contigs) {
+        RIG.record(Event::OutFailed(OutFault::Full));
+        // SAFETY: the pointer is to this thread's `errno`.
+        unsafe { *libc::__errno_location() = libc::ENOSPC };
+        return -1;
+    }
     let event = about_to_sync(descriptor);
     // SAFETY: both calls take a descriptor, and no pointer.
     let result = unsafe { libc::syscall(call, descriptor) } as c_int;
@@ -161,7 +168,7 @@ unsafe extern "C" fn pwrite64(descriptor: c_int, bytes: *const c_void, count: us
             });
             write(shared.as_raw_fd(), vec![0_u8; count].as_ptr().cast());
         }
-        Some(OutFault::HangsInSwap | OutFault::MovesCrawl | OutFault::SyncsCrawl) | None => {}
+        Some(OutFault::HangsInSwap | OutFault::Full | OutFault::MovesCrawl | OutFault::SyncsCrawl) | None => {}
     }
     write(descriptor, bytes) as isize
 }

@@ -101,6 +101,8 @@ pub enum OutFault {
     OwnView,
     /// Once it has moved the old contigs away, it stands still.
     HangsInSwap,
+    /// The sync of its draft of the contigs finds that there is no room.
+    Full,
     /// Moving a part away takes half a second.
     MovesCrawl,
     /// The largest draft takes 24 s to go to the disk.
