@@ -1,15 +1,22 @@
-# A node that is cut off until after its job has succeeded asks for a retry that cannot work (open)
+# A node that is cut off until after its job has succeeded asks for one retry that cannot work (open)
 
 **How it showed.** In 3 of 1,000 schedules of the audit, such as seed 20102, the packets of a node of `--peers` were
-dropped until its pause limit. It exited with 75 while the others succeeded, and no retry worked. The contigs were
-right.
+dropped until its pause limit. It exited with 75 while the others succeeded, and so did every retry. The contigs were right.
 
-**Cause.** A node [takes it that it has missed the end](missed-end-asks-for-a-retry-that-cannot-work.md) only if most
-voters refuse its connections, and only if that process had been in the job. Dropped packets look the same whether the
-job has ended or is paused.
+**Cause.** A node [took it that it had missed the end](missed-end-asks-for-a-retry-that-cannot-work.md) only if most
+voters refused its connections, and only if that very process had been in the job.
 
-**What was tried.** Nothing beyond that fix. The first exit cannot know better. The retry could, if it finds its
-manifest and nobody listening, but that is also how a resume looks while the other hosts are late.
+**Fix.** A process that gives up without a leader
+notes that in its manifest. If the next one finds most voters gone for the whole pause limit too, it exits with 1, so a loop of retries ends. Both messages
+say where to look, that no retry can succeed if the job has, and which folder to delete.
 
-**Test.** [Its script](../../tests/known/histories/cut-off-node-asks-for-a-retry-that-cannot-work.sh) is expected to
-fail.
+**What no fix can do.** Take two histories in which the node receives nothing from some moment on, and has a disk and an OUT of its own. In one the others
+finish and exit. In the other they are killed just before that. The node sees the same in both, during its run and during any retry: silence, and later addresses at which nothing
+listens. So its first exit cannot be 75 only in the second history, where that is right, and its retry cannot exit with 0 only in the first, since the second has no contigs.
+Word that the others leave is on disks that it cannot read. They could only stay up for it, and a cut can outlast any wait. So the first 75 stays.
+A retry that finds the result in a shared OUT exits with 1 too, since it looks just like a command for the next sample under the same name.
+
+**Test.** `a_node_that_finds_nobody_twice_asks_for_no_further_retry`, which fails without the fix on the first message's advice, and on the second exit code if only the note is taken out.
+[The script](../../tests/known/histories/cut-off-node-asks-for-a-retry-that-cannot-work.sh) shows what is left, and is expected to fail.
+
+**Cost.** If the other hosts are only late, by twice the pause limit, a node exits with 1 although running all commands again would resume the job. Its message says so. The manifest has a new field.

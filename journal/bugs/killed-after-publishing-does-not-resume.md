@@ -4,8 +4,8 @@
 
 **Cause.** Any finished assembly was refused without `--force`, even the one that the state folder's own job had published.
 
-**Fix.** A local job goes on if the id in the receipt is the one that its saved job has with these options, and that job has not seen its own success. Under `--peers` and `srun` the refusal stays,
-since one command cannot know what the others name or find; `thresh check` tells there whether OUT is the result.
+**Fix.** A local job goes on if the id in the receipt is the one that its saved job has with these options, and that job has not seen its own success. Other jobs
+[followed later](peers-killed-after-publishing-do-not-resume.md).
 
 **Test.** `the_same_command_succeeds_after_a_kill_between_publishing_and_clearing_away`. Without the fix, the last command is refused.
 

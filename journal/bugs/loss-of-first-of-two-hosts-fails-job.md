@@ -10,5 +10,5 @@ says that it kept one copy.
 
 **Test.** `a_job_with_only_files_outlives_the_first_of_two_hosts`. Without the fix it had not ended after 60 s, and was stopped.
 
-**Cost.** Two hosts that are parted for that long both finish the job. A job with a stream or a pipe still waits for the first of two hosts: it could
-not acknowledge a batch on one, nor tell whether the other is going on.
+**Cost.** Two hosts that are parted for that long both finish the job. A job with a stream or a pipe waits for the first of two hosts
+[until all of its reads are in](stream-job-pauses-without-the-first-of-two-hosts.md).

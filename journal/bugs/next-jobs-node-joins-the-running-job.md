@@ -13,6 +13,9 @@ added its reads to them: `coordination/next-jobs-node-joins-the-running-job`, `k
 
 **Cost.** An option that was optional is needed. Two samples that are given one name, and have the same commands on a host, still cannot be told apart there.
 
+Nor can two that differ in OUT, if the first has not begun: a command with another OUT is just what a user gives who mends a host that was refused for its OUT.
+With one name for both samples, the three scripts therefore still show their bug.
+
 **Changed tests.** Every test of `--peers` now gives a name, the same for all of its jobs. The copies of the three scripts give each sample its own.
 
 **Independent check.** The three copies differ from the scripts only in giving each sample a name, and the copy of the checker does the same in its three families of overlapping jobs. That is sound, since a job without a name is now refused.

@@ -166,6 +166,9 @@ pub struct Config {
     pub force: bool,
     /// The id of the one assembly that it may then replace: the one that OUT held when the command began.
     pub forfeited: Option<u64>,
+    /// The id of the result that OUT held then, if the job that this command resumes may have published it before it was
+    /// killed. The job ends at once if it turns out to be another.
+    pub published: Option<u64>,
     /// What the command has asked for. It is recorded with the results, for `thresh check`.
     pub request: serde_json::Value,
     /// Where data goes that does not fit in memory. Nothing in it outlives the process.
@@ -181,6 +184,11 @@ pub struct Config {
 }
 
 impl Config {
+    /// Stands for the path of OUT.
+    pub fn out_digest(&self) -> u64 {
+        hash_of(&self.out.as_os_str().as_encoded_bytes())
+    }
+
     /// What this node's need for memory depends on, if the reads of the job have so many bases.
     pub fn workload(&self, bases: u64) -> Workload {
         self.workload_of(&self.inputs, bases)

@@ -28,6 +28,7 @@ pub(crate) struct Greeting {
     digests: Digests,
     /// The name and the options, each as text.
     terms: BTreeMap<String, String>,
+    pub purpose_of_calls: Purpose,
 }
 
 /// A client knows no options. One that only asks how a job stands need not know its name either.
@@ -55,15 +56,16 @@ impl Stranger {
 
 impl Greeting {
     pub fn of_node(spec: &JobSpec) -> Self {
-        let mut greeting = Self::of_client(Some(&spec.name()));
+        let mut greeting = Self::of_client(Some(&spec.name()), None);
         greeting.terms = spec.by_name().into_iter().chain(greeting.terms).collect();
         greeting.digests.terms = Some(hash_of(&greeting.terms));
         greeting
     }
 
-    pub fn of_client(name: Option<&str>) -> Self {
+    pub fn of_client(name: Option<&str>, out: Option<(usize, u64)>) -> Self {
         let terms = name.map(|name| (NAME.to_owned(), format!("{name:?}"))).into_iter().collect();
-        Self { digests: Digests { name: name.map(|name| hash_of(&name)), terms: None }, terms }
+        let purpose_of_calls = out.map_or(Purpose::Calls, |(node, digest)| Purpose::CallsForOut { node, digest });
+        Self { digests: Digests { name: name.map(|name| hash_of(&name)), terms: None }, terms, purpose_of_calls }
     }
 
     /// Opens a connection, and checks that the other end runs this version and this job.

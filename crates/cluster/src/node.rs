@@ -113,12 +113,16 @@ impl Node {
         let raft = Arc::new(RaftNode::new(VoterId { node: config.node, incarnation }, rpc.clone()));
         let (contact, messages) = (watch::Sender::default(), context.leader_messages.clone());
         let leader = Arc::new(Leader::new(config.clone(), raft.clone(), rpc.clone(), contact.subscribe(), messages));
+        let (gauges, traffic) = (context.gauges.clone(), context.traffic.clone());
+        let storage = (context.store.clone(), context.pool.clone());
+        let progress = Arc::new(Progress::new(&config, gauges, traffic, storage, platform.observer.clone()));
         let discovery = Arc::new(Discovery {
             config: config.clone(),
             rpc: rpc.clone(),
             raft: raft.clone(),
             leader: leader.clone(),
             manifest: manifest.clone(),
+            progress: progress.clone(),
             contact: contact.subscribe(),
         });
         let follower = Follower {
@@ -126,13 +130,7 @@ impl Node {
             scheduler: platform.scheduler.clone(),
             config,
             rpc,
-            progress: Arc::new(Progress::new(
-                &context.config,
-                context.gauges.clone(),
-                context.traffic.clone(),
-                (context.store.clone(), context.pool.clone()),
-                platform.observer.clone(),
-            )),
+            progress,
             manifest,
             job_update,
             contact,
@@ -211,6 +209,9 @@ impl Node {
         let has_clients = config.spec.serve || self.context.sources().iter().any(Source::is_stream);
         // A node that has given up by itself has no end to tell. If it stayed, the others might publish before its exit.
         let has_given_up = matches!(outcome, Outcome::Failed(_)) && last.outcome.is_none();
+        if has_given_up && config.spec.own_inputs && !self.follower.contact.borrow().knows_of_crash {
+            let _ = timeout(LINGER, self.follower.manifest.note_loss_of_touch()).await;
+        }
         let may_be_asked = !has_given_up && (has_clients || success.is_none() || !last.view.absent.is_empty());
         let is_voter = self.raft.group().is_some_and(|group| group.voters().0.iter().any(|id| id.node == config.node));
         let linger = async {
@@ -257,16 +258,21 @@ impl Node {
         let has_ended = self.follower.contact.borrow().has_ended;
         match self.greeting.answer(&mut stream, has_ended).await {
             Ok(Purpose::Link { job, epoch, from }) => self.pending_links.arrive(job, epoch, from, stream),
-            Ok(Purpose::Calls) => {
-                let answer = |request| self.clone().answer(request);
+            Ok(purpose) => {
+                let answer = |request| self.clone().answer(purpose, request);
                 rpc::serve(stream, &self.context.traffic.received, &self.encoder, answer).await;
             }
             Err(error) => tracing::debug!("a connection ended before its greeting: {error}"),
         }
     }
 
-    async fn answer(self: Arc<Self>, request: Request) -> Response {
+    async fn answer(self: Arc<Self>, purpose: Purpose, request: Request) -> Response {
         let context = &self.context;
+        if let Purpose::CallsForOut { node, digest } = purpose
+            && self.follower.manifest.inspect(|it| it.has_other_out(node, digest)) == Some(true)
+        {
+            return Response::Later(format!("node {node} has another OUT in this job; give each job its own name"));
+        }
         match request {
             Request::Ping => Response::Done,
             Request::JobUpdate => self.job_update(),
@@ -280,6 +286,12 @@ impl Node {
             Request::Presence => Response::Presence(Box::new(self.discovery.presence())),
             Request::Raft { group, to, request } => {
                 Response::Raft(Box::new(self.raft.answer(group, to, *request).await))
+            }
+            // Another group has finished the job, so the sender may be meant for the next.
+            Request::Heartbeat(_)
+                if self.follower.success.borrow().is_some() && self.status().is_some_and(|it| it.outcome.is_none()) =>
+            {
+                Response::NotLeader(None)
             }
             Request::Heartbeat(heartbeat) => match self.leader.heartbeat(*heartbeat).await {
                 Response::NotLeader(None) if self.follower.contact.borrow().knows_of_crash => Response::LeaderCrashed,

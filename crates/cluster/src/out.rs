@@ -10,7 +10,7 @@ use crate::config::{Config, EvaluationSpec};
 use crate::protocol::job_state::{JobKey, Outcome};
 use crate::source::hash_of;
 
-/// The bits of an assembly's id that stand for the closings of its streams.
+/// The bits of an assembly's id that stand for the closings of its streams, and for the command of an evaluation.
 const CLOSINGS: u64 = u32::MAX as u64;
 
 /// The id that the receipt in OUT carries. Saved reads can be assembled again with other options, and an old disk can
@@ -21,14 +21,28 @@ pub(crate) fn assembly_id(config: &Config, job: JobKey) -> u64 {
 
 /// See [`assembly_id`].
 pub(crate) fn id_of(job: JobKey, options: &Options, evaluation: Option<&EvaluationSpec>, parts: bool) -> u64 {
-    hash_of(&(job.job, options, evaluation, parts)) & !CLOSINGS | job.closings.unwrap_or(0) & CLOSINGS
+    let (assemblies, command) = evaluation.map(|it| (&it.assemblies, it.command)).unzip();
+    let variant = job.closings.unwrap_or(0) ^ command.unwrap_or(0);
+    hash_of(&(job.job, options, assemblies, parts)) & !CLOSINGS | variant & CLOSINGS
+}
+
+/// Whether two ids are of one job with the same options.
+pub(crate) fn are_akin(a: u64, b: u64) -> bool {
+    a & !CLOSINGS == b & !CLOSINGS
+}
+
+/// The result that `job` may replace. That includes an evaluation which it has published before it was killed, since the
+/// assemblies may have changed meanwhile.
+pub(crate) fn forfeited(config: &Config, job: JobKey) -> Option<u64> {
+    let is_outdated = |&found: &u64| config.spec.evaluation.is_some() && are_akin(found, assembly_id(config, job));
+    config.forfeited.or(config.published.filter(is_outdated))
 }
 
 /// Whether the assembly with the id `found` is that of `job`. A node that was away when the streams were closed knows
 /// only the rest of the id. That will do, unless the assembly is the very one that this command is to replace.
 fn is_of(config: &Config, job: JobKey, found: u64) -> bool {
     let id = assembly_id(config, job);
-    found == id || job.closings.is_none() && found & !CLOSINGS == id && config.forfeited != Some(found)
+    found == id || job.closings.is_none() && are_akin(found, id) && forfeited(config, job) != Some(found)
 }
 
 /// Whether this node's OUT holds the finished assembly of `job`.
@@ -38,10 +52,10 @@ pub(crate) fn is_published_here(config: &Config, job: JobKey) -> bool {
 
 /// Fails if OUT holds another job's finished assembly, and `--force` has not given that up.
 ///
-/// The command checks this before it starts a node, with one exception. A job that serves queries outlives publishing,
-/// so a node of it that is restarted finds OUT finished. It can tell whose assembly that is only once it has joined.
+/// The command checks this before it starts a node, unless the job may have published already: it serves queries, or was
+/// killed at that moment. A node can tell whose assembly it has found only once it has joined.
 pub(crate) fn ensure_replaceable(config: &Config, job: JobKey) -> io::Result<()> {
-    out::ensure_unfinished(&config.out, |found| config.forfeited == Some(found) || is_of(config, job, found))
+    out::ensure_unfinished(&config.out, |found| forfeited(config, job) == Some(found) || is_of(config, job, found))
 }
 
 /// Leaves OUT as it should be after `job` has succeeded, with its contigs in `place`, and gives this node's outcome.
@@ -65,11 +79,9 @@ pub(crate) fn finish(config: &Config, job: JobKey, place: String) -> Outcome {
             ));
         }
     };
-    let removed = if config.forfeited == Some(other) {
+    let removed = if forfeited(config, job) == Some(other) {
         let drafts = Drafts::new(&config.out, id, 0, config.incarnation);
-        drafts
-            .make_private_folder()
-            .and_then(|()| drafts.remove_old_assembly(&config.spec.large_files(), config.forfeited))
+        drafts.make_private_folder().and_then(|()| drafts.remove_old_assembly(&config.spec.large_files(), Some(other)))
     } else {
         Err(io::Error::other("it has appeared since this command began"))
     };

@@ -23,7 +23,7 @@ use crate::config::JobSpec;
 use crate::greeting::{Greeting, Stranger};
 use crate::platform::Network;
 use crate::protocol::encoding::{ResponseEncoder, encode};
-use crate::protocol::{Purpose, Request, Response};
+use crate::protocol::{Request, Response};
 
 /// No message may be larger. A batch that holds the longest known chromosome as one read still fits.
 const LARGEST_MESSAGE: usize = 1 << 30;
@@ -163,8 +163,9 @@ impl Connection {
         let mut task = JoinSet::new();
         let shared = state.clone();
         task.spawn(async move {
-            let run =
-                async { Self::run(greeting.connect(&*network, &address, Purpose::Calls).await?, queue, &shared).await };
+            let run = async {
+                Self::run(greeting.connect(&*network, &address, greeting.purpose_of_calls).await?, queue, &shared).await
+            };
             let Err(error) = run.await else { return };
             let mut state = shared.lock();
             state.failure = Some(error);

@@ -66,7 +66,9 @@ impl Startup {
             return node.accept(stream).await;
         }
         let answer = async {
-            if let Ok(Purpose::Calls) = Greeting::of_node(&self.config.spec).answer(&mut stream, false).await {
+            if let Ok(Purpose::Calls | Purpose::CallsForOut { .. }) =
+                Greeting::of_node(&self.config.spec).answer(&mut stream, false).await
+            {
                 rpc::serve(stream, &AtomicU64::default(), &Arc::default(), |_| std::future::ready(self.answer())).await;
             }
         };

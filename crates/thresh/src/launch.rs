@@ -74,10 +74,11 @@ pub fn run(job: &Job, log: Level) -> Result<()> {
     if finish_cleanup(job)? {
         return Ok(());
     }
-    let forfeited = output::check_for_resumed_job(job, &resume::own_assemblies(job)?)?;
+    let published = resume::own_result(job);
+    let forfeited = output::check_for_resumed_job(job, published)?;
     let state = StateDir::of(job)?;
     let lock = state.lock(&job.assembly.out, Access::Exclusive)?;
-    let result = run_nodes(job, forfeited, &state, log);
+    let result = run_nodes(job, (forfeited, published), &state, log);
     thresh_files::out::remove_all_drafts(&job.assembly.out);
     drop(lock);
     state.remove_if_unused();
@@ -102,7 +103,12 @@ fn finish_cleanup(job: &Job) -> Result<bool> {
     if is_done { node::into_result(job, outcome).map(|()| true) } else { Ok(false) }
 }
 
-fn run_nodes(job: &Job, forfeited: Option<u64>, state: &StateDir, log: Level) -> Result<()> {
+fn run_nodes(
+    job: &Job,
+    (forfeited, published): (Option<u64>, Option<u64>),
+    state: &StateDir,
+    log: Level,
+) -> Result<()> {
     state.ensure_replaceable(&[PEERS, LAUNCH])?;
     let secret_file = state.secret_file(job)?;
     let mark = resume::local_identity(job)?;
@@ -123,7 +129,7 @@ fn run_nodes(job: &Job, forfeited: Option<u64>, state: &StateDir, log: Level) ->
     let peers: Vec<_> = ports.iter().map(PortReservation::address).collect::<Result<_, _>>()?;
     let listeners: Vec<_> = peers.iter().map(thresh_transport::listen).collect::<Result<_, _>>()?;
     let config = setup::configure(job, peers.clone(), attempt.inputs.clone(), mark.job, &resources)?;
-    let mut config = Config { forfeited, is_first_process: !attempt.is_resuming(), ..config };
+    let mut config = Config { forfeited, published, is_first_process: !attempt.is_resuming(), ..config };
     attempt.doubt_streams_of_other_command(job, &mut config);
     let endpoint = Arc::new(Endpoint::new(&Secret::load(&secret_file)?));
     let client = Arc::new(Client::new(endpoint, Some(&config.spec.name()), &peers, config.pause_limit));
@@ -134,7 +140,7 @@ fn run_nodes(job: &Job, forfeited: Option<u64>, state: &StateDir, log: Level) ->
     let threads = resources.threads_of_nodes(config.threads);
     let launch = Launch { config, threads, secret_file, launcher: std::process::id(), mark, first_attempt };
     state.write(LAUNCH, &serde_json::to_string(&launch)?)?;
-    state.write_peers(&launch.config.spec)?;
+    state.write_peers(&launch.config, None)?;
     let (mut children, outcome) = Children::start(state, peers, listeners, log, !is_resuming)?;
     let outcome = machine::runtime(2)?.block_on(pipes.feed_beside(&client, children.supervise(&client, outcome)));
     let panics = children.panics;

@@ -20,11 +20,11 @@ const COMMON_TERMS: [&str; 5] = ["version", "evaluated", "options", "parts", "jo
 /// It changes no result, except that it puts back an assembly which a killed command was about to replace. If it gives up
 /// one of the same name or run, and options, it notes that, since it may mean other reads and then fail.
 pub fn check_for_job(job: &Job) -> Result<Option<u64>> {
-    check_for_resumed_job(job, &[])
+    check_for_resumed_job(job, None)
 }
 
-/// The same for a job that may have published one of these assemblies before it was killed.
-pub fn check_for_resumed_job(job: &Job, own: &[u64]) -> Result<Option<u64>> {
+/// The same for a job that may have published the result with the id `own` before it was killed.
+pub fn check_for_resumed_job(job: &Job, own: Option<u64>) -> Result<Option<u64>> {
     recover(&job.assembly.out)?;
     if job.assembly.force && (job.cluster.job_name.is_some() || job.cluster.run_id.is_some()) {
         let (folder, wanted) = (&job.assembly.out, common_terms(job)?);
@@ -34,7 +34,7 @@ pub fn check_for_resumed_job(job: &Job, own: &[u64]) -> Result<Option<u64>> {
         .with_context(|| format!("cannot write in {}; choose another OUT", folder.display()))?;
     }
     // The assembly of a job that is still serving may be that of this very job. Its nodes find out as they join.
-    let may_be_own = |id| if out::is_serving(&job.assembly.out, id) { job.cluster.serve } else { own.contains(&id) };
+    let may_be_own = |id| if out::is_serving(&job.assembly.out, id) { job.cluster.serve } else { own == Some(id) };
     let parts = job.cluster.parts.then_some(MANIFEST);
     if job.evaluated.is_empty() {
         return check_for_assembly(&job.assembly, thresh_report::FILES.into_iter().chain(parts), may_be_own);
@@ -43,11 +43,11 @@ pub fn check_for_resumed_job(job: &Job, own: &[u64]) -> Result<Option<u64>> {
     let has_contigs = out::replaceable(folder)?.iter().any(|path| path.to_string_lossy().ends_with(CONTIGS));
     ensure!(!has_contigs, "{place} holds an assembly, which an evaluation never replaces; choose another OUT");
     ensure!(
-        job.cluster.peers.is_none() || out::held(folder)?.is_none(),
+        job.cluster.peers.is_none() || out::held(folder)?.is_none_or(|id| own == Some(id)),
         "{place} holds a finished evaluation, which is not replaced under --peers; choose another OUT"
     );
     let files = [ERRORS, SEQUENCES, COPIES, SPECTRUM].into_iter().chain(thresh_report::EVALUATION_FILES);
-    check(&job.assembly, files.chain(parts), &job.evaluated, |_| false)
+    check(&job.assembly, files.chain(parts), &job.evaluated, may_be_own)
 }
 
 /// The same for `thresh reference`, which writes no reports.

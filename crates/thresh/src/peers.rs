@@ -31,7 +31,8 @@ pub fn run(job: &Job, hook: PlatformHook) -> Result<()> {
     let peers = peer_list(job.cluster.peers.as_deref().unwrap_or_default())?;
     let node_id = job.cluster.rank.filter(|&node_id| node_id < peers.len());
     let node_id = node_id.with_context(|| format!("--rank must be below {}, the number of peers", peers.len()))?;
-    let forfeited = output::check_for_job(job)?;
+    let published = resume::own_result(job);
+    let forfeited = output::check_for_resumed_job(job, published)?;
     // Without a folder, only the command can say what the secret is. The others must be enough for two copies.
     if let Some(secret_file) = job.cluster.secret_file.as_deref().filter(|_| peers.len() > 2)
         && let Some(disk) = SickDisk::find(&StateDir::path_of(job), Duration::from_secs(job.cluster.pause_limit))
@@ -49,17 +50,21 @@ pub fn run(job: &Job, hook: PlatformHook) -> Result<()> {
     let mark = identity(job, &secret_file, &peers)?;
 
     let attempt = Attempt::check(job, &state, mark, node_id..node_id + 1, peers.len(), &setup::host(job))?;
+    if published.is_some() && !attempt.is_resuming() {
+        // A finished result has been let pass for the sake of state that has turned out to be another job's.
+        output::check_for_job(job)?;
+    }
     let listener = listen_as_peer(&peers[node_id])?;
     let mut config = configure(job, (peers, node_id), attempt.inputs.clone(), mark)?;
     let finished_jobs = FinishedJobs::new(&state, mark, node_id);
-    (config.forfeited, config.finished_jobs) = (forfeited, finished_jobs.list()?);
+    (config.forfeited, config.published, config.finished_jobs) = (forfeited, published, finished_jobs.list()?);
     attempt.doubt_streams_of_other_command(job, &mut config);
 
     let cleanup = attempt.cleanup();
     let (_, pipes) = attempt.begin(&state)?;
     config.unconfirmed_streams.extend(pipes.unread());
     config.disk_room = Some(room_for(&config, state.free_bytes()));
-    state.write_peers(&config.spec)?;
+    state.write_peers(&config, Some(node_id))?;
     // State that is kept is meant to be used again.
     let (shows_progress, finished_jobs) = (node_id == 0, (!job.cluster.keep_state).then_some(&finished_jobs));
     let node = StandaloneNode { config, node_id, state: &state, listener, secret_file, shows_progress, finished_jobs };

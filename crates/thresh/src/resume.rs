@@ -26,9 +26,9 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::args::Job;
 use crate::client::pipes::Pipes;
 use crate::discard::{Cleanup, Reason, clear_away};
-use crate::inputs;
 use crate::lock::TIME_TO_DIE;
 use crate::state::{FirstAttempt, NodeDir, STATE, StateDir};
+use crate::{inputs, setup};
 
 /// The mark of a job. `origin` must differ between jobs that the user has not given different names.
 pub fn identity(job: &Job, origin: &[&[u8]]) -> Mark {
@@ -100,19 +100,27 @@ pub fn earlier_nodes(job: &Job, state: &StateDir, mark: Mark) -> Result<Option<u
     Ok(found.last().map(|last| last.node + 1).filter(|_| found.len() > 1))
 }
 
-/// The ids of the assemblies that this command would have published, if it was killed before it could clear its state
+/// The id of the result in OUT, if this command may have published that and been killed before it could clear its state
 /// away. It looks before the state is locked, so whatever it cannot read is left for later checks to report.
-pub fn own_assemblies(job: &Job) -> Result<Vec<u64>> {
-    let options = job.options()?;
-    let is_needed = !job.assembly.force && StateDir::path_of(job).is_dir();
-    let is_finished = || thresh_files::out::finished(&job.assembly.out).is_ok_and(|it| it.is_some());
-    let Some(Ok(state)) = (is_needed && is_finished()).then(|| StateDir::of(job)) else { return Ok(Vec::new()) };
-    let id = |node| {
+pub fn own_result(job: &Job) -> Option<u64> {
+    let found = result_in_the_way(job).filter(|_| StateDir::path_of(job).is_dir())?;
+    has_published(job, &StateDir::of(job).ok()?, found)?.then_some(found)
+}
+
+/// The id of the finished result in OUT, unless `--force` is sure to replace that.
+pub fn result_in_the_way(job: &Job) -> Option<u64> {
+    thresh_files::out::finished(&job.assembly.out).ok()?.filter(|_| !job.assembly.force || !job.evaluated.is_empty())
+}
+
+/// Whether a job in this state folder may have published that result, and has not ended. It is `None` if there is no job.
+pub fn has_published(job: &Job, state: &StateDir, result: u64) -> Option<bool> {
+    let spec = setup::spec(job, Vec::new()).ok()?;
+    let answer = |node| {
         let folder = state.node(node);
-        folder.first_attempt().ok()?.filter(|first| !first.has_succeeded)?;
-        Some(folder.saved_job().ok()??.assembly_id(&options, job.cluster.parts))
+        let may_have = folder.saved_job().ok()??.may_have_published(&spec, result);
+        Some(may_have && !folder.first_attempt().ok()??.has_succeeded)
     };
-    Ok(state.node_numbers().into_iter().flatten().filter_map(id).collect())
+    state.node_numbers().into_iter().flatten().filter_map(answer).max()
 }
 
 /// If this local command has succeeded before, and was killed while it cleared its state away, gives how to finish that.

@@ -70,6 +70,7 @@ pub fn configure(
         out: std::path::absolute(&job.assembly.out)?,
         force: job.assembly.force,
         forfeited: None,
+        published: None,
         spill_dir: PathBuf::new(),
         threads: 0,
         memory: 0,
@@ -83,7 +84,8 @@ pub fn configure(
     Ok(config)
 }
 
-fn spec(job: &Job, peers: Vec<String>) -> Result<JobSpec> {
+/// What the nodes at these addresses must agree on.
+pub fn spec(job: &Job, peers: Vec<String>) -> Result<JobSpec> {
     let cluster = &job.cluster;
     Ok(JobSpec {
         job_name: cluster.job_name.clone(),

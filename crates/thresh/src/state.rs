@@ -25,7 +25,7 @@ use bytesize::ByteSize;
 use rayon::prelude::*;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use thresh_cluster::{Declared, JobSpec, SavedJob, SourceKind};
+use thresh_cluster::{Config, Declared, SavedJob, SourceKind};
 use thresh_files::{Access, Lock, Mark, MarkedFolder, NodeFiles, SharedFolder};
 use thresh_transport::Secret;
 
@@ -39,6 +39,8 @@ pub const SECRET: &str = "secret";
 pub const PEERS: &str = "peers";
 /// In [`PEERS`], this comes between the addresses and the name. They are in one file so that they change together.
 pub const BEFORE_NAME: &str = "\n# job ";
+/// Under `--peers`, this comes between the two. The rank of the node that wrote the list follows, and a digest of its OUT.
+pub const BEFORE_OUT: &str = "\n# out ";
 pub const LAUNCH: &str = "launch.json";
 pub const LINEAGE_PREFIX: &str = "lineage-";
 
@@ -148,8 +150,9 @@ impl StateDir {
     }
 
     /// Tells clients how to reach the job.
-    pub fn write_peers(&self, spec: &JobSpec) -> Result<()> {
-        self.write(PEERS, &format!("{}{BEFORE_NAME}{}", spec.peers.join("\n"), spec.name()))
+    pub fn write_peers(&self, config: &Config, rank: Option<usize>) -> Result<()> {
+        let out = rank.map_or_else(String::new, |rank| format!("{BEFORE_OUT}{rank} {}", config.out_digest()));
+        self.write(PEERS, &format!("{}{out}{BEFORE_NAME}{}", config.spec.peers.join("\n"), config.spec.name()))
     }
 
     pub fn free_bytes(&self) -> u64 {

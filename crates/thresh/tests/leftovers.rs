@@ -231,15 +231,24 @@ fn force_replaces_what_another_serving_job_has_left_but_not_what_this_one_has_pu
 
 #[test]
 fn a_client_that_is_given_an_out_talks_only_to_the_job_of_that_out() {
+    submit_while_the_last_job_runs("next");
+}
+
+#[test]
+fn a_client_that_is_given_an_out_keeps_out_of_the_last_job_of_the_same_name() {
+    submit_while_the_last_job_runs("this");
+}
+
+fn submit_while_the_last_job_runs(next_name: &str) {
     let (sandbox, peers) = (sandbox(), peer_addresses(3).join(","));
-    let start = |rank, name| {
+    let start = |rank, name, out| {
         let place = format!("--peers {peers} --rank {rank} --job-name {name} --secret-file secret");
-        sandbox.start(&format!("node {OPTIONS} {place} --stream s -o {name}{rank}"))
+        sandbox.start(&format!("node {OPTIONS} {place} --stream s -o {out}{rank}"))
     };
-    let [first, others @ ..] = [0, 1, 2].map(|rank| start(rank, "this"));
+    let [first, others @ ..] = [0, 1, 2].map(|rank| start(rank, "this", "this"));
     sandbox.wait_for_members("-o this1 --secret-file secret", 3);
     drop(first);
-    let _next = start(0, "next");
+    let _next = start(0, next_name, "next");
     until("the next job's list of peers", || sandbox.path("next0/state/peers").exists());
     sandbox.fail("submit -o next0 --secret-file secret --timeout 5 --stream s 1.fq");
     sandbox.run("submit -o this1 --secret-file secret --stream s 0.fq");

@@ -174,3 +174,28 @@ fn a_job_that_starts_afresh_does_not_use_the_batches_of_a_file_that_has_changed_
     sandbox.run(&format!("reference {OPTIONS} -o expected {file}"));
     sandbox.assert_same("out", "expected", "after a fresh start");
 }
+
+#[test]
+fn a_step_that_was_killed_between_publishing_and_clearing_away_succeeds_on_other_hosts_too() {
+    let sandbox = sandbox();
+    for (out, command) in
+        [("out", format!("assemble {OPTIONS}")), ("judged", "evaluate -t 1 --assembly expected/contigs.fa".to_owned())]
+    {
+        let run = |step, hosts, more| codes(start_step(&sandbox, step, hosts, &format!("{command} -o {out} {more}")));
+        assert_eq!(run(0, &[0, 1, 2], "--keep-state 0.fq 1.fq"), [0; 3]);
+        assert_eq!(run(1, &[0, 1, 2], "0.fq 1.fq"), [1; 3]);
+        // Only this note tells state that was kept from state that a kill has left.
+        for host in (0..3).map(|host| format!("host-{host}")) {
+            for state in sandbox.list(&host).into_iter().map(|name| format!("{host}/{name}")) {
+                let nodes = sandbox.list(&state).into_iter().filter(|name| name.starts_with("node-"));
+                for note in nodes.map(|node| format!("{state}/{node}/inputs.json")) {
+                    sandbox.write(&note, sandbox.read(&note).replace("succeeded\":true", "succeeded\":false"));
+                }
+            }
+        }
+        assert_eq!(run(2, &[0, 1, 2], "2.fq"), [1; 3]);
+        assert_eq!(run(3, &[1, 2, 3], "0.fq 1.fq"), [0; 3]);
+        assert!(!sandbox.path(&format!("{out}/state")).exists());
+    }
+    sandbox.assert_same("out", "expected", "after the kill");
+}

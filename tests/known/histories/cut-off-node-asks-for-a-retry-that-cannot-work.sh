@@ -1,7 +1,7 @@
 #!/bin/bash
 # Promise (P27): after exit 75 the same command resumes. It needs root, for a network namespace.
 # Should: a node that is cut off while its job succeeds exits with 0, or with a code that does not ask for a retry.
-# Does: if its packets are dropped until its pause limit, it exits with 75, and so does its retry once the network is back.
+# Does: if its packets are dropped until its pause limit, it exits with 75, and its retry with 1 once the network is back.
 [ "$1" = inside ] || exec unshare --net "$0" inside
 source "$(dirname "$0")/lib.sh"
 ip link set lo up || finish 2 "no network"

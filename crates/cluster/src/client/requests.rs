@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use super::retries::{ClientError, Retries};
 use super::routes::Routes;
-use crate::greeting::Stranger;
+use crate::greeting::{Greeting, Stranger};
 use crate::platform::Network;
 use crate::protocol::directory::Directory;
 use crate::protocol::job_state::Outcome;
@@ -23,8 +23,10 @@ use crate::source::list_numbers;
 
 /// The first time limit on a call that needs no disk.
 pub(super) const QUICK_CALL_LIMIT: Duration = Duration::from_millis(1500);
-/// After a node has failed to answer, the client looks for one that answers among this many that follow it.
+/// After a node has failed to answer, the client looks for one that answers among this many that follow it. If none
+/// does, it asks twice as many.
 const SKIPPED_AT_ONCE: usize = 64;
+const MOST_SKIPPED_AT_ONCE: usize = 512;
 
 /// Talks to the nodes of one job.
 pub struct Client {
@@ -43,8 +45,27 @@ impl Client {
     ///
     /// It talks only to the job with this [name](crate::JobSpec::name). Without one, it takes whichever job answers.
     pub fn new(network: Arc<dyn Network>, job: Option<&str>, peers: &[String], timeout: Duration) -> Self {
+        Self::of_out(network, job, None, peers, timeout)
+    }
+
+    /// The same for a client that may know a node's number and the [digest](crate::Config::out_digest) of its OUT. A job in
+    /// which that node has had another is an earlier one, whose name has been used again, and answers no request.
+    pub fn of_out(
+        network: Arc<dyn Network>,
+        job: Option<&str>,
+        out: Option<(usize, u64)>,
+        peers: &[String],
+        timeout: Duration,
+    ) -> Self {
         let (contact, job_update, directory) = Default::default();
-        Self { routes: Routes::new(network, job, peers), nodes: peers.len(), timeout, contact, job_update, directory }
+        Self {
+            routes: Routes::new(network, Greeting::of_client(job, out), peers),
+            nodes: peers.len(),
+            timeout,
+            contact,
+            job_update,
+            directory,
+        }
     }
 
     /// Waits until any node of the job answers.
@@ -128,7 +149,7 @@ impl Client {
     ) -> Result<T, ClientError> {
         let mut retries = self.retries();
         let mut next = self.contact.load(Relaxed);
-        let (mut node, mut is_leader) = (next, false);
+        let (mut node, mut is_leader, mut skipped) = (next, false, SKIPPED_AT_ONCE);
         loop {
             let limit = retries.limit(QUICK_CALL_LIMIT);
             let answer = if is_leader {
@@ -144,9 +165,11 @@ impl Client {
                 Ok(Response::NotLeader(Some(leader))) if !is_leader => (leader, true),
                 // Neighbours are often lost together, and trying each in turn would use up the time-out.
                 Err(_) => {
-                    let steps = SKIPPED_AT_ONCE.min(self.nodes - 1);
+                    let steps = skipped.min(self.nodes - 1);
                     let following = (1..=steps).map(|step| (next + step) % self.nodes);
-                    next = self.routes.first_to_answer(limit, following).await.unwrap_or((next + steps) % self.nodes);
+                    let found = self.routes.first_to_answer(limit, following).await;
+                    next = found.unwrap_or((next + steps) % self.nodes);
+                    skipped = if found.is_some() { SKIPPED_AT_ONCE } else { (2 * steps).min(MOST_SKIPPED_AT_ONCE) };
                     (next, false)
                 }
                 _ => {

@@ -39,8 +39,8 @@ pub(super) struct Routes {
 }
 
 impl Routes {
-    pub fn new(network: Arc<dyn Network>, job: Option<&str>, peers: &[String]) -> Self {
-        let greeting = Arc::new(Greeting::of_client(job));
+    pub fn new(network: Arc<dyn Network>, greeting: Greeting, peers: &[String]) -> Self {
+        let greeting = Arc::new(greeting);
         let [small, bulk] = [(); 2].map(|()| RpcClient::new(network.clone(), greeting.clone(), peers));
         let (relays, searches, reported) = Default::default();
         Self { peers: peers.to_vec(), small, bulk, relays, searches, reported }

@@ -6,8 +6,9 @@
 //! 2. they are a [`majority`](super::majority) of the last known team, or of all nodes if no team is known;
 //! 3. the last known voters that are silent are too few to be a quorum, so the old group cannot still be running.
 //!
-//! Nodes that the user has said are gone are not waited for. Nor, in a running job with only files, is any one host: both sides of
-//! a partition would give the same bytes. If that host is silent, though, it first gets some time to come back.
+//! Nodes that the user has said are gone are not waited for. Nor is any one host, in a running job that has only files or
+//! has had all of its reads: both sides of a partition would give the same bytes. If that host is silent, though, it first
+//! gets some time to come back.
 //!
 //! A thousand polls cost as many handshakes. So a large job first polls 32 nodes at random, and asks no more if nearly all
 //! of them answer.
@@ -40,6 +41,7 @@ use super::leader::Leader;
 use super::majority::Electorate;
 use super::manifest::ManifestFile;
 use super::poll::{Answer, Poll, are_convincing, are_many_gone, is_any_led, may_have_quorum};
+use super::progress::Progress;
 use super::raft::{RaftNode, failover_time, voters};
 use crate::config::Config;
 use crate::protocol::messages::{GATHERING, heartbeat_interval};
@@ -66,6 +68,7 @@ pub(crate) struct Discovery {
     pub raft: Arc<RaftNode>,
     pub leader: Arc<Leader>,
     pub manifest: Arc<ManifestFile>,
+    pub progress: Arc<Progress>,
     pub contact: watch::Receiver<Contact>,
 }
 
@@ -243,7 +246,8 @@ impl Discovery {
         let known = self.manifest.inspect(|it| (it.arguments.clone(), !it.has_stream()));
         let (arguments, has_only_files) = known.unwrap_or_default();
         // A process that has just started may have missed the end of its job.
-        let is_lenient = has_only_files && self.contact.borrow().last_leader().is_some();
+        let is_lenient =
+            has_only_files && self.contact.borrow().last_leader().is_some() || self.progress.report().has_had_all_reads;
         let poll = Poll {
             answers: &answers,
             nodes,

@@ -26,7 +26,6 @@ use crate::protocol::messages::{Heartbeat, Hello, JobUpdate, Report, State, hear
 use crate::protocol::view::LEAST_LINK_TIMEOUT;
 use crate::protocol::{Request, Response};
 use crate::rpc::{CALL_LIMIT, RpcClient};
-use crate::source::hash_of;
 use crate::stopwatch::Stopwatch;
 use crate::store::Store;
 
@@ -118,7 +117,8 @@ impl Follower {
             tokio::select! { biased; outcome = follow => outcome, Some(place) = told => Outcome::Published(place) };
         // The batches or the nodes that the job has waited for may be missing because they have finished it.
         let Report { job, state, .. } = self.progress.report();
-        if matches!(outcome, Outcome::Failed(_)) && (job.is_none() || matches!(state, State::Paused(_))) {
+        let was_paused = matches!(state, State::Paused(_)) || self.contact.borrow().trouble.is_some();
+        if matches!(outcome, Outcome::Failed(_)) && (job.is_none() || was_paused) {
             outcome = self.find_success_in_out().await.map_or(outcome, Outcome::Published);
         }
         self.contact.send_modify(|contact| contact.has_ended = true);
@@ -141,7 +141,7 @@ impl Follower {
     }
 
     fn out(&self) -> Out {
-        Out { digest: hash_of(&self.config.out.as_os_str().as_encoded_bytes()), force: self.config.force }
+        Out { digest: self.config.out_digest(), force: self.config.force }
     }
 
     /// Passes an update on. The error is the job's outcome, if it has one.
@@ -256,9 +256,11 @@ impl Follower {
     }
 
     /// Whether the job may have ended while this node was out of touch: most voters are gone, and nobody has seen them die.
+    /// A process that has met no leader takes them to be late, unless its predecessor has waited for them in vain too.
     fn has_missed_the_end(&self, search: &Search) -> bool {
         let contact = self.contact.borrow();
-        contact.asked.is_some() && !contact.knows_of_crash && search.are_most_voters_gone()
+        let has_lost_touch = contact.asked.is_some() || self.manifest.inspect(|it| it.has_lost_touch) == Some(true);
+        has_lost_touch && !contact.knows_of_crash && search.are_most_voters_gone()
     }
 
     /// Gives the job's outcome as an error, if so many seconds without a leader settle it.
@@ -293,7 +295,7 @@ impl Follower {
         }
         if gives_up {
             // If the job has ended, no retry can work. Only under --peers would OUT not have shown that.
-            let is_final = has_missed_the_end && self.config.spec.own_inputs;
+            let is_final = (has_missed_the_end || self.config.published.is_some()) && self.config.spec.own_inputs;
             let reason = self.want_of_leader(search, seconds);
             return Err(if is_final { Outcome::Refused(reason) } else { Outcome::Failed(reason) });
         }
@@ -317,7 +319,9 @@ impl Follower {
             is_first_process: self.config.is_first_process,
             disk_room: self.config.disk_room,
             gone: self.config.gone.clone(),
-            finished_jobs: self.config.finished_jobs.clone(),
+            // A leader has taken up the job that this process goes by, though it knew of these records.
+            finished_jobs: self.config.finished_jobs.iter().copied().filter(|&job| job != known.job).collect(),
+            has_published: self.config.published.is_some(),
             is_stopping: known.is_stopping,
         });
         let report = Report {
@@ -363,7 +367,8 @@ impl Follower {
 
     /// OUT may be on a file server that hangs, so this waits only for a moment.
     async fn find_success_in_out(&self) -> Option<String> {
-        let (config, job) = (self.config.clone(), self.own_job()?.key());
+        // A result that was there from the start shows nothing, since the command may be meant for the next sample.
+        let (config, job) = (self.config.clone(), self.own_job().filter(|_| self.config.published.is_none())?.key());
         timeout(OVERDUE, self.scheduler.offload(move || out::find_success(&config, job))).await.ok()?
     }
 
@@ -372,15 +377,17 @@ impl Follower {
         let Report { state, phase, .. } = self.progress.report();
         let knowledge = match (self.progress.contigs.lock().clone(), state) {
             (Some(place), _) => format!("the contigs had been published as {place}"),
+            _ if self.config.published.is_some() => format!("{} holds a finished result", self.config.out.display()),
             (None, State::Broken { cause, .. }) => format!("it was in the phase {phase} (its last trouble: {cause})"),
             (None, _) => format!("it was in the phase {phase}"),
         };
-        let if_succeeded = if self.job_update.borrow().job == 0 {
+        let if_succeeded = if self.job_update.borrow().job == 0 && self.own_job().is_none() {
             "it has not heard this node's command, and its contigs are of the reads that it began with; if this node \
              names others, start afresh with --force on every host"
                 .to_owned()
         } else {
-            format!("it also says where the contigs are: stop this node and delete {}", self.config.spill_dir.display())
+            let folder = self.config.spill_dir.display();
+            format!("it also says where the contigs are, and no retry can succeed: stop this node and delete {folder}")
         };
         let stranger = search.any_stranger().map_or_else(String::new, |it| format!(", and {it}"));
         let mut giving_up = format!("after {} s", self.leaderless_limit());

@@ -14,11 +14,11 @@ use std::io;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use thresh_rules::Options;
 use tokio::sync::watch;
 use tokio::time::sleep;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::config::JobSpec;
 use crate::out;
 use crate::platform::{Disk, File, Platform};
 use crate::protocol::job_state::{JobKey, JobManifest};
@@ -165,6 +165,13 @@ impl ManifestFile {
         }
     }
 
+    /// Leaves the next process of this node a [`JobManifest::has_lost_touch`]. Nothing but an exit code depends on that.
+    pub async fn note_loss_of_touch(self: &Arc<Self>) {
+        if let Some(manifest) = self.latest() {
+            let _ = self.write(JobManifest { has_lost_touch: true, ..manifest }, false).await;
+        }
+    }
+
     async fn write(self: &Arc<Self>, manifest: JobManifest, sync: bool) -> io::Result<()> {
         let this = self.clone();
         let write = move || {
@@ -224,9 +231,11 @@ impl SavedJob {
         })
     }
 
-    /// The id that the receipt in OUT has if this job has published its assembly with these options.
-    pub fn assembly_id(&self, options: &Options, parts: bool) -> u64 {
-        out::id_of(JobKey::new(self.id, &self.sources), options, None, parts)
+    /// Whether this job, with these options, may have published the result whose receipt has the id `found`.
+    pub fn may_have_published(&self, spec: &JobSpec, found: u64) -> bool {
+        let key = JobKey::new(self.id, &self.sources);
+        let id = out::id_of(key, &spec.options, spec.evaluation.as_ref(), spec.parts);
+        id == found || (key.closings.is_none() || spec.evaluation.is_some()) && out::are_akin(id, found)
     }
 
     /// If the folder also holds batches of a job other than `job`, makes it that job's again, and gives `true`. If their

@@ -62,7 +62,7 @@ pub(super) struct Poll<'a> {
     pub team: Electorate<'a>,
     /// See [`crate::Config::gone`].
     pub gone: &'a BTreeSet<usize>,
-    /// Whether the job is running, and has only files.
+    /// Whether the job is running, and no client can add to its reads.
     pub is_lenient: bool,
     pub was_out_of_touch: bool,
     /// Whether a silent host has had its time to come back.

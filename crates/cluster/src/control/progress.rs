@@ -76,7 +76,8 @@ impl Progress {
 
     pub fn begin_epoch(self: &Arc<Self>, epoch: u64) -> Reporter {
         self.report.send_modify(|report| {
-            *report = Report { job: report.job, epoch, published: report.published.take(), ..Report::default() }
+            let Report { job, has_had_all_reads, published, .. } = std::mem::take(report);
+            *report = Report { job, epoch, has_had_all_reads, published, ..Report::default() }
         });
         *self.team.lock() = Default::default();
         Reporter { progress: self.clone(), epoch }
@@ -166,6 +167,11 @@ impl Reporter {
     /// Ties the process to a job. Unlike the rest, this holds even if a later epoch has begun.
     pub fn work_on(&self, job: u64) {
         self.progress.report.send_modify(|report| report.job = Some(job));
+    }
+
+    /// This too holds for later epochs.
+    pub fn have_all_reads(&self) {
+        self.progress.report.send_modify(|report| report.has_had_all_reads = true);
     }
 
     /// Moves on to the position of the stage that has `number` stages before it.

@@ -1,6 +1,6 @@
 //! Whom a follower tries next while it has no leader, and what it has found at each address.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, ErrorKind};
 use std::time::Duration;
 
@@ -38,8 +38,8 @@ pub(super) struct Search {
     other: usize,
     /// Since when each node that was tried has given no answer.
     unanswered: BTreeMap<usize, Instant>,
-    /// The nodes that refuse connections, because their processes have ended.
-    ended: BTreeSet<usize>,
+    /// Since when each node has refused connections. Its process has ended, unless a firewall is in the way.
+    ended: BTreeMap<usize, Instant>,
     /// Since when a running process of another job has had each node's address, and how that job differs.
     strangers: BTreeMap<usize, (Instant, String)>,
 }
@@ -54,7 +54,7 @@ impl Search {
     }
 
     pub fn are_most_voters_gone(&self) -> bool {
-        2 * self.voters.iter().filter(|voter| self.ended.contains(voter)).count() > self.voters.len()
+        2 * self.voters.iter().filter(|voter| self.ended.contains_key(voter)).count() > self.voters.len()
     }
 
     /// How this node differs from another job that has any of the addresses.
@@ -67,8 +67,8 @@ impl Search {
         let is_refused = answer.is_err_and(|error| error.kind() == ErrorKind::ConnectionRefused);
         if is_refused || answer.is_ok() {
             self.unanswered.remove(&node);
-            self.ended.remove(&node);
-            self.ended.extend(is_refused.then_some(node));
+            let since = self.ended.remove(&node).unwrap_or_else(Instant::now);
+            self.ended.extend(is_refused.then_some((node, since)));
             let since = self.strangers.remove(&node).map_or_else(Instant::now, |(since, _)| since);
             let stranger = answer.err().and_then(Stranger::of).filter(|it| !it.has_ended);
             self.strangers.extend(stranger.map(|it| (node, (since, it.difference.clone()))));
@@ -84,7 +84,8 @@ impl Search {
 
     /// Takes the word of `from` that `leader` leads.
     pub fn follow_hint(&mut self, from: usize, leader: usize) {
-        let is_out_of_reach = self.unanswered.get(&leader).is_some_and(|since| since.elapsed() >= OVERDUE);
+        let since = self.ended.get(&leader).or(self.unanswered.get(&leader));
+        let is_out_of_reach = since.is_some_and(|since| since.elapsed() >= OVERDUE);
         for via in [None].into_iter().chain(is_out_of_reach.then_some(Some(from))) {
             self.next.retain(|&other| other != Route { to: leader, via });
             self.next.push_front(Route { to: leader, via });
@@ -97,7 +98,7 @@ impl Search {
             self.next.extend(self.voters.iter().chain([&self.other]).map(|&node| Route::direct(node)));
             // Once most voters are gone, a new group is founded by the first of the others that is alive.
             if self.are_most_voters_gone() {
-                let alive = founders(self.nodes).into_iter().filter(|node| !self.ended.contains(node));
+                let alive = founders(self.nodes).into_iter().filter(|node| !self.ended.contains_key(node));
                 self.next.extend(alive.take(2).map(Route::direct));
             }
         }

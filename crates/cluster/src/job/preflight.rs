@@ -23,7 +23,7 @@ pub(super) fn check(team: &Team, config: &Config, updates: &JobUpdates, reporter
     if team.rank() == 0 {
         warnings.iter().for_each(|warning| tracing::warn!("{warning}"));
     }
-    if config.spec.serve {
+    if config.spec.serve || config.published.is_some() {
         let job = updates.key();
         out::ensure_replaceable(config, job).map_err(|error| reporter.fail(Outcome::Refused(error.to_string())))?;
     }

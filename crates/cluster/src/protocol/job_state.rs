@@ -32,6 +32,8 @@ pub(crate) struct JobManifest {
     /// The nodes that were voters when the manifest was last heard from a leader.
     pub voters: Vec<usize>,
     pub faults: Vec<Fault>,
+    /// Whether a process has since given up for want of a leader, and could not tell whether the job went on.
+    pub has_lost_touch: bool,
 }
 
 /// Says which reads a job has, as far as that is known.
@@ -219,6 +221,11 @@ impl JobManifest {
 
     pub fn key(&self) -> JobKey {
         JobKey::new(self.job, &self.sources)
+    }
+
+    /// Whether the node has been a member with an OUT that has another digest.
+    pub fn has_other_out(&self, node: usize, digest: u64) -> bool {
+        self.arguments.outs.get(&node).is_some_and(|out| out.digest != digest)
     }
 
     pub fn has_stream(&self) -> bool {

@@ -46,6 +46,8 @@ pub(crate) struct Hello {
     pub gone: BTreeSet<usize>,
     /// See [`crate::Config::finished_jobs`].
     pub finished_jobs: Vec<u64>,
+    /// Whether it has a [`crate::Config::published`].
+    pub has_published: bool,
     /// Whether an earlier leader has told it that a client has asked the job to end.
     pub is_stopping: bool,
 }
@@ -153,6 +155,8 @@ pub(crate) struct Report {
     pub saved: bool,
     /// Whether it has found a file of reads to be malformed or cut short, or to have changed before it was all read.
     pub has_met_damage: bool,
+    /// Whether this process has been in a team that had all reads. Every member of that knew how the streams were closed.
+    pub has_had_all_reads: bool,
     /// Where the contigs are, if the work is over and this node has seen them in its own output folder.
     pub published: Option<String>,
     /// Whether a sync has been under way for longer than a link may be silent, a lookup hangs, or the node has been left out and its
@@ -218,6 +222,6 @@ impl JobUpdate {
     pub fn manifest(&self) -> Option<JobManifest> {
         let (sources, arguments) = self.sources.clone().zip(self.arguments.clone()).filter(|_| self.job != 0)?;
         let (view, voters, faults) = (self.view.clone(), self.voters.clone(), self.faults.clone());
-        Some(JobManifest { job: self.job, sources, arguments, view, voters, faults })
+        Some(JobManifest { job: self.job, sources, arguments, view, voters, faults, has_lost_touch: false })
     }
 }

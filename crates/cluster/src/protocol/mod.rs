@@ -41,6 +41,11 @@ pub(crate) enum Purpose {
         epoch: u64,
         from: usize,
     },
+    /// The calls of a client that means a job in which this node has an OUT with this digest.
+    CallsForOut {
+        node: usize,
+        digest: u64,
+    },
 }
 
 /// What a node does with a replica before it answers: it only writes it, or it also syncs it.

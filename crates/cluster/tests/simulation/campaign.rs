@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::process::Command;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use tracing_subscriber::fmt::format::Writer;
@@ -12,7 +13,7 @@ use tracing_subscriber::fmt::time::FormatTime;
 use crate::disk::Ailment;
 use crate::judge::Judge;
 use crate::workload::{self, Workload};
-use crate::world::World;
+use crate::world::{self, World};
 use crate::{entropy, scenarios, schedule};
 
 const ORDER: &str = "THRESH_SIMULATION_ORDER";
@@ -49,6 +50,8 @@ pub enum Run {
     GroupedShards,
     /// Like `Random`, but the job evaluates assemblies.
     Evaluation,
+    /// Several jobs follow each other at the same addresses, and meet what the others have left.
+    Series,
     Planted(Plant),
     /// Run the scenario of this name.
     Scripted(String),
@@ -127,6 +130,9 @@ fn simulate(seed: u64, how: Run) -> Verdict {
         script().finish();
         return Verdict { digest: 0, tally: BTreeMap::new() };
     }
+    if let Run::Series = how {
+        return Verdict { digest: 0, tally: world::series::run(Workload::draw(true)) };
+    }
     let (mut workload, mut schedule) = (Workload::draw(!matches!(how, Run::Basic)), schedule::draw());
     if let Run::Paired | Run::AimedAtPairs = how {
         crate::lanes::pair_up(&mut workload);
@@ -186,17 +192,23 @@ fn fail_on_panic() {
 pub fn log_if_asked(judge: &Arc<Judge>) {
     use tracing_subscriber::prelude::*;
     let Ok(filter) = std::env::var("THRESH_SIMULATION_LOG") else { return };
-    let (filter, judge): (tracing_subscriber::filter::Targets, _) = (filter.parse().unwrap(), judge.clone());
+    if CLOCK.lock().replace(judge.clone()).is_some() {
+        return;
+    }
+    let filter: tracing_subscriber::filter::Targets = filter.parse().unwrap();
     let format = tracing_subscriber::fmt::layer().with_writer(std::io::stderr).with_target(false);
-    std::thread::spawn(|| tracing_subscriber::registry().with(format.with_timer(Clock(judge))).with(filter).init())
+    std::thread::spawn(|| tracing_subscriber::registry().with(format.with_timer(Clock)).with(filter).init())
         .join()
         .unwrap();
 }
 
-struct Clock(Arc<Judge>);
+/// The judge whose time the log gives.
+static CLOCK: Mutex<Option<Arc<Judge>>> = Mutex::new(None);
+
+struct Clock;
 
 impl FormatTime for Clock {
     fn format_time(&self, out: &mut Writer) -> std::fmt::Result {
-        write!(out, "{:8.3}", self.0.now().as_secs_f64())
+        write!(out, "{:8.3}", CLOCK.lock().as_ref().map_or(0.0, |judge| judge.now().as_secs_f64()))
     }
 }

@@ -1,5 +1,7 @@
 //! The processes of a job, its nodes and its clients, and the turns in which they run.
 
+mod strangers;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -47,6 +49,11 @@ pub struct Cluster {
     pub records: BTreeMap<Port, Vec<u64>>,
     /// Those that they go by. A command that has recorded a success is not run again, so these are of earlier commands.
     pub earlier_records: BTreeMap<Port, Vec<u64>>,
+    /// The ports whose last process has exited with 0.
+    pub succeeded: BTreeSet<Port>,
+    /// Whether clients are given the OUT of node 0, as well as the job's name.
+    clients_know_out: bool,
+    strangers: BTreeMap<Port, strangers::Stranger>,
     running: BTreeMap<Port, (Process, Arc<Mutex<Window>>)>,
     busy_turn: Duration,
     idle_turn: Duration,
@@ -96,6 +103,9 @@ impl Cluster {
             started: BTreeSet::new(),
             records: BTreeMap::new(),
             earlier_records: BTreeMap::new(),
+            succeeded: BTreeSet::new(),
+            clients_know_out: false,
+            strangers: BTreeMap::new(),
             running: BTreeMap::new(),
             busy_turn: Duration::from_millis(pick(&[1, 2, 5])),
             idle_turn: IDLE_TURN,
@@ -126,12 +136,16 @@ impl Cluster {
 
     fn start_node(&mut self, config: Config, disk: Disk) {
         let (port, window) = (config.node, Arc::<Mutex<Window>>::default());
-        self.running.insert(port, (Process::start(self.judge.now(), self.node(config, disk, window.clone())), window));
+        self.running.insert(
+            port,
+            (Process::start(self.judge.now(), self.node(self.judge.clone(), config, disk, window.clone())), window),
+        );
     }
 
     pub fn start(&mut self, port: Port) {
         tracing::info!("{:?} {port} starts", self.roles[port]);
         self.network.lock().unpowered.remove(&port);
+        self.succeeded.remove(&port);
         let is_calm = self.is_calm.clone();
         match self.roles[port] {
             Role::Node => {
@@ -139,6 +153,9 @@ impl Cluster {
                 config.is_first_process = self.started.insert(port) && !config.spec.own_inputs;
                 config.gone = self.said_to_be_gone.clone();
                 config.finished_jobs = self.earlier_records.get(&port).cloned().unwrap_or_default();
+                if self.judge.workload.doubts_saved_streams && self.judge.has_inherited(port) {
+                    config.unconfirmed_streams = config.inputs.iter().map(|it| it.name.clone()).collect();
+                }
                 self.start_node(config, self.judge.disk(port));
             }
             Role::Submitter(input) => self.start_client(port, |client, judge| clients::submit(client, judge, input)),
@@ -147,7 +164,13 @@ impl Cluster {
         }
     }
 
-    fn node(&self, config: Config, disk: Disk, window: Arc<Mutex<Window>>) -> impl Future<Output = ()> + use<> {
+    fn node(
+        &self,
+        judge: Arc<Judge>,
+        config: Config,
+        disk: Disk,
+        window: Arc<Mutex<Window>>,
+    ) -> impl Future<Output = ()> + use<> {
         let (port, mut incoming) = (config.node, self.network.lock().listen(config.node));
         window.lock().is_first_process = config.is_first_process;
         let hosts = &self.judge.workload.hosts;
@@ -158,7 +181,7 @@ impl Cluster {
             network: Arc::new(Dialler(self.network.clone(), port, neighbours)),
             disk: Arc::new(disk),
             scheduler: Arc::new(Coroutines),
-            observer: Arc::new(Watcher(window.clone(), self.judge.clone(), port)),
+            observer: Arc::new(Watcher(window.clone(), judge, port)),
         };
         window.lock().place = Some(Place::default());
         async move {
@@ -187,7 +210,8 @@ impl Cluster {
     {
         let dialler = Arc::new(Dialler(self.network.clone(), port, Vec::new()));
         let spec = &self.judge.workload.spec;
-        let client = Arc::new(Client::new(dialler, Some(&spec.name()), &spec.peers, CLIENT_PATIENCE));
+        let out = self.clients_know_out.then(|| (0, self.judge.workload.config(0).out_digest()));
+        let client = Arc::new(Client::of_out(dialler, Some(&spec.name()), out, &spec.peers, CLIENT_PATIENCE));
         let (program, window) = (program(client, self.judge.clone()), Arc::<Mutex<Window>>::default());
         let own = window.clone();
         let main = async move {
@@ -198,6 +222,7 @@ impl Cluster {
     }
 
     pub fn kill(&mut self, port: Port) {
+        self.forget_stranger(port);
         let record = self.running.remove(&port).and_then(|(_, window)| window.lock().record);
         self.records.entry(port).or_default().extend(record);
         self.network.lock().close(port);
@@ -213,6 +238,8 @@ impl Cluster {
             exits.extend(window.lock().exit.take().map(|exit| (port, exit)));
         }
         exits.iter().for_each(|&(port, _)| self.kill(port));
+        self.succeeded.extend(exits.iter().filter(|(_, exit)| exit.is_ok()).map(|&(port, _)| port));
+        self.run_strangers(from, until);
         self.quiet_turns = if programs_have_run() { 0 } else { self.quiet_turns + 1 };
         self.judge.set_time(until);
         Network::advance(&self.network, until);

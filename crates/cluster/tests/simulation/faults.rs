@@ -10,7 +10,7 @@ use crate::network::{Port, Trouble};
 use crate::schedule::{Kind, Victims};
 
 /// More than any fault adds to the network.
-const TROUBLES_PER_FAULT: usize = 1000;
+pub const TROUBLES_PER_FAULT: usize = 1000;
 
 /// A fault that is in force.
 pub struct Blow {
@@ -43,7 +43,10 @@ impl Blow {
     /// Whether its victims must not be started while it lasts.
     pub fn keeps_down(&self) -> bool {
         use Kind::*;
-        matches!(self.kind, Kill | PowerLoss | WipedDisk | OldDisk | LostForGood | ClientsDie | ClientsDieForGood)
+        matches!(
+            self.kind,
+            Kill | PowerLoss | WipedDisk | OldDisk | LostForGood | ClientsDie | ClientsDieForGood | Stranger
+        )
     }
 
     pub fn is_for_good(&self) -> bool {
@@ -86,6 +89,7 @@ impl Blow {
                 Kind::SlowDisk => judge.disk(port).set_ailment(Some(Ailment::Slow(pick(&[50, 1000, 10_000])))),
                 Kind::SickDisk => judge.disk(port).set_ailment(Some(Ailment::Slow(400))),
                 Kind::Pause => cluster.pauses[port] += 1,
+                Kind::Stranger => cluster.intrude(port),
                 Kind::Resets => cluster.network.lock().reset(port),
                 _ => {}
             }
@@ -134,7 +138,7 @@ impl Blow {
                 Kind::Pause => cluster.pauses[port] -= 1,
                 _ => {}
             }
-            if self.kind == Kind::FailingDisk {
+            if self.kind == Kind::FailingDisk || self.kind == Kind::Stranger && cluster.has_stranger(port) {
                 cluster.kill(port);
             }
         }

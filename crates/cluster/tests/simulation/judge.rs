@@ -33,6 +33,8 @@ pub struct Judge {
 struct Record {
     now: Duration,
     disks: Vec<Disk>,
+    /// What an earlier job has left on them.
+    inherited: BTreeMap<usize, Image>,
     harms: Vec<Harm>,
     /// The nodes that have begun their program in each epoch.
     teams: BTreeMap<u64, BTreeSet<usize>>,
@@ -79,6 +81,18 @@ impl Judge {
 
     pub fn disk(&self, node: usize) -> Disk {
         self.record.lock().disks[node].clone()
+    }
+
+    /// Gives a node that has not begun the disk that it has had in an earlier job.
+    pub fn inherit(&self, node: usize, image: Image) {
+        self.count("disks that are left over", usize::from(!image.is_empty()));
+        let mut record = self.record.lock();
+        record.disks[node] = Disk::holding(image.clone());
+        record.inherited.insert(node, image);
+    }
+
+    pub fn has_inherited(&self, node: usize) -> bool {
+        self.record.lock().inherited.get(&node).is_some_and(|image| !image.is_empty())
     }
 
     pub fn has_lost_batch(&self) -> bool {
@@ -150,12 +164,13 @@ impl Judge {
     }
 
     /// Promise 1: a team that has published has restored the second copies that were lost before it formed, and
-    /// those that have rotted, if it has had no fault for long enough to find them.
+    /// those that have rotted, if it has had no fault for long enough to find them. A team of one cannot.
     pub fn check_second_copies(&self, team_formed: Duration, calm_for: Duration) {
         let record = self.record.lock();
         let has_patrolled = calm_for.min(record.now - team_formed) >= PATROL_LIMIT;
         let is_too_late = |harm: &Harm| harm.when >= team_formed && !(harm.is_hidden && has_patrolled);
-        if record.harms.iter().any(is_too_late) {
+        let is_alone = record.teams.values().next_back().is_some_and(|team| team.len() == 1);
+        if record.harms.iter().any(is_too_late) || is_alone {
             return;
         }
         let images = record.images();
@@ -202,10 +217,13 @@ impl Judge {
         self.record.lock().teams.entry(epoch).or_default().insert(node);
     }
 
-    /// Whether a node has synced a manifest, and no fault has touched its disk.
+    /// Whether a node has synced a manifest of this job, and no fault has touched its disk.
     pub fn has_manifest(&self, node: usize) -> bool {
         let record = self.record.lock();
-        let is_manifest = |(name, bytes): (&String, &Vec<u8>)| name.starts_with("manifest-") && !bytes.is_empty();
+        let is_manifest = |(name, bytes): (&String, &Vec<u8>)| {
+            let is_inherited = record.inherited.get(&node).is_some_and(|image| image.get(name) == Some(bytes));
+            name.starts_with("manifest-") && !bytes.is_empty() && !is_inherited
+        };
         record.disks[node].durable().iter().any(is_manifest) && record.harms.iter().all(|harm| harm.node != node)
     }
 
@@ -228,12 +246,12 @@ impl Judge {
         self.record.lock().closing.insert(input);
     }
 
+    pub fn are_streams_closed(&self) -> bool {
+        self.record.lock().closing.len() == self.workload.streams().count()
+    }
+
     fn check_streams_are_closed(&self) {
-        assert_eq!(
-            self.record.lock().closing.len(),
-            self.workload.streams().count(),
-            "promise 5: a stream is left out"
-        );
+        assert!(self.are_streams_closed(), "promise 5: a stream is left out");
     }
 
     /// Promises 2 and 3.

@@ -103,6 +103,23 @@ fn evaluations_keep_every_promise() {
     }
 }
 
+#[test]
+fn successive_jobs_leftovers_and_strangers_keep_every_promise() {
+    let seeds = campaign::chosen_seeds().unwrap_or(0..100);
+    let tally = campaign::run_all(seeds.clone().collect(), &Run::Series);
+    for what in [
+        "jobs after a finished one of the same name",
+        "jobs after a finished one of another name",
+        "jobs after an unfinished one of the same name",
+        "jobs after an unfinished one of another name",
+        "disks that are left over",
+        "addresses that another job has had",
+        "faults of kind Stranger",
+    ] {
+        assert!(seeds.clone().count() < 100 || tally.get(what).is_some_and(|&times| times > 0), "no {what}");
+    }
+}
+
 /// A seed keeps its job and its faults as the code changes, though not their exact timing.
 #[test]
 fn seeds_that_once_failed_pass() {

@@ -51,6 +51,8 @@ pub enum Kind {
     ThinLink,
     /// The victims' disks do about 20 operations a second.
     SickDisk,
+    /// Killed, and replaced for a while by a node of another job.
+    Stranger,
 }
 
 impl Kind {
@@ -154,6 +156,21 @@ pub fn add_partial_faults(faults: &mut Vec<Fault>) {
             victims: pick(&[Victims::AnyNode, Victims::Leader]),
             lasts,
             ..draw_fault(one_in(2))
+        });
+    }
+}
+
+/// Adds strangers to half of all schedules. To as many it adds a fault near the end, which may leave nodes behind.
+pub fn add_other_jobs(faults: &mut Vec<Fault>) {
+    if one_in(2) {
+        faults.push(Fault { kind: Kind::Stranger, ..draw_fault(!faults.is_empty() && one_in(2)) });
+    }
+    if one_in(2) {
+        faults.push(Fault {
+            kind: pick(&[Kind::Kill, Kind::PowerLoss, Kind::Pause, Kind::Partition, Kind::Deafness]),
+            victims: pick(&[Victims::AnyNode, Victims::Leader, Victims::AnyHost]),
+            trigger: Trigger::During { phase: pick(&[Phase::COUNT, Phase::PUBLISH]), odds: pick(&[1, 10, 30]) },
+            lasts: Some(millis(10_000..=30_000)),
         });
     }
 }

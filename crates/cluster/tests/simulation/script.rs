@@ -75,6 +75,13 @@ impl Script {
         job
     }
 
+    /// Like [`Script::new`], but the nodes are started as those of `--peers` are.
+    pub fn of_peers(hosts: &[usize]) -> Self {
+        let mut workload = Workload::streamed(hosts);
+        workload.spec.own_inputs = true;
+        Self::of(workload)
+    }
+
     pub fn running(hosts: &[usize]) -> Self {
         let mut job = Self::new(hosts);
         job.start_all();
@@ -198,6 +205,12 @@ impl Script {
 
     pub fn batches(&self) -> usize {
         self.judge().workload.inputs[0].batches.len()
+    }
+
+    pub fn reach(&mut self) -> Result<(), String> {
+        let port = self.nodes().end;
+        self.cluster.start_client(port, |client, _| async move { client.reach().await });
+        self.await_exit(port)
     }
 
     pub fn save_half(&mut self) {

@@ -36,6 +36,10 @@ pub struct Workload {
     pub threads: usize,
     /// Whether all hosts give the name of the first, as clones of one image do.
     pub have_hosts_one_name: bool,
+    /// Whether a node that finds an earlier job on its disk cannot vouch for that job's streams.
+    pub doubts_saved_streams: bool,
+    /// How the name of every OUT begins.
+    out: String,
     has_shared_out: bool,
     memory: u64,
     /// Whether each process has memory of its own size instead.
@@ -75,6 +79,38 @@ impl Workload {
         self.inputs = vec![Input::draw(0, &reads, &self.spec, true, times as u64)];
         self.spec.options.min_count = Some(times as u64 * 3 / 2);
         (self.expected, self.reads, self.memory) = (assemble(&reads, &self.spec.options), reads, 76 << 20);
+    }
+
+    /// Another sample on the same hosts, with the same options and names of streams. Its OUT is emptied, or is new.
+    pub fn next_sample(&self, number: usize, keeps_name: bool, keeps_out: bool) -> Self {
+        let job_name = if keeps_name { self.spec.job_name.clone() } else { Some(format!("sample-{number}")) };
+        let (spec, reads) = (JobSpec { job_name, ..self.spec.clone() }, draw_reads(true));
+        let next_input = |(index, (share, last)): (usize, (&[Vec<u8>], &Input))| {
+            let is_stream = last.declared.kind == SourceKind::Stream;
+            let mut input = Input::draw(10 * number + index, share, &spec, is_stream, 1);
+            if is_stream {
+                input.declared.name.clone_from(&last.declared.name);
+            }
+            Input { named_by: last.named_by, ..input }
+        };
+        let shares = reads.chunks(reads.len().div_ceil(self.inputs.len()));
+        let mut next = Self {
+            inputs: shares.zip(&self.inputs).enumerate().map(next_input).collect(),
+            expected: assemble(&reads, &spec.options),
+            out: if keeps_out { self.out.clone() } else { format!("out{number}") },
+            hosts: self.hosts.clone(),
+            evaluation: None,
+            threads: 1,
+            spec,
+            reads,
+            ..*self
+        };
+        next.draw_threads();
+        for out in next.outs() {
+            let _ = fs::remove_dir_all(&out);
+            fs::create_dir(out).unwrap();
+        }
+        next
     }
 
     /// Compressed files are inflated by threads of the operating system, which would escape the simulation.
@@ -118,6 +154,8 @@ impl Workload {
             pause_limit: if one_in(6) { SHORT_PAUSE_LIMIT } else { LONG_PAUSE_LIMIT },
             threads: 1,
             have_hosts_one_name: false,
+            doubts_saved_streams: false,
+            out: "out".to_owned(),
             has_shared_out: one_in(2),
             memory: pick(&[64 << 10, 76 << 20, 76 << 20]),
             send_budget: pick(&[4 << 10, 1 << 20]),
@@ -135,7 +173,7 @@ impl Workload {
     }
 
     pub fn out_of(&self, host: &str) -> PathBuf {
-        if self.has_shared_out { "out".into() } else { format!("out-{host}").into() }
+        if self.has_shared_out { self.out.clone().into() } else { format!("{}-{host}", self.out).into() }
     }
 
     pub fn outs(&self) -> Vec<PathBuf> {
@@ -170,10 +208,11 @@ impl Workload {
             send_budget: self.send_budget,
             force: false,
             forfeited: None,
+            published: None,
             request: Default::default(),
             input_warnings: Vec::new(),
             unconfirmed_streams: Vec::new(),
-            means_saved_streams: true,
+            means_saved_streams: !self.doubts_saved_streams,
             pause_limit: self.pause_limit,
         }
     }

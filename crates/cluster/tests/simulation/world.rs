@@ -1,5 +1,7 @@
 //! Runs one seed: starts the job, lets the faults strike, mends them, and demands that the job then ends as it should.
 
+pub mod series;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -61,6 +63,8 @@ pub struct World {
     backups: Vec<Image>,
     next_backup: Duration,
     last_disturbed: Duration,
+    /// When a process of another job last had each node's address.
+    strangers_seen: BTreeMap<Port, Duration>,
     /// The latest epoch, and when the one before it was last the latest.
     epoch: (u64, Duration),
     /// When an output first looked finished.
@@ -69,9 +73,13 @@ pub struct World {
 
 impl World {
     pub fn new(judge: Arc<Judge>, schedule: Vec<Fault>) -> Self {
-        let cluster = Cluster::new(judge.clone());
+        Self::of(Cluster::new(judge), schedule)
+    }
+
+    fn of(cluster: Cluster, schedule: Vec<Fault>) -> Self {
+        let judge = cluster.judge.clone();
         Self {
-            starts: (0..cluster.roles.len()).map(|port| (port, millis(0..=300))).collect(),
+            starts: (0..cluster.roles.len()).map(|port| (port, judge.now() + millis(0..=300))).collect(),
             cluster,
             schedule: schedule.into_iter().map(|fault| (fault, None)).collect(),
             in_force: Vec::new(),
@@ -88,7 +96,8 @@ impl World {
             failed_for: None,
             backups: vec![Image::new(); judge.workload.nodes()],
             next_backup: Duration::ZERO,
-            last_disturbed: Duration::ZERO,
+            last_disturbed: judge.now(),
+            strangers_seen: BTreeMap::new(),
             epoch: (0, Duration::ZERO),
             finished: None,
             judge,
@@ -97,12 +106,22 @@ impl World {
 
     /// Gives the digest of all that was sent.
     pub fn run(mut self) -> u64 {
+        self.play(|_| false);
+        self.cluster.network.lock().digest
+    }
+
+    /// Runs the job to its end, unless the user goes on to the next before that.
+    fn play(&mut self, is_left: impl Fn(&Self) -> bool) {
         loop {
             self.mend();
             self.strike();
             self.start_processes();
             let exits = self.cluster.turn();
             self.observe();
+            self.observe_strangers();
+            if is_left(self) {
+                break;
+            }
             if exits.iter().any(|(port, exit)| self.nodes().contains(port) && exit.is_ok()) {
                 self.conclude(exits);
                 break;
@@ -114,7 +133,6 @@ impl World {
             }
             self.demand_progress();
         }
-        self.cluster.network.lock().digest
     }
 
     fn nodes(&self) -> std::ops::Range<Port> {
@@ -222,7 +240,9 @@ impl World {
 
     fn start_processes(&mut self) {
         let is_kept_down = |port| self.in_force.iter().any(|blow| blow.keeps_down() && blow.ports.contains(&port));
-        for (port, _) in self.starts.extract_if(.., |&port, due| *due <= self.judge.now() && !is_kept_down(port)) {
+        let may_start = |port| !is_kept_down(port) && !self.cluster.has_stranger(port);
+        let due = self.starts.extract_if(.., |&port, due| *due <= self.judge.now() && may_start(port));
+        for (port, _) in Vec::from_iter(due) {
             if !self.gone.contains(&port) && !self.cluster.is_running(port) {
                 self.cluster.start(port);
             }
@@ -263,12 +283,12 @@ impl World {
         }
     }
 
-    /// A job with only files may go on without one host that it cannot reach. If the fault is with the leader's own host,
+    /// A job that has all of its reads may go on without one host that it cannot reach. If the fault is with the leader's own host,
     /// and only one host is sound, that may be the one.
     fn may_go_on_alone(&self, leader: Port) -> bool {
         let workload = &self.judge.workload;
         let sound_hosts = self.nodes().filter(|&node| !self.judge.is_struck(node)).map(|node| workload.hosts[node]);
-        workload.streams().count() == 0 && self.judge.is_struck(leader) && BTreeSet::from_iter(sound_hosts).len() == 1
+        self.judge.are_streams_closed() && self.judge.is_struck(leader) && BTreeSet::from_iter(sound_hosts).len() == 1
     }
 
     fn has_lost_reads(&self) -> bool {
@@ -343,7 +363,7 @@ impl World {
             let may_give_up =
                 !is_node || self.forsaken.contains(&port) || self.judge.workload.pause_limit < LONG_PAUSE_LIMIT;
             assert!(
-                may_give_up,
+                may_give_up || self.is_turned_away_by_strangers(&reason),
                 "promise 5: node {port} fails, and the job has lacked only {:?}: {reason}",
                 self.needs
             );

@@ -19,7 +19,7 @@ use tokio::task::JoinSet;
 
 use crate::args::peer_list;
 use crate::machine;
-use crate::state::{BEFORE_NAME, PEERS, SECRET, STATE};
+use crate::state::{BEFORE_NAME, BEFORE_OUT, PEERS, SECRET, STATE};
 
 /// A script may start a client right after its job, before that has written down its addresses.
 const START_UP: Duration = Duration::from_secs(3);
@@ -63,11 +63,15 @@ impl Contact {
             self.state().is_some() || self.job_name.is_some(),
             "say which job: give its -o OUT, its --state-dir, or its --peers, --job-name and --secret-file"
         );
-        self.with_client_of_any_job(command)
+        self.run(true, command)
     }
 
     /// This needs no name, and so suits only a command that neither changes a job nor gives its results.
     pub fn with_client_of_any_job(&self, command: impl AsyncFnOnce(Arc<Client>) -> Result<()>) -> Result<()> {
+        self.run(false, command)
+    }
+
+    fn run(&self, checks_out: bool, command: impl AsyncFnOnce(Arc<Client>) -> Result<()>) -> Result<()> {
         machine::raise_descriptor_limit();
         let is_found = self.state().is_some() || self.peers.is_some() && self.secret_file.is_some();
         ensure!(is_found, "say which job: give its -o OUT, its --state-dir, or both its --peers and its --secret-file");
@@ -75,7 +79,7 @@ impl Contact {
             await_file(&self.in_state(PEERS), START_UP.min(Duration::from_secs(self.timeout)));
         }
         machine::runtime(machine::cores().min(8))?
-            .block_on(async { explaining_pauses(self.reach().await?, command).await })
+            .block_on(async { explaining_pauses(self.reach(checks_out).await?, command).await })
     }
 
     fn state(&self) -> Option<PathBuf> {
@@ -96,7 +100,7 @@ impl Contact {
     }
 
     /// The state folder may still describe a run that was interrupted, so it is read again until a node has answered.
-    async fn reach(&self) -> Result<Arc<Client>> {
+    async fn reach(&self, checks_out: bool) -> Result<Arc<Client>> {
         loop {
             let listing = match self.listing() {
                 Err(_) if self.peers.is_some() && self.job_name.is_some() => None,
@@ -104,8 +108,8 @@ impl Contact {
                     listing.context("no job is found; give the -o OUT or the --state-dir of one that is running")?
                 }
             };
-            let Some(listing) = listing else { return self.client("") };
-            let client = self.client(&listing)?;
+            let Some(listing) = listing else { return self.client("", checks_out) };
+            let client = self.client(&listing, checks_out)?;
             let change = async {
                 while self.listing().ok().flatten().is_none_or(|latest| latest == listing) {
                     tokio::time::sleep(ADDRESS_POLL).await;
@@ -116,12 +120,20 @@ impl Contact {
         }
     }
 
-    fn client(&self, listing: &str) -> Result<Arc<Client>> {
+    fn client(&self, listing: &str, checks_out: bool) -> Result<Arc<Client>> {
         let (addresses, name) = listing.split_once(BEFORE_NAME).map_or((listing, None), |(list, it)| (list, Some(it)));
+        let (addresses, out) = addresses.split_once(BEFORE_OUT).unwrap_or((addresses, ""));
+        let out = out.split_once(' ').and_then(|(node, digest)| node.parse().ok().zip(digest.parse().ok()));
         let peers = peer_list(self.peers.as_deref().unwrap_or(addresses))?;
         let secret = Secret::load(&self.secret_file.clone().unwrap_or_else(|| self.in_state(SECRET)))?;
         let (name, timeout) = (self.job_name.as_deref().or(name), Duration::from_secs(self.timeout));
-        Ok(Arc::new(Client::new(Arc::new(Endpoint::new(&secret)), name, &peers, timeout)))
+        Ok(Arc::new(Client::of_out(
+            Arc::new(Endpoint::new(&secret)),
+            name,
+            out.filter(|_| checks_out),
+            &peers,
+            timeout,
+        )))
     }
 }
 

@@ -34,9 +34,10 @@ use crate::{machine, output, setup};
 
 /// Runs this task's node until the job ends.
 pub fn run(job: &Job, step: &Step, hook: PlatformHook) -> Result<()> {
-    let forfeited = output::check_for_job(job)?;
+    let published = own_result(job);
+    let forfeited = output::check_for_resumed_job(job, published)?;
     let (out, shared) = (&job.assembly.out, StateDir::create(&job.assembly.out.join(STATE))?);
-    let state = job.cluster.state_dir.as_deref().map_or_else(|| scratch(shared.path()), StateDir::create)?;
+    let state = own_state(job, &shared)?;
     let locks: [FolderLock; 2] = [shared.lock(out, Access::Shared)?, state.lock(out, Access::Shared)?];
     shared.ensure_replaceable(&[PEERS])?;
     let host_name = job.cluster.host.clone().unwrap_or_else(|| step.node_name.clone());
@@ -52,6 +53,10 @@ pub fn run(job: &Job, step: &Step, hook: PlatformHook) -> Result<()> {
         !attempt.has_pipes(),
         "the tasks of srun cannot share a pipe; use --stream NAME, and `thresh submit` the reads"
     );
+    if published.is_some() && lineages.current().is_none() {
+        // A finished result has been let pass for the sake of state that has turned out to be another job's.
+        output::check_for_job(job)?;
+    }
     state.ensure_room(&attempt.inputs, step.tasks_here, step.tasks)?;
     let has = |kind| attempt.inputs.iter().any(|input| input.kind == kind);
     let needs =
@@ -81,6 +86,10 @@ pub fn run(job: &Job, step: &Step, hook: PlatformHook) -> Result<()> {
         ))
     })?;
 
+    if published.is_some() && list.resumed_from.is_none() {
+        output::check_for_job(job)?;
+    }
+
     let home = list.resumed_from.as_deref().map_or(shared.path(), Path::new);
     if home != lineages.home {
         lineages = Lineages::open(job, home, &state)?;
@@ -93,7 +102,7 @@ pub fn run(job: &Job, step: &Step, hook: PlatformHook) -> Result<()> {
     attempt.become_node(node_id, step.tasks, folder);
     let resources = Resources::of_one_node(job, step.cores.min(machine::cores()), step.tasks_here)?;
     let mut config = setup::configure(job, list.peers.clone(), attempt.inputs.clone(), mark.job, &resources)?;
-    (config.location.host, config.forfeited) = (host_name, forfeited);
+    (config.location.host, config.forfeited, config.published) = (host_name, forfeited, published);
     config.is_first_process = is_first_attempt;
     tracing::debug!("task {} has {} threads and {} MiB", step.task, config.threads, config.memory >> 20);
 
@@ -103,7 +112,7 @@ pub fn run(job: &Job, step: &Step, hook: PlatformHook) -> Result<()> {
     let shows_progress = list.tasks.keys().next() == Some(&step.task);
     let warning = shows_progress.then(|| flags::warn_if_missing(step));
     if shows_progress {
-        shared.write_peers(&config.spec)?;
+        shared.write_peers(&config, None)?;
         tracing::info!("tasks keep their state in {}", state.path().display());
         list.loss.iter().for_each(|loss| tracing::warn!("{loss}"));
     }
@@ -124,6 +133,18 @@ pub fn run(job: &Job, step: &Step, hook: PlatformHook) -> Result<()> {
     // A short job, such as a first trial of a script, can end before a busy controller has answered.
     drop(warning.map(JoinHandle::join));
     node::into_result(job, outcome)
+}
+
+/// See [`resume::own_result`]. A host that is new to the job has nothing to go by, and leaves it to the others.
+fn own_result(job: &Job) -> Option<u64> {
+    let shared = job.assembly.out.join(STATE);
+    let found = resume::result_in_the_way(job).filter(|_| shared.is_dir())?;
+    let state = own_state(job, &StateDir::create(&shared).ok()?).ok()?;
+    resume::has_published(job, &state, found).unwrap_or(true).then_some(found)
+}
+
+fn own_state(job: &Job, shared: &StateDir) -> Result<StateDir> {
+    job.cluster.state_dir.as_deref().map_or_else(|| scratch(shared.path()), StateDir::create)
 }
 
 /// See [`Registration::disk`]. Slurm gives each job another `SLURM_TMPDIR`, and removes the last.

@@ -25,6 +25,7 @@ mod changed_files;
 mod clients;
 mod crashes;
 mod disks;
+mod ends;
 mod evaluation;
 mod explanations;
 mod forgeries;

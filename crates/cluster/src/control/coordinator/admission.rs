@@ -3,16 +3,28 @@
 use super::adoption::Adoption;
 use super::events::Rejection;
 use super::roster::Roster;
+use super::succession;
 use crate::protocol::job_state::Outcome;
-use crate::protocol::messages::Heartbeat;
+use crate::protocol::messages::{Heartbeat, Hello};
+use crate::source::list_numbers;
 
 /// Checks a process that introduces itself.
-pub(super) fn check_newcomer(roster: &Roster, adoption: &Adoption, heartbeat: &Heartbeat) -> Result<(), Rejection> {
+pub(super) fn check_newcomer(
+    roster: &Roster,
+    adoption: &Adoption,
+    heartbeat: &Heartbeat,
+    hello: &Hello,
+) -> Result<(), Rejection> {
     let &Heartbeat { node, incarnation, ref report, .. } = heartbeat;
     let has_predecessor = roster.followers.contains_key(&node)
         || roster.members.contains(&node) && roster.state.incarnations.get(&node) != Some(&incarnation);
-    let is_over = has_predecessor && matches!(roster.state.outcome, Some(Outcome::Published(_)))
-        || adoption.is_finished(roster.manifest().job);
+    // After a failure, the same command of `--peers` may have been run again at once.
+    let is_for_next_run = match roster.state.outcome {
+        Some(Outcome::Published(_)) => has_predecessor || roster.manifest().has_other_out(node, hello.out.digest),
+        Some(Outcome::Failed(_)) => has_predecessor && roster.config.spec.own_inputs,
+        _ => false,
+    };
+    let is_over = is_for_next_run || adoption.is_finished(roster.manifest().job);
     if report.job.is_none() && is_over {
         return Err(Rejection::Early);
     }
@@ -50,7 +62,8 @@ pub(super) fn refusal(roster: &Roster, adoption: &Adoption, node: usize) -> Opti
 /// Why a new process with `--force` must keep out of a run that is alive, if it must.
 ///
 /// `--force` says that the reads of any node may have changed. So the process counts as a node that has merely been
-/// restarted only if its predecessor had that option too, and all other nodes are here and agree with the job.
+/// restarted only if its predecessor had that option too, and all other nodes are here and agree with the job, or are
+/// said to be gone.
 pub(super) fn doubt_under_force(roster: &Roster, node: usize) -> Option<String> {
     let follower = roster.followers.get(&node)?;
     let is_new = follower.report.job.is_none() && !roster.is_admitted(node);
@@ -60,7 +73,8 @@ pub(super) fn doubt_under_force(roster: &Roster, node: usize) -> Option<String> 
     let doubt = if roster.manifest().arguments.outs.get(&node).is_some_and(|earlier| !earlier.force) {
         "a run without it still has live processes".to_owned()
     } else {
-        format!("nodes {} have not confirmed their reads", roster.unheard_commands()?)
+        let unheard = Some(succession::unaccounted_for(roster)).filter(|it| !it.is_empty())?;
+        format!("nodes {} have not confirmed their reads", list_numbers(unheard.into_iter().map(|node| node as u64)))
     };
     Some(format!("node {node} stays out because it has --force and {doubt}"))
 }

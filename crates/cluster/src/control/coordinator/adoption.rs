@@ -49,6 +49,9 @@ impl Adoption {
     pub fn note_arrival(&mut self, roster: &Roster, manifest: Option<JobManifest>) {
         self.last_arrival = roster.now;
         let Some(mut manifest) = manifest else { return };
+        if self.is_finished(manifest.job) && was_killed_at_its_end(roster, manifest.job) {
+            self.finished.remove(&manifest.job);
+        }
         let Some(mut known) = self.manifests.remove(&manifest.job) else {
             return drop(self.manifests.insert(manifest.job, manifest));
         };
@@ -140,7 +143,7 @@ impl Adoption {
             [.., first] => {
                 // A new command must not succeed with the old reads of a node that is only late.
                 let is_any_new = roster.followers.values().any(|it| it.report.epoch == 0);
-                if first.has_stream() || roster.config.spec.own_inputs && is_any_new {
+                if succession::could_split(roster, first) || roster.config.spec.own_inputs && is_any_new {
                     succession::await_absent(roster, first)?;
                 }
                 if is_being_resumed(roster) {
@@ -181,6 +184,15 @@ impl Adoption {
         };
         holders.iter().any(|(_, it)| it.report.job.is_some()) && others.iter().filter(differs).count() > holders.len()
     }
+}
+
+/// Whether every node still has its state of a job that has succeeded, so that no command has seen it through, while the
+/// result would keep any other job out of an OUT. The commands are then the same again, and resume the job.
+fn was_killed_at_its_end(roster: &Roster, job: u64) -> bool {
+    let followers = || roster.followers.values();
+    roster.followers.len() == roster.nodes()
+        && followers().all(|it| it.manifest_job == Some(job))
+        && followers().any(|it| it.hello.has_published)
 }
 
 /// Whether most processes are new to the job. One that has outlived the user's attempt to end it does not make the

@@ -47,7 +47,7 @@ pub(crate) enum Effect {
 pub(crate) enum Rejection {
     /// The process has yet to introduce itself to this leader.
     Unknown,
-    /// The process must wait until this group is gone. Either its job has succeeded and the process has been started for
+    /// The process must wait until this group is gone. Either its run has ended and the process has been started for
     /// the next one, or the group is about to give way.
     Early,
     Refused(String),

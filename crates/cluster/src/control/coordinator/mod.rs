@@ -36,6 +36,7 @@ mod succession;
 mod tests;
 mod view_change;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -60,6 +61,8 @@ pub(crate) struct Coordinator {
     links: Links,
     deadline: Deadline,
     quarantine: Quarantine,
+    /// The last process of each node whose address has refused the leader.
+    given_up_for_dead: BTreeMap<usize, u64>,
     is_proposing: bool,
     /// What the user is told once the view change that has been proposed is committed.
     unannounced: Vec<String>,
@@ -87,6 +90,7 @@ impl Coordinator {
             deadline: Deadline::resume(now, trouble),
             quarantine: Quarantine::resume(now, &state.quarantine),
             roster: Roster::new(now, config),
+            given_up_for_dead: BTreeMap::new(),
             is_proposing: false,
             unannounced: Vec::new(),
             effects: Vec::new(),
@@ -103,7 +107,7 @@ impl Coordinator {
         let now = self.advance(now);
         match event {
             Event::Tick => self.tick(now),
-            Event::Gone(node) => self.lose(node, "its process is gone"),
+            Event::Gone(node) => self.take_refusal(node),
             Event::LinksChecked { ordered, working, broken } => self.links.take_checks(now, ordered, &working, broken),
             Event::Committed(state) => self.take_state(state),
             Event::Answered => self.is_proposing = false,
@@ -122,7 +126,7 @@ impl Coordinator {
         if is_new {
             let hello = heartbeat.hello.take().filter(|_| node < self.roster.nodes()).ok_or(Rejection::Unknown)?;
             self.adoption.note_finished(&hello.finished_jobs);
-            admission::check_newcomer(&self.roster, &self.adoption, &heartbeat)?;
+            admission::check_newcomer(&self.roster, &self.adoption, &heartbeat, &hello)?;
             let manifest = self.roster.add(&heartbeat, hello);
             self.adoption.note_arrival(&self.roster, manifest);
             self.check_membership(node);
@@ -205,6 +209,17 @@ impl Coordinator {
                 Order::Rebuild(why) => self.roster.break_down(why),
                 Order::Do(effect) => self.effects.push(effect),
             }
+        }
+    }
+
+    /// A node's address has refused the leader. If its process has been heard again since that last happened, the fault is
+    /// with the link, and a job that needs to hear every node can go on without one of its ends.
+    fn take_refusal(&mut self, node: usize) {
+        let process = self.roster.followers.get(&node).map(|it| it.incarnation);
+        if process.is_some_and(|it| self.given_up_for_dead.insert(node, it) == Some(it)) {
+            self.links.presume_broken(self.roster.config.node, node);
+        } else {
+            self.lose(node, "its process is gone");
         }
     }
 

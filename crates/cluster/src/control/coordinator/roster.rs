@@ -30,7 +30,7 @@ pub(super) struct Follower {
 
 impl Follower {
     pub fn has_other_out(&self, node: usize, manifest: &JobManifest) -> bool {
-        manifest.arguments.outs.get(&node).is_some_and(|out| out.digest != self.hello.out.digest)
+        manifest.has_other_out(node, self.hello.out.digest)
     }
 
     pub fn absent_file(&self) -> Option<&str> {

@@ -8,6 +8,9 @@
 //! on the job, or is its node's first. Any other cannot know whether its disk is old, or whether its predecessor has
 //! helped a team elsewhere to a majority. It counts only if every node is heard, so that there is no elsewhere, or if the
 //! user has said that the rest are gone.
+//!
+//! The rule ends once a whole team has had all reads. Every later team then knows how the streams were closed, so two would
+//! give the same bytes, as those of a job with only files do.
 
 use std::collections::BTreeMap;
 
@@ -39,6 +42,12 @@ pub(super) fn is_followed(roster: &Roster) -> bool {
 
 fn followers_of<'a>(roster: &'a Roster, manifest: &JobManifest) -> impl Iterator<Item = &'a Follower> {
     roster.followers.values().filter(|it| it.report.job.is_none_or(|job| job == manifest.job))
+}
+
+/// Whether two teams of this job could be given different reads.
+pub(super) fn could_split(roster: &Roster, manifest: &JobManifest) -> bool {
+    let is_settled = |it: &Follower| it.report.job == Some(manifest.job) && it.report.has_had_all_reads;
+    manifest.has_stream() && !roster.followers.values().any(is_settled)
 }
 
 /// Whether these nodes are most of each team that may be the last.
@@ -81,7 +90,7 @@ fn remembers_streams(roster: &Roster, manifest: &JobManifest, is_member: impl Fn
 
 /// The nodes that are neither heard nor said to be gone. A process's word lapses once it has worked on the job, since
 /// those nodes may be replaced later.
-fn unaccounted_for(roster: &Roster) -> Vec<usize> {
+pub(super) fn unaccounted_for(roster: &Roster) -> Vec<usize> {
     let newcomers = || roster.followers.values().filter(|it| it.report.job.is_none());
     let is_gone = |node: &usize| newcomers().any(|it| it.hello.gone.contains(node));
     roster.unheard_nodes().into_iter().filter(|node| !is_gone(node)).collect()

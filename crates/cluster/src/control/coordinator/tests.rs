@@ -52,6 +52,7 @@ fn config() -> Config {
         send_budget: 0,
         force: false,
         forfeited: None,
+        published: None,
         request: Default::default(),
         unconfirmed_streams: Vec::new(),
         means_saved_streams: true,
@@ -99,6 +100,7 @@ impl Leader {
             disk_room: None,
             gone: Default::default(),
             finished_jobs: Vec::new(),
+            has_published: false,
             is_stopping: false,
         });
         let (incarnation, number) = (node as u64, 1 + self.now.as_millis() as u64);
@@ -291,6 +293,45 @@ fn a_closing_is_not_acknowledged_until_most_of_the_team_has_it() {
         leader.now += Duration::from_millis(1);
         leader.hear(node, Report { synced_manifest, ..Report::default() });
         assert_eq!(leader.coordinator.are_closings_saved(), is_saved);
+    }
+}
+
+#[test]
+fn a_command_that_is_run_again_at_once_is_not_given_the_failure_of_its_last_run() {
+    let mut leader = Leader::in_first_epoch();
+    leader.carry_out(vec![Effect::Propose(Command::End(Outcome::Failed("no progress".to_owned())))]);
+    let heartbeat = Heartbeat { incarnation: 7, ..leader.heartbeat_of(3, Report::default(), None) };
+    assert!(matches!(leader.coordinator.on_heartbeat(leader.now, heartbeat), Err(Rejection::Early)));
+}
+
+#[test]
+fn the_next_command_of_a_node_that_was_lost_waits_while_the_last_job_tells_of_its_success() {
+    let mut leader = Leader::in_first_epoch();
+    leader.run(1, |leader, _| Report { job: Some(leader.coordinator.roster.manifest().job), ..Report::default() });
+    leader.on(Event::Gone(3));
+    leader.carry_out(vec![Effect::Propose(Command::End(Outcome::Published("out".to_owned())))]);
+    let mut heartbeat = Heartbeat { incarnation: 7, ..leader.heartbeat_of(3, Report::default(), None) };
+    heartbeat.hello.as_mut().unwrap().out.digest = 1;
+    assert!(matches!(leader.coordinator.on_heartbeat(leader.now, heartbeat), Err(Rejection::Early)));
+}
+
+#[test]
+fn a_forced_node_rejoins_without_a_lost_one_on_the_users_word() {
+    let forced = |leader: &mut Leader, node, incarnation, gone: &[usize]| {
+        let mut heartbeat = Heartbeat { incarnation, ..leader.heartbeat_of(node, Report::default(), None) };
+        let hello = heartbeat.hello.as_mut().unwrap();
+        (hello.out.force, hello.gone) = (true, gone.iter().copied().collect());
+        let effects = leader.coordinator.on_heartbeat(leader.now, heartbeat).ok().unwrap();
+        leader.carry_out(effects);
+        leader.on(Event::Tick);
+    };
+    for (gone, team) in [(&[][..], &[0, 1][..]), (&[3], &[0, 1, 2])] {
+        let mut leader = Leader::new();
+        (0..NODES).for_each(|node| forced(&mut leader, node, node as u64, &[]));
+        leader.run(1, |leader, _| Report { job: Some(leader.coordinator.roster.manifest().job), ..Report::default() });
+        leader.on(Event::Gone(3));
+        forced(&mut leader, 2, 7, gone);
+        assert_eq!(leader.team().1, team);
     }
 }
 

@@ -71,8 +71,10 @@ impl Coordinator {
         let latest = self.adoption.latest_epoch().max(old.epoch);
         let is_current = latest == old.epoch && succession::is_followed(roster);
         let may_go_on = || succession::may_go_on(roster, roster.manifest(), |it| team.contains_key(&it));
-        // Files can be read again, so the last node that is left needs no second copy of them.
-        let is_last = roster.followers.len() == 1 && kept == 1 && !roster.manifest().has_stream();
+        // The last node that is left goes on alone, unless it would have to acknowledge a client's batches.
+        let is_last = (roster.followers.len(), team.len()) == (1, 1)
+            && (kept == 1 || succession::unaccounted_for(roster).is_empty())
+            && roster.open_streams().is_empty();
         if team.len() < roster.config.spec.copies() && !is_last {
             return Err(Some(format!(
                 "too few nodes are left to keep two copies: {}; start them again",
@@ -80,7 +82,7 @@ impl Coordinator {
             )));
         } else if roster.is_whole() && !is_worth_admitting && is_current && kept > 0 {
             return Err(self.want_of_batches());
-        } else if roster.manifest().has_stream() && !may_go_on() {
+        } else if succession::could_split(roster, roster.manifest()) && !may_go_on() {
             let (missing, way_out) = (self.missing(), succession::way_out(roster));
             return Err(Some(format!("most of the team may be going on elsewhere: {missing}; {way_out}")));
         }

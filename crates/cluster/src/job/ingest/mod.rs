@@ -36,7 +36,6 @@ use self::numbering::{number_batches, provenance};
 use self::read_failures::ReadFailures;
 use self::reconcile::{Reconciled, reconcile_replicas};
 pub(crate) use self::streams::StreamBindings;
-use self::streams::hindrance_to_streams;
 use self::whole::WholeReader;
 use crate::config::Config;
 use crate::control::manifest::ManifestFile;
@@ -216,7 +215,7 @@ impl Ingest<'_> {
         }
         let needs_client =
             sources.iter().zip(inventories).any(|(source, inventory)| source.is_stream() && !inventory.is_complete());
-        shortfalls.extend(hindrance_to_streams(self.member).filter(|_| needs_client).into_iter().chain(ambiguity));
+        shortfalls.extend(self.hindrance_to_streams().filter(|_| needs_client).into_iter().chain(ambiguity));
         if !shortfalls.is_empty() {
             self.reporter.set_state(State::Paused(shortfalls.join("; ")));
             return self.member.pause();

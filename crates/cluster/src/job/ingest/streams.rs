@@ -9,7 +9,6 @@ use thresh_exchange::Result;
 use super::Ingest;
 use super::inventory::BatchInventory;
 use crate::binding::Bindings;
-use crate::job::context::Member;
 use crate::protocol::Durability;
 use crate::source::{Source, SourceId};
 use crate::store::Store;
@@ -53,7 +52,7 @@ impl Ingest<'_> {
             replicator: self.replicator.clone(),
             interrupter: team.interrupter(),
             on_saved: Box::new(move |stream| reporter.count_submitted_batch(stream.is_open())),
-            hindrance: hindrance_to_streams(self.member),
+            hindrance: self.hindrance_to_streams(),
             spares_disk: self.member.spares_disk(),
             bindings: Mutex::new(bindings),
         })));
@@ -90,10 +89,13 @@ impl Ingest<'_> {
     fn streams(&self) -> Vec<SourceId> {
         self.updates.sources().iter().filter(|source| source.is_stream()).map(|source| source.id).collect()
     }
-}
 
-/// Says why this team cannot acknowledge a client's batches, if it cannot.
-pub(super) fn hindrance_to_streams(member: &Member) -> Option<String> {
-    let reason = "no second host is left to hold copies of a stream's batches: start a node on one";
-    member.lacks_second_host().then(|| reason.to_owned())
+    /// Says why this team cannot acknowledge a client's batches, if it cannot.
+    pub(super) fn hindrance_to_streams(&self) -> Option<String> {
+        if self.member.lacks_second_host() {
+            return Some("no second host is left to hold copies of a stream's batches: start a node on one".to_owned());
+        }
+        let reason = "too few nodes are left to keep two copies of a stream's batches: start another";
+        (self.member.team.size() < self.config.spec.copies()).then(|| reason.to_owned())
+    }
 }

@@ -63,9 +63,10 @@ impl OutFolder<'_> {
     ) -> Result<()> {
         let (team, config) = (&*self.member.team, self.config);
         let (rank, parts) = (team.rank(), config.spec.parts);
+        let forfeited = out::forfeited(config, self.updates.key());
         let publishes = rank == 0 || parts && folders.is_publisher(rank) || folders.second == Some(rank);
         // An older assembly must not stay in another folder, to be taken for this one.
-        let changes_folder = publishes || folders.is_publisher(rank) && config.forfeited.is_some();
+        let changes_folder = publishes || folders.is_publisher(rank) && forfeited.is_some();
         let results = config.spec.large_files();
         if folders.is_publisher(rank) {
             self.reporter.become_publisher();
@@ -92,13 +93,11 @@ impl OutFolder<'_> {
                 drafts.begin_serving()?;
             }
             let parts_here = parts_of(&|holder| folders.publisher_of(holder) == Some(rank));
-            drafts.publish(&files, &parts_here, small.request(config), config.forfeited)
+            drafts.publish(&files, &parts_here, small.request(config), forfeited)
         };
 
         // The swap looks at this again, but by then parts or the results of rank 0 have their names.
-        step(changes_folder && (parts || rank != 0), &|| {
-            drafts.ensure_publishable(&files, &results, config.forfeited)
-        })?;
+        step(changes_folder && (parts || rank != 0), &|| drafts.ensure_publishable(&files, &results, forfeited))?;
         if parts {
             step(true, &|| drafts.install_parts(&parts_of(&|holder| holder == rank)))?;
         }
@@ -115,7 +114,7 @@ impl OutFolder<'_> {
             tracing::info!("{host} keeps a second copy of the results, since streamed reads cannot be read again");
         }
         if folders.are_several() {
-            let replace = || if publishes { publish() } else { drafts.remove_old_assembly(&results, config.forfeited) };
+            let replace = || if publishes { publish() } else { drafts.remove_old_assembly(&results, forfeited) };
             step(changes_folder && rank != 0, &replace)?;
         }
         // A host that is not in the team may hold an earlier manifest, whose parts must then stay.
@@ -133,6 +132,12 @@ impl OutFolder<'_> {
     pub(super) fn cannot_write(&self, error: io::Error) -> Interrupted {
         let complaint =
             format!("cannot write in {} on {}: {error}", self.config.out.display(), self.config.location.host);
+        // A team that has gone on without this one removes its drafts.
+        if error.kind() == ErrorKind::NotFound
+            && let Some(place) = out::find_success(self.config, self.updates.key())
+        {
+            return self.reporter.fail(Outcome::Published(place));
+        }
         let is_broken = error.kind() == ErrorKind::StaleNetworkFileHandle || error.raw_os_error() == Some(libc::EIO);
         let is_full = matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded);
         let (locations, rank) = (&self.member.locations, self.member.rank());

@@ -98,3 +98,11 @@ pub fn either_of_two_nodes_returns_in_time() -> Script {
     }
     job
 }
+
+pub fn a_client_finds_the_last_few_of_a_thousand_nodes() -> Script {
+    let mut job = Script::new(&Vec::from_iter(0..1000));
+    job.cut_power(0..992);
+    job.start(992..1000);
+    job.reach().unwrap();
+    job.abandon()
+}

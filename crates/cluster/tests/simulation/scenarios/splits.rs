@@ -1,6 +1,8 @@
 //! Nobody speaks for an absent node, and a majority is of the whole team.
 
-use crate::entropy::one_in;
+use thresh_cluster::Status;
+
+use crate::entropy::{millis, one_in, pick};
 use crate::network::{Port, Trouble};
 use crate::script::{Script, seconds};
 
@@ -167,4 +169,64 @@ pub fn a_job_begins_without_most_nodes_on_the_users_word() -> Script {
     job.start_without([3, 4], &[0, 1, 2]);
     job.await_whole_team();
     job
+}
+
+/// No process of `--peers` is a witness yet, so the job goes on only if both ends of the link are still heard.
+pub fn a_link_that_refuses_connections_from_the_start_costs_only_one_of_its_ends() -> Script {
+    let mut job = Script::of_peers(&Vec::from_iter(0..pick(&[3, 3, 5])));
+    let near = pick(&job.others(&[]));
+    let (near, far) = (vec![near], vec![pick(&job.others(&[near]))]);
+    let mut refusals = vec![Trouble::Firewall(near.clone(), far.clone()), Trouble::Firewall(far, near)];
+    // Only the lower node of a link dials it.
+    if one_in(3) {
+        refusals.retain(|it| matches!(it, Trouble::Firewall(from, to) if from < to));
+    }
+    job.start_all();
+    job.wait(pick(&[millis(0..=0), millis(0..=100)]));
+    job.trouble(refusals);
+    job.save_half();
+    job
+}
+
+fn two_hosts() -> (Script, [Vec<Port>; 2]) {
+    let hosts = pick(&[&[0, 1][..], &[0, 0, 1], &[0, 0, 1, 1], &[0, 0, 0, 1, 1]]);
+    let mut job = Script::of_peers(hosts);
+    job.start_all();
+    job.save_rest();
+    job.close();
+    job.await_status("all have the reads", |status| status.saved);
+    (job, [0, 1].map(|host| Vec::from_iter((0..hosts.len()).filter(|&node| hosts[node] == host))))
+}
+
+/// Once the whole team has the closing, both sides of a partition would give the same bytes.
+pub fn a_job_whose_stream_is_closed_outlives_either_of_two_hosts() -> Script {
+    let (mut job, hosts) = two_hosts();
+    let lost = pick(&hosts);
+    match one_in(2) {
+        true => job.cut_power(lost),
+        false => job.destroy(lost),
+    }
+    job
+}
+
+pub fn a_closed_stream_is_resumed_on_one_of_two_hosts_on_the_users_word() -> Script {
+    let (mut job, mut hosts) = two_hosts();
+    fastrand::shuffle(&mut hosts);
+    let [lost, left] = hosts;
+    job.kill(left.clone());
+    job.cut_power(lost.clone());
+    job.start(left.clone());
+    assert_form_no_team(&mut job, &left);
+    job.kill(left.clone());
+    job.start_without(left, &lost);
+    job
+}
+
+pub fn nodes_soon_find_a_new_leader_after_all_voters_have_died() -> Script {
+    let mut job = Script::running(&Vec::from_iter(0..96));
+    job.kill(job.status().voters);
+    job.await_status("there is a leader", |_| true);
+    let has_all = |status: &Status| status.nodes.iter().filter(|node| node.host.is_some()).count() == 91;
+    assert!(job.await_status("all have found it", has_all) < seconds(5));
+    job.abandon()
 }

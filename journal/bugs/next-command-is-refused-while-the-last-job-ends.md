@@ -1,0 +1,12 @@
+# The next sample's node was refused by a job of its name that had already succeeded
+
+**How it showed.** In seed 243 of `successive_jobs_leftovers_and_strangers_keep_every_promise`. A node was lost near the end of its job. Its host's next command had the same name and another OUT, and
+met the last leader while that was telling the others of the success. It exited with 1.
+
+**Cause.** After a success, a new process was made to wait for the next group only if its node was in the last team.
+
+**Fix.** It also waits if it has another OUT.
+
+**Test.** `the_next_command_of_a_node_that_was_lost_waits_while_the_last_job_tells_of_its_success`. Without the fix, it is refused.
+
+**Cost.** None.
