@@ -158,6 +158,11 @@ impl Script {
         }
     }
 
+    /// Stops or continues a node.
+    pub fn pause(&mut self, node: Port, is_paused: bool) {
+        self.cluster.pauses[node] = is_paused.into();
+    }
+
     /// Kills nodes, and gives them empty disks.
     pub fn destroy(&mut self, nodes: impl IntoIterator<Item = Port>) {
         for node in nodes {
@@ -340,6 +345,10 @@ impl Script {
     /// The latest epoch in which a node has begun its work, if it has.
     pub fn epoch_at_work(&self, node: Port) -> Option<u64> {
         self.cluster.place_of(node).filter(|place| place.2 != Phase::START).map(|place| place.0)
+    }
+
+    pub fn phase_of(&self, node: Port) -> Option<Phase> {
+        self.cluster.place_of(node).map(|place| place.2)
     }
 
     /// The nodes that take themselves to lead at this moment.

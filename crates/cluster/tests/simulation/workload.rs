@@ -40,7 +40,7 @@ pub struct Workload {
     pub doubts_saved_streams: bool,
     /// How the name of every OUT begins.
     out: String,
-    has_shared_out: bool,
+    pub has_shared_out: bool,
     memory: u64,
     /// Whether each process has memory of its own size instead.
     has_unequal_memory: bool,

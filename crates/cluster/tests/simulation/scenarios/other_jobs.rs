@@ -4,6 +4,7 @@ use thresh_cluster::Phase;
 
 use crate::entropy::{millis, one_in, pick};
 use crate::script::{Script, seconds};
+use crate::workload::Workload;
 
 fn hosts() -> Vec<usize> {
     Vec::from_iter(0..pick(&[3, 3, 5, 8]))
@@ -74,5 +75,42 @@ pub fn all_hear_of_the_end_though_the_leader_dies_as_it_tells_them() -> Script {
     let began = job.judge().now();
     job.others(&leader).into_iter().for_each(|node| job.await_exit(node).unwrap());
     assert!(job.judge().now() < began + seconds(30) && job.judge().check_output());
+    job.abandon()
+}
+
+/// A job whose nodes share one OUT, just as they begin to publish.
+fn publishing(hosts: &[usize], own_inputs: bool) -> Script {
+    let mut workload = Workload::streamed(hosts);
+    workload.spec.own_inputs = own_inputs;
+    (workload.has_shared_out, workload.spec.parts, workload.pause_limit) = (true, false, seconds(30));
+    std::fs::create_dir_all(workload.out_of("host0")).unwrap();
+    let mut job = Script::of(workload);
+    job.start_all();
+    job.await_whole_team();
+    job.save_rest();
+    job.close();
+    job.wait_until("it publishes", |job| job.phase_of(0) == Some(Phase::PUBLISH));
+    job
+}
+
+/// The other node has finished the job meanwhile, and has removed this one's drafts.
+pub fn a_publisher_that_wakes_alone_after_the_end_succeeds() -> Script {
+    let mut job = publishing(&[0, 1], false);
+    job.wait(millis(0..=40));
+    job.pause(0, true);
+    job.wait_until("the other ends", |job| !job.is_running(1));
+    job.pause(0, false);
+    job.await_exit(0).unwrap();
+    job.await_exit(1).unwrap();
+    job.abandon()
+}
+
+/// The others are restarted without the fourth node, so they wait for that.
+pub fn a_publisher_succeeds_if_its_job_is_paused_for_good_with_the_contigs_in_place() -> Script {
+    let mut job = publishing(&[0, 1, 2, 3], true);
+    job.wait_until("the contigs are there", |job| job.judge().check_output());
+    job.kill([1, 2, 3]);
+    job.start([1, 2]);
+    (0..3).for_each(|node| job.await_exit(node).unwrap());
     job.abandon()
 }
