@@ -10,7 +10,8 @@ since the name may have been used again for the next sample.
 
 **Test.** `any_number_of_nodes_may_restart_after_a_closing_without_any_option`, and every fault test that restarts nodes, since no harness adds that option now.
 `a_closed_stream_that_no_command_names_is_resumed_only_when_that_is_asked_for` and `a_closed_stream_is_resumed_into_another_out_only_when_that_is_asked_for` guard the second sentence of the fix, and fail without it.
-The first test has no failing counterpart, since the bug needed a job without a name.
+The bug needed a job without a name, so the first test was run against a build in which a name vouches for no stream. It then fails, since the restarted node is refused for the closed stream.
+`a_closed_stream_is_not_resumed_under_another_job_name` fails against a build in which the name is no part of a job's identity: the command of the other name exits with 0.
 
 **Cost.** None beyond the name.
 

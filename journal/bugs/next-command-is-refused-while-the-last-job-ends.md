@@ -5,7 +5,7 @@ met the last leader while that was telling the others of the success. It exited 
 
 **Cause.** After a success, a new process was made to wait for the next group only if its node was in the last team.
 
-**Fix.** It also waits if it has another OUT.
+**Fix.** It also waits if it has another OUT. And a leader that has heard of the success from another group, as in seed 1052, takes no more heartbeats.
 
 **Test.** `the_next_command_of_a_node_that_was_lost_waits_while_the_last_job_tells_of_its_success`. Without the fix, it is refused.
 

@@ -13,6 +13,7 @@ was away at the closing goes by the other half, but never takes the assembly tha
 **Test.** `the_folder_of_a_node_that_missed_the_end_does_not_revive_the_job` and, in the simulator, `a_finished_job_is_not_revived_by_a_node_that_missed_its_end`: without the records,
 the next job has the closing of the last. `a_node_without_a_leader_does_not_take_the_assembly_that_it_is_to_replace_for_its_success` deletes the records, and without the rest of the fix its node exits with 0.
 The simulator demands of every seed that a leftover manifest is matched by a record, and that a job without a fault leaves none.
+`successive_jobs_leftovers_and_strangers_keep_every_promise` draws whole series of jobs, and 27 of its 100 seeds fail if leaders ignore the records.
 
 **Cost.** If a node may have missed the end, an empty file stays in the others' state folders. A member that falls silent at the very end delays the others' exit by up to the time-out of a link.
 

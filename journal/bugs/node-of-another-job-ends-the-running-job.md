@@ -9,7 +9,8 @@
 A node that has never had a leader gives up once a running job of strangers has had half of the voters' addresses for five seconds, and says which option differs.
 
 **Test.** `a_stranger_at_the_address_of_any_node_is_refused_and_ends_nothing` and `a_stranger_that_is_there_from_the_start_turns_nobody_away` in the simulator, and
-`a_node_of_another_job_at_the_address_of_the_leader_is_refused_and_the_job_goes_on`.
+`a_node_of_another_job_at_the_address_of_the_leader_is_refused_and_the_job_goes_on`. `successive_jobs_leftovers_and_strangers_keep_every_promise` draws strangers as random faults, and
+18 of its 100 seeds fail if the greeting does not compare names.
 
 **Cost.** A host with a wrong option is refused after five seconds, where it used to be at once. In a job of two nodes, both are.
 

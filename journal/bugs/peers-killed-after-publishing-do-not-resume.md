@@ -13,7 +13,8 @@ If the nodes had already [recorded the success](next-sample-exits-0-with-the-las
 
 **Test.** `the_same_commands_succeed_after_a_kill_between_publishing_and_clearing_away` and `a_step_that_was_killed_between_publishing_and_clearing_away_succeeds_on_other_hosts_too`.
 Without the fix, each is refused for the finished result in OUT. `a_result_that_a_node_takes_for_its_own_is_not_replaced_by_another_job` guards the second look, and
-`a_node_that_finds_its_jobs_result_and_no_other_node_neither_succeeds_nor_asks_for_a_retry` that a leftover folder gives the next sample no exit 0.
+`a_node_that_finds_its_jobs_result_and_no_other_node_neither_succeeds_nor_asks_for_a_retry` that a leftover folder gives the next sample no exit 0. Each was seen to fail with its rule taken out, and so was the first test
+without the rule for records.
 
 **Cost.** A node of `--peers` that is run again alone is refused only at `--pause-limit`, since the others may be late. It used to be at once.
 Once any node has deleted its state, the job has finished, and the same commands are refused like those of any finished job.
