@@ -259,6 +259,10 @@ impl Cluster {
         self.running.get(&node)?.1.lock().place
     }
 
+    pub fn knows_of_success(&self, node: Port) -> bool {
+        self.running.get(&node).is_some_and(|(_, window)| window.lock().record.is_some())
+    }
+
     /// Whether the node's present process has begun its program in some team.
     pub fn has_worked(&self, node: Port) -> bool {
         self.place_of(node).is_some_and(|(epoch, ..)| epoch > 0)

@@ -314,6 +314,18 @@ impl Script {
         took
     }
 
+    /// It does not wait for the client's answer, which may come only when the job is over.
+    #[track_caller]
+    pub fn close_and_end_ingest(&mut self) {
+        let port = self.nodes().end;
+        self.cluster.start_client(port, |client, judge| clients::close(client, judge, 0));
+        let is_past = |phase| phase != Phase::START && phase != Phase::INGEST;
+        self.wait_until("all have the reads", |job| job.nodes().all(|node| job.phase_of(node).is_some_and(is_past)));
+        self.cluster.kill(port);
+        self.exits.remove(&port);
+        self.is_closed = true;
+    }
+
     #[track_caller]
     pub fn await_exit(&mut self, port: Port) -> Result<(), String> {
         self.wait_until(&format!("process {port} exits"), |job| job.exits.contains_key(&port));
@@ -345,6 +357,10 @@ impl Script {
     /// The latest epoch in which a node has begun its work, if it has.
     pub fn epoch_at_work(&self, node: Port) -> Option<u64> {
         self.cluster.place_of(node).filter(|place| place.2 != Phase::START).map(|place| place.0)
+    }
+
+    pub fn knows_of_success(&self, node: Port) -> bool {
+        self.cluster.knows_of_success(node)
     }
 
     pub fn phase_of(&self, node: Port) -> Option<Phase> {

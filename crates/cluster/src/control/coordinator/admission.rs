@@ -18,9 +18,13 @@ pub(super) fn check_newcomer(
     let &Heartbeat { node, incarnation, ref report, .. } = heartbeat;
     let has_predecessor = roster.followers.contains_key(&node)
         || roster.members.contains(&node) && roster.state.incarnations.get(&node) != Some(&incarnation);
+    let is_other_command = || {
+        let manifest = roster.manifest();
+        manifest.has_other_out(node, hello.out.digest) || roster.misfit(manifest, node, &hello.inputs).is_some()
+    };
     // After a failure, the same command of `--peers` may have been run again at once.
     let is_for_next_run = match roster.state.outcome {
-        Some(Outcome::Published(_)) => has_predecessor || roster.manifest().has_other_out(node, hello.out.digest),
+        Some(Outcome::Published(_)) => has_predecessor || is_other_command(),
         Some(Outcome::Failed(_)) => has_predecessor && roster.config.spec.own_inputs,
         _ => false,
     };

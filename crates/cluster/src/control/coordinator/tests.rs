@@ -8,6 +8,7 @@ use crate::config::{JobSpec, Location};
 use crate::protocol::job_state::{JobManifest, Link, Outcome};
 use crate::protocol::messages::{Effort, GATHERING, Hello, LinkUse, Phase, Report, State};
 use crate::protocol::view::{View, epoch_counter, next_epoch};
+use crate::source::{Declared, Pairing, SourceKind};
 
 const NODES: usize = 4;
 const PAUSE_LIMIT: Duration = Duration::from_secs(100);
@@ -310,9 +311,20 @@ fn the_next_command_of_a_node_that_was_lost_waits_while_the_last_job_tells_of_it
     leader.run(1, |leader, _| Report { job: Some(leader.coordinator.roster.manifest().job), ..Report::default() });
     leader.on(Event::Gone(3));
     leader.carry_out(vec![Effect::Propose(Command::End(Outcome::Published("out".to_owned())))]);
-    let mut heartbeat = Heartbeat { incarnation: 7, ..leader.heartbeat_of(3, Report::default(), None) };
-    heartbeat.hello.as_mut().unwrap().out.digest = 1;
-    assert!(matches!(leader.coordinator.on_heartbeat(leader.now, heartbeat), Err(Rejection::Early)));
+    let stream = Declared {
+        name: "next".to_owned(),
+        pairing: Pairing::Single,
+        kind: SourceKind::Stream,
+        batch_size: 1,
+        identities: Vec::new(),
+        ignores_mates: false,
+    };
+    for (out, inputs) in [(1, Vec::new()), (0, vec![stream])] {
+        let mut heartbeat = Heartbeat { incarnation: 7, ..leader.heartbeat_of(3, Report::default(), None) };
+        let hello = heartbeat.hello.as_mut().unwrap();
+        (hello.out.digest, hello.inputs) = (out, inputs);
+        assert!(matches!(leader.coordinator.on_heartbeat(leader.now, heartbeat), Err(Rejection::Early)));
+    }
 }
 
 #[test]

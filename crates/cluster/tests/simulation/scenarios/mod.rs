@@ -53,6 +53,7 @@ scenarios! {
     other_jobs::all_hear_of_the_end_though_the_leader_dies_as_it_tells_them: 60,
     other_jobs::a_publisher_that_wakes_alone_after_the_end_succeeds: 40,
     other_jobs::a_publisher_succeeds_if_its_job_is_paused_for_good_with_the_contigs_in_place: 12,
+    other_jobs::a_leader_that_has_heard_of_another_groups_success_takes_no_new_node: 12,
     other_jobs::a_stranger_at_the_address_of_any_node_is_refused_and_ends_nothing: 30,
     other_jobs::a_stranger_that_is_there_from_the_start_turns_nobody_away: 12,
     partitions::a_node_that_was_cut_off_while_its_job_ended_does_not_lead_the_next: 15,

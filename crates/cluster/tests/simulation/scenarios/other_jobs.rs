@@ -114,3 +114,25 @@ pub fn a_publisher_succeeds_if_its_job_is_paused_for_good_with_the_contigs_in_pl
     (0..3).for_each(|node| job.await_exit(node).unwrap());
     job.abandon()
 }
+
+/// Both of two hosts go on alone. The first to finish tells the other, and at once starts its next job.
+pub fn a_leader_that_has_heard_of_another_groups_success_takes_no_new_node() -> Script {
+    let mut job = Script::half_saved(&[0, 1]);
+    job.save_rest();
+    job.close_and_end_ingest();
+    job.partition(&[1]);
+    // The first would be done long before the second has waited for it.
+    job.pause(0, true);
+    job.wait_until("the second leads", |job| job.status_at(&[1]).is_some_and(|status| status.voters == [1]));
+    job.pause(0, false);
+    job.pause(1, true);
+    job.wait_until("the first is done", |job| job.status_at(&[0]).is_some_and(|status| status.outcome.is_some()));
+    job.heal();
+    job.pause(1, false);
+    job.wait_until("the second has heard", |job| job.knows_of_success(1));
+    job.destroy([0]);
+    job.start([0]);
+    job.await_exit(1).unwrap();
+    assert!(!job.copy_of_disk(0).durable().keys().any(|name| name.starts_with("manifest")), "it has joined");
+    job.abandon()
+}

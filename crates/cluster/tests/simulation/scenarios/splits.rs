@@ -193,8 +193,7 @@ fn two_hosts() -> (Script, [Vec<Port>; 2]) {
     let mut job = Script::of_peers(hosts);
     job.start_all();
     job.save_rest();
-    job.close();
-    job.await_status("all have the reads", |status| status.saved);
+    job.close_and_end_ingest();
     (job, [0, 1].map(|host| Vec::from_iter((0..hosts.len()).filter(|&node| hosts[node] == host))))
 }
 
