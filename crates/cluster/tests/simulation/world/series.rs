@@ -99,6 +99,10 @@ impl World {
         for node in nodes.filter(|_| one_in(4)) {
             next.starts.insert(node, now + millis(0..=8000));
         }
+        // A node that is late has a fault until it has been in a team, since the job may end without it.
+        let is_late =
+            |node: &usize| next.cluster.has_stranger(*node) || next.starts[node] > now + Duration::from_secs(1);
+        next.exited = next.nodes().filter(is_late).collect();
         next
     }
 
