@@ -141,7 +141,8 @@ mod tests {
     #[tokio::test]
     async fn every_relay_is_tried_for_a_node_whatever_is_sought_in_between() {
         let (network, peers) = (Arc::new(Refusing::default()), Vec::from_iter((0..7).map(|node| format!("{node}:1"))));
-        let (routes, mut tried) = (Routes::new(network.clone(), None, &peers), BTreeSet::new());
+        let (routes, mut tried) =
+            (Routes::new(network.clone(), Greeting::of_client(None, None), &peers), BTreeSet::new());
         for _ in 0..2 {
             routes.find_relay(1).await;
             network.0.lock().clear();

@@ -319,7 +319,7 @@ fn the_next_command_of_a_node_that_was_lost_waits_while_the_last_job_tells_of_it
         identities: Vec::new(),
         ignores_mates: false,
     };
-    for (out, inputs) in [(1, Vec::new()), (0, vec![stream])] {
+    for (out, inputs) in [(1, Vec::new()), (0, vec![Arc::new(stream)])] {
         let mut heartbeat = Heartbeat { incarnation: 7, ..leader.heartbeat_of(3, Report::default(), None) };
         let hello = heartbeat.hello.as_mut().unwrap();
         (hello.out.digest, hello.inputs) = (out, inputs);
