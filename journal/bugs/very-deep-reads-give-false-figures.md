@@ -21,8 +21,9 @@ On fresh seeds, with 0.2% errors unless the row says otherwise:
 | 600 kb at 3x beside 10,000x | 49 | None, with the warning that there is no peak | None |
 
 **Test.** `a_genome_is_profiled_though_a_deep_molecule_has_nine_tenths_of_the_reads` found the warning of 6.2x without the fix, and
-`a_very_deep_molecule_that_is_read_alone_is_complete` a completeness of 0. Both also evaluate the true sequences.
+`a_very_deep_molecule_that_is_read_alone_is_complete` a completeness of 0. Both also evaluate the true sequences, as does
+`evaluate_knows_the_errors_of_a_noisy_molecule_and_warns_if_they_are_as_deep_as_the_genome`.
 
 **Cost.** One more pass over the reads and a table of 4 MB on each node, if a quarter of the sample is very deep and there are under 34 Gb of reads. Two or three more if it is a molecule's.
 The completeness of `assemble` is then that of the genome without the molecule. `plan` still takes one sample. Where the errors' peak and the
-genome's coincide, `evaluate` cannot part them, and still warns if the assembly is much deeper than its peak.
+genome's coincide, `evaluate` [cannot part them](evaluate-counts-errors-that-are-as-deep-as-the-genome.md).

@@ -23,6 +23,8 @@ use std::ops::{AddAssign, Range};
 use serde::{Deserialize, Serialize};
 use thresh_dna::Spectrum;
 
+use crate::peak::peaks;
+use crate::profile::recurrent::end_of_errors;
 use crate::{GenomeProfile, LEAST_MIN_COUNT};
 
 /// One job compares at most this many assemblies with the reads.
@@ -55,7 +57,9 @@ pub fn choose_k(assembly_bases: u64, read_bases: u64) -> usize {
 /// if the reads' [profile](GenomeProfile) finds a peak.
 pub fn choose_min_count(k: usize, reads: &Spectrum, genome_size: Option<u64>) -> u64 {
     let valley = GenomeProfile::of_spectrum(k, reads, genome_size).and_then(|profile| profile.lowest_point(reads));
-    valley.map_or(LEAST_MIN_COUNT, |valley| valley + 1)
+    // The spectrum may be just as low before a peak of errors as after it.
+    let errors_end = peaks(reads).and_then(|peaks| end_of_errors(k, reads, &peaks));
+    valley.map_or(LEAST_MIN_COUNT, |valley| errors_end.unwrap_or(0).max(valley + 1))
 }
 
 /// The depth of a k-mer in [`DEPTH_UNITS`], rounded down.

@@ -19,7 +19,7 @@
 mod copies;
 mod mixture;
 mod peaks;
-mod recurrent;
+pub(crate) mod recurrent;
 mod variants;
 
 use std::iter::successors;

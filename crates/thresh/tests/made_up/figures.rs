@@ -89,12 +89,31 @@ fn a_very_deep_molecule_that_is_read_alone_is_complete() {
     assert_complete_by_evaluation(&sample, &[circle.clone() + &circle[..100]]);
 }
 
-#[track_caller]
-fn assert_complete_by_evaluation(sample: &Sample, truth: &[String]) {
+fn evaluate(sample: &Sample, truth: &[String]) -> Value {
     let records = truth.iter().enumerate().map(|(name, letters)| format!(">{name}\n{letters}\n"));
     sample.sandbox.write("truth.fa", String::from_iter(records));
-    sample.sandbox.run("evaluate -t 3 --assembly truth.fa -o judged reads_1.fa reads_2.fa");
-    let run = sample.sandbox.json("judged/run.json");
+    sample.sandbox.run("evaluate -t 3 --force --assembly truth.fa -o judged reads_1.fa reads_2.fa");
+    sample.sandbox.json("judged/run.json")
+}
+
+#[track_caller]
+fn assert_complete_by_evaluation(sample: &Sample, truth: &[String]) {
+    let run = evaluate(sample, truth);
     assert!(run["kmer_completeness"].as_f64().unwrap() > 0.98, "{}", run["kmer_completeness"]);
     assert_eq!(run["warnings"].to_string(), "[]");
+}
+
+#[test]
+fn evaluate_knows_the_errors_of_a_noisy_molecule_and_warns_if_they_are_as_deep_as_the_genome() {
+    let mut sample = Sample { error_spacing: 100, ..Sample::new(11) };
+    let (genome, circle) = (sample.random(30_000), sample.random(1200));
+    sample.read_circle(&circle, 10_000);
+    sample.write_reads();
+    let truth = [circle.clone() + &circle[..100], genome];
+    assert_complete_by_evaluation(&sample, &truth[..1]);
+
+    sample.read(&truth[1], 40);
+    sample.write_reads();
+    let warnings = evaluate(&sample, &truth)["warnings"].to_string();
+    assert!(warnings.contains("its errors are as frequent as solid k-mers"), "{warnings}");
 }

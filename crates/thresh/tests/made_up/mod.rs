@@ -105,10 +105,14 @@ impl Sample {
         }
     }
 
-    /// Assembles the reads on three nodes, and gives `run.json`.
-    fn assemble(&self, options: &str) -> Value {
+    fn write_reads(&self) {
         self.sandbox.write("reads_1.fa", &self.mates[0]);
         self.sandbox.write("reads_2.fa", &self.mates[1]);
+    }
+
+    /// Assembles the reads on three nodes, and gives `run.json`.
+    fn assemble(&self, options: &str) -> Value {
+        self.write_reads();
         self.sandbox.run(&format!("assemble --nodes 3 -t 3 --force -o out {options} reads_1.fa reads_2.fa"));
         self.sandbox.json("out/run.json")
     }

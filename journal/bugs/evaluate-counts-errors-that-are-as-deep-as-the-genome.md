@@ -1,0 +1,13 @@
+# `evaluate` counts a deep molecule's errors as missing genome if they are as frequent as its k-mers (open)
+
+**How it showed.** In `figures/evaluate-counts-errors-that-are-as-deep-as-the-genome`, a circle at 20,000x lies beside a nucleus at 15x. The true
+sequences are called about a third complete, with a warning that names the cause. So are others at 40x beside 50,000x, or beside 6,000x with 1% errors. Errors that
+depend on the context cost 6 to 12%, since the most frequent of them are solid.
+
+**Cause.** Completeness is Merqury's: the share of the k-mers beyond a threshold that the assembly has. Here no threshold parts the errors from the genome.
+
+**What was tried.** [The errors' peak is skipped](very-deep-reads-give-false-figures.md) where it lies apart. The spectrum gives only an upper limit on the number of
+the others, and subtracting that could hide sequence that is truly missing. An exact fix would look up the 3k neighbours of each very deep k-mer
+of the assembly, and leave those out. That has not been tried.
+
+**Test.** [Its script](../../tests/known/figures/evaluate-counts-errors-that-are-as-deep-as-the-genome.py) is expected to fail.
