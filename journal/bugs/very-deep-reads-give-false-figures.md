@@ -24,6 +24,7 @@ On fresh seeds, with 0.2% errors unless the row says otherwise:
 `a_very_deep_molecule_that_is_read_alone_is_complete` a completeness of 0. Both also evaluate the true sequences, as does
 `evaluate_knows_the_errors_of_a_noisy_molecule_and_warns_if_they_are_as_deep_as_the_genome`.
 
-**Cost.** One more pass over the reads and a table of 4 MB on each node, if a quarter of the sample is very deep and there are under 34 Gb of reads. Two or three more if it is a molecule's.
+**Cost.** One more pass over the reads and a table of up to 4 MB on each node, if a quarter of the sample is very deep and there are under 34 Gb of reads. One or two more if it is a molecule's.
+A first version always sent the largest table, and small jobs on the simulator's thinnest links then took too long.
 The completeness of `assemble` is then that of the genome without the molecule. `plan` still takes one sample. Where the errors' peak and the
 genome's coincide, `evaluate` [cannot part them](evaluate-counts-errors-that-are-as-deep-as-the-genome.md).

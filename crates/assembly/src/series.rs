@@ -102,9 +102,8 @@ impl Sampler for TeamSampler<'_> {
         sample(self.0, sampling, without)
     }
 
-    fn count_marks(&self) -> Result<MarkCounts> {
+    fn count_marks(&self, counts: MarkCounts) -> Result<MarkCounts> {
         self.0.enter(0, SAMPLE);
-        let counts = MarkCounts::default();
         self.0.scan_reads(
             |_| true,
             Vec::new,

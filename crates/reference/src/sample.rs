@@ -30,8 +30,7 @@ impl Sampler for PlainSampler<'_> {
         Ok((scope, pairs, RefCell::default()))
     }
 
-    fn count_marks(&self) -> Result<MarkCounts, Infallible> {
-        let counts = MarkCounts::default();
+    fn count_marks(&self, counts: MarkCounts) -> Result<MarkCounts, Infallible> {
         self.0.batches.par_iter().for_each(|batch| counts.add(batch.stretches(&mut Vec::new())));
         Ok(counts)
     }

@@ -14,9 +14,12 @@ use crate::thresholds::DEEP_COUNT;
 
 pub(crate) const MARK_LENGTH: usize = 25;
 const KMERS_PER_MARK: u64 = 8;
-const COUNTERS: usize = 1 << 20;
-/// More deep marks than this are of a whole genome or of its repeats. These stand for half a megabase.
-const MOST_DEEP_MARKS: usize = COUNTERS / 16;
+const MOST_COUNTERS: u64 = 1 << 20;
+/// A smaller input has one counter for so many k-mers, which keeps the table small beside the reads.
+const KMERS_PER_COUNTER: u64 = 128;
+/// If more than one counter in so many is high, the marks are of a whole genome or of its repeats. In the largest table, that
+/// many stand for half a megabase.
+const LEAST_COUNTERS_PER_DEEP_MARK: usize = 16;
 /// The errors of molecules that have less than one in so many of the reads are too few to pass for a genome.
 pub(crate) const MOST_READS_PER_DEEP_READ: u64 = 4;
 /// The greatest chance that another read is taken for a deep one.
@@ -26,17 +29,16 @@ const MOST_CHANCE: f64 = 0.02;
 #[derive(Serialize, Deserialize)]
 pub struct MarkCounts(Vec<AtomicU32>);
 
-impl Default for MarkCounts {
-    fn default() -> Self {
-        Self((0..COUNTERS).map(|_| AtomicU32::new(0)).collect())
-    }
-}
-
 impl MarkCounts {
+    /// An empty table for reads that hold about so many k-mers.
+    pub fn new(occurrences: u64) -> Self {
+        Self((0..(occurrences / KMERS_PER_COUNTER).clamp(1, MOST_COUNTERS)).map(|_| AtomicU32::new(0)).collect())
+    }
+
     /// Counts the marks of more reads.
     pub fn add(&self, stretches: Stretches) {
         for span in stretches.spans {
-            marks(stretches, span).for_each(|counter| _ = self.0[counter].fetch_add(1, Relaxed));
+            marks(stretches, span, self.0.len()).for_each(|counter| _ = self.0[counter].fetch_add(1, Relaxed));
         }
     }
 
@@ -50,15 +52,17 @@ impl MarkCounts {
     pub(crate) fn deep_reads(self) -> Option<DeepReads> {
         let counts = || self.0.iter().map(|count| u64::from(count.load(Relaxed)));
         let all: u64 = counts().sum();
-        let is_deep = |count: u64| count >= DEEP_COUNT + 2 * all / COUNTERS as u64;
+        let is_deep = |count: u64| count >= DEEP_COUNT + 2 * all / self.0.len() as u64;
         let (marks, occurrences) =
             counts().filter(|&it| is_deep(it)).fold((0, 0), |(marks, sum), count| (marks + 1, sum + count));
-        ((1..=MOST_DEEP_MARKS).contains(&marks) && MOST_READS_PER_DEEP_READ * occurrences >= all).then(|| DeepReads {
-            is_deep: counts().map(is_deep).collect(),
-            kmers: marks as u64 * KMERS_PER_MARK,
-            depth: occurrences / marks as u64,
-            others_permille: 1000 - 1000 * occurrences / all,
-        })
+        ((1..=self.0.len() / LEAST_COUNTERS_PER_DEEP_MARK).contains(&marks)
+            && MOST_READS_PER_DEEP_READ * occurrences >= all)
+            .then(|| DeepReads {
+                is_deep: counts().map(is_deep).collect(),
+                kmers: marks as u64 * KMERS_PER_MARK,
+                depth: occurrences / marks as u64,
+                others_permille: 1000 - 1000 * occurrences / all,
+            })
     }
 }
 
@@ -78,10 +82,10 @@ pub struct DeepReads {
 impl DeepReads {
     /// The spans of those stretches that are of no deep molecule.
     pub fn others(&self, stretches: Stretches) -> Vec<Range<u32>> {
-        let share_of_counters = (self.kmers / KMERS_PER_MARK) as f64 / COUNTERS as f64;
+        let share_of_counters = (self.kmers / KMERS_PER_MARK) as f64 / self.is_deep.len() as f64;
         let is_other = |span: &&Range<u32>| {
             let expected = span.len() as f64 / KMERS_PER_MARK as f64 * share_of_counters;
-            let deep = marks(stretches, span).filter(|&counter| self.is_deep[counter]).count();
+            let deep = marks(stretches, span, self.is_deep.len()).filter(|&counter| self.is_deep[counter]).count();
             // This bounds the chance of so many deep marks.
             (1..=deep).fold(1.0, |chance, nth| chance * expected / nth as f64) > MOST_CHANCE
         };
@@ -90,7 +94,7 @@ impl DeepReads {
 }
 
 /// The counter of each mark in a stretch.
-fn marks<'a>(stretches: Stretches<'a>, span: &Range<u32>) -> impl Iterator<Item = usize> + use<'a> {
+fn marks<'a>(stretches: Stretches<'a>, span: &Range<u32>, counters: usize) -> impl Iterator<Item = usize> + use<'a> {
     let (mut forward, mut reverse) = (0_u64, 0_u64);
     let hashes = span.clone().map(move |at| {
         let base = u64::from(stretches.base(at as usize));
@@ -98,5 +102,8 @@ fn marks<'a>(stretches: Stretches<'a>, span: &Range<u32>) -> impl Iterator<Item 
         reverse = (reverse << 2 | base ^ 3) & ((1 << (2 * MARK_LENGTH)) - 1);
         mix(forward.min(reverse))
     });
-    hashes.skip(MARK_LENGTH - 1).filter(|hash| hash % KMERS_PER_MARK == 0).map(|hash| (hash >> 32) as usize % COUNTERS)
+    hashes
+        .skip(MARK_LENGTH - 1)
+        .filter(|hash| hash % KMERS_PER_MARK == 0)
+        .map(move |hash| (hash >> 32) as usize % counters)
 }

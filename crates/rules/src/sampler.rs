@@ -29,8 +29,8 @@ pub trait Sampler {
     /// Samples all reads, or those that are not deep.
     fn sample(&self, sampling: Sampling, without: Option<&DeepReads>) -> Result<Self::Sample, Self::Error>;
 
-    /// Counts the marks of all reads.
-    fn count_marks(&self) -> Result<MarkCounts, Self::Error>;
+    /// Counts the marks of all reads in an empty table.
+    fn count_marks(&self, counts: MarkCounts) -> Result<MarkCounts, Self::Error>;
 
     /// Gives `judge` a sample, together with the totals of all reads.
     fn with_facts<T>(&self, sample: &Self::Sample, judge: impl FnOnce(&ReadFacts) -> T) -> T;
@@ -59,10 +59,11 @@ impl Series {
             (series, shallow_occurrences(facts, sampling), is_deep)
         });
         let of_all = Sampled { series, sample, sampling, least_count: 0 };
-        if centres > MOST_OCCURRENCES || MOST_READS_PER_DEEP_READ * centres.saturating_sub(shallow) <= centres {
+        let has_many_deep_reads = MOST_READS_PER_DEEP_READ * centres.saturating_sub(shallow) > centres;
+        if has_deep_peak || !has_many_deep_reads || centres > MOST_OCCURRENCES {
             return Ok(of_all);
         }
-        let Some(deep) = reads.count_marks()?.deep_reads() else { return Ok(of_all) };
+        let Some(deep) = reads.count_marks(MarkCounts::new(centres))?.deep_reads() else { return Ok(of_all) };
 
         let sampling = Sampling::new(centres / 1000 * deep.others_permille);
         let sample = reads.sample(sampling, Some(&deep))?;
@@ -74,10 +75,8 @@ impl Series {
         let is_named = |size: u64| GenomeProfile::sizes_agree(deep.kmers as f64, size as f64);
         let is_alone = others < (centres / MOST_READS_PER_OTHER_READ).max(AMPLE_COUNT * deep.kmers / 2)
             || options.genome_size.is_some_and(is_named);
-        if has_deep_peak && (is_alone || series.profile.is_none()) {
-            Ok(of_all)
-        } else if is_alone {
-            of_molecule(options, centres, reads, &deep)
+        if is_alone {
+            of_molecule(options, centres, reads, &deep, of_all)
         } else {
             Ok(Sampled { series, sample, sampling, least_count: 0 })
         }
@@ -95,9 +94,14 @@ fn of_molecule<S: Sampler>(
     centres: u64,
     reads: &S,
     deep: &DeepReads,
+    of_all: Sampled<S::Sample>,
 ) -> Result<Sampled<S::Sample>, S::Error> {
-    let sampling = Sampling::of_deep_molecule(centres);
-    let (sample, least_count) = (reads.sample(sampling, None)?, deep.depth / LEAST_RATIO_TO_ERROR);
+    let Sampled { mut sample, mut sampling, .. } = of_all;
+    if 2 * deep.depth > sampling.most_occurrences as u64 {
+        sampling = Sampling::of_deep_molecule(centres);
+        sample = reads.sample(sampling, None)?;
+    }
+    let least_count = deep.depth / LEAST_RATIO_TO_ERROR;
     let series = reads.with_facts(&sample, |facts| {
         let sampled_spectrum = &|k| {
             let share = (facts.occurrences)(k) as f64 / (facts.occurrences)(MARK_LENGTH) as f64;
