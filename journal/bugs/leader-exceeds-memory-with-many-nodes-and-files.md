@@ -13,5 +13,5 @@ nodes name are set aside in the pool, or refused before any is read. The leader 
 **Test.** `the_leader_keeps_the_limit_though_many_nodes_name_many_files`, in which two of 24 nodes took 79M and 87M of 60M without the fix. Also
 `a_large_hello_waits_for_the_one_before_it_but_not_for_ever` and `answers_share_their_large_parts_and_are_encoded_as_any_message_is`.
 
-**Cost.** The least memory of a node rises by 24K for each member, so by 23M at 1,000 nodes, and by 8K for each input. The manifest and the heartbeat
+**Cost.** The least memory of a node rises by 24K for each member, so by 23M at 1,000 nodes, and by 8K for each input and for every 256 bytes of its path, beyond 3M in all. The manifest and the heartbeat
 have changed. A node that dies just after its invitation can keep another's hello waiting for a second.

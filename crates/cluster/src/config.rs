@@ -12,6 +12,9 @@ use thresh_rules::Options;
 
 use crate::source::{Declared, hash_of};
 
+/// A node holds many copies of each path, so an input counts once more for so many bytes of its name.
+const NAME_BYTES_PER_INPUT: usize = 256;
+
 /// What all nodes of a job must agree on.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct JobSpec {
@@ -201,7 +204,7 @@ impl Config {
         Workload {
             bases,
             peak_bytes_per_base: Workload::USUAL_PEAK_BYTES_PER_BASE,
-            inputs: inputs.len(),
+            inputs: inputs.iter().map(|input| 1 + input.name.len() / NAME_BYTES_PER_INPUT).sum(),
             batches: inputs.iter().map(|input| 2 * input.likely_bases() / input.batch_size).sum(),
             batch_bytes: inputs.iter().map(|input| input.largest_batch_bytes()).max().unwrap_or(0),
             nodes,

@@ -50,7 +50,7 @@ pub(super) fn set_aside_memory(
              --memory, or lower --threads",
             config.node,
             mebibytes(minimum),
-            actual.inputs,
+            sources.len(),
             mebibytes(actual.batch_bytes),
             mebibytes(config.memory),
         ))));
