@@ -1,0 +1,25 @@
+# The small findings of the reviews
+
+The reviewers of 9a3407d also listed findings for which they wrote no script. Each row says what became of one. "Item" is a row of
+their list of known defects.
+
+## Commands, files and figures
+
+| Finding | What became of it |
+|---|---|
+| An empty `THRESH_LOG` or `THRESH_JOB_NAME` gives exit code 2 | [Fixed](bugs/empty-variable-is-refused.md) |
+| A panic that recurs gives 75 | [Fixed](bugs/recurring-panic-asks-for-a-retry.md) |
+| Escapes in a file's name reach the terminal | [Fixed](bugs/escapes-reach-the-terminal.md) |
+| A user who can only read OUT blocks every job with a lock | [Fixed](bugs/second-host-on-nfs-deletes-a-running-jobs-reads.md) |
+| A failed last sync gives 75, with the new contigs in place | [Fixed](bugs/killed-after-publishing-does-not-resume.md): the same command then succeeds |
+| A failed reading of the receipt leaves the old assembly, with exit 0 | [Fixed](bugs/failed-stat-leaves-old-scaffolds-beside-new-contigs.md) |
+| Parts are evaluated in place of an assembly that cannot be opened | [Fixed](bugs/copies-that-differ-on-two-hosts-pass-as-one.md) |
+| One read error unpairs the mates, so that `--force` deletes streams | [Fixed](bugs/one-read-error-unpairs-the-mates.md) |
+| `--unitigs` reports the pairs of kept state | It went with [another fix](bugs/single-is-ignored-for-streams.md). Tried again, it reports none |
+| Item 21: `check` prints raw JSON when the reads differ | Tried again, it names the file that differs |
+| The log and `run.json` do not say that `evaluate`'s amounts are too low | [Fixed](bugs/small-false-statements-of-the-guide.md) |
+| A circle may repeat k or more of its first bases | The rule is sensible, and the guide now describes it |
+| No document says how to join `--parts` | The guide now gives the command |
+| Item 23: a plain file that ends between two records looks whole | No reader can tell, and [the documents](../docs/promises.md#what-is-not-promised) now say so of files too |
+| Item 35: a neighbour can make a job fail, or delete results | Whoever may write to a folder can do that, whatever thresh does. `check` notices |
+| A `submit` that is running does not find a local job that is resumed on other ports | It is no bug. Both fail loudly, and the guide says to supply the reads again. A client that followed the folder could reach the next sample's job |
