@@ -51,7 +51,7 @@ impl Job {
         let node = Node::start(config, platform).await.unwrap();
         wire.node.get_or_init(|| Arc::downgrade(&node));
         let runner = node.clone();
-        let running = tokio::spawn(async move { drop(runner.run(|_| ()).await) });
+        let running = tokio::spawn(async move { drop(runner.run(|_| true).await) });
         while !client.status().await.unwrap().published {
             tokio::time::sleep(Duration::from_millis(1)).await;
         }

@@ -177,7 +177,9 @@ impl Node {
     }
 
     /// Works until the job ends. `on_end` hears how at once; the node may then stay a moment to tell others.
-    pub async fn run(&self, on_end: impl FnOnce(&Outcome)) -> Outcome {
+    ///
+    /// `on_end` gives `false` if it has failed to record a success. The other nodes then keep their records.
+    pub async fn run(&self, on_end: impl FnOnce(&Outcome) -> bool) -> Outcome {
         let epochs = Epochs {
             node_context: self.context.clone(),
             network: self.platform.network.clone(),
@@ -204,7 +206,7 @@ impl Node {
             let limit = self.context.job_update.borrow().view.disk_timeout();
             let _ = timeout(limit, self.follower.manifest.await_latest()).await;
         }
-        on_end(&outcome);
+        let has_recorded = on_end(&outcome);
         let (last, success) = (self.context.job_update.borrow().clone(), self.follower.success.borrow().clone());
         let has_clients = config.spec.serve || self.context.sources().iter().any(Source::is_stream);
         // A node that has given up by itself has no end to tell. If it stayed, the others might publish before its exit.
@@ -223,7 +225,7 @@ impl Node {
         };
         let spread = async {
             if let Some((job, place)) = self.job().zip(success).filter(|_| matches!(outcome, Outcome::Published(_))) {
-                self.must_keep_record.store(!self.ending.spread(&last, job, place).await, Relaxed);
+                self.must_keep_record.store(!self.ending.spread(&last, job, place, has_recorded).await, Relaxed);
             }
         };
         tokio::join!(biased; linger, spread);

@@ -32,12 +32,14 @@ impl FinishedJobs {
         jobs.with_context(|| format!("cannot read {}", self.folder.path().display()))
     }
 
-    /// Records the job of a node that has just heard of its success.
-    pub fn add(&self, node: &Node) {
-        if let Some(Err(error)) = node.job().map(|job| self.folder.record_finished_job(self.identity, self.node, job)) {
-            let place = self.folder.path().display();
-            tracing::warn!("cannot record the end of the job in {place}: {error}; give the next job another name");
-        }
+    /// Records the job of a node that has just heard of its success, and gives whether that has worked.
+    pub fn add(&self, node: &Node) -> bool {
+        let recorded = node.job().map_or(Ok(()), |job| self.folder.record_finished_job(self.identity, self.node, job));
+        let place = self.folder.path().display();
+        let warn = |error: &_| {
+            tracing::warn!("cannot record the end of the job in {place}: {error}; give the next job another name")
+        };
+        recorded.inspect_err(warn).is_ok()
     }
 
     /// Notes what a node that has ended knows of the others.

@@ -171,6 +171,8 @@ pub fn run_child(args: &ChildArgs, hook: PlatformHook) -> Result<()> {
         }
         // The launcher reads only the first line that any child writes, so a later write may fail.
         let _ = std::io::stdout().write_all(format!("{}\n", serde_json::json!(outcome)).as_bytes());
+        // The launcher clears away the folders of all nodes, so none needs a record of the end.
+        true
     };
     node::runtime_for(&config)?
         .block_on(node::run(config, args.rank, &state, listener, endpoint, hook, tell_launcher))

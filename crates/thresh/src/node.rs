@@ -46,7 +46,7 @@ impl StandaloneNode<'_> {
         let mut job = None;
         let outcome = runtime_for(&config)?.block_on(async {
             let record = |node: &Node, outcome: &Outcome| {
-                finished_jobs.iter().filter(|_| matches!(outcome, Outcome::Published(_))).for_each(|it| it.add(node));
+                finished_jobs.iter().filter(|_| matches!(outcome, Outcome::Published(_))).all(|it| it.add(node))
             };
             let working = own_pipes.feed_beside(&client, async {
                 let (node, outcome) = run(config, node_id, state, listener, endpoint, hook, record).await?;
@@ -78,7 +78,7 @@ pub async fn run(
     listener: TcpListener,
     endpoint: Arc<Endpoint>,
     hook: PlatformHook,
-    on_end: impl FnOnce(&Node, &Outcome),
+    on_end: impl FnOnce(&Node, &Outcome) -> bool,
 ) -> Result<(Arc<Node>, Outcome)> {
     let own = state.node(node);
     let _lock = state.lock_node(node, TIME_TO_DIE)?;
@@ -97,7 +97,7 @@ pub async fn run_on(
     listener: TcpListener,
     endpoint: Arc<Endpoint>,
     hook: PlatformHook,
-    on_end: impl FnOnce(&Node, &Outcome),
+    on_end: impl FnOnce(&Node, &Outcome) -> bool,
 ) -> Result<(Arc<Node>, Outcome)> {
     let (folder, config) = (config.spill_dir.clone(), Config { incarnation: fastrand::u64(..), ..config });
     memory::limit_reading(&config);

@@ -98,7 +98,8 @@ fn run_without_folder(
     let disk_room = disk.is_full.then(|| room_for(&config, 0));
     let config = Config { node: node_id, spill_dir: StateDir::path_of(job), forfeited, disk_room, ..config };
     let (runtime, endpoint) = (node::runtime_for(&config)?, Arc::new(endpoint.for_links(config.workload(0).links)));
-    let (_, outcome) = runtime.block_on(node::run_on(Arc::new(disk), config, listener, endpoint, hook, |_, _| ()))?;
+    let (_, outcome) =
+        runtime.block_on(node::run_on(Arc::new(disk), config, listener, endpoint, hook, |_, _| false))?;
     node::into_result(job, outcome)
 }
 

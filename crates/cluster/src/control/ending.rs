@@ -4,7 +4,8 @@
 //! the others tell the leader that they know, or the voters if it does not answer.
 //!
 //! A node that is not told keeps its manifest, from which the job could be revived in place of the next one of its name.
-//! Nodes that know of that keep a record of the end, which outranks the manifest: see [`crate::Config::finished_jobs`].
+//! So may one whose disk cannot record the end. Nodes that know of either keep their record of the end, which outranks the
+//! manifest: see [`crate::Config::finished_jobs`].
 
 use std::collections::BTreeSet;
 use std::io::ErrorKind;
@@ -30,25 +31,30 @@ pub(crate) struct Ending {
     rpc: Arc<RpcClient>,
     /// The nodes that know of the success, and have recorded it.
     informed: watch::Sender<BTreeSet<usize>>,
+    /// Whether this node has recorded the success, once it has tried.
+    has_recorded: watch::Sender<Option<bool>>,
 }
 
 impl Ending {
     pub fn new(config: Arc<Config>, rpc: Arc<RpcClient>) -> Self {
-        Self { config, rpc, informed: watch::Sender::default() }
+        Self { config, rpc, informed: watch::Sender::default(), has_recorded: watch::Sender::default() }
     }
 
-    /// Answers another node's news, once this node has recorded it too.
-    pub async fn acknowledge(&self, from: usize) -> Response {
-        self.note(from);
-        let _ = self.informed.subscribe().wait_for(|informed| informed.contains(&self.config.node)).await;
-        Response::Done
+    /// Answers another node's news, once this node has tried to record it too.
+    pub async fn acknowledge(&self, from: Option<usize>) -> Response {
+        from.inspect(|&from| self.note(from));
+        match self.has_recorded.subscribe().wait_for(Option::is_some).await.as_deref() {
+            Ok(Some(true)) => Response::Done,
+            _ => Response::Refused("it cannot record the end".to_owned()),
+        }
     }
 
     /// Tells those whom this node must tell. Gives whether it can do without a record of the end.
-    pub async fn spread(&self, last: &JobUpdate, job: u64, place: String) -> bool {
+    pub async fn spread(&self, last: &JobUpdate, job: u64, place: String, has_recorded: bool) -> bool {
         let (own, nodes) = (self.config.node, self.config.spec.peers.len());
-        self.note(own);
-        let news = &Request::Succeeded { from: own, job, place };
+        let from = has_recorded.then_some(own).inspect(|&own| self.note(own));
+        self.has_recorded.send_replace(Some(has_recorded));
+        let news = &Request::Succeeded { from, job, place };
         let tell = async |node| {
             if node == own {
                 return;

@@ -195,8 +195,10 @@ impl Cluster {
                     tokio::spawn(server.clone().accept(stream));
                 }
             });
-            let record =
-                |it: &Outcome| window.lock().record = node.job().filter(|_| matches!(it, Outcome::Published(_)));
+            let record = |it: &Outcome| {
+                window.lock().record = node.job().filter(|_| matches!(it, Outcome::Published(_)));
+                true
+            };
             let outcome = node.run(record).await;
             window.lock().record.take_if(|_| !node.must_keep_record());
             window.lock().exit =

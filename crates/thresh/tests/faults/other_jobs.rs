@@ -9,7 +9,7 @@ use thresh_cluster::{ClientError, Role};
 use thresh_dna::Kmer;
 
 use crate::harness::{Assembly, FILE, Job, STREAM, Setup, eventually};
-use crate::rig::Spot;
+use crate::rig::{DiskFault, Spot};
 
 const KMER: &str = "ACGTTGCATGCCGATAGCTAGGATCGATTAC";
 
@@ -140,6 +140,27 @@ fn the_folder_of_a_node_that_missed_the_end_does_not_revive_the_job() {
     job.submitter(STREAM).succeeds();
     job.succeeds();
     assert_eq!(state_of(&job, job.all()), [] as [PathBuf; 0]);
+}
+
+#[test]
+fn the_folder_of_a_node_that_could_not_use_it_at_the_end_does_not_revive_the_job() {
+    let mut job = Setup { shares_state_dir: false, ..Setup::nodes(3) }.with("--force").with("--serve").run();
+    job.supply_stream();
+    job.await_status("it has published", |status| status.published);
+    job.kill([2]);
+    job.change(|script| script.disks = [(2, DiskFault::Unusable(Some(libc::ENOSPC)))].into());
+    job.start_node(2);
+    eventually("it has no folder", || job.node(2).output().contains("only supplies its reads").then_some(()));
+    job.await_status("it is back", |status| matches!(status.nodes[2].role, Role::Member | Role::Standby));
+    job.stop();
+    job.succeeds();
+    job.kill(job.all());
+    assert!(!state_of(&job, [0, 1]).is_empty(), "nobody keeps a record of the end");
+
+    job.change(|script| script.disks.clear());
+    job.start_all();
+    let status = job.await_status("there is a team", |status| status.epoch > 0);
+    assert_eq!(status.open_streams, [STREAM], "it has the closing of the last job");
 }
 
 /// The records of the end are lost, so the job is revived. Its stream is open, and OUT has what it was closed with before.
