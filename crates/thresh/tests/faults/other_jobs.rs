@@ -144,7 +144,8 @@ fn the_folder_of_a_node_that_missed_the_end_does_not_revive_the_job() {
 
 #[test]
 fn the_folder_of_a_node_that_could_not_use_it_at_the_end_does_not_revive_the_job() {
-    let mut job = Setup { shares_state_dir: false, ..Setup::nodes(3) }.with("--force").with("--serve").run();
+    let setup = Setup { assembly: Assembly::Unitigs, shares_state_dir: false, ..Setup::nodes(3) };
+    let mut job = setup.with("--force").with("--serve").run();
     job.supply_stream();
     job.await_status("it has published", |status| status.published);
     job.kill([2]);
