@@ -115,6 +115,9 @@ struct Overrides {
     /// Places of 40 bases that no fragment spans, for each megabase
     #[arg(long, value_name = "N", help_heading = "Reads")]
     dropouts_per_mb: Option<f64>,
+    // It makes a hostile input, which once gave one owner of 1,000 nodes 2.9 times the mean. It is off because
+    // sequencers give reads in no order. Turn it on to test the balance of the owners. See
+    // journal/sparser-minimizers.md.
     /// Sort the reads by position. A shard is then a slice of the genome
     #[arg(long, help_heading = "Reads")]
     sorted: bool,
@@ -146,12 +149,19 @@ struct Files {
     /// Make the first lane this many times as large as each other one
     #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(1..1 << 32))]
     file_ratio: Option<u64>,
+    // It makes the files a quarter as large: 0.85 GB against 3.4 for one shard. It is off because that shard then took
+    // 12.6 s against 2. Turn it on if the disk is small, or to time a job on input like a user's. See
+    // journal/simulator.md.
     /// Compress the reads
     #[arg(long)]
     gzip: bool,
+    // It gives the truth for `thresh score` beside a shard; its cost was not measured. It is off because every host
+    // would write the whole genome. Turn it on for one of the shards. See journal/simulator.md.
     /// Write genome.fa and repeats.bed even with --shard
     #[arg(long)]
     genome: bool,
+    // It saves a byte of disk for each base of the genome; the time was not measured. It is off because `thresh score`
+    // needs the genome. Turn it on if only the reads are wanted. See journal/simulator.md.
     /// Do not write genome.fa and repeats.bed
     #[arg(long, conflicts_with = "genome")]
     no_genome: bool,

@@ -60,9 +60,14 @@ pub struct ChildArgs {
     state_dir: PathBuf,
     #[arg(long)]
     rank: usize,
+    // Users never give this or the next, and neither has a gain to measure. The launcher turns this one on once it
+    // knows that the saved streams are its command's, so that a node may resume them unasked. See
+    // journal/other-samples.md.
     /// Whether whatever the nodes have saved is known to be this command's.
     #[arg(long)]
     owns_state: bool,
+    // The launcher turns this on for every process of a node but the first, so that it does not vouch for a disk that
+    // may be old. See journal/bugs/one-empty-disk-splits-a-job.md.
     /// Whether this launcher has started the node before.
     #[arg(long)]
     restarted: bool,

@@ -52,6 +52,9 @@ pub struct Args {
     #[arg(short, long, value_name = "SIZE", value_parser = parse_size)]
     memory: Option<u64>,
 
+    // It gives exact numbers, for a program to read; there is no gain to measure. It is off because people read the
+    // text more easily. Turn it on in a script that sizes a job. No journal entry is about it; journal/plan.md explains
+    // the estimates.
     /// Print it as JSON
     #[arg(long)]
     json: bool,

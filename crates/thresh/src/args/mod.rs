@@ -57,6 +57,9 @@ pub struct Assembly {
     #[arg(long, value_name = "R1,R2", value_parser = parse_two_files)]
     mate_pairs: Vec<[PathBuf; 2]>,
 
+    // It accepts files whose mates are out of step; no gain in time was measured for it alone. It is off because pairs
+    // make contigs far longer: the exact auNG of a wheat was 8,571 with short inserts, and 1,540 with this. Turn it on
+    // if the pairing cannot be trusted. See journal/pairs-quality.md.
     /// Pair nothing: take all reads as single reads, and do not check their names
     #[arg(long)]
     single: bool,
@@ -73,10 +76,16 @@ pub struct Assembly {
     #[arg(long, value_name = "N|auto", default_value = "auto", value_parser = parse_min_count)]
     min_count: MinCount,
 
+    // It gives the exact graph of the reads, and at k=31 takes half the time: 3.0 s against 5.9 at 100 Mb. It is off
+    // because unitigs end at every fork, and keep solid errors. Turn it on for a spectrum, or for a tool that takes
+    // unitigs. See journal/cost-of-the-fixes.md.
     /// Write every maximal unitig of the solid k-mers, with no cleaning and no length filter
     #[arg(long)]
     unitigs: bool,
 
+    // It counts the reads exactly as they are given, and saved no time where that was measured. It is off because
+    // adapters then reach the contigs: 6 and 407 contigs of two samples, against none. Turn it on for reads that are
+    // trimmed already. See journal/trimming.md.
     /// Do not trim adapters, low-quality tails and poly-G tails. --unitigs and --serve imply this
     #[arg(long)]
     no_trim: bool,
@@ -97,10 +106,16 @@ pub struct Assembly {
     #[arg(long, value_name = "NAME", default_value = "ctg", value_parser = parse_prefix, conflicts_with = "unitigs")]
     prefix: String,
 
+    // It gives the links between the unitigs. It is off because the contigs do not need them, and finding them takes
+    // two more exchanges, whose time was not measured. Turn it on to look at the graph, as in Bandage. See
+    // journal/unitig-graph.md.
     /// Also write graph.gfa, with the graph of unitigs and each contig as a path
     #[arg(long)]
     gfa: bool,
 
+    // It saves clearing OUT by hand, and the old assembly stays until the new one is whole; there is no gain to
+    // measure. It is off so that a mistaken command costs no result. Turn it on when the new assembly is meant to take
+    // the old one's place. See journal/users-files.md.
     /// Replace a finished assembly once the new one is complete, and discard this job's state if it had other inputs
     #[arg(long)]
     pub force: bool,
@@ -126,10 +141,16 @@ pub struct Cluster {
     #[arg(long, value_name = "DIR")]
     pub state_dir: Option<PathBuf>,
 
+    // It spares a later run the reading and parsing of the input; that gain was not measured. It is off because two
+    // copies of every batch then stay on the disks. Turn it on to try other options, or to evaluate the same reads
+    // next. See journal/evaluating.md.
     /// Keep the saved batches after success, so that a run with other options need not read the input
     #[arg(long)]
     pub keep_state: bool,
 
+    // It resumes a job without its pipes being written again; that gain was not measured. It is off because nothing
+    // tells resuming from the same command for the next sample, which would get the last one's contigs. Turn it on only
+    // if you know that the saved reads are the ones that you mean. See journal/other-samples.md.
     /// Take each pipe among READS, and each --stream that has been closed, from the saved batches
     #[arg(long)]
     pub use_saved_pipes: bool,
@@ -174,10 +195,16 @@ pub struct Cluster {
     #[arg(long, value_name = "NAME")]
     pub stream: Vec<String>,
 
+    // It answers exact counts of any k-mer. It is off because the job then holds its hosts until it is stopped, and
+    // trims nothing. It also published a little later: after 54.1 s against 50.5 at 16 Gb, in one run each. Turn it on
+    // to look up k-mers. See journal/separate-hosts.md.
     /// Stay up for `thresh query` until `thresh stop`
     #[arg(long)]
     pub serve: bool,
 
+    // It spares gathering the results on one host: 64 hosts with no shared filesystem took 1.25 times as long without
+    // it. It is off because other tools want one contigs.fa, so the parts must be joined. Turn it on for many hosts, or
+    // if no one disk can hold the results. See journal/sixteen-gigabases.md.
     /// Leave the output in parts on the hosts that made them, listed in manifest.json
     #[arg(long)]
     pub parts: bool,
@@ -194,6 +221,9 @@ pub struct Cluster {
     #[arg(long, value_name = "SIZE", value_parser = parse_size, hide = true)]
     pub send_buffer: Option<u64>,
 
+    // Two hops need fewer links: 256 nodes on one machine took 5.5 s against 8.1. It is off because the job chooses
+    // them by itself where they pay, and 32 nodes took 3.0 s against 2.8. Turn it on only in tests. See
+    // journal/routing.md.
     /// Send in two hops, as very many nodes on one host do, so that a test can reach that code with a few
     #[arg(long, hide = true)]
     pub relay: bool,
@@ -235,6 +265,8 @@ pub struct Evaluate {
     #[arg(long, value_name = "BASES", value_parser = thresh_simulate::parse_bases)]
     genome_size: Option<u64>,
 
+    // As for an assembly, it saves clearing OUT by hand, and there is no gain to measure. It is off so that a mistaken
+    // command costs no result. Turn it on to evaluate again into the same OUT. See journal/users-files.md.
     /// Replace a finished evaluation (not under --peers), and discard this job's state if it had other reads
     #[arg(long)]
     force: bool,

@@ -10,6 +10,9 @@ use super::{Contact, progress};
 #[derive(clap::Args)]
 #[command(mut_arg("timeout", |timeout| timeout.default_value("5")))]
 pub struct Args {
+    // It gives every field, for a program to read; there is no gain to measure. It is off because people read the table
+    // more easily. Turn it on in scripts. No journal entry is about it; journal/progress.md explains the figure of
+    // progress.
     /// Print it as JSON
     #[arg(long)]
     json: bool,

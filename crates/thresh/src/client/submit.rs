@@ -46,6 +46,9 @@ pub struct Args {
     #[arg(long, value_name = "NAME")]
     stream: String,
 
+    // It saves the reads while counting is put off; no gain was measured. It is off because a job waits for an open
+    // stream, and fails if nobody closes it. Turn it on if a later submit of the same reads is to start the count. See
+    // journal/black-box-checker.md.
     /// Leave the stream open. READS must still be all of it: a later submit can only repeat them
     #[arg(long)]
     no_close: bool,

@@ -25,6 +25,8 @@ struct Options {
     /// The executable to test
     #[arg(long, global = true, default_value = env!("CARGO_BIN_EXE_thresh"))]
     thresh: PathBuf,
+    // It keeps the logs and the history of a job; there is no gain to measure. It is off because many jobs would fill
+    // the disk. Turn it on to study one schedule. See journal/black-box-checker.md.
     /// Keep the folders of the jobs that pass, too
     #[arg(long, global = true)]
     keep: bool,
@@ -60,6 +62,8 @@ struct Random {
     /// How many to run at once; they mostly wait
     #[arg(long, default_value_t = 4)]
     jobs: usize,
+    // It needs no network namespaces; no gain in time was measured. It is off because no node could then be cut off.
+    // Turn it on where namespaces should not be made. See journal/black-box-checker.md.
     /// Stay on loopback
     #[arg(long)]
     no_partitions: bool,
@@ -91,6 +95,8 @@ struct Large {
     /// Run only these
     #[arg(long, value_delimiter = ',', value_parser = SCENARIOS.iter().map(|it| it.name).collect::<Vec<_>>())]
     only: Vec<String>,
+    // It lets the faults meet cleaning and a second round too. It is off because the jobs then take longer, by a time
+    // that was not measured. Turn it on after a change to those stages. See journal/fewer-harnesses.md.
     /// Assemble contigs with two values of k, instead of unitigs
     #[arg(long)]
     contigs: bool,
@@ -127,6 +133,8 @@ struct Record {
     /// The seconds to wait for results after that
     #[arg(long, default_value_t = 180.0)]
     patience: f64,
+    // It ends the job, so that the nodes' exit codes can be judged; there is no gain to measure. It is off because
+    // other clients may still need the job. Turn it on for the last client. See journal/black-box-checker.md.
     /// Stop the job after the last lookup
     #[arg(long)]
     stop: bool,
