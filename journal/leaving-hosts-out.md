@@ -320,3 +320,21 @@ the margin that a sound one has, so it was not kept.
 - The cost of an epoch is a guess from the time worked. It does not know which checkpoint is the latest, or that the job is about to end.
 - A node with a slow disk once took 34 s to join on 64 hosts. With a warm page cache it takes 2 s, so that was probably the reading of its own program and folders.
 - Heartbeats share the network's queues with the job's data. At 240 hosts, 24 nodes once found no leader for 10 s. That cost no epoch, and is not mended.
+
+## Late and wrong choices again
+
+[Several causes](bugs/sick-host-is-left-out-late.md) were mended together, and the section above is of the time before that. To compare rules, the
+reports of whole simulated jobs were recorded with evictions turned off, and then replayed. The table has 306 assemblies with a lossy host, 151 loads with
+one, and 307 congested jobs. Times are to the eviction. They are the seeds that were studied, so they flatter the changes. None of this has run on separate hosts.
+
+| Rule | Assembly: the five latest, in s | Load: the latest | Congested: the highest debt of a sound host, in costs of an epoch |
+|---|---|---|---|
+| Before | 19.9, 19.6, 19.0, 18.5, 18.4 | 10.0 | 0.68 |
+| No debt is paid off while the team waits for the host | 19.9, 17.9, 17.9, 15.7, 15.5 | 9.7 | 0.68 |
+| Also, links cost at most three times the busiest | 19.9, 17.9, 17.9, 16.0, 16.0 | 9.7 | 0.30 |
+| **Also, speed is no excuse from a debt of a quarter of the cost** | 17.7, 14.4, 12.1, 11.2, 10.7, of 568 | 8.7 | 0.67 |
+
+Each of these further rules was quicker, and left out a sound host in 1 to 7 of the congested jobs: no excuse for a partner that serves many; the upper quartile of the hosts'
+speeds in place of the median; a speed reckoned from all of a host's bytes; and a host's own best speed counted half as much again.
+
+The last row then left out a sound host in seed 1111 under load, which got all of a client's batches. So a host that moves four times as much as the others is never doubted.

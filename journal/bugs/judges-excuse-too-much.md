@@ -17,6 +17,7 @@ progress. It allows one only if some node is gone for good and unheard, and the 
 
 Seed 937213 failed by the judge's mistake. It keeps a sick disk on one of two hosts, which a job with a stream cannot leave out, and its 228 batches
 took over 60 s. In that one case the 60 s now run from the last new batch that was acknowledged. The seed is among those that always run.
+It later proved to be [the product's fault](slow-disk-of-one-node-hides-behind-its-host.md), and the allowance no longer covers it.
 
 **Cost.** None.
 

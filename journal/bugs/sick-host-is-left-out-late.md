@@ -1,28 +1,27 @@
-# A sick host is sometimes left out late, or costs an epoch between sound ones (open)
+# A sick host was sometimes left out late, or cost an epoch between sound ones
 
-**How it showed.** Two scenarios of the simulator miss their limits in 1 to 6% of fresh seeds, and did so at 9a3407d. It
-costs only time. When streams got their bindings, the timing of every seed moved, and three pinned seeds fell among
-those. Seed 1034 takes 20.8 s against 20, seed 1003 takes 14.7 s against 10, and seed 1312 loses an epoch to a link
-between sound hosts. On fresh seeds the two scenarios failed 4 times in 100 and twice in 80 before that change, and 6
-times and once after it.
+**How it showed.** Two scenarios of the simulator missed their limits in 1 to 6% of fresh seeds (known defect 20). When the timing of all
+seeds moved, three pinned ones fell among those: 1034 took 20.8 s against 20, 1003 took 14.7 s against 10, and 1312 lost an epoch to
+a link between sound hosts.
 
-**Cause.** There are at least three. In 1034 the lossy host's debt is paid off between its stalls, so it reaches the
-cost of an epoch late. In 1003 the sick host was the leader, and the new leader gives it four time-outs because some
-members still hear it. In 1312, by the log's times, a member's link timed out while its partner was still waiting for
-its own link to the sick host.
+**Cause and fix.** There were many.
 
-**What was tried.** Other weights in the rule of blame did not make the three pass. Nothing has been tried for the
-second and third causes.
+| Cause | Fix |
+|---|---|
+| A lossy host's debt was paid off while it moved data, though the team was waiting for it | No debt is paid off then. From a quarter of the cost of an epoch, speed is no excuse; computing, publishing and moving four times as much as the others always are |
+| A member that was still linking to the sick host wrote to none of its peers, whose links timed out | The first frame of a link may take two time-outs |
+| A leader that had lost its office to a thin link got four time-outs, since some still heard it | For a former leader, links that crawl count as witnesses too, and so does a lost link to the new one |
+| Its debt was forgotten if a new Raft group was founded, or if it lost its office while it was leaving itself out. A debt that was handed over counted as that of a single link | The debt is kept until the host is out. A former leader's is of many links. A debt counts as that of one link only if the rest is under an eighth of the cost |
+| A host that had fallen silent was taken back at once, again and again, until a client gave up | It is taken back once its heartbeats are on time, or the job pauses. After two losses in a row it also goes into quarantine |
+| Its links then failed, but passed their check, so nobody was blamed | A complaint that only concerns the node that was lost last is believed |
 
-**Test.** `seeds_that_still_leave_a_sick_host_out_late_are_expected_to_fail` runs the three seeds with their limits
-unchanged, and says so if one passes.
+**Test.** The three seeds, which failed as above. Also `a_peer_that_waits_for_its_other_links_is_not_taken_for_silent`,
+`a_process_that_is_lost_twice_in_a_row_is_not_taken_back_at_once` and `a_node_that_has_just_been_taken_back_is_blamed_for_its_links_without_proof`.
 
-**Changed tests.** Those seeds were in `seeds_that_once_blamed_the_wrong_host_pass`, which has its other seeds as
-before. They belong there again once this is fixed. The change that moved them was kept, since it stops the loss of
-acknowledged reads.
+**Changed tests.** The three seeds had been moved into a test that expected them to fail, which was against the project's rules. They
+are back in `seeds_that_once_blamed_the_wrong_host_pass`, with the limits that they had.
 
-**Independent check.** Of the changed test, by someone who did not write it. The three seeds fail as described, the
-first two with 20.7 s and 14.7 s. Both misses of time are [on record from before](../leaving-hosts-out.md), in 6 of 400
-and 4 of 500 seeds. Still, seeds that passed were taken out of a test that must pass, and the system was not mended, so
-this is an open bug and no replacement as strict. The new test accepts any failed assertion in `sick_hosts.rs`, however
-long the time. Each seed also stops there, so its job's result is no longer judged.
+**Cost.** A link that breaks before its first frame is given up after 8 s instead of 4. A node that was silent comes back a heartbeat later.
+The weights were [chosen in the simulator](../leaving-hosts-out.md#late-and-wrong-choices-again), and have not run on separate hosts.
+
+[One case remains](lossy-host-that-moves-most-data-stays-long.md).

@@ -237,8 +237,11 @@ mod tests {
         let keys = |rank: usize| (1..6).filter(move |key| (rank + 1).is_multiple_of(*key));
         for grid in grids() {
             let scan = |team: &Team| {
-                let values = keys(team.rank()).map(|key| (key, vec![team.rank()])).collect();
-                team.exclusive_scan(values, |a, b| [&a[..], b].concat()).unwrap()
+                let values = || keys(team.rank()).map(|key| (key, vec![team.rank()])).collect();
+                // Each has another root.
+                let scans = [(); 12].map(|()| team.exclusive_scan(values(), |a, b| [&a[..], b].concat()).unwrap());
+                assert!(scans.iter().all(|it| *it == scans[0]));
+                scans[0].clone()
             };
             for (rank, found) in Team::run_on_grid(grid, 1, 4096, u64::MAX, scan).into_iter().enumerate() {
                 let lower = |key: usize| (key, (key - 1..rank).step_by(key).collect::<Vec<_>>());

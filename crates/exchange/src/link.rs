@@ -73,11 +73,14 @@ impl Link {
         values: &mpsc::Sender<Vec<u8>>,
     ) -> Result<std::convert::Infallible> {
         let (mut sequence, mut ended, mut ready_since) = (Sequence::default(), 0, Instant::now());
+        // The peer writes nothing until it has all its links, and may wait a time-out for one that is not this.
+        let mut patience = 2 * self.link_timeout;
         loop {
-            let prefix = self.receive(&mut stream, frame::PREFIX, false).await?;
+            let prefix = self.receive(&mut stream, frame::PREFIX, false, patience).await?;
+            patience = self.link_timeout;
             let (len, arrived) =
                 (u32::from_le_bytes(prefix.try_into().expect("a prefix is four bytes")), Instant::now());
-            let bytes = self.receive(&mut stream, len as usize, true).await?;
+            let bytes = self.receive(&mut stream, len as usize, true, patience).await?;
             let Frame { number, kind, stamp, .. } = self.parse(&bytes)?;
             self.switch.ports[self.port].transit.arrive(stamp, arrived, arrived - ready_since, kind == Kind::Ping);
             match sequence.arrive(number, &bytes) {
@@ -99,14 +102,20 @@ impl Link {
         }
     }
 
-    /// Reads `len` bytes. The time-out applies to each read separately, so a slow link is not taken for a dead one.
-    async fn receive(&self, stream: &mut (impl AsyncRead + Unpin), len: usize, is_body: bool) -> Result<Vec<u8>> {
+    /// Reads `len` bytes. The `limit` applies to each read separately, so a slow link is not taken for a dead one.
+    async fn receive(
+        &self,
+        stream: &mut (impl AsyncRead + Unpin),
+        len: usize,
+        is_body: bool,
+        limit: Duration,
+    ) -> Result<Vec<u8>> {
         let (mut bytes, transit) = (Vec::new(), &self.switch.ports[self.port].transit);
         while bytes.len() < len {
             let wanted = (len - bytes.len()).min(LARGEST_READ);
             bytes.reserve(wanted);
             transit.listen();
-            match timeout(self.link_timeout, stream.take(wanted as u64).read_buf(&mut bytes)).await {
+            match timeout(limit, stream.take(wanted as u64).read_buf(&mut bytes)).await {
                 Ok(Ok(0)) => return Err(self.broken("the peer closed it")),
                 Ok(Ok(count)) => {
                     transit.hear(count, is_body);
@@ -117,7 +126,7 @@ impl Link {
                     }
                 }
                 Ok(Err(error)) => return Err(self.broken(error)),
-                Err(_) => return Err(self.broken(format!("silent for {:.1?}", self.link_timeout))),
+                Err(_) => return Err(self.broken(format!("silent for {limit:.1?}"))),
             }
         }
         Ok(bytes)
@@ -197,6 +206,17 @@ mod tests {
             let kinds = bytes.chunks(frame::OVERHEAD).map(|it| Frame::parse(&it[frame::PREFIX..]).unwrap().kind);
             assert_eq!(Vec::from_iter(kinds), [Kind::Value, Kind::Ping][..1 + usize::from(spans_hosts)]);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_peer_that_waits_for_its_other_links_is_not_taken_for_silent() {
+        let ((near, mut far), setup) = (tokio::io::duplex(1024), first_of(2, false));
+        let (limit, team) = (setup.link_timeout, Team::new(setup, vec![near]));
+        timeout(limit * 3 / 2, team.interruption()).await.unwrap_err();
+        let mut ping = vec![0; frame::OVERHEAD];
+        frame::seal(&mut ping, frame::OVERHEAD, 0, 0, Kind::Ping, Default::default());
+        far.write_all(&ping).await.unwrap();
+        assert!(matches!(timeout(limit * 9 / 8, team.interruption()).await, Ok(Interrupted::Link { peer: 1, .. })));
     }
 
     #[test]

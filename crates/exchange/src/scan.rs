@@ -1,8 +1,8 @@
 //! An exclusive prefix scan over a team, like `MPI_Exscan`, for several independent sequences at once.
 //!
-//! It uses the tree of reductions with node 0 as its root, so that every subtree is a run of consecutive ranks that
-//! begins with its own root. On the way up, each node merges the values of its subtree. On the way down, it is told
-//! what lies before its subtree, and tells each child what lies before the child's.
+//! It uses the tree of reductions, in which every subtree is a run of consecutive ranks. On the way up, each node merges
+//! the values of its subtree. On the way down, it is told what lies before its subtree, and tells each child what lies
+//! before the child's.
 
 use std::collections::BTreeMap;
 
@@ -20,34 +20,37 @@ impl Team {
         K: Copy + Ord + Serialize + DeserializeOwned,
         T: Clone + Serialize + DeserializeOwned,
     {
-        let (step, grid, rank) = (self.begin_step()?, self.grid(), self.rank());
+        let step = self.begin_step()?;
+        let (grid, rank) = (self.grid().in_step(step), self.rank());
         let send = |peer, values: &BTreeMap<K, T>| {
             self.send_value(peer, step, &postcard::to_stdvec(values).expect("values can be encoded"));
         };
-        let own_keys: Vec<K> = values.keys().copied().collect();
-        let (mut subtree, mut children) = (values, Vec::new());
-        for child in grid.children(rank) {
-            let mut before_child = Vec::new();
-            for (key, value) in decode::<BTreeMap<K, T>>(child, &self.receive_value(child)?)? {
+        // The parts of the subtree are those of the children and this node itself. Each has what lies before it in the subtree.
+        let mut parts = BTreeMap::from_iter(grid.children(rank).chain([rank]).map(|part| (part, Vec::new())));
+        let (mut subtree, mut own) = (BTreeMap::new(), Some(values));
+        for (&part, before_part) in &mut parts {
+            let values = match own.take_if(|_| part == rank) {
+                Some(own) => own,
+                None => decode(part, &self.receive_value(part)?)?,
+            };
+            for (key, value) in values {
                 let merged = subtree.get(&key).map(|before| merge(before, &value)).unwrap_or(value);
-                before_child.push((key, subtree.insert(key, merged)));
+                before_part.push((key, subtree.insert(key, merged)));
             }
-            children.push((child, before_child));
         }
-        let mut outside = BTreeMap::new();
+        let mut outside = BTreeMap::<K, T>::new();
         if let Some(parent) = grid.parent(rank) {
             send(parent, &subtree);
             outside = decode(parent, &self.receive_value(parent)?)?;
         }
-        for (child, before_child) in children {
-            let with_outside = |(key, inside): (K, Option<T>)| match (outside.get(&key), inside) {
-                (Some(outside), Some(inside)) => Some((key, merge(outside, &inside))),
-                (outside, inside) => Some((key, inside.or(outside.cloned())?)),
-            };
-            send(child, &before_child.into_iter().filter_map(with_outside).collect());
-        }
-        outside.retain(|key, _| own_keys.contains(key));
+        let with_outside = |(key, inside): (K, Option<T>)| match (outside.get(&key), inside) {
+            (Some(outside), Some(inside)) => Some((key, merge(outside, &inside))),
+            (outside, inside) => Some((key, inside.or(outside.cloned())?)),
+        };
+        let all_before = |inside: Vec<_>| inside.into_iter().filter_map(with_outside).collect();
+        let before_own = parts.remove(&rank).expect("this node is a part");
+        parts.into_iter().for_each(|(child, inside)| send(child, &all_before(inside)));
         self.end_step("scan");
-        Ok(outside)
+        Ok(all_before(before_own))
     }
 }

@@ -11,7 +11,7 @@ use thresh_reference::Reads;
 use thresh_rules::trim::JUNCTION_HALVES;
 
 use crate::entropy::{one_in, pick};
-use crate::workload::{FIXED_STAMP, Input, Workload, bases, reverse_complement};
+use crate::workload::{FIXED_STAMP, Input, Workload, assemble, bases, reverse_complement};
 
 type Pair = [Vec<u8>; 2];
 
@@ -76,6 +76,25 @@ pub fn pair_up_with_mate_pairs(workload: &mut Workload) {
     (workload.inputs, workload.reads) = (inputs, all);
 }
 
+/// Gives the workload one gzip file, which has its reads so many times over.
+pub fn compress(workload: &mut Workload, times: usize) {
+    let reads = Vec::from_iter((0..times * workload.reads.len()).map(|_| pick(&workload.reads)));
+    let text = Vec::from_iter(reads.iter().flat_map(|read| [b">r\n", &read[..], b"\n"].concat()));
+    let input = &mut workload.inputs[0];
+    write_gzip(&File::create(&input.declared.name).unwrap(), &text);
+    input.declared.batch_size = 2000;
+    input.declared.kind =
+        SourceKind::File(FileFacts::of(&Lane::Single(&input.declared.name), 2000, FIXED_STAMP).unwrap());
+    workload.spec.options.min_count = Some(times as u64 * 3 / 2);
+    (workload.expected, workload.reads) = (assemble(&reads, &workload.spec.options), reads);
+}
+
+fn write_gzip(file: &File, text: &[u8]) {
+    // Flushing ends a deflate block, and a slice can begin only where a block does.
+    let mut encoder = GzEncoder::new(file, flate2::Compression::default());
+    text.chunks(1200).for_each(|block| encoder.write_all(block).and_then(|()| encoder.flush()).unwrap());
+}
+
 /// Draws pairs from a genome with a repeat that is longer than a read and shorter than an insert. The mates differ in
 /// length, and some are empty, so they lie at different offsets of their files.
 fn draw_pairs() -> Vec<Pair> {
@@ -104,9 +123,7 @@ fn draw_lane(number: usize, pairs: &[Pair], are_paired: bool, spec: &JobSpec) ->
             (format!("lane-{number}-{}", mates[0]), pairs.iter().enumerate().flat_map(record).collect::<Vec<_>>());
         let mut file = File::create(&name).unwrap();
         if is_compressed {
-            // Flushing ends a deflate block, and a slice can begin only where a block does.
-            let mut encoder = GzEncoder::new(&file, flate2::Compression::default());
-            text.chunks(1200).for_each(|block| encoder.write_all(block).and_then(|()| encoder.flush()).unwrap());
+            write_gzip(&file, &text);
         } else {
             file.write_all(&text).unwrap();
         }

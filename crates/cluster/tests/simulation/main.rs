@@ -169,8 +169,8 @@ fn seeds_that_once_blamed_the_wrong_host_pass() {
             Run::AimedAtPairs,
             &[8_880_084, 9_910_799, 9_911_881, 303_283, 311_006, 311_220, 352_077, 531_564, 531_872, 532_298, 556_316],
         ),
-        (scripted("a_host_that_falls_sick_during_the_assembly_is_left_out_once"), &[9_920_012, 52, 82, 1021]),
-        (scripted("a_sick_host_is_named_and_left_out_until_it_recovers"), &[1054, 1111, 1049, 1410]),
+        (scripted("a_host_that_falls_sick_during_the_assembly_is_left_out_once"), &[9_920_012, 52, 82, 1021, 1034]),
+        (scripted("a_sick_host_is_named_and_left_out_until_it_recovers"), &[1054, 1111, 1049, 1410, 1003, 1312]),
         (scripted("links_that_the_job_itself_fills_cost_no_host"), &[8_840_018, 88, 61, 1087, 3453, 3517]),
         (scripted("no_node_is_blamed_for_its_partners_beyond_a_partition"), &[9031, 9051]),
         (scripted("slow_disks_cause_no_elections"), &[9047]),
@@ -181,22 +181,15 @@ fn seeds_that_once_blamed_the_wrong_host_pass() {
     }
 }
 
-/// These are expected to fail, by the time that they take or by the host that they blame, and by nothing else. The bug is
-/// in `journal/bugs/sick-host-is-left-out-late.md`.
+/// It is expected to fail by the time that it takes, and by nothing else. The bug is in
+/// `journal/bugs/lossy-host-that-moves-most-data-stays-long.md`.
 #[test]
-fn seeds_that_still_leave_a_sick_host_out_late_are_expected_to_fail() {
-    for (scenario, seed) in [
-        ("a_host_that_falls_sick_during_the_assembly_is_left_out_once", 1034),
-        ("a_sick_host_is_named_and_left_out_until_it_recovers", 1003),
-        ("a_sick_host_is_named_and_left_out_until_it_recovers", 1312),
-    ] {
-        match campaign::run(seed, &Run::Scripted(scenario.to_owned())) {
-            Err(failure) => assert!(failure.contains("scenarios/sick_hosts.rs"), "{failure}"),
-            // The harness would hide `eprintln!` in a test that passes.
-            Ok(_) => {
-                writeln!(std::io::stderr(), "seed {seed} of {scenario} PASSES, though it is expected to fail").unwrap()
-            }
-        }
+fn a_lossy_host_that_moves_the_most_data_is_expected_to_stay_too_long() {
+    let scenario = Run::Scripted("a_host_that_falls_sick_during_the_assembly_is_left_out_once".to_owned());
+    match campaign::run(6085, &scenario) {
+        Err(failure) => assert!(failure.contains("it took"), "{failure}"),
+        // The harness would hide `eprintln!` in a test that passes.
+        Ok(_) => writeln!(std::io::stderr(), "seed 6085 PASSES, though it is expected to fail").unwrap(),
     }
 }
 

@@ -59,9 +59,9 @@ impl Script {
         let judge = Arc::new(Judge::new(Arc::new(workload)));
         campaign::log_if_asked(&judge);
         Self {
+            is_closed: judge.workload.streams().count() == 0,
             cluster: Cluster::new(judge),
             saved: 0,
-            is_closed: false,
             is_abandoned: false,
             leaders: Vec::new(),
             exits: BTreeMap::new(),
@@ -385,12 +385,16 @@ impl Script {
             self.save_rest();
             self.close();
         }
-        while !self.cluster.status().is_some_and(|status| status.published || status.outcome.is_some()) {
+        while !self.is_over() {
             let limit = PATIENCE + self.network().least_time() * 5 / 4;
             assert!(self.judge().now() < began + limit, "it does not end: {:?}", self.cluster.status());
             self.turn();
         }
         (self.status(), self.judge().now() - began)
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.cluster.status().is_some_and(|status| status.published || status.outcome.is_some())
     }
 
     pub fn is_running(&self, node: Port) -> bool {

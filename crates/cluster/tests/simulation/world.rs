@@ -316,9 +316,11 @@ impl World {
             needs.extend(self.judge.check_output().then_some(Need::FreeOut));
         }
         let now = self.judge.now();
-        // A stream needs both of two hosts, so a sick one stays. The job is then slow, but must keep saving new batches.
-        let keeps_sick_host = self.lasting_fault.as_ref().is_some_and(|blow| blow.kind == Kind::SickDisk)
-            && self.judge.workload.hosts.iter().max() == Some(&1);
+        // A stream needs both of two hosts, so the only node of one stays. The job is then slow, but must keep saving new batches.
+        let hosts = &self.judge.workload.hosts;
+        let is_alone = |&node: &Port| hosts.iter().filter(|&&host| host == hosts[node]).count() == 1;
+        let keeps_sick_host = hosts.iter().max() == Some(&1)
+            && self.lasting_fault.as_ref().is_some_and(|it| it.kind == Kind::SickDisk && it.ports.iter().any(is_alone));
         let has_saved_more =
             std::mem::replace(&mut self.saved_batches, self.judge.saved_batches()) < self.saved_batches;
         if needs.is_empty() && self.present_needs().next().is_some() || keeps_sick_host && has_saved_more {

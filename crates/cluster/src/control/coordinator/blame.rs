@@ -30,7 +30,7 @@ pub(super) enum Cause {
 pub(super) struct Blame {
     /// For which the others wait for this member, even if that is excused.
     pub waited: f32,
-    /// What its links have cost, but is excused.
+    /// What its links have cost, but is excused only by speeds, which a lossy host can reach too.
     pub excused_links: f32,
     /// What is not excused. It adds up to 1 at most.
     pub lost: Vec<(Cause, f32)>,
@@ -40,6 +40,8 @@ pub(super) struct Blame {
 const UNSEEN_DISK_WORK: f32 = 0.06;
 /// A disk that takes less than this for a batch is not slow, however quick the others are.
 const SLOW_DISK_SECONDS: f32 = 0.05;
+/// A host's links together cost at most this many times what the busiest of them does.
+const LINKS_IN_TURN: f32 = 3.0;
 
 pub(super) fn blame(roster: &Roster, slow_links: &mut SlowLinks, passed: f32) -> BTreeMap<usize, Blame> {
     // A host goes by the number of its first member.
@@ -60,8 +62,10 @@ pub(super) fn blame(roster: &Roster, slow_links: &mut SlowLinks, passed: f32) ->
     }));
 
     let usual = |figure: fn(&Effort) -> f32| median(efforts.values().flatten().map(figure));
-    let (usual_stops, usual_running) = (usual(|it| it.stopped), usual(|it| it.running));
+    let (usual_stops, usual_running, usual_writing) =
+        (usual(|it| it.stopped), usual(|it| it.running), usual(|it| it.on_disk));
     let (usual_speed, usual_on_disk) = (usual(Effort::capacity), median(hosts.values().map(|host| host.on_disk)));
+    let usual_traffic = usual(|it| it.speed).max(1.0);
     let usual_disk_speed = usual_speed.max(usual(|it| it.speed / (it.on_disk + UNSEEN_DISK_WORK)));
     // What all links into a usual host come to, if the busiest is like the rest.
     let usual_links = usual(|it| it.other_links.busy) * (1.0 + 1.0 / (hosts.len().max(3) - 2) as f32);
@@ -76,9 +80,8 @@ pub(super) fn blame(roster: &Roster, slow_links: &mut SlowLinks, passed: f32) ->
         let (effort, host, network) = (report.effort, &hosts[&host_of[&node]], &networks[&host_of[&node]]);
         let is_publishing = (publisher == Some(&node) || report.is_publisher) && report.phase == Phase::PUBLISH;
         // One whole core excuses everything, since one thread may be all that can take a link's frames.
-        let excuse_at = |usual: f32| {
-            excuse((host.cores / 2.0).max(host.speed / usual.max(host.best_speed)).max(is_publishing.into()))
-        };
+        let hard_work = excuse((host.cores / 2.0).max(is_publishing.into()));
+        let excuse_at = |usual: f32| hard_work.max(excuse(host.speed / usual.max(host.best_speed)));
         // A slow source would be as slow elsewhere, but the disk on which its batches are saved would not.
         let has_slow_disk = effort.on_disk > 0.5 && effort.disk_latency > SLOW_DISK_SECONDS.max(4.0 * usual_latency);
         let is_reading_source = report.phase == Phase::INGEST && !has_slow_disk;
@@ -88,12 +91,16 @@ pub(super) fn blame(roster: &Roster, slow_links: &mut SlowLinks, passed: f32) ->
             // A host gets no more than its share from a partner that has many to serve. That excuses none of its other links.
             let is_serving = Some(partner) == busiest && hosts[&partner].speed > 2.0 * host.speed;
             // An acknowledgement may be waiting for the partner's disk.
-            excuse((hosts[&partner].on_disk / 2.0).max(hosts[&partner].speed / usual_speed * f32::from(is_serving)))
+            excuse(hosts[&partner].on_disk.max(hosts[&partner].speed / usual_speed * f32::from(is_serving)))
         };
+        // Among many slow hosts, a sound one may have the most slow links. Its heartbeats are on time, and theirs are not.
+        let has_late_partner = !roster.is_late(node) && busiest.is_some_and(|partner| roster.is_late(partner));
+        // A disk that is slow for one node only is its own.
+        let on_own_disk = beyond(effort.on_disk, usual_writing) * f32::from(has_slow_disk);
         let own = [
             // A node that is flooded with frames is late for its readings too.
             (Cause::Stops, beyond(effort.stopped, usual_stops), excuse(host.speed / usual_speed.max(host.best_speed))),
-            (Cause::Disk, beyond(host.on_disk, usual_on_disk), excuse_at(usual_disk_speed)),
+            (Cause::Disk, beyond(host.on_disk, usual_on_disk).max(on_own_disk), excuse_at(usual_disk_speed)),
             (Cause::Program, beyond(effort.running, usual_running), own_work.max(excuse_at(usual_speed))),
         ];
         // The head of a row takes part in every reduction with many links, each of which is as quick as any.
@@ -101,6 +108,9 @@ pub(super) fn blame(roster: &Roster, slow_links: &mut SlowLinks, passed: f32) ->
         let busy = network.links.iter().map(|&(_, busy)| busy).sum::<f32>().max(f32::MIN_POSITIVE);
         // In a large team, one link that crawls is lost in the sum over many quick ones, though every step waits for it.
         let slow = beyond(busy, usual_links).max(beyond(network.slowest, usual_slowest));
+        // Many links that are each a little busy are so side by side, as when their pings wait behind one batch.
+        let slowest = network.slowest.max(effort.slowest_link.map_or(0.0, |(_, link)| link.busy));
+        let slow = slow.min(LINKS_IN_TURN * slowest) * f32::from(!has_late_partner);
         let excuse_of = |partner: Option<usize>| partner.or(busiest).map_or(0.0, excuse_by).max(excuse_at(usual_speed));
         let links = network.links.iter().map(|&(to, part)| (Cause::Network(to), slow * part / busy, excuse_of(to)));
         // Links are also busy while their host is stopped or waits for its disk, so they get only the time that is left.
@@ -111,7 +121,9 @@ pub(super) fn blame(roster: &Roster, slow_links: &mut SlowLinks, passed: f32) ->
             (blame.waited, left) = (blame.waited + part * others_waiting, left - lost);
             blame.lost.extend((lost > 0.0).then_some((cause, lost)));
         }
-        blame.excused_links = (slow * others_waiting - (others_waiting - left)).max(0.0);
+        // Nor does a lossy host move four times as much as the others, as one does that gets all of a client's batches.
+        let beyond_doubt = hard_work.max(excuse(host.speed / (8.0 * usual_traffic)));
+        blame.excused_links = (slow * others_waiting - (others_waiting - left)).max(0.0) * (1.0 - beyond_doubt);
         most_excused = most_excused.max(blame.waited.min(others_waiting) - (others_waiting - left));
         blames.insert(node, blame);
     }

@@ -46,6 +46,8 @@ pub(super) struct Deadline {
     /// The furthest position that a whole team has reached.
     furthest: u32,
     pause: Option<String>,
+    /// The reason for the latest pause, and when that last held.
+    latest_pause: Option<(String, Duration)>,
     /// Since when the job has been in trouble.
     troubled_since: Option<Duration>,
     client_seen: Duration,
@@ -108,6 +110,9 @@ impl Deadline {
     pub fn note_trouble(&mut self, roster: &Roster, pause: Option<String>, faults: &[Fault]) -> Option<String> {
         if pause.is_some() || !faults.is_empty() {
             self.troubled_since.get_or_insert(roster.now);
+        }
+        if let Some(reason) = &pause {
+            self.latest_pause = Some((reason.clone(), roster.now));
         }
         let is_new = std::mem::replace(&mut self.pause, pause) != self.pause;
         self.pause(roster).filter(|_| is_new).map(|it| format!("paused for up to {} s: {}", it.seconds_left, it.reason))
@@ -208,8 +213,11 @@ impl Deadline {
         let (limit, seconds) = (roster.config.pause_limit, roster.config.pause_limit.as_secs());
         if let Some(reason) = self.pause.as_ref().or(latest_fault.map(|fault| &fault.what)) {
             let limit = if self.pause.is_some() { limit } else { limit.max(time_to_settle(roster)) };
-            return (roster.now >= self.troubled_since? + limit)
-                .then(|| format!("no progress for {seconds} s: {reason}"));
+            let since = self.troubled_since.filter(|&since| roster.now >= since + limit)?;
+            // A fault that interrupts a pause has brought nothing of what the job was waiting for.
+            let interrupted = self.latest_pause.as_ref().filter(|(_, held)| self.pause.is_none() && *held >= since);
+            let pause = interrupted.map_or_else(String::new, |(pause, _)| format!("{pause}; and then "));
+            return Some(format!("no progress for {seconds} s: {pause}{reason}"));
         }
         let open = roster.open_streams();
         let is_awaiting = !open.is_empty() && roster.reports().any(|(_, it)| it.state == State::AwaitingStreams);

@@ -22,6 +22,8 @@ use crate::protocol::view::least_link_timeout;
 const PART_REPEATED: f32 = 0.125;
 /// The team may lose this part of its time to any host, and more to one that has a greater part of its nodes.
 const TOLERATED: f32 = 1.0 / 3.0;
+/// A host's speed no longer excuses its links once its debt is this part of the cost of an epoch.
+const DOUBTED_FROM: f32 = 0.25;
 
 /// All times here are in seconds.
 #[derive(Default)]
@@ -45,12 +47,15 @@ pub(super) struct Holdups {
     slow_links: SlowLinks,
     /// The pairs of nodes that have been given a new connection.
     reconnected: BTreeSet<Link>,
+    /// Whether a host is being left out. Its debt is kept until it is, for a leader may lose its office first.
+    is_evicting: bool,
 }
 
 impl Holdups {
-    /// Takes over from an earlier leader, which a sick network may have cost its office.
-    pub fn resume(debtor: Option<(usize, f32)>) -> Self {
-        let account = |(node, debt)| (node, Account { debt, ..Account::default() });
+    /// Takes over from the `former` leader. If that is the debtor, it has lost its office because more than one link is slow.
+    pub fn resume(debtor: Option<(usize, f32)>, former: Option<usize>) -> Self {
+        let lost = |node, debt| BTreeMap::from_iter((Some(node) == former).then_some((Cause::Network(None), debt)));
+        let account = |(node, debt)| (node, Account { debt, lost: lost(node, debt), ..Account::default() });
         Self { accounts: debtor.map(account).into_iter().collect(), ..Self::default() }
     }
 
@@ -65,14 +70,15 @@ impl Holdups {
             *parts_of_team.entry(roster.host_of(node)).or_default() += 1.0 / roster.members.len() as f32;
         }
         let cost = cost(roster, deadline).as_secs_f32();
-        if self.accounts.keys().any(|node| !roster.members.contains(node)) {
+        let has_left = |node| !roster.members.is_empty() && !roster.members.contains(node);
+        if replace(&mut self.is_evicting, false) || self.accounts.keys().any(has_left) {
             // Its partners may have run up debts with it.
             self.accounts.clear();
         }
         for (node, mut blame) in blame(roster, &mut self.slow_links, passed) {
             let account = self.accounts.entry(node).or_default();
             // A lossy host can look like a busy one. The greater its debt from other times, the less that is believed.
-            let doubted = blame.excused_links * (1.5 * account.debt / cost).min(1.0).powi(2);
+            let doubted = blame.excused_links * (account.debt / (DOUBTED_FROM * cost)).min(1.0).powi(2);
             blame.lost.push((Cause::Network(None), doubted));
             let lost = blame.lost.iter().map(|it| it.1).sum::<f32>();
             let tolerated =
@@ -80,8 +86,7 @@ impl Holdups {
             let before = account.debt;
             // Excused waiting pays off no debt. Nor does a standstill, since a late frame is known only once it has come.
             let is_still = deadline.stillness() > roster.manifest().view.link_timeout / 4;
-            let repaid =
-                (tolerated - lost).max(0.0) * (1.0 - blame.waited + lost).clamp(0.0, 1.0) * f32::from(!is_still);
+            let repaid = (tolerated - blame.waited.max(lost)).max(0.0) * f32::from(!is_still);
             let growth = ((lost - tolerated).max(0.0) - repaid) / (1.0 - tolerated);
             account.debt = (before + growth * passed).max(0.0);
             blame.lost.iter().for_each(|&(cause, part)| *account.lost.entry(cause).or_default() += part * passed);
@@ -126,7 +131,7 @@ impl Holdups {
         let worst = self.debtor().filter(|&(node, debt)| debt > cost.as_secs_f32() && roster.report_of(node).is_some());
         if let Some((worst, debt)) = worst
             && let (partner, rest) = self.accounts[&worst].apart_from_worst_link()
-            && rest < cost.as_secs_f32() / 4.0
+            && rest < cost.as_secs_f32() / 8.0
         {
             let Some(partner) = partner.filter(|it| debt > 2.0 * cost.as_secs_f32() && self.accounts.contains_key(it))
             else {
@@ -160,7 +165,7 @@ impl Holdups {
         // Files can be read again, but a stream's batches must stay on two hosts.
         let needs_two_hosts = view.spans_hosts && roster.manifest().has_stream();
         if !sick.is_empty() && rest.len() >= 2 && (!needs_two_hosts || rest.iter().any(|&it| it != rest[0])) {
-            self.accounts.clear();
+            self.is_evicting = true;
             orders.extend(sick.into_iter().map(|(node, complaint)| Order::Evict(node, complaint, Some(cost))));
         }
         orders

@@ -6,7 +6,8 @@
 //! link remains in the team. The leader is not exempt. Broken links are checked again and again, so that those nodes can come back.
 //!
 //! If every check passes, the same team tries again with a longer time-out, since the machines may only be overloaded.
-//! A complaint that keeps coming back is then believed without proof.
+//! A complaint that keeps coming back is then believed without proof. So is one that only concerns the node that was lost
+//! last, and has been taken back: a thin link passes a check once its queue has drained.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -130,11 +131,15 @@ impl Links {
             let (doubted, tries) = if own.is_empty() { (&others, 3) } else { (&own, 2) };
             doubted.iter().for_each(|&it| *self.doubts.entry(it).or_default() += 1);
             guilty.extend(doubted.iter().filter(|it| self.doubts[it] >= tries && !may_wait_longer));
+            let last_lost = roster.manifest().faults.last().and_then(|fault| fault.node);
+            let explains_all = |node: &usize| {
+                own.is_empty() && !others.is_empty() && others.iter().all(|(a, b)| node == a || node == b)
+            };
+            guilty.extend(last_lost.filter(|it| explains_all(it) && !view.suppliers.contains(it)).map(|it| (it, it)));
         }
         // A host whose other links have been complained of too is the likelier end.
         let mut doubts = BTreeMap::<_, usize>::new();
-        self.doubts
-            .keys()
+        (self.doubts.keys().chain(others.iter().filter(|it| !self.doubts.contains_key(it))))
             .flat_map(|&(a, b)| [a, b])
             .for_each(|end| *doubts.entry(roster.host_of(end)).or_default() += 1);
         let preference = |node| {

@@ -85,7 +85,7 @@ impl Coordinator {
         let mut coordinator = Self {
             adoption: Adoption::new(now),
             liveness: Liveness::new(now, config.spec.peers.len()),
-            holdups: Holdups::resume(debtor),
+            holdups: Holdups::resume(debtor, former),
             links: Links::new(state.broken_links.clone()),
             deadline: Deadline::resume(now, trouble),
             quarantine: Quarantine::resume(now, &state.quarantine),
@@ -96,6 +96,7 @@ impl Coordinator {
             effects: Vec::new(),
         };
         coordinator.take_state(state);
+        coordinator.roster.former_leader = former;
         if let Some(former) = former.filter(|node| coordinator.roster.members.contains(node)) {
             coordinator.liveness.expect_soon(former, now);
             coordinator.effects.push(Effect::Probe(former));
@@ -131,6 +132,10 @@ impl Coordinator {
             self.adoption.note_arrival(&self.roster, manifest);
             self.check_membership(node);
             self.liveness.expect(node, now);
+            // A thin link falls silent when it is used, and drains when it is not. The team gets time to work without it.
+            if heartbeat.report.epoch > 0 && self.roster.has_relapsed(node) {
+                self.quarantine.begin(now, node, String::new(), None);
+            }
         }
         self.liveness.hear(node, now);
         if self.adoption.has_rival(&self.roster) {

@@ -4,10 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use thresh_report::Fault;
+
 use super::inputs::Inputs;
 use crate::config::Config;
 use crate::protocol::job_state::{JobManifest, JobState, Outcome};
-use crate::protocol::messages::{Heartbeat, Hello, Phase, Report, State};
+use crate::protocol::messages::{Effort, Heartbeat, Hello, Phase, Report, State, heartbeat_interval};
 use crate::source::{Declared, SourceKind, list_numbers};
 
 /// A longer gap between events means that the leader itself did not run. That time is held against nobody.
@@ -26,6 +28,8 @@ pub(super) struct Follower {
     /// The [`Heartbeat::foreign_version`] that came with its hello.
     foreign_version: Option<u64>,
     pub report: Report,
+    /// When that report came, and when the one before it did.
+    reported: [Duration; 2],
 }
 
 impl Follower {
@@ -42,7 +46,9 @@ pub(super) struct Roster {
     pub config: Arc<Config>,
     /// The time of the event that is being handled, without the time for which the leader was `stalled`.
     pub now: Duration,
-    pub stalled: Duration,
+    stalled: Duration,
+    /// By how much the job's clock is known to be ahead of this process's, which may have started later.
+    head_start: f64,
     pub state: Arc<JobState>,
     pub followers: BTreeMap<usize, Follower>,
     pub inputs: Inputs,
@@ -57,6 +63,8 @@ pub(super) struct Roster {
     /// The position and the phase of the foremost member of the present team.
     pub reached: (u32, Phase),
     pub epoch_began: Duration,
+    /// The member that has lost the leadership in the present epoch, if one has.
+    pub former_leader: Option<usize>,
 }
 
 impl Roster {
@@ -75,6 +83,8 @@ impl Roster {
             breakdown,
             reached,
             epoch_began: now,
+            former_leader: None,
+            head_start: 0.0,
         }
     }
 
@@ -85,9 +95,16 @@ impl Roster {
         stall
     }
 
+    /// The time since the start of the job, as far as this leader knows. It is no earlier than any fault on record.
+    pub fn job_seconds(&self) -> f64 {
+        self.head_start + (self.now + self.stalled).as_secs_f64()
+    }
+
     /// Takes the job state that Raft has committed, and gives the one before it.
     pub fn take_state(&mut self, state: Arc<JobState>) -> Arc<JobState> {
         let before = std::mem::replace(&mut self.state, state);
+        let latest_fault = self.manifest().faults.last().map_or(0.0, |fault| fault.at_seconds);
+        self.head_start += (latest_fault - self.job_seconds()).max(0.0);
         if before.manifest.job != self.manifest().job {
             for node in Vec::from_iter(self.followers.keys().copied()) {
                 let misfit = self.misfit(self.manifest(), node, &self.followers[&node].hello.inputs);
@@ -97,6 +114,7 @@ impl Roster {
         if before.manifest.view.epoch != self.manifest().view.epoch {
             self.members = self.manifest().view.members(self.nodes()).into_iter().collect();
             (self.breakdown, self.reached, self.lost) = Default::default();
+            self.former_leader.take_if(|_| before.manifest.view.epoch > 0);
             self.epoch_began = self.now;
         }
         before
@@ -108,9 +126,20 @@ impl Roster {
         let manifest = hello.manifest.take();
         let misfit = self.misfit(self.manifest(), node, &hello.inputs);
         self.inputs.share(node, &mut hello.inputs);
+        // A process that this leader has given up has been silent until now.
+        let reported =
+            [if report.epoch > 0 && self.departures.contains_key(&node) { Duration::ZERO } else { self.now }; 2];
         let (manifest_job, report) = (manifest.as_ref().map(|it| it.job), report.clone());
-        let follower =
-            Follower { incarnation, hello, manifest_job, misfit, heartbeat_number: 0, foreign_version, report };
+        let follower = Follower {
+            incarnation,
+            hello,
+            manifest_job,
+            misfit,
+            heartbeat_number: 0,
+            foreign_version,
+            report,
+            reported,
+        };
         self.followers.insert(node, follower);
         manifest
     }
@@ -118,7 +147,7 @@ impl Roster {
     /// Takes a follower's report, and gives the one before it. It gives `None` if a later heartbeat has overtaken this.
     pub fn take_report(&mut self, heartbeat: Heartbeat) -> Option<Report> {
         let follower = self.followers.get_mut(&heartbeat.node).filter(|it| it.heartbeat_number < heartbeat.number)?;
-        follower.heartbeat_number = heartbeat.number;
+        (follower.heartbeat_number, follower.reported) = (heartbeat.number, [self.now, follower.reported[0]]);
         let before = std::mem::replace(&mut follower.report, heartbeat.report);
         if let Some(report) = self.report_of(heartbeat.node).filter(|report| report.position >= self.reached.0) {
             self.reached = (report.position, report.phase);
@@ -165,6 +194,13 @@ impl Roster {
         self.members.iter().filter_map(|&node| Some((node, self.report_of(node)?)))
     }
 
+    /// Whether a node's latest heartbeat was late, or its next one is.
+    pub fn is_late(&self, node: usize) -> bool {
+        let limit = 5 * heartbeat_interval(self.nodes());
+        let is_late = |[latest, before]: [Duration; 2]| (self.now - latest).max(latest - before) > limit;
+        self.followers.get(&node).is_some_and(|it| is_late(it.reported))
+    }
+
     /// Whom a member accuses, and of what, if its program has been interrupted.
     pub fn complaint_of(&self, node: usize) -> Option<(&[usize], &str)> {
         let State::Broken { accused, cause } = &self.report_of(node)?.state else { return None };
@@ -174,6 +210,14 @@ impl Roster {
     /// Whether this node is a member that is not to be left out of the next team.
     pub fn stays(&self, node: usize) -> bool {
         self.members.contains(&node) && !self.lost.contains(&node)
+    }
+
+    /// Whether this leader has left a node out, which was the loss before that too.
+    pub fn has_relapsed(&self, node: usize) -> bool {
+        let are_its = |faults: &[Fault; 2]| faults.iter().all(|fault| fault.node == Some(node));
+        self.departures.contains_key(&node)
+            && !self.members.contains(&node)
+            && self.manifest().faults.last_chunk().is_some_and(are_its)
     }
 
     /// It is empty unless the node is a follower.
@@ -191,8 +235,12 @@ impl Roster {
     /// A node has links to at least about the square root of the team, and one witness is not enough. But once one of
     /// its links has been given up, there will be a new epoch anyway. A link to the leader's host does not count, since the
     /// fault may be with that. Nor does one to a member that is lost.
+    ///
+    /// Most voters have already missed the former leader. So any link to it counts, and so does one that only crawls.
     pub fn is_missed(&self, node: usize) -> Option<bool> {
-        let is_elsewhere = |&other: &usize| self.stays(other) && self.host_of(other) != self.config.location.host;
+        let is_deposed = self.former_leader == Some(node);
+        let is_elsewhere =
+            |&other: &usize| self.stays(other) && (is_deposed || self.host_of(other) != self.config.location.host);
         let has_lost_link = |&member: &usize| {
             let accused = self.complaint_of(member).map_or(&[][..], |it| it.0);
             if member == node {
@@ -201,7 +249,13 @@ impl Roster {
                 accused.contains(&node) && is_elsewhere(&member)
             }
         };
-        let witnesses = self.reports().filter(|(_, report)| report.unheard.contains(&node)).count();
+        // A link that gets its share of a port which is merely full does not crawl.
+        let crawls = |it: &Effort| {
+            let least_speed = it.best_speed / (4 * self.members.len()) as f32;
+            it.slowest_link.is_some_and(|(to, link)| to == node && link.busy > 0.5 && link.speed < least_speed)
+        };
+        let misses = |it: &Report| it.unheard.contains(&node) || is_deposed && crawls(&it.effort);
+        let witnesses = self.reports().filter(|(_, report)| misses(report)).count();
         let others = self.members.len().saturating_sub(self.lost.len() + 1);
         self.stays(node).then_some(self.members.iter().any(has_lost_link) || witnesses >= others.isqrt().max(2))
     }

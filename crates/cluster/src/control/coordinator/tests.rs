@@ -233,6 +233,34 @@ fn a_job_that_keeps_failing_ends_at_the_pause_limit_however_often_its_leader_cha
 }
 
 #[test]
+fn a_job_whose_pause_is_interrupted_by_a_fault_still_ends_with_what_it_lacks() {
+    let mut leader = Leader::in_first_epoch();
+    let paused = Report { state: State::Paused("batches 3-5 are on no live node".to_owned()), ..Report::default() };
+    leader.run(PAUSE_LIMIT.as_secs(), |_, _| paused.clone());
+    leader.now += Duration::from_millis(400);
+    leader.on(Event::Gone(3));
+    assert!(
+        leader.failure().contains("batches 3-5") && leader.failure().contains("lost node 3"),
+        "{}",
+        leader.failure()
+    );
+}
+
+#[test]
+fn a_leader_that_has_started_late_records_its_faults_after_the_earlier_ones() {
+    let mut leader = Leader::in_first_epoch();
+    leader.run(30, |leader, _| Report { activity: leader.now.as_secs(), ..Report::default() });
+    leader.on(Event::Gone(3));
+    let state = leader.coordinator.roster.state.clone();
+    leader.now = Duration::ZERO;
+    leader.coordinator = Coordinator::new(leader.now, Arc::new(config()), state, None, None, None);
+    leader.run(2, |_, _| Report::default());
+    leader.on(Event::Gone(2));
+    let times = Vec::from_iter(leader.coordinator.roster.manifest().faults.iter().map(|fault| fault.at_seconds));
+    assert_eq!(times, [30.0, 32.0]);
+}
+
+#[test]
 fn a_node_stays_out_for_as_long_as_its_disk_hangs() {
     let mut leader = Leader::in_first_epoch();
     leader.coordinator.carry_out(vec![Order::Evict(3, "its disk hangs".to_owned(), None)]);
@@ -621,5 +649,58 @@ fn links_that_time_out_but_work_get_more_time_before_anybody_is_left_out() {
             ..Report::default()
         });
         assert_eq!((leader.team(), leader.view().link_timeout), ((epoch, vec![0, 1, 2, 3]), 2 * before));
+    }
+}
+
+#[test]
+fn the_end_of_a_broken_link_that_others_complain_of_too_is_left_out() {
+    let mut leader = Leader::in_first_epoch();
+    leader.broken_link = Some((0, 2));
+    let broken = State::Broken { accused: vec![0], cause: "silent".to_owned() };
+    leader.run(2, |leader, node| Report {
+        state: if node > 0 && leader.team().0 == 1 { broken.clone() } else { State::Working },
+        ..Report::default()
+    });
+    assert_eq!(leader.team(), (2, vec![1, 2, 3]));
+}
+
+#[test]
+fn a_node_that_has_just_been_taken_back_is_blamed_for_its_links_without_proof() {
+    let mut leader = Leader::in_first_epoch();
+    let idle = Report { state: State::AwaitingStreams, ..Report::default() };
+    leader.on(Event::Gone(3));
+    leader.run(1, |_, _| idle.clone());
+    assert_eq!(leader.team(), (3, vec![0, 1, 2, 3]));
+    let broken = Report { state: State::Broken { accused: vec![1], cause: "closed".to_owned() }, ..Report::default() };
+    leader.run(2, |leader, node| if node == 3 && leader.team().0 == 3 { broken.clone() } else { idle.clone() });
+    assert_eq!(leader.team(), (4, vec![0, 1, 2]));
+}
+
+#[test]
+fn a_process_that_is_lost_twice_in_a_row_is_not_taken_back_at_once() {
+    let mut leader = Leader::in_first_epoch();
+    let idle = Report { state: State::AwaitingStreams, ..Report::default() };
+    for is_back in [true, false] {
+        leader.coordinator.lose(3, "it was silent");
+        leader.on(Event::Tick);
+        leader.run(4, |_, _| idle.clone());
+        assert_eq!(leader.team().1.contains(&3), is_back);
+    }
+    leader.run(2, |_, _| idle.clone());
+    assert_eq!(leader.team().1, [0, 1, 2, 3]);
+}
+
+#[test]
+fn links_that_wait_for_slow_disks_or_behind_one_batch_cost_no_host() {
+    for (on_disk, busy) in [(0.5, 0.7), (0.0, 0.1)] {
+        let mut leader = Leader::in_first_epoch();
+        leader.run(30, |leader, node| {
+            let mut effort = Effort { on_disk, ..Effort::default() };
+            if node == 1 {
+                (effort.slowest_link, effort.other_links.busy) = (Some((2, LinkUse { busy, speed: 0.0 })), 1.4);
+            }
+            Report { waiting: true, effort, activity: leader.now.as_secs(), ..Report::default() }
+        });
+        assert_eq!(leader.team(), (1, vec![0, 1, 2, 3]), "with disks that are busy for {on_disk}");
     }
 }

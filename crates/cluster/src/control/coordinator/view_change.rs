@@ -26,9 +26,10 @@ impl Coordinator {
     /// Whether a follower may join a team that has these members so far.
     pub(super) fn may_join(&self, node: usize, is_member: impl Fn(usize) -> bool) -> bool {
         let (roster, is_paused) = (&self.roster, self.deadline.pause(&self.roster).is_some());
+        let is_still_slow = roster.departures.contains_key(&node) && roster.is_late(node);
         refusal(roster, &self.adoption, node).or_else(|| doubt_under_force(roster, node)).is_none()
             && !self.quarantine.holds(roster.now, node, is_paused)
-            && (is_paused || self.is_fit(node, is_member))
+            && (is_paused || self.is_fit(node, is_member) && !is_still_slow)
     }
 
     fn is_fit(&self, node: usize, is_member: impl Fn(usize) -> bool) -> bool {
@@ -154,7 +155,7 @@ impl Coordinator {
 
     fn faults(&self, is_restarted: bool) -> Vec<Fault> {
         let roster = &self.roster;
-        let (at_seconds, phase) = ((roster.now + roster.stalled).as_secs_f64(), roster.reached.1.to_string());
+        let (at_seconds, phase) = (roster.job_seconds(), roster.reached.1.to_string());
         let fault = |node, what| Fault { at_seconds, phase: phase.clone(), node, what };
         let is_resumed = is_restarted && self.adoption.has_manifest_of(roster.manifest().job);
         if let Some(unheard) = roster.unheard_commands().filter(|_| is_resumed) {

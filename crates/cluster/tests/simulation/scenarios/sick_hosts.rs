@@ -2,8 +2,10 @@
 
 use crate::disk::Ailment;
 use crate::entropy::{one_in, pick};
+use crate::lanes;
 use crate::network::Trouble;
 use crate::script::{Script, seconds};
+use crate::workload::Workload;
 
 /// In bytes a second.
 const THIN: u64 = 20_000_000 / 8;
@@ -82,6 +84,54 @@ pub fn links_that_the_job_itself_fills_cost_no_host() -> Script {
     let (status, took) = job.assemble();
     assert!(status.faults.is_empty(), "{:?}", status.faults);
     job.judge().count("seconds", took.as_secs() as usize);
+    job
+}
+
+/// Its slices pass their last text on through a scan, and the root of that moves far more than any other host.
+pub fn a_thin_link_does_not_hold_up_the_reading_of_a_compressed_file() -> Script {
+    let mut workload = Workload::streamed(&Vec::from_iter(0..12));
+    lanes::compress(&mut workload, 40);
+    let mut job = Script::of(workload);
+    job.trouble(vec![Trouble::Thin(vec![0], 200_000)]);
+    job.start_all();
+    let (status, took) = job.assemble();
+    assert!(status.faults.iter().filter_map(|fault| fault.node).all(|node| node == 0), "{:?}", status.faults);
+    assert!(took < seconds(20), "it took {took:?}");
+    job
+}
+
+/// Its host has another node, so the stream does not need it.
+pub fn a_node_with_a_slow_disk_of_its_own_is_left_out_though_its_host_is_needed() -> Script {
+    let mut job = Script::half_saved(&[0, 0, 1, 1]);
+    job.load();
+    job.afflict([3], Some(Ailment::Slow(400)));
+    job.wait(seconds(20));
+    let faults = job.status().faults;
+    assert!(!faults.is_empty() && faults.iter().all(|fault| fault.node == Some(3)), "{faults:?}");
+    job.end_load();
+    job
+}
+
+/// A sound host then has mostly slow links too, and with two hops it may have hardly any other.
+pub fn no_sound_host_is_left_out_while_most_have_a_slow_network() -> Script {
+    let mut job = Script::large(12);
+    let mut slow = job.others(&[]);
+    fastrand::shuffle(&mut slow);
+    slow.truncate(fastrand::usize(4..=8));
+    job.save_rest();
+    if one_in(2) {
+        job.load();
+    } else {
+        job.close();
+    }
+    job.trouble(vec![Trouble::Slow(slow.clone(), pick(&[300, 1000, 3000, 3000]))]);
+    let began = job.judge().now();
+    job.wait_until("time is up", |job| job.judge().now() > began + seconds(20) || job.is_over());
+    job.heal();
+    job.await_status("there is a leader", |_| true);
+    let faults = job.status().faults;
+    assert!(faults.iter().filter_map(|fault| fault.node).all(|node| slow.contains(&node)), "{slow:?}: {faults:?}");
+    job.end_load();
     job
 }
 

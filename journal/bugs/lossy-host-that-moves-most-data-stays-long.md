@@ -1,0 +1,15 @@
+# A lossy host stays for as long as no other has been seen to be quicker (open)
+
+**How it showed.** In fresh seeds of the simulator, after [the other causes](sick-host-is-left-out-late.md) had been mended. Seed 6085 of
+`a_host_that_falls_sick_during_the_assembly_is_left_out_once` takes 44 s against 20. It costs only time.
+
+**Cause.** The host falls sick before the job has moved much data, and then holds all others to its own speed. It moves as much as any
+host ever has, so its reports are those of a sound host whose link is full.
+
+A rarer miss is of another kind. A leader with a thin link can keep the group from having any other for 5 s, and is then left out 10.3 s after it fell sick, against 10.
+
+**What was tried.** Four rules that believe a host's speed less. Each was quicker, and each
+[left out sound hosts](../leaving-hosts-out.md#late-and-wrong-choices-again) of congested jobs. To tell the two apart would take a
+trial of the other links, or TCP's count of retransmissions.
+
+**Test.** `a_lossy_host_that_moves_the_most_data_is_expected_to_stay_too_long` runs that seed, which was never among those that must pass.

@@ -1,0 +1,18 @@
+# A host with a thin link held up the reading of gzip files without limit
+
+**How it showed.** Seed 936968 with mate pairs (known defect 18). Ingest took 56 s, and the host ran up no debt.
+
+**Cause.** It was not excused as a reader, as had been guessed. Slices of a gzip file pass their last 32 KB of text on
+through a scan, whose root was always node 0. That node moved ten times what any other had ever moved, so it seemed to be
+the quickest, and its slow links were excused.
+
+**Fix.** The root of a scan takes turns, as that of a reduction does. Other hosts then show what they can move, and a thin one
+is the root only now and then.
+
+The turns go by the step's number, so a loop of four steps on four nodes still has one root. Turns by the golden ratio mended that, and were
+undone: seed 27 of the congested jobs then missed its limit.
+
+**Test.** `a_thin_link_does_not_hold_up_the_reading_of_a_compressed_file`. Without the fix, three of its four seeds took 36 s,
+57 s and over 60 s against its 20.
+
+**Cost.** None.
