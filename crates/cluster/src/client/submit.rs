@@ -19,7 +19,7 @@ use crate::binding::{Binding, Bindings};
 use crate::protocol::messages::{JobUpdate, heartbeat_interval};
 use crate::protocol::view::View;
 use crate::protocol::{Request, Response, primary};
-use crate::source::{BatchDigests, BatchId, Source};
+use crate::source::{BatchDigests, BatchId, Source, SourceChecksum};
 
 /// The first time limit on saving a batch, which waits for two disks.
 const SAVING_LIMIT: Duration = Duration::from_secs(4);
@@ -178,8 +178,12 @@ impl Submission<'_> {
             let request = Request::PrepareClose { epoch: job_update.view.epoch, source, digests: digests.clone() };
             let answer = self.tell_members(&job_update.view, &request, &retries).await;
             let has_list = matches!(answer, Ok(Response::Done));
-            if has_list || self.is_closed_in(&job_update) {
-                client.tell(&Request::Close { source, checksum: digests.checksum() }).await?;
+            // The leader may have lost that closing since, and would then take any other unchecked.
+            let (checksum, closing) = (digests.checksum(), self.closing_in(&job_update));
+            if !has_list && closing.is_some_and(|it| it != checksum) {
+                return Err(ClientError::Refused(format!("{} was closed with other reads than these", self.source)));
+            } else if has_list || closing.is_some() {
+                client.tell(&Request::Close { source, checksum }).await?;
                 if !has_list {
                     // A job whose stream is closed already may end at any moment, so this is not waited for to the end.
                     let _ = tokio::time::timeout(SAVING_LIMIT, self.offer_list(digests, job_update)).await;
@@ -206,8 +210,8 @@ impl Submission<'_> {
         }
     }
 
-    fn is_closed_in(&self, job_update: &JobUpdate) -> bool {
-        job_update.sources.iter().flat_map(|all| all.iter()).any(|it| it.id == self.source.id && it.closed.is_some())
+    fn closing_in(&self, job_update: &JobUpdate) -> Option<SourceChecksum> {
+        job_update.sources.as_ref()?.iter().find(|it| it.id == self.source.id)?.closed
     }
 
     /// Asks the first member of a team, and if that agrees, all the others. Gives the worst of the answers.

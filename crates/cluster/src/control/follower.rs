@@ -38,7 +38,7 @@ const REMINDER_SECONDS: u64 = 10;
 const TROUBLE_VALID_FOR: Duration = LEAST_LINK_TIMEOUT.saturating_mul(2);
 /// About what an input, a source or a fault adds to a hello, and what a node of the job does.
 const HELLO_BYTES_PER_ENTRY: usize = 512;
-const HELLO_BYTES_PER_NODE: usize = 32;
+const HELLO_BYTES_PER_NODE: usize = 48;
 
 pub(crate) struct Follower {
     pub config: Arc<Config>,

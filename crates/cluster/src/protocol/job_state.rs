@@ -66,6 +66,8 @@ pub(crate) struct Arguments {
     pub outs: BTreeMap<usize, Out>,
     /// A digest of the name of the host on which each node last was a member. One host may have several addresses.
     pub hosts: BTreeMap<usize, u64>,
+    /// The process that was last made a member for each node. One that it has replaced may still be alive.
+    pub processes: BTreeMap<usize, Process>,
     /// Whether the job has a stream, has met a damaged file, and has not read all of its files since. The next command may
     /// then name mended ones. Reading stops at the first damage, so any of the others may need that too.
     pub awaits_mending: bool,
@@ -76,6 +78,14 @@ impl Arguments {
     pub fn named_by<'a>(&self, node: usize, sources: &'a [Source]) -> impl Iterator<Item = &'a Source> {
         sources.iter().filter(move |source| self.namers[&source.id].iter().any(|run| run.contains(&node)))
     }
+}
+
+/// A process that has been a member. Of two for one node, the greater has replaced the other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct Process {
+    /// The epoch in which it took the node's place, or 0 if it is known to be the node's first.
+    pub since: u64,
+    pub incarnation: u64,
 }
 
 /// What a node's command says about its OUT.
@@ -158,6 +168,7 @@ pub(crate) struct ViewChange {
     pub incarnations: BTreeMap<usize, u64>,
     pub outs: BTreeMap<usize, Out>,
     pub hosts: BTreeMap<usize, u64>,
+    pub processes: BTreeMap<usize, Process>,
     pub broken_links: BTreeSet<Link>,
     pub quarantine: BTreeMap<usize, Stay>,
     pub faults: Vec<Fault>,
@@ -183,6 +194,7 @@ impl JobState {
                 let arguments = Arc::make_mut(&mut manifest.arguments);
                 arguments.outs = change.outs;
                 arguments.hosts.extend(change.hosts);
+                arguments.processes = change.processes;
                 manifest.faults.extend(change.faults);
                 manifest.faults.drain(..manifest.faults.len().saturating_sub(MOST_FAULTS));
             }
@@ -245,8 +257,9 @@ impl JobManifest {
 
     /// Differs whenever the sources or the arguments do. They grow with the job, so they are sent only then.
     pub fn sources_version(&self) -> u64 {
-        let Arguments { naming_nodes: _, namers: _, outs, hosts, awaits_mending } = &*self.arguments;
-        hash_of(&(self.job, digest_of_ids(&self.sources), Vec::from_iter(self.closings()), outs, hosts, awaits_mending))
+        let Arguments { naming_nodes: _, namers: _, outs, hosts, processes, awaits_mending } = &*self.arguments;
+        let closings = Vec::from_iter(self.closings());
+        hash_of(&(self.job, digest_of_ids(&self.sources), closings, outs, hosts, processes, awaits_mending))
     }
 
     /// If the job awaits that, takes the mended files among the `inputs` of `node` in place of their sources. They get new

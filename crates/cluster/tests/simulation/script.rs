@@ -261,6 +261,18 @@ impl Script {
         self.await_exit(port).inspect(|()| self.is_closed = true)
     }
 
+    /// Starts a client that finds the stream at once, and after this `delay` tries to close it with its first batch alone.
+    pub fn start_to_cut_stream_short(&mut self, delay: Duration) -> Port {
+        let port = self.nodes().end;
+        self.cluster.start_client(port, |client, judge| async move {
+            let input = &judge.workload.inputs[0];
+            let stream = client.stream(&input.declared.name).await?;
+            tokio::time::sleep(delay).await;
+            stream.close(&input.batches[..1].iter().map(thresh_reads::Batch::digest).collect()).await
+        });
+        port
+    }
+
     pub fn close(&mut self) {
         self.try_to_close().unwrap();
     }

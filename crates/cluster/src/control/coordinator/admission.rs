@@ -29,7 +29,9 @@ pub(super) fn check_newcomer(
         _ => false,
     };
     let is_over = is_for_next_run || adoption.is_finished(roster.manifest().job);
-    if report.job.is_none() && is_over {
+    // A host that was given up may wake. It would push out the process that has replaced it, and be pushed out in turn.
+    let replacement = roster.replacement_of(node, incarnation, report);
+    if report.job.is_none() && is_over || replacement.is_some_and(|it| roster.knows(node, it) || roster.stays(node)) {
         return Err(Rejection::Early);
     }
     Ok(())

@@ -12,8 +12,8 @@
 //! whom the job is waiting for. Then those members are left out, if they can be spared. If that happens twice, the job fails.
 //!
 //! **A job in trouble.** It fails once it has been pausing or changing its team for the whole pause limit, without getting
-//! further than before, saving a client's batch in the pause, or running calmly for a good while. A new leader goes on counting
-//! that time, since the trouble may be what keeps changing the leader.
+//! further than before, saving a client's batch in the pause, or running calmly for a good while. A short while is enough for a
+//! team that only has clients to serve. A new leader goes on counting that time, since the trouble may be what keeps changing the leader.
 
 use std::time::Duration;
 
@@ -135,7 +135,15 @@ impl Deadline {
     /// Ends the job's trouble if its team, which has no known fault, has got further than any before it or has lasted.
     pub fn watch_sound_team(&mut self, roster: &Roster) {
         let position = roster.members.iter().map(|&node| roster.report_of(node).map_or(0, |it| it.position)).min();
-        let has_lasted = roster.now - roster.epoch_began > time_to_settle(roster) && self.stillness <= FIRST_DEADLINE;
+        let serves = |&node| {
+            roster.report_of(node).is_some_and(|it| matches!(it.state, State::AwaitingStreams | State::Published))
+        };
+        let needed = if roster.members.iter().all(serves) {
+            roster.manifest().view.link_timeout
+        } else {
+            time_to_settle(roster)
+        };
+        let has_lasted = roster.now - roster.epoch_began > needed && self.stillness <= FIRST_DEADLINE;
         if let Some(position) = position.filter(|&it| self.pause.is_none() && it > self.furthest) {
             (self.furthest, self.retries, self.troubled_since) = (position, 0, None);
             self.has_cut_computing_short = false;

@@ -48,7 +48,7 @@ pub(crate) enum Rejection {
     /// The process has yet to introduce itself to this leader.
     Unknown,
     /// The process must wait until this group is gone. Either its run has ended and the process has been started for
-    /// the next one, or the group is about to give way.
+    /// the next one, or the group is about to give way. So must one that has been replaced, while its replacement lives.
     Early,
     Refused(String),
 }

@@ -8,7 +8,7 @@ use thresh_report::Fault;
 
 use super::inputs::Inputs;
 use crate::config::Config;
-use crate::protocol::job_state::{JobManifest, JobState, Outcome};
+use crate::protocol::job_state::{JobManifest, JobState, Outcome, Process};
 use crate::protocol::messages::{Effort, Heartbeat, Hello, Phase, Report, State, heartbeat_interval};
 use crate::source::{Declared, SourceKind, list_numbers};
 
@@ -52,6 +52,8 @@ pub(super) struct Roster {
     pub state: Arc<JobState>,
     pub followers: BTreeMap<usize, Follower>,
     pub inputs: Inputs,
+    /// The latest process of each node, by job, in any manifest that this leader has seen.
+    processes: BTreeMap<u64, BTreeMap<usize, Process>>,
     /// The node numbers of the present team.
     pub members: BTreeSet<usize>,
     /// Members that are to be left out of the next team.
@@ -77,6 +79,7 @@ impl Roster {
             state,
             followers,
             inputs,
+            processes: BTreeMap::new(),
             members,
             lost,
             departures,
@@ -102,6 +105,7 @@ impl Roster {
 
     /// Takes the job state that Raft has committed, and gives the one before it.
     pub fn take_state(&mut self, state: Arc<JobState>) -> Arc<JobState> {
+        self.note_processes(&state.manifest);
         let before = std::mem::replace(&mut self.state, state);
         let latest_fault = self.manifest().faults.last().map_or(0.0, |fault| fault.at_seconds);
         self.head_start += (latest_fault - self.job_seconds()).max(0.0);
@@ -123,7 +127,7 @@ impl Roster {
     /// Lists a new process, and gives the manifest that it has brought.
     pub fn add(&mut self, heartbeat: &Heartbeat, mut hello: Hello) -> Option<JobManifest> {
         let &Heartbeat { node, incarnation, ref report, foreign_version, .. } = heartbeat;
-        let manifest = hello.manifest.take();
+        let manifest = hello.manifest.take().inspect(|it| self.note_processes(it));
         let misfit = self.misfit(self.manifest(), node, &hello.inputs);
         self.inputs.share(node, &mut hello.inputs);
         // A process that this leader has given up has been silent until now.
@@ -142,6 +146,38 @@ impl Roster {
         };
         self.followers.insert(node, follower);
         manifest
+    }
+
+    fn note_processes(&mut self, manifest: &JobManifest) {
+        let known = self.processes.entry(manifest.job).or_default();
+        for (&node, &process) in &manifest.arguments.processes {
+            known.entry(node).and_modify(|it| *it = process.max(*it)).or_insert(process);
+        }
+    }
+
+    /// The process that was last made a member of this job for this node.
+    pub fn latest_process(&self, job: u64, node: usize) -> Option<Process> {
+        self.processes.get(&job)?.get(&node).copied()
+    }
+
+    /// The latest process of each node, once this `team` of incarnations has been formed for this `epoch`.
+    pub fn processes_with(&self, team: &BTreeMap<usize, u64>, epoch: u64) -> BTreeMap<usize, Process> {
+        let mut processes = self.processes.get(&self.manifest().job).cloned().unwrap_or_default();
+        for (&node, &incarnation) in team {
+            let is_first = self.followers.get(&node).is_some_and(|it| it.hello.is_first_process);
+            let listed =
+                processes.entry(node).or_insert(Process { since: if is_first { 0 } else { epoch }, incarnation });
+            if listed.incarnation != incarnation {
+                *listed = Process { since: epoch, incarnation };
+            }
+        }
+        processes
+    }
+
+    /// The incarnation that has taken the place of this one, which has this `report`, since it was last a member.
+    pub fn replacement_of(&self, node: usize, incarnation: u64, report: &Report) -> Option<u64> {
+        let latest = self.latest_process(self.manifest().job, node)?;
+        (latest.incarnation != incarnation && (1..latest.since).contains(&report.epoch)).then_some(latest.incarnation)
     }
 
     /// Takes a follower's report, and gives the one before it. It gives `None` if a later heartbeat has overtaken this.

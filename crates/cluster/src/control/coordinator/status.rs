@@ -108,7 +108,8 @@ impl Coordinator {
             || holders().count() >= roster.config.spec.copies()
                 && hosts.len() > usize::from(roster.manifest().view.spans_hosts)
                 && succession::are_most(roster, roster.manifest(), |node| {
-                    roster.followers.get(&node).filter(holds).is_some()
+                    let holder = roster.followers.get(&node).filter(holds);
+                    holder.is_some_and(|it| roster.replacement_of(node, it.incarnation, &it.report).is_none())
                 })
     }
 

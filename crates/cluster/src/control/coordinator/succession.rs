@@ -7,7 +7,8 @@
 //! That holds only for a *witness*, a process that remembers all that its node has done since that team: it has worked
 //! on the job, or is its node's first. Any other cannot know whether its disk is old, or whether its predecessor has
 //! helped a team elsewhere to a majority. It counts only if every node is heard, so that there is no elsewhere, or if the
-//! user has said that the rest are gone.
+//! user has said that the rest are gone. Nor is a process a witness if a team has had another in its place, since a host
+//! that was given up and replaced may live on.
 //!
 //! The rule ends once a whole team has had all reads. Every later team then knows how the streams were closed, so two would
 //! give the same bytes, as those of a job with only files do.
@@ -69,10 +70,18 @@ pub(super) fn may_begin(roster: &Roster, is_here: impl Fn(usize) -> bool) -> boo
 
 /// Whether these nodes may go on with a job, with no fear that others do so too, or know more of it.
 pub(super) fn may_go_on(roster: &Roster, manifest: &JobManifest, is_member: impl Fn(usize) -> bool) -> bool {
-    let is_witness = |it: &Follower| it.report.job.map_or(it.hello.is_first_process, |job| job == manifest.job);
+    let teams = last_teams(roster, manifest);
+    let is_witness = |node: usize, it: &Follower| {
+        let latest = roster.latest_process(manifest.job, node);
+        let has_had_another = |(&epoch, absent): (&u64, &Vec<usize>)| {
+            let is_in_doubt = ![0, it.report.epoch].contains(&epoch) && absent.binary_search(&node).is_err();
+            is_in_doubt && latest.is_some_and(|latest| latest.incarnation != it.incarnation || latest.since > epoch)
+        };
+        it.report.job.map_or(it.hello.is_first_process, |job| job == manifest.job) && !teams.iter().any(has_had_another)
+    };
     let are_all_heard = unaccounted_for(roster).is_empty();
     are_most(roster, manifest, |node| match roster.followers.get(&node) {
-        Some(follower) => is_member(node) && (are_all_heard || is_witness(follower)),
+        Some(follower) => is_member(node) && (are_all_heard || is_witness(node, follower)),
         None => are_all_heard,
     }) && (!manifest.has_stream() || remembers_streams(roster, manifest, is_member))
 }

@@ -704,3 +704,100 @@ fn links_that_wait_for_slow_disks_or_behind_one_batch_cost_no_host() {
         assert_eq!(leader.team(), (1, vec![0, 1, 2, 3]), "with disks that are busy for {on_disk}");
     }
 }
+
+impl Leader {
+    /// A job with a stream, on which all nodes have worked.
+    fn with_stream() -> Self {
+        let (mut leader, kind) = (Self::new(), SourceKind::Stream);
+        let (name, identities) = ("s".to_owned(), Vec::new());
+        let stream = Declared { name, pairing: Pairing::Single, kind, batch_size: 1, identities, ignores_mates: false };
+        leader.carry_out(vec![Effect::Propose(Command::Adopt(JobManifest::new(9, [(0, [&stream])])))]);
+        leader.run(1, |_, _| Report::default());
+        leader.run(1, |leader, _| leader.awaiting());
+        leader
+    }
+
+    fn awaiting(&self) -> Report {
+        let (epoch, state) = (self.view().epoch, State::AwaitingStreams);
+        Report { job: Some(9), epoch, state, phase: Phase::INGEST, ..Report::default() }
+    }
+
+    /// Lets a quarter of a second pass, and gives whether this process is welcome.
+    fn hear_process(&mut self, node: usize, incarnation: u64, report: Report) -> bool {
+        self.now += Duration::from_millis(250);
+        let heartbeat = Heartbeat { incarnation, ..self.heartbeat_of(node, report, None) };
+        let effects = self.coordinator.on_heartbeat(self.now, heartbeat);
+        let is_welcome = effects.map(|it| self.carry_out(it)).is_ok();
+        self.on(Event::Tick);
+        is_welcome
+    }
+
+    /// Has process 7 take the place of node 2, and gives the last report of the one before it.
+    fn replace_node(&mut self) -> Report {
+        let old = self.awaiting();
+        self.hear_process(2, 7, Report::default());
+        for (node, incarnation) in [(0, 0), (1, 1), (2, 7), (3, 3)] {
+            self.hear_process(node, incarnation, self.awaiting());
+        }
+        assert_eq!(self.coordinator.state().incarnations[&2], 7);
+        old
+    }
+}
+
+#[test]
+fn a_process_that_has_been_replaced_makes_no_majority() {
+    for is_replaced in [true, false] {
+        let mut leader = Leader::with_stream();
+        let old = leader.replace_node();
+        let (latest, manifest) = (leader.awaiting(), leader.coordinator.state().manifest.clone());
+        let last = if is_replaced { (2, 2, old) } else { (2, 7, latest.clone()) };
+        // Nodes 1 and 2 win a tie.
+        let mut other = Leader::new();
+        for (node, incarnation, report) in [(1, 1, latest), last] {
+            let manifest = Some(manifest.clone()).filter(|_| node == 1);
+            let heartbeat = Heartbeat { incarnation, ..other.heartbeat_of(node, report, manifest) };
+            let effects = other.coordinator.on_heartbeat(other.now, heartbeat).ok().unwrap();
+            other.carry_out(effects);
+        }
+        for _ in 0..GATHERING.as_millis() / 500 {
+            other.now += Duration::from_millis(250);
+            other.on(Event::Tick);
+        }
+        assert_eq!(other.coordinator.state().manifest.job == 0, is_replaced, "{:?}", other.warnings);
+    }
+}
+
+#[test]
+fn a_process_that_has_been_replaced_does_not_push_out_its_replacement() {
+    let mut leader = Leader::with_stream();
+    let (old, team) = (leader.replace_node(), leader.team());
+    assert!(!leader.hear_process(2, 2, old.clone()));
+    assert_eq!(leader.team(), team);
+    leader.on(Event::Gone(2));
+    assert!(leader.hear_process(2, 2, old));
+}
+
+#[test]
+fn a_node_that_keeps_crashing_neither_fails_a_job_nor_keeps_it_from_its_work() {
+    for (state, period) in
+        [(State::AwaitingStreams, 8), (State::Published, 8), (State::Published, 1), (State::Working, 8)]
+    {
+        // With two nodes gone, a third is worth an interruption.
+        let mut leader = Leader::in_first_epoch();
+        leader.on(Event::Gone(2));
+        for second in 0..2 * PAUSE_LIMIT.as_secs() {
+            let incarnation = 10 + second / period;
+            if second % period == 0 {
+                leader.on(Event::Gone(3));
+                leader.hear_process(3, incarnation, Report::default());
+            }
+            for (node, incarnation) in [(0, 0), (1, 1), (3, incarnation), (0, 0)] {
+                let epoch = leader.view().epoch * u64::from(leader.team().1.contains(&node));
+                let report = Report { epoch, state: state.clone(), activity: second, ..Report::default() };
+                leader.hear_process(node, incarnation, report);
+            }
+        }
+        assert_eq!(leader.failure(), "", "{state:?}");
+        assert!(state != State::Working || leader.team().0 < 10, "{:?}", leader.team());
+    }
+}

@@ -56,18 +56,25 @@ impl Coordinator {
         let newcomers = team.len() - kept;
         let is_idle =
             roster.reports().any(|(_, report)| !matches!(report.state, State::Working | State::Broken { .. }));
-        // A process that was left out alive, or that has fallen silent twice, is no reason to interrupt the work.
+        let losses = |node| roster.manifest().faults.iter().filter(|fault| fault.node == Some(node)).count();
+        let is_flapping = |node| losses(node) > 2;
+        // Such a node is no reason to interrupt the work. Nor is a process that was left out alive, or has fallen silent twice.
         let is_doubtful = |node| {
-            let losses = roster.manifest().faults.iter().filter(|fault| fault.node == Some(node)).count();
-            self.quarantine.times(node) > 0 || losses > 1 && roster.followers[&node].report.job.is_some()
+            is_flapping(node)
+                || self.quarantine.times(node) > 0
+                || losses(node) > 1 && roster.followers[&node].report.job.is_some()
         };
         let untried = team.keys().filter(|&&node| !roster.members.contains(&node) && !is_doubtful(node));
+        // Even an idle team first gets over the last loss of that node, or the job's trouble would never end.
+        let must_settle = !is_paused
+            && self.deadline.trouble(now).is_some()
+            && team.keys().all(|&node| roster.stays(node) || is_flapping(node));
         // It takes a third host to tell which end of a slow link is at fault.
         let hosts = |nodes: Vec<&usize>| BTreeSet::from_iter(nodes.into_iter().map(|&it| roster.host_of(it))).len();
         let has_slow_link = roster.reports().any(|(_, it)| it.effort.slowest_link.is_some_and(|it| it.1.busy > 0.5));
         let brings_third_host = || hosts(roster.members.iter().collect()) == 2 && hosts(team.keys().collect()) > 2;
-        let is_worth_admitting =
-            newcomers > 0 && (is_idle || has_slow_link && brings_third_host()) || untried.count() > kept / 3;
+        let is_worth_admitting = newcomers > 0 && !must_settle && (is_idle || has_slow_link && brings_third_host())
+            || untried.count() > kept / 3;
         // A follower that has heard of a later epoch, from another group, ignores this one.
         let latest = self.adoption.latest_epoch().max(old.epoch);
         let is_current = latest == old.epoch && succession::is_followed(roster);
@@ -118,7 +125,8 @@ impl Coordinator {
         let hosts = team.keys().filter_map(host_of).collect();
         let (broken_links, faults) = (self.links.broken().clone(), self.faults(is_restarted));
         let quarantine = self.quarantine.stays(now);
-        Ok(ViewChange { view, incarnations: team, outs, hosts, broken_links, quarantine, faults })
+        let processes = roster.processes_with(&team, view.epoch);
+        Ok(ViewChange { view, incarnations: team, outs, hosts, processes, broken_links, quarantine, faults })
     }
 
     fn want_of_batches(&self) -> Option<String> {

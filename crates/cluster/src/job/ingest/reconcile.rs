@@ -1,7 +1,7 @@
 //! Reconciles the replicas of the saved batches, at the start of each epoch and again once the input is complete.
 //!
 //! Every member reports each of its replicas to the primary for that batch's name. The primary then tells the holders
-//! which of them scans the batch, and whether it must send a second replica to another host. No node learns of more
+//! which of them scans the batch, and whether it must send a second replica to another host or rack. No node learns of more
 //! than its share of the batches.
 //!
 //! Every version of a stream's batch is kept and replicated, since any of them may yet be acknowledged. A file's
@@ -35,7 +35,7 @@ enum Order {
     Scan,
     /// The member of this rank scans it. If that member is slow, this one may take the batch over.
     Assist(usize),
-    /// Send a replica to another member, since no other host holds one, or only suppliers do.
+    /// Send a replica to another member, since no other host or rack holds one, or only suppliers do.
     Replicate,
     /// Stop using it, since the file has been read again and gave other reads.
     Forget,
@@ -110,7 +110,8 @@ struct Primary<'a> {
     locations: &'a [Location],
     /// The ranks that will be left out as soon as their reads have been saved elsewhere.
     suppliers: &'a [usize],
-    spans_hosts: bool,
+    /// The [`Location::distance`] that two replicas must have.
+    least_distance: u8,
     streams: BTreeSet<SourceId>,
     /// Whether the first replicas are spread so evenly that each batch may as well be scanned where its first one is.
     firsts_are_even: bool,
@@ -128,9 +129,12 @@ impl<'a> Primary<'a> {
         streams: BTreeSet<SourceId>,
         firsts_are_even: bool,
     ) -> Self {
-        let (spans_hosts, scans) = (Location::span_hosts(locations), vec![0; locations.len()]);
+        // Suppliers are sent replicas only if no other host is left, so their racks do not count.
+        let fit = Vec::from_iter((0..locations.len()).filter(|it| !suppliers.contains(it)).map(|it| &locations[it]));
+        let widest = fit.iter().map(|it| it.distance(fit[0])).max().unwrap_or(0);
+        let (least_distance, scans) = (widest.max(Location::span_hosts(locations).into()), vec![0; locations.len()]);
         let (totals, orders) = Default::default();
-        Self { locations, suppliers, spans_hosts, streams, firsts_are_even, scans, totals, orders }
+        Self { locations, suppliers, least_distance, streams, firsts_are_even, scans, totals, orders }
     }
 
     fn decide(mut self, mut holders: Vec<Holder>) -> Self {
@@ -163,8 +167,8 @@ impl<'a> Primary<'a> {
         let order_for = |holder| if holder == scanner { Order::Scan } else { Order::Assist(scanner) };
         self.orders.extend(holders.iter().map(|holder| (holder.rank, (order_for(holder.rank), version))));
 
-        let host = |rank: usize| &self.locations[rank].host;
-        let is_apart = |it: &Holder| it.rank != scanner && (!self.spans_hosts || host(it.rank) != host(scanner));
+        let distance = |rank: usize| self.locations[rank].distance(&self.locations[scanner]);
+        let is_apart = |it: &Holder| it.rank != scanner && distance(it.rank) >= self.least_distance;
         let would_be_lost = holders.iter().all(|it| self.suppliers.contains(&it.rank));
         if self.locations.len() > 1 && (would_be_lost || !holders.iter().any(is_apart)) {
             self.orders.push((scanner, (Order::Replicate, version)));
@@ -207,6 +211,20 @@ mod tests {
     fn a_batch_is_replicated_unless_two_hosts_hold_it() {
         let orders = orders(false, &[(0, 0, 5, 1), (2, 0, 5, 1), (0, 1, 6, 1), (1, 1, 6, 1)]);
         assert_eq!(orders, [(0, Scan, 5), (2, Assist(0), 5), (0, Scan, 6), (1, Assist(0), 6), (0, Replicate, 6)]);
+    }
+
+    #[test]
+    fn a_batch_is_replicated_unless_two_racks_hold_it_or_only_a_supplier_is_in_another() {
+        let locations = [("a", "x"), ("b", "x"), ("c", "y")]
+            .map(|(host, rack)| Location { host: host.to_owned(), rack: Some(rack.to_owned()) });
+        let id = BatchId { source: SOURCE, ordinal: 0 };
+        let version = BatchVersion { id, digest: 5, epoch: 1, origin: Default::default() };
+        for (ranks, suppliers, is_replicated) in [([0, 1], &[][..], true), ([0, 2], &[], false), ([0, 1], &[2], false)]
+        {
+            let holders = ranks.map(|rank| Holder { rank, version, is_first: rank == 0 }).to_vec();
+            let orders = Primary::new(&locations, suppliers, BTreeSet::new(), true).decide(holders).orders;
+            assert_eq!(orders.iter().any(|(_, (order, _))| *order == Replicate), is_replicated, "{ranks:?}");
+        }
     }
 
     #[test]

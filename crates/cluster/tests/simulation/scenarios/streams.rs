@@ -21,6 +21,24 @@ pub fn a_paused_job_waits_for_a_client_that_is_restoring_its_stream() -> Script 
     job
 }
 
+/// The client has seen the stream closed. Then the job loses that closing, as it does if no disk has synced it.
+pub fn a_lost_closing_lets_no_client_close_the_stream_with_other_reads() -> Script {
+    let mut job = Script::large(3);
+    job.save_rest();
+    let disks = [0, 1, 2].map(|node| job.copy_of_disk(node));
+    job.close_and_end_ingest();
+    job.pause(2, true);
+    let client = job.start_to_cut_stream_short(seconds(10));
+    job.wait(seconds(1));
+    job.kill(0..3);
+    job.pause(2, false);
+    disks.into_iter().enumerate().for_each(|(node, disk)| job.replace_disk(node, disk));
+    job.start_crashed();
+    assert!(job.await_exit(client).is_err(), "promise 1: the stream is closed without reads that were acknowledged");
+    job.close();
+    job
+}
+
 pub fn a_copy_that_rots_unread_is_replaced_before_the_other_is_lost() -> Script {
     let mut job = Script::half_saved(&[0, 1, 2]);
     job.judge().harm(0, true, |disk| (disk.rot(), disk).1);
