@@ -14,3 +14,7 @@ source's id, and any difference in that was put down to the file.
 `a_resume_with_another_batch_size_is_refused_for_that`. Without the fix, both got the wrong message.
 
 **Cost.** None.
+
+**Independent check.** A local job whose file grew during the ingest ended with 1, and named the file and `--force`. It does
+so only at the pause limit. Kept state of a file, and of a file with a pipe, was refused with another `--batch-size`, and
+the message gave the right one.

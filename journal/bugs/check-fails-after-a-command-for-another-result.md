@@ -12,3 +12,6 @@ one whose own check could never pass that result.
 failed.
 
 **Cost.** None.
+
+**Independent check.** The reads of a named job were deleted. A forced command with another `--min-count` failed, and an
+evaluation into that OUT was refused. The check of the first command still passed.

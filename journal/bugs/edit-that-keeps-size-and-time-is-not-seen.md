@@ -15,3 +15,7 @@ exited with 0.
 **Cost.** A command that replaces an assembly reads the old one at its start, on each node that has a command of its own,
 and the publisher reads it again during the swap. `simulate` reads the files that it replaces. A receipt lists no times.
 The reading at the start was [later limited](every-node-reads-a-large-assembly-through.md) to small or touched files.
+
+**Independent check.** One byte of `contigs.fa`, `spectrum.tsv` or `run.json` was changed, and the size and time were kept.
+A forced `assemble` was refused each time, and so was `reference` for the two that it writes. No edited file was touched.
+The reviewers' script holds. An earlier check found [a cost](every-node-reads-a-large-assembly-through.md).

@@ -24,3 +24,8 @@ record of `srun` in `OUT/state`.
 after the deletion. That is wrong if the patrol passes between the deletion and the next batch, since the files are then
 sound again: with a wait of 13 s there, it failed for a batch that had both copies. It now demands two synced copies, in files that have names, of whatever is acknowledged. It still fails if
 the sync of a deleted file succeeds.
+
+**Independent check.** The script that showed the bug holds. No other way to empty a folder was tried. The changed test is
+as strict as the old one about what is promised. The old one also forbade an acknowledgement that had two sound copies, and
+that is all that the new one allows. With the check for a deleted file taken out of the sync, the new one failed, for a
+batch with one copy.

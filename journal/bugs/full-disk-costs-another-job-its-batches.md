@@ -10,3 +10,8 @@ manifest, and was left out. When the job succeeded, it deleted the folder.
 **Test.** `a_node_with_a_full_disk_keeps_the_batches_of_the_job_that_it_had_before`. Without the fix the batches are gone.
 
 **Cost.** None.
+
+**Independent check.** It held with a real `tmpfs` that was filled to the last byte. The node had the folder of a first job,
+and the second job of that name succeeded with the reference's contigs. The batches were unchanged, and the first job was
+then resumed from them, after another host had lost its folder. A disk that is full from the start now keeps its node out of
+the folder altogether, so only the test reaches the clean-up itself.

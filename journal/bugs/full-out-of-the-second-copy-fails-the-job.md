@@ -11,4 +11,7 @@ team goes on without it, and chooses another.
 **Test.** `another_host_keeps_the_second_copy_of_the_results_if_the_first_to_be_asked_has_no_room`. Without the fix, the
 job failed.
 
-**Cost.** One more epoch. A full folder of rank 0, or one under `--parts`, still ends the job, which can be resumed.
+**Cost.** One more epoch. A full folder of rank 0, or one under `--parts`, [was mended later](full-out-of-one-host-fails-the-job.md).
+
+**Independent check.** It held with a small `tmpfs` as the OUT of the second host: the first and the third had the
+reference's contigs. With both of the others full, all exited with 75 within seconds, and nothing was published.

@@ -10,3 +10,5 @@
 **Test.** `kept_mate_pairs_serve_unitigs_and_an_evaluation`. Without the fix, the second command was refused.
 
 **Cost.** None.
+
+**Independent check.** The reviewers' script holds. No further case was tried.

@@ -18,3 +18,8 @@ left the state.
 **Cost.** One more synced note for each node. A command that is killed after the last note has gone has no batches left,
 and is refused like any other that has succeeded. Under `--peers` and `srun`, a half-deleted folder goes only with the next
 job that uses it.
+
+**Independent check.** It [did not hold](killed-clearing-of-a-job-with-a-new-out-is-not-finished.md) for a job that had been
+resumed with another OUT. Otherwise it did. A job with a pipe was killed at the deletion of the pipe's note, a manifest, or a file of batches.
+Each time, a command with another pipe was refused, one with `--use-saved-pipes`
+succeeded, and no batch stayed. The sweeps in `saved_reads/sweeps.rs` now try every call.

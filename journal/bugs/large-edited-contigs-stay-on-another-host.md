@@ -17,3 +17,6 @@ exited with 0 without the fix, and `an_old_assembly_is_not_removed_from_around_a
 
 **Cost.** A host that only removes an old assembly reads its large files twice, and not once. The refusal comes at the end
 of the job, whose state is kept.
+
+**Independent check.** The script that showed the bug holds: the node fails and names the edited file. No further case was
+tried.

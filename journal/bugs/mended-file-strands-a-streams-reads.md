@@ -19,4 +19,9 @@ afresh for such a file.
 Without the fix, the mended file was refused, and `--force` began another job.
 
 **Cost.** The manifest, the heartbeats and Raft's commands have a new field or kind. A mended file is read from its start.
-A job that is killed before it has met the damage still refuses the mended file.
+A job that was killed before it had met the damage [was mended later](job-killed-before-the-damage-refuses-the-mended-file.md).
+
+**Independent check.** The script that showed the bug holds. A gzip file with a wrong checksum failed a job with a pipe.
+Another sample's file at that path was refused, and the mended one then gave the reference's contigs.
+`a_plain_file_that_is_mended_in_its_middle_is_read_anew` was added for a file that keeps its size and ends, and passed as it
+was.

@@ -11,3 +11,6 @@ folders without being able to judge them, and their own nodes passed them over.
 the fix the folders stay. It does not force the race for the locks itself.
 
 **Cost.** None.
+
+**Independent check.** Four peers with one state folder, held to two cores of a loaded machine, ran 25 jobs in a row. Each
+gave the reference's contigs, and left no node's folder. That is too few to rule out a rare race.

@@ -13,3 +13,7 @@ were deleted in the writer's private folder, which then could not be removed, an
 was tried.
 
 **Cost.** One more rename for each old file.
+
+**Independent check.** It held on the reviewers' model of NFS, through FUSE. Two old results were kept open during a forced
+job, and became hidden files in OUT itself. Two more forced jobs succeeded, one from a second host, with other contigs open
+too. The hidden files went when they were closed. No real NFS was tried.

@@ -11,3 +11,6 @@ its own success set them aside for good, with its reads, since no manifest accou
 
 **Cost.** Two more syncs of folders for each node, and one for the job. A power cut in the midst of the clearing is
 [like a kill](killed-while-clearing-away-leaves-the-reads-for-good.md).
+
+**Independent check.** In a trace of two tasks of `srun` with a stream, a node's folder was synced before its mark went, and
+the parent of every removed folder afterwards, up to OUT and the host's scratch folder. No real power cut was tried.

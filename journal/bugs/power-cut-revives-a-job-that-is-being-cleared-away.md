@@ -11,3 +11,6 @@ of a lineage under `srun`.
 The sync of the record has no test of its own.
 
 **Cost.** One more sync for each node at the end, and three under `srun`.
+
+**Independent check.** In a trace of two tasks of `srun` with a stream, each deleted both manifests, synced its folder, and
+only then deleted batches. The record of the lineage was not examined, and no real power cut was tried.

@@ -13,3 +13,7 @@ Opening a node's file made it if it was not there, so an empty manifest was left
 **Test.** `reading_the_manifest_of_a_folder_that_is_being_deleted_leaves_no_file`. Without the fix, `manifest-1` was left.
 
 **Cost.** None.
+
+**Independent check.** In a trace of four peers with one state folder, a manifest was opened with `O_CREAT` only in the
+folder that the node was running in, and never in the clearing. 25 such jobs in a row left nothing behind, which says little
+of a race that came once in a thousand.

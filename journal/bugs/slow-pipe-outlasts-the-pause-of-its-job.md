@@ -12,3 +12,7 @@ own, so this is safe before the pipe has been compared.
 the pipe.
 
 **Cost.** Those batches may be sent twice.
+
+**Independent check.** A local job that had lost all batches and notes, with a pause limit of 4 s, was restored under
+`--use-saved-pipes` from a pipe that took 16 s. That is a neighbouring path. The node that spools was tried only by the
+test.

@@ -10,3 +10,7 @@ counts as there once one of them has come.
 **Test.** `a_stream_is_not_given_up_while_a_task_is_absent_whose_host_is_here`.
 
 **Cost.** Availability: such a job needs all of its tasks to start afresh.
+
+**Independent check.** It held on real processes with the variables of `srun`. Three tasks on two hosts had a stream
+acknowledged, and were killed. One task of each host came back to an empty disk, and both were refused, with the advice to
+start all. With the disks back, the job gave the reference's contigs of all its reads.

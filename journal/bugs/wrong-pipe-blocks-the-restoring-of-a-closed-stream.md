@@ -18,3 +18,6 @@ offers it to the present team.
 reads failed at the pause limit. So did the job of `a_client_that_has_missed_an_epoch_still_brings_a_closed_stream_its_list`.
 
 **Cost.** Closing a stream again can take 4 s longer, if the job has just ended or has no whole team.
+
+**Independent check.** The script that showed the bug holds. So did the case with both pipes slowed to four times the pause
+limit: the wrong reads failed, and the right ones gave the reference's contigs.

@@ -49,7 +49,9 @@ pub use protocol::job_state::Outcome;
 pub use protocol::status::{NodeStatus, Pause, Role, Status};
 pub use provenance::{AssemblyVersion, Provenance, ReadLane, digest_of_names};
 pub use source::FileIdentity;
-pub use source::{BatchDigests, Declared, FileFacts, Pairing, Source, SourceChecksum, SourceKind, likely_text_bytes};
+pub use source::{
+    BatchDigests, Declared, FileFacts, Pairing, Source, SourceChecksum, SourceId, SourceKind, likely_text_bytes,
+};
 pub use startup::Startup;
 pub use thresh_assembly::{Course, LocalSample, Phase, Room, Workload, mebibytes};
 pub use thresh_files::out::{CONTIGS, MANIFEST};

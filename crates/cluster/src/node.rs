@@ -201,7 +201,7 @@ impl Node {
             let _ = timeout(LINGER, self.follower.manifest.note_success(peers.len())).await;
             let job = self.follower.manifest.latest().unwrap_or_default().key();
             outcome = out::finish(config, job, place);
-        } else if self.follower.manifest.inspect(|it| it.arguments.awaits_mending) == Some(true) {
+        } else if self.follower.manifest.inspect(|it| it.arguments.awaits_mending()) == Some(true) {
             // Only the manifest can tell the next command that it may name mended files.
             let limit = self.context.job_update.borrow().view.disk_timeout();
             let _ = timeout(limit, self.follower.manifest.await_latest()).await;

@@ -17,8 +17,8 @@ use crate::state::{FirstAttempt, NodeDir, StateDir};
 /// Why a folder has to go.
 #[derive(Clone, Copy)]
 pub enum Reason {
-    /// Its job has published, or has found that there are no reads.
-    Spent,
+    /// Its job has published, or has found that there are no reads, under the command with this digest.
+    Spent(u64),
     /// The command with this mark and this [`FirstAttempt::command`] has no use for it.
     Unwanted(Mark, u64),
 }
@@ -26,13 +26,15 @@ pub enum Reason {
 /// Deletes a folder of node number `node`, or sets it aside. The caller holds that node's lock.
 pub fn clear_away(state: &StateDir, node: usize, folder: &NodeDir, reason: Reason) -> Result<()> {
     let Some(found) = folder.mark()? else { return Ok(()) };
-    let Reason::Unwanted(mark, command) = reason else {
-        if restore_job_with_only_copy(folder)? {
-            return keep_apart(state, node, folder);
+    let (mark, command) = match reason {
+        Reason::Unwanted(mark, command) => (mark, command),
+        Reason::Spent(_) if restore_job_with_only_copy(folder)? => return keep_apart(state, node, folder),
+        Reason::Spent(command) => {
+            // Once the manifests have gone, only this shows that the batches may go too. A full disk is no reason to keep
+            // them. The job may have begun with another OUT, and it is this command that will be run again.
+            let _ = amend_note(folder, |first| (first.is_spent, first.command) = (true, command));
+            return folder.remove();
         }
-        // Once the manifests have gone, only this shows that the batches may go too. A full disk is no reason to keep them.
-        let _ = amend_note(folder, |first| &mut first.is_spent);
-        return folder.remove();
     };
     // The files of another build cannot be read, so nothing is known of its batches.
     let is_this_build = found.build == mark.build;
@@ -153,8 +155,10 @@ impl Cleanup {
             // A job with a stream blames its input only if that holds no reads.
             let is_spent = saved.is_some_and(|it| matches!(outcome, Outcome::Published(_)) || it.has_stream());
             match (self.keep_state, is_of_job) {
-                (true, true) => amend_note(&folder, |first| &mut first.has_succeeded),
-                (false, true) => clear_away(state, node, &folder, if is_spent { Reason::Spent } else { unwanted }),
+                (true, true) => amend_note(&folder, |first| first.has_succeeded = true),
+                (false, true) => {
+                    clear_away(state, node, &folder, if is_spent { Reason::Spent(self.command) } else { unwanted })
+                }
                 (false, false) if self.replaces_others || !folder.has_saved_reads()? => {
                     clear_away(state, node, &folder, unwanted)
                 }
@@ -166,8 +170,10 @@ impl Cleanup {
     }
 }
 
-/// Sets a flag in a folder's note, if it has one.
-fn amend_note(folder: &NodeDir, flag: fn(&mut FirstAttempt) -> &mut bool) -> Result<()> {
-    let Some(mut first) = folder.first_attempt()? else { return Ok(()) };
-    if std::mem::replace(flag(&mut first), true) { Ok(()) } else { folder.note_first_attempt(&first) }
+/// Changes a folder's note, if it has one.
+fn amend_note(folder: &NodeDir, amend: impl FnOnce(&mut FirstAttempt)) -> Result<()> {
+    let Some(old) = folder.first_attempt()? else { return Ok(()) };
+    let mut new = old.clone();
+    amend(&mut new);
+    if new == old { Ok(()) } else { folder.note_first_attempt(&new) }
 }

@@ -10,7 +10,7 @@
 //! | Another job | Set aside, and brought back when that job is resumed | The same |
 //! | This job, with other inputs | Refused by the leader, which can say what differs | Cleared away |
 //! | This job, with the same inputs | Resumed | Resumed |
-//! | This job, which has a stream and has met a damaged file, with mended files | Resumed | Resumed |
+//! | This job, which has a stream and has not read all of its files, with mended files | Resumed | Resumed |
 //!
 //! Saved batches may be the only copy of their reads. So they are not cleared away for a command that needs them, and
 //! [`crate::discard`] decides whether that deletes them or sets them aside.
@@ -270,7 +270,7 @@ impl Attempt {
         }
         let earlier = earlier.filter(|_| !starts_afresh);
         if earlier.is_some() {
-            pipes.check_against_saved(&folders)?;
+            pipes.check_against_saved(&folders, is_peer)?;
         }
         let (resumed, replaced) = if starts_afresh { (Vec::new(), found) } else { (found, Vec::new()) };
         let (command, keep_state) = (command_digest(job)?, job.cluster.keep_state);

@@ -205,7 +205,7 @@ impl StateDir {
 }
 
 /// What a job began with. Its saved batches are of these inputs, whatever a later attempt has named.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct FirstAttempt {
     /// A random number that the folders share which one command has made.
     pub id: u64,

@@ -21,7 +21,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::config::JobSpec;
 use crate::out;
 use crate::platform::{Disk, File, Platform};
-use crate::protocol::job_state::{JobKey, JobManifest};
+use crate::protocol::job_state::{JobKey, JobManifest, Mending};
 use crate::protocol::messages::heartbeat_interval;
 use crate::protocol::raft::LastTeam;
 use crate::source::{Declared, Source};
@@ -212,14 +212,13 @@ pub struct SavedJob {
     pub id: u64,
     /// The sources of all of its nodes.
     pub sources: Arc<Vec<Source>>,
-    awaits_mending: bool,
+    mending: Mending,
 }
 
 impl SavedJob {
     /// Gives `None` if there is no sound manifest of a job with this [`crate::Config::job_id`].
     pub fn read(disk: &dyn Disk, job_id: u64) -> io::Result<Option<Self>> {
-        let of =
-            |it: JobManifest| Self { id: it.job, sources: it.sources, awaits_mending: it.arguments.awaits_mending };
+        let of = |it: JobManifest| Self { id: it.job, sources: it.sources, mending: it.arguments.mending };
         Ok(read_latest(disk, job_id)?.map(|(_, manifest)| of(manifest)))
     }
 
@@ -227,7 +226,7 @@ impl SavedJob {
     pub fn admits(&self, input: &Declared, is_vouched_for: bool) -> bool {
         self.sources.iter().filter(|source| input.is_named_like(&source.declared)).any(|source| {
             input.id(self.id).is_none_or(|id| id == source.id)
-                || self.awaits_mending && input.mends(&source.declared, is_vouched_for)
+                || self.mending.admits(input, &source.declared, is_vouched_for)
         })
     }
 

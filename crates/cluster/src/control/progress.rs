@@ -193,10 +193,6 @@ impl Reporter {
         self.update(|report| report.is_publisher = true);
     }
 
-    pub fn is_publisher(&self) -> bool {
-        self.progress.report.borrow().is_publisher
-    }
-
     pub fn finish_at(&self, phase: Phase) {
         self.update(|report| (report.phase, report.done) = (phase, report.total));
     }

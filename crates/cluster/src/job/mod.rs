@@ -88,7 +88,7 @@ fn run_steps(context: &EpochContext, bindings: StreamBindings, cache: &mut Cache
 ///
 /// A job that serves lookups first waits until a client stops it, and then looks at the contigs once more.
 fn finish(publisher: &Publisher, mut assemble_and_publish: impl FnMut() -> Result<()>) -> Result<()> {
-    let OutFolder { member, config, updates, reporter } = publisher.out;
+    let OutFolder { member, config, updates, reporter, .. } = publisher.out;
     let mut ensure_published = || -> Result<Confirmed> {
         if let Some(confirmed) = publisher.confirm()? {
             return Ok(confirmed);

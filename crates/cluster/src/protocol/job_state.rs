@@ -20,7 +20,7 @@ const MOST_FAULTS: usize = 200;
 ///
 /// Copies of one job's manifest can be merged: the id and the streams never change, a stream that is closed in any copy
 /// is closed, and the rest is taken from the copy with the highest epoch. That includes the files, which change only when
-/// a job that has met a damaged one is resumed, before its next epoch.
+/// a job is resumed with a mended one, before its next epoch.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct JobManifest {
     /// Drawn at random once all inputs have been named. It is 0 until then.
@@ -68,12 +68,39 @@ pub(crate) struct Arguments {
     pub hosts: BTreeMap<usize, u64>,
     /// The process that was last made a member for each node. One that it has replaced may still be alive.
     pub processes: BTreeMap<usize, Process>,
-    /// Whether the job has a stream, has met a damaged file, and has not read all of its files since. The next command may
-    /// then name mended ones. Reading stops at the first damage, so any of the others may need that too.
-    pub awaits_mending: bool,
+    pub mending: Mending,
+}
+
+/// Whether the next command may name a mended file in place of one that the job began with. Only a job with a stream
+/// needs that, since any other can start afresh. Of two copies of one epoch, the greater counts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Mending {
+    /// The job has not got to the end of its reads, so a file may have damage that it has not met.
+    Possible,
+    #[default]
+    Refused,
+    /// It has met a damaged file, and has not read all of its files since. Reading stops at the first damage, so any of
+    /// the others may need mending too.
+    Awaited,
+}
+
+impl Mending {
+    /// Whether `new` may take the place of `old`. The next sample's reads may have got that path instead. So it must begin
+    /// with the same reads or be vouched for by the user, and both if no damage has been met.
+    pub fn admits(self, new: &Declared, old: &Declared, is_vouched_for: bool) -> bool {
+        match self {
+            Self::Possible => is_vouched_for && new.mends(old, false),
+            Self::Refused => false,
+            Self::Awaited => new.mends(old, is_vouched_for),
+        }
+    }
 }
 
 impl Arguments {
+    pub fn awaits_mending(&self) -> bool {
+        self.mending == Mending::Awaited
+    }
+
     /// Those of the job's sources that are listed under this node.
     pub fn named_by<'a>(&self, node: usize, sources: &'a [Source]) -> impl Iterator<Item = &'a Source> {
         sources.iter().filter(move |source| self.namers[&source.id].iter().any(|run| run.contains(&node)))
@@ -151,8 +178,8 @@ pub(crate) enum Command {
     Adopt(JobManifest),
     /// Ends a stream, unless it has been ended.
     Close(SourceId, SourceChecksum),
-    /// Sets [`Arguments::awaits_mending`].
-    AwaitMending(bool),
+    /// Sets [`Arguments::mending`].
+    SetMending(Mending),
     /// Starts an epoch.
     ChangeView(Box<ViewChange>),
     /// Has a job that serves lookups confirm its contigs and end.
@@ -199,7 +226,7 @@ impl JobState {
                 manifest.faults.drain(..manifest.faults.len().saturating_sub(MOST_FAULTS));
             }
             Command::Adopt(_) | Command::ChangeView(_) => {}
-            Command::AwaitMending(awaits) => Arc::make_mut(&mut manifest.arguments).awaits_mending = awaits,
+            Command::SetMending(mending) => Arc::make_mut(&mut manifest.arguments).mending = mending,
             Command::Stop => self.is_stopping = true,
             Command::End(outcome) => drop(self.outcome.get_or_insert(outcome)),
         }
@@ -223,6 +250,9 @@ impl JobManifest {
                     _ => runs.push(node..node + 1),
                 }
             }
+        }
+        if sources.iter().any(Source::is_stream) && !sources.iter().all(Source::is_stream) {
+            arguments.mending = Mending::Possible;
         }
         Self { job, sources: Arc::new(sources), arguments: Arc::new(arguments), ..Self::default() }
     }
@@ -257,16 +287,17 @@ impl JobManifest {
 
     /// Differs whenever the sources or the arguments do. They grow with the job, so they are sent only then.
     pub fn sources_version(&self) -> u64 {
-        let Arguments { naming_nodes: _, namers: _, outs, hosts, processes, awaits_mending } = &*self.arguments;
+        let Arguments { naming_nodes: _, namers: _, outs, hosts, processes, mending } = &*self.arguments;
         let closings = Vec::from_iter(self.closings());
-        hash_of(&(self.job, digest_of_ids(&self.sources), closings, outs, hosts, processes, awaits_mending))
+        hash_of(&(self.job, digest_of_ids(&self.sources), closings, outs, hosts, processes, mending))
     }
 
-    /// If the job awaits that, takes the mended files among the `inputs` of `node` in place of their sources. They get new
+    /// If the job admits them, takes the mended files among the `inputs` of `node` in place of their sources. They get new
     /// ids, so nothing that was saved of the damaged ones counts.
     pub fn take_mended<'a>(&mut self, node: usize, inputs: impl Iterator<Item = &'a Declared>, is_vouched_for: bool) {
-        for new in inputs.filter(|_| self.arguments.awaits_mending).collect::<Vec<_>>() {
-            let is_mended = |old: &&Source| new.mends(&old.declared, is_vouched_for);
+        let mending = self.arguments.mending;
+        for new in inputs.filter(|_| mending != Mending::Refused) {
+            let is_mended = |old: &&Source| mending.admits(new, &old.declared, is_vouched_for);
             let old = self.arguments.named_by(node, &self.sources).find(is_mended).map(|old| old.id);
             let Some((old, id)) = old.zip(new.id(self.job)).filter(|(old, id)| old != id) else { continue };
             // Another node may have named a sound copy from the start.
@@ -298,7 +329,7 @@ impl JobManifest {
                 Some(format!("{old} was saved with --batch-size {}", old.declared.batch_size))
             }
             Some(old) if new.id(self.job).map_or(old.is_stream(), |id| id != old.id) => {
-                let may_be_mended = self.arguments.awaits_mending && new.mends(&old.declared, true);
+                let may_be_mended = self.arguments.mending.admits(new, &old.declared, true);
                 let hint = " (if it has only been mended, mend every copy, and resume with --use-saved-pipes)";
                 Some(format!("{old} has changed{}", if may_be_mended { hint } else { "" }))
             }

@@ -4,6 +4,9 @@
 //! same reads again, because nothing else shows that this command means the same sample. That is settled before any
 //! node starts, since the job would not wait for it. With `--use-saved-pipes` the user vouches for it instead.
 //!
+//! A node of `--peers` may have the note of a job that has finished without it, which only the others know. So it joins
+//! them even with other reads. The leader then resumes no job that has closed this stream, and a new job gets the reads.
+//!
 //! Only the running job can tell whether it has lost batches of the pipe, so they are kept in a spool until it has. A
 //! pipe that is vouched for is left unread until then.
 
@@ -16,8 +19,8 @@ use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
-use thresh_cluster::{BatchDigests, Client, ClientError, Outcome, Phase, SourceChecksum};
+use anyhow::{Context, Result, bail, ensure};
+use thresh_cluster::{BatchDigests, Client, ClientError, Outcome, Phase, SourceChecksum, SourceId};
 use thresh_reads::{Batch, Lane, Stream};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
@@ -45,10 +48,12 @@ struct Feeder {
     /// The thread that is opening it early.
     opening: Option<JoinHandle<Option<Lane<Stream<'static>>>>>,
     is_resuming: bool,
-    /// What the note says, if an earlier attempt has saved the whole pipe.
-    saved: Option<BatchDigests>,
+    /// What the note says, if an earlier attempt has saved the whole pipe: as which source, and with which batches.
+    saved: Option<(SourceId, BatchDigests)>,
     /// The pipe's batches, if it has been read only to compare it with the saved ones.
     spool: Option<Spool>,
+    /// The same, if they have turned out to be others, or to have been saved by another job.
+    unsaved: Option<Spool>,
     /// Whether the user has vouched for the saved reads, so that the pipe has not been read.
     is_unread: bool,
     /// Set once it is certain that the job's stream holds this pipe's reads.
@@ -69,6 +74,7 @@ impl Pipes {
                 is_resuming: false,
                 saved: None,
                 spool: None,
+                unsaved: None,
                 is_unread: false,
                 is_confirmed,
             }
@@ -80,7 +86,7 @@ impl Pipes {
         self.0.is_empty()
     }
 
-    /// The streams of the pipes that are still to be read, and for which there is no note.
+    /// The streams of the pipes whose reads no note vouches for.
     pub fn unread(&self) -> Vec<String> {
         self.0.iter().filter(|it| it.saved.is_none() && !it.use_saved).map(|it| it.pipe.stream.clone()).collect()
     }
@@ -105,10 +111,12 @@ impl Pipes {
     }
 
     /// Prepares to resume a job. It reads the pipes that have been saved, in parallel because one program may be
-    /// writing to all, and fails if any brings other reads. `folders` are where the notes are for now.
-    pub fn check_against_saved(&mut self, folders: &[NodeDir]) -> Result<()> {
+    /// writing to all, and fails if any brings other reads, unless that job `may_have_finished`. `folders` are where the
+    /// notes are for now.
+    pub fn check_against_saved(&mut self, folders: &[NodeDir], may_have_finished: bool) -> Result<()> {
         std::thread::scope(|scope| {
-            let checks: Vec<_> = self.0.iter_mut().map(|feeder| scope.spawn(|| feeder.check(folders))).collect();
+            let checks: Vec<_> =
+                self.0.iter_mut().map(|feeder| scope.spawn(|| feeder.check(folders, may_have_finished))).collect();
             checks.into_iter().try_for_each(|check| check.join().expect("a panic ends the process"))
         })
     }
@@ -185,17 +193,27 @@ impl Feeder {
         has_reads(&self.pipe, &mut self.opened)
     }
 
-    fn check(&mut self, folders: &[NodeDir]) -> Result<()> {
+    fn check(&mut self, folders: &[NodeDir], may_have_finished: bool) -> Result<()> {
         self.is_resuming = true;
         let noted = folders.iter().find_map(|folder| Some((folder, read_json(folder.path(), &self.note())?)));
         let Some((folder, saved)) = noted else { return Ok(()) };
-        let checksum = self.saved.insert(saved).checksum();
-        self.confirm(checksum, folder.path(), |_, _| ())
+        let checksum = self.saved.insert(saved).1.checksum();
+        if !self.confirm(checksum, folder.path(), |_, _| ())? {
+            ensure!(may_have_finished, self.complaint());
+            tracing::warn!("{} brings other reads than before, so only a new job can take them", self.name());
+            self.saved = None;
+        }
+        Ok(())
     }
 
-    /// Makes sure that the pipe brings the reads that have been saved from it, and spools them in `folder`. It calls
+    fn complaint(&self) -> String {
+        let remedy = "remove the state folder on every host to start afresh";
+        format!("{} brings other reads than when this job began; {remedy}", self.name())
+    }
+
+    /// Gives whether the pipe brings the reads that have been saved from it, and spools its own in `folder`. It calls
     /// `offer` with each batch as it comes.
-    fn confirm(&mut self, saved: SourceChecksum, folder: &Path, offer: impl Fn(u64, &Batch) + Sync) -> Result<()> {
+    fn confirm(&mut self, saved: SourceChecksum, folder: &Path, offer: impl Fn(u64, &Batch) + Sync) -> Result<bool> {
         let (name, batch_size) = (self.name(), self.pipe.batch_size);
         if !self.use_saved {
             tracing::info!("{name} has been saved before; reading it to see that it brings the same reads");
@@ -207,11 +225,10 @@ impl Feeder {
             };
             let checksum = |reads| measure(batch_size, reads, keep).map(|it| it.checksum());
             if self.has_reads() {
-                ensure!(
-                    checksum(self.open()?)? == saved,
-                    "{name} brings other reads than when this job began; remove the state folder on every host to start afresh, or \
-                     only on this one if the others have finished that job without it"
-                );
+                if checksum(self.open()?)? != saved {
+                    self.unsaved = Some(spool);
+                    return Ok(false);
+                }
             } else {
                 ensure!(
                     checksum(self.pipe.files.as_ref().map(|_| Stream::new(&name, std::io::empty())))? == saved,
@@ -223,12 +240,16 @@ impl Feeder {
         }
         self.is_unread = self.use_saved;
         self.is_confirmed.store(true, Relaxed);
-        Ok(())
+        Ok(true)
     }
 
     fn feed(&mut self, runtime: &Handle, client: &Arc<Client>) -> Result<()> {
         let (stream, name) = (runtime.block_on(client.stream(&self.pipe.stream))?, self.name());
-        if let Some(saved) = &self.saved {
+        let source = stream.source();
+        if source.closed.is_none() && self.saved.take_if(|(id, _)| *id != source.id).is_some() {
+            (self.unsaved, self.is_unread) = (self.spool.take(), false);
+        }
+        if let Some((_, saved)) = &self.saved {
             // The batch of an empty pipe can be sent again even if the pipe has not been read.
             let nothing = || self.pipe.files.as_ref().map(|_| Stream::new(&name, std::io::empty()));
             if measure(self.pipe.batch_size, nothing(), |_, _| Ok(()))?.checksum() == saved.checksum() {
@@ -236,7 +257,8 @@ impl Feeder {
             }
             return Ok(runtime.block_on(stream.close(saved))?);
         }
-        if let Some(closed) = stream.source().closed {
+        if let Some(closed) = source.closed {
+            ensure!(self.unsaved.is_none(), self.complaint());
             // A job that has paused for these batches waits only for as long as they keep coming.
             let (is_paused, watching) = watch_for_pause(runtime, client);
             let offer = |ordinal, batch: &Batch| {
@@ -247,19 +269,25 @@ impl Feeder {
             };
             let confirmed = self.confirm(closed, self.folders[0].clone().path(), offer);
             watching.abort();
-            return confirmed;
+            return if confirmed? { Ok(()) } else { bail!(self.complaint()) };
         }
-        ensure!(
-            !self.is_resuming || self.has_reads(),
-            "the job was interrupted before it had saved all of {name}; supply those reads again, from their start"
-        );
-        ensure!(
-            self.is_resuming || !self.use_saved || self.has_reads(),
-            "{name} brings no reads, and none have been saved from it for --use-saved-pipes; check --state-dir"
-        );
-        let digests = submit_all(runtime, &stream, self.open()?, |_| Ok(()))?;
+        let digests = if let Some(spool) = self.unsaved.take() {
+            spool
+                .for_each(|ordinal, batch| Ok(runtime.block_on(stream.submit(ordinal, batch))?))
+                .with_context(|| format!("cannot submit what has been read of {name}; supply those reads again"))?
+        } else {
+            ensure!(
+                !self.is_resuming || self.has_reads(),
+                "the job was interrupted before it had saved all of {name}; supply those reads again, from their start"
+            );
+            ensure!(
+                self.is_resuming || !self.use_saved || self.has_reads(),
+                "{name} brings no reads, and none have been saved from it for --use-saved-pipes; check --state-dir"
+            );
+            submit_all(runtime, &stream, self.open()?, |_| Ok(()))?
+        };
         // A folder may have been lost with its node, which must not end the job.
-        self.folders.iter().for_each(|folder| drop(folder.write_json(&self.note(), &digests)));
+        self.folders.iter().for_each(|folder| drop(folder.write_json(&self.note(), &(source.id, &digests))));
         self.is_confirmed.store(true, Relaxed);
         Ok(runtime.block_on(stream.close(&digests))?)
     }

@@ -51,18 +51,35 @@ impl Sandbox {
         assert_eq!(output.status.code(), None, "{}", String::from_utf8_lossy(&output.stderr));
     }
 
+    /// Puts a copy of one folder in place of another, and takes all of its files for synced.
+    pub fn copy_synced(&self, from: &str, to: &str) {
+        drop(fs::remove_dir_all(self.path(to)));
+        assert!(Command::new("cp").arg("-a").args([self.path(from), self.path(to)]).status().unwrap().success());
+        let notes = String::from_iter(self.files_in(to).into_iter().map(|(_, note)| note + "\n"));
+        self.write("synced", self.read("synced") + &notes);
+    }
+
     /// Does what a power cut may do to the files in a folder: those that were never synced keep only their names.
     pub fn empty_unsynced_files(&self, folder: &str) {
         let log = self.read("synced");
-        let (synced, mut left) = (BTreeSet::from_iter(log.lines()), vec![self.path(folder)]);
+        let synced = BTreeSet::from_iter(log.lines());
+        for (path, _) in self.files_in(folder).into_iter().filter(|(_, note)| !synced.contains(&**note)) {
+            File::create(path).unwrap();
+        }
+    }
+
+    /// All files below a folder, each with the line by which `calls.c` notes that it has been synced.
+    fn files_in(&self, folder: &str) -> Vec<(PathBuf, String)> {
+        let (mut files, mut left) = (Vec::new(), vec![self.path(folder)]);
         while let Some(path) = left.pop() {
             let found = path.metadata().unwrap();
             let birth = found.created().map_or(0, |time| time.duration_since(UNIX_EPOCH).unwrap().subsec_nanos());
             if found.is_dir() {
                 left.extend(fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path()));
-            } else if !synced.contains(&*format!("{} {birth}", found.ino())) {
-                File::create(path).unwrap();
+            } else {
+                files.push((path, format!("{} {birth}", found.ino())));
             }
         }
+        files
     }
 }

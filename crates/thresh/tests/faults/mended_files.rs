@@ -44,6 +44,26 @@ fn a_job_goes_on_with_its_stream_once_a_file_that_was_cut_short_is_mended() {
     }
 }
 
+/// The source keeps its id then. Some reads had only been changed, and their batches were saved.
+#[test]
+fn a_plain_file_that_is_mended_in_its_middle_is_read_anew() {
+    let (mut job, whole) = (Setup::nodes(2).prepare(), SAMPLE.text(FILE));
+    let mut damaged = whole.to_vec();
+    let middle = &mut damaged[whole.len() * 2 / 5..whole.len() * 3 / 5];
+    middle.iter_mut().filter(|letter| **letter == b'A').for_each(|letter| *letter = b'C');
+    middle.iter_mut().rev().take(1000).for_each(|letter| *letter = 0);
+    fs::write(job.path(FILE), damaged).unwrap();
+    job.start_all();
+    job.await_first_team();
+    job.all().for_each(|node| job.hold(node, Spot::INGEST));
+    job.half_saved().finish();
+    job.release_all();
+    job.fails_saying(&[FILE]);
+    fs::write(job.path(FILE), whole).unwrap();
+    job.start_all();
+    job.succeeds();
+}
+
 #[test]
 fn a_file_with_other_first_reads_replaces_a_damaged_one_only_if_that_is_asked_for() {
     let mut job = failed_for_a_cut_file();
@@ -52,6 +72,30 @@ fn a_file_with_other_first_reads_replaces_a_damaged_one_only_if_that_is_asked_fo
     job.start_all();
     job.fails_saying(&[FILE, "has changed", "--use-saved-pipes"]);
     job.setup.args.push("--use-saved-pipes");
+    job.start_all();
+    job.succeeds();
+}
+
+/// Nothing shows that the file was damaged, so it must both begin as before and be vouched for.
+#[test]
+fn a_job_that_was_killed_before_it_met_the_damage_takes_the_mended_file_if_that_is_asked_for() {
+    let (mut job, whole) = (Setup::nodes(2).prepare(), SAMPLE.text(FILE));
+    fs::write(job.path(FILE), &whole[..whole.len() - 1000]).unwrap();
+    job.start_all();
+    job.await_first_team();
+    job.all().for_each(|node| job.hold(node, Spot::INGEST));
+    job.half_saved().finish();
+    job.kill(job.all());
+    job.release_all();
+
+    fs::write(job.path(FILE), whole).unwrap();
+    job.start_all();
+    job.fails_saying(&[FILE, "has changed", "--use-saved-pipes"]);
+    job.setup.args.push("--use-saved-pipes");
+    fs::write(job.path(FILE), [b"@other", &whole[1..]].concat()).unwrap();
+    job.start_all();
+    job.fails_saying(&[FILE, "has changed"]);
+    fs::write(job.path(FILE), whole).unwrap();
     job.start_all();
     job.succeeds();
 }

@@ -290,6 +290,21 @@ fn a_closed_stream_that_no_command_names_is_resumed_only_when_that_is_asked_for(
     job.succeeds();
 }
 
+#[test]
+fn the_closed_stream_of_a_node_that_is_gone_is_resumed_into_the_same_out_and_no_other() {
+    let mut job = in_scatter(&["--stream", STREAM]);
+    job.kill(job.all());
+    job.release_all();
+    job.setup.separate_outs = true;
+    start(&mut job, 0..LAST, &[FILE, "--gone", "3"]);
+    job.await_pause("--use-saved-pipes");
+    job.kill(0..LAST);
+
+    (job.setup.separate_outs, job.setup.pause_limit) = (false, 30);
+    start(&mut job, 0..LAST, &[FILE, "--gone", "3"]);
+    job.succeeds();
+}
+
 /// One host may have most of the nodes, and after a power cut all restart.
 #[test]
 fn any_number_of_nodes_may_restart_after_a_closing_without_any_option() {

@@ -183,6 +183,46 @@ fn another_host_keeps_the_second_copy_of_the_results_if_the_first_to_be_asked_ha
 }
 
 #[test]
+#[cfg(target_os = "linux")]
+fn the_other_hosts_publish_if_the_first_has_no_room() {
+    for (setup, whole) in
+        [(Setup { hosts: vec![0, 1, 1], ..Setup::nodes(3).without_stream() }, 1..2), (Setup::nodes(3), 1..3)]
+    {
+        let mut job = Setup { separate_outs: true, ..setup }.start();
+        job.change(|script| _ = script.outs.insert(0, OutFault::Full));
+        job.release_all();
+        job.supply_stream();
+        job.ends_well();
+        assert!(job.has_seen(&Event::OutFailed(OutFault::Full)));
+        whole.for_each(|host| SAMPLE.check(job.setup.assembly, |name| fs::read(job.out(host).join(name)).unwrap()));
+    }
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn the_other_hosts_keep_the_parts_if_one_has_no_room() {
+    let mut job = Setup::nodes(3).without_stream().with("--parts").start();
+    job.change(|script| _ = script.outs.insert(1, OutFault::Full));
+    job.release_all();
+    job.ends_well();
+    assert!(job.has_seen(&Event::OutFailed(OutFault::Full)));
+    [0, 2].into_iter().for_each(|host| _ = out::verify(&job.out(host)).unwrap());
+}
+
+/// In the first case the others have no other folder. In the second, a stream's results would be on one host only.
+#[test]
+#[cfg(target_os = "linux")]
+fn a_full_folder_that_the_others_cannot_stand_in_for_ends_the_job() {
+    for setup in [Setup::nodes(3), Setup { separate_outs: true, ..Setup::nodes(2) }] {
+        let mut job = setup.start();
+        job.change(|script| _ = script.outs.insert(0, OutFault::Full));
+        job.release_all();
+        job.supply_stream();
+        job.gives_up_saying(&["No space left", "run the same command again"]);
+    }
+}
+
+#[test]
 fn every_folder_of_parts_gets_the_reports() {
     let mut job = Setup::nodes(3).without_stream().with("--parts").run();
     job.ends_well();

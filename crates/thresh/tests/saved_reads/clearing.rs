@@ -211,6 +211,17 @@ fn a_command_that_is_killed_while_it_deletes_its_batches_succeeds_when_it_is_run
 }
 
 #[test]
+fn so_does_a_command_that_had_resumed_its_job_with_another_out() {
+    let (sandbox, command) =
+        (sandbox(), format!("assemble {OPTIONS} --nodes 1 --state-dir kept --min-count 2 0.fq 1.fq"));
+    sandbox.run(&format!("{command} --keep-state -o first"));
+    sandbox.run_until_it_deletes(&format!("{command} -o out"), "/batches-");
+    sandbox.run(&format!("{command} -o out"));
+    sandbox.assert_same("out", "expected", "after the kill");
+    assert!(!sandbox.path("kept").exists());
+}
+
+#[test]
 fn a_command_that_was_killed_while_it_deleted_its_batches_does_not_succeed_with_other_reads() {
     let (sandbox, command) = (sandbox(), format!("assemble {OPTIONS} --nodes 1 --state-dir kept -o out 0.fq"));
     sandbox.run_until_it_deletes(&command, "/batches-");

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::fs;
 
 use crate::clearing::{STREAMS, interrupt, start_peers};
-use crate::common::{Running, Sandbox};
-use crate::{ASSEMBLE, USUAL, sandbox};
+use crate::common::{Running, Sandbox, peer_addresses, until};
+use crate::{ASSEMBLE, OPTIONS, USUAL, sandbox};
 
 /// The names of the files of batches in the nodes' folders of a state folder, wherever those have been moved.
 fn segments(sandbox: &Sandbox, state: &str) -> BTreeSet<String> {
@@ -98,4 +98,43 @@ fn a_node_with_a_full_disk_keeps_the_batches_of_the_job_that_it_had_before() {
     sandbox.run(&format!("submit {contact} --stream late 1.fq"));
     assert_succeed(job);
     assert!(!saved.is_empty() && segments(&sandbox, "c").is_superset(&saved));
+}
+
+/// Node 2 reads a pipe, and the first job finishes without it. Until then, the job takes no other reads from that pipe.
+fn bring_the_next_job_a_pipe(option: &str) {
+    let (sandbox, peers) = (sandbox(), peer_addresses(3).join(","));
+    let contact = format!("--peers {peers} --job-name a --secret-file secret");
+    thresh_transport::Secret::load_or_create(&sandbox.path("secret")).unwrap();
+    let start = |rank: usize, out: &str, reads: &str| {
+        let place = format!("{contact} --rank {rank} --host n{rank} --state-dir n{rank} -o {out}");
+        let pipe = if rank == 2 { "-" } else { "" };
+        let args = format!("assemble {OPTIONS} --min-count 2 -t 1 --pause-limit 20 {place} --stream s {pipe}");
+        sandbox.spawn(sandbox.command(args.trim()).stdin(fs::File::open(sandbox.path(reads)).unwrap()))
+    };
+    let is_pipe_closed = || {
+        let status = sandbox.command(&format!("status {contact} --json")).output().unwrap().stdout;
+        let status = serde_json::from_slice::<serde_json::Value>(&status).unwrap_or_default();
+        status["open_streams"] == serde_json::json!(["s"])
+    };
+    let [a, b, with_pipe] = [0, 1, 2].map(|rank| start(rank, "first", "2.fq"));
+    until("the pipe to be closed", is_pipe_closed);
+    drop(with_pipe);
+    assert_eq!(start(2, "first", "0.fq").0.wait().unwrap().code(), Some(1));
+    sandbox.run(&format!("submit {contact} --stream s 1.fq"));
+    assert_succeed([a, b]);
+
+    let next = [0, 1, 2].map(|rank| start(rank, format!("out {option}").trim(), "0.fq"));
+    sandbox.run(&format!("submit {contact} --timeout 20 --stream s 1.fq"));
+    assert_succeed(next);
+    sandbox.assert_same("out", "expected", "in the next job");
+}
+
+#[test]
+fn a_node_that_missed_the_end_of_its_job_brings_the_next_job_another_pipe() {
+    bring_the_next_job_a_pipe("");
+}
+
+#[test]
+fn the_note_of_a_pipe_closes_the_stream_of_no_other_job() {
+    bring_the_next_job_a_pipe("--use-saved-pipes");
 }

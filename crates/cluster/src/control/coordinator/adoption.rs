@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use super::roster::{Follower, Roster};
 use super::succession;
-use crate::protocol::job_state::{Command, JobManifest, Outcome};
+use crate::protocol::job_state::{Command, JobManifest, Mending, Outcome};
 use crate::protocol::messages::{GATHERING, Hello, Phase};
 use crate::source::{Source, SourceKind, hash_of, list_numbers};
 
@@ -59,8 +59,8 @@ impl Adoption {
         let age = |it: &JobManifest| (it.view.epoch, it.view.absent.len());
         if age(&manifest) > age(&known) {
             std::mem::swap(&mut manifest, &mut known);
-        } else if age(&manifest) == age(&known) && manifest.arguments.awaits_mending {
-            Arc::make_mut(&mut known.arguments).awaits_mending = true;
+        } else if age(&manifest) == age(&known) && manifest.arguments.mending > known.arguments.mending {
+            Arc::make_mut(&mut known.arguments).mending = manifest.arguments.mending;
         }
         manifest.closings().for_each(|(source, checksum)| known.close(source, checksum));
         if manifest.job == roster.manifest().job || roster.manifest().job == 0 {
@@ -216,13 +216,13 @@ fn mended(roster: &Roster, manifest: &JobManifest) -> JobManifest {
 /// The change to whether the job awaits mended files, if one is due. It must come before the end that the damage causes.
 pub(super) fn news_of_damage(roster: &Roster) -> Option<Command> {
     let (manifest, has_met_damage) = (roster.manifest(), roster.reports().any(|(_, it)| it.has_met_damage));
-    let is_due = match manifest.arguments.awaits_mending {
-        false => has_met_damage && manifest.has_stream(),
-        true => {
-            !has_met_damage && roster.reports().any(|(_, it)| it.phase != Phase::START && it.phase != Phase::INGEST)
-        }
+    let has_read_all = || roster.reports().any(|(_, it)| it.phase != Phase::START && it.phase != Phase::INGEST);
+    let due = match manifest.arguments.mending {
+        Mending::Possible | Mending::Refused if has_met_damage && manifest.has_stream() => Mending::Awaited,
+        Mending::Possible | Mending::Awaited if !has_met_damage && has_read_all() => Mending::Refused,
+        _ => return None,
     };
-    is_due.then_some(Command::AwaitMending(has_met_damage))
+    Some(Command::SetMending(due))
 }
 
 /// Adopts a job that is being resumed, unless the new commands may mean other reads than it began with. Going
@@ -254,7 +254,17 @@ fn resumption(roster: &Roster, manifest: &JobManifest) -> Result<Command, String
     let is_meant = |source: &Source, hello: &Hello| {
         hello.means_saved_streams || hello.inputs.iter().any(|input| input.name == source.declared.name)
     };
-    match closed().find(|source| !roster.followers.values().any(|it| is_meant(source, &it.hello))) {
+    // Nodes that are said to be gone keep the reads that they began with, unless the rest have gone on to another OUT.
+    let is_in_place = roster.followers.iter().all(|(&node, it)| !it.has_other_out(node, manifest));
+    let gone =
+        if is_in_place && succession::unaccounted_for(roster).is_empty() { roster.unheard_nodes() } else { Vec::new() };
+    let of_gone =
+        gone.iter().filter(|_| own_inputs).flat_map(|&node| manifest.arguments.named_by(node, &manifest.sources));
+    let of_gone = BTreeSet::from_iter(of_gone.map(|source| source.id));
+    let is_unmeant = |source: &&Source| {
+        !of_gone.contains(&source.id) && !roster.followers.values().any(|it| is_meant(source, &it.hello))
+    };
+    match closed().find(is_unmeant) {
         None => Ok(Command::Adopt(manifest.clone())),
         Some(source) if roster.unheard_commands().is_none() => Ok(Command::End(Outcome::Refused(format!(
             "an earlier run has saved and closed {source}, which this command does not name; name it again, or \

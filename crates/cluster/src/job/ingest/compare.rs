@@ -48,7 +48,7 @@ impl Ingest<'_> {
                 }
                 if self.whole_reader().checksum_of(source, inventory)? == held {
                     unchanged.insert(finding);
-                } else if (source.is_compressed() || self.updates.arguments().awaits_mending)
+                } else if (source.is_compressed() || self.updates.arguments().awaits_mending())
                     && !inventory.is_complete()
                 {
                     tracing::warn!("{source} no longer gives the reads that were saved of it, so all are read anew");

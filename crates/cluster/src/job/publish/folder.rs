@@ -42,6 +42,8 @@ pub(in crate::job) struct OutFolder<'a> {
     pub config: &'a Config,
     pub updates: &'a JobUpdates,
     pub reporter: &'a Reporter,
+    /// Whether other hosts are known to have folders that would do without this one.
+    pub has_stand_ins: bool,
 }
 
 impl OutFolder<'_> {
@@ -125,9 +127,9 @@ impl OutFolder<'_> {
     }
 
     /// A broken disk or mount may be this host's alone, so the others get the chance to go on without it. So they do if
-    /// only a second copy of the results has no room, and a third host could keep that.
+    /// the folder is full, and they have others.
     ///
-    /// Anything else, such as another full folder, ends the job, which can then be resumed. The leader ignores the complaint of
+    /// Anything else, such as a full folder that all share, ends the job, which can then be resumed. The leader ignores the complaint of
     /// a member that a later epoch has fenced off.
     pub(super) fn cannot_write(&self, error: io::Error) -> Interrupted {
         let complaint =
@@ -140,11 +142,7 @@ impl OutFolder<'_> {
         }
         let is_broken = error.kind() == ErrorKind::StaleNetworkFileHandle || error.raw_os_error() == Some(libc::EIO);
         let is_full = matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded);
-        let (locations, rank) = (&self.member.locations, self.member.rank());
-        let is_second = rank != 0 && !self.config.spec.parts && self.reporter.is_publisher();
-        let has_third_host =
-            locations.iter().any(|it| [0, rank].iter().all(|&other| it.distance(&locations[other]) > 0));
-        if is_broken && Location::span_hosts(locations) || is_full && is_second && has_third_host {
+        if is_broken && Location::span_hosts(&self.member.locations) || is_full && self.has_stand_ins {
             return Interrupted::Local(complaint);
         }
         self.reporter.fail(Outcome::Failed(format!("{complaint}; once that is put right, run the same command again")))

@@ -18,6 +18,8 @@ pub(super) struct Folders {
     /// Success deletes the saved reads, and those of a stream cannot be read again. So the results of such a job must
     /// outlast any one host, as its reads did.
     pub second: Option<usize>,
+    /// See [`OutFolder::has_stand_ins`].
+    has_stand_ins: bool,
 }
 
 impl Folders {
@@ -30,12 +32,12 @@ impl Folders {
             if is_needed {
                 drafts.make_private_folder().map_err(|error| out.cannot_write(error))?;
             }
-            return Ok(Self { publishers: vec![Some(0); team.size()], second: None });
+            return Ok(Self { publishers: vec![Some(0); team.size()], second: None, has_stand_ins: false });
         }
+        let made = drafts.make_private_folder();
+        let writers = team.all_gather(made.is_ok().then_some(out.config.incarnation))?;
         // A member that cannot use its folder need not have one, and leaves everything to rank 0.
-        let unless_spared = |error| if is_needed { Err(out.cannot_write(error)) } else { Ok(None) };
-        let made = drafts.make_private_folder().map(|()| Some(team.rank())).or_else(unless_spared)?;
-        let writers = team.all_gather(made.map(|_| out.config.incarnation))?;
+        let unless_spared = |out: &OutFolder, error| if is_needed { Err(out.cannot_write(error)) } else { Ok(None) };
         let find_publisher = || {
             for (rank, writer) in writers[..team.rank()].iter().enumerate() {
                 if writer.map_or(Ok(false), |writer| drafts.shares_folder_with(writer))? {
@@ -44,12 +46,20 @@ impl Folders {
             }
             Ok(Some(team.rank()))
         };
-        let publisher = if made.is_some() { find_publisher().or_else(unless_spared)? } else { None };
+        let publisher = match made {
+            Ok(()) => find_publisher().or_else(|error| unless_spared(out, error))?,
+            // Whoever has found room has another folder.
+            Err(error) => {
+                let has_stand_ins = are_enough(out, |rank| writers[rank].is_some());
+                unless_spared(&OutFolder { has_stand_ins, ..*out }, error)?
+            }
+        };
         let has_streams = out.updates.sources().iter().any(Source::is_stream);
         let (publishers, have_streams): (Vec<_>, Vec<_>) =
             team.all_gather((publisher, has_streams))?.into_iter().unzip();
         let second = second_of(&publishers, &out.member.locations).filter(|_| have_streams[0] && !spec.parts);
-        let folders = Self { publishers, second };
+        let has_stand_ins = are_enough(out, |rank| publishers[rank].is_some() && publishers[rank] != publisher);
+        let folders = Self { publishers, second, has_stand_ins };
         if second == Some(team.rank()) {
             out.reporter.become_publisher();
         }
@@ -58,6 +68,11 @@ impl Folders {
             let _ = drafts.withdraw();
         }
         Ok(folders)
+    }
+
+    /// Adds what the survey has shown of this member's folder.
+    pub fn describe<'a>(&self, out: OutFolder<'a>) -> OutFolder<'a> {
+        OutFolder { has_stand_ins: self.has_stand_ins, ..out }
     }
 
     pub fn publisher_of(&self, rank: usize) -> Option<usize> {
@@ -71,6 +86,15 @@ impl Folders {
     pub fn are_several(&self) -> bool {
         self.publishers.iter().flatten().any(|&publisher| publisher != 0)
     }
+}
+
+/// Whether the members on other hosts that have another folder could keep the results. A team needs two nodes. Parts, and
+/// the results of a stream, need two hosts.
+fn are_enough(out: &OutFolder, has_other_folder: impl Fn(usize) -> bool) -> bool {
+    let (member, has_streams) = (out.member, out.updates.sources().iter().any(Source::is_stream));
+    let others = (0..member.team.size()).filter(|&rank| !member.shares_host_with(rank) && has_other_folder(rank));
+    let others = Vec::from_iter(others.map(|rank| member.locations[rank].clone()));
+    if out.config.spec.parts || has_streams { Location::span_hosts(&others) } else { others.len() >= 2 }
 }
 
 /// The first of the publishers that are farthest from rank 0, if the folder of rank 0 is seen from one host only.

@@ -128,14 +128,15 @@ impl Publisher<'_> {
         texts: &[(&'static str, Text)],
         meanwhile: impl FnOnce() -> Result<T>,
     ) -> Result<(Manifest, T)> {
-        let writer = DraftWriter { out: &self.out, folders, scheduler: self.scheduler, store: self.store };
+        let out = folders.describe(self.out);
+        let writer = DraftWriter { out: &out, folders, scheduler: self.scheduler, store: self.store };
         let written = writer.write(drafts, texts, meanwhile)?;
         self.out.member.team.wait_for_self(self.store.sync())??;
         Ok(written)
     }
 
     fn put_in_place(&self, place: (&Drafts, &Folders), manifest: &Manifest, small: &SmallFiles) -> Result<()> {
-        self.out.put_in_place(place, manifest, small)?;
+        place.1.describe(self.out).put_in_place(place, manifest, small)?;
         let published = confirm::list_published(&self.out, place.1, manifest);
         *self.publication.lock() = Some(published);
         Ok(())
