@@ -97,8 +97,11 @@ pub(crate) fn finish(config: &Config, job: JobKey, place: String) -> Outcome {
 
 /// Says where the contigs are, if this node's OUT shows that `job` has succeeded. A node that has missed the end of its
 /// job learns of it this way, provided that it shares OUT with the node that published.
+///
+/// The result that `--force` has given up shows nothing, though it has the job's id if that goes on from kept state.
 pub(crate) fn find_success(config: &Config, job: JobKey) -> Option<String> {
-    let found = out::finished(&config.out).ok()?.filter(|&found| is_of(config, job, found))?;
+    let is_news = |&found: &u64| is_of(config, job, found) && config.forfeited != Some(found);
+    let found = out::finished(&config.out).ok()?.filter(is_news)?;
     let last_file = config.out.join(if config.spec.parts { out::MANIFEST } else { config.spec.last_file() });
     (out::looks_whole(&config.out) && !out::is_serving(&config.out, found)).then(|| describe_place(config, &last_file))
 }

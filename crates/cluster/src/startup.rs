@@ -13,7 +13,7 @@ use thresh_transport::Stream;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
-use crate::config::Config;
+use crate::config::{Config, JobSpec};
 use crate::greeting::Greeting;
 use crate::node::Node;
 use crate::platform::Platform;
@@ -61,18 +61,16 @@ impl Startup {
     }
 
     /// Serves a connection. One that has been answered during the check is closed after it.
-    pub async fn accept(self: Arc<Self>, mut stream: Stream) {
+    pub async fn accept(self: Arc<Self>, stream: Stream) {
         if let Ok(node) = timeout_at(self.began + QUICK_CHECK, self.started()).await {
             return node.accept(stream).await;
         }
-        let answer = async {
-            if let Ok(Purpose::Calls | Purpose::CallsForOut { .. }) =
-                Greeting::of_node(&self.config.spec).answer(&mut stream, false).await
-            {
-                rpc::serve(stream, &AtomicU64::default(), &Arc::default(), |_| std::future::ready(self.answer())).await;
-            }
-        };
-        tokio::select! { () = answer => {}, _ = self.started() => {} }
+        tokio::select! { () = answer_calls(&self.config.spec, stream, || self.answer()) => {}, _ = self.started() => {} }
+    }
+
+    /// Serves a connection for a node that has yet to start. Whoever calls goes on waiting, however long this `work` takes.
+    pub async fn ask_to_wait(spec: &JobSpec, stream: Stream, work: &str) {
+        answer_calls(spec, stream, || Response::Advancing(work.to_owned())).await;
     }
 
     async fn started(&self) -> Arc<Node> {
@@ -91,5 +89,11 @@ impl Startup {
     fn answer(&self) -> Response {
         let work = format!("node {} is checking its saved reads", self.config.node);
         if self.progress().1.elapsed() < LATELY { Response::Advancing(work) } else { Response::Later(work) }
+    }
+}
+
+async fn answer_calls(spec: &JobSpec, mut stream: Stream, answer: impl Fn() -> Response) {
+    if let Ok(Purpose::Calls | Purpose::CallsForOut { .. }) = Greeting::of_node(spec).answer(&mut stream, false).await {
+        rpc::serve(stream, &AtomicU64::default(), &Arc::default(), |_| std::future::ready(answer())).await;
     }
 }

@@ -155,7 +155,7 @@ impl Cleanup {
             // A job with a stream blames its input only if that holds no reads.
             let is_spent = saved.is_some_and(|it| matches!(outcome, Outcome::Published(_)) || it.has_stream());
             match (self.keep_state, is_of_job) {
-                (true, true) => amend_note(&folder, |first| first.has_succeeded = true),
+                (true, true) => amend_note(&folder, |first| (first.has_succeeded, first.later_command) = (true, None)),
                 (false, true) => {
                     clear_away(state, node, &folder, if is_spent { Reason::Spent(self.command) } else { unwanted })
                 }

@@ -119,7 +119,8 @@ fn run_nodes(
     let mark = resume::local_identity(job)?;
     let resources = Resources::of_local_job(job, resume::earlier_nodes(job, state, mark)?)?;
     let nodes = resources.nodes();
-    let attempt = Attempt::check(job, state, mark, 0..nodes, nodes, &setup::host(job))?;
+    let mut attempt = Attempt::check(job, state, mark, 0..nodes, nodes, &setup::host(job))?;
+    attempt.compare_pipes()?;
     if !attempt.is_resuming() && !job.assembly.force {
         // A finished assembly may have been let pass for the sake of state that has turned out to be another job's.
         output::check_for_job(job)?;

@@ -6,10 +6,12 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Result, anyhow};
+use parking_lot::Mutex;
 use thresh_cluster::{Client, Config, Disk, Node, Outcome, Platform, Startup};
 use thresh_exchange::Threads;
 use thresh_transport::{Endpoint, Secret};
 use tokio::runtime::Runtime;
+use tokio::task::JoinSet;
 
 use crate::args::Job;
 use crate::client::pipes::Pipes;
@@ -114,6 +116,29 @@ pub async fn run_on(
         ended = work => ended,
         Err(error) = endpoint.serve(listener, |stream| drop(tokio::spawn(startup.clone().accept(stream)))) => Err(error.into()),
     }
+}
+
+/// Does work that must come before a node starts, and tells the other nodes and clients meanwhile to wait for it.
+pub fn keep_callers_waiting(
+    (config, listener, secret_file): (&Config, &TcpListener, &Path),
+    description: &str,
+    work: impl FnOnce() -> Result<()>,
+) -> Result<()> {
+    let (endpoint, listener) = (Endpoint::new(&Secret::load(secret_file)?), listener.try_clone()?);
+    let (caller, runtime) = (Arc::new((config.spec.clone(), description.to_owned())), machine::runtime(1)?);
+    let answering = runtime.spawn(async move {
+        let connections = Mutex::new(JoinSet::new());
+        let answer = |stream| {
+            let (caller, mut connections) = (caller.clone(), connections.lock());
+            while connections.try_join_next().is_some() {}
+            connections.spawn(async move { Startup::ask_to_wait(&caller.0, stream, &caller.1).await });
+        };
+        endpoint.serve(listener, answer).await
+    });
+    let result = work();
+    answering.abort();
+    drop(runtime.block_on(answering));
+    result
 }
 
 /// A disk that hangs may answer again later.

@@ -49,7 +49,7 @@ pub fn run(job: &Job, hook: PlatformHook) -> Result<()> {
     let secret_file = state.secret_file(job)?;
     let mark = identity(job, &secret_file, &peers)?;
 
-    let attempt = Attempt::check(job, &state, mark, node_id..node_id + 1, peers.len(), &setup::host(job))?;
+    let mut attempt = Attempt::check(job, &state, mark, node_id..node_id + 1, peers.len(), &setup::host(job))?;
     if published.is_some() && !attempt.is_resuming() {
         // A finished result has been let pass for the sake of state that has turned out to be another job's.
         output::check_for_job(job)?;
@@ -59,6 +59,11 @@ pub fn run(job: &Job, hook: PlatformHook) -> Result<()> {
     let finished_jobs = FinishedJobs::new(&state, mark, node_id);
     (config.forfeited, config.published, config.finished_jobs) = (forfeited, published, finished_jobs.list()?);
     attempt.doubt_streams_of_other_command(job, &mut config);
+
+    if attempt.must_compare_pipes() {
+        let work = format!("node {node_id} is comparing a pipe with its saved reads");
+        node::keep_callers_waiting((&config, &listener, &secret_file), &work, || attempt.compare_pipes())?;
+    }
 
     let cleanup = attempt.cleanup();
     let (_, pipes) = attempt.begin(&state)?;

@@ -114,11 +114,13 @@ pub fn result_in_the_way(job: &Job) -> Option<u64> {
 
 /// Whether a job in this state folder may have published that result, and has not ended. It is `None` if there is no job.
 pub fn has_published(job: &Job, state: &StateDir, result: u64) -> Option<bool> {
-    let spec = setup::spec(job, Vec::new()).ok()?;
+    let (spec, command) = (setup::spec(job, Vec::new()).ok()?, command_digest(job).ok());
     let answer = |node| {
         let folder = state.node(node);
         let may_have = folder.saved_job().ok()??.may_have_published(&spec, result);
-        Some(may_have && !folder.first_attempt().ok()??.has_succeeded)
+        let is_running =
+            |first: FirstAttempt| !first.has_succeeded || command.is_some() && first.later_command == command;
+        Some(may_have && is_running(folder.first_attempt().ok()??))
     };
     state.node_numbers().into_iter().flatten().filter_map(answer).max()
 }
@@ -270,7 +272,7 @@ impl Attempt {
         }
         let earlier = earlier.filter(|_| !starts_afresh);
         if earlier.is_some() {
-            pipes.check_against_saved(&folders, is_peer)?;
+            pipes.read_notes(&folders);
         }
         let (resumed, replaced) = if starts_afresh { (Vec::new(), found) } else { (found, Vec::new()) };
         let (command, keep_state) = (command_digest(job)?, job.cluster.keep_state);
@@ -291,6 +293,16 @@ impl Attempt {
         // Any other folder that this task has looked at may be another task's by now.
         self.replaced.retain(|it| it.node == node && folder.is_none());
         self.resumed = Vec::from_iter(folder.map(|it| Found { node, ..it }));
+    }
+
+    /// Whether [`Attempt::compare_pipes`] has any to read.
+    pub fn must_compare_pipes(&self) -> bool {
+        self.pipes.must_be_compared()
+    }
+
+    /// Reads the pipes that have been saved before, and fails if they bring other reads. Call it before the job begins.
+    pub fn compare_pipes(&mut self) -> Result<()> {
+        self.pipes.compare(self.is_peer)
     }
 
     pub fn has_pipes(&self) -> bool {
@@ -334,8 +346,9 @@ impl Attempt {
             clear_away(state, node, &place, reason)?;
             resumed.map_or(Ok(()), |it| it.move_to(&place))?;
         }
-        self.first.create_folder(state, self.own.start, self.mark)?;
-        Ok((self.first, self.pipes))
+        let first = FirstAttempt { later_command: self.first.has_succeeded.then_some(self.command), ..self.first };
+        first.create_folder(state, self.own.start, self.mark)?;
+        Ok((first, self.pipes))
     }
 }
 

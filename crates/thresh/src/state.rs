@@ -217,6 +217,8 @@ pub struct FirstAttempt {
     pub has_all_inputs: bool,
     /// Whether the job has run to its end, so that its state is here only because of `--keep-state`.
     pub has_succeeded: bool,
+    /// The command that has taken that state up again since, until it has succeeded too.
+    pub later_command: Option<u64>,
     /// Whether the job has no more use for its reads, and has begun to delete this folder.
     pub is_spent: bool,
 }
@@ -224,16 +226,23 @@ pub struct FirstAttempt {
 impl FirstAttempt {
     pub fn new(command: u64, nodes: usize, inputs: &[Declared], has_all_inputs: bool) -> Self {
         let (id, inputs) = (fastrand::u64(..), inputs.to_vec());
-        Self { id, command, nodes, inputs, has_all_inputs, has_succeeded: false, is_spent: false }
+        Self { id, command, nodes, inputs, has_all_inputs, has_succeeded: false, later_command: None, is_spent: false }
     }
 
     /// Makes a node's folder if it is not there, and notes this in it.
     pub fn create_folder(&self, state: &StateDir, node_id: usize, mark: Mark) -> Result<()> {
         let folder = state.node(node_id);
         folder.create(mark)?;
-        if folder.first_attempt()?.is_none_or(|first| first.is_spent) {
-            let has_all_inputs = self.has_all_inputs && !folder.has_saved_reads()?;
-            folder.note_first_attempt(&Self { has_all_inputs, is_spent: false, ..self.clone() })?;
+        match folder.first_attempt()?.filter(|first| !first.is_spent) {
+            None => {
+                let has_all_inputs = self.has_all_inputs && !folder.has_saved_reads()?;
+                folder.note_first_attempt(&Self { has_all_inputs, is_spent: false, ..self.clone() })?;
+            }
+            // The job can run without this, so a full disk is no reason to fail.
+            Some(first) if first.has_succeeded && first.later_command != self.later_command => {
+                let _ = folder.note_first_attempt(&Self { later_command: self.later_command, ..first });
+            }
+            Some(_) => {}
         }
         Ok(())
     }

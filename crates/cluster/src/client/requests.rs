@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -38,6 +38,7 @@ pub struct Client {
     /// The latest answers to the two questions that say where other requests must go.
     job_update: Mutex<Option<Arc<JobUpdate>>>,
     pub(super) directory: Mutex<Option<Arc<Directory>>>,
+    is_interrupted: AtomicBool,
 }
 
 impl Client {
@@ -57,8 +58,9 @@ impl Client {
         peers: &[String],
         timeout: Duration,
     ) -> Self {
-        let (contact, job_update, directory) = Default::default();
+        let (contact, job_update, directory, is_interrupted) = Default::default();
         Self {
+            is_interrupted,
             routes: Routes::new(network, Greeting::of_client(job, out), peers),
             nodes: peers.len(),
             timeout,
@@ -198,6 +200,7 @@ impl Client {
         };
         let latest = self.ask(&Request::JobUpdate, accept).await?;
         if let Some(Outcome::Failed(reason) | Outcome::Refused(reason) | Outcome::BadInput(reason)) = &latest.outcome {
+            self.is_interrupted.store(matches!(latest.outcome, Some(Outcome::Failed(_))), Relaxed);
             return Err(ClientError::Refused(format!("the job has failed: {reason}")));
         }
         Ok(self.job_update.lock().insert(latest).clone())
@@ -211,6 +214,11 @@ impl Client {
             self.contact.store((self.contact.load(Relaxed) + 1) % self.nodes, Relaxed);
         }
         fresh
+    }
+
+    /// Whether a request has been refused because the job has failed in a way that the same command may get past.
+    pub fn has_heard_of_interruption(&self) -> bool {
+        self.is_interrupted.load(Relaxed)
     }
 
     pub(super) fn retries(&self) -> Retries {

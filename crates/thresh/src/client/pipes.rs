@@ -8,19 +8,19 @@
 //! them even with other reads. The leader then resumes no job that has closed this stream, and a new job gets the reads.
 //!
 //! Only the running job can tell whether it has lost batches of the pipe, so they are kept in a spool until it has. A
-//! pipe that is vouched for is left unread until then.
+//! pipe that is vouched for is left unread until then, unless its writer may have another pipe still to fill.
 
 use std::fs::File;
 use std::io::IsTerminal;
 use std::os::unix::fs::FileTypeExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use thresh_cluster::{BatchDigests, Client, ClientError, Outcome, Phase, SourceChecksum, SourceId};
+use thresh_cluster::{BatchDigests, Client, ClientError, Outcome, Phase, SourceChecksum, SourceId, Submission};
 use thresh_reads::{Batch, Lane, Stream};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
@@ -47,17 +47,39 @@ struct Feeder {
     opened: Option<Lane<Stream<'static>>>,
     /// The thread that is opening it early.
     opening: Option<JoinHandle<Option<Lane<Stream<'static>>>>>,
-    is_resuming: bool,
+    /// One of the folders that the job had before, if it is being resumed.
+    resumed_from: Option<PathBuf>,
+    /// Whether another pipe has yet to be read, whose writer may be waiting to write to this one.
+    may_hold_others_up: bool,
     /// What the note says, if an earlier attempt has saved the whole pipe: as which source, and with which batches.
     saved: Option<(SourceId, BatchDigests)>,
     /// The pipe's batches, if it has been read only to compare it with the saved ones.
-    spool: Option<Spool>,
-    /// The same, if they have turned out to be others, or to have been saved by another job.
-    unsaved: Option<Spool>,
+    spool: Option<Spooled>,
+    /// The same, if they are not known to be those that this job has saved.
+    unsaved: Option<Spooled>,
     /// Whether the user has vouched for the saved reads, so that the pipe has not been read.
     is_unread: bool,
     /// Set once it is certain that the job's stream holds this pipe's reads.
     is_confirmed: Arc<AtomicBool>,
+}
+
+/// All batches of a pipe.
+struct Spooled {
+    spool: Spool,
+    checksum: SourceChecksum,
+}
+
+impl Spooled {
+    fn of(batch_size: u64, reads: Lane<Stream>, folder: &Path, offer: impl Fn(u64, &Batch) + Sync) -> Result<Self> {
+        let spool = Spool::new(folder);
+        let keep = |ordinal, batch: &_| {
+            spool.add(ordinal, batch);
+            offer(ordinal, batch);
+            Ok(())
+        };
+        let checksum = measure(batch_size, reads, keep)?.checksum();
+        Ok(Self { spool, checksum })
+    }
 }
 
 impl Pipes {
@@ -71,7 +93,8 @@ impl Pipes {
                 use_saved,
                 opened: None,
                 opening: None,
-                is_resuming: false,
+                resumed_from: None,
+                may_hold_others_up: false,
                 saved: None,
                 spool: None,
                 unsaved: None,
@@ -110,13 +133,31 @@ impl Pipes {
         answers.iter().any(|has_reads| has_reads)
     }
 
-    /// Prepares to resume a job. It reads the pipes that have been saved, in parallel because one program may be
-    /// writing to all, and fails if any brings other reads, unless that job `may_have_finished`. `folders` are where the
-    /// notes are for now.
-    pub fn check_against_saved(&mut self, folders: &[NodeDir], may_have_finished: bool) -> Result<()> {
+    /// Prepares to resume a job. `folders` are where the notes are for now.
+    pub fn read_notes(&mut self, folders: &[NodeDir]) {
+        for feeder in &mut self.0 {
+            feeder.saved = folders.iter().find_map(|folder| read_json(folder.path(), &feeder.note()));
+            feeder.is_confirmed.store(feeder.saved.is_some() && feeder.use_saved, Relaxed);
+            feeder.resumed_from = folders.first().map(|folder| folder.path().to_owned());
+        }
+        let is_any_unsaved = self.0.iter().any(|it| it.saved.is_none());
+        let may_hold_others_up = is_any_unsaved && self.0.len() > 1;
+        self.0.iter_mut().for_each(|it| it.may_hold_others_up = may_hold_others_up);
+    }
+
+    pub fn must_be_compared(&self) -> bool {
+        self.0.iter().any(|it| it.saved.is_some() && !it.use_saved)
+    }
+
+    /// Fails if a pipe brings other reads than its note says, unless that job `may_have_finished`. If one has to be read
+    /// for that, all are, side by side, because one program may be writing to all.
+    pub fn compare(&mut self, may_have_finished: bool) -> Result<()> {
+        if !self.must_be_compared() {
+            return Ok(());
+        }
         std::thread::scope(|scope| {
             let checks: Vec<_> =
-                self.0.iter_mut().map(|feeder| scope.spawn(|| feeder.check(folders, may_have_finished))).collect();
+                self.0.iter_mut().map(|feeder| scope.spawn(|| feeder.check(may_have_finished))).collect();
             checks.into_iter().try_for_each(|check| check.join().expect("a panic ends the process"))
         })
     }
@@ -150,7 +191,7 @@ impl Pipes {
             tokio::select! {
                 biased;
                 outcome = &mut job => break outcome?,
-                Some(fed) = tasks.join_next() => fed?.map_err(transient_if_unanswered)?,
+                Some(fed) = tasks.join_next() => fed?.map_err(|error| transient_if_interrupted(client, error))?,
             }
         };
         // A node that has lost its note and rejoins a running job finds its stream closed. The job does not wait for the
@@ -163,11 +204,12 @@ impl Pipes {
     }
 }
 
-/// A job that does not answer has lost nodes or its network, which is no fault of the pipe's.
-fn transient_if_unanswered(error: anyhow::Error) -> anyhow::Error {
+/// A job that does not answer, or has failed for lost nodes, may be resumed. That is no fault of the pipe's.
+fn transient_if_interrupted(client: &Client, error: anyhow::Error) -> anyhow::Error {
     match error.downcast_ref() {
-        Some(ClientError::Unanswered(..)) => Transient(format!("{error:#}")).into(),
-        _ => error,
+        Some(ClientError::Refused(_)) if !client.has_heard_of_interruption() => error,
+        Some(_) => Transient(format!("{error:#}")).into(),
+        None => error,
     }
 }
 
@@ -193,12 +235,13 @@ impl Feeder {
         has_reads(&self.pipe, &mut self.opened)
     }
 
-    fn check(&mut self, folders: &[NodeDir], may_have_finished: bool) -> Result<()> {
-        self.is_resuming = true;
-        let noted = folders.iter().find_map(|folder| Some((folder, read_json(folder.path(), &self.note())?)));
-        let Some((folder, saved)) = noted else { return Ok(()) };
-        let checksum = self.saved.insert(saved).1.checksum();
-        if !self.confirm(checksum, folder.path(), |_, _| ())? {
+    fn check(&mut self, may_have_finished: bool) -> Result<()> {
+        let folder = self.resumed_from.clone().expect("a pipe is compared only when its job is resumed");
+        let Some(saved) = self.saved.as_ref().map(|(_, digests)| digests.checksum()) else {
+            self.unsaved = self.read_through(&folder, |_, _| ())?;
+            return Ok(());
+        };
+        if !self.confirm(saved, &folder, |_, _| ())? {
             ensure!(may_have_finished, self.complaint());
             tracing::warn!("{} brings other reads than before, so only a new job can take them", self.name());
             self.saved = None;
@@ -206,37 +249,46 @@ impl Feeder {
         Ok(())
     }
 
+    /// Spools the pipe's batches in `folder`, if it brings any reads. It calls `offer` with each as it comes.
+    fn read_through(&mut self, folder: &Path, offer: impl Fn(u64, &Batch) + Sync) -> Result<Option<Spooled>> {
+        if !self.has_reads() {
+            return Ok(None);
+        }
+        let (reads, batch_size) = (self.open()?, self.pipe.batch_size);
+        Spooled::of(batch_size, reads, folder, offer).map(Some)
+    }
+
+    /// What the pipe is if it is empty.
+    fn nothing(&self) -> Lane<Stream<'static>> {
+        self.pipe.files.as_ref().map(|_| Stream::new(&self.name(), std::io::empty()))
+    }
+
     fn complaint(&self) -> String {
         let remedy = "remove the state folder on every host to start afresh";
         format!("{} brings other reads than when this job began; {remedy}", self.name())
     }
 
-    /// Gives whether the pipe brings the reads that have been saved from it, and spools its own in `folder`. It calls
-    /// `offer` with each batch as it comes.
+    /// Gives whether the pipe brings the reads that have been saved from it. See [`Feeder::read_through`].
     fn confirm(&mut self, saved: SourceChecksum, folder: &Path, offer: impl Fn(u64, &Batch) + Sync) -> Result<bool> {
-        let (name, batch_size) = (self.name(), self.pipe.batch_size);
         if !self.use_saved {
-            tracing::info!("{name} has been saved before; reading it to see that it brings the same reads");
-            let spool = Spool::new(folder);
-            let keep = |ordinal, batch: &_| {
-                spool.add(ordinal, batch);
-                offer(ordinal, batch);
-                Ok(())
-            };
-            let checksum = |reads| measure(batch_size, reads, keep).map(|it| it.checksum());
-            if self.has_reads() {
-                if checksum(self.open()?)? != saved {
-                    self.unsaved = Some(spool);
-                    return Ok(false);
-                }
-            } else {
-                ensure!(
-                    checksum(self.pipe.files.as_ref().map(|_| Stream::new(&name, std::io::empty())))? == saved,
-                    "{name} brings no reads, but the state folder holds reads that it brought before; supply those \
-                     again, or add --use-saved-pipes to assemble them as they were saved"
-                );
+            let name = self.name();
+            if self.unsaved.is_none() {
+                tracing::info!("{name} has been saved before; reading it to see that it brings the same reads");
+                self.unsaved = self.read_through(folder, &offer)?;
             }
-            self.spool = Some(spool);
+            if self.unsaved.as_ref().is_some_and(|it| it.checksum != saved) {
+                return Ok(false);
+            }
+            let spooled = match self.unsaved.take() {
+                Some(spooled) => spooled,
+                None => Spooled::of(self.pipe.batch_size, self.nothing(), folder, &offer)?,
+            };
+            ensure!(
+                spooled.checksum == saved,
+                "{name} brings no reads, but the state folder holds reads that it brought before; supply those again, or \
+                 add --use-saved-pipes to assemble them as they were saved"
+            );
+            self.spool = Some(spooled);
         }
         self.is_unread = self.use_saved;
         self.is_confirmed.store(true, Relaxed);
@@ -247,41 +299,32 @@ impl Feeder {
         let (stream, name) = (runtime.block_on(client.stream(&self.pipe.stream))?, self.name());
         let source = stream.source();
         if source.closed.is_none() && self.saved.take_if(|(id, _)| *id != source.id).is_some() {
-            (self.unsaved, self.is_unread) = (self.spool.take(), false);
+            self.unsaved = self.spool.take();
         }
         if let Some((_, saved)) = &self.saved {
+            self.is_unread = self.use_saved;
             // The batch of an empty pipe can be sent again even if the pipe has not been read.
-            let nothing = || self.pipe.files.as_ref().map(|_| Stream::new(&name, std::io::empty()));
-            if measure(self.pipe.batch_size, nothing(), |_, _| Ok(()))?.checksum() == saved.checksum() {
-                submit_all(runtime, &stream, nothing(), |_| Ok(()))?;
+            if measure(self.pipe.batch_size, self.nothing(), |_, _| Ok(()))?.checksum() == saved.checksum() {
+                submit_all(runtime, &stream, self.nothing(), |_| Ok(()))?;
             }
             return Ok(runtime.block_on(stream.close(saved))?);
         }
         if let Some(closed) = source.closed {
-            ensure!(self.unsaved.is_none(), self.complaint());
-            // A job that has paused for these batches waits only for as long as they keep coming.
-            let (is_paused, watching) = watch_for_pause(runtime, client);
-            let offer = |ordinal, batch: &Batch| {
-                let mut is_paused = is_paused.clone();
-                runtime.block_on(async {
-                    tokio::select! { biased; _ = is_paused.wait_for(|it| !it) => {}, _ = stream.save(ordinal, batch) => {} }
-                });
-            };
-            let confirmed = self.confirm(closed, self.folders[0].clone().path(), offer);
-            watching.abort();
-            return if confirmed? { Ok(()) } else { bail!(self.complaint()) };
+            let folder = self.folders[0].path().to_owned();
+            let is_same = offering(runtime, client, &stream, |offer| self.confirm(closed, &folder, offer))?;
+            return if is_same { Ok(()) } else { bail!(self.complaint()) };
         }
-        let digests = if let Some(spool) = self.unsaved.take() {
+        let digests = if let Some(Spooled { spool, .. }) = self.unsaved.take() {
             spool
                 .for_each(|ordinal, batch| Ok(runtime.block_on(stream.submit(ordinal, batch))?))
-                .with_context(|| format!("cannot submit what has been read of {name}; supply those reads again"))?
+                .with_context(|| format!("cannot submit {name} from its copy in the state folder"))?
         } else {
             ensure!(
-                !self.is_resuming || self.has_reads(),
+                self.resumed_from.is_none() || self.has_reads(),
                 "the job was interrupted before it had saved all of {name}; supply those reads again, from their start"
             );
             ensure!(
-                self.is_resuming || !self.use_saved || self.has_reads(),
+                self.resumed_from.is_some() || !self.use_saved || self.has_reads(),
                 "{name} brings no reads, and none have been saved from it for --use-saved-pipes; check --state-dir"
             );
             submit_all(runtime, &stream, self.open()?, |_| Ok(()))?
@@ -294,7 +337,12 @@ impl Feeder {
 
     /// Sends the pipe's batches again if the job pauses before it has all of its reads. Their stream is closed by now, and
     /// counts no others. It is closed again, since the job may have lost the list that tells them from any others.
-    fn restore(&mut self, runtime: &Handle, client: &Client) -> Result<()> {
+    fn restore(&mut self, runtime: &Handle, client: &Arc<Client>) -> Result<()> {
+        if self.is_unread && self.may_hold_others_up {
+            let (stream, folder) =
+                (runtime.block_on(client.stream(&self.pipe.stream))?, self.folders[0].path().to_owned());
+            self.spool = offering(runtime, client, &stream, |offer| self.read_through(&folder, offer))?;
+        }
         loop {
             match runtime.block_on(client.status()) {
                 Ok(status) if status.pause.is_some() => break,
@@ -304,12 +352,33 @@ impl Feeder {
         }
         let stream = runtime.block_on(client.stream(&self.pipe.stream))?;
         let digests = match self.spool.take() {
-            Some(spool) => spool.for_each(|ordinal, batch| Ok(runtime.block_on(stream.submit(ordinal, batch))?))?,
+            Some(Spooled { spool, .. }) => {
+                spool.for_each(|ordinal, batch| Ok(runtime.block_on(stream.submit(ordinal, batch))?))?
+            }
             None if self.has_reads() => submit_all(runtime, &stream, self.open()?, |_| Ok(()))?,
             None => return Ok(()),
         };
         Ok(runtime.block_on(stream.close(&digests))?)
     }
+}
+
+/// Lets `read` offer batches, which are sent while the job is paused. It may have paused for these, and waits only for as
+/// long as they keep coming.
+fn offering<T>(
+    runtime: &Handle,
+    client: &Arc<Client>,
+    stream: &Submission,
+    read: impl FnOnce(&(dyn Fn(u64, &Batch) + Sync)) -> T,
+) -> T {
+    let (is_paused, watching) = watch_for_pause(runtime, client);
+    let result = read(&|ordinal, batch| {
+        let mut is_paused = is_paused.clone();
+        runtime.block_on(async {
+            tokio::select! { biased; _ = is_paused.wait_for(|it| !it) => {}, _ = stream.save(ordinal, batch) => {} }
+        });
+    });
+    watching.abort();
+    result
 }
 
 /// Keeps asking whether the job is paused, until the task is aborted.

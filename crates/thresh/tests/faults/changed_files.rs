@@ -5,8 +5,9 @@ use std::io::Write;
 
 use flate2::Compression;
 use flate2::write::GzEncoder;
+use rustix::process::Signal;
 
-use crate::harness::{FILE, Job, SAMPLE, Setup, eventually};
+use crate::harness::{FILE, Job, SAMPLE, STREAM, Setup, eventually};
 use crate::rig::{Damage, Event, Spot};
 
 /// Writes over the file, and gives it back its time of modification.
@@ -127,4 +128,47 @@ fn what_was_misread_from_a_gzip_file_is_not_kept_when_its_holder_joins_a_later_r
     job.await_hold(1);
     job.release_all();
     job.succeeds();
+}
+
+/// Only the last node names the file.
+fn start_with_kept_state(job: &mut Job, forced: &[usize]) {
+    for node in job.all() {
+        job.setup.args = vec![if node == 2 { FILE } else { STREAM }, "--keep-state"];
+        job.setup.args.extend(forced.contains(&node).then_some("--force"));
+        job.start_node(node);
+    }
+}
+
+/// Gives a job that has succeeded with another version of the file than there is now.
+fn kept_before_an_edit() -> Job {
+    let mut job = Setup { separate_outs: true, ..Setup::nodes(3) }.prepare();
+    rewrite(&job, &with_other_bases(SAMPLE.text(FILE), usize::MAX));
+    job.release_all();
+    start_with_kept_state(&mut job, &[]);
+    job.ends_well();
+    job.take_exits();
+    rewrite(&job, SAMPLE.text(FILE));
+    job
+}
+
+#[test]
+fn force_on_every_host_starts_afresh_after_an_edit_that_keeps_the_size_and_the_ends() {
+    let mut job = kept_before_an_edit();
+    start_with_kept_state(&mut job, &[0, 1, 2]);
+    job.succeeds();
+}
+
+/// The job is resumed, so the assembly that it would publish has the id of the old one.
+#[test]
+fn a_node_that_has_missed_a_failure_does_not_take_the_assembly_that_it_was_to_replace_for_a_success() {
+    let mut job = kept_before_an_edit();
+    job.setup.pause_limit = 12;
+    job.all().for_each(|node| job.hold(node, Spot::START));
+    start_with_kept_state(&mut job, &[0]);
+    job.await_first_team();
+    job.node(0).signal(Signal::STOP);
+    job.release_all();
+    (1..3).for_each(|node| job.node(node).fails_saying(&[FILE, "has changed"]));
+    job.node(0).signal(Signal::CONT);
+    assert!(!eventually("it ends", || job.node(0).exit()).success());
 }

@@ -222,6 +222,20 @@ fn so_does_a_command_that_had_resumed_its_job_with_another_out() {
 }
 
 #[test]
+fn a_command_on_kept_state_that_is_killed_just_after_publishing_succeeds_when_it_is_run_again() {
+    let (sandbox, command) =
+        (sandbox(), format!("assemble {OPTIONS} --nodes 1 --state-dir kept --min-count 2 0.fq 1.fq"));
+    sandbox.run(&format!("{command} --keep-state -o first"));
+    for call in (1..).take_while(|_| !sandbox.path("out/contigs.fa").exists()) {
+        assert!(sandbox.run_with_fault(&format!("{command} -o out"), call, true));
+    }
+    assert!(sandbox.fail(&format!("{command} -o first")).contains("holds a finished assembly"));
+    sandbox.run(&format!("{command} -o out"));
+    sandbox.assert_same("out", "expected", "after the kill");
+    assert!(!sandbox.path("kept").exists());
+}
+
+#[test]
 fn a_command_that_was_killed_while_it_deleted_its_batches_does_not_succeed_with_other_reads() {
     let (sandbox, command) = (sandbox(), format!("assemble {OPTIONS} --nodes 1 --state-dir kept -o out 0.fq"));
     sandbox.run_until_it_deletes(&command, "/batches-");

@@ -4,6 +4,7 @@
 mod clearing;
 #[path = "../common/mod.rs"]
 mod common;
+mod pipes;
 mod strangers;
 mod sweeps;
 

@@ -15,7 +15,7 @@ use super::roster::{Follower, Roster};
 use super::succession;
 use crate::protocol::job_state::{Command, JobManifest, Mending, Outcome};
 use crate::protocol::messages::{GATHERING, Hello, Phase};
-use crate::source::{Source, SourceKind, hash_of, list_numbers};
+use crate::source::{Declared, Source, SourceKind, hash_of, list_numbers};
 
 #[derive(Default)]
 pub(super) struct Adoption {
@@ -284,7 +284,21 @@ fn is_superseded(roster: &Roster, manifest: &JobManifest) -> bool {
     let is_forced = |it: &Follower| it.hello.out.force && it.report.job.is_none() && it.absent_file().is_none();
     roster.followers.values().filter(|it| is_forced(it)).count() == roster.nodes()
         && !manifest.has_stream()
-        && roster.followers.iter().any(|(&node, it)| roster.misfit(manifest, node, &it.hello.inputs).is_some())
+        && (roster.followers.iter().any(|(&node, it)| roster.misfit(manifest, node, &it.hello.inputs).is_some())
+            || has_touched_file(roster, manifest))
+}
+
+/// Whether the nodes of `--peers` name the files that they began with, and one has been written to since. An edit may
+/// keep its size and both of its ends.
+fn has_touched_file(roster: &Roster, manifest: &JobManifest) -> bool {
+    let began_with = BTreeMap::from_iter(manifest.sources.iter().map(|source| (source.id, &source.declared.kind)));
+    let is_touched = |input: &Arc<Declared>| {
+        let then = input.id(manifest.job).and_then(|id| began_with.get(&id));
+        then.is_some_and(|&then| *then != roster.inputs.as_first_named(input).kind)
+    };
+    roster.config.spec.own_inputs
+        && roster.followers.iter().all(|(&node, it)| manifest.changed_input(node, &it.hello.inputs).is_none())
+        && roster.followers.values().flat_map(|it| it.hello.inputs.iter()).any(is_touched)
 }
 
 fn new_job(roster: &Roster) -> Result<JobManifest, String> {

@@ -1,0 +1,81 @@
+//! A job that was reading pipes is resumed by the same commands, however slowly and in whatever order those are written.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::process::Stdio;
+use std::time::Duration;
+
+use rustix::fs::{CWD, Mode, mkfifoat};
+
+use crate::common::{Running, Sandbox, peer_addresses, until};
+use crate::{OPTIONS, USUAL, sandbox};
+
+fn start_peer(sandbox: &Sandbox, peers: &[String], rank: usize, args: &str) -> Running {
+    thresh_transport::Secret::load_or_create(&sandbox.path("secret")).unwrap();
+    let contact = format!("--peers {} --job-name a --secret-file secret", peers.join(","));
+    let place = format!("--rank {rank} --host n{rank} --state-dir n{rank} -o out");
+    let words = format!("assemble {OPTIONS} --min-count 2 -t 1 --batch-size 1K {contact} {place} {args}");
+    sandbox.spawn(sandbox.command(&words).stdin(Stdio::piped()))
+}
+
+/// Writes `0.fq` to a node in 100 pieces, unless it ends first.
+fn feed(sandbox: &Sandbox, node: &mut Running, time: Duration) {
+    let (mut pipe, reads) = (node.0.stdin.take().unwrap(), sandbox.read("0.fq"));
+    std::thread::spawn(move || {
+        let mut pieces = reads.as_bytes().chunks(reads.len() / 100);
+        pieces.try_for_each(|piece| pipe.write_all(piece).map(|()| std::thread::sleep(time / 100)))
+    });
+}
+
+#[test]
+fn peers_wait_for_a_node_that_compares_a_slow_pipe() {
+    let (sandbox, peers) = (sandbox(), peer_addresses(2));
+    for seconds in [0, 14] {
+        drop(fs::remove_dir_all(sandbox.path("out")));
+        let mut nodes = [(0, "-"), (1, "1.fq")]
+            .map(|(rank, reads)| start_peer(&sandbox, &peers, rank, &format!("--pause-limit 5 --keep-state {reads}")));
+        feed(&sandbox, &mut nodes[0], Duration::from_secs(seconds));
+        nodes.iter_mut().rev().for_each(|node| assert!(node.0.wait().unwrap().success()));
+        sandbox.assert_same("out", "expected", "the pipe");
+    }
+}
+
+/// The feeder of the pipe hears of the failure while its node stays to tell others.
+#[test]
+fn a_node_with_a_pipe_asks_for_a_retry_if_its_job_fails_for_want_of_a_host() {
+    let (sandbox, peers) = (sandbox(), peer_addresses(3));
+    let mut nodes = [(0, "--pause-limit 4 1.fq"), (1, "--pause-limit 20 -")]
+        .map(|(rank, args)| start_peer(&sandbox, &peers, rank, args));
+    assert_eq!(nodes.each_mut().map(|node| node.0.wait().unwrap().code()), [Some(75); 2]);
+}
+
+/// The program opens both pipes, and then writes one after the other. The job is killed between the two.
+#[test]
+fn a_job_is_resumed_with_two_pipes_of_one_program_of_which_it_has_saved_one() {
+    for vouching in ["", "--use-saved-pipes"] {
+        let sandbox = sandbox();
+        ["x", "y"].iter().for_each(|name| mkfifoat(CWD, sandbox.path(name), Mode::RWXU).unwrap());
+        let start = |option: &str| {
+            let (paths, first) = (["x", "y"].map(|name| sandbox.path(name)), sandbox.read("0.fq"));
+            let writer = std::thread::spawn(move || {
+                let [mut x, y] = paths.map(|path| File::options().write(true).open(path).unwrap());
+                x.write_all(first.as_bytes()).unwrap();
+                y
+            });
+            let job = sandbox.start(format!("assemble {OPTIONS} {USUAL} --state-dir kept -o out x y {option}").trim());
+            until("both pipes to be opened", || writer.is_finished());
+            (job, writer.join().unwrap())
+        };
+        let (job, second) = start("");
+        until("the first to be saved", || sandbox.list("kept/node-0").iter().any(|name| name.starts_with("pipe-")));
+        drop(job);
+        until("the nodes to die", || sandbox.processes().is_empty());
+        drop(second);
+
+        let (mut job, mut second) = start(vouching);
+        second.write_all(sandbox.read("1.fq").as_bytes()).unwrap();
+        drop(second);
+        assert!(job.0.wait().unwrap().success());
+        sandbox.assert_same("out", "expected", vouching);
+    }
+}
