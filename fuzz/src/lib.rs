@@ -156,6 +156,7 @@ pub fn configure(folder: &Path) -> Config {
         out: folder.into(),
         force: false,
         forfeited: None,
+        published: None,
         request: Default::default(),
         unconfirmed_streams: Vec::new(),
         means_saved_streams: true,
