@@ -260,7 +260,7 @@ impl Feeder {
 
     /// What the pipe is if it is empty.
     fn nothing(&self) -> Lane<Stream<'static>> {
-        self.pipe.files.as_ref().map(|_| Stream::new(&self.name(), std::io::empty()))
+        self.pipe.files.as_ref().map(|_| Stream::new(self.name(), std::io::empty()))
     }
 
     fn complaint(&self) -> String {
