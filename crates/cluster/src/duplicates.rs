@@ -9,10 +9,11 @@
 //! | One host, the same device and inode | Refused: it is one file under two names |
 //! | One host, distinct files | They count twice, with a warning |
 //! | Different hosts, different paths | Refused: nothing tells one file mounted in two places from a copy |
+//! | A pipe of `--peers`, and any other source | Refused once both turn out to have brought the very same reads |
 
 use std::collections::BTreeMap;
 
-use crate::source::{Declared, FileIdentity};
+use crate::source::{BEFORE_READER, Declared, FileIdentity, Source, SourceChecksum, SourceId};
 
 /// Compares the distinct sources of a job. Gives warnings, or the reason why the job must not go on.
 pub(crate) fn check<'a>(sources: impl IntoIterator<Item = &'a Declared>) -> Result<Vec<String>, String> {
@@ -43,4 +44,22 @@ pub(crate) fn check<'a>(sources: impl IntoIterator<Item = &'a Declared>) -> Resu
         alike.push((name, file));
     }
     Ok(warnings)
+}
+
+/// Gives each source that has the same batches as an earlier one, if either is a pipe of `--peers`, with the reason to refuse it.
+/// That is what comes of running one command with a pipe on all hosts.
+pub(crate) fn repeated_pipes(
+    sources: &[Source],
+    checksums: &BTreeMap<SourceId, SourceChecksum>,
+) -> Vec<(SourceId, String)> {
+    let is_pipe = |it: &Source| it.is_stream() && it.declared.name.contains(BEFORE_READER);
+    let mut firsts = BTreeMap::new();
+    let repeats = sources.iter().filter_map(|source| {
+        let first = *firsts.entry(checksums.get(&source.id)?).or_insert(source);
+        (first.id != source.id && (is_pipe(first) || is_pipe(source))).then(|| {
+            let remedy = "give those on one host only, and remove the state folder on every host";
+            (source.id, format!("{first} and {source} have brought the same reads, which would count twice; {remedy}"))
+        })
+    });
+    repeats.collect()
 }

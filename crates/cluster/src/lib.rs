@@ -48,7 +48,7 @@ pub use platform::{Disk, File, Network, Observer, Platform};
 pub use protocol::job_state::Outcome;
 pub use protocol::status::{NodeStatus, Pause, Role, Status};
 pub use provenance::{AssemblyVersion, Provenance, ReadLane, digest_of_names};
-pub use source::FileIdentity;
+pub use source::{BEFORE_READER, FileIdentity};
 pub use source::{
     BatchDigests, Declared, FileFacts, Pairing, Source, SourceChecksum, SourceId, SourceKind, likely_text_bytes,
 };

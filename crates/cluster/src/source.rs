@@ -228,6 +228,9 @@ impl FileIdentity {
     }
 }
 
+/// Under `--peers`, the stream of a pipe is named by its path, this, and the number of the node that reads it.
+pub const BEFORE_READER: &str = " of node ";
+
 /// An input as one node declares it to the job, from its command line.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Declared {

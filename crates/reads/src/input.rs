@@ -21,7 +21,7 @@ use crate::direct::{AlignedBuffer, Direct, Reader};
 use crate::error::{Cause, InputError};
 use crate::parse::{Format, Limit, Parser};
 use crate::read_ahead::{Mates, ReadAhead};
-use crate::window::{Text, Window, sized_buffer};
+use crate::window::{Text, WINDOW_BYTES, Window, sized_buffer};
 
 /// The bytes at either end of a file that make its fingerprint. They also hold the last block of BGZF.
 const FINGERPRINT_BYTES: u64 = 64 << 10;
@@ -94,6 +94,19 @@ impl Input {
     pub fn ensure_fasta(&self) -> Result<(), InputError> {
         let is_fastq = self.format == Format::Fastq && self.estimated_text_bytes() > 0;
         if is_fastq { Err(Cause::NotFasta.in_file(&self.name)) } else { Ok(()) }
+    }
+
+    /// Reads it through if it is compressed, and fails if it does not pass its checksums.
+    pub fn ensure_sound(&self) -> Result<(), InputError> {
+        let read_through = || {
+            let mut buffer = vec![0; WINDOW_BYTES];
+            let mut window = Window::new(Decompressed::new(FromStart::new(&self.file))?, 0, &mut buffer);
+            while let unread @ 1.. = window.peek(1)?.len() {
+                window.consume(unread);
+            }
+            Ok(())
+        };
+        if self.is_compressed() { read_through().map_err(|cause: Cause| cause.in_file(&self.name)) } else { Ok(()) }
     }
 
     /// Whether it is compressed, by gzip or zstd.

@@ -12,9 +12,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::{Cause, InputError};
 use crate::read_ahead::{Mates, ReadAhead};
+use crate::stream_file::StreamFile;
 
 /// The path that stands for standard input.
 pub const STANDARD_INPUT: &str = "/dev/stdin";
+
+/// A stream is read in pieces of at least this size, if it has them.
+const BUFFER_BYTES: usize = 64 << 10;
 
 /// Opens a file or a pipe. Standard input is taken as it is: opening it anew would go back to the start of a file, fail
 /// for a socket, and wait for ever for the writer of a named pipe that has finished.
@@ -158,11 +162,12 @@ impl<T: AsRef<Path>> Lane<T> {
             let (path, name) = (path.as_ref(), path.as_ref().display().to_string());
             let unreadable = |error| Cause::from(error).in_file(&name);
             let is_pipe = is_pipe(path).map_err(unreadable)?;
+            let owned = path.to_owned();
+            let open = move || open_file(&owned).and_then(StreamFile::new);
             let stream = if self.second().is_some() && is_pipe {
-                let path = path.to_owned();
-                Stream::new(name, ReadAhead::start(move || open_file(&path), most_ahead, mates.clone()))
+                Stream::new(name, ReadAhead::start(open, most_ahead, mates.clone()))
             } else {
-                Stream::new(&name, BufReader::new(open_file(path).map_err(unreadable)?))
+                Stream::new(&name, BufReader::with_capacity(BUFFER_BYTES, open().map_err(unreadable)?))
             };
             // Whoever names /dev/null means to give nothing.
             Ok(Stream { must_have_bytes: is_pipe && path != "/dev/null", ..stream })

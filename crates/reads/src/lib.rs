@@ -45,6 +45,7 @@ mod read_ahead;
 pub mod slices;
 mod stamp;
 mod stream;
+mod stream_file;
 mod summary;
 mod window;
 

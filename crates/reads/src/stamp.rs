@@ -1,5 +1,6 @@
 //! Tells, without reading it, whether a file is still the one that it was.
 
+use std::fs::Metadata;
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -22,9 +23,12 @@ pub type Stamper = fn(&Path) -> io::Result<Stamp>;
 impl Stamp {
     /// Looks at the file that a path leads to now.
     pub fn of(path: &Path) -> io::Result<Self> {
-        let it = path.metadata()?;
+        path.metadata().map(Self::from_metadata)
+    }
+
+    pub(crate) fn from_metadata(it: Metadata) -> Self {
         let fields = [it.ino() as i64, it.len() as i64, it.mtime(), it.mtime_nsec(), it.ctime(), it.ctime_nsec()];
-        Ok(Self(xxh3_64(fields.map(i64::to_le_bytes).as_flattened())))
+        Self(xxh3_64(fields.map(i64::to_le_bytes).as_flattened()))
     }
 
     /// Gives the stamp of two files of mates. It changes if they exchange their names.

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use thresh_cluster::{Declared, FileFacts, FileIdentity, Pairing, SourceKind};
+use thresh_cluster::{BEFORE_READER, Declared, FileFacts, FileIdentity, Pairing, SourceKind};
 use thresh_reads::{Input, InputError, Lane, ReadFiles, Stamp, Stream, is_pipe, is_regular_file};
 
 use crate::args::{Assembly, Job};
@@ -44,27 +44,27 @@ pub fn declare(job: &Job, earlier: &[Declared], reader: &str, host: &str) -> Res
 
 /// Gives the inputs of a node of `--peers` as they are now, including those that are gone.
 pub fn declare_as_found(job: &Job, node_id: usize) -> Result<Vec<Declared>> {
-    declare_all(job, job.assembly.lanes()?, &[], &format!(" of node {node_id}"), "", true).map(|(inputs, _)| inputs)
+    declare_all(job, job.assembly.lanes()?, &[], &format!("{BEFORE_READER}{node_id}"), "", true)
+        .map(|(inputs, _)| inputs)
 }
 
 /// Groups the files into lanes. Pairing makes no difference to unitigs, so those can use batches of pairs that an
 /// earlier run has saved.
 fn lanes_of(job: &Job, earlier: &[Declared]) -> Result<Vec<ReadFiles>> {
-    // Files that are only named like mates have been taken as single reads. Once they are gone, only the state knows that.
-    let saved_singly = |path: &PathBuf| {
-        earlier.iter().find(|it| it.pairing == Pairing::Single && Path::new(&it.name) == path && is_gone(path))
-    };
+    // Files that are only named like mates have been taken as single reads. Once either is gone, only the state knows that.
+    let saved_singly =
+        |path: &PathBuf| earlier.iter().find(|it| it.pairing == Pairing::Single && Path::new(&it.name) == path);
     let mut lanes = Vec::new();
     for (index, lane) in job.assembly.lanes()?.into_iter().enumerate() {
         let saved: Vec<_> = lane.files().filter_map(saved_singly).collect();
-        if saved.len() < 2 {
+        if saved.len() < 2 || !lane.files().any(|path| is_gone(path)) {
             lanes.push(lane);
             continue;
         }
         ensure!(
             index >= job.assembly.given_mates() && !saved.iter().any(|it| it.ignores_mates),
-            "{lane} are gone, and their reads were saved without pairing them; restore them and start afresh with \
-             --force, or do without the pairs by giving --single"
+            "{lane} are gone, or one of them is, and their reads were saved without pairing them; restore them and \
+             start afresh with --force, or do without the pairs by giving --single"
         );
         lanes.extend(lane.into_files().map(Lane::Single));
     }

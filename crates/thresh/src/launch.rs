@@ -231,7 +231,9 @@ impl Children {
     /// A child is killed when the thread that started it ends, so only the main thread and the global pool may call
     /// this.
     fn spawn(&self, node: usize, listener: TcpListener) -> Result<Child> {
-        let mut command = Command::new(std::env::current_exe()?);
+        // Once thresh has been installed anew, only the link leads to this build. But it would give the child its name.
+        let by_name = std::env::current_exe().ok().filter(|path| path.exists());
+        let mut command = Command::new(by_name.unwrap_or_else(|| "/proc/self/exe".into()));
         command
             .args(["launched-node", "--log", self.log.as_str(), "--rank", &node.to_string(), "--state-dir"])
             .arg(self.state.path())

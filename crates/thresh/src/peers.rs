@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use thresh_cluster::{Client, Config, Declared, DiskRoom};
+use thresh_cluster::{BEFORE_READER, Client, Config, Declared, DiskRoom};
 use thresh_files::{Access, Mark};
 use thresh_transport::{Endpoint, Secret};
 
@@ -92,7 +92,7 @@ fn run_without_folder(
     disk: SickDisk,
     hook: PlatformHook,
 ) -> Result<()> {
-    let (inputs, pipes) = inputs::declare(job, &[], &format!(" of node {node_id}"), &setup::host(job))?;
+    let (inputs, pipes) = inputs::declare(job, &[], &format!("{BEFORE_READER}{node_id}"), &setup::host(job))?;
     // What a pipe brings is compared with notes in the folder.
     ensure!(pipes.is_empty(), Transient(format!("{}; repair that disk, or choose another --state-dir", disk.trouble)));
     tracing::warn!("{}; this node only supplies its reads, and leaves the work to the others", disk.trouble);

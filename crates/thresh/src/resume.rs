@@ -15,11 +15,12 @@
 //! Saved batches may be the only copy of their reads. So they are not cleared away for a command that needs them, and
 //! [`crate::discard`] decides whether that deletes them or sets them aside.
 
+use std::fs::{File, TryLockError};
 use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Result, bail, ensure};
-use thresh_cluster::{Config, Declared, SavedJob, SourceKind, VERSION};
+use thresh_cluster::{BEFORE_READER, Config, Declared, SavedJob, SourceKind, VERSION};
 use thresh_files::{Mark, MarkedFolder};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -148,7 +149,7 @@ pub fn unfinished_cleanup(job: &Job, state: &StateDir) -> Result<Option<Cleanup>
 /// shows that a pipe brings the same.
 pub fn names_other_reads(job: &Job, state: &StateDir, node_id: usize, host: &str) -> Result<bool> {
     let Some(earlier) = state.node(node_id).first_attempt()? else { return Ok(false) };
-    let (inputs, pipes) = inputs::declare(job, &earlier.inputs, &format!(" of node {node_id}"), host)?;
+    let (inputs, pipes) = inputs::declare(job, &earlier.inputs, &format!("{BEFORE_READER}{node_id}"), host)?;
     Ok(!pipes.is_empty() || !inputs::are_same(&earlier.inputs, &inputs, false))
 }
 
@@ -191,7 +192,7 @@ impl Attempt {
         let folders: Vec<_> = found.iter().map(|it| it.folder.clone()).collect();
         let earlier = found.iter().find_map(|it| it.first.clone());
 
-        let reader = if is_peer { format!(" of node {}", own.start) } else { String::new() };
+        let reader = if is_peer { format!("{BEFORE_READER}{}", own.start) } else { String::new() };
         let (inputs, pipes) = inputs::declare(job, earlier.as_ref().map_or(&[], |it| &it.inputs), &reader, host)?;
         ensure_none_in_state(&inputs)?;
         if !is_peer {
@@ -212,9 +213,10 @@ impl Attempt {
                 folders.iter().map(NodeDir::has_saved_reads).collect::<Result<Vec<_>>>()?.contains(&true);
             let is_resized = is_local && earlier.nodes != nodes;
             // A file that has only been touched is not worth the loss of reads that cannot be read again. The job then
-            // reads that file through, and fails if it has really changed.
+            // reads that file through, and fails if it has really changed. Under --peers the folder also holds the reads
+            // of other hosts, and only the leader knows whether those can be read again.
             let (has_streams, use_saved) = (!job.cluster.stream.is_empty(), job.cluster.use_saved_pipes);
-            let is_same = inputs::are_same(&earlier.inputs, &inputs, has_streams || use_saved)
+            let is_same = inputs::are_same(&earlier.inputs, &inputs, has_streams || use_saved || is_peer)
                 || force
                     && inputs::have_same_names(&earlier.inputs, &inputs)
                     && are_mended(&inputs, &folders, use_saved)?;
@@ -365,11 +367,18 @@ fn are_mended(inputs: &[Declared], folders: &[NodeDir], is_vouched_for: bool) ->
 
 /// Fails if something that may not be moved has the name of a node's folder.
 pub fn ensure_movable(folder: &NodeDir, mark: Mark, force: bool) -> Result<()> {
+    if folder.mark()?.is_none_or(|found| found.build == mark.build) {
+        return Ok(());
+    }
+    let place = folder.path().display();
+    // The first builds locked the folder itself.
+    let is_in_use =
+        File::open(folder.path()).is_ok_and(|it| matches!(it.try_lock_shared(), Err(TryLockError::WouldBlock)));
+    ensure!(!is_in_use, "{place} is in use by a running job; end that, or choose another --state-dir");
     ensure!(
-        folder.mark()?.is_none_or(|found| found.build == mark.build || force),
-        "{} was written by another build of thresh than this one, {VERSION}; finish that job with its own build, \
-         choose another --state-dir, or start afresh with --force",
-        folder.path().display()
+        force,
+        "{place} was written by another build of thresh than this one, {VERSION}; finish that job with its own build, \
+         choose another --state-dir, or start afresh with --force"
     );
     Ok(())
 }

@@ -17,6 +17,7 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -41,6 +42,8 @@ pub const PEERS: &str = "peers";
 pub const BEFORE_NAME: &str = "\n# job ";
 /// Under `--peers`, this comes between the two. The rank of the node that wrote the list follows, and a digest of its OUT.
 pub const BEFORE_OUT: &str = "\n# out ";
+/// This comes right after the addresses. The [`place_of`] the folder in which the list was written follows.
+pub const BEFORE_PLACE: &str = "\n# in ";
 pub const LAUNCH: &str = "launch.json";
 pub const LINEAGE_PREFIX: &str = "lineage-";
 
@@ -152,7 +155,9 @@ impl StateDir {
     /// Tells clients how to reach the job.
     pub fn write_peers(&self, config: &Config, rank: Option<usize>) -> Result<()> {
         let out = rank.map_or_else(String::new, |rank| format!("{BEFORE_OUT}{rank} {}", config.out_digest()));
-        self.write(PEERS, &format!("{}{out}{BEFORE_NAME}{}", config.spec.peers.join("\n"), config.spec.name()))
+        let place = place_of(self.path()).map_err(|error| cannot_write(&self.path().join(PEERS), error))?.join(" ");
+        let (addresses, name) = (config.spec.peers.join("\n"), config.spec.name());
+        self.write(PEERS, &format!("{addresses}{BEFORE_PLACE}{place}{out}{BEFORE_NAME}{name}"))
     }
 
     pub fn free_bytes(&self) -> u64 {
@@ -338,6 +343,12 @@ impl NodeDir {
         let removed = self.0.remove(NodeFiles::is_ours);
         removed.with_context(|| format!("cannot remove {}", self.path().display()))
     }
+}
+
+/// Gives a folder's inode and a digest of its path. A copy has neither. Any host that sees the folder itself finds at least one.
+pub fn place_of(folder: &Path) -> io::Result<[String; 2]> {
+    let path = xxhash_rust::xxh3::xxh3_64(folder.canonicalize()?.as_os_str().as_encoded_bytes());
+    Ok([folder.metadata()?.ino().to_string(), format!("{path:016x}")])
 }
 
 /// Gives `None` if the file is missing or damaged, or if another user could have written it.

@@ -273,6 +273,20 @@ fn a_client_that_is_started_before_its_job_is_resumed_finds_the_new_addresses() 
 }
 
 #[test]
+fn a_client_that_is_given_a_copy_of_out_does_not_talk_to_the_job_in_the_original() {
+    let (sandbox, command) = (sandbox(), format!("assemble {OPTIONS} --nodes 3 --stream s"));
+    let mut job = sandbox.start(&format!("{command} -o out"));
+    sandbox.wait_for_members("-o out", 3);
+    let mut copy = std::process::Command::new("cp");
+    // A file that the job renames meanwhile makes `cp` fail, and is not needed.
+    copy.arg("-a").args([sandbox.path("out"), sandbox.path("copy")]).output().unwrap();
+    assert!(sandbox.fail("submit -o copy --stream s --timeout 1 1.fq").contains("is a copy"));
+    sandbox.run("submit -o out --stream s 0.fq");
+    assert!(job.0.wait().unwrap().success());
+    sandbox.assert_same("out", "expected", "after the client of the copy");
+}
+
+#[test]
 fn the_same_command_succeeds_after_a_kill_between_publishing_and_clearing_away() {
     let (sandbox, command) = (sandbox(), format!("assemble {OPTIONS} --nodes 3 -o out"));
     sandbox.run(&format!("{command} --keep-state 0.fq"));

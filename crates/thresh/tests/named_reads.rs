@@ -179,3 +179,37 @@ fn single_reads_among_which_nobody_could_look_for_mates_draw_a_warning() {
     nodes.into_iter().for_each(|mut node| assert!(node.0.wait().unwrap().success()));
     assert!(warns("apart"));
 }
+
+#[test]
+fn a_pipe_that_brings_the_same_reads_on_every_host_is_refused() {
+    let sandbox = with_shares();
+    let codes = |name: &str, reads: [&str; 2]| {
+        let place = format!("--peers {} --job-name {name} -o {name}", peer_addresses(2).join(","));
+        let nodes = [0, 1].map(|rank| {
+            let mut node = sandbox.command(&format!("assemble {EXACT} -t 1 {place} --rank {rank} /dev/null -"));
+            node.stdin(File::open(sandbox.path(reads[rank])).unwrap()).stderr(Stdio::piped()).spawn().unwrap()
+        });
+        nodes.map(|node| node.wait_with_output().unwrap())
+    };
+    for Output { status, stderr, .. } in codes("same", ["0.fq", "0.fq"]) {
+        let log = String::from_utf8(stderr).unwrap();
+        assert!(status.code() == Some(1) && log.contains("would count twice"), "{log}");
+    }
+    assert!(codes("shares", ["0.fq", "1.fq"]).iter().all(|it| it.status.success()));
+    sandbox.run(&format!("reference {EXACT} -t 1 -o expected 0.fq 1.fq"));
+    sandbox.assert_same("shares", "expected", "with a pipe on each host");
+}
+
+#[test]
+fn standard_input_that_does_not_block_is_waited_for() {
+    let (sandbox, (mut writer, reader)) = (with_shares(), UnixStream::pair().unwrap());
+    reader.set_nonblocking(true).unwrap();
+    let mut command = sandbox.command(&format!("assemble {EXACT} --nodes 2 -t 2 -o out -"));
+    let mut job = sandbox.spawn(command.stdin(OwnedFd::from(reader)));
+    sandbox.wait_for_members("-o out", 2);
+    writer.write_all(sandbox.read("0.fq").as_bytes()).unwrap();
+    drop(writer);
+    assert!(job.0.wait().unwrap().success());
+    sandbox.run(&format!("reference {EXACT} -t 1 -o expected 0.fq"));
+    sandbox.assert_same("out", "expected", "from a socket that does not block");
+}

@@ -348,6 +348,10 @@ fn the_state_of_another_build_is_not_read() {
     let folder = thresh_files::MarkedFolder::at(sandbox.path("scratch/node-1"));
     folder.create(thresh_files::Mark { build: 1, job: 1 }).unwrap();
     assert!(sandbox.fail(&args).contains("another build of thresh"));
+    let running = fs::File::open(folder.path()).unwrap();
+    running.lock().unwrap();
+    assert!(sandbox.fail(&format!("{args} --force")).contains("in use by a running job"));
+    running.unlock().unwrap();
     sandbox.run(&format!("{args} --force"));
     assert!(!folder.path().exists());
 }

@@ -3,8 +3,9 @@
 mod common;
 
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{Read, Write};
 use std::os::unix::fs::symlink;
+use std::process::Stdio;
 use std::time::SystemTime;
 
 use common::{Sandbox, gzip, peer_addresses, random_letters};
@@ -357,4 +358,46 @@ fn check_says_in_words_how_a_command_differs() {
         let complaint = sandbox.fail(&format!("check {args} {other}"));
         assert!(complaint.contains(words) && !complaint.contains('{'), "{complaint}");
     }
+}
+
+#[test]
+fn submit_binds_nothing_of_a_gzip_file_that_fails_its_checksum() {
+    let (sandbox, submit) = (Sandbox::new(), "submit -o out --stream s reads.fq.gz");
+    let mut job = sandbox.start(&format!("assemble {EXACT} --nodes 2 --batch-size 4K --stream s -o out"));
+    let (sound, mut corrupt) = (gzip(reads(1).as_bytes()), gzip(edited(1).as_bytes()));
+    corrupt.splice(corrupt.len() - 8.., sound[sound.len() - 8..].iter().copied());
+    sandbox.wait_for("out/state/peers", &mut job);
+    sandbox.write("reads.fq.gz", corrupt);
+    assert_fails(&sandbox, submit, "corrupt");
+    sandbox.write("reads.fq.gz", sound);
+    sandbox.run(submit);
+    assert!(job.0.wait().unwrap().success());
+    sandbox.run(&format!("reference {EXACT} -o expected reads.fq.gz"));
+    sandbox.assert_same("out", "expected", "once the file is mended");
+}
+
+/// The second mates come down a pipe, which holds the client in the middle of the first.
+#[test]
+fn submit_refuses_a_file_that_changes_and_binds_none_of_its_other_reads() {
+    let (sandbox, mates) = (Sandbox::new(), reads(3));
+    put(&sandbox, "a.fq", reads(1));
+    put(&sandbox, "b.fq", &mates);
+    let mut job = sandbox.start(&format!("assemble {EXACT} --nodes 2 --batch-size 16K --stream s -o out"));
+    sandbox.wait_for("out/state/peers", &mut job);
+    let mut client = sandbox.command("submit -o out --stream s -1 a.fq -2 -");
+    let mut client = client.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let (mut pipe, (head, tail)) = (client.stdin.take().unwrap(), mates.as_bytes().split_at(mates.len() / 2));
+    pipe.write_all(head).unwrap();
+    client.stdout.as_mut().unwrap().read_exact(&mut [0; 5]).unwrap();
+    put(&sandbox, "a.fq", reads(2));
+    let _ = pipe.write_all(tail);
+    drop(pipe);
+    let complaint = String::from_utf8(client.wait_with_output().unwrap().stderr).unwrap();
+    assert!(complaint.contains("a.fq") && complaint.contains("changed while it was being read"), "{complaint}");
+
+    put(&sandbox, "a.fq", reads(1));
+    sandbox.run("submit -o out --stream s -1 a.fq -2 b.fq");
+    assert!(job.0.wait().unwrap().success());
+    sandbox.run(&format!("reference {EXACT} -o expected a.fq b.fq"));
+    sandbox.assert_same("out", "expected", "once the file is restored");
 }

@@ -199,3 +199,37 @@ fn a_step_that_was_killed_between_publishing_and_clearing_away_succeeds_on_other
     }
     sandbox.assert_same("out", "expected", "after the kill");
 }
+
+#[test]
+fn clients_reach_a_job_whose_first_task_has_died_while_it_waited_for_the_others() {
+    let sandbox = sandbox();
+    let mut tasks = sandbox.tasks(0, &[0, 1, 2], &format!("assemble {OPTIONS} --stream s -o out 0.fq")).into_iter();
+    let first = sandbox.spawn(&mut tasks.next().unwrap());
+    let is_registered = |folder: String| {
+        folder.starts_with("rendezvous-")
+            && sandbox.list(&format!("out/state/{folder}")).iter().any(|it| it.starts_with("0@"))
+    };
+    until("it has registered", || {
+        sandbox.path("out/state").exists() && sandbox.list("out/state").into_iter().any(is_registered)
+    });
+    drop(first);
+    let others = Vec::from_iter(tasks.map(|mut task| sandbox.spawn(&mut task)));
+    until("the list of peers", || sandbox.path("out/state/peers").exists());
+    sandbox.run("submit -o out --stream s 1.fq");
+    assert_eq!(codes(others), [0; 2]);
+    sandbox.assert_same("out", "expected", "without the first task");
+}
+
+#[test]
+fn a_client_waits_for_a_job_that_is_waiting_for_a_late_task() {
+    let sandbox = sandbox();
+    let mut tasks = sandbox.tasks(0, &[0, 1], &format!("assemble {OPTIONS} --stream s -o out 0.fq")).into_iter();
+    let mut first = sandbox.spawn(&mut tasks.next().unwrap());
+    sandbox.wait_for("out/state/secret", &mut first);
+    let client = sandbox.start("submit -o out --stream s 1.fq");
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    let late = sandbox.spawn(&mut tasks.next().unwrap());
+    assert_eq!(codes(vec![client]), [0]);
+    assert_eq!(codes(vec![first, late]), [0; 2]);
+    sandbox.assert_same("out", "expected", "with a late task");
+}

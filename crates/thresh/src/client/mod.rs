@@ -7,26 +7,33 @@ mod spool;
 pub mod status;
 pub mod submit;
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::builder::NonEmptyStringValueParser;
 use thresh_cluster::{Client, ClientError};
+use thresh_files::Lock;
 use thresh_transport::{Endpoint, Secret};
 use tokio::task::JoinSet;
 
 use crate::args::peer_list;
+use crate::lock::WHOLE;
 use crate::machine;
-use crate::state::{BEFORE_NAME, BEFORE_OUT, PEERS, SECRET, STATE};
+use crate::state::{BEFORE_NAME, BEFORE_OUT, BEFORE_PLACE, PEERS, SECRET, STATE, place_of};
 
-/// A script may start a client right after its job, before that has written down its addresses.
+/// A script may start a client right after its job, before that has locked its state folder.
 const START_UP: Duration = Duration::from_secs(3);
 /// Until a node answers, a client looks this often whether the job has been started again at other addresses.
 const ADDRESS_POLL: Duration = Duration::from_millis(100);
 /// While a command runs, it asks this often whether the job is paused.
 const PAUSE_POLL: Duration = Duration::from_secs(2);
+
+/// The addresses in a copy of a state folder lead to the job of the original, until another is started in the copy.
+#[derive(Debug, thiserror::Error)]
+#[error("{} is a copy of another job's state folder, and no job has been started in it", .0.display())]
+struct Copied(PathBuf);
 
 /// The options that say how to reach a job.
 #[derive(clap::Args)]
@@ -76,7 +83,9 @@ impl Contact {
         let is_found = self.state().is_some() || self.peers.is_some() && self.secret_file.is_some();
         ensure!(is_found, "say which job: give its -o OUT, its --state-dir, or both its --peers and its --secret-file");
         if self.state().is_some() {
-            await_file(&self.in_state(PEERS), START_UP.min(Duration::from_secs(self.timeout)));
+            let timeout = Duration::from_secs(self.timeout);
+            wait_while(START_UP.min(timeout), || !self.in_state(PEERS).exists());
+            wait_while(timeout, || self.peers.is_none() && self.may_yet_be_listed());
         }
         machine::runtime(machine::cores().min(8))?
             .block_on(async { explaining_pauses(self.reach(checks_out).await?, command).await })
@@ -90,13 +99,22 @@ impl Contact {
         self.state().unwrap_or_default().join(name)
     }
 
+    /// Whether the state folder lacks addresses of its own, and a job that is starting in it may write those.
+    fn may_yet_be_listed(&self) -> bool {
+        let is_locked = self.state().is_some_and(|state| Lock::path(&state, WHOLE).exists());
+        is_locked && !self.in_state(PEERS).exists() || self.listing().is_err_and(|error| error.is::<Copied>())
+    }
+
     /// What the state folder says of the job's addresses and its name, if a folder is given.
     fn listing(&self) -> Result<Option<String>> {
         let Some(state) = self.state() else { return Ok(None) };
         let text = thresh_files::read_own(&state, PEERS);
         let text =
             text.with_context(|| format!("cannot read the list of peers, {}", self.in_state(PEERS).display()))?;
-        Ok(Some(String::from_utf8(text)?))
+        let (text, place) = (String::from_utf8(text)?, place_of(&state)?);
+        let written_in = text.split_once(BEFORE_PLACE).and_then(|(_, rest)| rest.lines().next());
+        ensure!(written_in.is_none_or(|it| it.split(' ').zip(&place).any(|(then, now)| then == now)), Copied(state));
+        Ok(Some(text))
     }
 
     /// The state folder may still describe a run that was interrupted, so it is read again until a node has answered.
@@ -165,9 +183,9 @@ async fn log_pauses(client: Arc<Client>) {
     }
 }
 
-fn await_file(path: &Path, limit: Duration) {
+fn wait_while(limit: Duration, condition: impl Fn() -> bool) {
     let began = Instant::now();
-    while !path.exists() && began.elapsed() < limit {
+    while condition() && began.elapsed() < limit {
         std::thread::sleep(Duration::from_millis(20));
     }
 }

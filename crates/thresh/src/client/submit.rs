@@ -6,8 +6,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
+use rayon::prelude::*;
 use thresh_cluster::{BatchDigests, SavedBatch, Submission};
-use thresh_reads::{Batch, Lane, ReadFiles, STANDARD_INPUT, Stream};
+use thresh_reads::{Batch, Input, InputError, Lane, ReadFiles, STANDARD_INPUT, Stream, is_regular_file};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc};
 
@@ -80,6 +81,7 @@ pub fn run(args: &Args) -> Result<()> {
         tokio::spawn(client.clone().keep_job_waiting());
         let (stream, runtime) = (client.stream(&args.stream).await?, Handle::current());
         let reads = files.open(stream.source().declared.batch_size, Duration::from_secs(args.contact.timeout))?;
+        tokio::task::block_in_place(|| ensure_sound(&files))?;
         let saved = |batch: &SavedBatch| Ok(writeln!(stdout(), "saved {} {}", batch.ordinal, batch.reads)?);
         let digests = tokio::task::block_in_place(|| submit_all(&runtime, &stream, reads, saved))?;
         if !args.no_close {
@@ -88,6 +90,13 @@ pub fn run(args: &Args) -> Result<()> {
         }
         Ok(())
     })
+}
+
+/// A batch binds its stream, but the checksum that vouches for it comes only at the end of the file. So a compressed file is
+/// read through first, unless it can be read only once.
+fn ensure_sound(files: &ReadFiles) -> Result<(), InputError> {
+    let regular = Vec::from_iter(files.files().filter(|path| is_regular_file(path)));
+    regular.into_par_iter().try_for_each(|path| Input::open(path)?.ensure_sound())
 }
 
 /// Counts what has been saved of a stream, for the log.

@@ -111,8 +111,9 @@ pub fn run(job: &Job, step: &Step, hook: PlatformHook) -> Result<()> {
     lineages.join(list.lineage, node_id, &disk)?;
     let shows_progress = list.tasks.keys().next() == Some(&step.task);
     let warning = shows_progress.then(|| flags::warn_if_missing(step));
+    // Each task writes the same list, since any other may have died by now.
+    shared.write_peers(&config, None)?;
     if shows_progress {
-        shared.write_peers(&config, None)?;
         tracing::info!("tasks keep their state in {}", state.path().display());
         list.loss.iter().for_each(|loss| tracing::warn!("{loss}"));
     }

@@ -4,7 +4,7 @@
 
 use std::fs;
 use std::io::Write;
-use std::process::ChildStdin;
+use std::process::{ChildStdin, Command};
 
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
@@ -24,7 +24,10 @@ impl Workplace {
     }
 
     fn assemble(&self, args: &[&str]) -> (Process, ChildStdin) {
-        let mut command = thresh("assemble");
+        self.assemble_with(thresh("assemble"), args)
+    }
+
+    fn assemble_with(&self, mut command: Command, args: &[&str]) -> (Process, ChildStdin) {
         command.args(["--nodes", &NODES.to_string(), "--batch-size", "16K", "-o", "out", FILE, "-"]);
         command.args(Assembly::Contigs.args()).args(args).current_dir(&self.0);
         let mut launcher = Process::start(&mut command, &self.0.path().join("log"));
@@ -84,6 +87,22 @@ fn the_leading_child_is_killed() {
 #[test]
 fn every_child_is_killed_at_once() {
     strike_in_ingest(|place, _| place.kill(0..NODES));
+}
+
+#[test]
+fn children_are_restarted_after_thresh_has_been_installed_anew() {
+    let (place, folder) = (Workplace::new(), tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap());
+    let installed = folder.path().join("thresh");
+    fs::hard_link(env!("CARGO_BIN_EXE_thresh"), &installed).unwrap();
+    let mut command = Command::new(&installed);
+    command.arg("assemble");
+    let (launcher, mut pipe) = place.assemble_with(command, &["-t", "1"]);
+    place.await_status("all are at work", |it| it.nodes.iter().all(|node| node.phase.is_some()));
+    fs::remove_file(&installed).and_then(|()| fs::write(&installed, "another build")).unwrap();
+    place.kill(0..NODES);
+    pipe.write_all(SAMPLE.text(STREAM)).unwrap();
+    drop(pipe);
+    place.check(launcher);
 }
 
 #[test]

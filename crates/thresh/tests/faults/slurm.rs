@@ -18,6 +18,7 @@ fn jobs_under_slurm() {
     a_requeued_job_resumes_from_a_shared_state(&slurm);
     a_job_starts_without_a_task_that_never_does_and_names_missing_flags(&slurm);
     without_srun_the_job_is_local(&slurm);
+    a_stream_is_vouched_for_though_sbatch_exports_only_a_list(&slurm);
     a_job_that_loses_the_host_of_its_script_is_requeued(&slurm);
 }
 
@@ -30,6 +31,13 @@ fn a_job_that_is_requeued_on_shifted_hosts_keeps_its_closed_stream(slurm: &Slurm
     job.succeeds();
     slurm.run(&format!("rm -r scratch/{first}/thresh-*; scontrol update NodeName={first} State=RESUME"));
     slurm.await_output("sinfo -h -t idle -o %T/%D", |idle| idle == "idle/4");
+}
+
+fn a_stream_is_vouched_for_though_sbatch_exports_only_a_list(slurm: &Slurm) {
+    let job =
+        Job::start_example(slurm, "listed", "SBATCH_EXPORT=PATH,SLURM_CONF,THRESH_ADDRESS", "part00 --stream late");
+    job.submit("late part01");
+    job.succeeds();
 }
 
 fn a_job_outlives_a_task_and_then_a_node(slurm: &Slurm) {

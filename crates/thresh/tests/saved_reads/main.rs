@@ -185,6 +185,17 @@ fn a_file_that_has_changed_is_not_overlooked_because_its_mates_are_gone() {
 }
 
 #[test]
+fn a_job_is_resumed_without_one_of_two_files_that_are_only_named_like_mates() {
+    let (sandbox, args) = (sandbox(), "-k 21 --min-count 2 lane_1.fq lane_2.fq");
+    sandbox.write("lane_1.fq", sandbox.read("0.fq"));
+    sandbox.write("lane_2.fq", sandbox.read("1.fq").replace("@r", "@other"));
+    sandbox.run(&format!("assemble {args} --nodes 3 --state-dir kept --keep-state -o first"));
+    fs::remove_file(sandbox.path("lane_1.fq")).unwrap();
+    sandbox.run(&format!("assemble {args} --nodes 3 --state-dir kept -o out"));
+    sandbox.assert_same("out", "first", "without one of the files");
+}
+
+#[test]
 fn check_accepts_unitigs_that_were_made_from_saved_pairs() {
     let (sandbox, args) = (sandbox(), format!("{ASSEMBLE} {USUAL} -1 0.fq -2 1.fq"));
     keep_pairs(&sandbox);

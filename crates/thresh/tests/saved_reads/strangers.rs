@@ -5,7 +5,7 @@ use std::fs;
 
 use crate::clearing::{STREAMS, interrupt, start_peers};
 use crate::common::{Running, Sandbox, peer_addresses, until};
-use crate::{ASSEMBLE, OPTIONS, USUAL, sandbox};
+use crate::{ASSEMBLE, OPTIONS, USUAL, sandbox, touch};
 
 /// The names of the files of batches in the nodes' folders of a state folder, wherever those have been moved.
 fn segments(sandbox: &Sandbox, state: &str) -> BTreeSet<String> {
@@ -137,4 +137,19 @@ fn a_node_that_missed_the_end_of_its_job_brings_the_next_job_another_pipe() {
 #[test]
 fn the_note_of_a_pipe_closes_the_stream_of_no_other_job() {
     bring_the_next_job_a_pipe("--use-saved-pipes");
+}
+
+#[test]
+fn force_and_touched_files_do_not_cost_the_saved_reads_of_a_host_that_is_lost() {
+    let sandbox = sandbox();
+    sandbox.run(&format!("reference {OPTIONS} --min-count 2 -o all 0.fq 1.fq 2.fq"));
+    let run = |last_host, last_reads| {
+        let [a, b, c] = ["0.fq", "1.fq", last_reads].map(|reads| format!("--force --keep-state -o out {reads}"));
+        assert_succeed(start_peers(&sandbox, [("a", &a), ("b", &b), (last_host, &c)]).0);
+    };
+    run("c", "2.fq");
+    fs::remove_file(sandbox.path("2.fq")).and_then(|()| fs::remove_dir_all(sandbox.path("out"))).unwrap();
+    ["0.fq", "1.fq"].into_iter().for_each(|name| touch(&sandbox, name));
+    run("replacement", "");
+    sandbox.assert_same("out", "all", "without the third host");
 }
