@@ -177,17 +177,23 @@ fn compare_files(lanes: &[ReadLane], job: &Job) -> Result<Option<String>> {
 }
 
 /// Fails unless each evaluated assembly that this host sees is known to be the one that was read. Gives the name of one
-/// that it does not see, if there is any.
+/// that it does not see whole, if there is any.
 fn compare_assemblies(versions: &[BTreeSet<AssemblyVersion>], job: &Job) -> Result<Option<String>> {
     let mut unsure = None;
     for (path, versions) in job.evaluated.iter().zip(versions) {
         let name = path.display();
-        match AssemblyVersion::find(path, Stamp::of).with_context(|| format!("cannot read {name}; check the path"))? {
-            Some((found, _)) => ensure!(
-                versions.contains(&found),
-                "{name} has been changed, touched or replaced since it was evaluated; evaluate it again"
-            ),
-            None => unsure = Some(name.to_string()),
+        let unreadable = || format!("cannot read {name}; check the path");
+        let found = AssemblyVersion::find(path, Stamp::of).with_context(unreadable)?;
+        if let Some((version, files)) = &found {
+            let mut is_same = versions.contains(version);
+            // The version of parts is only that of their manifest.
+            for part in files.iter().flatten().filter(|_| matches!(version, AssemblyVersion::Parts(_))) {
+                is_same = is_same && thresh_files::parts::is_sound(part).with_context(unreadable)?;
+            }
+            ensure!(is_same, "{name} has been changed, touched or replaced since it was evaluated; evaluate it again");
+        }
+        if found.is_none_or(|(_, files)| files.contains(&None)) {
+            unsure = Some(name.to_string());
         }
     }
     Ok(unsure)

@@ -380,3 +380,21 @@ fn check_judges_an_evaluation_by_its_reads_its_options_and_its_assemblies() {
     sandbox.write(READS[0], sandbox.read(READS[0]).replacen("AC", "CA", 1));
     assert!(sandbox.fail(&format!("check {named}")).contains("reads_1.fq has changed"));
 }
+
+#[test]
+fn check_sees_that_a_part_of_an_evaluated_assembly_has_changed() {
+    let sandbox = sample(12);
+    sandbox.run(&format!("assemble --nodes 2 -t 2 --parts -o parts {PAIRS}"));
+    let args = format!("--assembly parts/contigs.fa -k 21 --nodes 2 -t 2 -o judged {PAIRS}");
+    sandbox.run(&format!("evaluate {args}"));
+    sandbox.run(&format!("check {args}"));
+    let manifest = sandbox.json("parts/manifest.json");
+    let part = manifest["contigs.fa"]["parts"].as_array().unwrap().iter().find(|part| part["bytes"] != 0).unwrap();
+    let copies = part["copies"].as_array().unwrap().iter().map(|it| format!("parts/{}", it["file"].as_str().unwrap()));
+    let copies = Vec::from_iter(copies);
+    let text = sandbox.read(&copies[0]);
+    for (edited, complaint) in [(text.replacen("AC", "CA", 1), "has been changed"), (text + "A", "cannot tell")] {
+        copies.iter().for_each(|copy| sandbox.write(copy, &edited));
+        assert!(sandbox.fail(&format!("check {args}")).contains(complaint));
+    }
+}
