@@ -139,6 +139,7 @@ pub fn configure(folder: &Path) -> Config {
         node: 0,
         incarnation: 1,
         is_first_process: true,
+        lacks_folder: false,
         disk_room: None,
         gone: Default::default(),
         job_id: 1,

@@ -143,6 +143,8 @@ pub struct Config {
     pub incarnation: u64,
     /// Whether it is certain that this node has had no earlier process in this job. An empty folder does not show that.
     pub is_first_process: bool,
+    /// Whether the node goes without its state folder, which may hold an earlier run's state, since its disk is sick.
+    pub lacks_folder: bool,
     /// If all nodes give this, the leader refuses a new job that cannot fit.
     pub disk_room: Option<DiskRoom>,
     /// The nodes that are gone for good, by the user's word.

@@ -95,13 +95,17 @@ fn run_without_folder(
     let (inputs, pipes) = inputs::declare(job, &[], &format!("{BEFORE_READER}{node_id}"), &setup::host(job))?;
     // What a pipe brings is compared with notes in the folder.
     ensure!(pipes.is_empty(), Transient(format!("{}; repair that disk, or choose another --state-dir", disk.trouble)));
-    tracing::warn!("{}; this node only supplies its reads, and leaves the work to the others", disk.trouble);
+    tracing::warn!(
+        "{}; this node only supplies its reads, and leaves the work to the others. It clears away nothing that is in that folder",
+        disk.trouble
+    );
     let _lock = FolderLock::take(&[&job.assembly.out], Access::Shared)?;
     let endpoint = Endpoint::new(&Secret::load_or_create(secret_file)?);
     let (mark, listener) = (identity(job, secret_file, &peers)?, listen_as_peer(&peers[node_id])?);
     let config = configure(job, (peers, node_id), inputs, mark)?;
     let disk_room = disk.is_full.then(|| room_for(&config, 0));
-    let config = Config { node: node_id, spill_dir: StateDir::path_of(job), forfeited, disk_room, ..config };
+    let spill_dir = StateDir::path_of(job);
+    let config = Config { node: node_id, spill_dir, forfeited, lacks_folder: true, disk_room, ..config };
     let (runtime, endpoint) = (node::runtime_for(&config)?, Arc::new(endpoint.for_links(config.workload(0).links)));
     let (_, outcome) =
         runtime.block_on(node::run_on(Arc::new(disk), config, listener, endpoint, hook, |_, _| false))?;

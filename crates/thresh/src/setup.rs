@@ -59,6 +59,7 @@ pub fn configure(
         node: 0,
         incarnation: 0,
         is_first_process: false,
+        lacks_folder: false,
         disk_room: None,
         gone,
         location: Location { host: host(job), rack: cluster.rack.clone() },

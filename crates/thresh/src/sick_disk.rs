@@ -2,7 +2,8 @@
 //!
 //! A new job needs every node, since each names its own reads. So such a node goes without its folder, and leaves whatever
 //! may be there alone. To the job, it has lost its disk and has a new one that takes no writes: it supplies any reads that
-//! only it has, and the others do the rest.
+//! only it has, and the others do the rest. But what is in that folder may come back, so the others keep a record of the
+//! job's end, and a job with streams counts on no more than one such node: see [`thresh_cluster::Config::lacks_folder`].
 
 use std::io::{self, ErrorKind, Write};
 use std::path::Path;

@@ -22,7 +22,7 @@ use super::search::{OVERDUE, Route, Search};
 use crate::config::Config;
 use crate::out;
 use crate::protocol::job_state::{JobManifest, Out, Outcome};
-use crate::protocol::messages::{Heartbeat, Hello, JobUpdate, Report, State, heartbeat_interval};
+use crate::protocol::messages::{Heartbeat, Hello, JobUpdate, Past, Report, State, heartbeat_interval};
 use crate::protocol::view::LEAST_LINK_TIMEOUT;
 use crate::protocol::{Request, Response};
 use crate::rpc::{CALL_LIMIT, RpcClient};
@@ -316,7 +316,11 @@ impl Follower {
             out: self.out(),
             manifest: self.manifest.latest(),
             view: known.view.clone(),
-            is_first_process: self.config.is_first_process,
+            past: match (self.config.lacks_folder, self.config.is_first_process) {
+                (true, _) => Past::OutOfReach,
+                (false, true) => Past::None,
+                (false, false) => Past::OnDisk,
+            },
             disk_room: self.config.disk_room,
             gone: self.config.gone.clone(),
             // A leader has taken up the job that this process goes by, though it knew of these records.

@@ -24,6 +24,17 @@ pub(crate) fn heartbeat_interval(nodes: usize) -> Duration {
     Duration::from_millis(nodes.max(250) as u64)
 }
 
+/// What a process knows of its node's earlier processes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Past {
+    /// It has what they have left in its folder, if there were any.
+    OnDisk,
+    /// See [`crate::Config::is_first_process`].
+    None,
+    /// See [`crate::Config::lacks_folder`].
+    OutOfReach,
+}
+
 /// What a process says of itself to each leader that it meets.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Hello {
@@ -38,8 +49,7 @@ pub(crate) struct Hello {
     pub manifest: Option<JobManifest>,
     /// The latest view that this process has been sent, if any.
     pub view: View,
-    /// See [`crate::Config::is_first_process`].
-    pub is_first_process: bool,
+    pub past: Past,
     /// See [`crate::Config::disk_room`].
     pub disk_room: Option<DiskRoom>,
     /// See [`crate::Config::gone`].

@@ -195,6 +195,7 @@ impl Workload {
             node,
             incarnation,
             is_first_process: false,
+            lacks_folder: false,
             disk_room: None,
             gone: Default::default(),
             job_id: 1,

@@ -51,3 +51,4 @@ mod slow_disks;
 mod slurm;
 mod stalls;
 mod unreachable;
+mod without_folders;

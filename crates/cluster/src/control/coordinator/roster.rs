@@ -9,7 +9,7 @@ use thresh_report::Fault;
 use super::inputs::Inputs;
 use crate::config::Config;
 use crate::protocol::job_state::{JobManifest, JobState, Outcome, Process};
-use crate::protocol::messages::{Effort, Heartbeat, Hello, Phase, Report, State, heartbeat_interval};
+use crate::protocol::messages::{Effort, Heartbeat, Hello, Past, Phase, Report, State, heartbeat_interval};
 use crate::source::{Declared, SourceKind, list_numbers};
 
 /// A longer gap between events means that the leader itself did not run. That time is held against nobody.
@@ -164,7 +164,7 @@ impl Roster {
     pub fn processes_with(&self, team: &BTreeMap<usize, u64>, epoch: u64) -> BTreeMap<usize, Process> {
         let mut processes = self.processes.get(&self.manifest().job).cloned().unwrap_or_default();
         for (&node, &incarnation) in team {
-            let is_first = self.followers.get(&node).is_some_and(|it| it.hello.is_first_process);
+            let is_first = self.followers.get(&node).is_some_and(|it| it.hello.past == Past::None);
             let listed =
                 processes.entry(node).or_insert(Process { since: if is_first { 0 } else { epoch }, incarnation });
             if listed.incarnation != incarnation {

@@ -18,7 +18,7 @@ use std::collections::BTreeMap;
 use super::roster::{Follower, Roster};
 use crate::control::majority::Electorate;
 use crate::protocol::job_state::JobManifest;
-use crate::protocol::messages::Phase;
+use crate::protocol::messages::{Past, Phase};
 use crate::protocol::view::{View, all_but};
 use crate::source::{list_numbers, runs_of};
 
@@ -77,9 +77,10 @@ pub(super) fn may_go_on(roster: &Roster, manifest: &JobManifest, is_member: impl
             let is_in_doubt = ![0, it.report.epoch].contains(&epoch) && absent.binary_search(&node).is_err();
             is_in_doubt && latest.is_some_and(|latest| latest.incarnation != it.incarnation || latest.since > epoch)
         };
-        it.report.job.map_or(it.hello.is_first_process, |job| job == manifest.job) && !teams.iter().any(has_had_another)
+        it.report.job.map_or(it.hello.past == Past::None, |job| job == manifest.job)
+            && !teams.iter().any(has_had_another)
     };
-    let are_all_heard = unaccounted_for(roster).is_empty();
+    let are_all_heard = unaccounted_for(roster).is_empty() && without_folders(roster, manifest).is_none();
     are_most(roster, manifest, |node| match roster.followers.get(&node) {
         Some(follower) => is_member(node) && (are_all_heard || is_witness(node, follower)),
         None => are_all_heard,
@@ -105,6 +106,17 @@ pub(super) fn unaccounted_for(roster: &Roster) -> Vec<usize> {
     roster.unheard_nodes().into_iter().filter(|node| !is_gone(node)).collect()
 }
 
+/// Lists the new processes that go without their folders, if those may have all that is left of some streamed reads. Those
+/// were on two nodes, so one folder never has, unless another node has lost its state of the job.
+fn without_folders(roster: &Roster, manifest: &JobManifest) -> Option<String> {
+    let new = || roster.followers.iter().filter(|(_, it)| it.report.job.is_none());
+    let nodes = Vec::from_iter(new().filter(|(_, it)| it.hello.past == Past::OutOfReach).map(|(&node, _)| node as u64));
+    let has_state = |it: &Follower| it.manifest_job == Some(manifest.job);
+    let is_resumed = roster.followers.values().any(has_state);
+    let blank = if is_resumed { new().filter(|(_, it)| !has_state(it)).count() } else { nodes.len() };
+    (!nodes.is_empty() && blank > 1 && (manifest.job == 0 || manifest.has_stream())).then(|| list_numbers(nodes))
+}
+
 /// Says how to get past the want of nodes that [`may_go_on`] has found.
 pub(super) fn way_out(roster: &Roster) -> String {
     if unaccounted_for(roster).is_empty() {
@@ -121,6 +133,12 @@ pub(super) fn way_out(roster: &Roster) -> String {
 pub(super) fn await_absent(roster: &Roster, manifest: &JobManifest) -> Result<(), String> {
     if may_go_on(roster, manifest, |_| true) {
         return Ok(());
+    }
+    if let Some(nodes) = without_folders(roster, manifest) {
+        return Err(format!(
+            "nodes {nodes} cannot use their state folders, which may hold reads of a stream; repair those disks, or give \
+             them another --state-dir if all that is there is lost"
+        ));
     }
     let absent = list_numbers(unaccounted_for(roster).into_iter().map(|node| node as u64));
     let doubt = if manifest.job == 0 || manifest.has_stream() {

@@ -6,7 +6,7 @@ use thresh_rules::Options;
 use super::*;
 use crate::config::{JobSpec, Location};
 use crate::protocol::job_state::{JobManifest, Link, Outcome};
-use crate::protocol::messages::{Effort, GATHERING, Hello, LinkUse, Phase, Report, State};
+use crate::protocol::messages::{Effort, GATHERING, Hello, LinkUse, Past, Phase, Report, State};
 use crate::protocol::view::{View, epoch_counter, next_epoch};
 use crate::source::{Declared, Pairing, SourceKind};
 
@@ -39,6 +39,7 @@ fn config() -> Config {
         node: 0,
         incarnation: 0,
         is_first_process: false,
+        lacks_folder: false,
         disk_room: None,
         gone: Default::default(),
         job_id: 0,
@@ -97,7 +98,7 @@ impl Leader {
             out: Default::default(),
             manifest,
             view: View::default(),
-            is_first_process: false,
+            past: Past::OnDisk,
             disk_room: None,
             gone: Default::default(),
             finished_jobs: Vec::new(),

@@ -1,0 +1,81 @@
+//! A node that goes without its state folder, because its disk is sick, may have an earlier run's state there.
+
+use thresh_cluster::{Phase, Role, Status};
+
+use crate::harness::{Job, SAMPLE, STREAM, Setup, assert_refused};
+use crate::rig::{DiskFault, Spot};
+
+fn fill_disks(job: &Job, nodes: &[usize]) {
+    let full = DiskFault::Unusable(Some(libc::ENOSPC));
+    job.change(|script| script.disks = nodes.iter().map(|&node| (node, full)).collect());
+}
+
+#[test]
+fn the_folder_that_a_node_has_gone_without_does_not_revive_the_job() {
+    let mut job = Setup { shares_state_dir: false, ..Setup::nodes(3) }.with("--force").start();
+    job.run_until(job.all(), Spot::COUNT);
+    job.kill(job.all());
+    fill_disks(&job, &[2]);
+    job.release_all();
+    job.start_all();
+    job.succeeds();
+    assert!(job.node(2).output().contains("only supplies its reads"));
+    job.kill(job.all());
+
+    fill_disks(&job, &[]);
+    job.hold(0, Spot::START);
+    job.start_all();
+    let status = job.await_status("there is a team", |status| status.epoch > 0);
+    assert_eq!(status.open_streams, [STREAM], "it has the closing of the last job");
+    job.release_all();
+    job.submitter(STREAM).succeeds();
+    job.succeeds();
+}
+
+/// The two sound nodes were away while the batches were saved, and so would take other reads in their place.
+#[test]
+fn nodes_without_their_folders_do_not_vouch_that_a_stream_has_saved_nothing() {
+    let mut job = Setup { shares_state_dir: false, ..Setup::nodes(5) }.run();
+    job.stream().save([0]);
+    job.kill([3, 4]);
+    job.half_saved();
+    job.kill([0, 1, 2]);
+    fill_disks(&job, &[0, 1, 2]);
+    job.start_all();
+    let is_decided = |status: &Status| {
+        status.nodes.iter().all(|node| node.role != Role::Absent)
+            && (status.pause.is_some() || status.nodes[3..].iter().all(|node| node.phase == Some(Phase::INGEST)))
+    };
+    job.await_status("all have joined", is_decided);
+    let answer = job.stream().submit_and_abandon(1, &SAMPLE.batches[2]);
+    assert!(!matches!(answer, Some(Ok(()))), "other reads have taken the place of a batch that was acknowledged");
+    job.await_pause("nodes 0-2 cannot use their state folders");
+
+    job.kill([0, 1]);
+    fill_disks(&job, &[2]);
+    [0, 1].into_iter().for_each(|node| job.start_node(node));
+    assert_refused(job.stream().submit(1, &SAMPLE.batches[2]), "other reads");
+    job.stream().finish();
+    job.succeeds();
+}
+
+/// The batches are on only two nodes. One has lost its disk, and the other cannot use its own.
+#[test]
+fn one_node_without_its_folder_is_awaited_if_another_has_lost_its_disk() {
+    let mut job = Setup { shares_state_dir: false, ..Setup::nodes(3) }.run();
+    job.stream().save([0]);
+    job.kill([2]);
+    job.half_saved();
+    job.kill([0, 1]);
+    job.wipe(0);
+    fill_disks(&job, &[1]);
+    job.start_all();
+    job.await_pause("nodes 1 cannot use their state folders");
+
+    job.kill([1]);
+    fill_disks(&job, &[]);
+    job.start_node(1);
+    assert_refused(job.stream().submit(1, &SAMPLE.batches[2]), "other reads");
+    job.stream().finish();
+    job.succeeds();
+}
