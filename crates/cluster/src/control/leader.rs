@@ -255,13 +255,9 @@ impl Leader {
     /// Confirms that this job is the one that is running, and has not been stopped.
     pub fn is_serving(&self, job: u64) -> Response {
         self.refresh();
-        let is_serving = |term: &mut Term| {
-            let state = term.coordinator.state();
-            state.manifest.job == job && !state.is_stopping && state.outcome.is_none()
-        };
-        match self.in_office(is_serving) {
+        match self.in_office(|term| term.coordinator.is_serving(job)) {
             Some(true) => Response::Done,
-            Some(false) => Response::Later("the job has been stopped".to_owned()),
+            Some(false) => Response::Later("the job has been stopped, or its team is not whole".to_owned()),
             None => self.not_leader(),
         }
     }

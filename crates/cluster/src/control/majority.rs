@@ -41,6 +41,12 @@ impl<'a> Electorate<'a> {
         by_weight.then(self.by_members(&counts)).then_with(by_nodes).then_with(by_seeds).is_gt()
     }
 
+    /// Whether the first node counts, and the nodes that do not are no majority. That breaks the one tie which
+    /// [`Self::is_won`] leaves, in a job of two nodes.
+    pub fn is_won_by_first(&self, counts: impl Fn(usize) -> bool) -> bool {
+        counts(0) && !self.is_won(|node| !counts(node))
+    }
+
     /// Compares the number of members that count with that of the others.
     pub fn by_members(&self, counts: impl Fn(usize) -> bool) -> Ordering {
         lead(self.hosts.values().flatten().copied(), counts).cmp(&0)

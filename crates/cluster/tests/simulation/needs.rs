@@ -111,7 +111,8 @@ impl History {
         let is_resumed = left.iter().any(is_new);
         let lacks_witnesses = self.may_be_half(cluster, |node| absent.contains(&node) || is_new(&node));
         let has_lost_one_host = !is_one_host(&mut left.iter().chain(absent)) && is_one_host(&mut unheard.iter());
-        let may_go_on_alone = !has_stream
+        let could_split = has_stream || workload.spec.serve;
+        let may_go_on_alone = !could_split
             && has_lost_one_host
             && absent == unheard
             && !left.iter().any(|it| !cluster.has_worked(*it) || judge.is_struck(*it));
@@ -125,7 +126,7 @@ impl History {
                 Need::Command,
                 workload.spec.own_inputs && (judge.teams().is_empty() || judge.harmed_nodes() > left.len()),
             ),
-            (Need::Witnesses, is_awaited && lacks_witnesses && (has_stream || workload.spec.own_inputs && is_resumed)),
+            (Need::Witnesses, is_awaited && lacks_witnesses && (could_split || workload.spec.own_inputs && is_resumed)),
             (Need::Leader, is_awaited && lacks_leader && !may_go_on_alone),
         ];
         needs.into_iter().filter(|&(_, holds)| holds && !absent.is_empty()).map(|(need, _)| need).collect()

@@ -85,6 +85,46 @@ fn a_node_that_has_missed_the_stop_takes_no_new_client_for_lookups() {
     }
 }
 
+/// The second of two hosts is paused or cut off until the first has gone on and been stopped. It must not take the end of
+/// the first for a crash.
+#[test]
+fn one_of_two_nodes_that_has_missed_the_stop_does_not_serve_on_alone() {
+    let miss_the_stop = |is_paused| {
+        let setup = Setup { assembly: Assembly::Unitigs, pause_limit: 24, ..Setup::nodes(2) };
+        let mut job = setup.without_stream().with("--serve").run();
+        job.await_status("it has published", |status| status.published);
+        job.await_whole_raft_group();
+        if is_paused {
+            job.node(1).signal(Signal::STOP);
+        } else {
+            job.change(|script| script.cuts = [(0, 1), (1, 0)].into());
+        }
+        job.await_status("the first has gone on", |it| it.published && it.nodes[1].role == Role::Absent);
+        job.stop();
+        job.node(0).succeeds();
+        job.change(|script| script.cuts.clear());
+        job.node(1).signal(Signal::CONT);
+        eventually("it has ended", || {
+            assert!(!job.answers_lookups(), "it answers for a job that has ended");
+            job.node(1).exit()
+        });
+    };
+    std::thread::scope(|scope| _ = [false, true].map(|is_paused| scope.spawn(move || miss_the_stop(is_paused))));
+}
+
+/// The second of two hosts cannot tell whether the first has been stopped, so it waits.
+#[test]
+fn a_job_that_serves_goes_on_once_the_first_of_two_hosts_is_replaced() {
+    let mut job = Setup { assembly: Assembly::Unitigs, ..Setup::nodes(2) }.without_stream().with("--serve").run();
+    job.await_status("it has published", |status| status.published);
+    job.destroy(0);
+    job.start_node(0);
+    job.await_status("both serve", |it| it.published && it.nodes.iter().all(|node| node.role == Role::Member));
+    assert!(job.answers_lookups());
+    job.stop();
+    job.succeeds();
+}
+
 #[test]
 fn a_node_of_another_job_at_the_address_of_the_leader_is_refused_and_the_job_goes_on() {
     let mut job = Setup::nodes(3).run();

@@ -45,6 +45,12 @@ impl Coordinator {
         (self.roster.is_published(), !self.roster.config.spec.serve || is_waiting)
     }
 
+    /// Whether this job is known not to have been stopped. Members that have been lost may have gone on elsewhere, and been stopped there.
+    pub fn is_serving(&self, job: u64) -> bool {
+        let state = &self.roster.state;
+        state.manifest.job == job && !state.is_stopping && state.outcome.is_none() && self.roster.lost.is_empty()
+    }
+
     /// Who should be the voters, given who are. Members of the team are preferred, since they all reach each other.
     ///
     /// It is `None` while some nodes may simply not have found this leader yet.

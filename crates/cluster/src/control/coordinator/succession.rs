@@ -11,7 +11,8 @@
 //! that was given up and replaced may live on.
 //!
 //! The rule ends once a whole team has had all reads. Every later team then knows how the streams were closed, so two would
-//! give the same bytes, as those of a job with only files do.
+//! give the same bytes, as those of a job with only files do. But it holds for the whole life of a job that serves lookups,
+//! since one of two teams would answer on after the other had been stopped.
 
 use std::collections::BTreeMap;
 
@@ -45,10 +46,10 @@ fn followers_of<'a>(roster: &'a Roster, manifest: &JobManifest) -> impl Iterator
     roster.followers.values().filter(|it| it.report.job.is_none_or(|job| job == manifest.job))
 }
 
-/// Whether two teams of this job could be given different reads.
+/// Whether two teams of this job could be given different reads, or one be stopped while the other serves.
 pub(super) fn could_split(roster: &Roster, manifest: &JobManifest) -> bool {
     let is_settled = |it: &Follower| it.report.job == Some(manifest.job) && it.report.has_had_all_reads;
-    manifest.has_stream() && !roster.followers.values().any(is_settled)
+    roster.config.spec.serve || manifest.has_stream() && !roster.followers.values().any(is_settled)
 }
 
 /// Whether these nodes are most of each team that may be the last.
@@ -57,7 +58,8 @@ pub(super) fn are_most(roster: &Roster, manifest: &JobManifest, counts: impl Fn(
     last_teams(roster, manifest).into_iter().all(|(epoch, absent)| {
         // Every leader must weigh a team alike, and some know only the addresses of nodes that have been in none.
         let hosts = if epoch == 0 { &no_hosts } else { &manifest.arguments.hosts };
-        Electorate::new(&all_but(&absent, peers.len()), peers, hosts).is_won(&counts)
+        let team = Electorate::new(&all_but(&absent, peers.len()), peers, hosts);
+        team.is_won(&counts) || roster.config.spec.serve && epoch > 0 && team.is_won_by_first(&counts)
     })
 }
 
@@ -141,7 +143,7 @@ pub(super) fn await_absent(roster: &Roster, manifest: &JobManifest) -> Result<()
         ));
     }
     let absent = list_numbers(unaccounted_for(roster).into_iter().map(|node| node as u64));
-    let doubt = if manifest.job == 0 || manifest.has_stream() {
+    let doubt = if manifest.job == 0 || manifest.has_stream() || roster.config.spec.serve {
         "most of the team may be going on elsewhere, or know more of this job"
     } else {
         "they may name other reads by now"

@@ -7,7 +7,7 @@
 //!
 //! Raft needs only most of the voters, and those may be a small part of the team. If the rest take them for dead, they
 //! found a group of their own. With files both groups would give the same bytes, but clients could send them different
-//! reads. So a job with streams pauses unless [`succession`] lets the new team follow the last.
+//! reads, or stop only one. So a job with streams or lookups pauses unless [`succession`] lets the new team follow the last.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
