@@ -3,7 +3,9 @@
 //! An error counts as permanent unless it is marked as [`Transient`], or the system has run out of something. Clap
 //! itself exits with 2 if it cannot parse the command line.
 
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Write};
+
+use crate::log;
 
 /// The input, the options or the folders are at fault, and the same command would fail again.
 const REFUSED: i32 = 1;
@@ -21,6 +23,13 @@ pub struct Transient(pub String);
 #[derive(Debug, thiserror::Error)]
 #[error("nodes have panicked again and again, so thresh has a bug; please report the messages above")]
 pub struct Panicked;
+
+/// Ends the process with this error.
+pub fn with(error: &anyhow::Error) -> ! {
+    // The exit code has to be right even if the log is on a full disk.
+    let _ = writeln!(io::stderr(), "error: {}", log::without_controls(&format!("{error:#}")));
+    std::process::exit(code(error))
+}
 
 /// Gives the exit code for a command that has failed.
 pub fn code(error: &anyhow::Error) -> i32 {

@@ -31,7 +31,7 @@ use crate::exit::{PANICKED, Panicked, TRY_AGAIN, Transient};
 use crate::node::{self, PlatformHook};
 use crate::resources::Resources;
 use crate::resume::{self, Attempt};
-use crate::state::{FirstAttempt, LAUNCH, PEERS, StateDir, read_json};
+use crate::state::{FirstAttempt, LAUNCH, PEERS, StateDir, read_json, unless_hung};
 use crate::{machine, memory, output, setup};
 
 const MOST_RESTARTS: usize = 3;
@@ -94,8 +94,8 @@ pub fn run(job: &Job, log: Level) -> Result<()> {
 /// do, since OUT is known to hold its result.
 fn finish_cleanup(job: &Job) -> Result<bool> {
     // Whatever cannot be read is left for later checks to report.
-    let Some(Ok(state)) = StateDir::path_of(job).is_dir().then(|| StateDir::of(job)) else { return Ok(false) };
-    let Ok(Some(cleanup)) = resume::unfinished_cleanup(job, &state) else { return Ok(false) };
+    let look = || StateDir::existing(job).and_then(|it| Some((resume::unfinished_cleanup(job, &it).ok()??, it)));
+    let Some((cleanup, state)) = unless_hung(job, look) else { return Ok(false) };
     let lock = state.lock(&job.assembly.out, Access::Exclusive)?;
     // Nothing is left with which a pipe could be compared.
     let has_pipe = job.assembly.paths()?.iter().any(|path| !thresh_reads::is_regular_file(path));

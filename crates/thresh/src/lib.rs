@@ -167,9 +167,7 @@ pub fn main(args: impl IntoIterator<Item = OsString>, hook: PlatformHook) -> ! {
     let result = run(cli.command, cli.log, hook);
     log::finish();
     let Err(error) = result else { std::process::exit(0) };
-    // The exit code has to be right even if the log is on a full disk.
-    let _ = writeln!(std::io::stderr(), "error: {}", log::without_controls(&format!("{error:#}")));
-    std::process::exit(exit::code(&error));
+    exit::with(&error)
 }
 
 fn run(command: Command, log: Level, hook: PlatformHook) -> Result<()> {

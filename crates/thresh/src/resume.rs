@@ -28,7 +28,7 @@ use crate::args::Job;
 use crate::client::pipes::Pipes;
 use crate::discard::{Cleanup, Reason, clear_away};
 use crate::lock::TIME_TO_DIE;
-use crate::state::{FirstAttempt, NodeDir, STATE, StateDir};
+use crate::state::{FirstAttempt, NodeDir, STATE, StateDir, unless_hung};
 use crate::{inputs, setup};
 
 /// The mark of a job. `origin` must differ between jobs that the user has not given different names.
@@ -104,8 +104,8 @@ pub fn earlier_nodes(job: &Job, state: &StateDir, mark: Mark) -> Result<Option<u
 /// The id of the result in OUT, if this command may have published that and been killed before it could clear its state
 /// away. It looks before the state is locked, so whatever it cannot read is left for later checks to report.
 pub fn own_result(job: &Job) -> Option<u64> {
-    let found = result_in_the_way(job).filter(|_| StateDir::path_of(job).is_dir())?;
-    has_published(job, &StateDir::of(job).ok()?, found)?.then_some(found)
+    let found = result_in_the_way(job)?;
+    unless_hung(job, || has_published(job, &StateDir::existing(job)?, found))?.then_some(found)
 }
 
 /// The id of the finished result in OUT, unless `--force` is sure to replace that.

@@ -19,6 +19,7 @@ use std::fs;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -31,6 +32,7 @@ use thresh_files::{Access, Lock, Mark, MarkedFolder, NodeFiles, SharedFolder};
 use thresh_transport::Secret;
 
 use crate::args::Job;
+use crate::exit::{self, Transient};
 use crate::input_size::InputSize;
 use crate::lock::{self, FolderLock};
 
@@ -54,6 +56,23 @@ const BATCHES: &str = "batches-";
 /// Two copies of a file's batches are smaller than this many times the file, unless it is compressed unusually well.
 const MOST_GROWTH: u64 = 8;
 
+/// However short the pause limit, a first look into the state folder may take this many seconds.
+const LEAST_SECONDS_FOR_A_LOOK: u64 = 10;
+
+/// Takes a short look into the state folder before any node watches that disk, and ends the process if it hangs.
+pub fn unless_hung<T>(job: &Job, look: impl FnOnce() -> T) -> T {
+    let (seconds, (_looking, done)) = (job.cluster.pause_limit.max(LEAST_SECONDS_FOR_A_LOOK), mpsc::channel::<()>());
+    let place = job.cluster.state_dir.as_ref().map_or("the state folder".to_owned(), |it| it.display().to_string());
+    std::thread::spawn(move || {
+        // Seconds are counted one by one, so that a stop of this process does not count.
+        if (0..seconds).all(|_| done.recv_timeout(Duration::from_secs(1)) == Err(RecvTimeoutError::Timeout)) {
+            let remedy = "repair that disk, or choose another --state-dir";
+            exit::with(&Transient(format!("no answer from {place} for {seconds}s; {remedy}")).into());
+        }
+    });
+    look()
+}
+
 #[derive(Clone)]
 pub struct StateDir(SharedFolder);
 
@@ -65,7 +84,13 @@ impl StateDir {
 
     /// The one that `--state-dir` names, or else the one in OUT.
     pub fn of(job: &Job) -> Result<Self> {
-        Self::create(&Self::path_of(job))
+        unless_hung(job, || Self::create(&Self::path_of(job)))
+    }
+
+    /// The same, if it is there already and can be used.
+    pub fn existing(job: &Job) -> Option<Self> {
+        let path = Self::path_of(job);
+        path.is_dir().then(|| Self::create(&path).ok())?
     }
 
     /// Where that is, or would be.

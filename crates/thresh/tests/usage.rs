@@ -400,6 +400,23 @@ fn a_job_may_have_more_files_than_descriptors() {
 }
 
 #[test]
+fn a_state_folder_that_hangs_beside_a_finished_out_is_given_up() {
+    let sandbox = sandbox();
+    fs::create_dir(sandbox.path("stale")).unwrap();
+    let peers = format!("--peers {} --rank 0 --job-name job --secret-file secret", common::peer_addresses(3).join(","));
+    let start = |(log, place): (&'static str, &str)| {
+        let args = format!("assemble {OPTIONS} {place} --pause-limit 10 --state-dir stale -o expected 0.fq");
+        let (mut command, file) = (sandbox.command(&args), File::create(sandbox.path(log)).unwrap());
+        (log, common::Running(sandbox.watch_syncs(&mut command).env("HUNG", "stale").stderr(file).spawn().unwrap()))
+    };
+    for (log, mut job) in [("local", "--nodes 2"), ("peers", &peers)].map(start) {
+        until("it gives up", || job.0.try_wait().unwrap().is_some());
+        assert_eq!(job.0.wait().unwrap().code(), Some(75), "{}", sandbox.read(log));
+        assert!(sandbox.read(log).contains("stale for 10s; repair that disk"));
+    }
+}
+
+#[test]
 fn one_node_says_that_it_keeps_one_copy() {
     let sandbox = sandbox();
     let mut job = sandbox.start_logged(&format!("assemble {OPTIONS} --nodes 1 -o out 0.fq 1.fq 2.fq 3.fq"), "log");

@@ -29,7 +29,7 @@ use crate::node::{self, PlatformHook, StandaloneNode};
 use crate::resources::Resources;
 use crate::resume::{self, Attempt};
 use crate::slurm_step::Step;
-use crate::state::{PEERS, STATE, StateDir};
+use crate::state::{PEERS, STATE, StateDir, unless_hung};
 use crate::{machine, output, setup};
 
 /// Runs this task's node until the job ends.
@@ -141,11 +141,11 @@ fn own_result(job: &Job) -> Option<u64> {
     let shared = job.assembly.out.join(STATE);
     let found = resume::result_in_the_way(job).filter(|_| shared.is_dir())?;
     let state = own_state(job, &StateDir::create(&shared).ok()?).ok()?;
-    resume::has_published(job, &state, found).unwrap_or(true).then_some(found)
+    unless_hung(job, || resume::has_published(job, &state, found)).unwrap_or(true).then_some(found)
 }
 
 fn own_state(job: &Job, shared: &StateDir) -> Result<StateDir> {
-    job.cluster.state_dir.as_deref().map_or_else(|| scratch(shared.path()), StateDir::create)
+    unless_hung(job, || job.cluster.state_dir.as_deref().map_or_else(|| scratch(shared.path()), StateDir::create))
 }
 
 /// See [`Registration::disk`]. Slurm gives each job another `SLURM_TMPDIR`, and removes the last.

@@ -9,6 +9,7 @@
 //   DISK_FULL   if this is set, no write at an offset succeeds, as those of manifests and batches are
 //   EXIT_CODE   the process exits with this code at its first write at an offset
 //   LAST_UNLINK the process is killed once it has deleted a file whose path contains this
+//   HUNG        no folder whose path contains this is ever listed
 
 #define _GNU_SOURCE
 #include <dirent.h>
@@ -72,7 +73,11 @@ int fdatasync(int file) { return fails() ? -1 : note_sync(file, REAL(fdatasync)(
 int rename(const char *from, const char *to) { return fails() ? -1 : REAL(rename)(from, to); }
 int unlink(const char *path) { return fails() ? -1 : note_unlink(path, REAL(unlink)(path)); }
 int rmdir(const char *path) { return fails() ? -1 : REAL(rmdir)(path); }
-DIR *opendir(const char *path) { return fails() ? NULL : REAL(opendir)(path); }
+
+DIR *opendir(const char *path) {
+    while (getenv("HUNG") && strstr(path, getenv("HUNG"))) pause();
+    return fails() ? NULL : REAL(opendir)(path);
+}
 
 ssize_t pwrite64(int file, const void *bytes, size_t count, off64_t offset) {
     if (getenv("EXIT_CODE")) _exit(atoi(getenv("EXIT_CODE")));
