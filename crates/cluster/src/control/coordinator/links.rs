@@ -87,8 +87,7 @@ impl Links {
     }
 
     pub fn watch(&mut self, roster: &Roster, liveness: &Liveness, quarantine: &Quarantine) -> Vec<Order> {
-        // The limit grows with the gaps between heartbeats, so that an overloaded machine does not fail the check.
-        let (now, limit) = (roster.now, liveness.timeout() * 2 / 5);
+        let (now, limit) = (roster.now, liveness.check_limit());
         let are_members = |(a, b): &Link| roster.members.contains(a) && roster.members.contains(b);
         let in_team = BTreeSet::from_iter(self.broken.iter().copied().filter(are_members));
         // A heartbeat that comes just after a complaint proves little, since its sender may have died meanwhile.
@@ -97,15 +96,17 @@ impl Links {
         // Nor is a link to blame if one of its ends has died or stopped during the check.
         let are_ends_alive =
             |since| in_team.iter().all(|&(a, b)| [a, b].iter().all(|&it| liveness.has_heard_since(it, since)));
+        let was_end_away = |since| {
+            !are_ends_alive(now.saturating_sub(limit))
+                || in_team.iter().any(|&(a, b)| [a, b].iter().any(|&it| liveness.has_returned_since(it, since)))
+        };
         let mut links = match (self.complained, self.checked) {
             (None, (ordered, _)) if now > ordered + 2 * limit => self.broken.clone(),
             (Some(since), _) if !roster.is_whole() || now < since + SETTLING || !are_accused_alive(since) => {
                 return Vec::new();
             }
             // A node that was out of reach of all may be back by the time that it is heard, so its links are checked anew.
-            (Some(since), (ordered, answered))
-                if ordered <= since || answered.is_some() && !are_ends_alive(now.saturating_sub(limit)) =>
-            {
+            (Some(since), (ordered, answered)) if ordered <= since || answered.is_some() && was_end_away(ordered) => {
                 in_team.into_iter().chain(accusations(roster)).collect()
             }
             (Some(_), (_, Some(answered))) if are_ends_alive(answered) => {

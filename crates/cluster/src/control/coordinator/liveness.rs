@@ -16,6 +16,8 @@ const TIMEOUTS_IN_DOUBT: u32 = 4;
 
 pub(super) struct Liveness {
     heard: BTreeMap<usize, Duration>,
+    /// When each node was last heard after a silence of over [`Liveness::check_limit`].
+    returned: BTreeMap<usize, Duration>,
     least_timeout: Duration,
     worst_gap: Duration,
     ticked: Duration,
@@ -25,11 +27,22 @@ impl Liveness {
     pub fn new(now: Duration, nodes: usize) -> Self {
         // The more nodes there are, the longer is the longest pause that some sound one makes.
         let least_timeout = LEAST_TIMEOUT.max(least_link_timeout(nodes) / 2);
-        Self { heard: BTreeMap::new(), least_timeout, worst_gap: Duration::ZERO, ticked: now }
+        Self {
+            heard: BTreeMap::new(),
+            returned: BTreeMap::new(),
+            least_timeout,
+            worst_gap: Duration::ZERO,
+            ticked: now,
+        }
     }
 
     pub fn timeout(&self) -> Duration {
         (3 * self.worst_gap).min(MOST_TIMEOUT).max(self.least_timeout)
+    }
+
+    /// The time for the check of a link. It grows with the gaps between heartbeats, so that an overloaded machine does not fail it.
+    pub fn check_limit(&self) -> Duration {
+        self.timeout() * 2 / 5
     }
 
     /// Counts a node's silence from `since`, without learning from it.
@@ -47,6 +60,9 @@ impl Liveness {
             if now.saturating_sub(before) > self.least_timeout / 3 {
                 tracing::debug!("node {node} is heard again after {:.1?}", now - before);
             }
+            if now.saturating_sub(before) > self.check_limit() {
+                self.returned.insert(node, now);
+            }
             // One node that was stopped for an hour says little about the others.
             self.worst_gap = self.worst_gap.max(now.saturating_sub(before).min(self.timeout() / 2));
         }
@@ -58,6 +74,10 @@ impl Liveness {
 
     pub fn has_heard_since(&self, node: usize, since: Duration) -> bool {
         self.heard.get(&node).is_some_and(|&heard| heard > since)
+    }
+
+    pub fn has_returned_since(&self, node: usize, since: Duration) -> bool {
+        self.returned.get(&node).is_some_and(|&returned| returned > since)
     }
 
     /// A leader that has not run for so long shows that others may not either.

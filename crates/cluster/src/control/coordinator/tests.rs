@@ -210,6 +210,27 @@ fn a_heartbeat_that_arrives_after_its_sender_has_died_does_not_put_the_blame_on_
 }
 
 #[test]
+fn a_link_is_checked_again_if_its_end_was_silent_until_just_before_the_result() {
+    let mut leader = Leader::in_first_epoch();
+    let play = |leader: &Leader, node| {
+        let complaint = State::Broken { accused: vec![3], cause: "it is silent".to_owned() };
+        let state = if node == 1 && leader.team().0 == 1 { complaint } else { State::Working };
+        Report { epoch: leader.view().epoch, state, ..Report::default() }
+    };
+    // The effects are not carried out, so the check that is ordered after 750 ms stays open.
+    for milliseconds in (250..=2000).step_by(250) {
+        let heard = if (1000..2000).contains(&milliseconds) { 0..3 } else { 0..4 };
+        leader.now = Duration::from_millis(milliseconds);
+        heard.for_each(|node| drop(leader.heartbeat(node, play(&leader, node), None)));
+        drop(leader.coordinator.on(leader.now, Event::Tick));
+    }
+    let ordered = Duration::from_millis(750);
+    leader.on(Event::LinksChecked { ordered, working: Default::default(), broken: [(1, 3)].into() });
+    leader.run(2, play);
+    assert_eq!(leader.team(), (2, vec![0, 1, 2, 3]));
+}
+
+#[test]
 fn a_leader_that_was_stopped_blames_nobody() {
     let mut leader = Leader::in_first_epoch();
     leader.run(2, |_, _| Report::default());
