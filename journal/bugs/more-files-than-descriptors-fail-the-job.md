@@ -6,6 +6,9 @@
 
 **Fix.** It keeps open only those that it has used last: two for each thread, and at least 16.
 
-**Test.** `a_job_may_have_more_files_than_descriptors`. Without the fix the job fails with "Too many open files".
+**Test.** `a_job_may_have_more_files_than_descriptors`. Without the fix the job meets "Too many open files".
 
 **Cost.** A file may be opened more than once.
+
+**Independent check.** The test was run with the bound lifted in each of the two readers in turn. It failed for the one that reads alone, but passed for the one that
+reads slices, which `--unitigs` keeps out of use. It now runs without that option too, and fails for either.

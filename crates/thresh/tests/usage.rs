@@ -390,13 +390,16 @@ fn a_job_may_have_more_files_than_descriptors() {
     sandbox.write_shares_of_reads(600);
     let singles = String::from_iter((0..300).map(|file| format!(" {file}.fq")));
     let mates = String::from_iter((300..450).map(|file| format!(" -1 {file}.fq -2 {}.fq", file + 150)));
-    sandbox.run(&format!("reference {OPTIONS} -o expected {singles} {mates}"));
-    let args = format!("assemble {OPTIONS} --nodes 1 --pause-limit 10 -o out {singles} {mates}");
-    let mut limited = std::process::Command::new("prlimit");
-    limited.args(["--nofile=128", env!("CARGO_BIN_EXE_thresh")]).args(args.split_whitespace());
-    assert!(sandbox.spawn(limited.current_dir(sandbox.path(""))).0.wait().unwrap().success());
-    sandbox.assert_same("out", "expected", "with few descriptors");
-    assert_eq!(sandbox.json("out/run.json")["faults"], serde_json::json!([]));
+    // Mates are read in slices, unless `--unitigs` makes single reads of them.
+    for (out, options) in [("alone", OPTIONS), ("sliced", &OPTIONS.replace("--unitigs", ""))] {
+        sandbox.run(&format!("reference {options} --force -o expected {singles} {mates}"));
+        let args = format!("assemble {options} --nodes 1 --pause-limit 10 -o {out} {singles} {mates}");
+        let mut limited = std::process::Command::new("prlimit");
+        limited.args(["--nofile=128", env!("CARGO_BIN_EXE_thresh")]).args(args.split_whitespace());
+        assert!(sandbox.spawn(limited.current_dir(sandbox.path(""))).0.wait().unwrap().success());
+        sandbox.assert_same(out, "expected", "with few descriptors");
+        assert_eq!(sandbox.json(&format!("{out}/run.json"))["faults"], serde_json::json!([]));
+    }
 }
 
 #[test]
