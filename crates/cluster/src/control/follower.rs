@@ -326,7 +326,7 @@ impl Follower {
             // A leader has taken up the job that this process goes by, though it knew of these records.
             finished_jobs: self.config.finished_jobs.iter().copied().filter(|&job| job != known.job).collect(),
             has_published: self.config.published.is_some(),
-            is_stopping: known.is_stopping,
+            stop: known.stop,
         });
         let report = Report {
             is_stuck: self.store.sync_age() > LEAST_LINK_TIMEOUT

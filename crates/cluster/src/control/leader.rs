@@ -269,9 +269,12 @@ impl Leader {
 
     pub async fn stop(&self) -> Response {
         match self.in_office(|term| term.coordinator.may_stop()) {
-            Some((true, _)) if self.commit(Command::Stop).await => Response::Done,
-            Some((false, true)) => self.tell(Event::Stop),
-            Some((false, false)) => Response::Later("the contigs are not published yet".to_owned()),
+            Some(Some(stop)) if self.commit(Command::Stop(stop)).await => {
+                // A group that is founded anew knows only what the followers have heard.
+                self.refresh();
+                Response::Done
+            }
+            Some(None) => Response::Later("the contigs are not published yet".to_owned()),
             _ => self.not_leader(),
         }
     }

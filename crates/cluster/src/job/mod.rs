@@ -30,7 +30,7 @@ use self::evaluate::Evaluator;
 use self::ingest::{FileCache, StreamBindings};
 use self::publish::{Confirmed, OutFolder, PUBLISHING_STAGE, Publisher};
 use crate::protocol::directory::Directory;
-use crate::protocol::job_state::Outcome;
+use crate::protocol::job_state::{Outcome, Stop};
 use crate::protocol::messages::{Phase, State};
 
 /// What a node keeps in memory from one epoch to the next. Losing it costs only time.
@@ -104,7 +104,7 @@ fn finish(publisher: &Publisher, mut assemble_and_publish: impl FnMut() -> Resul
     reporter.finish_at(Phase::PUBLISH);
     if config.spec.serve {
         reporter.set_state(State::Published);
-        updates.wait_for(&member.team, |update| update.is_stopping)?;
+        updates.wait_for(&member.team, |update| update.stop == Some(Stop::WithContigs))?;
         confirmed = ensure_published()?;
     }
     // Only a member that sees the contigs ends the job, so the leader cannot end it after their host has been lost.

@@ -72,7 +72,13 @@ mod tests {
     fn answers_share_their_large_parts_and_are_encoded_as_any_message_is() {
         let fault = Fault { at_seconds: 1.0, phase: "count".into(), node: Some(3), what: "it is gone".into() };
         let (sources, arguments) = (Some(Arc::default()), Some(Arc::default()));
-        let full = JobUpdate { sources, arguments, faults: vec![fault], is_stopping: true, ..JobUpdate::default() };
+        let full = JobUpdate {
+            sources,
+            arguments,
+            faults: vec![fault],
+            stop: Some(crate::protocol::job_state::Stop::WithContigs),
+            ..JobUpdate::default()
+        };
         let encoder = ResponseEncoder::default();
         let [first, _, last] = [full.clone(), JobUpdate::default(), full].map(|update| {
             let response = Response::JobUpdate(Box::new(update));

@@ -134,8 +134,8 @@ pub(crate) struct JobState {
     pub broken_links: BTreeSet<Link>,
     /// The nodes that had been left out alive by then.
     pub quarantine: BTreeMap<usize, Stay>,
-    /// Whether a client has asked the job to end as soon as its contigs are confirmed to exist.
-    pub is_stopping: bool,
+    /// How a client has asked the job to end, if one has.
+    pub stop: Option<Stop>,
     pub outcome: Option<Outcome>,
 }
 
@@ -182,10 +182,19 @@ pub(crate) enum Command {
     SetMending(Mending),
     /// Starts an epoch.
     ChangeView(Box<ViewChange>),
-    /// Has a job that serves lookups confirm its contigs and end.
-    Stop,
+    /// Records a client's wish that the job end.
+    Stop(Stop),
     /// Ends the run.
     End(Outcome),
+}
+
+/// How a job ends that a client has stopped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Stop {
+    /// It has published, and succeeds as soon as its contigs are confirmed to exist.
+    WithContigs,
+    /// It fails at once.
+    WithoutContigs,
 }
 
 /// A new team, and the faults that made it necessary.
@@ -227,7 +236,7 @@ impl JobState {
             }
             Command::Adopt(_) | Command::ChangeView(_) => {}
             Command::SetMending(mending) => Arc::make_mut(&mut manifest.arguments).mending = mending,
-            Command::Stop => self.is_stopping = true,
+            Command::Stop(stop) => self.stop = self.stop.max(Some(stop)),
             Command::End(outcome) => drop(self.outcome.get_or_insert(outcome)),
         }
     }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use thresh_assembly::Phase;
 use thresh_report::Fault;
 
-use super::job_state::{Arguments, JobManifest, Out, Outcome};
+use super::job_state::{Arguments, JobManifest, Out, Outcome, Stop};
 use super::view::View;
 use crate::config::{DiskRoom, Location};
 use crate::source::{Declared, Source};
@@ -58,8 +58,8 @@ pub(crate) struct Hello {
     pub finished_jobs: Vec<u64>,
     /// Whether it has a [`crate::Config::published`].
     pub has_published: bool,
-    /// Whether an earlier leader has told it that a client has asked the job to end.
-    pub is_stopping: bool,
+    /// How a client has asked the job to end, if an earlier leader has told it so.
+    pub stop: Option<Stop>,
 }
 
 /// The use of one or more links.
@@ -217,8 +217,8 @@ pub(crate) struct JobUpdate {
     /// Whether the process that asked is a member of the team.
     pub admitted: bool,
     pub sources_version: u64,
-    /// Whether a client has asked a job that serves lookups to end.
-    pub is_stopping: bool,
+    /// How a client has asked the job to end, if one has.
+    pub stop: Option<Stop>,
     pub outcome: Option<Outcome>,
     /// This and `arguments` grow with the job, so they are left out if the node has this version of them. They and the
     /// faults must come last, for [`crate::protocol::encoding`].

@@ -40,6 +40,17 @@ fn every_log_ends_by_saying_why_the_job_has_failed() {
     }
 }
 
+/// The leader takes itself to be in office for a moment yet.
+#[test]
+fn a_stop_is_not_acknowledged_by_a_leader_that_has_just_been_cut_off() {
+    let mut job = Setup::nodes(3).run();
+    job.await_whole_raft_group();
+    let (client, followers) = (job.client(std::time::Duration::from_secs(2)), job.followers());
+    eventually("the client has found the leader", || job.block_on(client.status()).ok());
+    followers.iter().for_each(|&node| job.node(node).signal(Signal::STOP));
+    assert!(job.block_on(client.stop()).is_err(), "only the leader knows of the stop");
+}
+
 #[test]
 fn a_paused_job_tells_query_and_status_why() {
     let mut job = Setup::nodes(5).with("--serve").start();

@@ -76,9 +76,14 @@ impl Adoption {
             return Some(Command::End(Outcome::Refused(reason)));
         }
         let is_open = |(source, _): &(_, _)| roster.manifest().source(*source).is_some_and(Source::is_open);
-        let is_stop_forgotten = !roster.state.is_stopping && roster.followers.values().any(|it| it.hello.is_stopping);
+        let stop = roster
+            .followers
+            .values()
+            .filter(|it| it.manifest_job == Some(known.job))
+            .filter_map(|it| it.hello.stop)
+            .max();
         let closing = known.closings().find(is_open).map(|(source, checksum)| Command::Close(source, checksum));
-        closing.or(is_stop_forgotten.then_some(Command::Stop))
+        closing.or(stop.filter(|_| stop > roster.state.stop).map(Command::Stop))
     }
 
     pub fn has_manifests(&self) -> bool {

@@ -22,7 +22,7 @@ use thresh_report::Fault;
 use super::events::{Effect, Order};
 use super::quarantine::Quarantine;
 use super::roster::Roster;
-use crate::protocol::job_state::Outcome;
+use crate::protocol::job_state::{Outcome, Stop};
 use crate::protocol::messages::{Report, State};
 use crate::protocol::status::Pause;
 use crate::source::list_numbers;
@@ -68,10 +68,6 @@ impl Deadline {
 
     pub fn begin_epoch(&mut self) {
         (self.stillness, self.fruitless) = Default::default();
-    }
-
-    pub fn stop(&mut self) {
-        self.failure = Some(Outcome::Refused("stopped by a client".to_owned()));
     }
 
     pub fn note_client(&mut self, now: Duration) {
@@ -213,7 +209,9 @@ impl Deadline {
         // It is no use to try again with a file that has changed, unless the job may take it for mended.
         let is_final = roster.reports().any(|(_, it)| it.has_met_damage) && !roster.manifest().has_stream();
         let end = if is_final { Outcome::Refused } else { Outcome::Failed };
-        reached.or_else(|| self.failure.clone()).or_else(|| self.exhaustion(roster, latest_fault).map(end))
+        let is_stopped = roster.state.stop == Some(Stop::WithoutContigs);
+        let stopped = is_stopped.then(|| Outcome::Refused("stopped by a client".to_owned()));
+        reached.or(stopped).or_else(|| self.failure.clone()).or_else(|| self.exhaustion(roster, latest_fault).map(end))
     }
 
     /// Says what the job has waited for, if it has waited for as long as it may.

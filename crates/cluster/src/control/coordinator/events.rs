@@ -24,8 +24,6 @@ pub(crate) enum Event {
     ClientSeen,
     /// A node that has yet to join is getting on with the check of its disk.
     NodeStarting,
-    /// A client wants the job to end without its contigs.
-    Stop,
 }
 
 #[derive(Debug)]

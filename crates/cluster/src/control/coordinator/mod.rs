@@ -114,7 +114,6 @@ impl Coordinator {
             Event::Answered => self.is_proposing = false,
             Event::ClientSeen => self.deadline.note_client(now),
             Event::NodeStarting => self.deadline.note_starting_node(now),
-            Event::Stop => self.deadline.stop(),
         }
         self.decide();
         std::mem::take(&mut self.effects)

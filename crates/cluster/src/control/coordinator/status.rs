@@ -7,7 +7,7 @@ use super::admission::refusal;
 use super::roster::Follower;
 use super::{Coordinator, succession};
 use crate::control::raft::voters;
-use crate::protocol::job_state::{JobState, Outcome};
+use crate::protocol::job_state::{JobState, Outcome, Stop};
 use crate::protocol::messages::{JobUpdate, Phase};
 use crate::protocol::raft::VoterId;
 use crate::protocol::status::{NodeStatus, Role, Status};
@@ -38,17 +38,20 @@ impl Coordinator {
         is_welcome.then(|| self.roster.is_admitted(node))
     }
 
-    /// Whether the contigs are in place, and whether a client may end the job without them. A job that serves lookups
-    /// must be waiting for something.
-    pub fn may_stop(&self) -> (bool, bool) {
+    /// How a client may end the job now, if at all. One that serves lookups ends without its contigs only if it is waiting for something.
+    pub fn may_stop(&self) -> Option<Stop> {
         let is_waiting = self.deadline.pause(&self.roster).is_some() || !self.roster.open_streams().is_empty();
-        (self.roster.is_published(), !self.roster.config.spec.serve || is_waiting)
+        if self.roster.is_published() {
+            Some(Stop::WithContigs)
+        } else {
+            (!self.roster.config.spec.serve || is_waiting).then_some(Stop::WithoutContigs)
+        }
     }
 
     /// Whether this job is known not to have been stopped. Members that have been lost may have gone on elsewhere, and been stopped there.
     pub fn is_serving(&self, job: u64) -> bool {
         let state = &self.roster.state;
-        state.manifest.job == job && !state.is_stopping && state.outcome.is_none() && self.roster.lost.is_empty()
+        state.manifest.job == job && state.stop.is_none() && state.outcome.is_none() && self.roster.lost.is_empty()
     }
 
     /// Who should be the voters, given who are. Members of the team are preferred, since they all reach each other.
@@ -124,7 +127,7 @@ impl Coordinator {
         let roster = &self.roster;
         let (manifest, state) = (roster.manifest(), &roster.state);
         let sources_version = manifest.sources_version();
-        let content = (manifest.view.epoch, sources_version, &voters, state.is_stopping, &state.outcome);
+        let content = (manifest.view.epoch, sources_version, &voters, state.stop, &state.outcome);
         JobUpdate {
             version: hash_of(&(roster.config.incarnation, content)),
             job: manifest.job,
@@ -139,7 +142,7 @@ impl Coordinator {
             sources: Some(manifest.sources.clone()),
             arguments: Some(manifest.arguments.clone()),
             faults: manifest.faults.clone(),
-            is_stopping: state.is_stopping,
+            stop: state.stop,
             outcome: state.outcome.clone(),
         }
     }

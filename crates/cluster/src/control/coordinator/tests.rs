@@ -103,7 +103,7 @@ impl Leader {
             gone: Default::default(),
             finished_jobs: Vec::new(),
             has_published: false,
-            is_stopping: false,
+            stop: None,
         });
         let (incarnation, number) = (node as u64, 1 + self.now.as_millis() as u64);
         Heartbeat {
