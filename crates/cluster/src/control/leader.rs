@@ -274,7 +274,11 @@ impl Leader {
                 self.refresh();
                 Response::Done
             }
-            Some(None) => Response::Later("the contigs are not published yet".to_owned()),
+            Some(None) => {
+                let is_advancing = self.in_office(|term| term.coordinator.is_advancing()) == Some(true);
+                let answer = if is_advancing { Response::Advancing } else { Response::Later };
+                answer("the contigs are not published yet".to_owned())
+            }
             _ => self.not_leader(),
         }
     }

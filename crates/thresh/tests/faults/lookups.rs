@@ -105,6 +105,19 @@ fn a_client_that_is_told_to_wait_finds_its_way_back_to_the_leader() {
     job.succeeds();
 }
 
+/// One node takes a second over each step, so the contigs are published long after the time-out.
+#[test]
+fn a_stop_waits_for_as_long_as_the_job_advances() {
+    let mut job = Setup { assembly: Assembly::Unitigs, ..Setup::nodes(3) }.without_stream().with("--serve").start();
+    job.change(|script| script.slow = [1].into());
+    job.release_all();
+    let mut stop = job.client_command("stop --timeout 3", job.peers());
+    thread::sleep(std::time::Duration::from_secs(7));
+    job.change(|script| script.slow.clear());
+    stop.succeeds();
+    job.succeeds();
+}
+
 /// The reads come slowly, so counting ends long after the time-out.
 #[test]
 fn a_query_waits_for_as_long_as_the_job_advances() {

@@ -23,7 +23,7 @@ use super::events::{Effect, Order};
 use super::quarantine::Quarantine;
 use super::roster::Roster;
 use crate::protocol::job_state::{Outcome, Stop};
-use crate::protocol::messages::{Report, State};
+use crate::protocol::messages::{LATELY, Report, State};
 use crate::protocol::status::Pause;
 use crate::source::list_numbers;
 
@@ -123,6 +123,10 @@ impl Deadline {
         self.stillness
     }
 
+    pub fn is_advancing(&self, roster: &Roster) -> bool {
+        is_at_work(roster) && self.fruitless < LATELY
+    }
+
     pub fn pause(&self, roster: &Roster) -> Option<Pause> {
         let left = (self.troubled_since.unwrap_or(roster.now) + roster.config.pause_limit).saturating_sub(roster.now);
         Some(Pause { reason: self.pause.clone()?, seconds_left: left.as_secs() })
@@ -148,7 +152,7 @@ impl Deadline {
     }
 
     pub fn watch(&mut self, roster: &Roster, quarantine: &Quarantine, passed: Duration) -> Vec<Order> {
-        let is_at_work = roster.lost.is_empty() && roster.reports().any(|(_, report)| report.state == State::Working);
+        let is_at_work = is_at_work(roster);
         let busy = roster.reports().filter(|(_, report)| report.state == State::Working && !report.waiting);
         let (busy, members): (Vec<usize>, _) = (busy.map(|(node, _)| node).collect(), roster.members.len());
         let can_spare = members > 2 && roster.reports().count() == members && (1..=members / 2).contains(&busy.len());
@@ -231,6 +235,10 @@ impl Deadline {
             format!("no client for {seconds} s: streams {open:?} are still open; submit the rest of their reads and close them")
         })
     }
+}
+
+fn is_at_work(roster: &Roster) -> bool {
+    roster.lost.is_empty() && roster.reports().any(|(_, report)| report.state == State::Working)
 }
 
 fn time_to_settle(roster: &Roster) -> Duration {

@@ -48,6 +48,11 @@ impl Coordinator {
         }
     }
 
+    /// Whether any member has lately made progress.
+    pub fn is_advancing(&self) -> bool {
+        self.deadline.is_advancing(&self.roster)
+    }
+
     /// Whether this job is known not to have been stopped. Members that have been lost may have gone on elsewhere, and been stopped there.
     pub fn is_serving(&self, job: u64) -> bool {
         let state = &self.roster.state;
