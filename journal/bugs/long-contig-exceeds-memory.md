@@ -1,6 +1,6 @@
 # A long contig takes a node over `--memory` (open)
 
-**How it showed.** One contig of 40 Mb took a node to 212M of 58M (`disks/long-contig-exceeds-memory`). It now takes 93M.
+**How it showed.** One contig of 40 Mb took a node to 212M of 58M (`disks/long-contig-exceeds-memory`). It now takes 86M.
 
 **Cause.** Sampling each node's memory shows that a contig is whole, outside the pool, in every phase after counting. The search for contigs that others hold took four bytes for each
 base, and publishing over two. Joining, cleaning, carrying, anchoring and sorting each hold two to five packed copies, at a quarter of a byte for each base.
@@ -8,6 +8,14 @@ base, and publishing over two. Joining, cleaning, carrying, anchoring and sortin
 **What was tried.** The first two now work on a long contig in pieces. That cannot be enough: in the least memory a node has about 13M to spare, and one
 packed copy of this contig is 10M. The rest needs every record of a unitig or a contig to come in pieces, which was not attempted. Nor can it be refused at the start, since nothing
 then tells how long a contig will be. Allow each thread about two bytes for each base of the longest contig.
+
+**A second attempt.** The two highest peaks were then those of indexing the anchors, at 98M, and of spelling, at 93M. A long anchor is now indexed in parts, a chunk of the graph is read
+into place, and sorting and spelling let go of a copy sooner. The contigs are the same. The peak is still 86M, and several other phases are over the limit too. Each
+hop of a shuffle holds a record whole: in its bucket, in the outbox, in the message, in the frame that is received and in the next bucket. With twice the least memory, which is 116M for each node,
+the same job stayed within it even before these changes.
+
+Two other ways were considered and not built. Refusing the job once such a contig appears would break the promise that a job which has started never stops for lack of memory, and would fail jobs that succeed today.
+Mapping large blocks to files would let the system page them out, but what it read back would pass no checksum, so a bad disk could change a contig.
 
 **Test.** [Its script](../../tests/known/disks/long-contig-exceeds-memory.py) is expected to fail. `a_long_sequence_is_never_held_whole_as_text` and
 `the_seeds_are_the_least_kmers_of_all_windows_on_either_strand` cover the work in pieces.

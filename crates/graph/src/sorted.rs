@@ -84,6 +84,10 @@ impl Chunk {
         chunk
     }
 
+    fn of_records(records: Vec<Word>) -> Self {
+        Self { count: Piece::read_all(&records).count(), records, offsets: OnceLock::new() }
+    }
+
     /// Hands the chunk to the node's pool.
     pub(crate) fn store(self, team: &Team) -> Result<StoredChunk> {
         Ok(StoredChunk { count: self.count, cell: Arc::new(SpillCell::new(self, team.pool())?) })
@@ -92,6 +96,7 @@ impl Chunk {
     fn sorted<const W: usize>(bucket: Bucket, k: usize) -> Self {
         let mut unsorted = Vec::new();
         bucket.copy_to(&mut unsorted);
+        drop(bucket);
         let piece_at = |offset: usize| Piece::read(&unsorted[offset..]);
         let (mut order, mut offset) = (Vec::new(), 0);
         for piece in Piece::read_all(&unsorted) {
@@ -137,8 +142,11 @@ impl Spill for Chunk {
     }
 
     fn from_bytes(bytes: &[u8]) -> Self {
-        let records = Vec::from_bytes(bytes);
-        Self { count: Piece::read_all(&records).count(), records, offsets: OnceLock::new() }
+        Self::of_records(Vec::from_bytes(bytes))
+    }
+
+    fn read(len: usize, fill: impl FnOnce(&mut [u8]) -> io::Result<()>) -> io::Result<Self> {
+        Spill::read(len, fill).map(Self::of_records)
     }
 }
 

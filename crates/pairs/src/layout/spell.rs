@@ -229,11 +229,16 @@ fn spell_chain(rules: &PairRules, members: &[Member], contigs: &mut ContigList, 
         (next, overlap) = (after.neighbour.filter(|&end| end != first_entry), after.overlap);
     }
 
-    let contig = contig.sequence();
+    let read_back = |(mut unitig, place, is_reversed): (SequenceBuf, _, _)| {
+        unitig.append(contig.sequence(), place);
+        unitig.sequence().reversed_if(is_reversed).checksum()
+    };
+    let read_back = places.into_iter().map(read_back).fold(0, u64::wrapping_add);
     let [first, last] = [0, 1].map(|end| {
-        rules.doubtful_bases(flanks[end], |len| begins_with_tandem_repeat(contig.reversed_if(end == 1), len))
+        rules.doubtful_bases(flanks[end], |len| begins_with_tandem_repeat(contig.sequence().reversed_if(end == 1), len))
     });
-    let written = contig.part(first..contig.len() - last);
+    let written = contig.sequence().part(first..contig.sequence().len() - last);
+    drop(contig);
     let written = written.sequence();
     if written.len() >= rules.min_contig_len {
         visits.iter_mut().for_each(|visit| visit.start -= first);
@@ -242,11 +247,7 @@ fn spell_chain(rules: &PairRules, members: &[Member], contigs: &mut ContigList, 
             side(first_entry).neighbour.is_some() || members.len() == 1 && members[0].unitig.is_circle(rules.k);
         contigs.push(written, rules.total_count(coverage, written.len()), &visits, is_circular);
     }
-    let read_back = |(mut unitig, place, is_reversed): (SequenceBuf, _, _)| {
-        unitig.append(contig, place);
-        unitig.sequence().reversed_if(is_reversed).checksum()
-    };
-    places.into_iter().map(read_back).fold(0, u64::wrapping_add)
+    read_back
 }
 
 #[cfg(test)]

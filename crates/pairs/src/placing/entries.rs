@@ -15,6 +15,8 @@ use crate::packed::Streams;
 const DISTANCE_BITS: u32 = Position::FAR.ilog2() + 1;
 /// The number of low bits that are zero in every key.
 const SPARE_BITS: u32 = 64 - FINGERPRINT_BITS;
+/// A long sequence is indexed so many k-mers at a time, since that takes several bytes for each.
+const PART_KMERS: usize = 1 << 14;
 
 /// An entry is sent without the high bits of its key, which its owner can tell. What it says of the anchor as a whole is
 /// often the same as in the entry before. Otherwise the id is seldom much greater, since a task sends its anchors in order.
@@ -80,6 +82,7 @@ impl EntryFormat {
 
 /// Sends the entries of one task to their owners. It must be [finished](Self::finish).
 pub(super) struct Entries<'a, 'b, const W: usize> {
+    k: usize,
     format: EntryFormat,
     shares: &'a Shares,
     streams: &'a mut Streams<'b>,
@@ -93,12 +96,23 @@ pub(super) struct Entries<'a, 'b, const W: usize> {
 
 impl<'a, 'b, const W: usize> Entries<'a, 'b, W> {
     pub fn new(k: usize, format: EntryFormat, shares: &'a Shares, streams: &'a mut Streams<'b>) -> Self {
-        Self { format, shares, streams, kmers: ChosenKmers::new(k), positions: vec![], questions: vec![], sent: 0 }
+        Self { k, format, shares, streams, kmers: ChosenKmers::new(k), positions: vec![], questions: vec![], sent: 0 }
     }
 
     /// Adds the indexed k-mers of a sequence that have a `position`, which is given the base at which one starts.
     #[inline]
     pub fn add(&mut self, sequence: Sequence, position: impl Fn(usize) -> Option<Position>) -> Result<()> {
+        if sequence.len() <= PART_KMERS {
+            return self.add_part(sequence, position);
+        }
+        (0..=sequence.len() - self.k).step_by(PART_KMERS).try_for_each(|start| {
+            let part = sequence.part(start..sequence.len().min(start + PART_KMERS + self.k - 1));
+            self.add_part(part.sequence(), |at| position(start + at))
+        })
+    }
+
+    #[inline]
+    fn add_part(&mut self, sequence: Sequence, position: impl Fn(usize) -> Option<Position>) -> Result<()> {
         self.kmers.add(sequence, |indexed, starts| {
             indexed.for_each(|at| {
                 if let Some(position) = position(at as usize) {
