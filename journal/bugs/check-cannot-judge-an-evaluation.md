@@ -13,3 +13,6 @@ know the option.
 
 **Cost.** The receipt has one more field. An assembly that has merely been touched or copied counts as changed, since no
 digest of its bytes is kept.
+
+**Independent check.** It broke in one case: [parts that had been edited passed](check-passes-an-evaluation-whose-parts-have-changed.md), which is fixed. `check` rightly refused
+assemblies in another order, fewer of them, another k, fewer reads, a file that was gone, and one with a byte changed but its size and time of modification kept.

@@ -10,3 +10,5 @@ without a name.
 **Test.** `empty_variables_count_as_unset`. Without the fix the code is 2.
 
 **Cost.** None.
+
+**Independent check.** It held. With all four `THRESH_` variables of the help empty, `assemble` and `check` succeeded, and `status` got as far as looking for its job.

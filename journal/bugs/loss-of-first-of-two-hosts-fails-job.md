@@ -12,3 +12,6 @@ says that it kept one copy.
 
 **Cost.** Two hosts that are parted for that long both finish the job. A job with a stream or a pipe waits for the first of two hosts
 [until all of its reads are in](stream-job-pauses-without-the-first-of-two-hosts.md).
+
+**Independent check.** It had brought a wrong answer under `--serve`, where [one side served on after `stop`](host-that-missed-the-stop-serves-on-alone.md). Such a job now waits for the first
+host again. Jobs without `--serve` were not tried again.

@@ -14,3 +14,6 @@ suspension does not count. The reference reads each lane of pipes on a thread of
 
 **Cost.** Two programs that write the two pipes may no longer be further apart than `--pause-limit`, or `--timeout` for
 `submit`, or 120 s for the reference. A late writer cannot be told from a blocked one.
+
+**Independent check.** It held for `assemble`. A writer of 150 MB of the second mates before the first, and one that did not even open the second pipe until it had written the first, each ended the job at
+the pause limit, with the right pipe named. Small mates in the reverse order were assembled. `submit` and the reference were not tried.

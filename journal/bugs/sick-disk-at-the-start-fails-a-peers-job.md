@@ -14,3 +14,6 @@ the folder, and so does one whose disk passes that trial and fails in the next m
 
 **Cost.** One more sync at the start. A disk that hangs delays the job by half of `--pause-limit`. Such a node writes no
 list of peers for clients, and clears no old state away.
+
+**Independent check.** It had brought two wrong answers, since the folder that such a node goes without may hold an earlier run's state. One [revived a finished job](diskless-node-leaves-the-manifest-of-a-finished-job.md),
+and one [replaced acknowledged reads](nodes-without-their-folders-vouch-for-a-stream.md). Both are fixed.

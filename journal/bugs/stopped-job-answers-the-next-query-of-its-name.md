@@ -11,3 +11,5 @@ running. Each lookup is tied to its directory as before.
 **Test.** `a_node_that_has_missed_the_stop_takes_no_new_client_for_lookups`. Without the fix the woken node answers.
 
 **Cost.** One more call for each directory. A new client gets no counts while the job has no leader.
+
+**Independent check.** It broke on two hosts, where the one that had missed the stop [became its own leader](host-that-missed-the-stop-serves-on-alone.md) and confirmed itself. That is fixed.
