@@ -10,3 +10,5 @@
 **Test.** `a_forced_run_ends_if_a_forced_command_with_a_pipe_finds_one_of_its_nodes_running`. Without the fix, the command is told only that the folder is in use.
 
 **Cost.** Giving a forced command with a pipe twice by mistake ends the job. Its state stays.
+
+**Independent check.** The reviewers' script holds: all three nodes exited with 1. No further case was tried.

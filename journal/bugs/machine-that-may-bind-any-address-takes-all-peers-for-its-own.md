@@ -11,3 +11,6 @@ With `ip_nonlocal_bind`, two of them passed for one host, and both copies of a b
 one. Without the fix, the foreign addresses of IPv4 and IPv6 were both local.
 
 **Cost.** None.
+
+**Independent check.** It held for IPv4 on two network namespaces with `ip_nonlocal_bind` and a default route. Two peers of
+one host name with a stream were both refused, and were told to give each its own `--host`.

@@ -16,3 +16,5 @@ became needless, and is gone.
 
 **Cost.** A job with streams that is run again under `srun` waits for every task, even if its first attempt had saved nothing. A first attempt
 still starts with most nodes.
+
+**Independent check.** The reviewers' script holds: the job finished with the right contigs. No further case was tried.
