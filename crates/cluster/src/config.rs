@@ -1,7 +1,7 @@
 //! What a node is started with.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -188,12 +188,12 @@ pub struct Config {
     pub pause_limit: Duration,
 }
 
-impl Config {
-    /// Stands for the path of OUT.
-    pub fn out_digest(&self) -> u64 {
-        hash_of(&self.out.as_os_str().as_encoded_bytes())
-    }
+/// Stands for the absolute path of OUT, with or without a slash at its end.
+pub fn out_digest(out: &Path) -> u64 {
+    hash_of(&PathBuf::from_iter(out.components()).as_os_str().as_encoded_bytes())
+}
 
+impl Config {
     /// What this node's need for memory depends on, if the reads of the job have so many bases.
     pub fn workload(&self, bases: u64) -> Workload {
         self.workload_of(&self.inputs, bases)

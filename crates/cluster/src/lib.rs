@@ -40,7 +40,7 @@ mod stopwatch;
 mod store;
 
 pub use client::{Client, ClientError, SavedBatch, Submission};
-pub use config::{Config, DiskRoom, EvaluationSpec, JobSpec, Location};
+pub use config::{Config, DiskRoom, EvaluationSpec, JobSpec, Location, out_digest};
 pub use control::manifest::SavedJob;
 pub use greeting::VERSION;
 pub use node::Node;

@@ -273,7 +273,10 @@ impl Node {
         if let Purpose::CallsForOut { node, digest } = purpose
             && self.follower.manifest.inspect(|it| it.has_other_out(node, digest)) == Some(true)
         {
-            return Response::Later(format!("node {node} has another OUT in this job; give each job its own name"));
+            return Response::Later(format!(
+                "node {node} has another OUT in this job; give each job its own name, or give the client the job's -o OUT \
+                 as well as its --state-dir"
+            ));
         }
         match request {
             Request::Ping => Response::Done,

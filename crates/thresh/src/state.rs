@@ -27,7 +27,7 @@ use bytesize::ByteSize;
 use rayon::prelude::*;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use thresh_cluster::{Config, Declared, SavedJob, SourceKind};
+use thresh_cluster::{Config, Declared, SavedJob, SourceKind, out_digest};
 use thresh_files::{Access, Lock, Mark, MarkedFolder, NodeFiles, SharedFolder};
 use thresh_transport::Secret;
 
@@ -179,7 +179,7 @@ impl StateDir {
 
     /// Tells clients how to reach the job.
     pub fn write_peers(&self, config: &Config, rank: Option<usize>) -> Result<()> {
-        let out = rank.map_or_else(String::new, |rank| format!("{BEFORE_OUT}{rank} {}", config.out_digest()));
+        let out = rank.map_or_else(String::new, |rank| format!("{BEFORE_OUT}{rank} {}", out_digest(&config.out)));
         let place = place_of(self.path()).map_err(|error| cannot_write(&self.path().join(PEERS), error))?.join(" ");
         let (addresses, name) = (config.spec.peers.join("\n"), config.spec.name());
         self.write(PEERS, &format!("{addresses}{BEFORE_PLACE}{place}{out}{BEFORE_NAME}{name}"))

@@ -239,6 +239,25 @@ fn a_client_that_is_given_an_out_keeps_out_of_the_last_job_of_the_same_name() {
     submit_while_the_last_job_runs("this");
 }
 
+#[test]
+fn a_client_goes_by_the_out_that_it_is_given_beside_a_state_folder() {
+    let (sandbox, peers) = (sandbox(), peer_addresses(3).join(","));
+    let start = |rank, out| {
+        let place = format!("--peers {peers} --rank {rank} --job-name same --secret-file secret --state-dir s{rank}");
+        sandbox.start(&format!("node {OPTIONS} {place} --stream s -o {out}"))
+    };
+    let contact = "--state-dir s0 --secret-file secret";
+    let [first, others @ ..] = [0, 1, 2].map(|rank| start(rank, "this"));
+    sandbox.wait_for_members(contact, 3);
+    drop(first);
+    // The list of peers is still that of the dead node, and then that of one which has been refused.
+    assert!(sandbox.fail(&format!("submit {contact} -o next --timeout 2 --stream s 1.fq")).contains("another OUT"));
+    assert!(!start(0, "next").0.wait().unwrap().success());
+    sandbox.run(&format!("submit {contact} -o this/ --stream s 0.fq"));
+    others.into_iter().for_each(|mut node| assert!(node.0.wait().unwrap().success()));
+    sandbox.assert_same("this", "expected", "after the next job's client");
+}
+
 fn submit_while_the_last_job_runs(next_name: &str) {
     let (sandbox, peers) = (sandbox(), peer_addresses(3).join(","));
     let start = |rank, name, out| {

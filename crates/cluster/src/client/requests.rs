@@ -49,7 +49,7 @@ impl Client {
         Self::of_out(network, job, None, peers, timeout)
     }
 
-    /// The same for a client that may know a node's number and the [digest](crate::Config::out_digest) of its OUT. A job in
+    /// The same for a client that may know a node's number and the [digest](crate::out_digest) of its OUT. A job in
     /// which that node has had another is an earlier one, whose name has been used again, and answers no request.
     pub fn of_out(
         network: Arc<dyn Network>,

@@ -141,7 +141,7 @@ impl Follower {
     }
 
     fn out(&self) -> Out {
-        Out { digest: self.config.out_digest(), force: self.config.force }
+        Out { digest: crate::out_digest(&self.config.out), force: self.config.force }
     }
 
     /// Passes an update on. The error is the job's outcome, if it has one.

@@ -212,7 +212,7 @@ impl Cluster {
     {
         let dialler = Arc::new(Dialler(self.network.clone(), port, Vec::new()));
         let spec = &self.judge.workload.spec;
-        let out = self.clients_know_out.then(|| (0, self.judge.workload.config(0).out_digest()));
+        let out = self.clients_know_out.then(|| (0, thresh_cluster::out_digest(&self.judge.workload.config(0).out)));
         let client = Arc::new(Client::of_out(dialler, Some(&spec.name()), out, &spec.peers, CLIENT_PATIENCE));
         let (program, window) = (program(client, self.judge.clone()), Arc::<Mutex<Window>>::default());
         let own = window.clone();

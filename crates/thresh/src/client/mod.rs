@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::builder::NonEmptyStringValueParser;
-use thresh_cluster::{Client, ClientError};
+use thresh_cluster::{Client, ClientError, out_digest};
 use thresh_files::Lock;
 use thresh_transport::{Endpoint, Secret};
 use tokio::task::JoinSet;
@@ -39,8 +39,8 @@ struct Copied(PathBuf);
 #[derive(clap::Args)]
 #[command(next_help_heading = "The job")]
 pub struct Contact {
-    /// Its output folder, for a job under srun or one that was given no --state-dir
-    #[arg(short, long, value_name = "OUT", conflicts_with = "state_dir")]
+    /// Its output folder. That is enough for a job under srun, or one that was given no --state-dir
+    #[arg(short, long, value_name = "OUT")]
     out: Option<PathBuf>,
 
     /// Its state folder, which holds its addresses and its secret
@@ -142,6 +142,9 @@ impl Contact {
         let (addresses, name) = listing.split_once(BEFORE_NAME).map_or((listing, None), |(list, it)| (list, Some(it)));
         let (addresses, out) = addresses.split_once(BEFORE_OUT).unwrap_or((addresses, ""));
         let out = out.split_once(' ').and_then(|(node, digest)| node.parse().ok().zip(digest.parse().ok()));
+        // A state folder outside OUT may serve job after job, and its list may still be that of the last.
+        let given = self.state_dir.as_ref().and(self.out.as_ref()).map(std::path::absolute).transpose()?;
+        let out = out.map(|(node, listed)| (node, given.as_deref().map_or(listed, out_digest)));
         let peers = peer_list(self.peers.as_deref().unwrap_or(addresses))?;
         let secret = Secret::load(&self.secret_file.clone().unwrap_or_else(|| self.in_state(SECRET)))?;
         let (name, timeout) = (self.job_name.as_deref().or(name), Duration::from_secs(self.timeout));
