@@ -12,3 +12,6 @@ pairs now take 70 s on a crowded machine, and 54M of 57M.
 Without the fix, one of six nodes made 39% of the inserts, and the small pool took 59 times as many.
 
 **Cost.** Such a partition's k-mers may be written to disk once.
+
+**Independent check.** Half a million pairs of one amplicon with errors stayed within the least memory, on one node and on three. The
+unitigs took about a second, and the default assembly ended after 10 s by saying that it had no contig of 200 bases.

@@ -14,3 +14,6 @@ record.
 
 **Cost.** One message has another form. After such a job the other nodes leave an empty file, until the next job of that
 name has succeeded.
+
+**Independent check.** A node came back on a full disk and the job succeeded, and both other nodes kept their records. Once the disk had
+room, the next job of that name, with that node started first, gave the contigs of its own reads.

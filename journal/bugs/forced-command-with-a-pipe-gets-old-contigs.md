@@ -12,3 +12,6 @@
 **Cost.** Giving a forced command with a pipe twice by mistake ends the job. Its state stays.
 
 **Independent check.** The reviewers' script holds: all three nodes exited with 1. No further case was tried.
+
+**A later check.** One old process with a pipe was left running, and the next sample was started with `--force` and pipes on all three
+hosts. In that one trial the old run ended, every command exited with 1 and said why, and no old contigs appeared.

@@ -12,3 +12,5 @@
 
 **Independent check.** By reading only, and no fault was found. Nodes count as gone only if every unheard one has been
 named.
+
+**A later check.** A second check, again only by reading, found no fault.

@@ -9,3 +9,6 @@
 **Test.** `a_forced_node_rejoins_without_a_lost_one_on_the_users_word`. Without the fix, the node is not in the team.
 
 **Cost.** None.
+
+**Independent check.** Two of four forced nodes were killed, and one was started again with `--force` and with `--gone` for the other. It
+joined the team, and the contigs were right.

@@ -15,3 +15,6 @@ nodes name are set aside in the pool, or refused before any is read. The leader 
 
 **Cost.** The least memory of a node rises by 24K for each member, so by 23M at 1,000 nodes, and by 8K for each input and for every 256 bytes of its path, beyond 3M in all. The manifest and the heartbeat
 have changed. A node that dies just after its invitation can keep another's hello waiting for a second.
+
+**Independent check.** Three nodes with 3,000 files of long names stayed within the least memory that they accepted. Hundreds of nodes were
+not tried, and the invitations were checked only by reading, which found no fault.

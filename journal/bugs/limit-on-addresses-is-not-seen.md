@@ -9,3 +9,6 @@
 **Test.** `a_limit_on_addresses_is_refused_with_a_figure_that_will_do`. Without the fix, the command panicked for want of a thread.
 
 **Cost.** A limit under about 1.4 GB is refused, though a small job sometimes got by with less.
+
+**Independent check.** Seven small jobs ran under `ulimit -v` or `ulimit -d` of 1.5 to 2.5 GB, with up to 16 threads or the default. Five
+succeeded and two were refused at the start with a figure, and none aborted.

@@ -16,3 +16,6 @@ The rule of succession is unchanged, so no split is let back in.
 Without the fix, 23 of its 60 seeds acknowledge nothing.
 
 **Cost.** A process that has once been behind such a firewall, and then dies, is found dead by its silence, which takes 2.5 s.
+
+**Independent check.** In six jobs of three real processes, a firewall refused one link from the start, in one direction or both, by resets
+or by ICMP. Every node exited with 0 within about 5 s, and the contigs were right.

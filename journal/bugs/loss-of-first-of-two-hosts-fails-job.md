@@ -15,3 +15,6 @@ says that it kept one copy.
 
 **Independent check.** It had brought a wrong answer under `--serve`, where [one side served on after `stop`](host-that-missed-the-stop-serves-on-alone.md). Such a job now waits for the first
 host again. Jobs without `--serve` were not tried again.
+
+**A later check.** In three jobs of two nodes with only files, the first was stopped while it wrote the results. The second finished alone
+each time, with the right contigs.

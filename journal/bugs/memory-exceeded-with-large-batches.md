@@ -15,3 +15,6 @@ Without the fix, a node took 96M of 55M in the first, and the second job was acc
 
 **Cost.** The least memory rises as said: by 168M for each thread at `--batch-size 64M`, and by half of a node's share of the text at `4K`. With the default it rises by
 a byte for every 2,048 bases, beyond the first 6 Gbases of each node.
+
+**Independent check.** Batches of 32M and 64M stayed within the least memory, from gzip, from two pipes and from FASTA with reads of one
+letter. A pipe of 420 MB at `--batch-size 4K` still took 114M of 62M, since the lists of a stream's batches have no bound.

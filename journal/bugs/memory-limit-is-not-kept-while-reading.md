@@ -16,3 +16,7 @@ refused by name as soon as that much of it has been read. Files are identified b
 **Cost.** The least memory rises by 52M for each lane of pipes, and by 36M and a fifteenth more if it has two. In little memory, one writer of two pipes
 may be only 18M ahead in one, instead of 96M, and more gzip files are read by one thread. A record needs about 7 bytes of memory for each of its
 letters beyond a batch, for each thread of its node. That refusal comes while reading, since nothing shows such a record earlier.
+
+**Independent check.** A header of 100 MB, and mates of very unequal length from files and from one writer of two pipes, stayed within the
+least memory. A record of 30 Mb was refused or held to the limit, and a stream that was refused for one kept its reads and resumed with more
+memory. Reads in `zstd --long` took 149M of 70M, since the decoder's window is not counted.

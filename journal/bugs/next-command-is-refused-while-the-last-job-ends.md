@@ -11,3 +11,6 @@ met the last leader while that was telling the others of the success. It exited 
 In `a_leader_that_has_heard_of_another_groups_success_takes_no_new_node`, it joins the last job without the second rule.
 
 **Cost.** A late node of the last job that names other reads, and comes in that moment, fails only at `--pause-limit`.
+
+**Independent check.** Three hosts went through nine samples under one name without a pause between commands, and none was refused. The case
+of a node that is lost near the end was checked only by reading, which found no fault.

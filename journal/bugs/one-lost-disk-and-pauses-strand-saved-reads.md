@@ -18,3 +18,6 @@ became needless, and is gone.
 still starts with most nodes.
 
 **Independent check.** The reviewers' script holds: the job finished with the right contigs. No further case was tried.
+
+**A later check.** Of three nodes, one was paused and the other two came back with empty folders. They drew no new job and acknowledged no
+other reads, and once the first woke the job finished with the right contigs.

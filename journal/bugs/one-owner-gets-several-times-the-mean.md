@@ -12,3 +12,6 @@ then has only 16 forms, which senders combine. The busiest of the 400 now receiv
 **Test.** `a_motif_is_spread_though_k_is_small`. Without the fix, the busiest of 1,000 owners got 2.25 times the mean, where it now gets 1.29.
 
 **Cost.** Such a minimizer takes more bytes: `motif` at k=21 sends 7 to 10% more in all.
+
+**Independent check.** The `motif` profile gave the reference's unitigs on eight nodes at k=15 and k=21. The balance on hundreds of nodes
+was not measured again.

@@ -18,3 +18,8 @@ without the rule for records.
 
 **Cost.** A node of `--peers` that is run again alone is refused only at `--pause-limit`, since the others may be late. It used to be at once.
 Once any node has deleted its state, the job has finished, and the same commands are refused like those of any finished job.
+
+**Independent check.** In 97 jobs of `--peers` with files, pipes or streams, all nodes were killed just after publishing or after recording
+the success, and the same commands succeeded in 89. The other eight had both `--force` and `--stream`, and waited for a new client until
+they exited with 75, leaving the result in OUT. Three evaluations that were killed after publishing were made again, rightly, for an
+assembly that had changed; `srun` was not tried.

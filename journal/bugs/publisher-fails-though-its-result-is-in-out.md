@@ -10,3 +10,6 @@ other, most nodes were restarted after publishing while one was lost for good, s
 **Test.** `a_publisher_that_wakes_alone_after_the_end_succeeds` and `a_publisher_succeeds_if_its_job_is_paused_for_good_with_the_contigs_in_place`, in the simulator. Both fail without the fix.
 
 **Cost.** None.
+
+**Independent check.** Three times, a publisher was stopped with its drafts in a shared OUT until the other node had finished. It exited
+with 0 on waking, the contigs were right, and no draft was left.

@@ -9,3 +9,6 @@
 **Test.** `a_command_that_is_run_again_at_once_is_not_given_the_failure_of_its_last_run`. Without the fix, the leader takes its heartbeat.
 
 **Cost.** A node that is restarted alone at the very moment of a failure waits for `--pause-limit` before it fails.
+
+**Independent check.** Three nodes were each run again the moment that they exited, once after exit 75 for want of a client and once after
+`stop`. Both times the job resumed and gave the right contigs.

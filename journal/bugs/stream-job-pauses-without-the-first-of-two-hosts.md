@@ -19,3 +19,9 @@ Between the closing and the end of reading the files, the second host cannot tel
 
 **Changed tests.** The simulator's judge made two demands that held only because such a job paused. It now lets a leader on a faulty host leave out the one sound host once the streams are closed, as it did
 for a job of files. And it no longer demands a second copy of each batch of a team of one node.
+
+**Independent check.** In 65 jobs on two hosts the network was cut just after the closing, for a while or for good, and every node exited
+with 0 and a sound result; a last node also finished after a kill and with `--gone`, though it needs `--use-saved-pipes` too if the pipe was
+on the lost host. By reading, the judge's `may_go_on_alone` is laxer than the promise, since it applies once a client is about to close its
+stream and not once all reads are in. A team of one is rightly excused from second copies, but the judge goes by the latest epoch that any
+node has begun, which need not be the one that published.
