@@ -1,9 +1,15 @@
-# At the least memory, a fault takes nodes over `--memory` (open)
+# At the least memory, a fault took nodes over `--memory`
 
-**How it showed.** Survivors took 59 to 64M of 56M, where they take 45M without the fault. It shows best on few cores.
+**How it showed.** Survivors took 59 to 64M of 56M, where they take 45M without the fault (`known/memory-exceeded-after-a-fault`).
 
-**Cause.** It has not been traced. A thread for each batch that is restored is suspected.
+**Cause.** Sampling each node's threads and memory showed 25 to 34 threads while replicas were restored, and 5 otherwise. Each replica that
+came was written by a thread of its own. Those stayed for ten idle seconds, each with what the allocator keeps for a thread, and so were still
+there when the lost shards were counted.
 
-**What was tried.** Nothing yet. Those threads should be bounded, or be in the least memory.
+**Fix.** A store has at most four writes under way, and an idle thread ends after 200 ms. With the first alone, a node on few cores still had 27
+threads, since one that has finished is not at once idle.
 
-**Test.** [Its script](../../tests/known/known/memory-exceeded-after-a-fault.sh) is expected to fail.
+**Test.** `many_replicas_that_come_at_once_do_not_each_get_a_thread`, which saw more writes at once without the fix. The early end of idle threads is only measured, by the reviewers' case: on four cores
+the fullest node had 51M of 58M, twice.
+
+**Cost.** A disk that is slow to answer gets at most four replicas at a time.

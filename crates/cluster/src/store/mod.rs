@@ -38,6 +38,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use thresh_reads::{Batch, Summary};
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
 
 use self::segment::{Record, is_damage};
@@ -47,6 +48,10 @@ use crate::protocol::Durability;
 use crate::source::{BatchDigests, BatchId, BatchVersion, Source, SourceChecksum, SourceId};
 
 const SEGMENT_PREFIX: &str = "batches-";
+
+/// Each write that is under way has a thread, which keeps memory of its own for long afterwards. When replicas are restored,
+/// hundreds may come at once.
+const MOST_WRITES: usize = 4;
 
 /// What is known of a replica without reading it.
 #[derive(Clone)]
@@ -91,6 +96,8 @@ pub(crate) struct Store {
     state: Mutex<State>,
     /// The kernel reports a failed write-back to one sync only, so syncs take turns.
     syncing: Arc<tokio::sync::Mutex<()>>,
+    /// It has a permit for each write that may be under way.
+    writing: Arc<Semaphore>,
     /// Held by the one thread that is checking every replica.
     scrubbing: Mutex<()>,
     /// Whatever waits for the disk holds a clone of this, and leaves in it when it began and ended.
@@ -159,7 +166,8 @@ impl Store {
             state.add_segment(file);
         }
         let (syncing, scrubbing, disk_work) = Default::default();
-        Ok(Self { platform, incarnation, state: Mutex::new(state), syncing, scrubbing, disk_work, activity })
+        let writing = Arc::new(Semaphore::new(MOST_WRITES));
+        Ok(Self { platform, incarnation, state: Mutex::new(state), syncing, writing, scrubbing, disk_work, activity })
     }
 
     /// Rises during work that goes through whole files, which is checking them and syncing them.
@@ -423,7 +431,8 @@ impl Store {
         let deadline = self.state.lock().syncing_since.filter(|_| sync).unwrap_or_else(Instant::now) + limit;
         let (store, hung) = (self.clone(), |_| io::Error::other(format!("a disk has not answered for {limit:.0?}")));
         let written = async {
-            let is_in_time = self.platform.scheduler.offload(move || write(&store)).await?;
+            let permit = self.writing.clone().acquire_owned().await;
+            let is_in_time = self.platform.scheduler.offload(move || (write(&store), permit).0).await?;
             if is_in_time && sync {
                 self.sync().await?;
             }

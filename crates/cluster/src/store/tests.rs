@@ -50,6 +50,22 @@ fn open(folder: &tempfile::TempDir, incarnation: u64) -> Store {
     Store::open(Platform::new(Arc::new(NoNetwork), disk, Arc::new(Threads)), incarnation, Arc::default()).unwrap()
 }
 
+#[tokio::test]
+async fn many_replicas_that_come_at_once_do_not_each_get_a_thread() {
+    let folder = tempfile::tempdir().unwrap();
+    let (store, running) = (Arc::new(open(&folder, 1)), Arc::new(()));
+    let write = |_| {
+        let running = Arc::downgrade(&running);
+        let write = move |_: &Store| {
+            let own = running.upgrade().unwrap();
+            std::thread::sleep(Duration::from_millis(5));
+            Ok(Arc::strong_count(&own) <= 1 + MOST_WRITES)
+        };
+        store.write(write, Durability::Write, Duration::from_secs(600))
+    };
+    assert!(futures_util::future::try_join_all((0..64).map(write)).await.unwrap().iter().all(|&were_few| were_few));
+}
+
 /// Saves one read under [`ID`], and returns the batch's digest.
 fn put(store: &Store, epoch: u64, read: &str) -> u64 {
     let batch = Mutex::new(None);
