@@ -19,6 +19,9 @@ Seed 937213 failed by the judge's mistake. It keeps a sick disk on one of two ho
 took over 60 s. In that one case the 60 s now run from the last new batch that was acknowledged. The seed is among those that always run.
 It later proved to be [the product's fault](slow-disk-of-one-node-hides-behind-its-host.md), and the allowance no longer covers it.
 
+Seed 7020462 failed by the judge's mistake too. A node reached its pause limit, and stayed for 8 s to tell others. Meanwhile the other side of a partition
+published, and the node was judged as if it had failed after that. A node that came to its end before there were any contigs is now judged like one that exited then.
+
 **Cost.** None.
 
 **Independent check.** By reading. `needs.rs` is stricter than the excuses, except that it allows the new waits, which are the stated cost of succession and need a node that is gone for good.

@@ -68,6 +68,8 @@ struct Window {
     is_first_process: bool,
     /// The job that it has recorded as finished.
     record: Option<u64>,
+    /// When it came to its outcome. It may stay for some seconds more, to tell others.
+    ended: Option<Duration>,
     exit: Option<Result<(), String>>,
 }
 
@@ -173,7 +175,7 @@ impl Cluster {
     ) -> impl Future<Output = ()> + use<> {
         let (port, mut incoming) = (config.node, self.network.lock().listen(config.node));
         window.lock().is_first_process = config.is_first_process;
-        let hosts = &self.judge.workload.hosts;
+        let (hosts, clock) = (&self.judge.workload.hosts, self.judge.clone());
         let neighbours = (0..hosts.len()).filter(|&node| hosts[node] == hosts[port]).collect();
         let platform = Platform {
             link_readers: None,
@@ -196,6 +198,7 @@ impl Cluster {
                 }
             });
             let record = |it: &Outcome| {
+                window.lock().ended = Some(clock.now());
                 window.lock().record = node.job().filter(|_| matches!(it, Outcome::Published(_)));
                 true
             };
@@ -259,6 +262,10 @@ impl Cluster {
 
     pub fn place_of(&self, node: Port) -> Option<Place> {
         self.running.get(&node)?.1.lock().place
+    }
+
+    pub fn end_of(&self, node: Port) -> Option<Duration> {
+        self.running.get(&node)?.1.lock().ended
     }
 
     pub fn knows_of_success(&self, node: Port) -> bool {

@@ -90,8 +90,9 @@ pub(super) fn blame(roster: &Roster, slow_links: &mut SlowLinks, passed: f32) ->
         let excuse_by = |partner: usize| {
             // A host gets no more than its share from a partner that has many to serve. That excuses none of its other links.
             let is_serving = Some(partner) == busiest && hosts[&partner].speed > 2.0 * host.speed;
-            // An acknowledgement may be waiting for the partner's disk.
-            excuse(hosts[&partner].on_disk.max(hosts[&partner].speed / usual_speed * f32::from(is_serving)))
+            // An acknowledgement may be waiting for the disk of any one of the partner's nodes.
+            let on_disk = efforts[&partner].iter().map(|it| it.on_disk).fold(0.0, f32::max);
+            excuse(on_disk.max(hosts[&partner].speed / usual_speed * f32::from(is_serving)))
         };
         // Among many slow hosts, a sound one may have the most slow links. Its heartbeats are on time, and theirs are not.
         let has_late_partner = !roster.is_late(node) && busiest.is_some_and(|partner| roster.is_late(partner));

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use crate::protocol::messages::Effort;
 
 /// The links of an end that moves all the data must be slower by this part than those of an end that moves none.
-const BENEFIT: f32 = 0.25;
+const BENEFIT: f32 = 0.6;
 
 /// A host's links to the host of this node, or those that no report names, with the part of the time that they were busy.
 pub(super) type BusyLinks = (Option<usize>, f32);
