@@ -21,6 +21,8 @@ It later proved to be [the product's fault](slow-disk-of-one-node-hides-behind-i
 
 Seed 7020462 failed by the judge's mistake too. A node reached its pause limit, and stayed for 8 s to tell others. Meanwhile the other side of a partition
 published, and the node was judged as if it had failed after that. A node that came to its end before there were any contigs is now judged like one that exited then.
+In 7026454, the node that kept its manifest had itself recorded the end, and was paused for good before its exit. Its record now counts.
+In 7026867, a node took 56 s to check its sick disk while its job ended. Its pause limit now runs from the end of that check, as the node's own does.
 
 **Cost.** None.
 

@@ -8,11 +8,14 @@ host's side. Both sides counted as two of three, closed one stream with differen
 **Cause.** Majorities were counted by node. Any process that had ever worked on the job spoke for its node, even in a team that had had another.
 
 **Fix.** The manifest lists the latest process of each node, with the epoch in which it took that place, and a leader merges the lists of all
-manifests that it sees. A process speaks only for the teams that it has begun or was listed in. Every member has the list before a
+manifests that it sees. A process that has been replaced speaks only for the team that it last began. Every member has the list before a
 newcomer can work, so any side with a part of that team knows of the replacement. Nor does a replaced process count among those that have saved a closing.
 
 **Test.** `a_process_that_has_been_replaced_makes_no_majority`. Without the fix, the two adopted the job.
 
-**Cost.** The manifest has a new field, of up to 17 bytes for each node. It is sent to all nodes again whenever one has been restarted.
+At first no process spoke for a team from before its own start either. That made seed 7026983 of the series wait for a node that it did not need, so it now
+holds only for a process that has come back after it was replaced. The seed is among those that always run.
+
+**Cost.** The manifest has a new field, of about 17 bytes for each node. It is sent to all nodes again whenever one has been restarted.
 
 If most of a team is replaced while it is only cut off, the job can still split, as with a wrong `--gone`. Every node then answers, and nothing shows that the old ones live.

@@ -141,6 +141,10 @@ impl Leader {
             Effect::Propose(command) => drop(tasks.spawn(async move {
                 if !group.propose(command).await {
                     sleep(group.id.heartbeat_interval).await;
+                    // Any event keeps the coordinator's clock running, though it is given no heartbeats without a quorum.
+                    while !group.has_quorum() {
+                        sleep(TICK).await;
+                    }
                 }
                 Some(Event::Answered)
             })),

@@ -113,6 +113,8 @@ pub(crate) struct Process {
     /// The epoch in which it took the node's place, or 0 if it is known to be the node's first.
     pub since: u64,
     pub incarnation: u64,
+    /// Whether it had worked on the job before that, and then been replaced.
+    pub has_returned: bool,
 }
 
 /// What a node's command says about its OUT.

@@ -264,6 +264,10 @@ impl Cluster {
         self.running.get(&node)?.1.lock().place
     }
 
+    pub fn is_starting(&self, node: Port) -> bool {
+        self.running.get(&node).is_some_and(|(_, window)| window.lock().node.is_none())
+    }
+
     pub fn end_of(&self, node: Port) -> Option<Duration> {
         self.running.get(&node)?.1.lock().ended
     }

@@ -445,9 +445,14 @@ impl World {
         // A node that has failed before there were any contigs is judged as if it had exited at once.
         let is_early = |&node: &Port| self.cluster.end_of(node).is_some_and(|end| Some(end) < self.finished);
         let early = Vec::from_iter(self.nodes().filter(is_early));
-        let end = self.judge.now() + self.judge.workload.pause_limit + AFTERMATH;
+        let mut since = self.judge.now();
         let is_awaited = |world: &Self, node| world.cluster.is_running(node) && world.cluster.pauses[node] == 0;
         while let Some(node) = self.nodes().find(|&node| is_awaited(self, node)) {
+            // A node looks for its job only once it has checked its disk.
+            if self.nodes().any(|node| is_awaited(self, node) && self.cluster.is_starting(node)) {
+                since = self.judge.now();
+            }
+            let end = since + self.judge.workload.pause_limit + AFTERMATH;
             assert!(self.judge.now() < end, "promise 5: the job has succeeded, and node {node} does not exit");
             exits.extend(self.cluster.turn());
         }
@@ -465,7 +470,9 @@ impl World {
             && self.exited.is_empty()
             && self.nodes().all(|it| succeeded.contains(&it));
         assert!(!(has_record && is_undisturbed), "promise 6: a job without a fault leaves a record");
-        let has_leftover = self.nodes().any(|node| !succeeded.contains(&node) && self.judge.has_manifest(node));
+        // A node that is paused for good may have recorded the end itself.
+        let is_unaware = |node| !succeeded.contains(&node) && !self.cluster.knows_of_success(node);
+        let has_leftover = self.nodes().any(|node| is_unaware(node) && self.judge.has_manifest(node));
         assert!(has_record || !has_leftover, "promise 6: a node keeps its manifest, and none records the end");
         self.judge.count("jobs that leave a record of their end", usize::from(has_record));
     }

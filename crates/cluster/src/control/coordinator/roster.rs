@@ -164,11 +164,11 @@ impl Roster {
     pub fn processes_with(&self, team: &BTreeMap<usize, u64>, epoch: u64) -> BTreeMap<usize, Process> {
         let mut processes = self.processes.get(&self.manifest().job).cloned().unwrap_or_default();
         for (&node, &incarnation) in team {
-            let is_first = self.followers.get(&node).is_some_and(|it| it.hello.past == Past::None);
-            let listed =
-                processes.entry(node).or_insert(Process { since: if is_first { 0 } else { epoch }, incarnation });
-            if listed.incarnation != incarnation {
-                *listed = Process { since: epoch, incarnation };
+            let (follower, listed) = (self.followers.get(&node), processes.get(&node));
+            if listed.is_none_or(|it| it.incarnation != incarnation) {
+                let is_first = listed.is_none() && follower.is_some_and(|it| it.hello.past == Past::None);
+                let has_returned = follower.is_some_and(|it| it.report.job.is_some());
+                processes.insert(node, Process { since: if is_first { 0 } else { epoch }, incarnation, has_returned });
             }
         }
         processes

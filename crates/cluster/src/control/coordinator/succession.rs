@@ -77,7 +77,10 @@ pub(super) fn may_go_on(roster: &Roster, manifest: &JobManifest, is_member: impl
         let latest = roster.latest_process(manifest.job, node);
         let has_had_another = |(&epoch, absent): (&u64, &Vec<usize>)| {
             let is_in_doubt = ![0, it.report.epoch].contains(&epoch) && absent.binary_search(&node).is_err();
-            is_in_doubt && latest.is_some_and(|latest| latest.incarnation != it.incarnation || latest.since > epoch)
+            is_in_doubt
+                && latest.is_some_and(|latest| {
+                    latest.incarnation != it.incarnation || latest.has_returned && latest.since > epoch
+                })
         };
         it.report.job.map_or(it.hello.past == Past::None, |job| job == manifest.job)
             && !teams.iter().any(has_had_another)
