@@ -24,3 +24,14 @@ their list of known defects.
 | Item 35: a neighbour can make a job fail, or delete results | Whoever may write to a folder can do that, whatever thresh does. `check` notices |
 | A `submit` that is running does not find a local job that is resumed on other ports | It is no bug. Both fail loudly, and the guide says to supply the reads again. A client that followed the folder could reach the next sample's job |
 | A requeued batch script that ends at its early `check` leaves saved reads in the hosts' `$TMPDIR` | Not changed. Nothing is lost, and the job's result is whole; the folders only take room |
+
+## Suspicions of later testers
+
+| Finding | What became of it |
+|---|---|
+| The mark of a result that was given up can survive a success | [Fixed](bugs/late-publisher-brings-back-the-mark-of-a-given-up-result.md) |
+| Two assemblies with one id could be mixed by a swap that is killed | [Fixed](bugs/swap-mixes-two-assemblies-with-one-id.md) |
+| The names of parts could collide once state with a lower epoch is restored | Not changed. An epoch also has a random number of its leader's, so two equal counters give one name once in a million times. The manifest has each part's checksum, which `check` and `evaluate` compare |
+| A named pipe whose writer dies before opening it keeps a job waiting | It is no bug. Nothing tells that writer from one that has yet to start, and `cat` waits too. The guide now says so |
+| `--list` skips lines that begin with `#` | They are comments, and the guide now says so |
+| A mark that is joined to a word, as in `xr1.fq`, pairs nothing | That keeps `cultivar1.fq` and `cultivar2.fq` apart. Such mates draw a warning, and the guide now gives the rule |

@@ -113,6 +113,11 @@ impl Workload {
         self.minimum() + letters / self.nodes as u64 / LETTERS_PER_LEAST_BYTE
     }
 
+    /// The least memory with which a node can read assemblies whose decoders need so many bytes of its pool.
+    pub fn minimum_with_windows(&self, bytes: u64) -> u64 {
+        self.minimum() + self.with_slack(bytes)
+    }
+
     /// About the memory with which a node spills next to nothing.
     pub fn liked(&self) -> u64 {
         let peak = self.own_bases() as f64 * self.peak_bytes_per_base;

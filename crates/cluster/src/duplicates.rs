@@ -13,7 +13,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::source::{BEFORE_READER, Declared, FileIdentity, Source, SourceChecksum, SourceId};
+use crate::source::{Declared, FileIdentity, Source, SourceChecksum, SourceId};
 
 /// Compares the distinct sources of a job. Gives warnings, or the reason why the job must not go on.
 pub(crate) fn check<'a>(sources: impl IntoIterator<Item = &'a Declared>) -> Result<Vec<String>, String> {
@@ -52,7 +52,7 @@ pub(crate) fn repeated_pipes(
     sources: &[Source],
     checksums: &BTreeMap<SourceId, SourceChecksum>,
 ) -> Vec<(SourceId, String)> {
-    let is_pipe = |it: &Source| it.is_stream() && it.declared.name.contains(BEFORE_READER);
+    let is_pipe = |it: &Source| it.declared.is_pipe_of_peer();
     let mut firsts = BTreeMap::new();
     let repeats = sources.iter().filter_map(|source| {
         let first = *firsts.entry(checksums.get(&source.id)?).or_insert(source);

@@ -76,7 +76,12 @@ impl ReadLane {
     }
 }
 
-/// A digest of the names of some inputs and of how they are paired, whatever their order.
-pub fn digest_of_names<'a>(inputs: impl IntoIterator<Item = &'a Declared>) -> u64 {
-    inputs.into_iter().map(|input| hash_of(&(&input.name, &input.pairing))).fold(0, u64::wrapping_add)
+/// A digest of the names of some inputs and of how they are paired, whatever their order. The pairing does not count for a
+/// job that `pairs_nothing`, since that takes over the pairs which an earlier one has saved.
+pub fn digest_of_names<'a>(inputs: impl IntoIterator<Item = &'a Declared>, pairs_nothing: bool) -> u64 {
+    let digest = |input: &Declared| match pairs_nothing {
+        true => input.paths().files().map(hash_of).fold(0, u64::wrapping_add),
+        false => hash_of(&(&input.name, &input.pairing)),
+    };
+    inputs.into_iter().map(digest).fold(0, u64::wrapping_add)
 }

@@ -258,6 +258,17 @@ impl Declared {
         }
     }
 
+    /// Whether it is the stream of a pipe that a node of `--peers` reads.
+    pub(crate) fn is_pipe_of_peer(&self) -> bool {
+        self.kind == SourceKind::Stream && self.name.contains(BEFORE_READER)
+    }
+
+    /// Returns its paths as the command gave them. The name of a pipe may also say which node reads it.
+    pub fn paths(&self) -> Lane<&str> {
+        let reader = self.name.rfind(BEFORE_READER).filter(|_| self.is_pipe_of_peer());
+        self.files().map(|path| if path == self.name { &path[..reader.unwrap_or(path.len())] } else { path })
+    }
+
     /// Takes the facts of its files anew, unless they are as they were. A failure to look leaves the facts as they are,
     /// since it does not show that the files have gone.
     pub(crate) fn look_again(&mut self, stamper: Stamper) {

@@ -109,9 +109,15 @@ pub fn is_serving(out: &Path, id: u64) -> bool {
 
 /// Records that the job that wrote assembly `id` has ended with success. It neither serves nor has been given up.
 pub fn note_success(out: &Path, id: u64) {
+    let Ok(out) = &Folder::named(out) else { return };
+    let remove = |mark: &str| matches!(out.own_file(mark), Ok(Some(_))).then(|| destructive::remove_file(out, mark));
     for mark in [serving_mark(id), given_up_mark(id)] {
-        let out = Folder::named(out).ok().filter(|out| matches!(out.own_file(&mark), Ok(Some(_))));
-        let _ = out.map(|out| destructive::remove_file(&out, &mark));
+        // A writer that is late may have set the mark aside, and may put it back at any moment.
+        remove(&mark);
+        for writer in private::writers(out).unwrap_or_default() {
+            let _ = Private::open(out, writer).and_then(|private| private.discard(&mark));
+        }
+        remove(&mark);
     }
 }
 

@@ -65,6 +65,11 @@ impl<'a> Private<'a> {
         }
     }
 
+    /// Deletes a file that has been set aside, so that it cannot come back.
+    pub fn discard(&self, name: &str) -> io::Result<()> {
+        self.names()?.iter().filter(|it| former_name(it) == Some(name)).try_for_each(|hidden| self.delete(hidden))
+    }
+
     /// Writes and syncs the draft of a receipt.
     pub fn draft_receipt(&self, draft: &str, receipt: &Receipt) -> io::Result<()> {
         self.folder.create_checked(&draft_name(self.writer, draft), &serde_json::to_vec_pretty(receipt)?).map(drop)

@@ -9,7 +9,7 @@ use std::io::{self, BufRead, BufReader, ErrorKind};
 use serde::{Deserialize, Serialize};
 
 use crate::folder::Folder;
-use crate::results::is_last;
+use crate::results::{is_last, is_repeatable};
 
 const FORMAT: &str = "thresh receipt 1";
 /// What the user can do about a file that is in the way of a result.
@@ -33,7 +33,7 @@ pub(crate) struct Receipt {
 }
 
 /// What a file was like when thresh finished writing it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
     pub(crate) name: String,
     pub(crate) bytes: u64,
@@ -77,6 +77,12 @@ impl Receipt {
     pub fn intact(&self, folder: &Folder) -> io::Result<Vec<Entry>> {
         let if_intact = |entry: &Entry| Ok(entry.matches(folder, &entry.name)?.then(|| entry.clone()));
         self.files.iter().map(if_intact).filter_map(Result::transpose).collect()
+    }
+
+    /// Whether it lists the same results as these files are. Its id alone does not show that, since a job reads a file anew
+    /// where both copies of its batches are lost, and the file may have been edited there.
+    pub fn has_results_of(&self, files: &[Entry]) -> bool {
+        files.iter().filter(|entry| is_repeatable(&entry.name)).all(|entry| self.files.contains(entry))
     }
 
     /// Whether the folder has the file that gets its name last.

@@ -42,6 +42,11 @@ pub(crate) fn is_last(name: &str) -> bool {
     [CONTIGS, ERRORS, MANIFEST].contains(&name)
 }
 
+/// Whether a result has the same bytes in every attempt. The reports and the manifest do not.
+pub(crate) fn is_repeatable(name: &str) -> bool {
+    [CONTIGS, ALTERNATES, TABLE, SCAFFOLDS, AGP, GRAPH, SPECTRUM, SEQUENCES, ERRORS, COPIES].contains(&name)
+}
+
 /// The id of the assembly that a file of this name is a part of.
 pub(crate) fn id_of_part(name: &str) -> Option<u64> {
     name::parse(PART_PREFIX, name).map(|[_, id, _]| id)

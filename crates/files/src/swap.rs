@@ -86,8 +86,8 @@ impl Drafts {
             receipt.parts = parts.iter().map(|&part| part.to_owned()).collect();
             private.draft_receipt(FINAL_RECEIPT, &receipt)?;
             // An earlier attempt has the same contigs, so its files stay until each is replaced.
-            let (earlier, old) =
-                if old.as_ref().is_some_and(|it| it.id == self.id) { (old, None) } else { (None, old) };
+            let is_earlier = old.as_ref().is_some_and(|it| it.id == self.id && it.has_results_of(files));
+            let (earlier, old) = if is_earlier { (old, None) } else { (None, old) };
             match earlier {
                 Some(earlier) => {
                     receipt.files.extend_from_slice(&intact);

@@ -51,6 +51,26 @@ pub fn ensure_may_be_empty(name: &str) -> Result<(), Cause> {
     Err(Cause::Compression { codec, offset: 0, detail: "the file is empty".into() })
 }
 
+/// The memory that a decoder needs for the first frame of a zstd stream. It is `None` for any other stream.
+pub fn zstd_window_bytes(stream: &mut dyn Read) -> Option<u64> {
+    /// The flag of a frame whose window is its whole content.
+    const SINGLE_SEGMENT: u8 = 1 << 5;
+    let mut header = [0; 18];
+    stream.read_exact(&mut header).ok()?;
+    match header {
+        [0x28, 0xb5, 0x2f, 0xfd, flags, window, ..] => {
+            let declared = (8 + u64::from(window & 7)) << (7 + (window >> 3));
+            let content = zstd::zstd_safe::get_frame_content_size(&header).ok()?;
+            content.into_iter().chain((flags & SINGLE_SEGMENT == 0).then_some(declared)).min()
+        }
+        // `pzstd` begins with a skippable frame of four bytes.
+        [0x50..=0x5f, 0x2a, 0x4d, 0x18, 4, 0, 0, 0, _, _, _, _, rest @ ..] => {
+            zstd_window_bytes(&mut rest.as_slice().chain(stream))
+        }
+        _ => None,
+    }
+}
+
 /// The decompressed text of a stream. It reports its end only after every gzip member or zstd frame has passed its
 /// checksum, and BGZF has had its last block.
 pub enum Decompressed<'a> {

@@ -52,7 +52,7 @@ mod window;
 pub use batch::{Batch, CorruptBatch};
 pub use builder::BatchBuilder;
 pub use error::{Cause, Damage, InputError, MateError, Place};
-pub use fasta::{Labels, for_each_fasta_batch};
+pub use fasta::{Labels, for_each_fasta_batch, long_window_bytes};
 pub use input::{Input, Scratch};
 pub use lane::{Lane, ReadFiles, STANDARD_INPUT, Stream, is_pipe, is_regular_file, open_file, queue_bytes};
 pub use limits::limit_reading;

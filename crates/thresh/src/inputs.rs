@@ -48,8 +48,7 @@ pub fn declare_as_found(job: &Job, node_id: usize) -> Result<Vec<Declared>> {
         .map(|(inputs, _)| inputs)
 }
 
-/// Groups the files into lanes. Pairing makes no difference to unitigs, so those can use batches of pairs that an
-/// earlier run has saved.
+/// Groups the files into lanes. A command that pairs nothing can use batches of pairs that an earlier run has saved.
 fn lanes_of(job: &Job, earlier: &[Declared]) -> Result<Vec<ReadFiles>> {
     // Files that are only named like mates have been taken as single reads. Once either is gone, only the state knows that.
     let saved_singly =
@@ -68,10 +67,20 @@ fn lanes_of(job: &Job, earlier: &[Declared]) -> Result<Vec<ReadFiles>> {
         );
         lanes.extend(lane.into_files().map(Lane::Single));
     }
-    for saved in
-        earlier.iter().filter(|it| job.assembly.options().is_ok_and(|it| it.unitigs) && it.kind != SourceKind::Stream)
-    {
-        let saved = saved.files().map(PathBuf::from);
+    // Reads that can be read anew may have been given --single, or other contents, because their pairs were faulty.
+    let (assembly, paths) = (&job.assembly, job.assembly.paths()?);
+    let needs_saved = job.cluster.use_saved_pipes || paths.iter().any(|path| is_gone(path));
+    let is_unitigs = assembly.options().is_ok_and(|it| it.unitigs);
+    let is_same_pipe = |saved: &Declared| {
+        let is_given_as_pairs = paths[..assembly.paths_of_pairs()].iter().any(|path| path == *saved.paths().first());
+        is_given_as_pairs && (!assembly.force || job.cluster.peers.is_some())
+    };
+    let is_taken_over = |saved: &&Declared| {
+        assembly.pairs_nothing() && needs_saved
+            || is_unitigs && (saved.kind != SourceKind::Stream || is_same_pipe(saved))
+    };
+    for saved in earlier.iter().filter(is_taken_over) {
+        let saved = saved.paths().map(PathBuf::from);
         if saved.has_pairs() && saved.files().all(|path| lanes.contains(&Lane::Single(path.clone()))) {
             lanes.retain(|lane| saved.files().all(|path| path != lane.first()));
             lanes.push(saved);
@@ -100,7 +109,7 @@ fn declare_all(
     let stream = |name, pairing| declared(name, pairing, SourceKind::Stream);
     // A command that pairs nothing has a lane of pairs only because that is saved, and takes it as it was saved.
     let is_library = |index, names: &Lane<String>| match job.assembly.pairs_nothing() {
-        true => earlier.iter().any(|it| it.name == *names.first() && it.pairing.has_mate_pairs()),
+        true => earlier.iter().any(|it| it.paths().first() == names.first() && it.pairing.has_mate_pairs()),
         false => index < job.assembly.mate_libraries(),
     };
     let kind_of =

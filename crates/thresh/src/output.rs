@@ -133,7 +133,10 @@ pub fn check_result(job: &Job) -> Result<()> {
         .with_context(|| format!("{place} does not say which reads it was made of; assemble again"))?;
     // The request is that of the node that has published. Any other node of `--peers` is known by what it has named.
     let is_another_node = match job.cluster.rank.filter(|_| found["inputs"]["single"] == wanted["inputs"]["single"]) {
-        Some(node) => reads.names.get(&node) == Some(&digest_of_names(&inputs::declare_as_found(job, node)?)),
+        Some(node) => {
+            let named = inputs::declare_as_found(job, node)?;
+            reads.names.get(&node) == Some(&digest_of_names(&named, job.assembly.pairs_nothing()))
+        }
         None => false,
     };
     if !is_another_node {

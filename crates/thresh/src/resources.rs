@@ -75,7 +75,9 @@ impl Resources {
     /// threads do not divide evenly, the number is rounded up, and [`Resources::threads_of_nodes`] has the exact ones.
     pub fn assign(&self, config: &mut Config, send_buffer: Option<u64>, pipes: &PipeMemory) -> Result<()> {
         let bases = config.inputs.iter().map(|input| input.likely_bases()).sum();
-        let letters = config.spec.evaluation.iter().flat_map(|it| &it.assemblies).map(|it| likely_letters(it)).sum();
+        let assemblies = || config.spec.evaluation.iter().flat_map(|it| &it.assemblies);
+        let letters = assemblies().map(|it| likely_letters(it)).sum();
+        let windows = assemblies().map(|it| thresh_reads::long_window_bytes(it)).sum();
         let share = self.memory.saturating_sub(pipes.bytes()) / self.nodes as u64;
         config.threads = self.threads.div_ceil(self.nodes);
         loop {
@@ -83,7 +85,7 @@ impl Resources {
             config.send_budget =
                 send_buffer.map_or_else(|| config.workload(0).usual_send_budget(), |bytes| bytes as usize);
             let workload = config.workload(bases);
-            let minimum = workload.minimum_to_evaluate(letters);
+            let minimum = workload.minimum_to_evaluate(letters).max(workload.minimum_with_windows(windows));
             if config.memory >= minimum {
                 return Ok(());
             }

@@ -254,6 +254,22 @@ fn kept_batches_serve_evaluations_and_then_another_assembly() {
 }
 
 #[test]
+fn every_peer_can_check_an_evaluation_of_kept_pairs() {
+    let (sandbox, peers) = (sample(30), peer_addresses(2).join(","));
+    thresh_transport::Secret::load_or_create(&sandbox.path("secret")).unwrap();
+    sandbox.write("more.fa", ">r\nACGT\n");
+    let words = |rank: usize, command: &str| {
+        let place = format!("--peers {peers} --rank {rank} --host h{rank} --state-dir h{rank} --secret-file secret");
+        format!("{command} {place} --job-name job -t 1 --keep-state {}", ["more.fa", PAIRS][rank])
+    };
+    for command in ["assemble -k 31 -o assembly".to_owned(), format!("evaluate {ONE} -o out")] {
+        let nodes = [0, 1].map(|rank| sandbox.start(&words(rank, &command)));
+        assert_eq!(nodes.map(|mut node| node.0.wait().unwrap().code()), [Some(0); 2]);
+    }
+    (0..2).for_each(|rank| drop(sandbox.run(&words(rank, &format!("check {ONE} -o out")))));
+}
+
+#[test]
 fn only_one_host_needs_to_have_each_assembly() {
     let (sandbox, peers) = (sample(40), peer_addresses(3));
     let expected = twin(&sandbox, BOTH);

@@ -313,3 +313,21 @@ fn a_served_table_is_counted_again_if_what_it_has_spilled_is_damaged() {
     assert!(look_up() == before);
     assert!(sandbox.run("status -o out").contains("spilled"), "the damage is listed among the faults");
 }
+
+/// The padding of a header is cheap to skip, and still fills the decoder's window.
+#[test]
+fn the_long_window_of_an_assembly_in_zstd_is_counted() {
+    let sandbox = Sandbox::new();
+    sandbox.write_shares_of_reads(1);
+    let mut encoder = zstd::Encoder::new(Vec::new(), 1).unwrap();
+    encoder.window_log(26).unwrap();
+    for (number, read) in sandbox.read("0.fq").lines().skip(1).step_by(4).enumerate() {
+        writeln!(encoder, ">{number} {}\n{read}", "x".repeat(700_000)).unwrap();
+    }
+    sandbox.write("assembly.zst", encoder.finish().unwrap());
+    let job = "evaluate --assembly assembly.zst -o out -k 21 --nodes 1 --threads 1 0.fq";
+    let mebibytes = needed(&sandbox.fail(&format!("{job} --memory 8M")));
+    sandbox.run(&format!("{job} --memory {mebibytes}M"));
+    let peak = sandbox.json("out/run.json")["per_node"][0]["peak_rss_bytes"].as_u64().unwrap();
+    assert!(peak <= mebibytes << 20, "{peak} bytes were resident, of {mebibytes}M");
+}

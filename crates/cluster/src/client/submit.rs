@@ -48,6 +48,7 @@ pub struct Submission<'a> {
     client: &'a Client,
     source: Source,
     gathering: Duration,
+    is_awaited: bool,
 }
 
 impl Client {
@@ -74,7 +75,8 @@ impl Client {
         })?;
         let gathering = Duration::from_millis((self.nodes * streams().count()) as u64);
         let gathering = gathering.clamp(SHORTEST_GATHERING, LONGEST_GATHERING);
-        Ok(Submission { client: self, source: source.clone(), gathering })
+        let is_awaited = job_update.arguments.iter().any(|it| it.awaited_pipes.contains_key(&source.id));
+        Ok(Submission { client: self, source: source.clone(), gathering, is_awaited })
     }
 }
 
@@ -193,6 +195,17 @@ impl Submission<'_> {
             retries.after(answer).await?;
             job_update = client.job_update(Some(&job_update)).await?;
         }
+    }
+
+    /// Says whether the pipe of a closed stream has brought the same reads again, if the job is waiting to hear that. It
+    /// ends if the pipe has not.
+    pub async fn report_comparison(&self, is_same: bool) -> Result<(), ClientError> {
+        if self.is_awaited {
+            // No stream is closed without a batch, so the default is never its checksum.
+            let checksum = self.source.closed.filter(|_| is_same).unwrap_or_default();
+            self.client.tell(&Request::Close { source: self.source.id, checksum }).await?;
+        }
+        Ok(())
     }
 
     /// Gives the list of a closed stream to a later team than the `stale` one, in case the job has lost it.

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use thresh_reads::Stamp;
 use thresh_report::Fault;
 
 use super::view::View;
@@ -69,7 +70,15 @@ pub(crate) struct Arguments {
     /// The process that was last made a member for each node. One that it has replaced may still be alive.
     pub processes: BTreeMap<usize, Process>,
     pub mending: Mending,
+    pub touched: Touched,
+    /// The closed streams of pipes that the job has been resumed with, until they are closed again, each with the node that
+    /// compares it with its saved reads.
+    pub awaited_pipes: BTreeMap<SourceId, usize>,
 }
+
+/// The files that a restarted node has shown with another stamp than the job began with, each with that node and stamp.
+/// They may have been edited, which must not be forgotten if the node is lost before it has read them through.
+pub(crate) type Touched = BTreeMap<SourceId, (usize, Stamp)>;
 
 /// Whether the next command may name a mended file in place of one that the job began with. Only a job with a stream
 /// needs that, since any other can start afresh. Of two copies of one epoch, the greater counts.
@@ -178,7 +187,7 @@ pub enum Outcome {
 pub(crate) enum Command {
     /// Makes this the group's job, unless it has one.
     Adopt(JobManifest),
-    /// Ends a stream, unless it has been ended.
+    /// Ends a stream, unless it has been ended. For an [awaited pipe](Arguments::awaited_pipes), it says what that has brought.
     Close(SourceId, SourceChecksum),
     /// Sets [`Arguments::mending`].
     SetMending(Mending),
@@ -207,6 +216,7 @@ pub(crate) struct ViewChange {
     pub outs: BTreeMap<usize, Out>,
     pub hosts: BTreeMap<usize, u64>,
     pub processes: BTreeMap<usize, Process>,
+    pub touched: Touched,
     pub broken_links: BTreeSet<Link>,
     pub quarantine: BTreeMap<usize, Stay>,
     pub faults: Vec<Fault>,
@@ -224,7 +234,7 @@ impl JobState {
         let manifest = &mut self.manifest;
         match command {
             Command::Adopt(adopted) if manifest.job == 0 => *manifest = adopted,
-            Command::Close(source, checksum) => manifest.close(source, checksum),
+            Command::Close(source, checksum) => self.close(source, checksum),
             Command::ChangeView(change) if change.view.epoch > manifest.view.epoch => {
                 (manifest.view, self.incarnations, self.broken_links) =
                     (change.view, change.incarnations, change.broken_links);
@@ -233,6 +243,7 @@ impl JobState {
                 arguments.outs = change.outs;
                 arguments.hosts.extend(change.hosts);
                 arguments.processes = change.processes;
+                arguments.touched = change.touched;
                 manifest.faults.extend(change.faults);
                 manifest.faults.drain(..manifest.faults.len().saturating_sub(MOST_FAULTS));
             }
@@ -240,6 +251,22 @@ impl JobState {
             Command::SetMending(mending) => Arc::make_mut(&mut manifest.arguments).mending = mending,
             Command::Stop(stop) => self.stop = self.stop.max(Some(stop)),
             Command::End(outcome) => drop(self.outcome.get_or_insert(outcome)),
+        }
+    }
+
+    fn close(&mut self, id: SourceId, checksum: SourceChecksum) {
+        let manifest = &mut self.manifest;
+        match manifest.source(id).filter(|_| manifest.arguments.awaited_pipes.contains_key(&id)) {
+            None => manifest.close(id, checksum),
+            Some(pipe) if pipe.closed == Some(checksum) => {
+                Arc::make_mut(&mut manifest.arguments).awaited_pipes.remove(&id);
+            }
+            Some(pipe) => {
+                self.outcome.get_or_insert(Outcome::Refused(format!(
+                    "an earlier run has saved and closed {pipe}, which has not brought the same reads now; add \
+                     --use-saved-pipes to assemble those, or remove the state folder on every host to give others"
+                )));
+            }
         }
     }
 }
@@ -298,9 +325,20 @@ impl JobManifest {
 
     /// Differs whenever the sources or the arguments do. They grow with the job, so they are sent only then.
     pub fn sources_version(&self) -> u64 {
-        let Arguments { naming_nodes: _, namers: _, outs, hosts, processes, mending } = &*self.arguments;
+        let Arguments { naming_nodes: _, namers: _, outs, hosts, processes, mending, touched, awaited_pipes } =
+            &*self.arguments;
         let closings = Vec::from_iter(self.closings());
-        hash_of(&(self.job, digest_of_ids(&self.sources), closings, outs, hosts, processes, mending))
+        hash_of(&(
+            self.job,
+            digest_of_ids(&self.sources),
+            closings,
+            outs,
+            hosts,
+            processes,
+            mending,
+            touched,
+            awaited_pipes,
+        ))
     }
 
     /// If the job admits them, takes the mended files among the `inputs` of `node` in place of their sources. They get new

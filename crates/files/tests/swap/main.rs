@@ -67,6 +67,32 @@ fn a_swap_that_stops_at_any_new_file_leaves_the_old_assembly() {
     }
 }
 
+/// The publisher was paused before it could clear its private folder, in which the mark waits.
+#[test]
+fn a_writer_that_wakes_after_a_success_does_not_bring_back_the_mark_of_a_result_that_was_given_up() {
+    let folder = tempfile::tempdir().unwrap();
+    let out = folder.path();
+    publish(out, 1, 1, &[SPECTRUM, CONTIGS], "same", false).unwrap();
+    out::give_up(out, |_| true).unwrap();
+    let (sleeper, files) = draft(out, 1, 2, &[SPECTRUM, CONTIGS], "same");
+    sleeper.publish(&files, &[], "same".into(), Some(1)).unwrap();
+    out::note_success(out, 1);
+    drop(sleeper);
+    assert!(!out::is_given_up(out).unwrap());
+}
+
+/// The second swap fails before its last file, since it is told to rename one draft twice.
+#[test]
+fn two_assemblies_with_one_id_are_not_mixed_by_a_swap_that_stops() {
+    let folder = tempfile::tempdir().unwrap();
+    let out = folder.path();
+    publish(out, 1, 1, &[SPECTRUM, CONTIGS], "old", false).unwrap();
+    let (drafts, files) = draft(out, 1, 2, &[SPECTRUM, CONTIGS], "new");
+    let files = [0, 0, 1].map(|index| files[index].clone());
+    assert!(drafts.publish(&files, &[], "new".into(), Some(1)).is_err());
+    assert_holds_only(out, "old");
+}
+
 /// A node that was not in the team does this without asking first.
 #[test]
 fn an_old_assembly_is_not_removed_from_around_a_result_that_has_been_edited() {

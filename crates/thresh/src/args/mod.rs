@@ -392,6 +392,11 @@ impl Assembly {
         self.mate_pairs.len() + self.files.first_mates.len()
     }
 
+    /// The number of [`Self::paths`] that options say hold pairs. They come first.
+    pub fn paths_of_pairs(&self) -> usize {
+        2 * self.given_mates() + self.files.interleaved.len()
+    }
+
     /// Groups [`Self::paths`] into lanes of pairs and of single reads. The libraries of mate pairs come first, and
     /// then those given with -1 and -2.
     pub fn lanes(&self) -> Result<Vec<ReadFiles>> {

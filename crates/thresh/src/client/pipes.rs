@@ -5,7 +5,8 @@
 //! node starts, since the job would not wait for it. With `--use-saved-pipes` the user vouches for it instead.
 //!
 //! A node of `--peers` may have the note of a job that has finished without it, which only the others know. So it joins
-//! them even with other reads. The leader then resumes no job that has closed this stream, and a new job gets the reads.
+//! them even with other reads. A job that has closed this stream then ends, and a new job gets the reads. If the node has lost
+//! its note, a job that is resumed waits until the pipe has been compared.
 //!
 //! Only the running job can tell whether it has lost batches of the pipe, so they are kept in a spool until it has. A
 //! pipe that is vouched for is left unread until then, unless its writer may have another pipe still to fill.
@@ -311,8 +312,9 @@ impl Feeder {
         }
         if let Some(closed) = source.closed {
             let folder = self.folders[0].path().to_owned();
-            let is_same = offering(runtime, client, &stream, |offer| self.confirm(closed, &folder, offer))?;
-            return if is_same { Ok(()) } else { bail!(self.complaint()) };
+            let is_same = offering(runtime, client, &stream, |offer| self.confirm(closed, &folder, offer));
+            let reported = runtime.block_on(stream.report_comparison(matches!(is_same, Ok(true))));
+            return if is_same? { Ok(reported?) } else { bail!(self.complaint()) };
         }
         let digests = if let Some(Spooled { spool, .. }) = self.unsaved.take() {
             spool

@@ -172,3 +172,44 @@ fn a_node_that_has_missed_a_failure_does_not_take_the_assembly_that_it_was_to_re
     job.node(0).signal(Signal::CONT);
     assert!(!eventually("it ends", || job.node(0).exit()).success());
 }
+
+/// Loses the only node that sees the file once its team has come to `spot`.
+fn resume_and_lose_the_reader(job: &mut Job, spot: Spot) {
+    job.all().for_each(|node| job.hold(node, spot));
+    start_with_kept_state(job, &[]);
+    job.all().for_each(|node| _ = job.await_hold(node));
+    job.await_whole_raft_group();
+    job.kill([2]);
+    job.release_all();
+}
+
+fn remove_outs(job: &Job) {
+    job.all().for_each(|node| drop(fs::remove_dir_all(job.out(node))));
+}
+
+#[test]
+fn an_edited_file_does_not_pass_because_its_node_is_lost_before_it_has_compared_it() {
+    let mut job = kept_before_an_edit();
+    remove_outs(&job);
+    resume_and_lose_the_reader(&mut job, Spot::START);
+    eventually("the job pauses for the file", || {
+        assert!(!job.has_published(), "the old reads were assembled");
+        job.status()?.pause.filter(|pause| pause.reason.contains("--gone 2"))
+    });
+    job.setup.args = vec![FILE, "--keep-state"];
+    job.start_node(2);
+    job.fails_saying(&[FILE, "has changed"]);
+}
+
+#[test]
+fn the_node_of_a_touched_file_is_not_needed_once_it_has_compared_it() {
+    let mut job = Setup { separate_outs: true, ..Setup::nodes(3) }.prepare();
+    job.release_all();
+    start_with_kept_state(&mut job, &[]);
+    job.ends_well();
+    job.take_exits();
+    remove_outs(&job);
+    rewrite(&job, SAMPLE.text(FILE));
+    resume_and_lose_the_reader(&mut job, Spot::PUBLISH);
+    job.succeeds();
+}

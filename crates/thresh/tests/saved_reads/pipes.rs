@@ -79,3 +79,40 @@ fn a_job_is_resumed_with_two_pipes_of_one_program_of_which_it_has_saved_one() {
         sandbox.assert_same("out", "expected", vouching);
     }
 }
+
+#[test]
+fn peers_resume_with_the_same_pipe_and_no_other_when_its_node_has_lost_its_disk() {
+    let (sandbox, peers) = (sandbox(), peer_addresses(3));
+    let run = |piped: &str| {
+        ["out", "n0"].iter().for_each(|folder| drop(fs::remove_dir_all(sandbox.path(folder))));
+        let mut nodes = [(0, "-"), (1, "1.fq"), (2, "")]
+            .map(|(rank, reads)| start_peer(&sandbox, &peers, rank, &format!("--keep-state {reads}")));
+        drop(nodes[0].0.stdin.take().unwrap().write_all(piped.as_bytes()));
+        nodes.map(|mut node| node.0.wait().unwrap().code())
+    };
+    assert_eq!(run(&sandbox.read("0.fq")), [Some(0); 3]);
+    assert_eq!(run(&sandbox.read("2.fq")), [Some(1); 3]);
+    assert!(!sandbox.path("out/contigs.fa").exists());
+    assert_eq!(run(&sandbox.read("0.fq")), [Some(0); 3]);
+    sandbox.assert_same("out", "expected", "the same pipe");
+}
+
+#[test]
+fn kept_pairs_of_a_pipe_serve_commands_that_pair_nothing() {
+    let sandbox = sandbox();
+    let run = |args: &str, piped: &str| {
+        let mut command =
+            sandbox.command(&format!("{args} -k 21 --nodes 3 --state-dir kept --keep-state --interleaved -"));
+        assert!(sandbox.spawn(command.stdin(File::open(sandbox.path(piped)).unwrap())).0.wait().unwrap().success());
+    };
+    sandbox.write("nothing", "");
+    run("assemble --min-count 1 -o paired", "0.fq");
+    run("evaluate --assembly paired/contigs.fa -o again", "0.fq");
+    run("evaluate --assembly paired/contigs.fa -o saved --use-saved-pipes", "nothing");
+    assert_eq!(sandbox.read("saved/copies.tsv"), sandbox.read("again/copies.tsv"));
+    for option in ["--unitigs", "--single"] {
+        run(&format!("assemble {option} --min-count 1 --force -o out --use-saved-pipes"), "nothing");
+        sandbox.run(&format!("reference {option} -k 21 --min-count 1 --force -o expected 0.fq"));
+        sandbox.assert_same("out", "expected", option);
+    }
+}

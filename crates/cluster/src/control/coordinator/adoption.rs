@@ -62,6 +62,10 @@ impl Adoption {
         } else if age(&manifest) == age(&known) && manifest.arguments.mending > known.arguments.mending {
             Arc::make_mut(&mut known.arguments).mending = manifest.arguments.mending;
         }
+        if age(&manifest) == age(&known) && !known.arguments.awaited_pipes.is_empty() {
+            let is_awaited = |id: &_, _: &mut _| manifest.arguments.awaited_pipes.contains_key(id);
+            Arc::make_mut(&mut known.arguments).awaited_pipes.retain(is_awaited);
+        }
         manifest.closings().for_each(|(source, checksum)| known.close(source, checksum));
         if manifest.job == roster.manifest().job || roster.manifest().job == 0 {
             self.contradiction = self.contradiction.take().or_else(|| contradiction(&manifest, &known));
@@ -240,7 +244,7 @@ fn resumption(roster: &Roster, manifest: &JobManifest) -> Result<Command, String
         let has_moved = own_inputs && it.manifest_job != Some(manifest.job) && it.has_other_out(node, manifest);
         let is_unconfirmed = |source: &&Source| {
             let is_named = it.hello.inputs.iter().any(|input| input.name == source.declared.name);
-            it.hello.unconfirmed_streams.contains(&source.declared.name)
+            it.hello.unconfirmed_streams.contains(&source.declared.name) && !source.declared.is_pipe_of_peer()
                 || has_moved && is_named && !it.hello.means_saved_streams
         };
         let misfit = roster.misfit(manifest, node, &it.hello.inputs).filter(|_| own_inputs);
@@ -270,7 +274,7 @@ fn resumption(roster: &Roster, manifest: &JobManifest) -> Result<Command, String
         !of_gone.contains(&source.id) && !roster.followers.values().any(|it| is_meant(source, &it.hello))
     };
     match closed().find(is_unmeant) {
-        None => Ok(Command::Adopt(manifest.clone())),
+        None => Ok(Command::Adopt(with_doubts(roster, manifest))),
         Some(source) if roster.unheard_commands().is_none() => Ok(Command::End(Outcome::Refused(format!(
             "an earlier run has saved and closed {source}, which this command does not name; name it again, or \
              remove the state folder on every host to start afresh"
@@ -280,6 +284,20 @@ fn resumption(roster: &Roster, manifest: &JobManifest) -> Result<Command, String
                  does, or add --use-saved-pipes to assemble the saved reads"
         )),
     }
+}
+
+/// The manifest with the inputs that the new commands have yet to compare with their saved reads.
+fn with_doubts(roster: &Roster, manifest: &JobManifest) -> JobManifest {
+    let mut resumed = manifest.clone();
+    let arguments = Arc::make_mut(&mut resumed.arguments);
+    arguments.touched = roster.touched_files(manifest, |_| true);
+    for (node, hello) in roster.newcomers() {
+        arguments.awaited_pipes.retain(|_, reader| *reader != node && !hello.gone.contains(reader));
+        let is_unconfirmed =
+            |it: &&Source| it.closed.is_some() && hello.unconfirmed_streams.contains(&it.declared.name);
+        arguments.awaited_pipes.extend(manifest.sources.iter().filter(is_unconfirmed).map(|it| (it.id, node)));
+    }
+    resumed
 }
 
 /// Whether the user wants a new job in place of this one: all nodes have just been started with `--force`, and some

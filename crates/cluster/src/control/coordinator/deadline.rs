@@ -229,7 +229,9 @@ impl Deadline {
             let pause = interrupted.map_or_else(String::new, |(pause, _)| format!("{pause}; and then "));
             return Some(format!("no progress for {seconds} s: {pause}{reason}"));
         }
-        let open = roster.open_streams();
+        let (mut open, manifest) = (roster.open_streams(), roster.manifest());
+        let awaited = manifest.arguments.awaited_pipes.keys().filter_map(|&id| manifest.source(id));
+        open.extend(awaited.map(|pipe| pipe.declared.name.clone()));
         let is_awaiting = !open.is_empty() && roster.reports().any(|(_, it)| it.state == State::AwaitingStreams);
         (is_awaiting && roster.now > self.client_seen + limit).then(|| {
             format!("no client for {seconds} s: streams {open:?} are still open; submit the rest of their reads and close them")

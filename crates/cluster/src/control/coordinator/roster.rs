@@ -8,7 +8,7 @@ use thresh_report::Fault;
 
 use super::inputs::Inputs;
 use crate::config::Config;
-use crate::protocol::job_state::{JobManifest, JobState, Outcome, Process};
+use crate::protocol::job_state::{JobManifest, JobState, Outcome, Process, Touched};
 use crate::protocol::messages::{Effort, Heartbeat, Hello, Past, Phase, Report, State, heartbeat_interval};
 use crate::source::{Declared, SourceKind, list_numbers};
 
@@ -129,7 +129,7 @@ impl Roster {
         let &Heartbeat { node, incarnation, ref report, foreign_version, .. } = heartbeat;
         let manifest = hello.manifest.take().inspect(|it| self.note_processes(it));
         let misfit = self.misfit(self.manifest(), node, &hello.inputs);
-        self.inputs.share(node, &mut hello.inputs);
+        self.inputs.share(node, report.epoch == 0, &mut hello.inputs);
         // A process that this leader has given up has been silent until now.
         let reported =
             [if report.epoch > 0 && self.departures.contains_key(&node) { Duration::ZERO } else { self.now }; 2];
@@ -352,6 +352,30 @@ impl Roster {
             (true, true) => "once no node of it is running, remove the state folder on every host to start afresh",
         };
         Some(format!("the inputs are not those that this job began with: {change}; restore them, or {remedy}"))
+    }
+
+    /// The followers that have been in no team.
+    pub fn newcomers(&self) -> impl Iterator<Item = (usize, &Hello)> + Clone {
+        self.followers.iter().filter(|(_, it)| it.report.epoch == 0).map(|(&node, it)| (node, &it.hello))
+    }
+
+    /// The job's touched files, once the newcomers that are `chosen` have been heard. What they name replaces what their
+    /// predecessors have, and what the nodes have that they say are gone.
+    pub fn touched_files(&self, manifest: &JobManifest, is_chosen: impl Fn(usize) -> bool) -> Touched {
+        let mut touched = manifest.arguments.touched.clone();
+        // The first team has saved nothing that a file could differ from.
+        let newcomers = self.newcomers().filter(|&(node, _)| manifest.view.epoch > 0 && is_chosen(node));
+        for (node, hello) in newcomers.clone() {
+            touched.retain(|_, (namer, _)| *namer != self.naming_node(node) && !hello.gone.contains(namer));
+        }
+        let stamps = manifest.sources.iter().filter_map(|source| Some((source.id, source.facts()?.stamp)));
+        let began_with = BTreeMap::from_iter(stamps);
+        for (node, hello) in newcomers.take(if self.config.spec.own_inputs { usize::MAX } else { 1 }) {
+            let shown = hello.inputs.iter().filter_map(|it| it.id(manifest.job).zip(self.inputs.newest_stamp(it)));
+            let others = shown.filter(|(id, stamp)| began_with.get(id).is_some_and(|first| first != stamp));
+            touched.extend(others.map(|(id, stamp)| (id, (self.naming_node(node), stamp))));
+        }
+        touched
     }
 
     /// The node under which the manifest lists this node's inputs.

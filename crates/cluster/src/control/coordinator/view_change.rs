@@ -126,7 +126,8 @@ impl Coordinator {
         let (broken_links, faults) = (self.links.broken().clone(), self.faults(is_restarted));
         let quarantine = self.quarantine.stays(now);
         let processes = roster.processes_with(&team, view.epoch);
-        Ok(ViewChange { view, incarnations: team, outs, hosts, processes, broken_links, quarantine, faults })
+        let touched = roster.touched_files(roster.manifest(), |node| team.contains_key(&node));
+        Ok(ViewChange { view, incarnations: team, outs, hosts, processes, touched, broken_links, quarantine, faults })
     }
 
     fn want_of_batches(&self) -> Option<String> {

@@ -3,7 +3,8 @@
 //! Each saved batch of a file notes the stamp that the file had. A file with the stamp of all its batches needs no
 //! reading. With any other, it may have been touched, copied, edited or replaced, and one member that sees it reads it
 //! through. That happens before any more is read from it, so that two versions are never mixed. Once a source is complete,
-//! it also happens to every other copy that a member sees.
+//! it also happens to every other copy that a member sees. If the only node that has shown a new stamp is lost before that,
+//! the job waits for it.
 //!
 //! The batches of a compressed file are sound only once its checksum has been passed, which the last batch shows. A run
 //! that finds such a file unfinished therefore compares it whatever its stamp, and does so again if a member comes with
@@ -88,4 +89,19 @@ impl Ingest<'_> {
             self.config.location.host
         )
     }
+}
+
+/// Says so if a file may have been edited, and the node that could tell has been lost before it did.
+pub(super) fn find_uncompared_file(
+    sources: &[Source],
+    inventories: &[BatchInventory],
+    reconciled: &Reconciled,
+) -> Option<String> {
+    sources.iter().zip(inventories).find_map(|(source, inventory)| {
+        let node = inventory.lost_witness(reconciled.totals.checksums.get(&source.id)?.digest)?;
+        Some(format!(
+            "{source} may have changed since this job began, and no live node can compare it with its saved reads: bring \
+             back node {node} with that file; if it is gone for good, start the others again with --gone {node}"
+        ))
+    })
 }

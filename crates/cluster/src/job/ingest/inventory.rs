@@ -30,6 +30,12 @@ pub(super) struct BatchInventory {
     pub read_error: Option<String>,
     /// Whether some member that has named the file now sees one of another size, or with other ends, in its place.
     pub has_changed: bool,
+    /// The node that has shown the file with a new stamp, and that stamp. See [`crate::protocol::job_state::Touched`].
+    pub touched: Option<(usize, Stamp)>,
+    /// The digests of saved batches with which some member knows the file with that stamp to agree.
+    pub agrees_with: BTreeSet<u64>,
+    /// Whether it is a pipe that is still being compared with its saved reads.
+    pub is_awaited: bool,
     /// The stamps that the file had when the batches that are held were read.
     origins: BTreeSet<Stamp>,
     /// For a compressed file, the epoch since which some member has seen it being read without any damage.
@@ -51,6 +57,9 @@ impl BatchInventory {
             readers: stamp.map(|stamp| (stamp, [rank].into_iter().collect())).into_iter().collect(),
             read_error: None,
             has_changed: false,
+            touched: None,
+            agrees_with: BTreeSet::new(),
+            is_awaited: false,
             origins: replicas.iter().map(|held| held.version.origin).collect(),
             sound_since: None,
             earliest_unseen: None,
@@ -62,6 +71,7 @@ impl BatchInventory {
         self.held.union_with(&other.held);
         other.readers.iter().for_each(|(&stamp, ranks)| self.readers.entry(stamp).or_default().union_with(ranks));
         self.origins.append(&mut other.origins);
+        self.agrees_with.append(&mut other.agrees_with);
         Self {
             batches: self.batches.or(other.batches),
             closed: self.closed.and(other.closed),
@@ -69,6 +79,8 @@ impl BatchInventory {
             lacks_digests: self.lacks_digests || other.lacks_digests,
             read_error: self.read_error.or(other.read_error),
             has_changed: self.has_changed || other.has_changed,
+            touched: self.touched.or(other.touched),
+            is_awaited: self.is_awaited || other.is_awaited,
             sound_since: self.sound_since.into_iter().chain(other.sound_since).min(),
             earliest_unseen: self.earliest_unseen.into_iter().chain(other.earliest_unseen).min(),
             ..self
@@ -119,6 +131,13 @@ impl BatchInventory {
             false => Some(stamp) == to_read && (!self.is_origin(stamp) || self.has_abandoned_batches()),
         };
         self.stamps().filter(is_doubted).map(|stamp| (stamp, self.readers[&stamp].ones().collect()))
+    }
+
+    /// Returns the node that has shown the file with a new stamp, if that is not known to give the batches with this digest,
+    /// and no member can compare it.
+    pub fn lost_witness(&self, digest: u64) -> Option<usize> {
+        let (node, stamp) = self.touched?;
+        (self.readers.is_empty() && !self.is_origin(stamp) && !self.agrees_with.contains(&digest)).then_some(node)
     }
 
     /// Whether some batches are of an earlier reading of a compressed file, which may have failed its checksum, or never

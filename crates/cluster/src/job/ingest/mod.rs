@@ -28,7 +28,7 @@ use tokio::sync::watch;
 
 use self::assign::{Assignment, Members};
 use self::batch_writer::BatchWriter;
-use self::compare::Unchanged;
+use self::compare::{Unchanged, find_uncompared_file};
 use self::files::FileReader;
 use self::inventory::BatchInventory;
 pub(super) use self::numbering::Reads;
@@ -95,7 +95,7 @@ impl Ingest<'_> {
             }
             let is_lost = |(it, source): (&BatchInventory, _)| it.has_changed && it.is_short(source);
             self.reporter.note_damage(inventories.iter().zip(sources.iter()).any(is_lost));
-            let is_complete = inventories.iter().all(BatchInventory::is_complete);
+            let is_complete = inventories.iter().all(|it| it.is_complete() && !it.is_awaited);
             let mut ambiguity = None;
             let would_mix = inventories.iter().any(|it| !it.is_complete() && it.doubted().next().is_some());
             // Replicas are reconciled before anything is added to them, and again once nothing is missing.
@@ -104,7 +104,8 @@ impl Ingest<'_> {
                 if let Some(bindings) = bindings.take() {
                     self.serve_streams(bindings);
                 }
-                ambiguity = find_ambiguous_stream(&sources, &inventories, &reconciled);
+                ambiguity = find_ambiguous_stream(&sources, &inventories, &reconciled)
+                    .or_else(|| find_uncompared_file(&sources, &inventories, &reconciled).filter(|_| is_complete));
                 if ambiguity.is_none() {
                     self.reporter.set_state(State::Working);
                 }
@@ -116,7 +117,8 @@ impl Ingest<'_> {
                 is_checked = true;
                 if is_complete && ambiguity.is_none() {
                     self.refuse_repeated_pipes(&sources, &replicas, &reconciled)?;
-                    let provenance = provenance(&sources, &inventories, &reconciled, self.updates);
+                    let pairs_nothing = self.config.spec.options.single;
+                    let provenance = provenance(&sources, &inventories, &reconciled, self.updates, pairs_nothing);
                     return number_batches(team, &sources, &replicas, reconciled, provenance)
                         .inspect(|_| self.start_sync());
                 }
@@ -176,7 +178,7 @@ impl Ingest<'_> {
         cache: &FileCache,
     ) -> Result<(Vec<Replica>, Vec<BatchInventory>)> {
         let (team, store, job, mut seen) = (&self.member.team, self.store, self.updates.job(), BTreeMap::new());
-        let mut changed = BTreeSet::new();
+        let (mut changed, arguments) = (BTreeSet::new(), self.updates.arguments());
         for (file, named) in files.iter_mut().zip(&self.config.inputs).filter(|(it, _)| it.kind != SourceKind::Stream) {
             file.look_again(self.stamper);
             if let SourceKind::File(facts) = file.kind {
@@ -195,6 +197,12 @@ impl Ingest<'_> {
             let mut inventory = BatchInventory::of(source, &held, has_digests, team.rank(), stamp);
             inventory.read_error = read_error.map(|error| error.to_string());
             inventory.has_changed = changed.contains(&source.id);
+            inventory.is_awaited = arguments.awaited_pipes.contains_key(&source.id);
+            inventory.touched = arguments.touched.get(&source.id).copied();
+            if let Some((_, stamp)) = inventory.touched {
+                let findings = cache.unchanged.range((source.id, stamp, 0)..=(source.id, stamp, u64::MAX));
+                inventory.agrees_with = findings.map(|&(.., digest)| digest).collect();
+            }
             if source.is_compressed() {
                 inventory.sound_since = cache.under_way.get(&source.id).copied();
                 let earliest = held.iter().map(|replica| replica.version.epoch).min();
@@ -224,7 +232,10 @@ impl Ingest<'_> {
             return self.member.pause();
         }
         self.reporter.set_state(State::AwaitingStreams);
-        let are_closed = |latest: &JobUpdate| !latest.sources.iter().flat_map(|all| all.iter()).any(Source::is_open);
+        let are_closed = |latest: &JobUpdate| {
+            !latest.sources.iter().flat_map(|all| all.iter()).any(Source::is_open)
+                && latest.arguments.iter().all(|it| it.awaited_pipes.is_empty())
+        };
         self.updates.wait_for(&self.member.team, are_closed)
     }
 

@@ -119,6 +119,7 @@ pub(super) fn provenance(
     inventories: &[BatchInventory],
     reconciled: &Reconciled,
     updates: &JobUpdates,
+    pairs_nothing: bool,
 ) -> Provenance {
     let lane = |(source, inventory): (&Source, &BatchInventory)| {
         Some(ReadLane {
@@ -130,7 +131,8 @@ pub(super) fn provenance(
         })
     };
     let arguments = updates.arguments();
-    let digest = |node| digest_of_names(arguments.named_by(node, sources).map(|source| &source.declared));
+    let digest =
+        |node| digest_of_names(arguments.named_by(node, sources).map(|source| &source.declared), pairs_nothing);
     Provenance {
         files: sources.iter().zip(inventories).filter_map(lane).collect(),
         streams: sources.iter().filter(|it| it.is_stream()).map(|it| it.declared.name.clone()).collect(),
