@@ -156,8 +156,17 @@ impl Workload {
 
     /// The most bases in a batch for which a node with this much memory can set room aside.
     pub fn most_batch_bases(&self, memory: u64) -> u64 {
-        let room = self.pool_bytes(memory) / 2 + TOLERANCE_BYTES;
+        let room = self.room_to_set_aside(memory);
         self.batch_bytes.max(Self::USUAL_BATCH_BYTES) + room / self.threads as u64 / BYTES_PER_BATCH_BYTE
+    }
+
+    /// The most batches that streams may add to the job, if a node with this much memory is to list its share.
+    pub fn most_streamed_batches(&self, memory: u64) -> u64 {
+        self.room_to_set_aside(memory) / BYTES_PER_BATCH * self.nodes as u64
+    }
+
+    fn room_to_set_aside(&self, memory: u64) -> u64 {
+        self.pool_bytes(memory) / 2 + TOLERANCE_BYTES
     }
 
     /// The most text in a slice of a gzip file. A thread holds it twice, beside the slice's compressed bytes and its reads.

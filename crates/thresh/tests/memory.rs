@@ -86,6 +86,24 @@ fn the_least_memory_follows_the_size_and_the_number_of_the_batches() {
 }
 
 #[test]
+fn a_pipe_of_too_many_batches_is_refused_and_goes_on_with_more_memory() {
+    let (sandbox, reads) =
+        (Sandbox::new(), format!(">r\n{}\n", common::random_letters(&mut fastrand::Rng::with_seed(1), 60)));
+    sandbox.write("reads.fa", reads.repeat(5000));
+    let job = format!("assemble -o out --nodes 1 -t 1 --batch-size 64 {UNITIGS}");
+    let run = |mebibytes| {
+        let mut command = sandbox.command(&format!("{job} --memory {mebibytes}M -"));
+        let output = command.stdin(fs::File::open(sandbox.path("reads.fa")).unwrap()).output().unwrap();
+        (output.status.code(), String::from_utf8(output.stderr).unwrap())
+    };
+    let (code, log) = run(needed(&run(8).1));
+    assert!(code == Some(1) && log.contains("a larger --batch-size"), "{log}");
+    let (code, log) = run(300);
+    assert_eq!(code, Some(0), "{log}");
+    assert_eq!(sandbox.json("out/run.json")["reads"], 5000);
+}
+
+#[test]
 fn gzip_whose_later_reads_compress_far_better_is_read_within_the_limit() {
     let sandbox = Sandbox::new();
     let reads = sandbox.simulate("--profile haploid --files 2 --genome-size 400k");

@@ -55,7 +55,7 @@ pub(super) fn set_aside_memory(
             mebibytes(config.memory),
         ))));
     }
-    // The lists of the batches are in memory by now, so it would be no use to refuse on their account.
+    // The lists of the batches are in memory by now, and those of streams were held to this limit as they grew.
     let actual = Workload { batches: reads.map_or(actual.batches, |reads| reads.batches as u64), ..actual };
     Ok(team.pool().reserve(foreseen.unforeseen(&actual).min(team.pool().limit() / 2) as usize)?)
 }

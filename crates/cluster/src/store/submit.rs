@@ -28,6 +28,8 @@ pub(crate) struct SubmitHandler {
     pub interrupter: Interrupter,
     /// Is called for each batch that has been saved, to show progress.
     pub on_saved: Box<dyn Fn(&Source) + Send + Sync>,
+    /// Ends the job if this member has no memory for streams of so many batches in all.
+    pub ensure_room: Box<dyn Fn(u64) -> Result<(), Interrupted> + Send + Sync>,
     /// Why this team cannot acknowledge batches, if it cannot.
     pub hindrance: Option<String>,
     /// Whether this member keeps bindings and lists in memory only, since its disk is unfit and the others' are enough.
@@ -66,6 +68,10 @@ impl SubmitHandler {
         }
         if let Err(refusal) = self.agree_to(stream, &new, u64::MAX) {
             return Response::Refused(refusal);
+        }
+        let batches = self.bindings.lock().values().map(Bindings::batches).sum();
+        if let Err(cause) = (self.ensure_room)(batches) {
+            return self.answer(Err(cause));
         }
         let (epoch, source) = (self.replicator.epoch, stream.id);
         if self.spares_disk {

@@ -4,12 +4,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use thresh_assembly::mebibytes;
 use thresh_exchange::Result;
 
 use super::Ingest;
 use super::inventory::BatchInventory;
 use crate::binding::Bindings;
 use crate::protocol::Durability;
+use crate::protocol::job_state::Outcome;
 use crate::source::{Source, SourceId};
 use crate::store::Store;
 use crate::store::submit::SubmitHandler;
@@ -52,6 +54,7 @@ impl Ingest<'_> {
             replicator: self.replicator.clone(),
             interrupter: team.interrupter(),
             on_saved: Box::new(move |stream| reporter.count_submitted_batch(stream.is_open())),
+            ensure_room: Box::new(self.limit_on_batches()),
             hindrance: self.hindrance_to_streams(),
             spares_disk: self.member.spares_disk(),
             bindings: Mutex::new(bindings),
@@ -84,6 +87,20 @@ impl Ingest<'_> {
             }
         }
         Ok(inventories.iter().any(BatchInventory::must_share_digests))
+    }
+
+    /// Nothing tells in advance how many batches a stream will have, so the job ends once their lists outgrow the memory.
+    fn limit_on_batches(&self) -> impl Fn(u64) -> Result<()> + use<> {
+        let (reporter, node, memory) = (self.reporter.clone(), self.config.node, self.config.memory);
+        let most = self.config.workload(0).most_streamed_batches(memory);
+        move |batches| match batches <= most {
+            true => Ok(()),
+            false => Err(reporter.fail(Outcome::Refused(format!(
+                "the streams and pipes have over {most} batches, which node {node} cannot list in its {}; raise \
+                 --memory and supply them again, or start afresh with a larger --batch-size",
+                mebibytes(memory)
+            )))),
+        }
     }
 
     fn streams(&self) -> Vec<SourceId> {
