@@ -91,9 +91,28 @@ A size is right from 0.8 to 1.25 times the truth.
 
 Of 70 more with a contaminant at 15% to 50% of the shared depth, one diploid was wrong both before and now, and 8 draw the warning of doubt, against 5.
 
+## The third sweep
+
+This added up to 60% repeats, a depth that varies by up to 20%, organelles, and contaminants at 15% or 40% of one subgenome's depth. Its copies have 200 to 500 kb, and its diploids are up to 1.3% heterozygous. The rules for
+[a rough size](bugs/rough-size-miscounts-close-heterozygous-subgenomes.md) and for [wide peaks](bugs/close-subgenomes-get-a-wrong-size-in-silence.md) were made on 700 such samples. These are 300 others, of which 86 are diploid.
+
+| Samples | Before | Now |
+|---|---|---|
+| A polyploid has a wrong size and no warning of doubt, except for two subgenomes under 1.4% apart | 3 | 2 |
+| Three or four subgenomes from 2% on get under two thirds of their size | 3 | 2 |
+| Two do | 3 | 4 |
+| A polyploid's profile is wrong although its true size was given | 12 | 7 |
+| It is wrong with 0.9 or 1.1 times that size | 19, 10 | 6, 6 |
+| With 0.8 or 1.25 times | 29, 16 | 12, 8 |
+| With 0.75 times | 46 | 24 |
+| Twice the true size of a polyploid is accepted | 57 | 51 |
+| A diploid has a wrong size | 6 | 5 |
+| A diploid without a contaminant draws the warning | 14 | 14 |
+| A contaminant is named that is not there | 0 | 0 |
+
+The rice hybrid and the three samples of real pairs have the same estimates as before, and the hybrid is still written once with 0.75, 1 and 1.25 times its size.
+
 ## Where it is wrong
 
-- The three samples without the warning are under 1.5% apart and 0.5% heterozygous. They have the doubt only in the log.
-- The three that a size did not settle are read as subgenomes, but at a depth that is up to 29% off.
-- Subgenomes that are close and heterozygous too need a size that is nearer than a quarter, since it alone says how many they are.
-- One octoploid that is 3.7% apart was said to have 3% of contamination.
+- [Some polyploids](bugs/some-polyploids-are-still-miscounted.md) are still miscounted, and [a contaminant near half of the depth](bugs/contaminant-near-half-depth-counts-as-genome.md) is counted as genome.
+- In the second sweep, one octoploid that is 3.7% apart was said to have 3% of contamination. That was not seen again in the 1,000 samples of the third, nor in 27 more such octoploids, and nothing was changed for it.

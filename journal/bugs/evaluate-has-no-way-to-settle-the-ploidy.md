@@ -11,3 +11,5 @@ A size that fits no peak draws a warning. It is one of the job's options, so all
 `a_given_size_reaches_the_figures_of_an_evaluation` runs the command and `check`. Without the fix, the option was refused.
 
 **Cost.** `run.json` of an evaluation has the new field `given_genome_size`.
+
+**Independent check.** Two copies of 200 kb of rice, 1.2% apart in one file, have 169 kb called duplicated with the size of one, and 353 bases with the size of both or with none. Seven times the size draws the warning.

@@ -13,3 +13,6 @@ k-mers that all haplotypes but one have, was tried and settled no more.
 **Test.** `a_given_size_keeps_close_heterozygous_subgenomes_apart_and_a_wrong_one_is_noticed`. Without the fix the size fitted no peak, and 35% was written.
 
 **Cost.** Twice the true size of a heterozygous polyploid is more often taken at its word, as that of a diploid always was: each haplotype is then a subgenome.
+
+**Independent check.** The fix was partial. In 1,000 other profiles, with repeats and uneven coverage, the true size still gave a wrong depth for 62 of 686 polyploids, most of them in silence. That has been
+[partly mended](rough-size-miscounts-close-heterozygous-subgenomes.md). Three and four subgenomes made from rice, 0.8% and 1% apart and heterozygous, are now kept apart by 0.8, 1 and 1.25 times their size.

@@ -32,11 +32,33 @@ With 28% of a hexaploid thin, the completeness is 95.7% for a true 94.4%, where 
 
 A threshold of 2 in the last round gave 85%. Sparing the weak branches beside thin ones gave nothing.
 
+**The second attempt** followed the thin k-mers through the last round. Most of the lost ones were in its graph, in pieces of at most k k-mers. Three rules each dropped those, so that relaxing any one gained
+nothing: the removal of islands, the filter of likely errors, and the rule for lone anchors. All three now spare a piece that is too rare to be solid, and beside which nothing is deep. Pairs then extend it.
+
+| Four fresh hexaploids | Written before, % | Now |
+|---|---|---|
+| From pairs | 83, 79, 81, 79 | **85, 82, 82, 82** |
+| From single reads | 70, 62, 59, 58 | **77, 71, 69, 69** |
+
+The script's gives 79%. `inbred_plant` keeps its 2.6 cuts a Mb, and the eight assemblies have 94 inexact contigs for 89. Much of what is still lost is in pieces under `--min-contig-len`.
+Sparing solid pieces too gave 85% from pairs, but wrote errors as contigs in three tests. These were tried on top of that, and not kept:
+
+| Change | Written, % | Why not |
+|---|---|---|
+| A round at 79 between the two | 87 to 90 | A quarter to two thirds more contigs switch between subgenomes, and `inbred_plant` has 2.8 cuts a Mb |
+| The same with a threshold of 2, and sparing weak branches beside thin ones | 90 to 94 | It has 3.4 |
+| Only that sparing | 1 more | It would spare errors beside alleles too |
+| Letting short thin anchors cross dips, or bridges end at any k-mer | 1 more, each | Too little for a rule |
+
 **Test.** [Its script](../../tests/known/figures/thin-stretches-are-still-partly-lost.py) is expected to fail. Without the fixes,
 `most_of_the_thin_stretches_of_a_hexaploid_is_written` found 29%, `thin_stretches_are_written_from_single_reads` 79%, and
 `the_completeness_shows_thin_kmers_whose_homoeologues_are_in_the_contigs` was given 88.8% for 85.3%.
+Without the second attempt, the first of those finds 80% from pairs and 65% from single reads, where it now demands 82% and 70%.
 
 **Cost.** A contig can switch between subgenomes in a thin stretch, and more such contigs are now written: 11 and 19 were inexact in those two hexaploids, against 6 and 5.
 The completeness of `noisy` is 0.4 points too low, and that of PAO1 falls from 98.7% to 98.2%. For single reads, `spectrum.tsv` and lookups are often at k=25.
 
 **Changed tests.** `the_series_follows_read_length_and_coverage` pins the first k of single reads, and now has 25 in three rows.
+
+**Independent check** of the first fixes. Four fresh hexaploids gave 79% to 83% from pairs and 58% to 70% from single reads, as the table says. The changed test is as strict: it compares the same six series exactly, the
+later rounds are unchanged, and the two rows at low coverage still pin 63. It no longer shows that the first k follows the read length, which reads of 100 bases showed by 47, so a row for those at 6x has been added.

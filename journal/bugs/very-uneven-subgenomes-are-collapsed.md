@@ -29,3 +29,6 @@ heterozygous ones from 2% on in [the second sweep](../subgenomes-or-haplotypes.m
 with all of its copies unless its size is given. The rice hybrid and the three samples of real pairs give the same contigs as before.
 
 **Changed tests.** The script is gone. It demanded that both tetraploids be written whole without a size.
+
+**Independent check.** Three very uneven subgenomes made from rice, 2.3% apart, get the right size and no contaminant. Two are collapsed with the warning, and their size keeps them apart. But "cannot be fixed" is shown only for two, which
+measure as the hybrid does that must be written once. The collapse of three or four is now [an open bug](some-polyploids-are-still-miscounted.md). Uneven coverage also gave [wrong sizes without the warning](close-subgenomes-get-a-wrong-size-in-silence.md).

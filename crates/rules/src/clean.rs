@@ -20,7 +20,8 @@ use std::ops::AddAssign;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Rules;
+use crate::pairs::LEAST_ANCHOR_KMERS;
+use crate::{LEAST_MIN_COUNT, Rules};
 
 /// The most times that artifacts are removed. The first pass finds nearly all of them, except in a very deep molecule, whose
 /// errors have errors of their own.
@@ -44,6 +45,9 @@ const LEAST_DEEP_TENTHS: u64 = 2000;
 
 /// A deep branch of so many k-mers makes a faint one [lone](EndKind::LoneFaintBranch).
 const LEAST_UNBRANCHED_KMERS: u64 = 4;
+
+/// A thin island of more k-mers than this can be an anchor, which pairs extend.
+const MOST_THIN_ISLAND_KMERS: u64 = LEAST_ANCHOR_KMERS - 1;
 
 /// A short tip is a likely error if its mean count is at most this many tenths above [`Rules::error_tenths`].
 const TIP_MARGIN_TENTHS: u64 = 15;
@@ -69,6 +73,11 @@ impl Coverage {
     /// The mean count of its k-mers, in tenths.
     pub(crate) fn mean_tenths(self) -> u64 {
         (10 * u128::from(self.total_count) / u128::from(self.kmers)) as u64
+    }
+
+    /// Whether it is rarer than any error that is solid by default. It is then in the graph because it was carried or rescued.
+    pub(crate) fn is_below_solid(self) -> bool {
+        self.total_count < LEAST_MIN_COUNT * self.kmers
     }
 }
 
@@ -166,6 +175,7 @@ impl Rules {
         }
         let kind = |branch: Coverage| match branch.is_much_deeper_than(unitig) {
             false => EndKind::Supported,
+            true if self.could_be_chain_of_errors(unitig, branch) => EndKind::DoubtfulBranch,
             true if !self.could_be_misread(unitig, branch) => EndKind::WeakBranch,
             true => match (branch.kmers >= LEAST_UNBRANCHED_KMERS, self.stands_out(unitig, branch)) {
                 (true, true) => EndKind::LoneDoubtfulBranch,
@@ -189,9 +199,11 @@ impl Rules {
         let is_artifact = match firmer {
             Supported => false,
             WeakBranch => self.could_be_error(unitig),
-            // Two errors seldom recur together without their flanks, so a longer island is a thinly read stretch.
+            // Two errors seldom recur together without their flanks, so a longer island is a thinly read stretch. So is a shorter
+            // one that an earlier round has left.
             DeadEnd => {
-                unitig.kmers <= k && self.could_be_error(unitig) || self.could_be_misread(unitig, self.deepest())
+                let most = if self.is_thin_piece(unitig) { k.min(MOST_THIN_ISLAND_KMERS) } else { k };
+                unitig.kmers <= most && self.could_be_error(unitig) || self.could_be_misread(unitig, self.deepest())
             }
             _ => true,
         };
@@ -243,6 +255,11 @@ impl Rules {
         self.copy_tenths.is_some_and(|copy| unitig.mean_is_at_most(copy / 4))
     }
 
+    /// Whether a unitig could be what is left of a thinly read stretch at a great k.
+    fn is_thin_piece(&self, unitig: Coverage) -> bool {
+        unitig.is_below_solid() && self.is_too_thin_for_genome(unitig)
+    }
+
     /// The mean count, in tenths, that the usual errors in the reads of a very deep unitig stay below.
     fn usual_error_tenths(&self, deep: Coverage) -> u64 {
         (u128::from(deep.mean_tenths()) * u128::from(self.misread_millionths) / 1_000_000) as u64
@@ -267,6 +284,14 @@ impl Rules {
         }
     }
 
+    /// Whether a unitig could come from three or four errors in a row, each of which a few reads of a very deep one share with the
+    /// next. It could also be a thinly read stretch, so it is doubtful.
+    fn could_be_chain_of_errors(&self, unitig: Coverage, deep: Coverage) -> bool {
+        let k = self.k as u64;
+        (2 * k + 1..=4 * k).contains(&unitig.kmers)
+            && unitig.mean_is_at_most(self.error_tenths.min(2 * self.usual_error_tenths(deep)))
+    }
+
     /// Whether a unitig is short enough and rare enough to come from errors. One wrong base makes at most k false
     /// k-mers, and the limit on the length allows for two wrong bases.
     pub fn could_be_error(&self, unitig: Coverage) -> bool {
@@ -285,6 +310,7 @@ impl Rules {
     /// single-copy sequence. The deeper the repeat, the higher the count that an error in it can have. Removing such a
     /// unitig from the graph would join its neighbours, which is wrong if it is a true variant. So unless it is a faint
     /// branch, it stays in the graph, where its neighbours still stop at the branch, and is only left out of the files.
+    /// Where all branches are thin, nothing is there of which it could be an error.
     pub fn is_likely_error(
         &self,
         unitig: Coverage,
@@ -292,9 +318,12 @@ impl Rules {
         branches: impl IntoIterator<Item = Coverage>,
     ) -> bool {
         let is_within = |margin_tenths| unitig.mean_is_at_most(self.error_tenths.saturating_add(margin_tenths));
-        let is_weak_tip = || is_dead_end && is_within(TIP_MARGIN_TENTHS);
-        let is_recurrent_error = || branches.into_iter().any(|branch| is_within(self.recurrent_error_tenths(branch)));
-        unitig.kmers <= self.k as u64 && (is_weak_tip() || is_recurrent_error())
+        let deepest = branches.into_iter().max_by_key(|it| it.mean_tenths()).unwrap_or(unitig);
+        let is_in_thin_stretch = self.is_thin_piece(unitig) && deepest.mean_is_at_most(self.error_tenths);
+        let is_weak_tip = is_dead_end && is_within(TIP_MARGIN_TENTHS);
+        unitig.kmers <= self.k as u64
+            && !is_in_thin_stretch
+            && (is_weak_tip || is_within(self.recurrent_error_tenths(deepest)))
     }
 
     /// The mean count, in tenths, that one particular error in the reads of a repeat can be expected to reach.

@@ -113,6 +113,7 @@ fn the_series_follows_read_length_and_coverage() {
     assert_eq!(series(&Options::DEFAULT, 150, 8.0), [63]);
     assert_eq!(series(&Options::DEFAULT, 150, 1.0), [63]);
     assert_eq!(series(&Options::DEFAULT, 100, 60.0), [25, 79, 91]);
+    assert_eq!(series(&Options::DEFAULT, 100, 6.0), [47]);
     assert_eq!(series(&Options::DEFAULT, 10, 40.0), [15]);
 }
 
@@ -155,7 +156,9 @@ fn a_branch_is_faint_as_far_as_the_errors_of_a_far_deeper_one_explain_it() {
     let is_faint = |own, deeper| rules(2).end_kind(own, false, [own, deeper]) <= EndKind::FaintBranch;
     assert_eq!([18, 20].map(|mean| is_faint(unitig(31, mean), unitig(1, 7000))), [true, false]);
     assert!(is_faint(unitig(31, 60), unitig(31, 7000)), "a long deep unitig shows that true variants are rare");
-    assert!(!is_faint(unitig(63, 2), unitig(31, 7000)), "two wrong bases make no more than 2k k-mers");
+    assert!(!is_faint(unitig(63, 5), unitig(31, 7000)), "two wrong bases make no more than 2k k-mers");
+    assert_eq!([124, 125].map(|kmers| is_faint(unitig(kmers, 2), unitig(31, 7000))), [true, false], "a chain is rare");
+    assert!(!is_faint(unitig(63, 2), unitig(31, 500)), "errors make no chains at this depth");
     assert!(!is_faint(unitig(31, 2), unitig(31, 90)), "a thin branch beside a few copies may be true");
 }
 

@@ -1,5 +1,8 @@
 //! Profiles genomes from spectra and variants that are made to measure.
 
+use std::collections::BTreeMap;
+
+use fastrand::Rng;
 use thresh_dna::Spectrum;
 use thresh_rules::{GenomeProfile, ReadFacts, VariantPairs};
 
@@ -8,6 +11,69 @@ use thresh_rules::{GenomeProfile, ReadFacts, VariantPairs};
 struct Sample {
     spectrum: Spectrum,
     pairs: VariantPairs,
+}
+
+/// The k-mers of one subgenome of a [`Polyploid`].
+const PLACES: u64 = 10_000;
+
+/// Subgenomes of two haplotypes each, whose k-mers may have several variants at once.
+#[derive(Clone, Copy, Debug)]
+struct Polyploid {
+    subgenomes: u64,
+    apart: f64,
+    heterozygosity: f64,
+    /// The mean count of a k-mer of one subgenome.
+    depth: f64,
+    /// The local depth is up to this share more or less.
+    unevenness: f64,
+}
+
+impl Polyploid {
+    fn sample(self, seed: u64) -> Sample {
+        let (mut rng, mut sample) = (Rng::with_seed(seed), Sample::default().with_kmers(1e6, 0.02));
+        let changes = |rng: &mut Rng, rate: f64| -> u64 {
+            (0..31).map(|at| if rng.f64() < rate / 2.0 { rng.u64(1..4) << (2 * at) } else { 0 }).sum()
+        };
+        for _ in 0..PLACES {
+            let depth = self.depth * (1.0 + self.unevenness * (rng.f64() - rng.f64()));
+            let mut counts = BTreeMap::<u64, u32>::new();
+            for _ in 0..self.subgenomes {
+                let subgenome = changes(&mut rng, self.apart);
+                for _ in 0..2 {
+                    let kmer = subgenome ^ changes(&mut rng, self.heterozygosity);
+                    *counts.entry(kmer).or_default() += (0..200).filter(|_| rng.f64() < depth / 400.0).count() as u32;
+                }
+            }
+            let kmers = Vec::from_iter(counts.into_iter().filter(|it| it.1 > 1));
+            kmers.iter().for_each(|it| sample.spectrum.add(it.1.into(), 1));
+            // The upper half of a k-mer is its centre.
+            for centre in kmers.chunk_by(|a, b| a.0 >> 32 == b.0 >> 32) {
+                sample.pairs.add_centre(&Vec::from_iter(centre.iter().map(|it| (it.0 as u32, it.1))));
+            }
+        }
+        sample
+    }
+
+    /// Checks on a few samples that each of these multiples of the true size gives the true one to within a fifth.
+    #[track_caller]
+    fn assert_settled_by(self, multiples: &[f64]) {
+        let size = (self.subgenomes * PLACES) as f64;
+        for sample in (0..3).map(|seed| self.sample(seed)) {
+            for multiple in multiples {
+                let profile = sample.profile(Some((multiple * size) as u64));
+                assert!((profile.size / size - 1.0).abs() < 0.2, "{multiple} times the size of {self:?}: {profile:?}");
+            }
+        }
+    }
+
+    /// Checks on a few samples that the profile has the true size, or is in doubt.
+    #[track_caller]
+    fn assert_right_or_in_doubt(self) {
+        for profile in (0..3).map(|seed| self.sample(seed).profile(None)) {
+            let is_right = (profile.size / (self.subgenomes * PLACES) as f64 - 1.0).abs() < 0.2;
+            assert!(is_right || is_doubtful(profile), "{self:?}: {profile:?}");
+        }
+    }
 }
 
 /// Each count with its chance, in a Poisson distribution.
@@ -148,6 +214,37 @@ fn copies_that_have_alleles_of_their_own_are_subgenomes() {
     let tetraploid = Sample::default().with_kmers(1e6, 0.02).with_kmers(1e4, 60.0).with_sites(150.0, [30.0; 2]);
     let outbred = tetraploid.with_sites(45.0, [15.0; 2]).with_sites(90.0, [15.0, 45.0]);
     assert_size(outbred.profile(None), 2.0 * 14_650.0 + 31.0 * 225.0);
+}
+
+const CLOSE_HEXAPLOID: Polyploid =
+    Polyploid { subgenomes: 3, apart: 0.005, heterozygosity: 0.005, depth: 16.0, unevenness: 0.0 };
+
+#[test]
+fn a_rough_size_counts_close_heterozygous_subgenomes() {
+    for subgenomes in 2..=4 {
+        Polyploid { subgenomes, ..CLOSE_HEXAPLOID }.assert_settled_by(&[0.8, 1.25]);
+    }
+}
+
+#[test]
+fn the_true_size_gives_the_true_depth_though_the_peaks_of_the_haplotypes_run_together() {
+    for subgenomes in 2..=4 {
+        Polyploid { subgenomes, heterozygosity: 0.008, ..CLOSE_HEXAPLOID }.assert_settled_by(&[1.0]);
+    }
+}
+
+#[test]
+fn three_close_subgenomes_that_are_read_unevenly_do_not_pass_for_two_distant_ones() {
+    let hexaploid = Polyploid { apart: 0.011, heterozygosity: 0.0, depth: 8.0, unevenness: 0.6, ..CLOSE_HEXAPLOID };
+    hexaploid.assert_right_or_in_doubt();
+    hexaploid.assert_settled_by(&[1.0]);
+}
+
+#[test]
+fn the_alleles_of_close_subgenomes_do_not_pass_for_one_copy() {
+    let hexaploid = Polyploid { apart: 0.01, heterozygosity: 0.01, ..CLOSE_HEXAPLOID };
+    hexaploid.assert_right_or_in_doubt();
+    hexaploid.assert_settled_by(&[1.0]);
 }
 
 #[test]

@@ -8,7 +8,7 @@ use super::gc_bias::GcSurvey;
 use crate::{Coverage, Haplotypes, Options, UnitigEnd, UnitigId};
 
 /// A shorter unitig recruits too few reads to be extended, and its depth says little about its number of copies.
-pub(super) const LEAST_ANCHOR_KMERS: u64 = 20;
+pub(crate) const LEAST_ANCHOR_KMERS: u64 = 20;
 /// A unitig that is deeper than one copy is still an anchor if it has this many k-mers. It may be an organelle's, or
 /// lie where coverage happens to be high. If it is a repeat, it has enough reads for their disagreement to show.
 const LEAST_DEEP_ANCHOR_KMERS: u64 = 100;

@@ -73,6 +73,7 @@ mod written;
 use serde::{Deserialize, Serialize};
 
 pub use self::alleles::Bubble;
+pub(crate) use self::anchors::LEAST_ANCHOR_KMERS;
 pub use self::anchors::{Depth, DepthSurvey, Position};
 pub use self::connections::{BothSides, Connection, Role, THREADING_ROUNDS, Verdict, is_worth_threading_again};
 pub use self::gc_bias::{GcBias, GcBin};

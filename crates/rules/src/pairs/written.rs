@@ -16,13 +16,14 @@ impl PairRules {
     /// An anchor of at most k k-mers, which is what one substitution makes, may be an error that recurs in the reads of
     /// a large repeat. Its reads then come from many copies, so their mates agree on nothing. Two such errors near each
     /// other make an anchor of up to twice that length, which only a few reads share. One that is thinner still would have been
-    /// cleaned away beside such a repeat, so it is a piece of a thinly read stretch.
+    /// cleaned away beside such a repeat, so it is a piece of a thinly read stretch. So is a shorter one that is not even solid.
     pub fn is_written_alone(&self, unitig: Coverage, role: Role, extensions: [usize; 2]) -> bool {
         let k = self.k as u64;
         let mates_agree = extensions.iter().all(|&len| len as u64 > self.kmers_per_read);
         let least_depth = Depth::percent(if self.is_heterozygous && !self.collapses { 30 } else { 60 });
         match role {
             Role::NoAnchor => true,
+            Role::Anchor if self.depth(unitig) < Depth::percent(25) && unitig.is_below_solid() => true,
             Role::Anchor if unitig.kmers <= k => self.depth(unitig) >= least_depth && mates_agree,
             Role::Anchor => {
                 let of_errors = Depth::percent(25)..Depth::percent(if self.is_heterozygous { 25 } else { 50 });

@@ -40,6 +40,8 @@ const GREATEST_DOUBTFUL_DIVERGENCE: f64 = 0.045;
 const LEAST_MEASURED_DIVERGENCE: f64 = 0.0015;
 /// Two copies of a genome make at least so many pairs for each position in a k-mer that only one of them has.
 const LEAST_PAIRED_SHARE: f64 = 0.003;
+/// The peak that several subgenomes share has over so many times the depth of their alleles.
+const LEAST_RATIO_TO_ALLELES: f64 = 3.5;
 /// At a lower depth, the peaks of three or four copies run into one.
 const LEAST_RESOLVED_DEPTH: f64 = 5.0;
 
@@ -80,10 +82,23 @@ impl Reading {
 impl Sample<'_> {
     /// The readings of the genome that a peak belongs to, the likeliest first. Its k-mers have at least `least_count`.
     pub(super) fn readings(&self, peak: Window, least_count: u64) -> Vec<Reading> {
+        let readings = self.readings_from(peak.fullest_up_to(&self.spectrum, least_count), least_count);
+        // So far below the peak, what seems to be one copy can be the alleles of close subgenomes.
+        if readings[0].copies.is_none() && peak.depth() > LEAST_RATIO_TO_ALLELES * readings[0].fit.depth {
+            let mut shared = self.readings_from(peak, least_count);
+            shared.retain(|it| it.copies.is_some_and(|it| it.count > 2 && !it.are_haplotypes));
+            return [shared, readings].concat();
+        }
+        readings
+    }
+
+    /// The readings that begin by fitting one window.
+    fn readings_from(&self, window: Window, least_count: u64) -> Vec<Reading> {
         let fit = |depth| Mixture::fit(&self.spectrum, depth, least_count, self.even_pairs());
-        let window = peak.fullest_up_to(&self.spectrum, least_count);
         let fullest = fit(window.depth());
         let (main, depth) = match self.divergence_of_two_copies(fullest) {
+            // Fewer k-mers are in three of four haplotypes than in all. Here the fit has taken two of three copies for one.
+            Some(SUBGENOME_DIVERGENCE..) if fullest.one_and_a_half > fullest.double() => (fullest, window.depth()),
             Some(divergence @ SUBGENOME_DIVERGENCE..) => {
                 if !self.could_be_diploid(fullest) {
                     return vec![Reading { fit: fullest, copies: None }];
@@ -107,9 +122,10 @@ impl Sample<'_> {
             (by_pairs >= LEAST_MEASURED_DIVERGENCE).then_some((copies, apart))
         });
         let Some((copies, apart)) = found.next().flatten() else { return vec![Reading { fit: main, copies: None }] };
-        // The main fit knows of no more than two haplotypes.
+        // The main fit knows of no more than two haplotypes, and must have found the peak that both share.
+        let is_main = copies.count == 2 && main.depth > 1.6 * apart.depth;
         let mut readings =
-            Reading::both(copies, apart, if copies.count == 2 { main } else { as_haplotypes(apart, copies.count) });
+            Reading::both(copies, apart, if is_main { main } else { as_haplotypes(apart, copies.count) });
         readings.extend(found.flatten().map(|(copies, apart)| Reading::of(apart, copies, false)));
         readings
     }
@@ -182,10 +198,9 @@ impl Sample<'_> {
         let two = fit(2);
         let is_shown = |&(count, fit): &(usize, Mixture)| {
             // Four copies make the same peaks as two with alleles do, but their lowest is then the larger.
-            let (least_own, most_misfit) = if count == 3 { (0.5, 0.5) } else { (1.0, 3.0) };
-            fit.depth >= LEAST_RESOLVED_DEPTH
-                && fit.single() > least_own * fit.double()
-                && fit.misfit < most_misfit * two.1.misfit
+            let (own, most_misfit) =
+                if count == 3 { (2.0 * fit.single() + fit.half, 0.5) } else { (fit.single(), 3.0) };
+            fit.depth >= LEAST_RESOLVED_DEPTH && own > fit.double() && fit.misfit < most_misfit * two.1.misfit
         };
         let shown = (3..=MOST_COPIES).filter(|&count| self.could_share(top, count)).map(fit).filter(is_shown);
         let more = shown.min_by(|a, b| a.1.misfit.total_cmp(&b.1.misfit));

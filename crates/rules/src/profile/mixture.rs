@@ -46,6 +46,8 @@ pub(super) struct Mixture {
     pub erroneous: f64,
     /// The share of the other occurrences that lie in the peak at half of the depth.
     pub half: f64,
+    /// Their share in the peak at one and a half times the depth.
+    pub one_and_a_half: f64,
     /// Their shares in the peaks at one, two and more times the depth.
     pub whole: [f64; MOST_COPIES],
     /// The least count from which on a k-mer is more likely to be the genome's than an error.
@@ -100,11 +102,13 @@ impl Mixture {
         // The more copies there are, the more the peak that they share runs into the one below it, and the less is known of
         // its depth. But a long step could take one of them for the other.
         let depth_step = if bins.copies == 1 { 0.1 } else { 0.0125 * bins.copies as f64 };
+        // That only ever lowers the peak. A smaller depth may fit better, but only by taking the shared peak for one of repeats.
+        let least_depth = if bins.copies > 2 { 0.95 * guess } else { 0.0 };
         let mut best = Shape { depth: guess, unevenness: 0.2, error_slope: 6.0 };
         for level in 0..GRID_LEVELS {
             let steps = [-2.0, -1.0, 0.0, 1.0, 2.0].map(|step| step / f64::from(1 << level));
             let grid = (0..75).map(|point| Shape {
-                depth: best.depth * (1.0 + depth_step * steps[point % 5]),
+                depth: (best.depth * (1.0 + depth_step * steps[point % 5])).max(least_depth),
                 unevenness: (best.unevenness + 0.08 * steps[point / 5 % 5]).clamp(0.02, 0.4),
                 error_slope: (best.error_slope + steps[point / 25 * 2]).clamp(3.0, 9.0),
             });
@@ -128,6 +132,7 @@ impl Mixture {
             depth: best.depth,
             erroneous: erroneous / all,
             half: share(HALF),
+            one_and_a_half: share(ONE_AND_A_HALF),
             whole: [SINGLE, DOUBLE, DOUBLE + 1, DOUBLE + 2].map(share),
             least_true_count: last_of_errors.map_or(bins.first_count, |count| count as u64 + 1),
             misfit,

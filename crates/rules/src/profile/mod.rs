@@ -10,7 +10,7 @@
 //!    that peak may only be as large as the [pairs of k-mers](VariantPairs) that differ in one base allow.
 //!
 //! A given genome size chooses among the peaks in steps 2 and 3. If none fits, the size alone says how many subgenomes share
-//! the main peak, unless the pairs refute that.
+//! the main peak, unless the pairs refute that. If a rough size fits two such numbers, the pairs' [shares] of the reads decide.
 //!
 //! The contigs depend on the result, so it must be the same on every machine. Floating-point arithmetic is, but the
 //! system's logarithms and powers are not, so those of the `libm` crate are used. `journal/right-peak.md` compares the
@@ -20,9 +20,10 @@ mod copies;
 mod mixture;
 mod peaks;
 pub(crate) mod recurrent;
+mod shares;
 mod variants;
 
-use std::iter::successors;
+use std::iter::{once, successors};
 use std::ops::Range;
 
 use libm::pow;
@@ -236,13 +237,31 @@ impl<'a> Sample<'a> {
         };
         let peaks = || peaks.iter().copied().take(MOST_PEAKS);
         let suggested = peaks().find_map(|peak| nearest(self.profiles(peak)));
-        if likeliest.has_subgenomes || suggested.is_some_and(|it| distance(&it) <= GREATEST_GOOD_DISTANCE) {
-            return suggested.unwrap_or(likeliest);
-        }
-        // The size then says how many subgenomes share a main peak.
+        let is_counted = likeliest.has_subgenomes && !likeliest.copies.is_some_and(|it| it.is_doubtful && it.count > 2);
+        let is_good = is_counted || suggested.is_some_and(|it| distance(&it) <= GREATEST_GOOD_DISTANCE);
+        // Otherwise the size says how many subgenomes share a main peak.
         let heaviest = peaks().map(Window::weight).max().unwrap_or(0);
-        let allowed = peaks().filter(|it| 2 * it.weight() >= heaviest).flat_map(|it| self.unlikely_profiles(it));
-        nearest(allowed.chain(suggested).collect()).unwrap_or(likeliest)
+        let allowed = || peaks().filter(|it| 2 * it.weight() >= heaviest).flat_map(|it| self.unlikely_profiles(it));
+        let chosen = if is_good { suggested } else { nearest(allowed().chain(suggested).collect()) };
+        let rivals = || peaks().flat_map(|it| self.profiles(it)).chain(allowed());
+        chosen.map_or(likeliest, |it| {
+            self.recounted(it, || rivals().filter(|it| GenomeProfile::sizes_agree(it.size, size)))
+        })
+    }
+
+    /// The chosen profile, unless a rival with one subgenome more or less explains the pairs better.
+    fn recounted<I: Iterator<Item = GenomeProfile>>(
+        &self,
+        chosen: GenomeProfile,
+        rivals: impl FnOnce() -> I,
+    ) -> GenomeProfile {
+        let subgenomes = |it: &GenomeProfile| it.copies.filter(|it| !it.are_haplotypes).map(|it| it.count);
+        let count = subgenomes(&chosen).filter(|_| chosen.copies.is_some_and(|it| it.is_doubtful));
+        let Some((count, (pairs, _))) = count.zip(self.pairs.as_ref()) else { return chosen };
+        let top = count as f64 * chosen.depth(self.facts, self.k) / chosen.times_given() as f64;
+        let rivals = rivals().filter_map(|it| Some((subgenomes(&it).filter(|other| other.abs_diff(count) == 1)?, it)));
+        let scored = once((count, chosen)).chain(rivals).map(|(count, it)| (shares::likelihood(pairs, top, count), it));
+        scored.reduce(|best, it| if it.0 > best.0 { it } else { best }).map_or(chosen, |(_, best)| best)
     }
 
     fn foreign_below(&self, peak: Window) -> Option<Foreign> {

@@ -64,6 +64,11 @@ impl VariantPairs {
         halved
     }
 
+    /// Each lesser and greater count, with its number of pairs.
+    pub(super) fn rows(&self) -> impl Iterator<Item = (u32, u32, f64)> {
+        self.0.iter().map(|(&(lesser, greater), &halves)| (lesser, greater, halves as f64 / 2.0))
+    }
+
     /// The number of pairs whose lesser and greater count pass a test.
     pub(super) fn count(&self, passes: impl Fn(f64, f64) -> bool) -> f64 {
         self.sum(|lesser, greater| passes(lesser, greater).into())
@@ -71,9 +76,7 @@ impl VariantPairs {
 
     /// The sum over all pairs of a function of their lesser and greater count.
     pub(super) fn sum(&self, term: impl Fn(f64, f64) -> f64) -> f64 {
-        let terms =
-            self.0.iter().map(|(&(lesser, greater), &halves)| halves as f64 * term(lesser.into(), greater.into()));
-        terms.sum::<f64>() / 2.0
+        self.rows().map(|(lesser, greater, pairs)| pairs * term(lesser.into(), greater.into())).sum()
     }
 }
 

@@ -53,6 +53,22 @@ fn a_deep_molecule_is_whole_though_its_errors_depend_on_the_context() {
 }
 
 #[test]
+fn errors_of_a_deep_molecule_that_follow_each_other_make_no_contig() {
+    let mut sample = Sample { error_spacing: 250, ..Sample::new(5) };
+    sample.make_errors_uneven(1.0);
+    let (genome, circle) = (sample.blocks_of_repeats(6).concat(), sample.random(12_000));
+    sample.read(&genome, 30);
+    sample.read_circle(&circle, 2500);
+    sample.assemble("");
+
+    let turns = both_strands(&[circle.repeat(3)]);
+    let (of_circle, mut contigs) = (kmers(&turns), sample.sequences("out/contigs.fa"));
+    contigs.retain(|contig| contig.as_bytes().windows(31).any(|kmer| of_circle.contains(kmer)));
+    let lengths = Vec::from_iter(contigs.iter().map(String::len));
+    assert!(matches!(lengths[..], [len] if len >= 12_000), "{lengths:?}");
+}
+
+#[test]
 fn the_variants_of_nuclear_copies_of_a_deep_molecule_are_written() {
     let mut sample = Sample::new(8);
     let (circle, mut genome, mut variants) = (sample.random(3000), String::new(), Vec::new());
@@ -126,10 +142,12 @@ fn hexaploid_with_thin_stretches(sample: &mut Sample) -> (Vec<String>, Vec<Strin
 fn most_of_the_thin_stretches_of_a_hexaploid_is_written() {
     let mut sample = Sample::new(8);
     let (_, thin) = hexaploid_with_thin_stretches(&mut sample);
-    sample.assemble("");
-    let found = share_found(&thin, &sample.written());
-    assert!(found > 0.77, "{found}");
-    sample.assert_same_as_reference("");
+    for (options, least) in [("", 0.82), ("--single", 0.7)] {
+        sample.assemble(options);
+        let found = share_found(&thin, &sample.written());
+        assert!(found > least, "{options}: {found}");
+        sample.assert_same_as_reference(options);
+    }
 }
 
 #[test]
