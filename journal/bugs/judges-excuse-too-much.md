@@ -24,6 +24,10 @@ published, and the node was judged as if it had failed after that. A node that c
 In 7026454, the node that kept its manifest had itself recorded the end, and was paused for good before its exit. Its record now counts.
 In 7026867, a node took 56 s to check its sick disk while its job ended. Its pause limit now runs from the end of that check, as the node's own does.
 
+An independent reading found three more excuses, which are gone. A sound host could be left out as soon as a client was about to close its stream, and now only once a team has
+had all reads. Second copies went unchecked if the latest team was of one node, and now the team that has published counts. And a job with a stream could wait for a second host
+or for witnesses although a surviving process had had all reads.
+
 **Cost.** None.
 
 **Independent check.** By reading. `needs.rs` is stricter than the excuses, except that it allows the new waits, which are the stated cost of succession and need a node that is gone for good.

@@ -1,7 +1,10 @@
 # A lossy host stays for as long as no other has been seen to be quicker (open)
 
-**How it showed.** In fresh seeds of the simulator, after [the other causes](sick-host-is-left-out-late.md) had been mended. Seed 6085 of
-`a_host_that_falls_sick_during_the_assembly_is_left_out_once` takes 44 s against 20. It costs only time.
+**How it showed.** In fresh seeds of the simulator, after [the other causes](sick-host-is-left-out-late.md) had been mended. In one of 800 seeds of
+`a_host_that_falls_sick_during_the_assembly_is_left_out_once` the host was left out after 23 s, and in one of 400 of
+`a_host_that_is_lossy_from_the_start_is_left_out` after 21 s. It is usually about 7 s. An earlier seed took 44 s. It costs only time.
+
+Six more of those 800 missed the limit of 20 s for the whole job by up to 2 s, though the host was left out within 9 s. The sound hosts alone then took about 12 s to sample the reads.
 
 **Cause.** The host falls sick before the job has moved much data, and then holds all others to its own speed. It moves as much as any
 host ever has, so its reports are those of a sound host whose link is full.
@@ -12,4 +15,5 @@ A rarer miss is of another kind. A leader with a thin link can keep the group fr
 [left out sound hosts](../leaving-hosts-out.md#late-and-wrong-choices-again) of congested jobs. To tell the two apart would take a
 trial of the other links, or TCP's count of retransmissions.
 
-**Test.** `a_lossy_host_that_moves_the_most_data_is_expected_to_stay_too_long` runs that seed, which was never among those that must pass.
+**Test.** `a_lossy_host_that_moves_the_most_data_is_expected_to_stay_too_long` runs those two seeds, which were never among those that must pass.
+Any change of timing can make them pass without mending anything, as it did the earlier one.

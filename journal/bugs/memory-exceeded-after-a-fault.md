@@ -10,6 +10,6 @@ there when the lost shards were counted.
 threads, since one that has finished is not at once idle.
 
 **Test.** `many_replicas_that_come_at_once_do_not_each_get_a_thread`, which saw more writes at once without the fix. The early end of idle threads is only measured, by the reviewers' case: on four cores
-the fullest node had 51M of 58M, twice.
+the fullest node had 51M of 58M, twice, and on later code 53M of 56M, twice.
 
 **Cost.** A disk that is slow to answer gets at most four replicas at a time.

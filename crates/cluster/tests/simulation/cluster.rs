@@ -13,7 +13,7 @@ use thresh_cluster::{Client, ClientError, Config, Node, Observer, Outcome, Phase
 use crate::clients;
 use crate::disk::Disk;
 use crate::entropy::{one_in, pick};
-use crate::judge::Judge;
+use crate::judge::{Judge, is_past_ingest};
 use crate::network::{Dialler, Network, Port};
 use crate::process::{Coroutines, Process, programs_have_run};
 
@@ -66,6 +66,7 @@ struct Window {
     place: Option<Place>,
     node: Option<Arc<Node>>,
     is_first_process: bool,
+    has_had_all_reads: bool,
     /// The job that it has recorded as finished.
     record: Option<u64>,
     /// When it came to its outcome. It may stay for some seconds more, to tell others.
@@ -80,7 +81,8 @@ struct Watcher(Arc<Mutex<Window>>, Arc<Judge>, Port);
 
 impl Observer for Watcher {
     fn enter(&self, epoch: u64, k: usize, phase: Phase) {
-        self.1.see_member(epoch, self.2);
+        self.1.see_member(epoch, self.2, phase);
+        self.0.lock().has_had_all_reads |= is_past_ingest(phase);
         self.0.lock().place = Some((epoch, k, phase));
     }
 
@@ -262,6 +264,10 @@ impl Cluster {
 
     pub fn place_of(&self, node: Port) -> Option<Place> {
         self.running.get(&node)?.1.lock().place
+    }
+
+    pub fn has_had_all_reads(&self, node: Port) -> bool {
+        self.running.get(&node).is_some_and(|(_, window)| window.lock().has_had_all_reads)
     }
 
     pub fn is_starting(&self, node: Port) -> bool {

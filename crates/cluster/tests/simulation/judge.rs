@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use thresh_cluster::Phase;
 use thresh_cluster::{CONTIGS, MANIFEST};
 use thresh_files::out::{COPIES, ERRORS, SPECTRUM};
 use thresh_rules::format::spectrum_tsv;
@@ -38,6 +39,8 @@ struct Record {
     harms: Vec<Harm>,
     /// The nodes that have begun their program in each epoch.
     teams: BTreeMap<u64, BTreeSet<usize>>,
+    /// When the first of them did, and the phases that they have entered.
+    courses: BTreeMap<u64, (Duration, Vec<Phase>)>,
     /// By input and ordinal.
     acknowledged: BTreeSet<(usize, usize)>,
     closing: BTreeSet<usize>,
@@ -165,12 +168,16 @@ impl Judge {
 
     /// Promise 1: a team that has published has restored the second copies that were lost before it formed, and
     /// those that have rotted, if it has had no fault for long enough to find them. A team of one cannot.
-    pub fn check_second_copies(&self, team_formed: Duration, calm_for: Duration) {
+    ///
+    /// It is the latest team to publish that had a node which has `succeeded`, since the other side of a partition may have later ones.
+    pub fn check_second_copies(&self, succeeded: &BTreeSet<usize>, calm_for: Duration) {
         let record = self.record.lock();
+        let publishers = record.courses.iter().filter(|(_, (_, phases))| phases.contains(&Phase::PUBLISH));
+        let last = publishers.max_by_key(|&(epoch, _)| (!record.teams[epoch].is_disjoint(succeeded), epoch));
+        let (epoch, &(team_formed, _)) = last.expect("promise 5: success without a team that has published");
         let has_patrolled = calm_for.min(record.now - team_formed) >= PATROL_LIMIT;
-        let is_too_late = |harm: &Harm| harm.when >= team_formed && !(harm.is_hidden && has_patrolled);
-        let is_alone = record.teams.values().next_back().is_some_and(|team| team.len() == 1);
-        if record.harms.iter().any(is_too_late) || is_alone {
+        let is_too_late = |harm: &Harm| harm.when > team_formed && !(harm.is_hidden && has_patrolled);
+        if record.harms.iter().any(is_too_late) || record.teams[epoch].len() == 1 {
             return;
         }
         let images = record.images();
@@ -212,9 +219,16 @@ impl Judge {
         (0..most.min(all.len())).map(|_| pick(&all)).collect()
     }
 
-    /// A node has begun its program in this epoch.
-    pub fn see_member(&self, epoch: u64, node: usize) {
-        self.record.lock().teams.entry(epoch).or_default().insert(node);
+    /// A node has entered a phase in this epoch.
+    pub fn see_member(&self, epoch: u64, node: usize, phase: Phase) {
+        let record = &mut *self.record.lock();
+        record.teams.entry(epoch).or_default().insert(node);
+        let (_, phases) = record.courses.entry(epoch).or_insert((record.now, Vec::new()));
+        phases.extend((!phases.contains(&phase)).then_some(phase));
+    }
+
+    pub fn has_any_team_had_all_reads(&self) -> bool {
+        self.record.lock().courses.values().flat_map(|(_, phases)| phases).any(|&phase| is_past_ingest(phase))
     }
 
     /// Whether a node has synced a manifest of this job, and no fault has touched its disk.
@@ -246,12 +260,8 @@ impl Judge {
         self.record.lock().closing.insert(input);
     }
 
-    pub fn are_streams_closed(&self) -> bool {
-        self.record.lock().closing.len() == self.workload.streams().count()
-    }
-
     fn check_streams_are_closed(&self) {
-        assert!(self.are_streams_closed(), "promise 5: a stream is left out");
+        assert!(self.record.lock().closing.len() == self.workload.streams().count(), "promise 5: a stream is left out");
     }
 
     /// Promises 2 and 3.
@@ -306,6 +316,10 @@ impl Judge {
         }
         Some(whole)
     }
+}
+
+pub fn is_past_ingest(phase: Phase) -> bool {
+    phase != Phase::START && phase != Phase::INGEST
 }
 
 impl Record {

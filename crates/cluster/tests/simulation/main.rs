@@ -182,15 +182,19 @@ fn seeds_that_once_blamed_the_wrong_host_pass() {
     }
 }
 
-/// It is expected to fail by the time that it takes, and by nothing else. The bug is in
+/// These are expected to fail by the time that they take, and by nothing else. The bug is in
 /// `journal/bugs/lossy-host-that-moves-most-data-stays-long.md`.
 #[test]
 fn a_lossy_host_that_moves_the_most_data_is_expected_to_stay_too_long() {
-    let scenario = Run::Scripted("a_host_that_falls_sick_during_the_assembly_is_left_out_once".to_owned());
-    match campaign::run(6085, &scenario) {
-        Err(failure) => assert!(failure.contains("it took"), "{failure}"),
-        // The harness would hide `eprintln!` in a test that passes.
-        Ok(_) => writeln!(std::io::stderr(), "seed 6085 PASSES, though it is expected to fail").unwrap(),
+    for (scenario, seed) in [
+        ("a_host_that_falls_sick_during_the_assembly_is_left_out_once", 6550),
+        ("a_host_that_is_lossy_from_the_start_is_left_out", 297),
+    ] {
+        match campaign::run(seed, &Run::Scripted(scenario.to_owned())) {
+            Err(failure) => assert!(failure.contains("it took"), "{failure}"),
+            // The harness would hide `eprintln!` in a test that passes.
+            Ok(_) => writeln!(std::io::stderr(), "seed {seed} PASSES, though it is expected to fail").unwrap(),
+        }
     }
 }
 

@@ -97,7 +97,8 @@ impl History {
         let (judge, Absence { all: absent, unheard, is_in_doubt }) = (&cluster.judge, absence);
         let (workload, hosts) = (&judge.workload, &judge.workload.hosts);
         let left = Vec::from_iter((0..hosts.len()).filter(|node| !absent.contains(node)));
-        let has_stream = workload.streams().count() > 0;
+        // To a process that has had all reads, a stream is no more than a file that is saved.
+        let has_open_stream = workload.streams().count() > 0 && !left.iter().any(|&it| cluster.has_had_all_reads(it));
         let is_saved = self.has_saved_all && judge.harmed_nodes() < 2 && absent.len() < 2;
         let is_named_by_absent = |input: &crate::workload::Input| {
             input.declared.kind != SourceKind::Stream && input.named_by.is_some_and(|node| absent.contains(&node))
@@ -111,7 +112,7 @@ impl History {
         let is_resumed = left.iter().any(is_new);
         let lacks_witnesses = self.may_be_half(cluster, |node| absent.contains(&node) || is_new(&node));
         let has_lost_one_host = !is_one_host(&mut left.iter().chain(absent)) && is_one_host(&mut unheard.iter());
-        let could_split = has_stream || workload.spec.serve;
+        let could_split = has_open_stream || workload.spec.serve;
         let may_go_on_alone = !could_split
             && has_lost_one_host
             && absent == unheard
@@ -120,7 +121,7 @@ impl History {
             || *is_in_doubt && (self.voters.is_empty() || self.voters.iter().any(are_most));
         let needs = [
             (Need::SecondNode, left.len() < 2 && !may_go_on_alone),
-            (Need::SecondHost, has_stream && is_one_host(&mut left.iter()) && hosts.iter().any(|&it| it > 0)),
+            (Need::SecondHost, has_open_stream && is_one_host(&mut left.iter()) && hosts.iter().any(|&it| it > 0)),
             (Need::File, !is_saved && workload.inputs.iter().any(is_named_by_absent)),
             (
                 Need::Command,

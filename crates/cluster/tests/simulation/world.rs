@@ -65,8 +65,8 @@ pub struct World {
     last_disturbed: Duration,
     /// When a process of another job last had each node's address.
     strangers_seen: BTreeMap<Port, Duration>,
-    /// The latest epoch, and when the one before it was last the latest.
-    epoch: (u64, Duration),
+    /// The latest epoch.
+    epoch: u64,
     /// When an output first looked finished.
     finished: Option<Duration>,
 }
@@ -98,7 +98,7 @@ impl World {
             next_backup: Duration::ZERO,
             last_disturbed: judge.now(),
             strangers_seen: BTreeMap::new(),
-            epoch: (0, Duration::ZERO),
+            epoch: 0,
             finished: None,
             judge,
         }
@@ -251,9 +251,7 @@ impl World {
 
     fn observe(&mut self) {
         let (now, (epoch, _, phase)) = (self.judge.now(), self.place().unwrap_or_default());
-        if epoch > self.epoch.0 {
-            self.epoch = (epoch, now);
-        }
+        self.epoch = self.epoch.max(epoch);
         if let Some(status) = self.cluster.status() {
             let may_go_on_alone = self.may_go_on_alone(status.leader);
             for fault in
@@ -288,7 +286,8 @@ impl World {
     fn may_go_on_alone(&self, leader: Port) -> bool {
         let workload = &self.judge.workload;
         let sound_hosts = self.nodes().filter(|&node| !self.judge.is_struck(node)).map(|node| workload.hosts[node]);
-        self.judge.are_streams_closed() && self.judge.is_struck(leader) && BTreeSet::from_iter(sound_hosts).len() == 1
+        let has_all_reads = workload.streams().count() == 0 || self.judge.has_any_team_had_all_reads();
+        has_all_reads && self.judge.is_struck(leader) && BTreeSet::from_iter(sound_hosts).len() == 1
     }
 
     fn has_lost_reads(&self) -> bool {
@@ -438,9 +437,9 @@ impl World {
     /// Among these exits is the first success. Every other node is followed to its own.
     fn conclude(&mut self, mut exits: Vec<(Port, Result<(), String>)>) {
         assert!(self.judge.check_output(), "promise 5: success without an output");
-        self.judge.check_second_copies(self.epoch.1, self.calm_for());
+        self.judge.check_second_copies(&self.cluster.succeeded, self.calm_for());
         self.judge.count("published", 1);
-        self.judge.count("epochs", self.epoch.0 as usize);
+        self.judge.count("epochs", self.epoch as usize);
         self.in_force.drain(..).for_each(|blow| blow.mend(&mut self.cluster));
         // A node that has failed before there were any contigs is judged as if it had exited at once.
         let is_early = |&node: &Port| self.cluster.end_of(node).is_some_and(|end| Some(end) < self.finished);

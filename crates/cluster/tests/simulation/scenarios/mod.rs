@@ -84,6 +84,7 @@ scenarios! {
     sick_hosts::a_sick_host_costs_at_most_twice_the_time_and_ten_seconds: 18,
     sick_hosts::a_sick_host_that_holds_nobody_up_stays: 6,
     sick_hosts::a_host_that_falls_sick_during_the_assembly_is_left_out_once: 24,
+    sick_hosts::a_host_that_is_lossy_from_the_start_is_left_out: 4,
     sick_hosts::links_that_the_job_itself_fills_cost_no_host: 40,
     sick_hosts::a_thin_link_does_not_hold_up_the_reading_of_a_compressed_file: 4,
     sick_hosts::a_node_with_a_slow_disk_of_its_own_is_left_out_though_its_host_is_needed: 4,

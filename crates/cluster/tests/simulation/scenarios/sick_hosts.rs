@@ -75,6 +75,19 @@ pub fn a_host_that_falls_sick_during_the_assembly_is_left_out_once() -> Script {
     job
 }
 
+/// It is sick before the job has moved any data, so that no host has ever been seen to be quicker.
+pub fn a_host_that_is_lossy_from_the_start_is_left_out() -> Script {
+    let mut workload = Workload::streamed(&[0, 1, 2, 3]);
+    lanes::compress(&mut workload, 100);
+    let mut job = Script::of(workload);
+    job.trouble(vec![Trouble::Lossy(vec![3], 20)]);
+    job.start_all();
+    let took = job.await_status("it is left out, or does no harm", |it| it.published || !it.faults.is_empty());
+    assert!(job.status().faults.iter().all(|fault| fault.node == Some(3)), "{:?}", job.status().faults);
+    assert!(took < seconds(20), "it took {took:?}");
+    job
+}
+
 /// The links differ up to twofold, as the hosts of a real cluster do.
 pub fn links_that_the_job_itself_fills_cost_no_host() -> Script {
     let hosts = pick(&[3, 4, 8, 16]);
