@@ -28,3 +28,7 @@ Pieces that are 1% and 3% apart lost none of their own 31-mers at 4,000x and 6,0
 with σ = 1.5, and next to none if they are even. A minor variant is no anchor, so a contig of the nucleus ends in a close copy that is longer than
 the inserts. At `9a3407d`, which broke the molecule instead, some ran through. Copies that are 1% apart and cover a molecule five times
 still cut it into pieces at any depth, as any repeat does.
+
+**Independent check.** With twenty overlapping copies, up to six of their variants were lost at 4,000x and 10,000x, and five of six indels at 15,000x.
+That [is still open](some-variants-of-a-molecules-copies-are-still-lost.md). Copies that cover the circle eight times often left it without a contig of
+its own, with a warning. In the two such samples that were searched, the other contigs had all of its 31-mers. Reads of 250 bases lost nothing.
