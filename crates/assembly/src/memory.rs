@@ -70,6 +70,8 @@ pub struct Workload {
     pub batches: u64,
     /// The most text in one of those, or the most bases if a long record has brought more.
     pub batch_bytes: u64,
+    /// What the decoders of files with long windows need, for as many as a node reads at once.
+    pub window_bytes: u64,
     /// The size of the team.
     pub nodes: usize,
     /// The connections of each node.
@@ -97,6 +99,13 @@ impl Workload {
 
     /// The default of `--batch-size`.
     pub const USUAL_BATCH_BYTES: u64 = 8 * MIB;
+
+    /// Gives [`Self::window_bytes`] for a node that uses so many of these windows at once.
+    pub fn largest_windows(windows: impl Iterator<Item = u64>, at_once: usize) -> u64 {
+        let mut windows = Vec::from_iter(windows.filter(|&bytes| bytes > 0));
+        windows.sort_unstable();
+        windows.iter().rev().take(at_once).sum()
+    }
 
     /// The send budget that suits its threads, whose bursts it evens out, and its links, which each fill a frame.
     pub fn usual_send_budget(&self) -> usize {
@@ -184,6 +193,11 @@ impl Workload {
         self.threads.min((memory.saturating_sub(self.overhead()) / BYTES_PER_INFLATER) as usize)
     }
 
+    /// What the decoders of pipes may take. It is half of what reading leaves free, since slices of files need some too.
+    pub fn spare_for_pipes(&self, memory: u64) -> u64 {
+        (self.ingest_bytes(memory) - self.inflating_threads(memory) as u64 * BYTES_PER_INFLATER) / 2
+    }
+
     fn own_bases(&self) -> u64 {
         self.bases / self.nodes as u64
     }
@@ -196,6 +210,7 @@ impl Workload {
         let beyond_usual = self.batch_bytes.saturating_sub(Self::USUAL_BATCH_BYTES);
         PROCESS_BYTES
             + team
+            + self.window_bytes
             + lists.saturating_sub(OWN_LIST_BYTES)
             + threads * (BYTES_PER_THREAD + beyond_usual * BYTES_PER_BATCH_BYTE)
     }

@@ -203,7 +203,11 @@ impl Config {
     pub(crate) fn workload_of<'a>(&self, inputs: impl IntoIterator<Item = &'a Declared>, bases: u64) -> Workload {
         let (nodes, inputs) = (self.spec.peers.len(), Vec::from_iter(inputs));
         let links = self.spec.grid(nodes).peers(0).len();
+        // A node reads only the files that it has named itself, and one lane on each thread.
+        let window =
+            |it: &Declared| if let crate::SourceKind::File(facts) = it.kind { facts.long_window_bytes } else { 0 };
         Workload {
+            window_bytes: Workload::largest_windows(self.inputs.iter().map(window), self.threads),
             bases,
             peak_bytes_per_base: Workload::USUAL_PEAK_BYTES_PER_BASE,
             inputs: inputs.iter().map(|input| 1 + input.name.len() / NAME_BYTES_PER_INPUT).sum(),

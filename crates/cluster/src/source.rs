@@ -113,6 +113,8 @@ pub struct FileFacts {
     pub(crate) is_compressed: bool,
     /// The size of the text. It is exact for uncompressed files, and a guess for compressed ones.
     pub likely_text_bytes: u64,
+    /// What their decoders need, if they were compressed with long windows.
+    pub(crate) long_window_bytes: u64,
 }
 
 /// The size of a file's text as a node guesses it, without reading any.
@@ -133,6 +135,7 @@ impl FileFacts {
             batches: inputs.first().batches(batch_size).filter(|_| !inputs.has_pairs()),
             is_compressed: inputs.files().any(Input::is_compressed),
             likely_text_bytes: inputs.files().map(likely_text_bytes).sum(),
+            long_window_bytes: inputs.files().map(Input::long_window_bytes).sum(),
         })
     }
 

@@ -51,8 +51,18 @@ pub fn ensure_may_be_empty(name: &str) -> Result<(), Cause> {
     Err(Cause::Compression { codec, offset: 0, detail: "the file is empty".into() })
 }
 
+/// The window of `zstd -19`, which fits into a thread's own memory, and the longest that is decoded at all.
+pub const USUAL_ZSTD_WINDOW_BYTES: u64 = 8 << 20;
+pub const LONGEST_ZSTD_WINDOW_BYTES: u64 = 128 << 20;
+
+/// The memory that decoding needs if a stream was compressed with a long window, as by `zstd --long`, and otherwise 0.
+pub fn long_window_of(mut stream: impl Read) -> u64 {
+    let is_long = |&bytes: &u64| bytes > USUAL_ZSTD_WINDOW_BYTES && bytes <= LONGEST_ZSTD_WINDOW_BYTES;
+    zstd_window_bytes(&mut stream).filter(is_long).unwrap_or(0)
+}
+
 /// The memory that a decoder needs for the first frame of a zstd stream. It is `None` for any other stream.
-pub fn zstd_window_bytes(stream: &mut dyn Read) -> Option<u64> {
+fn zstd_window_bytes(stream: &mut dyn Read) -> Option<u64> {
     /// The flag of a frame whose window is its whole content.
     const SINGLE_SEGMENT: u8 = 1 << 5;
     let mut header = [0; 18];
@@ -76,7 +86,8 @@ pub fn zstd_window_bytes(stream: &mut dyn Read) -> Option<u64> {
 pub enum Decompressed<'a> {
     Plain(Box<dyn Read + Send + 'a>),
     Gzip(Inflater<'a>),
-    Zstd(Box<dyn Read + Send + 'a>),
+    /// With the longest window that it takes.
+    Zstd(Box<dyn Read + Send + 'a>, u64),
 }
 
 impl<'a> Decompressed<'a> {
@@ -85,7 +96,12 @@ impl<'a> Decompressed<'a> {
     }
 
     /// Does the same as [`Self::new`] without copying the stream's bytes into another buffer.
-    pub fn of_buffered(mut stream: impl BufRead + Send + 'a) -> Result<Self, Cause> {
+    pub fn of_buffered(stream: impl BufRead + Send + 'a) -> Result<Self, Cause> {
+        Self::within(stream, LONGEST_ZSTD_WINDOW_BYTES)
+    }
+
+    /// Does the same, and refuses zstd with a longer window than this.
+    pub fn within(mut stream: impl BufRead + Send + 'a, window_bytes: u64) -> Result<Self, Cause> {
         let mut head = Vec::new();
         stream.by_ref().take(MAGIC_BYTES).read_to_end(&mut head)?;
         let codec = Codec::detect(&head)?;
@@ -93,22 +109,32 @@ impl<'a> Decompressed<'a> {
         Ok(match codec {
             Codec::Plain => Self::Plain(Box::new(Raw(stream))),
             Codec::Gzip => Self::Gzip(Inflater::new(Box::new(stream))),
-            Codec::Zstd => Self::Zstd(Box::new(zstd::Decoder::new(Raw(stream))?)),
+            Codec::Zstd => {
+                let mut decoder = zstd::Decoder::new(Raw(stream))?;
+                decoder.window_log_max(window_bytes.ilog2())?;
+                Self::Zstd(Box::new(decoder), window_bytes)
+            }
         })
     }
 }
 
 impl Text for Decompressed<'_> {
     fn read(&mut self, offset: u64, buffer: &mut [u8]) -> Result<usize, Cause> {
+        let format = match self {
+            Self::Zstd(_, ..LONGEST_ZSTD_WINDOW_BYTES) => "zstd with a longer window than --memory leaves room for",
+            _ => "zstd with a window of over 128 MiB",
+        };
         match self {
             Self::Gzip(inflater) => inflater.read(offset, buffer),
-            Self::Plain(reader) | Self::Zstd(reader) => reader.read(buffer).map_err(|error| match error.downcast() {
-                Ok(RawError(error)) => Cause::Unreadable(error),
-                Err(error) if error.to_string().contains("too much memory") => {
-                    Cause::Unsupported { format: "zstd with a window of over 128 MiB", command: "zstd -dc --long=31" }
-                }
-                Err(error) => Cause::Compression { codec: "zstd", offset, detail: error.to_string() },
-            }),
+            Self::Plain(reader) | Self::Zstd(reader, _) => {
+                reader.read(buffer).map_err(|error| match error.downcast() {
+                    Ok(RawError(error)) => Cause::Unreadable(error),
+                    Err(error) if error.to_string().contains("too much memory") => {
+                        Cause::Unsupported { format, command: "zstd -dc --long=31" }
+                    }
+                    Err(error) => Cause::Compression { codec: "zstd", offset, detail: error.to_string() },
+                })
+            }
         }
     }
 

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::batch::Batch;
 use crate::builder::BatchBuilder;
-use crate::compression::{Decompressed, zstd_window_bytes};
+use crate::compression::{Decompressed, long_window_of};
 use crate::error::{Cause, InputError};
 use crate::parse::{Format, Parser};
 use crate::window::{WINDOW_BYTES, Window};
@@ -31,14 +31,10 @@ pub struct Labels {
     pub is_cut: bool,
 }
 
-/// The memory that [`for_each_fasta_batch`] needs for a file that was compressed with a long window, as by `zstd --long`.
+/// The memory that is needed to read a file that was compressed with a long window, as by `zstd --long`.
 /// It is 0 for any other, and for one that cannot be read.
 pub fn long_window_bytes(path: &Path) -> u64 {
-    /// The window of `zstd -19`, which fits into a thread's own memory, and the longest that is decoded at all.
-    const USUAL_BYTES: u64 = 8 << 20;
-    const MOST_BYTES: u64 = 128 << 20;
-    let window = File::open(path).ok().and_then(|mut file| zstd_window_bytes(&mut file));
-    window.filter(|&bytes| bytes > USUAL_BYTES && bytes <= MOST_BYTES).unwrap_or(0)
+    File::open(path).map_or(0, long_window_of)
 }
 
 /// Calls `deliver` with each batch of a FASTA file, in order. A batch has at most `batch_letters` new letters, and fewer

@@ -40,6 +40,7 @@ pub struct Input {
     direct: Direct,
     size: u64,
     fingerprint: u64,
+    long_window_bytes: u64,
     codec: Codec,
     format: Format,
 }
@@ -68,6 +69,7 @@ impl Input {
         let mut sample = vec![0; size.min(FINGERPRINT_BYTES) as usize];
         file.read_exact_at(&mut sample, 0)?;
         let (codec, head_hash) = (Codec::detect(&sample)?, xxh3_64_with_seed(&sample, size));
+        let long_window_bytes = crate::compression::long_window_of(&sample[..]);
         file.read_exact_at(&mut sample, size.saturating_sub(FINGERPRINT_BYTES))?;
         let fingerprint = xxh3_64_with_seed(&sample, head_hash);
         if size == 0 {
@@ -77,7 +79,7 @@ impl Input {
         }
         let text = Decompressed::new(FromStart::new(&file))?;
         let format = Format::detect(&mut Window::new(text, 0, sized_buffer(&mut sample, size.min(SHORT_READ_BYTES))))?;
-        Ok(Self { name, file, direct: Direct::default(), size, fingerprint, codec, format })
+        Ok(Self { name, file, direct: Direct::default(), size, fingerprint, long_window_bytes, codec, format })
     }
 
     /// Its bytes on disk when it was opened.
@@ -88,6 +90,11 @@ impl Input {
     /// A hash of its size and of 64 KiB at either end. A change confined to the middle goes unnoticed.
     pub fn fingerprint(&self) -> u64 {
         self.fingerprint
+    }
+
+    /// See [`crate::long_window_bytes`].
+    pub fn long_window_bytes(&self) -> u64 {
+        self.long_window_bytes
     }
 
     /// Fails if it is FASTQ.

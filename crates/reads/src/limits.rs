@@ -1,19 +1,30 @@
-//! Bounds on the two things in a file that can make reading it take any amount of memory.
+//! Bounds on the things in an input that can make reading it take any amount of memory.
 //!
 //! They hold for a whole process, since they follow from its memory. There are none but those of the formats until they are set.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use crate::builder::BatchBuilder;
+use crate::compression::{LONGEST_ZSTD_WINDOW_BYTES, USUAL_ZSTD_WINDOW_BYTES};
 
 static BATCH_LETTERS: AtomicUsize = AtomicUsize::new(BatchBuilder::MAX_BASES);
 static SLICE_TEXT_BYTES: AtomicUsize = AtomicUsize::new(usize::MAX);
+static PIPE_WINDOW_BYTES: AtomicU64 = AtomicU64::new(LONGEST_ZSTD_WINDOW_BYTES);
 
 /// Has a record refused if it takes its batch past `batch_letters`, since a record is never split. Also has a gzip file read
 /// by one thread if a slice of it has more than `slice_text_bytes`.
 pub fn limit_reading(batch_letters: u64, slice_text_bytes: u64) {
     BATCH_LETTERS.store(BatchBuilder::MAX_BASES.min(batch_letters as usize), Relaxed);
     SLICE_TEXT_BYTES.store(slice_text_bytes as usize, Relaxed);
+}
+
+/// Has a pipe refused if it brings zstd with a long window of more than this. Unlike a file's, that is not known beforehand.
+pub fn limit_windows_of_pipes(bytes: u64) {
+    PIPE_WINDOW_BYTES.store(bytes.clamp(USUAL_ZSTD_WINDOW_BYTES, LONGEST_ZSTD_WINDOW_BYTES), Relaxed);
+}
+
+pub(crate) fn pipe_window_bytes() -> u64 {
+    PIPE_WINDOW_BYTES.load(Relaxed)
 }
 
 pub(crate) fn batch_letters() -> usize {

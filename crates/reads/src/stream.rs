@@ -97,7 +97,7 @@ impl Lane<Stream<'_>> {
                 Ok(true) if must_have_bytes => Err(Cause::EmptyPipe),
                 Ok(true) => ensure_may_be_empty(&name).and_then(|()| Decompressed::of_buffered(reader)),
                 Err(error) if error.kind() != ErrorKind::Interrupted => Err(error.into()),
-                _ => Decompressed::of_buffered(reader),
+                _ => Decompressed::within(reader, crate::limits::pipe_window_bytes()),
             };
             let text = text.map_err(|cause| cause.in_file(&name))?;
             Ok((name, Box::new(text) as Box<dyn Text + Send>))

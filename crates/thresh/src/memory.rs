@@ -11,7 +11,7 @@
 use std::sync::{Arc, mpsc};
 
 use parking_lot::Mutex;
-use thresh_cluster::{Config, Observer, Phase, Room};
+use thresh_cluster::{Config, Observer, Phase, Room, SourceKind};
 
 use crate::allocator::{self, return_free_memory};
 use crate::machine;
@@ -160,6 +160,9 @@ fn set_purge_delay(milliseconds: std::ffi::c_long) {
 pub fn limit_reading(config: &Config) {
     let workload = config.workload(0);
     thresh_reads::limit_reading(workload.most_batch_bases(config.memory), workload.most_slice_bytes(config.memory));
+    let streams = config.inputs.iter().filter(|input| input.kind == SourceKind::Stream);
+    let pipes = streams.flat_map(|input| input.files().into_files()).count().max(1);
+    thresh_reads::limit_windows_of_pipes(workload.spare_for_pipes(config.memory) / pipes as u64);
 }
 
 /// Decides on huge pages for the nodes that this process will start. They inherit the setting, and would have taken

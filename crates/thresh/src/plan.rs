@@ -95,6 +95,9 @@ impl Plan {
         let peak_bytes_per_base = share_sent * genome.memory_per_base(&options);
         let (inputs, batch_bytes) = (sizes.len(), Workload::USUAL_BATCH_BYTES);
         let batches = sizes.iter().map(|it| it.likely_text_bytes).sum::<u64>() / batch_bytes;
+        // Each thread may read two files of mates.
+        let windows = args.assembly.paths()?.into_iter().map(|path| thresh_reads::long_window_bytes(&path));
+        let window_bytes = Workload::largest_windows(windows, 2 * threads);
         let workload = |nodes| {
             let links = Grid::new(nodes, Routing::Auto.on_hosts(nodes, 1)).peers(0).len();
             let workload = Workload {
@@ -103,6 +106,7 @@ impl Plan {
                 inputs,
                 batches,
                 batch_bytes,
+                window_bytes,
                 nodes,
                 links,
                 threads,

@@ -333,19 +333,43 @@ fn a_served_table_is_counted_again_if_what_it_has_spilled_is_damaged() {
 }
 
 /// The padding of a header is cheap to skip, and still fills the decoder's window.
-#[test]
-fn the_long_window_of_an_assembly_in_zstd_is_counted() {
-    let sandbox = Sandbox::new();
-    sandbox.write_shares_of_reads(1);
+fn write_with_long_window(sandbox: &Sandbox, name: &str) {
     let mut encoder = zstd::Encoder::new(Vec::new(), 1).unwrap();
     encoder.window_log(26).unwrap();
     for (number, read) in sandbox.read("0.fq").lines().skip(1).step_by(4).enumerate() {
         writeln!(encoder, ">{number} {}\n{read}", "x".repeat(700_000)).unwrap();
     }
-    sandbox.write("assembly.zst", encoder.finish().unwrap());
+    sandbox.write(name, encoder.finish().unwrap());
+}
+
+#[test]
+fn the_long_window_of_an_assembly_in_zstd_is_counted() {
+    let sandbox = Sandbox::new();
+    sandbox.write_shares_of_reads(1);
+    write_with_long_window(&sandbox, "assembly.zst");
     let job = "evaluate --assembly assembly.zst -o out -k 21 --nodes 1 --threads 1 0.fq";
     let mebibytes = needed(&sandbox.fail(&format!("{job} --memory 8M")));
     sandbox.run(&format!("{job} --memory {mebibytes}M"));
     let peak = sandbox.json("out/run.json")["per_node"][0]["peak_rss_bytes"].as_u64().unwrap();
     assert!(peak <= mebibytes << 20, "{peak} bytes were resident, of {mebibytes}M");
+}
+
+#[test]
+fn the_long_window_of_reads_in_zstd_is_counted_for_a_file_and_bounded_for_a_pipe() {
+    let sandbox = Sandbox::new();
+    sandbox.write_shares_of_reads(1);
+    write_with_long_window(&sandbox, "reads.zst");
+    let job = format!("assemble {UNITIGS} --force -o out --nodes 1 --threads 1");
+    let least = |reads: &str| needed(&sandbox.fail(&format!("{job} --memory 8M {reads}")));
+    let mebibytes = least("reads.zst");
+    sandbox.run(&format!("{job} --memory {mebibytes}M reads.zst"));
+    let peak = sandbox.json("out/run.json")["per_node"][0]["peak_rss_bytes"].as_u64().unwrap();
+    assert!(peak <= mebibytes << 20, "{peak} bytes were resident, of {mebibytes}M");
+
+    let pipe = |mebibytes: u64| {
+        let mut command = sandbox.command(&format!("{job} --memory {mebibytes}M -"));
+        command.stdin(fs::File::open(sandbox.path("reads.zst")).unwrap()).output().unwrap()
+    };
+    assert!(String::from_utf8_lossy(&pipe(least("-")).stderr).contains("longer window than --memory"));
+    assert!(pipe(least("-") + 200).status.success());
 }

@@ -177,6 +177,7 @@ mod tests {
             batches: None,
             is_compressed: true,
             likely_text_bytes: 5 * size,
+            long_window_bytes: 0,
         };
         let source = |id| {
             let (name, pairing, kind) = (format!("{id}"), pairing.clone(), SourceKind::File(facts));

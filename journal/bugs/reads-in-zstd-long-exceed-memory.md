@@ -1,0 +1,16 @@
+# Reads in `zstd --long` exceeded `--memory` by their window
+
+**Found by.** A tester.
+
+**How it showed.** With `--memory 70M`, a node that read such a file took the decoder's window of up to 128 MiB on top.
+
+**Cause.** The window was counted nowhere.
+
+**Fix.** The window of a file's first frame is one of its facts, and is part of the overhead of each node that names it, for as many
+lanes as the node has threads. `plan` counts it too. A pipe's window is not known beforehand, so its decoder takes only one that fits
+into the memory that reading leaves free. The refusal of a longer one says to decompress it first. A later frame of a file that has a
+longer window than the first is not counted.
+
+**Test.** `the_long_window_of_reads_in_zstd_is_counted_for_a_file_and_bounded_for_a_pipe`.
+
+**Cost.** The windows are kept out of the pool for the whole job. In little memory, a short pipe that declares a long window is now refused.
