@@ -9,3 +9,5 @@
 **Fix.** It waits for its `--timeout` while the state folder has a job's lock and no list. A mistyped OUT still fails soon.
 
 **Test.** `a_client_waits_for_a_job_that_is_waiting_for_a_late_task`. Without the fix the client exits with 1.
+
+**Independent check.** The script that showed the bug holds. No further case was tried.

@@ -13,3 +13,6 @@ to write another. Either is enough, since a folder may be moved, or be mounted e
 **Test.** `a_client_that_is_given_a_copy_of_out_does_not_talk_to_the_job_in_the_original`. Without the fix the client succeeds.
 
 **Cost.** The list has one more line. A client on another host cannot go by a copy of the state folder, and needs `--peers` and `--job-name`.
+
+**Independent check.** Copies were refused, also one made of hard links and one on another filesystem. A symbolic link, a bind mount and a
+moved OUT still led to the job. By reading, a snapshot that keeps the numbers of inodes would pass for the original.

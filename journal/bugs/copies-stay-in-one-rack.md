@@ -12,3 +12,5 @@ lost with the other rack.
 **Test.** `a_batch_is_replicated_unless_two_racks_hold_it_or_only_a_supplier_is_in_another`. Without the fix, no copy was ordered.
 
 **Cost.** Such batches then have three copies.
+
+**Independent check.** The script that showed the bug holds. No further case was tried.

@@ -10,3 +10,6 @@ files of the other two had had a `chmod`. With a blank replacement, all exited w
 **Fix.** A node of `--peers` does not start afresh for a stamp alone. The leader decides that, since it hears every node's inputs.
 
 **Test.** `force_and_touched_files_do_not_cost_the_saved_reads_of_a_host_that_is_lost`. Without the fix the contigs differ.
+
+**Independent check.** The script that showed the bug holds. By reading, a blank replacement or a file that is gone keeps the leader from
+starting afresh for a stamp alone.

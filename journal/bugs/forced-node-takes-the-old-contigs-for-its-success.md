@@ -19,3 +19,6 @@ the first, and the job was refused in the second.
 
 **Cost.** A forced job of `--peers` loses its work if a file has only been touched. A node that misses the end of a forced
 job which repeats the old result from kept state now fails, since its OUT cannot tell it which result it holds.
+
+**Independent check.** The script that showed the bug holds. After an edit that kept the size and the ends, `--force` on all hosts gave the
+reference's new contigs and set the old batches aside. Moved back, those gave the old contigs again.

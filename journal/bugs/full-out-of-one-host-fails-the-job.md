@@ -17,3 +17,6 @@ jobs failed without the fix. `a_full_folder_that_the_others_cannot_stand_in_for_
 **Cost.** Two more epochs, and the results are on another host than the first, which the log names. If every host's own OUT
 is full, the job now goes on trying until its pause limit. A job of two nodes still fails, since a team needs two while both
 are alive.
+
+**Independent check.** The OUT of rank 0 or 1 was a full `tmpfs`, in forced jobs with a file, a pipe or parts. All six succeeded and left no
+old assembly. The four without parts were compared with the reference and agreed, and those with a pipe had two copies.

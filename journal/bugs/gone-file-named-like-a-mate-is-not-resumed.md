@@ -10,3 +10,5 @@ mates of" the other.
 **Fix.** It is used if either is gone.
 
 **Test.** `a_job_is_resumed_without_one_of_two_files_that_are_only_named_like_mates`, which gave that error.
+
+**Independent check.** The script that showed the bug holds. No further case was tried.

@@ -14,3 +14,6 @@ With another OUT, the name may have been used again for the next sample, so that
 exited with 75.
 
 **Cost.** None.
+
+**Independent check.** A job whose pipe only the absent node had named was resumed with `--gone`, and gave the reference's contigs. The case
+with another OUT was only read.

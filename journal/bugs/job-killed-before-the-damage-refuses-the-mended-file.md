@@ -16,3 +16,7 @@ refusal offered no such way.
 
 **Cost.** A flag in the manifest has three values now. Such a job commits one more command, and writes its manifest once
 more.
+
+**Independent check.** A job was killed twelve times around the end of its reading and resumed with a longer file, and it either refused or
+gave the reference's contigs. But the fix admits too much: a sound file that had been saved to its end, and was then shortened, was taken
+for a mended one under `--use-saved-pipes`, with no warning.

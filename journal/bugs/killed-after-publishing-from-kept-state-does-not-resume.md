@@ -14,3 +14,5 @@ find its own result in OUT.
 command was refused.
 
 **Cost.** The note has a new field, and each node syncs it once more when it takes up kept state.
+
+**Independent check.** The script that showed the bug holds. By reading, the new note lets no command take another result for its own.

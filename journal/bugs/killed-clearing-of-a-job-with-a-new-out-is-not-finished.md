@@ -14,3 +14,6 @@ clearing.
 **Test.** `so_does_a_command_that_had_resumed_its_job_with_another_out`. Without the fix, the command was refused.
 
 **Cost.** None.
+
+**Independent check.** Reading the change found no fault. Eight kills of such a command left no batches after it was run again, but none
+fell between two deletions of batches.

@@ -17,3 +17,6 @@ trial of the other links, or TCP's count of retransmissions.
 
 **Test.** `a_lossy_host_that_moves_the_most_data_is_expected_to_stay_too_long` runs those two seeds, which were never among those that must pass.
 Any change of timing can make them pass without mending anything, as it did the earlier one.
+
+**Independent check.** By reading, the test that is expected to fail takes no seed away from one that must pass. It accepts any time,
+however long.

@@ -13,3 +13,5 @@ closed went to the leader whatever the members said, trusting it to compare the 
 **Test.** `a_lost_closing_lets_no_client_close_the_stream_with_other_reads`. Without the fix, the stream was closed with its first batch alone.
 
 **Cost.** None.
+
+**Independent check.** It was checked only by reading, which found no fault.

@@ -11,3 +11,5 @@ see each other's.
 **Fix.** A node's folder of another build is not moved while the folder itself is locked. The old build still cannot see the new locks.
 
 **Test.** `the_state_of_another_build_is_not_read` holds that lock. Without the fix the forced command succeeds.
+
+**Independent check.** A forced command was refused beside a running job of the real older build, whose folders stayed.

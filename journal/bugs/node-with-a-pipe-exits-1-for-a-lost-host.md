@@ -14,3 +14,5 @@ reads.
 1.
 
 **Cost.** None.
+
+**Independent check.** The script that showed the bug holds, in eight runs of eight.

@@ -18,3 +18,7 @@ spooled reads. The note names its source, whose id includes the job's, and close
 
 **Cost.** The note has a new field. The spool must fit in the state folder. A node with a wrong pipe now joins before it
 fails, which can cost the others an epoch, and it ends a resumption on all hosts.
+
+**Independent check.** The next job got the contigs of its own reads, whether its pipe was the same or another, with and without
+`--use-saved-pipes`. A node with a wrong pipe failed in a running job without harming it. A resumption with a wrong pipe was refused, and
+the right one then succeeded.

@@ -9,3 +9,5 @@
 **Fix.** The reader tries again after a millisecond. It leaves the flag alone, since other processes share that.
 
 **Test.** `standard_input_that_does_not_block_is_waited_for`, which gave that error.
+
+**Independent check.** The script that showed the bug holds. No further case was tried.

@@ -14,3 +14,6 @@ only after that, or if the job is paused, and no work is interrupted for it.
 **Test.** `a_node_that_keeps_crashing_neither_fails_a_job_nor_keeps_it_from_its_work`. Without the fix, the job failed at the pause limit.
 
 **Cost.** After its third loss a node comes back to an idle team 4 s later, and to a working one only with the next change of the team.
+
+**Independent check.** The script that showed the bug holds. In two jobs of three nodes with nine crashes each, a node was always back
+within about 4 s, and the contigs were the reference's.

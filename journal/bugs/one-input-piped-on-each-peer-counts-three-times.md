@@ -14,3 +14,6 @@ As for files with different paths on different hosts, nothing tells whether one 
 
 **Cost.** The refusal comes only after every host has saved its copy. Pipes that bring the same reads in different orders are not
 told from different reads.
+
+**Independent check.** A pipe was refused beside a plain file, a gzip file, a FASTA file and pairs with the same reads. It still counted
+twice if the two hosts had different values of `--batch-size`.

@@ -13,3 +13,5 @@ silent for any time.
 **Test.** `peers_wait_for_a_node_that_compares_a_slow_pipe`. Without the fix, the other node gave up.
 
 **Cost.** The others wait for as long as the writer of that pipe does.
+
+**Independent check.** The script that showed the bug holds. No further case was tried.

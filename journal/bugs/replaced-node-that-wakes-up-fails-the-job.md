@@ -13,3 +13,6 @@ old one while the new one is there. The old one gives up at the pause limit, for
 **Test.** `a_process_that_has_been_replaced_does_not_push_out_its_replacement`. Without the fix, the old process was taken in.
 
 **Cost.** None.
+
+**Independent check.** It held with node 0, 1 or 4 as the one that was replaced. It also held twice when the replacement froze in its turn,
+the old process was taken back, and the replacement then woke up.

@@ -16,3 +16,6 @@ never opened. The case with `--use-saved-pipes` comes after that one, so its han
 
 **Cost.** In such a resume, the state folder must have room for a packed copy of the pipes that were not saved, and the job
 begins only once they have ended. `--use-saved-pipes` avoids both.
+
+**Independent check.** The script that showed the bug holds. Under `--use-saved-pipes` the saved pipe was gone, had no writer, was silent,
+or brought the same or other reads, and each job gave the reference's contigs.

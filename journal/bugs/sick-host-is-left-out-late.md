@@ -25,3 +25,6 @@ are back in `seeds_that_once_blamed_the_wrong_host_pass`, with the limits that t
 The weights were [chosen in the simulator](../leaving-hosts-out.md#late-and-wrong-choices-again), and have not run on separate hosts.
 
 [One case remains](lossy-host-that-moves-most-data-stays-long.md).
+
+**Independent check.** The changed tests were checked only by reading. The three seeds are back among those that must pass, and no limit of
+their scenarios has changed, so the tests are stricter than before. The fix itself was not tried on real processes.

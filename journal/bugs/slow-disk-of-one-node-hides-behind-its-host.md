@@ -13,3 +13,6 @@ two hosts, but the sick node's host had a sound node too.
 node is the only one of its host, which a stream cannot do without.
 
 **Cost.** None.
+
+**Independent check.** The changed test was checked only by reading. Its allowance now needs one more condition, so it is stricter than
+before. The fix itself was not tried on real processes.

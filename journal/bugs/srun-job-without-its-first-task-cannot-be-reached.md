@@ -11,3 +11,5 @@
 **Test.** `clients_reach_a_job_whose_first_task_has_died_while_it_waited_for_the_others`. Without the fix there is no list.
 
 **Cost.** One more small file is written to OUT by each task.
+
+**Independent check.** The script that showed the bug holds. No further case was tried.

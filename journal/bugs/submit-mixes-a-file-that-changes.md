@@ -14,3 +14,5 @@ the other version is bound, and the stream can be finished once the file is rest
 **Test.** `submit_refuses_a_file_that_changes_and_binds_none_of_its_other_reads`. Without the fix the client succeeds.
 
 **Cost.** One call to the system for every 64 kB or more. Moving the file, or changing its permissions, ends the client too.
+
+**Independent check.** The script that showed the bug holds. Reading the change found no other fault.

@@ -12,3 +12,6 @@ the job could never finish.
 **Test.** `submit_binds_nothing_of_a_gzip_file_that_fails_its_checksum`. Without the fix the mended file is refused.
 
 **Cost.** `submit` decompresses each file twice, and its first batch is saved that much later. The job waits for it meanwhile.
+
+**Independent check.** The script that showed the bug holds, and empty files, gzip of several members and zstd are still taken. A corrupt
+file that is redirected to standard input is not checked first, and still spoils the stream.

@@ -16,3 +16,6 @@ undone: seed 27 of the congested jobs then missed its limit.
 57 s and over 60 s against its 20.
 
 **Cost.** None.
+
+**Independent check.** With the new roots of the scan, pairs of gzip files gave the reference's contigs, scaffolds and spectrum on seven
+sizes of team from 2 to 18 nodes. No thin link was tried.

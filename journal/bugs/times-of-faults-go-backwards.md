@@ -10,3 +10,5 @@ that fault and the start of a later leader's process.
 **Test.** `a_leader_that_has_started_late_records_its_faults_after_the_earlier_ones`. Without the fix the times were 30 s and 2 s.
 
 **Cost.** None.
+
+**Independent check.** The times were in order in two jobs in which every node was restarted at least twice.

@@ -10,3 +10,5 @@ could have resumed it was gone.
 **Fix.** If that path is gone, it starts them through `/proc/self/exe`.
 
 **Test.** `children_are_restarted_after_thresh_has_been_installed_anew`. Without the fix the launcher exits with 1.
+
+**Independent check.** The script that showed the bug holds. No further case was tried.

@@ -17,6 +17,16 @@ use crate::source::{Declared, FileIdentity, Source, SourceChecksum, SourceId};
 
 /// Compares the distinct sources of a job. Gives warnings, or the reason why the job must not go on.
 pub(crate) fn check<'a>(sources: impl IntoIterator<Item = &'a Declared>) -> Result<Vec<String>, String> {
+    let sources = Vec::from_iter(sources);
+    if let Some(pipe) = sources.iter().find(|it| it.is_pipe_of_peer())
+        && let Some(other) = sources.iter().find(|it| it.batch_size != pipe.batch_size)
+    {
+        return Err(format!(
+            "`{}` and `{}` have different --batch-size, so nothing would show whether they bring the same reads; give all \
+             hosts the same, and remove the state folder on every host",
+            pipe.name, other.name
+        ));
+    }
     let (mut seen, mut warnings) = (BTreeMap::<u64, Vec<(&str, &FileIdentity)>>::new(), Vec::new());
     for (name, file) in sources.into_iter().flat_map(|it| &it.identities).map(|file| (file.path.as_str(), file)) {
         let alike = seen.entry(file.start).or_default();

@@ -293,6 +293,11 @@ impl Declared {
         facts.likely_text_bytes / 2
     }
 
+    /// The bytes of its files on disk, if it has any.
+    pub(crate) fn size(&self) -> Option<u64> {
+        if let SourceKind::File(facts) = self.kind { Some(facts.size) } else { None }
+    }
+
     /// Whether this may be what has become of a file that was `damaged`. The next sample's reads may have got its path
     /// instead, so it must begin with the same reads, unless the user vouches for it.
     pub(crate) fn mends(&self, damaged: &Self, is_vouched_for: bool) -> bool {

@@ -183,19 +183,22 @@ fn single_reads_among_which_nobody_could_look_for_mates_draw_a_warning() {
 #[test]
 fn a_pipe_that_brings_the_same_reads_on_every_host_is_refused() {
     let sandbox = with_shares();
-    let codes = |name: &str, reads: [&str; 2]| {
+    let codes = |name: &str, reads: [&str; 2], batch_sizes: [&str; 2]| {
         let place = format!("--peers {} --job-name {name} -o {name}", peer_addresses(2).join(","));
         let nodes = [0, 1].map(|rank| {
             let mut node = sandbox.command(&format!("assemble {EXACT} -t 1 {place} --rank {rank} /dev/null -"));
+            node.args(["--batch-size", batch_sizes[rank]]);
             node.stdin(File::open(sandbox.path(reads[rank])).unwrap()).stderr(Stdio::piped()).spawn().unwrap()
         });
         nodes.map(|node| node.wait_with_output().unwrap())
     };
-    for Output { status, stderr, .. } in codes("same", ["0.fq", "0.fq"]) {
-        let log = String::from_utf8(stderr).unwrap();
-        assert!(status.code() == Some(1) && log.contains("would count twice"), "{log}");
+    for (batch_size, complaint) in [("8K", "would count twice"), ("4K", "have different --batch-size")] {
+        for Output { status, stderr, .. } in codes(batch_size, ["0.fq", "0.fq"], ["8K", batch_size]) {
+            let log = String::from_utf8(stderr).unwrap();
+            assert!(status.code() == Some(1) && log.contains(complaint), "{log}");
+        }
     }
-    assert!(codes("shares", ["0.fq", "1.fq"]).iter().all(|it| it.status.success()));
+    assert!(codes("shares", ["0.fq", "1.fq"], ["8K"; 2]).iter().all(|it| it.status.success()));
     sandbox.run(&format!("reference {EXACT} -t 1 -o expected 0.fq 1.fq"));
     sandbox.assert_same("shares", "expected", "with a pipe on each host");
 }

@@ -369,6 +369,8 @@ fn submit_binds_nothing_of_a_gzip_file_that_fails_its_checksum() {
     sandbox.wait_for("out/state/peers", &mut job);
     sandbox.write("reads.fq.gz", corrupt);
     assert_fails(&sandbox, submit, "corrupt");
+    let mut redirected = sandbox.command("submit -o out --stream s -");
+    assert!(!redirected.stdin(File::open(sandbox.path("reads.fq.gz")).unwrap()).output().unwrap().status.success());
     sandbox.write("reads.fq.gz", sound);
     sandbox.run(submit);
     assert!(job.0.wait().unwrap().success());

@@ -1,14 +1,15 @@
 //! `thresh submit`, which cuts reads into batches and streams them into a running job.
 
-use std::io::{Write, stdout};
-use std::path::PathBuf;
+use std::fs::File;
+use std::io::{Seek, Write, stdout};
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use thresh_cluster::{BatchDigests, SavedBatch, Submission};
-use thresh_reads::{Batch, Input, InputError, Lane, ReadFiles, STANDARD_INPUT, Stream, is_regular_file};
+use thresh_reads::{Batch, Input, InputError, Lane, ReadFiles, STANDARD_INPUT, Stream, open_file};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc};
 
@@ -80,8 +81,8 @@ pub fn run(args: &Args) -> Result<()> {
     args.contact.with_client(async |client| {
         tokio::spawn(client.clone().keep_job_waiting());
         let (stream, runtime) = (client.stream(&args.stream).await?, Handle::current());
-        let reads = files.open(stream.source().declared.batch_size, Duration::from_secs(args.contact.timeout))?;
         tokio::task::block_in_place(|| ensure_sound(&files))?;
+        let reads = files.open(stream.source().declared.batch_size, Duration::from_secs(args.contact.timeout))?;
         let saved = |batch: &SavedBatch| Ok(writeln!(stdout(), "saved {} {}", batch.ordinal, batch.reads)?);
         let digests = tokio::task::block_in_place(|| submit_all(&runtime, &stream, reads, saved))?;
         if !args.no_close {
@@ -95,7 +96,10 @@ pub fn run(args: &Args) -> Result<()> {
 /// A batch binds its stream, but the checksum that vouches for it comes only at the end of the file. So a compressed file is
 /// read through first, unless it can be read only once.
 fn ensure_sound(files: &ReadFiles) -> Result<(), InputError> {
-    let regular = Vec::from_iter(files.files().filter(|path| is_regular_file(path)));
+    // Standard input may be a file too, unless it stands in the middle of that, or this user may not open it anew.
+    let is_at_start = |path: &Path| open_file(path).and_then(|mut it| it.stream_position()).is_ok_and(|at| at == 0);
+    let regular = files.files().filter(|path| path.is_file() && File::open(path).is_ok() && is_at_start(path));
+    let regular = Vec::from_iter(regular);
     regular.into_par_iter().try_for_each(|path| Input::open(path)?.ensure_sound())
 }
 

@@ -95,6 +95,10 @@ fn a_job_that_was_killed_before_it_met_the_damage_takes_the_mended_file_if_that_
     fs::write(job.path(FILE), [b"@other", &whole[1..]].concat()).unwrap();
     job.start_all();
     job.fails_saying(&[FILE, "has changed"]);
+    let first_reads = Vec::from_iter(whole.split_inclusive(|&byte| byte == b'\n').take(400));
+    fs::write(job.path(FILE), first_reads.concat()).unwrap();
+    job.start_all();
+    job.fails_saying(&[FILE, "has changed"]);
     fs::write(job.path(FILE), whole).unwrap();
     job.start_all();
     job.succeeds();

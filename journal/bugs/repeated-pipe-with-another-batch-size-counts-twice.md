@@ -1,0 +1,13 @@
+# The same pipe on two hosts still counted twice if their `--batch-size` differed
+
+**Found by.** A tester of [an earlier fix](one-input-piped-on-each-peer-counts-three-times.md).
+
+**How it showed.** All exited with 0, and had counted 20,000 reads for 10,000.
+
+**Cause.** Pipes are compared by the digests of their batches.
+
+**Fix.** A job of `--peers` with a pipe is refused at its start unless all of its inputs have one size of batch.
+
+**Test.** A case of `a_pipe_that_brings_the_same_reads_on_every_host_is_refused`. Without the fix both nodes succeed.
+
+**Cost.** Hosts of such a job can no longer differ in `--batch-size`.
