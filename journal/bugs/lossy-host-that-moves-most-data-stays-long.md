@@ -13,7 +13,7 @@ A rarer miss is of another kind. A leader with a thin link can keep the group fr
 
 **What was tried.** Four rules that believe a host's speed less. Each was quicker, and each
 [left out sound hosts](../leaving-hosts-out.md#late-and-wrong-choices-again) of congested jobs. To tell the two apart would take a
-trial of the other links, or TCP's count of retransmissions.
+trial of the other links, or TCP's count of retransmissions. Late heartbeats do not tell them apart, since a congested job has those too.
 
 **Test.** `a_lossy_host_that_moves_the_most_data_is_expected_to_stay_too_long` runs those two seeds, which were never among those that must pass.
 Any change of timing can make them pass without mending anything, as it did the earlier one.

@@ -15,7 +15,7 @@ a link between sound hosts.
 | A host that had fallen silent was taken back at once, again and again, until a client gave up | It is taken back once its heartbeats are on time, or the job pauses. After two losses in a row it also goes into quarantine |
 | Its links then failed, but passed their check, so nobody was blamed | A complaint that only concerns the node that was lost last is believed |
 
-**Test.** The three seeds, which failed as above. Also `a_peer_that_waits_for_its_other_links_is_not_taken_for_silent`,
+**Test.** The three seeds, which failed as above. With only the leader's part of the fix undone, 1003 and 1312 still fail. Also `a_peer_that_waits_for_its_other_links_is_not_taken_for_silent`,
 `a_process_that_is_lost_twice_in_a_row_is_not_taken_back_at_once` and `a_node_that_has_just_been_taken_back_is_blamed_for_its_links_without_proof`.
 
 **Changed tests.** The three seeds had been moved into a test that expected them to fail, which was against the project's rules. They

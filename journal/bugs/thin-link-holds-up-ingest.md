@@ -12,8 +12,8 @@ is the root only now and then.
 The turns go by the step's number, so a loop of four steps on four nodes still has one root. Turns by the golden ratio mended that, and were
 undone: seed 27 of the congested jobs then missed its limit.
 
-**Test.** `a_thin_link_does_not_hold_up_the_reading_of_a_compressed_file`. Without the fix, three of its four seeds took 36 s,
-57 s and over 60 s against its 20.
+**Test.** `a_thin_link_does_not_hold_up_the_reading_of_a_compressed_file`. Without the fix, its seeds 10, 27 and 28 take from 30 s to over
+60 s against its 20. They are in `seeds_that_once_blamed_the_wrong_host_pass`, since its first four now pass either way. With the fix, one seed of 40 took 20.6 s.
 
 **Cost.** None.
 

@@ -174,6 +174,7 @@ fn seeds_that_once_blamed_the_wrong_host_pass() {
         (scripted("a_sick_host_is_named_and_left_out_until_it_recovers"), &[1054, 1111, 1049, 1410, 1003, 1312]),
         (scripted("links_that_the_job_itself_fills_cost_no_host"), &[8_840_018, 88, 61, 1087, 3453, 3517]),
         (scripted("no_node_is_blamed_for_its_partners_beyond_a_partition"), &[9031, 9051]),
+        (scripted("a_thin_link_does_not_hold_up_the_reading_of_a_compressed_file"), &[10, 27, 28]),
         (scripted("slow_disks_cause_no_elections"), &[9047]),
         (scripted("slow_disks_of_all_followers_do_not_unseat_a_fast_leader"), &[9085]),
         (scripted("a_sick_host_stays_if_it_is_the_second_of_two"), &[9_920_037]),
