@@ -60,7 +60,7 @@ impl Series {
         });
         let of_all = Sampled { series, sample, sampling, least_count: 0 };
         let has_many_deep_reads = MOST_READS_PER_DEEP_READ * centres.saturating_sub(shallow) > centres;
-        if has_deep_peak || !has_many_deep_reads || centres > MOST_OCCURRENCES {
+        if !has_many_deep_reads || centres > MOST_OCCURRENCES {
             return Ok(of_all);
         }
         let Some(deep) = reads.count_marks(MarkCounts::new(centres))?.deep_reads() else { return Ok(of_all) };
@@ -75,7 +75,10 @@ impl Series {
         let is_named = |size: u64| GenomeProfile::sizes_agree(deep.kmers as f64, size as f64);
         let is_alone = others < (centres / MOST_READS_PER_OTHER_READ).max(AMPLE_COUNT * deep.kmers / 2)
             || options.genome_size.is_some_and(is_named);
-        if is_alone {
+        // A molecule can have the only peak because its errors hide the genome's, which the other reads then show.
+        if has_deep_peak && (is_alone || series.profile.is_none()) {
+            Ok(of_all)
+        } else if is_alone {
             of_molecule(options, centres, reads, &deep, of_all)
         } else {
             Ok(Sampled { series, sample, sampling, least_count: 0 })

@@ -116,6 +116,18 @@ fn errors_of_a_deep_molecule_that_follow_each_other_make_no_contig() {
 }
 
 #[test]
+fn a_genome_is_written_though_the_errors_of_a_deep_molecule_hide_its_peak() {
+    let mut sample = Sample { error_spacing: 160, ..Sample::new(1) };
+    sample.make_errors_uneven(1.0);
+    let (genome, circle) = (sample.blocks_of_repeats(6).concat(), sample.random(12_000));
+    sample.read(&genome, 30);
+    sample.read_circle(&circle, 4000);
+    sample.assemble("");
+    let found = share_found(&[genome, circle], &sample.written());
+    assert!(found > 0.95, "{found}");
+}
+
+#[test]
 fn the_variants_of_nuclear_copies_of_a_deep_molecule_are_written() {
     let mut sample = Sample::new(8);
     let (circle, mut genome, mut variants) = (sample.random(3000), String::new(), Vec::new());
