@@ -23,6 +23,7 @@ Seed 7020462 failed by the judge's mistake too. A node reached its pause limit, 
 published, and the node was judged as if it had failed after that. A node that came to its end before there were any contigs is now judged like one that exited then.
 In 7026454, the node that kept its manifest had itself recorded the end, and was paused for good before its exit. Its record now counts.
 In 7026867, a node took 56 s to check its sick disk while its job ended. Its pause limit now runs from the end of that check, as the node's own does.
+In 7064895, the only disk was wiped after publishing, and the new job rightly refused a finished evaluation in OUT. The judge knew only the words for an assembly.
 
 An independent reading found three more excuses, which are gone. A sound host could be left out as soon as a client was about to close its stream, and now only once a team has
 had all reads. Second copies went unchecked if the latest team was of one node, and now the team that has published counts. And a job with a stream could wait for a second host

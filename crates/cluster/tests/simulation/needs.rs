@@ -46,7 +46,9 @@ impl Need {
             Self::Client => &["no client for"],
             Self::Batch => &["submit the stream again"],
             Self::Manifest => &["no client for", "submit the stream again"],
-            Self::FreeOut => return reason.contains("holds a finished assembly"),
+            Self::FreeOut => {
+                return ["assembly", "evaluation"].iter().any(|it| reason.contains(&format!("holds a finished {it}")));
+            }
             Self::SecondNode => &["too few nodes are left"],
             Self::SecondHost => &["no second host is left"],
             Self::File => &["are on no live node"],
