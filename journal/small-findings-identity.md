@@ -10,3 +10,8 @@
 | `known` 39: the job waits if the voters' hosts come back without their nodes, or if the rest restart | It cannot be mended. Voters that fell silent and then are gone may have finished the job, and a restarted process cannot know that its disk is the latest. `--gone` gets past both: `the_rest_may_restart_soon_after_a_host_with_most_nodes_has_died`, and the random seeds in which the user gives that word. |
 | `known` 48: with 992 of 1,000 nodes dead, a client does not find the job in 20 s | [Fixed](bugs/client-is-slow-to-find-the-last-few-nodes.md). |
 | `scale` 6: after all five voters die, followers search for over a minute | It no longer shows, since followers ask the possible founders first. In `nodes_soon_find_a_new_leader_after_all_voters_have_died`, all of 91 simulated nodes find the new leader within 5 s. It was not run again with 1,000 processes. |
+| Replacing nodes that are only cut off, as the message of a pause advised, splits a job with a stream | Shown on real processes, with four nodes of seven replaced: both sides closed the stream. It cannot be mended, since the replacements' side sees exactly what it would if the old hosts were dead, and must then go on, while the other side sees only a lost minority. Replacing a minority [is safe](bugs/replaced-node-that-lives-on-splits-the-job.md). The messages, the guide and the promises now say that whoever replaces a node vouches that it is not running. |
+| The hosts' weights change when a node returns under another `--host` | It could split a job. [Fixed](bugs/node-that-moves-to-another-host-splits-the-job.md). |
+| With most of the team on full disks, a closing took effect but was never acknowledged | Not shown again in eight runs with three or four full disks of five: the closing was acknowledged, or the stream stayed open, and other reads were always refused. By reading it can happen, and breaks no promise. A closing must not be acknowledged before most of the team has synced it, and any request without an answer may have had its effect. The job then has exactly the client's reads, and the same `submit` may be run again. |
+| Rolling restarts, or a flapping node in a long phase, fail a job that advances | [Fixed](bugs/rolling-restarts-fail-a-job-that-saves-its-files.md). |
+| A running `submit -o OUT` does not follow a requeued job to its new ports | [Fixed](bugs/client-does-not-follow-its-job-to-other-addresses.md). |

@@ -280,8 +280,9 @@ impl Node {
         }
         match request {
             Request::Ping => Response::Done,
+            Request::Echo(bytes) => Response::Echo(bytes),
             Request::JobUpdate => self.job_update(),
-            Request::CheckLink { to, limit } => self.check_link(to, limit).await,
+            Request::CheckLink { to, limit } => self.check_link(to, limit, &Request::LARGE_PING).await,
             Request::Forward { to, request } => self.forward(to, &request).await,
             Request::Supersede { out } if context.config.force && out == context.config.out => {
                 self.follower.is_superseded.store(true, Relaxed);
@@ -366,17 +367,20 @@ impl Node {
     }
 
     /// It makes a new connection, because an old one may lead to a process that has since been replaced.
-    async fn check_link(&self, to: usize, limit: Duration) -> Response {
+    async fn check_link(&self, to: usize, limit: Duration, ping: &Request) -> Response {
         let rpc = self.follower.rpc.unconnected();
-        rpc.call_within(limit, to, &Request::Ping).await.unwrap_or_else(|error| Response::Later(error.to_string()))
+        match rpc.call_within(limit, to, ping).await {
+            Ok(Response::Echo(_)) => Response::Done,
+            answer => answer.unwrap_or_else(|error| Response::Later(error.to_string())),
+        }
     }
 
     async fn forward(self: &Arc<Self>, to: usize, request: &[u8]) -> Response {
         let Ok(request) = postcard::from_bytes(request) else {
             return Response::Refused("the request to be forwarded is malformed".to_owned());
         };
-        if matches!(request, Request::Ping) && self.context.config.spec.serve {
-            tokio::spawn(self.clone().ensure_reachable(to));
+        if matches!(request, Request::Ping | Request::Echo(_)) && self.context.config.spec.serve {
+            tokio::spawn(self.clone().ensure_reachable(to, Request::clone(&request)));
         }
         let rpc = if Request::is_bulky(&request) { &self.batch_forwarder } else { &self.follower.rpc };
         let answer = rpc.call_within(CALL_LIMIT, to, &request).await;
@@ -386,12 +390,12 @@ impl Node {
     }
 
     /// A member that takes no new connections could work on with its old ones, but would answer no lookups. So if this
-    /// node can no more connect to it than a client, it reports the link as broken.
-    async fn ensure_reachable(self: Arc<Self>, node: usize) {
+    /// node can no more get a client's `ping` through to it than the client, it reports the link as broken.
+    async fn ensure_reachable(self: Arc<Self>, node: usize, ping: Request) {
         let Some(handler) = self.context.submit_handler.borrow().clone() else { return };
         let peer = handler.replicator.members.binary_search(&node).ok().filter(|_| node != self.context.config.node);
         let Some(peer) = peer.filter(|_| self.doubted.lock().insert(node)) else { return };
-        if let Response::Later(cause) = self.check_link(node, handler.replicator.link_timeout).await {
+        if let Response::Later(cause) = self.check_link(node, handler.replicator.link_timeout, &ping).await {
             handler.interrupter.interrupt(Interrupted::Link { peer, cause: format!("no new connection: {cause}") });
         }
         self.doubted.lock().remove(&node);

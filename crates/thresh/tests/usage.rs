@@ -162,6 +162,26 @@ fn no_process_outlives_an_interrupted_launcher_and_the_same_command_resumes() {
 }
 
 #[test]
+fn a_running_client_follows_its_job_to_other_ports() {
+    let sandbox = sandbox();
+    let args = format!("assemble {OPTIONS} --nodes 2 --job-name moved -o out 0.fq 1.fq 2.fq --stream last");
+    let mut job = sandbox.start(&args);
+    sandbox.wait_for_members("-o out", 2);
+    mkfifoat(CWD, sandbox.path("pipe"), Mode::RWXU).unwrap();
+    let mut client = sandbox.start("submit -o out --stream last --timeout 60 pipe");
+    // The client opens its reads only once it has found its job.
+    let mut input = File::create(sandbox.path("pipe")).unwrap();
+    kill_process(Pid::from_child(&job.0), Signal::TERM).unwrap();
+    job.0.wait().unwrap();
+    until("only the client to be left", || sandbox.processes().len() == 1);
+    let mut job = sandbox.start(&args);
+    input.write_all(sandbox.read("3.fq").as_bytes()).unwrap();
+    drop(input);
+    assert!(client.0.wait().unwrap().success() && job.0.wait().unwrap().success());
+    sandbox.assert_same("out", "expected", "after a restart");
+}
+
+#[test]
 fn status_and_the_log_show_phase_nodes_and_faults() {
     let sandbox = sandbox();
     let _job = sandbox.start_logged(&format!("assemble {OPTIONS} --nodes 3 -o out 0.fq --stream held"), "log");

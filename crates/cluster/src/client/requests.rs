@@ -133,7 +133,8 @@ impl Client {
                 format!("no node answers, so the job has ended or is not running{stranger}; see its log")
             }
             _ => format!(
-                "the job is paused: it has no leader, and nodes {} do not answer; start them again",
+                "the job is paused: it has no leader, and nodes {} do not answer; reconnect them, or \
+                 start them again if they are not running",
                 list_numbers(silent)
             ),
         })

@@ -3,6 +3,7 @@
 //! A firewall or a bad route can cut a client off from a node that all other nodes reach. The job then sees no fault and
 //! keeps that node in its team, so the client has to go round it. When a call fails or is slow, the client pings the node
 //! directly and through a few others. If only the indirect ping is answered, it sends its requests that way.
+//! Once a bulky call to a node has timed out, those pings are large, since its link may pass only small packets.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -34,6 +35,8 @@ pub(super) struct Routes {
     relays: Mutex<BTreeMap<usize, usize>>,
     /// How often a relay has been sought for each node. Each search tries other relays than the one before.
     searches: Mutex<BTreeMap<usize, usize>>,
+    /// The nodes to which a direct, bulky call has timed out.
+    timed_out: Mutex<BTreeSet<usize>>,
     /// The nodes that the user has been told are out of reach.
     reported: Mutex<BTreeSet<usize>>,
 }
@@ -42,8 +45,8 @@ impl Routes {
     pub fn new(network: Arc<dyn Network>, greeting: Greeting, peers: &[String]) -> Self {
         let greeting = Arc::new(greeting);
         let [small, bulk] = [(); 2].map(|()| RpcClient::new(network.clone(), greeting.clone(), peers));
-        let (relays, searches, reported) = Default::default();
-        Self { peers: peers.to_vec(), small, bulk, relays, searches, reported }
+        let (relays, searches, timed_out, reported) = Default::default();
+        Self { peers: peers.to_vec(), small, bulk, relays, searches, timed_out, reported }
     }
 
     /// Calls a node that no other node can stand in for, and looks for a relay if need be.
@@ -80,6 +83,8 @@ impl Routes {
         // The trouble may be with the relay, so the next call looks for a route afresh.
         if relay.is_some() && matches!(answer, Err(_) | Ok(Response::Later(_))) {
             self.relays.lock().remove(&node);
+        } else if request.is_bulky() && answer.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::TimedOut) {
+            self.timed_out.lock().insert(node);
         }
         answer.map_err(|error| match Stranger::of(&error) {
             Some(_) => error,
@@ -96,15 +101,16 @@ impl Routes {
     /// Returns whether the node answers pings through another node, and not directly. That node is then its relay.
     async fn find_relay(&self, node: usize) -> bool {
         let ping = async |to: usize, request: Request| {
-            matches!(self.small.call_within(PING_LIMIT, to, &request).await, Ok(Response::Done)).then_some(to)
+            let answer = self.small.call_within(PING_LIMIT, to, &request).await;
+            matches!(answer, Ok(Response::Done | Response::Echo(_))).then_some(to)
         };
+        let request = if self.timed_out.lock().contains(&node) { Request::LARGE_PING } else { Request::Ping };
         let others = self.peers.len() - 1;
         let first = RELAYS_TRIED * *self.searches.lock().entry(node).and_modify(|count| *count += 1).or_default();
         let candidates = (first..).take(RELAYS_TRIED.min(others)).map(|turn| (node + 1 + turn % others) % (others + 1));
-        let indirect: FuturesUnordered<_> =
-            candidates.map(|relay| ping(relay, Request::Ping.forwarded_to(node))).collect();
+        let indirect: FuturesUnordered<_> = candidates.map(|relay| ping(relay, request.forwarded_to(node))).collect();
         let mut answered = indirect.filter_map(std::future::ready);
-        let (None, Some(relay)) = tokio::join!(biased; ping(node, Request::Ping), answered.next()) else {
+        let (None, Some(relay)) = tokio::join!(biased; ping(node, request), answered.next()) else {
             return false;
         };
         self.relays.lock().insert(node, relay);

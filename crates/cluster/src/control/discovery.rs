@@ -44,6 +44,7 @@ use super::poll::{Answer, Poll, are_convincing, are_many_gone, is_any_led, may_h
 use super::progress::Progress;
 use super::raft::{RaftNode, failover_time, voters};
 use crate::config::Config;
+use crate::protocol::job_state::hosts_in;
 use crate::protocol::messages::{GATHERING, heartbeat_interval};
 use crate::protocol::raft::{GroupId, LastTeam, Presence};
 use crate::protocol::{Request, Response};
@@ -252,7 +253,7 @@ impl Discovery {
             answers: &answers,
             nodes,
             voters: &last.voters,
-            team: Electorate::new(&last.members, &self.config.spec.peers, &arguments.hosts),
+            team: Electorate::new(&last.members, &self.config.spec.peers, &hosts_in(last.epoch, &arguments.processes)),
             gone: &self.config.gone,
             has_all_reads,
             serves_lookups: self.config.spec.serve,

@@ -22,7 +22,7 @@ use super::search::{OVERDUE, Route, Search};
 use crate::config::Config;
 use crate::out;
 use crate::protocol::job_state::{JobManifest, Out, Outcome};
-use crate::protocol::messages::{Heartbeat, Hello, JobUpdate, Past, Report, State, heartbeat_interval};
+use crate::protocol::messages::{Heartbeat, Hello, JobUpdate, Past, Reach, Report, State, heartbeat_interval};
 use crate::protocol::view::LEAST_LINK_TIMEOUT;
 use crate::protocol::{Request, Response};
 use crate::rpc::{CALL_LIMIT, RpcClient};
@@ -67,7 +67,7 @@ pub(crate) struct Contact {
     /// See [`JobUpdate::debtor`].
     pub debtor: Option<(usize, f32)>,
     /// See [`JobUpdate::trouble`].
-    trouble: Option<(Duration, u32)>,
+    trouble: Option<(Duration, Reach)>,
     /// Whether that leader's address has refused a connection since, which means that its process has ended.
     pub is_leader_gone: bool,
     /// Whether this node or another has found a process gone while it was still in touch, and so would have heard had the
@@ -84,7 +84,7 @@ impl Contact {
 
     /// The job's trouble, unless this node has been out of touch. The job may have recovered meanwhile, and a leader that
     /// went on counting would then end it at the next fault.
-    pub fn recent_trouble(&self) -> Option<(Duration, u32)> {
+    pub fn recent_trouble(&self) -> Option<(Duration, Reach)> {
         self.trouble.filter(|_| self.asked.is_some_and(|asked| asked.elapsed() <= TROUBLE_VALID_FOR))
     }
 
@@ -401,8 +401,9 @@ impl Follower {
         format!(
             "node {} has found no leader for {seconds} s, and gives up {giving_up}; {knowledge}{stranger}. If another host's log ends \
              by saying that the job has succeeded, {if_succeeded}. If not, most of nodes {:?} must be up and within \
-             reach, and so must most of the team; start them, with empty state folders if theirs are lost, or run \
-             the same command again on all, with --gone for any that are lost for good",
+             reach, and so must most of the team; reconnect them, or if they are not running, start them, with empty \
+             state folders if theirs are lost, or run the same command again on all, with --gone for any that are lost \
+             for good",
             self.config.node, search.voters,
         )
     }
@@ -419,7 +420,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_node_that_has_been_out_of_touch_does_not_pass_on_the_trouble_that_it_last_heard_of() {
-        let trouble = Some((Duration::from_secs(55), 7));
+        let trouble = Some((Duration::from_secs(55), Reach { position: 7, batches: 0 }));
         let contact = Contact { asked: Some(Instant::now()), trouble, ..Contact::default() };
         tokio::time::advance(LEAST_LINK_TIMEOUT).await;
         assert_eq!(contact.recent_trouble(), trouble);

@@ -16,7 +16,7 @@ use super::effort::{EffortMeter, Reading};
 use crate::config::Config;
 use crate::platform::Observer;
 use crate::protocol::job_state::Outcome;
-use crate::protocol::messages::{LATELY, Phase, Report, State};
+use crate::protocol::messages::{LATELY, Phase, Report, Saved, State};
 use crate::protocol::view::epoch_counter;
 use crate::store::Store;
 use crate::store::replicator::Traffic;
@@ -227,7 +227,11 @@ impl Reporter {
     }
 
     pub fn all_saved(&self) {
-        self.update(|report| report.saved = true);
+        self.update(|report| report.saved = Saved::All);
+    }
+
+    pub fn note_batches(&self, held: u64) {
+        self.update(|report| report.saved = if held == 0 { Saved::Nothing } else { Saved::Batches(held) });
     }
 
     pub fn note_damage(&self, is_met: bool) {

@@ -65,8 +65,6 @@ pub(crate) struct Arguments {
     namers: BTreeMap<SourceId, Vec<Range<usize>>>,
     /// The OUT of each node that has been a member since all nodes were last restarted together.
     pub outs: BTreeMap<usize, Out>,
-    /// A digest of the name of the host on which each node last was a member. One host may have several addresses.
-    pub hosts: BTreeMap<usize, u64>,
     /// The process that was last made a member for each node. One that it has replaced may still be alive.
     pub processes: BTreeMap<usize, Process>,
     pub mending: Mending,
@@ -125,6 +123,16 @@ pub(crate) struct Process {
     pub incarnation: u64,
     /// Whether it had worked on the job before that, and then been replaced.
     pub has_returned: bool,
+    /// A digest of the name of its host. One host may have several addresses.
+    pub host: u64,
+    /// The epoch in which the node came to that host, and the host that it had before, if it has moved.
+    pub moved: Option<(u64, u64)>,
+}
+
+/// The host of each node in the team of an epoch.
+pub(crate) fn hosts_in(epoch: u64, processes: &BTreeMap<usize, Process>) -> BTreeMap<usize, u64> {
+    let host = |it: &Process| it.moved.filter(|&(since, _)| epoch < since).map_or(it.host, |(_, former)| former);
+    processes.iter().map(|(&node, process)| (node, host(process))).collect()
 }
 
 /// What a node's command says about its OUT.
@@ -215,7 +223,6 @@ pub(crate) struct ViewChange {
     pub view: View,
     pub incarnations: BTreeMap<usize, u64>,
     pub outs: BTreeMap<usize, Out>,
-    pub hosts: BTreeMap<usize, u64>,
     pub processes: BTreeMap<usize, Process>,
     pub touched: Touched,
     pub broken_links: BTreeSet<Link>,
@@ -242,7 +249,6 @@ impl JobState {
                 self.quarantine = change.quarantine;
                 let arguments = Arc::make_mut(&mut manifest.arguments);
                 arguments.outs = change.outs;
-                arguments.hosts.extend(change.hosts);
                 arguments.processes = change.processes;
                 arguments.touched = change.touched;
                 manifest.faults.extend(change.faults);
@@ -326,20 +332,10 @@ impl JobManifest {
 
     /// Differs whenever the sources or the arguments do. They grow with the job, so they are sent only then.
     pub fn sources_version(&self) -> u64 {
-        let Arguments { naming_nodes: _, namers: _, outs, hosts, processes, mending, touched, awaited_pipes } =
+        let Arguments { naming_nodes: _, namers: _, outs, processes, mending, touched, awaited_pipes } =
             &*self.arguments;
         let closings = Vec::from_iter(self.closings());
-        hash_of(&(
-            self.job,
-            digest_of_ids(&self.sources),
-            closings,
-            outs,
-            hosts,
-            processes,
-            mending,
-            touched,
-            awaited_pipes,
-        ))
+        hash_of(&(self.job, digest_of_ids(&self.sources), closings, outs, processes, mending, touched, awaited_pipes))
     }
 
     /// If the job admits them, takes the mended files among the `inputs` of `node` in place of their sources. They get new

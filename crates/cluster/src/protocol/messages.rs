@@ -134,6 +134,26 @@ pub(crate) enum State {
     Reached(Outcome),
 }
 
+/// How much of the input a node knows to be saved.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Saved {
+    #[default]
+    Nothing,
+    /// Its team held so many different batches when it last took stock.
+    Batches(u64),
+    /// The input is complete, and all that this node holds of it is synced.
+    All,
+}
+
+/// The furthest that a job has come.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Reach {
+    /// The furthest position that a whole team has reached.
+    pub position: u32,
+    /// The most batches that a team has found saved.
+    pub batches: u64,
+}
+
 /// How far a node has come.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Report {
@@ -161,8 +181,7 @@ pub(crate) struct Report {
     /// The members from which not even a ping has come for half of the time that a link may be silent.
     pub unheard: Vec<usize>,
     pub effort: Effort,
-    /// Whether the input is complete, and all that it holds of it is synced.
-    pub saved: bool,
+    pub saved: Saved,
     /// Whether it has found a file of reads to be malformed or cut short, or to have changed before it was all read.
     pub has_met_damage: bool,
     /// Whether this process has been in a team that had all reads. Every member of that knew how the streams were closed.
@@ -205,8 +224,8 @@ pub(crate) struct JobUpdate {
     pub version: u64,
     /// The member to which the team is losing the most time, and its debt in seconds, for whoever leads next.
     pub debtor: Option<(usize, f32)>,
-    /// For how long the job has been in trouble, and the position that it must pass to be out of it, for whoever leads next.
-    pub trouble: Option<(Duration, u32)>,
+    /// For how long the job has been in trouble, and how far it must get to be out of it, for whoever leads next.
+    pub trouble: Option<(Duration, Reach)>,
     pub job: u64,
     /// The earlier jobs that some node knows to have succeeded, so that their batches are no longer needed.
     pub finished_jobs: Vec<u64>,

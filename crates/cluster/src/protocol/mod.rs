@@ -61,7 +61,7 @@ pub(crate) enum Request {
     Ping,
     /// To any node: the latest that it has heard from the leader.
     JobUpdate,
-    /// To any node: see whether a new connection to another can be made within this time.
+    /// To any node: see whether a new connection to another carries a large ping within this time.
     CheckLink { to: usize, limit: Duration },
     /// To any node: pass this encoded request on to another, which the sender cannot reach, and return its answer.
     Forward { to: usize, request: Bytes },
@@ -100,12 +100,17 @@ pub(crate) enum Request {
     Lookup { plan: u64, keys: Bytes },
     /// To the leader, from a node that has been asked for the directory: whether the job with this id still serves lookups.
     IsServing { job: u64 },
+    /// To any node: send these bytes back.
+    Echo(Bytes),
 }
 
 impl Request {
+    /// A ping that fills a packet each way, even a jumbo frame. A link with a wrong MTU loses only such packets.
+    pub const LARGE_PING: Self = Self::Echo(Bytes::from_static(&[0; 10_000]));
+
     /// Whether it is a client's request that may be large, and so must not share a connection with urgent ones.
     pub fn is_bulky(&self) -> bool {
-        matches!(self, Self::Submit { .. } | Self::PrepareClose { .. } | Self::Lookup { .. })
+        matches!(self, Self::Submit { .. } | Self::PrepareClose { .. } | Self::Lookup { .. } | Self::Echo(_))
     }
 
     /// Wraps this request, so that whichever node gets it passes it on to `to`.
@@ -135,4 +140,5 @@ pub(crate) enum Response {
     Counts(Vec<u64>),
     /// Not yet, but the work that must come first has just made progress. So the caller's time limit begins anew.
     Advancing(String),
+    Echo(Bytes),
 }

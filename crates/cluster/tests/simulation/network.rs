@@ -22,6 +22,7 @@ use crate::entropy::{millis, one_in};
 pub type Port = usize;
 
 const PACKET_BYTES: usize = 9000;
+const SMALL_PACKET_BYTES: usize = 1500;
 /// As in Linux. It doubles each time that the same packet is lost.
 const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 /// The longest that a packet waits in the queue of a congested port.
@@ -55,6 +56,8 @@ pub enum Trouble {
     Cut(Vec<Port>, Vec<Port>),
     /// Connections from the first ports to the second are refused, as if no process were there.
     Firewall(Vec<Port>, Vec<Port>),
+    /// No frame that fills a packet passes from the first ports to the second, nor anything that is sent after it.
+    SmallPacketsOnly(Vec<Port>, Vec<Port>),
     /// Frames to and from these ports take up to this many milliseconds.
     Slow(Vec<Port>, u64),
     /// These ports lose so many percent of their packets, each of which is then sent again after a time-out.
@@ -215,6 +218,9 @@ impl Network {
             match trouble {
                 Trouble::Slow(ports, most) if ports.contains(&pipe.from) || ports.contains(&pipe.to) => {
                     due += millis(most / 4..=*most);
+                }
+                Trouble::SmallPacketsOnly(near, far) if near.contains(&pipe.from) && far.contains(&pipe.to) => {
+                    due += Duration::from_secs(3600) * u32::from(frame.len() > SMALL_PACKET_BYTES);
                 }
                 Trouble::Lossy(ports, percent) if ports.contains(&pipe.from) != ports.contains(&pipe.to) => {
                     let losses = |_| (0..4).take_while(|_| fastrand::u32(..100) < *percent).count();

@@ -1,5 +1,6 @@
 //! The commands, and the parts of `assemble`, that talk to a running job.
 
+mod addresses;
 pub mod pipes;
 pub mod progress;
 pub mod query;
@@ -13,11 +14,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::builder::NonEmptyStringValueParser;
-use thresh_cluster::{Client, ClientError, out_digest};
+use thresh_cluster::{Client, ClientError, Network, out_digest};
 use thresh_files::Lock;
 use thresh_transport::{Endpoint, Secret};
 use tokio::task::JoinSet;
 
+use self::addresses::LatestAddresses;
 use crate::args::peer_list;
 use crate::lock::WHOLE;
 use crate::machine;
@@ -36,7 +38,7 @@ const PAUSE_POLL: Duration = Duration::from_secs(2);
 struct Copied(PathBuf);
 
 /// The options that say how to reach a job.
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 #[command(next_help_heading = "The job")]
 pub struct Contact {
     /// Its output folder. That is enough for a job under srun, or one that was given no --state-dir
@@ -148,13 +150,12 @@ impl Contact {
         let peers = peer_list(self.peers.as_deref().unwrap_or(addresses))?;
         let secret = Secret::load(&self.secret_file.clone().unwrap_or_else(|| self.in_state(SECRET)))?;
         let (name, timeout) = (self.job_name.as_deref().or(name), Duration::from_secs(self.timeout));
-        Ok(Arc::new(Client::of_out(
-            Arc::new(Endpoint::new(&secret)),
-            name,
-            out.filter(|_| checks_out),
-            &peers,
-            timeout,
-        )))
+        let (endpoint, contact) = (Endpoint::new(&secret), self.clone());
+        let network: Arc<dyn Network> = match self.peers {
+            Some(_) => Arc::new(endpoint),
+            None => LatestAddresses::follow(endpoint, listing.to_owned(), move || contact.listing().ok().flatten()),
+        };
+        Ok(Arc::new(Client::of_out(network, name, out.filter(|_| checks_out), &peers, timeout)))
     }
 }
 

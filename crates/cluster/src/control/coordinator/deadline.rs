@@ -12,7 +12,7 @@
 //! whom the job is waiting for. Then those members are left out, if they can be spared. If that happens twice, the job fails.
 //!
 //! **A job in trouble.** It fails once it has been pausing or changing its team for the whole pause limit, without getting
-//! further than before, saving a client's batch in the pause, or running calmly for a good while. A short while is enough for a
+//! further than before, holding more batches than before, saving a client's batch in the pause, or running calmly for a good while. A short while is enough for a
 //! team that only has clients to serve. A new leader goes on counting that time, since the trouble may be what keeps changing the leader.
 
 use std::time::Duration;
@@ -23,7 +23,7 @@ use super::events::{Effect, Order};
 use super::quarantine::Quarantine;
 use super::roster::Roster;
 use crate::protocol::job_state::{Outcome, Stop};
-use crate::protocol::messages::{LATELY, Report, State};
+use crate::protocol::messages::{LATELY, Reach, Report, Saved, State};
 use crate::protocol::status::Pause;
 use crate::source::list_numbers;
 
@@ -43,8 +43,7 @@ pub(super) struct Deadline {
     retries: u32,
     /// Whether one of those times was for members that only computed.
     has_cut_computing_short: bool,
-    /// The furthest position that a whole team has reached.
-    furthest: u32,
+    furthest: Reach,
     pause: Option<String>,
     /// The reason for the latest pause, and when that last held.
     latest_pause: Option<(String, Duration)>,
@@ -57,12 +56,12 @@ pub(super) struct Deadline {
 
 impl Deadline {
     /// Takes over the [`Self::trouble`] of an earlier leader.
-    pub fn resume(now: Duration, trouble: Option<(Duration, u32)>) -> Self {
+    pub fn resume(now: Duration, trouble: Option<(Duration, Reach)>) -> Self {
         let (troubled_since, furthest) = trouble.map(|(lasted, at)| (now.saturating_sub(lasted), at)).unzip();
-        Self { client_seen: now, troubled_since, furthest: furthest.unwrap_or(0), ..Self::default() }
+        Self { client_seen: now, troubled_since, furthest: furthest.unwrap_or_default(), ..Self::default() }
     }
 
-    pub fn trouble(&self, now: Duration) -> Option<(Duration, u32)> {
+    pub fn trouble(&self, now: Duration) -> Option<(Duration, Reach)> {
         self.troubled_since.map(|since| (now - since, self.furthest))
     }
 
@@ -144,9 +143,15 @@ impl Deadline {
             time_to_settle(roster)
         };
         let has_lasted = roster.now - roster.epoch_began > needed && self.stillness <= FIRST_DEADLINE;
-        if let Some(position) = position.filter(|&it| self.pause.is_none() && it > self.furthest) {
-            (self.furthest, self.retries, self.troubled_since) = (position, 0, None);
+        if let Some(position) = position.filter(|&it| self.pause.is_none() && it > self.furthest.position) {
+            (self.furthest.position, self.retries, self.troubled_since) = (position, 0, None);
             self.has_cut_computing_short = false;
+        }
+        // What has been saved outlasts an epoch, so reading advances however often the team changes.
+        let batches_of = |(_, it): (_, &Report)| if let Saved::Batches(held) = it.saved { Some(held) } else { None };
+        let batches = roster.reports().filter_map(batches_of).max();
+        if let Some(batches) = batches.filter(|&it| self.pause.is_none() && it > self.furthest.batches) {
+            (self.furthest.batches, self.troubled_since) = (batches, None);
         }
         self.troubled_since.take_if(|_| self.pause.is_none() && has_lasted);
     }

@@ -2,7 +2,7 @@
 //!
 //! A member whose program is interrupted complains, either of itself or of its links to other members. Usually one of
 //! those has died, which a probe or its missing heartbeats will show. If they are all alive, the links in question are
-//! checked over new connections. Those that fail are broken, and as few nodes as possible are left out so that no broken
+//! checked with large pings over new connections. Those that fail are broken, and as few nodes as possible are left out so that no broken
 //! link remains in the team. The leader is not exempt. Broken links are checked again and again, so that those nodes can come back.
 //!
 //! If every check passes, the same team tries again with a longer time-out, since the machines may only be overloaded.

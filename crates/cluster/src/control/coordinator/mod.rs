@@ -51,7 +51,7 @@ use self::quarantine::Quarantine;
 use self::roster::Roster;
 use crate::config::Config;
 use crate::protocol::job_state::{Command, JobState};
-use crate::protocol::messages::Heartbeat;
+use crate::protocol::messages::{Heartbeat, Reach};
 
 pub(crate) struct Coordinator {
     roster: Roster,
@@ -79,7 +79,7 @@ impl Coordinator {
         state: Arc<JobState>,
         former: Option<usize>,
         debtor: Option<(usize, f32)>,
-        trouble: Option<(Duration, u32)>,
+        trouble: Option<(Duration, Reach)>,
     ) -> Self {
         let former = former.filter(|&node| node != config.node);
         let mut coordinator = Self {

@@ -8,9 +8,9 @@ use thresh_report::Fault;
 
 use super::inputs::Inputs;
 use crate::config::Config;
-use crate::protocol::job_state::{JobManifest, JobState, Outcome, Process, Touched};
+use crate::protocol::job_state::{JobManifest, JobState, Outcome, Process, Touched, hosts_in};
 use crate::protocol::messages::{Effort, Heartbeat, Hello, Past, Phase, Report, State, heartbeat_interval};
-use crate::source::{Declared, SourceKind, list_numbers};
+use crate::source::{Declared, SourceKind, hash_of, list_numbers};
 
 /// A longer gap between events means that the leader itself did not run. That time is held against nobody.
 const OWN_STALL: Duration = Duration::from_millis(500);
@@ -160,15 +160,23 @@ impl Roster {
         self.processes.get(&job)?.get(&node).copied()
     }
 
+    /// The host that each node had in this job's team of this epoch, as far as that is known.
+    pub fn hosts_in(&self, job: u64, epoch: u64) -> BTreeMap<usize, u64> {
+        self.processes.get(&job).map(|it| hosts_in(epoch, it)).unwrap_or_default()
+    }
+
     /// The latest process of each node, once this `team` of incarnations has been formed for this `epoch`.
     pub fn processes_with(&self, team: &BTreeMap<usize, u64>, epoch: u64) -> BTreeMap<usize, Process> {
         let mut processes = self.processes.get(&self.manifest().job).cloned().unwrap_or_default();
-        for (&node, &incarnation) in team {
-            let (follower, listed) = (self.followers.get(&node), processes.get(&node));
+        // A member that has yet to find this leader is listed already.
+        for (&node, follower) in self.followers.iter().filter(|(node, _)| team.contains_key(node)) {
+            let (incarnation, host) = (follower.incarnation, hash_of(&follower.hello.location.host));
+            let listed = processes.get(&node);
             if listed.is_none_or(|it| it.incarnation != incarnation) {
-                let is_first = listed.is_none() && follower.is_some_and(|it| it.hello.past == Past::None);
-                let has_returned = follower.is_some_and(|it| it.report.job.is_some());
-                processes.insert(node, Process { since: if is_first { 0 } else { epoch }, incarnation, has_returned });
+                let since = if listed.is_none() && follower.hello.past == Past::None { 0 } else { epoch };
+                let moved = listed.and_then(|it| if it.host == host { it.moved } else { Some((epoch, it.host)) });
+                let has_returned = follower.report.job.is_some();
+                processes.insert(node, Process { since, incarnation, has_returned, host, moved });
             }
         }
         processes

@@ -8,7 +8,7 @@ use super::roster::Follower;
 use super::{Coordinator, succession};
 use crate::control::raft::voters;
 use crate::protocol::job_state::{JobState, Outcome, Stop};
-use crate::protocol::messages::{JobUpdate, Phase};
+use crate::protocol::messages::{JobUpdate, Phase, Reach, Saved};
 use crate::protocol::raft::VoterId;
 use crate::protocol::status::{NodeStatus, Role, Status};
 use crate::protocol::view::epoch_counter;
@@ -23,7 +23,7 @@ impl Coordinator {
         self.holdups.debtor()
     }
 
-    pub fn trouble(&self) -> Option<(Duration, u32)> {
+    pub fn trouble(&self) -> Option<(Duration, Reach)> {
         self.deadline.trouble(self.roster.now)
     }
 
@@ -186,7 +186,7 @@ impl Coordinator {
             total: in_phase().map(|report| report.total).sum(),
             batch_size: manifest.sources.first().map_or(0, |source| source.declared.batch_size),
             saved: !roster.members.is_empty()
-                && roster.members.iter().all(|&node| roster.report_of(node).is_some_and(|it| it.saved)),
+                && roster.members.iter().all(|&node| roster.report_of(node).is_some_and(|it| it.saved == Saved::All)),
             published: roster.is_published(),
             open_streams: roster.open_streams(),
             waiting_for: self.holdups.awaited(manifest.view.link_timeout),

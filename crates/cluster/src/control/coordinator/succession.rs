@@ -54,10 +54,11 @@ pub(super) fn could_split(roster: &Roster, manifest: &JobManifest) -> bool {
 
 /// Whether these nodes are most of each team that may be the last.
 pub(super) fn are_most(roster: &Roster, manifest: &JobManifest, counts: impl Fn(usize) -> bool) -> bool {
-    let (peers, no_hosts) = (&roster.config.spec.peers, BTreeMap::new());
+    let peers = &roster.config.spec.peers;
     last_teams(roster, manifest).into_iter().all(|(epoch, absent)| {
-        // Every leader must weigh a team alike, and some know only the addresses of nodes that have been in none.
-        let hosts = if epoch == 0 { &no_hosts } else { &manifest.arguments.hosts };
+        // Every leader must weigh a team alike. Some know only the addresses of nodes that have been in none, and some
+        // have not heard that a node has moved since.
+        let hosts = &if epoch == 0 { BTreeMap::new() } else { roster.hosts_in(manifest.job, epoch) };
         let team = Electorate::new(&all_but(&absent, peers.len()), peers, hosts);
         team.is_won(&counts) || roster.config.spec.serve && epoch > 0 && team.is_won_by_first(&counts)
     })
@@ -129,8 +130,8 @@ pub(super) fn way_out(roster: &Roster) -> String {
     }
     let unheard = runs_of(roster.unheard_nodes().into_iter().map(|node| node as u64)).join(",");
     format!(
-        "reconnect them or start them, with empty folders if theirs are lost; if they are gone for good, start the \
-         others again with --gone {unheard}"
+        "reconnect them; or make sure that they are not running, since the job would otherwise split, and then \
+         start them, with empty folders if theirs are lost, or start the others again with --gone {unheard}"
     )
 }
 

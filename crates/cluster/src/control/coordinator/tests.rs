@@ -6,7 +6,7 @@ use thresh_rules::Options;
 use super::*;
 use crate::config::{JobSpec, Location};
 use crate::protocol::job_state::{JobManifest, Link, Outcome};
-use crate::protocol::messages::{Effort, GATHERING, Hello, LinkUse, Past, Phase, Report, State};
+use crate::protocol::messages::{Effort, GATHERING, Hello, LinkUse, Past, Phase, Report, Saved, State};
 use crate::protocol::view::{View, epoch_counter, next_epoch};
 use crate::source::{Declared, Pairing, SourceKind};
 
@@ -822,4 +822,57 @@ fn a_node_that_keeps_crashing_neither_fails_a_job_nor_keeps_it_from_its_work() {
         assert_eq!(leader.failure(), "", "{state:?}");
         assert!(state != State::Working || leader.team().0 < 10, "{:?}", leader.team());
     }
+}
+
+#[test]
+fn rolling_restarts_do_not_fail_a_job_that_saves_more_and_more_of_its_files() {
+    for advances in [true, false] {
+        let (mut leader, mut incarnations) = (Leader::in_first_epoch(), [0, 1, 2, 3]);
+        for second in 0..2 * PAUSE_LIMIT.as_secs() {
+            if second % 10 == 0 && leader.failure().is_empty() {
+                let node = 1 + second as usize / 10 % 3;
+                incarnations[node] = 10 + second;
+                leader.hear_process(node, incarnations[node], Report::default());
+            }
+            for (node, incarnation) in incarnations.into_iter().enumerate() {
+                let (epoch, saved) = (leader.view().epoch, Saved::Batches(1 + second / 10 * u64::from(advances)));
+                leader.hear_process(node, incarnation, Report { epoch, saved, activity: second, ..Report::default() });
+            }
+        }
+        assert_eq!(leader.failure().is_empty(), advances, "{}", leader.failure());
+    }
+}
+
+/// The other side of a partition may not have heard of the move, and both sides must not win.
+#[test]
+fn a_team_is_weighed_by_the_hosts_that_it_had_though_a_node_has_moved_since() {
+    let mut leader = Leader::with_stream();
+    let is_most = |leader: &Leader, side: [usize; 2]| {
+        let roster = &leader.coordinator.roster;
+        succession::are_most(roster, roster.manifest(), |node| side.contains(&node))
+    };
+    assert!(is_most(&leader, [1, 2]));
+    let mut heartbeat = Heartbeat { incarnation: 7, ..leader.heartbeat_of(2, Report::default(), None) };
+    heartbeat.hello.as_mut().unwrap().location.host = "host1".to_owned();
+    let effects = leader.coordinator.on_heartbeat(leader.now, heartbeat).ok().unwrap();
+    leader.carry_out(effects);
+    assert_eq!(leader.coordinator.state().incarnations[&2], 7);
+    assert!(!is_most(&leader, [0, 3]));
+    for (node, incarnation) in [(0, 0), (1, 1), (2, 7), (3, 3)] {
+        leader.hear_process(node, incarnation, leader.awaiting());
+    }
+    assert!(is_most(&leader, [0, 3]), "once the new team has met, its own hosts count");
+}
+
+#[test]
+fn a_node_that_is_always_back_before_it_is_missed_does_not_fail_a_long_phase() {
+    let mut leader = Leader::in_first_epoch();
+    for second in 0..2 * PAUSE_LIMIT.as_secs() {
+        for (node, incarnation) in [(3, 10 + second / 8), (0, 0), (1, 1), (2, 2)] {
+            let is_member = leader.coordinator.state().incarnations.get(&node) == Some(&incarnation);
+            let epoch = leader.view().epoch * u64::from(is_member);
+            leader.hear_process(node, incarnation, Report { epoch, activity: second, ..Report::default() });
+        }
+    }
+    assert_eq!((leader.failure(), leader.team()), ("", (4, vec![0, 1, 2])));
 }

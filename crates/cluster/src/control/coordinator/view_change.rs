@@ -20,7 +20,7 @@ use crate::config::host_part;
 use crate::protocol::job_state::ViewChange;
 use crate::protocol::messages::State;
 use crate::protocol::view::{View, next_epoch};
-use crate::source::{hash_of, list_numbers};
+use crate::source::list_numbers;
 
 impl Coordinator {
     /// Whether a follower may join a team that has these members so far.
@@ -47,8 +47,11 @@ impl Coordinator {
         let kept = roster.members.difference(&roster.lost).map(|&node| Some((node, incarnation(node)?)));
         let mut team: BTreeMap<usize, u64> = kept.collect::<Option<_>>().ok_or_else(|| self.want_of_batches())?;
         let (kept, is_paused) = (team.len(), self.deadline.pause(roster).is_some());
+        let losses = |node| roster.manifest().faults.iter().filter(|fault| fault.node == Some(node)).count();
+        // A node that is back before its loss has been noticed would otherwise be in every team, however often it crashed.
+        let sits_out = |node| kept > 0 && !is_paused && roster.lost.contains(&node) && losses(node) >= 2;
         for (&node, follower) in roster.followers.iter().filter(|(node, _)| !roster.stays(**node)) {
-            if self.may_join(node, |it| team.contains_key(&it)) {
+            if !sits_out(node) && self.may_join(node, |it| team.contains_key(&it)) {
                 team.insert(node, follower.incarnation);
             }
         }
@@ -56,7 +59,6 @@ impl Coordinator {
         let newcomers = team.len() - kept;
         let is_idle =
             roster.reports().any(|(_, report)| !matches!(report.state, State::Working | State::Broken { .. }));
-        let losses = |node| roster.manifest().faults.iter().filter(|fault| fault.node == Some(node)).count();
         let is_flapping = |node| losses(node) > 2;
         // Such a node is no reason to interrupt the work. Nor is a process that was left out alive, or has fallen silent twice.
         let is_doubtful = |node| {
@@ -121,13 +123,11 @@ impl Coordinator {
         let is_restarted = kept == 0 && roster.is_cold_start();
         let mut outs = if is_restarted { BTreeMap::new() } else { roster.manifest().arguments.outs.clone() };
         outs.extend(team.keys().filter_map(|&node| Some((node, roster.followers.get(&node)?.hello.out))));
-        let host_of = |&node| Some((node, hash_of(&roster.followers.get(&node)?.hello.location.host)));
-        let hosts = team.keys().filter_map(host_of).collect();
         let (broken_links, faults) = (self.links.broken().clone(), self.faults(is_restarted));
         let quarantine = self.quarantine.stays(now);
         let processes = roster.processes_with(&team, view.epoch);
         let touched = roster.touched_files(roster.manifest(), |node| team.contains_key(&node));
-        Ok(ViewChange { view, incarnations: team, outs, hosts, processes, touched, broken_links, quarantine, faults })
+        Ok(ViewChange { view, incarnations: team, outs, processes, touched, broken_links, quarantine, faults })
     }
 
     fn want_of_batches(&self) -> Option<String> {

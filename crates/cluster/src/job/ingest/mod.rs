@@ -93,6 +93,7 @@ impl Ingest<'_> {
             if self.share_digests(&sources, &inventories)? {
                 continue;
             }
+            self.reporter.note_batches(inventories.iter().map(BatchInventory::held_count).sum());
             let is_lost = |(it, source): (&BatchInventory, _)| it.has_changed && it.is_short(source);
             self.reporter.note_damage(inventories.iter().zip(sources.iter()).any(is_lost));
             let is_complete = inventories.iter().all(|it| it.is_complete() && !it.is_awaited);

@@ -201,6 +201,39 @@ pub fn a_broken_link_costs_one_of_its_ends_within_seconds() -> Script {
     job
 }
 
+pub fn a_host_that_loses_large_packets_is_left_out_soon() -> Script {
+    let mut job = Script::large(8);
+    let host = pick(&job.others(&[job.status().leader]));
+    job.save_rest();
+    job.close_and_end_ingest();
+    job.trouble(vec![Trouble::SmallPacketsOnly(job.others(&[host]), vec![host])]);
+    let (status, time) = job.assemble();
+    assert!(time < seconds(40), "it took {time:?}: {:?}", status.faults);
+    job.abandon()
+}
+
+pub fn a_host_is_not_taken_back_while_it_loses_large_packets() -> Script {
+    let mut job = Script::half_saved(&Vec::from_iter(0..4));
+    let followers = job.others(&[job.status().leader]);
+    let (a, b) = (followers[0], followers[1]);
+    job.cut_links(&[a], &[b]);
+    job.await_status("the team changes", |status| status.epoch > 1);
+    job.trouble(vec![Trouble::SmallPacketsOnly(vec![a], vec![b])]);
+    job.wait(seconds(30));
+    assert_eq!((job.status().epoch, job.members().len()), (2, 3));
+    job.heal();
+    job.await_whole_team();
+    job
+}
+
+pub fn a_client_goes_round_a_node_that_loses_its_large_packets() -> Script {
+    let (mut job, client) = (Script::large(3), 3);
+    job.trouble(vec![Trouble::SmallPacketsOnly(vec![client], vec![0])]);
+    job.save_rest();
+    assert_eq!(job.status().epoch, 1);
+    job.abandon()
+}
+
 pub fn no_node_is_blamed_for_its_partners_beyond_a_partition() -> Script {
     let mut job = Script::large(8);
     job.save_half();

@@ -1,0 +1,57 @@
+//! Lets a running client follow its job to other addresses, as when Slurm has requeued that.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use thresh_cluster::Network;
+use thresh_transport::{Endpoint, Stream};
+
+use crate::args::peer_list;
+
+const POLL: Duration = Duration::from_secs(1);
+
+/// Dials each node where its job's state folder has last listed it.
+pub struct LatestAddresses {
+    endpoint: Endpoint,
+    /// By the address that the client began with.
+    latest: Mutex<BTreeMap<String, String>>,
+}
+
+impl LatestAddresses {
+    /// `first` is the listing that the client began with, and `read` gives the present one.
+    pub fn follow(endpoint: Endpoint, first: String, read: impl Fn() -> Option<String> + Send + 'static) -> Arc<Self> {
+        let network = Arc::new(Self { endpoint, latest: Mutex::default() });
+        let (weak, mut last) = (Arc::downgrade(&network), first.clone());
+        // A filesystem that hangs must hold up neither a request nor the end of the process.
+        std::thread::spawn(move || {
+            while let Some(network) = weak.upgrade() {
+                std::thread::sleep(POLL);
+                let Some(listing) = read().filter(|listing| *listing != last) else { continue };
+                if let Some(latest) = moves(&first, &listing) {
+                    tracing::info!("the job has been started again at other addresses, and this client follows it");
+                    *network.latest.lock() = latest;
+                }
+                last = listing;
+            }
+        });
+        network
+    }
+}
+
+/// Pairs the addresses of two listings, if they differ in nothing else.
+fn moves(first: &str, latest: &str) -> Option<BTreeMap<String, String>> {
+    let ((old, old_job), (new, new_job)) = (first.split_once("\n#")?, latest.split_once("\n#")?);
+    let (old, new) = (peer_list(old).ok()?, peer_list(new).ok()?);
+    (old_job == new_job && old.len() == new.len()).then(|| old.into_iter().zip(new).collect())
+}
+
+impl Network for LatestAddresses {
+    fn dial<'a>(&'a self, address: &'a str) -> Pin<Box<dyn Future<Output = io::Result<Stream>> + Send + 'a>> {
+        let latest = self.latest.lock().get(address).cloned();
+        Box::pin(async move { self.endpoint.dial(latest.as_deref().unwrap_or(address)).await })
+    }
+}

@@ -1,0 +1,17 @@
+# Nodes that returned under another host's name split a job with a stream
+
+**Found by.** A tester of the core, by reading. A developer then showed it on real processes.
+
+**How it showed.** Seven nodes were on five hosts. Four, with three fifths of the weight, were cut off, and two of those were at once replaced under
+another `--host`. Both sides closed one stream, with different samples.
+
+**Cause.** The manifest had one host for each node, which a new team overwrote before it had met. So the side that knew of that team weighed
+the one before it by the new hosts, and the other side by the old ones. Each had a majority.
+
+**Fix.** The host is part of the record of a node's latest process, which leaders merge from all manifests, and so are the epoch of its latest
+move and the host that it had before. Each team is weighed by the hosts that it had.
+
+**Test.** `a_team_is_weighed_by_the_hosts_that_it_had_though_a_node_has_moved_since`. Without the fix, the losing side of a tie won too.
+
+**Cost.** The manifest's format changes, and it grows by up to 16 bytes for each node that has moved. Only a node's latest move is kept. That is
+not exact if it moves twice while no team meets, which has not been shown to split a job.
