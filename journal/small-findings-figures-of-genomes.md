@@ -11,3 +11,4 @@
 | 1.41% of the rice hybrid is absent | No bug, but [the aligner's doing](alleles.md#what-is-absent-from-the-rice-hybrid). Measured again at 40x: the longest stretch of either haplotype that no written 31-mer covers has 161 bases, and alternates are promised from 200 on. All such bases, most of them the other alleles, are 0.8% |
 | Short alleles in a row are no alternate | [Fixed](bugs/collapsing-loses-sequence.md) |
 | `graph.gfa` lacks merged alleles | No bug: it is the graph whose paths the contigs are. The guide says so, and `--haplotypes keep` shows them all |
+| A very deep circle of 6 kb with an inverted repeat makes a genome's size several times too great | Reproduced, and no bug. Its contigs are under 2 kb and not circular, so the guide's rule takes them for a repeat, each copy of which counts. A tandem array in the nucleus gives the same reads, but for its two ends. `--genome-size` replaces the estimate |
