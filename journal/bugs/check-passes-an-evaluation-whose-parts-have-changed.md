@@ -13,3 +13,6 @@ assembly that is gone, and so needs a name to vouch for it.
 **Test.** `check_sees_that_a_part_of_an_evaluated_assembly_has_changed`. Without the fix `check` succeeds.
 
 **Cost.** `check` reads such an assembly once.
+
+**Independent check.** An edit that kept the size of a part was refused. With a `--job-name`, `check` still passed after a contig had been
+added to every copy of the parts.

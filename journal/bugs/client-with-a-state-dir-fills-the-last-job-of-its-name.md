@@ -11,3 +11,6 @@ That client read the dead node's list of peers, and closed the first sample's st
 the client's command, its folder and the job are just those of a rightful client whose local node has died. The guide says so.
 
 **Test.** `a_client_goes_by_the_out_that_it_is_given_beside_a_state_folder`. Without the fix the two options are refused together.
+
+**Independent check.** Under `--peers`, a client that was given the next OUT beside the state folder was kept out of the last job. For a
+local job that OUT was ignored, and the last job published the next sample's contigs.

@@ -10,3 +10,6 @@ state left to clear away. Those looks come before any node, and before the trial
 **Fix.** They get `--pause-limit`, and at least 10 s, and so does making the folder. The command then names the folder and exits with 75.
 
 **Test.** `a_state_folder_that_hangs_beside_a_finished_out_is_given_up`, for a local job and for `--peers`. Without the fix neither ends.
+
+**Independent check.** A local job on a frozen ext4 disk named its state folder and gave up after 10 s, whether or not that folder was there
+already. The system kept the process in its hung call while the disk stayed frozen.

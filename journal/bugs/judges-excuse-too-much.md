@@ -33,3 +33,7 @@ or for witnesses although a surviving process had had all reads.
 
 **Independent check.** By reading. `needs.rs` is stricter than the excuses, except that it allows the new waits, which are the stated cost of succession and need a node that is gone for good.
 The allowance for seed 937213 does lengthen a limit. It is sound: the reviewers had found the judge at fault for that seed, and it holds only for a lasting sick disk on one of two hosts, while new batches are acknowledged.
+
+**A later check.** By reading, the corrections for seeds 7020462 and 7026454 are sound. That for 7026867 is too wide, since any node that is
+still starting puts off the limit for all nodes, and has no limit itself. A serving job may now wait for either half of its team, so the
+judge no longer demands that one of the two goes on.

@@ -13,3 +13,5 @@ way, which was refused again and again, and each refusal kept its clock running.
 **Test.** That seed, in `seeds_that_once_blamed_the_wrong_host_pass`. It failed without the fix.
 
 **Cost.** None.
+
+**Independent check.** This was checked only by reading the change, which found no fault.

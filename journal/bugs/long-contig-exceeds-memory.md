@@ -19,3 +19,6 @@ Mapping large blocks to files would let the system page them out, but what it re
 
 **Test.** [Its script](../../tests/known/disks/long-contig-exceeds-memory.py) is expected to fail. `a_long_sequence_is_never_held_whole_as_text` and
 `the_seeds_are_the_least_kmers_of_all_windows_on_either_strand` cover the work in pieces.
+
+**Independent check.** After the second attempt, six genomes whose one contig of 150 kb is indexed in parts gave the reference's files on
+three nodes, at k of 21, 31, and 63 with 95. Memory was not measured.

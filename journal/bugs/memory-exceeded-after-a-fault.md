@@ -13,3 +13,6 @@ threads, since one that has finished is not at once idle.
 the fullest node had 51M of 58M, twice, and on later code 53M of 56M, twice.
 
 **Cost.** A disk that is slow to answer gets at most four replicas at a time.
+
+**Independent check.** The bound on writes was checked only by reading, which found no fault. The wait for a turn counts against the time
+limit of a write, so hung writes do not hang the others.

@@ -12,3 +12,5 @@
 
 **Independent check.** The test was run with the bound lifted in each of the two readers in turn. It failed for the one that reads alone, but passed for the one that
 reads slices, which `--unitigs` keeps out of use. It now runs without that option too, and fails for either.
+
+**A later check.** By reading, the changed test keeps its earlier case and limits, and only adds a second case.

@@ -17,3 +17,6 @@ with an empty folder. Then it waits too.
 acknowledged. `one_node_without_its_folder_is_awaited_if_another_has_lost_its_disk` has the second case.
 
 **Cost.** A node's first message has another form. A job with a stream waits if two of its state disks are sick at its start.
+
+**Independent check.** Reading found no way past the fix with one lost and one sick disk. But it counts nodes and not hosts, so a new job
+with a stream failed when one host with two nodes had a full disk, which it had outlived before.

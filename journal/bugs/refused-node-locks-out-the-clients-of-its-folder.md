@@ -11,3 +11,6 @@ for want of a client.
 folder may be the next sample's. The error tells them to give `-o` beside `--state-dir`, which gets them in.
 
 **Test.** `a_client_goes_by_the_out_that_it_is_given_beside_a_state_folder`.
+
+**Independent check.** In the first case, the node that was started again with a slash after its OUT was no longer refused. That a client is
+then served was checked only by reading.

@@ -23,3 +23,6 @@ If most of a team is replaced while it is only cut off, the job can still split,
 **Independent check.** In five jobs, each of the three nodes was replaced in turn and different members were moved to the old host's side,
 and only one side acknowledged anything. Two jobs also gave the reference's contigs after nine restarts each, some with empty folders, and a
 final loss.
+
+**A later check.** The first case still closes the stream on one side only, after the rule was eased for restarted processes. So did seven
+hosts, twice, when a node was replaced at the very moment at which a firewall cut its old process and three others off.

@@ -12,3 +12,5 @@ again at its end, so its results stood.
 **Test.** `a_link_is_checked_again_if_its_end_was_silent_until_just_before_the_result`. Without the fix a node is left out.
 
 **Cost.** In that case the next team is formed one check later.
+
+**Independent check.** This was checked only by reading the change, which found no fault.

@@ -14,3 +14,6 @@ copies to seven others has them all a little busy, which outweighed that benefit
 **Test.** Those seeds, in `seeds_that_once_blamed_the_wrong_host_pass`. Each failed without the fix.
 
 **Cost.** None was seen. A lossy host that moves the most data gets that benefit too. Of 250 assemblies with a lossy host, 19 ended without its being left out, against 18 before.
+
+**Independent check.** This was checked only by reading the change, which found no fault. The benefit of 0.6 is a tuned figure, and was not
+tried on real links.

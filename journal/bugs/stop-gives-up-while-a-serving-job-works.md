@@ -9,3 +9,6 @@
 **Fix.** The leader says whether any member has made progress in the last two seconds, and that restarts the client's time limit.
 
 **Test.** `a_stop_waits_for_as_long_as_the_job_advances`. Without the fix the client fails after 3 s.
+
+**Independent check.** This was checked only by reading, which found no fault. The client's limit starts again only while a whole team is at
+work and has lately advanced.

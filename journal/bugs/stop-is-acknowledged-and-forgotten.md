@@ -11,3 +11,7 @@
 **Test.** `a_stop_is_not_acknowledged_by_a_leader_that_has_just_been_cut_off`. Without the fix the client succeeds.
 
 **Cost.** Two messages have another form, and such a stop takes one more round of Raft.
+
+**Independent check.** The first case no longer shows. A stop held before the job had begun, and in four runs whose leader was killed just
+after it, though one node then waited and exited with 75. It was still forgotten when a firewall that refuses connections parted most voters
+from most of the team.

@@ -42,6 +42,23 @@ pub fn locate(whole: &Path) -> Option<(u32, Vec<Option<PathBuf>>)> {
     Some((document.crc32, document.parts.iter().filter(|part| part.bytes > 0).map(find).collect()))
 }
 
+/// Says whether every copy that this folder has of the parts of a result is as the manifest lists it.
+pub fn are_sound(whole: &Path) -> io::Result<bool> {
+    let documents: BTreeMap<String, Document> =
+        serde_json::from_slice(&std::fs::read(whole.with_file_name(MANIFEST))?)?;
+    let document = whole.file_name().and_then(|name| documents.get(name.to_str()?));
+    for part in document.iter().flat_map(|it| &it.parts) {
+        for copy in &part.copies {
+            match File::open(whole.with_file_name(&copy.file)).and_then(|file| crc32_of(file, || ())) {
+                Ok(crc32) if crc32 != part.crc32 => return Ok(false),
+                Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+                _ => {}
+            }
+        }
+    }
+    Ok(true)
+}
+
 /// Reads a copy of a part through, and says whether it is as the manifest beside it lists it.
 pub fn is_sound(path: &Path) -> io::Result<bool> {
     let documents: BTreeMap<String, Document> = serde_json::from_slice(&std::fs::read(path.with_file_name(MANIFEST))?)?;

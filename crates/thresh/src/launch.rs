@@ -146,7 +146,7 @@ fn run_nodes(
     let threads = resources.threads_of_nodes(config.threads);
     let launch = Launch { config, threads, secret_file, launcher: std::process::id(), mark, first_attempt };
     state.write(LAUNCH, &serde_json::to_string(&launch)?)?;
-    state.write_peers(&launch.config, None)?;
+    state.write_peers(&launch.config, 0)?;
     let (mut children, outcome) = Children::start(state, peers, listeners, log, !is_resuming)?;
     let outcome = machine::runtime(2)?.block_on(pipes.feed_beside(&client, children.supervise(&client, outcome)));
     let panics = children.panics;

@@ -187,12 +187,11 @@ fn compare_assemblies(versions: &[BTreeSet<AssemblyVersion>], job: &Job) -> Resu
         let name = path.display();
         let unreadable = || format!("cannot read {name}; check the path");
         let found = AssemblyVersion::find(path, Stamp::of).with_context(unreadable)?;
-        if let Some((version, files)) = &found {
-            let mut is_same = versions.contains(version);
+        if let Some((version, _)) = &found {
             // The version of parts is only that of their manifest.
-            for part in files.iter().flatten().filter(|_| matches!(version, AssemblyVersion::Parts(_))) {
-                is_same = is_same && thresh_files::parts::is_sound(part).with_context(unreadable)?;
-            }
+            let is_same = versions.contains(version)
+                && (matches!(version, AssemblyVersion::File(_))
+                    || thresh_files::parts::are_sound(path).with_context(unreadable)?);
             ensure!(is_same, "{name} has been changed, touched or replaced since it was evaluated; evaluate it again");
         }
         if found.is_none_or(|(_, files)| files.contains(&None)) {

@@ -69,7 +69,7 @@ pub fn run(job: &Job, hook: PlatformHook) -> Result<()> {
     let (_, pipes) = attempt.begin(&state)?;
     config.unconfirmed_streams.extend(pipes.unread());
     config.disk_room = Some(room_for(&config, state.free_bytes()));
-    state.write_peers(&config, Some(node_id))?;
+    state.write_peers(&config, node_id)?;
     // State that is kept is meant to be used again.
     let (shows_progress, finished_jobs) = (node_id == 0, (!job.cluster.keep_state).then_some(&finished_jobs));
     let node = StandaloneNode { config, node_id, state: &state, listener, secret_file, shows_progress, finished_jobs };

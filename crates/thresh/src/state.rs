@@ -42,7 +42,7 @@ pub const SECRET: &str = "secret";
 pub const PEERS: &str = "peers";
 /// In [`PEERS`], this comes between the addresses and the name. They are in one file so that they change together.
 pub const BEFORE_NAME: &str = "\n# job ";
-/// Under `--peers`, this comes between the two. The rank of the node that wrote the list follows, and a digest of its OUT.
+/// This comes between the two. The rank of the node that wrote the list follows, and a digest of its OUT.
 pub const BEFORE_OUT: &str = "\n# out ";
 /// This comes right after the addresses. The [`place_of`] the folder in which the list was written follows.
 pub const BEFORE_PLACE: &str = "\n# in ";
@@ -178,8 +178,8 @@ impl StateDir {
     }
 
     /// Tells clients how to reach the job.
-    pub fn write_peers(&self, config: &Config, rank: Option<usize>) -> Result<()> {
-        let out = rank.map_or_else(String::new, |rank| format!("{BEFORE_OUT}{rank} {}", out_digest(&config.out)));
+    pub fn write_peers(&self, config: &Config, rank: usize) -> Result<()> {
+        let out = format!("{BEFORE_OUT}{rank} {}", out_digest(&config.out));
         let place = place_of(self.path()).map_err(|error| cannot_write(&self.path().join(PEERS), error))?.join(" ");
         let (addresses, name) = (config.spec.peers.join("\n"), config.spec.name());
         self.write(PEERS, &format!("{addresses}{BEFORE_PLACE}{place}{out}{BEFORE_NAME}{name}"))

@@ -409,8 +409,10 @@ fn check_sees_that_a_part_of_an_evaluated_assembly_has_changed() {
     let copies = part["copies"].as_array().unwrap().iter().map(|it| format!("parts/{}", it["file"].as_str().unwrap()));
     let copies = Vec::from_iter(copies);
     let text = sandbox.read(&copies[0]);
-    for (edited, complaint) in [(text.replacen("AC", "CA", 1), "has been changed"), (text + "A", "cannot tell")] {
+    for edited in [text.replacen("AC", "CA", 1), text + "A"] {
         copies.iter().for_each(|copy| sandbox.write(copy, &edited));
-        assert!(sandbox.fail(&format!("check {args}")).contains(complaint));
+        assert!(sandbox.fail(&format!("check {args}")).contains("has been changed"));
     }
+    copies.iter().for_each(|copy| std::fs::remove_file(sandbox.path(copy)).unwrap());
+    assert!(sandbox.fail(&format!("check {args}")).contains("cannot tell"));
 }

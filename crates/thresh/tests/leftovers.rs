@@ -258,6 +258,17 @@ fn a_client_goes_by_the_out_that_it_is_given_beside_a_state_folder() {
     sandbox.assert_same("this", "expected", "after the next job's client");
 }
 
+#[test]
+fn a_local_job_takes_no_client_that_is_given_another_out_beside_its_state_folder() {
+    let sandbox = sandbox();
+    let mut job = sandbox.start(&format!("assemble {OPTIONS} --nodes 3 --stream s --state-dir s -o this"));
+    sandbox.wait_for_members("--state-dir s", 3);
+    assert!(sandbox.fail("submit --state-dir s -o next --timeout 2 --stream s 1.fq").contains("another OUT"));
+    sandbox.run("submit --state-dir s -o this --stream s 0.fq");
+    assert!(job.0.wait().unwrap().success());
+    sandbox.assert_same("this", "expected", "after the next job's client");
+}
+
 fn submit_while_the_last_job_runs(next_name: &str) {
     let (sandbox, peers) = (sandbox(), peer_addresses(3).join(","));
     let start = |rank, name, out| {

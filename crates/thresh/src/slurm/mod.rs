@@ -111,8 +111,8 @@ pub fn run(job: &Job, step: &Step, hook: PlatformHook) -> Result<()> {
     lineages.join(list.lineage, node_id, &disk)?;
     let shows_progress = list.tasks.keys().next() == Some(&step.task);
     let warning = shows_progress.then(|| flags::warn_if_missing(step));
-    // Each task writes the same list, since any other may have died by now.
-    shared.write_peers(&config, None)?;
+    // Each task writes the list, since any other may have died by now.
+    shared.write_peers(&config, node_id)?;
     if shows_progress {
         tracing::info!("tasks keep their state in {}", state.path().display());
         list.loss.iter().for_each(|loss| tracing::warn!("{loss}"));

@@ -1,0 +1,11 @@
+# `check` passed an evaluation whose parts had changed in size
+
+**Found by.** A tester of [an earlier fix](check-passes-an-evaluation-whose-parts-have-changed.md).
+
+**How it showed.** A contig was added to every copy of a part, and `check` with the job's name exited with 0.
+
+**Cause.** A copy of another size counted as gone, and the name vouches for what is gone.
+
+**Fix.** Every copy that is there must have the manifest's checksum.
+
+**Test.** `check_sees_that_a_part_of_an_evaluated_assembly_has_changed` now demands that a longer part is called changed. Without the fix it is called gone.
