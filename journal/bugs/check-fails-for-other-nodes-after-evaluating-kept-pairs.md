@@ -10,3 +10,6 @@
 **Fix.** For a job that pairs nothing, the digest has only the paths.
 
 **Test.** `every_peer_can_check_an_evaluation_of_kept_pairs`.
+
+**Independent check.** The first case passes. After an evaluation of kept pairs from a pipe and from files, `check` succeeded for both of
+their nodes, and failed when it was given one mate only or other files.

@@ -15,3 +15,7 @@ process of that node replaces the record, and `--gone` drops it.
 `the_node_of_a_touched_file_is_not_needed_once_it_has_compared_it` shows that the job waits no longer than it must.
 
 **Cost.** The job also pauses if the file was only touched. The manifest and the change of view have one more field.
+
+**Independent check.** The first case now pauses. In 16 more runs the file's node was killed as it joined, as the first or the second node,
+with an empty disk, alone into a running job, and with the others restarted too; the job always waited or refused the edited file, and a
+file that was only touched resumed. The saved reads were assembled only under `--gone`, or when the node came back without the file.

@@ -12,3 +12,6 @@ is reserved in the pool while the file is read. A later frame with a longer wind
 **Test.** `the_long_window_of_an_assembly_in_zstd_is_counted`.
 
 **Cost.** Such an assembly needs up to 150M more on each node that sees it.
+
+**Independent check.** The first case is now refused at 125M, and took 164 MB of the 200M that it asked for. Assemblies of several frames
+were not tried.

@@ -37,3 +37,7 @@ The allowance for seed 937213 does lengthen a limit. It is sound: the reviewers 
 **A later check.** By reading, the corrections for seeds 7020462 and 7026454 are sound. That for 7026867 is too wide, since any node that is
 still starting puts off the limit for all nodes, and has no limit itself. A serving job may now wait for either half of its team, so the
 judge no longer demands that one of the two goes on.
+
+**A later check.** The removal of three more excuses was checked only by reading, and each new condition about streams excuses less than the
+old one. The check of second copies is now timed from the team that has published, as the promise is, so it would excuse a harm between that
+team and a later one that never publishes. No limit, workload or seed of a test that must pass was changed.

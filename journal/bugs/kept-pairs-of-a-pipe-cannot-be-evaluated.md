@@ -11,3 +11,7 @@ differently, even with `--use-saved-pipes`. The same bytes, piped again, were ca
 gives as pairs itself, unless `--force` may read that anew.
 
 **Test.** `kept_pairs_of_a_pipe_serve_commands_that_pair_nothing`.
+
+**Independent check.** The first case passes. Kept pairs from two pipes gave the reference's contigs under `--single` and `--unitigs` with
+`--use-saved-pipes`, and other reads were refused. Without that option, `--single` still calls the very same piped pairs other reads, and
+under `--peers` it refuses them even with `--force`.

@@ -11,3 +11,6 @@ cleared. If the publisher was paused, that came after the success had been noted
 **Fix.** Noting a success also deletes the marks that wait in private folders.
 
 **Test.** `a_writer_that_wakes_after_a_success_does_not_bring_back_the_mark_of_a_result_that_was_given_up`.
+
+**Independent check.** This was checked only by reading, which found no fault. The mark is removed both before and after the private folders
+are cleared of it, so a writer cannot put it back in between.

@@ -14,3 +14,7 @@ longer window than the first is not counted.
 **Test.** `the_long_window_of_reads_in_zstd_is_counted_for_a_file_and_bounded_for_a_pipe`.
 
 **Cost.** The windows are kept out of the pool for the whole job. In little memory, a short pipe that declares a long window is now refused.
+
+**Independent check.** The first case passes, and long windows stayed within the least memory for single reads, for pairs and on two nodes,
+while a pipe was refused or held to the limit. A small and a large file of `zstd --long` that were joined with `cat` still took 151M of 55M,
+since only the first frame counts.

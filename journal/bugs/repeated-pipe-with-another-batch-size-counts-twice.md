@@ -11,3 +11,7 @@
 **Test.** A case of `a_pipe_that_brings_the_same_reads_on_every_host_is_refused`. Without the fix both nodes succeed.
 
 **Cost.** Hosts of such a job can no longer differ in `--batch-size`.
+
+**Independent check.** The first case is refused, and so was a pipe beside the same reads in another host's plain or gzip file, while a host
+without inputs may still differ. The same pipe still counts twice if only one of two hosts gives `--interleaved`, though with a warning that
+the reads were given twice.

@@ -13,3 +13,7 @@ and closes the stream again. If it has brought other reads or none, the job is r
 **Test.** `peers_resume_with_the_same_pipe_and_no_other_when_its_node_has_lost_its_disk`.
 
 **Cost.** Other reads are refused only once they have been read through. The manifest has one more field.
+
+**Independent check.** The first case passes, and so did 17 more, with other reads, a part of the reads or none, a pipe slower than the
+pause limit, two lost disks, and the pipe's node killed while it compared. Other reads were never accepted, and the right ones resumed the
+job afterwards. If that node stays away, the message wrongly asks for the rest of an open stream, and does not name the node.

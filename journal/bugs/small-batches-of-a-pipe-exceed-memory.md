@@ -12,3 +12,6 @@ and the same command with more memory goes on.
 **Test.** `a_pipe_of_too_many_batches_is_refused_and_goes_on_with_more_memory`. Without the fix the first job is not refused.
 
 **Cost.** This refusal cannot come at the start, or name a figure that will do, since nothing tells how long a stream will be.
+
+**Independent check.** The first case passes. A job of two nodes was refused in the middle of its second stream, kept the closed first one,
+and gave the reference's contigs with more memory. The client did not hear the reason, and waited for its timeout.

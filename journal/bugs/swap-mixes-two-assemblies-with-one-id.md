@@ -10,3 +10,6 @@ other contigs under one id only if it has lost both copies of some batches after
 **Fix.** It is taken for that only if its receipt lists the same results. Any other is set aside as a whole, and comes back as a whole.
 
 **Test.** `two_assemblies_with_one_id_are_not_mixed_by_a_swap_that_stops`.
+
+**Independent check.** This was checked only by reading, which found no fault. Results are compared by name, size and checksum, so a true
+repeat still counts as an earlier attempt. Forced runs on kept state left the same contigs.

@@ -293,18 +293,12 @@ impl Declared {
         facts.likely_text_bytes / 2
     }
 
-    /// The bytes of its files on disk, if it has any.
-    pub(crate) fn size(&self) -> Option<u64> {
-        if let SourceKind::File(facts) = self.kind { Some(facts.size) } else { None }
-    }
-
-    /// Whether this may be what has become of a file that was `damaged`. The next sample's reads may have got its path
-    /// instead, so it must begin with the same reads, unless the user vouches for it.
+    /// Whether this may be what has become of a file that was `damaged`. It must begin with the same reads and be no
+    /// shorter, unless the user vouches for it.
     pub(crate) fn mends(&self, damaged: &Self, is_vouched_for: bool) -> bool {
+        let (SourceKind::File(now), SourceKind::File(then)) = (&self.kind, &damaged.kind) else { return false };
         let starts = |it: &Self| Vec::from_iter(it.identities.iter().map(|file| file.start));
-        self.is_named_like(damaged)
-            && matches!((&self.kind, &damaged.kind), (SourceKind::File(_), SourceKind::File(_)))
-            && (is_vouched_for || starts(self) == starts(damaged))
+        self.is_named_like(damaged) && (is_vouched_for || starts(self) == starts(damaged) && now.size >= then.size)
     }
 
     /// Whether the command lines say the same of both.

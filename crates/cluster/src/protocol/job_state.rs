@@ -92,12 +92,12 @@ pub(crate) enum Mending {
 }
 
 impl Mending {
-    /// Whether `new` may take the place of `old`. The next sample's reads may have got that path instead. So it must begin
-    /// with the same reads or be vouched for by the user, and both if no damage has been met. Nor may it then be
-    /// shorter, since the old one may have been whole.
+    /// Whether `new` may take the place of `old`. The next sample's reads may have got that path instead, or a copy that is
+    /// not whole yet. So it must begin with the same reads and be no shorter, or else be vouched for by the user. If no
+    /// damage has been met, it needs all of that.
     pub fn admits(self, new: &Declared, old: &Declared, is_vouched_for: bool) -> bool {
         match self {
-            Self::Possible => is_vouched_for && new.mends(old, false) && new.size() >= old.size(),
+            Self::Possible => is_vouched_for && new.mends(old, false),
             Self::Refused => false,
             Self::Awaited => new.mends(old, is_vouched_for),
         }

@@ -76,6 +76,16 @@ fn a_file_with_other_first_reads_replaces_a_damaged_one_only_if_that_is_asked_fo
     job.succeeds();
 }
 
+/// The damage may have been in another file, and this one may be a copy that is not whole yet.
+#[test]
+fn a_shorter_file_is_not_taken_for_a_mended_one_unasked() {
+    let mut job = failed_for_a_cut_file();
+    let first_reads = Vec::from_iter(SAMPLE.text(FILE).split_inclusive(|&byte| byte == b'\n').take(400));
+    fs::write(job.path(FILE), first_reads.concat()).unwrap();
+    job.start_all();
+    job.fails_saying(&[FILE, "has changed", "--use-saved-pipes"]);
+}
+
 /// Nothing shows that the file was damaged, so it must both begin as before and be vouched for.
 #[test]
 fn a_job_that_was_killed_before_it_met_the_damage_takes_the_mended_file_if_that_is_asked_for() {
