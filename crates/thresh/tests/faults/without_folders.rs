@@ -32,6 +32,23 @@ fn the_folder_that_a_node_has_gone_without_does_not_revive_the_job() {
     job.succeeds();
 }
 
+#[test]
+fn a_stream_does_not_wait_for_one_full_host_with_two_nodes() {
+    let mut job = Setup { hosts: vec![0, 0, 1, 1, 2, 2], shares_state_dir: false, ..Setup::nodes(0) }.prepare();
+    fill_disks(&job, &[4, 5]);
+    job.release_all();
+    job.start_all();
+    let status =
+        job.await_status("it has begun, or paused", |status| status.epoch > 0 || is_paused_for_folders(status));
+    assert!(!is_paused_for_folders(&status), "{status:?}");
+    job.supply_stream();
+    job.succeeds();
+}
+
+fn is_paused_for_folders(status: &Status) -> bool {
+    status.pause.as_ref().is_some_and(|pause| pause.reason.contains("cannot use their state folders"))
+}
+
 /// The two sound nodes were away while the batches were saved, and so would take other reads in their place.
 #[test]
 fn nodes_without_their_folders_do_not_vouch_that_a_stream_has_saved_nothing() {

@@ -14,7 +14,7 @@
 //! give the same bytes, as those of a job with only files do. But it holds for the whole life of a job that serves lookups,
 //! since one of two teams would answer on after the other had been stopped.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::roster::{Follower, Roster};
 use crate::control::majority::Electorate;
@@ -113,14 +113,20 @@ pub(super) fn unaccounted_for(roster: &Roster) -> Vec<usize> {
 }
 
 /// Lists the new processes that go without their folders, if those may have all that is left of some streamed reads. Those
-/// were on two nodes, so one folder never has, unless another node has lost its state of the job.
+/// were on two nodes, and on two hosts if the job has two. So one of those never has, unless another has lost its state of the job.
 fn without_folders(roster: &Roster, manifest: &JobManifest) -> Option<String> {
     let new = || roster.followers.iter().filter(|(_, it)| it.report.job.is_none());
     let nodes = Vec::from_iter(new().filter(|(_, it)| it.hello.past == Past::OutOfReach).map(|(&node, _)| node as u64));
     let has_state = |it: &Follower| it.manifest_job == Some(manifest.job);
     let is_resumed = roster.followers.values().any(has_state);
-    let blank = if is_resumed { new().filter(|(_, it)| !has_state(it)).count() } else { nodes.len() };
-    (!nodes.is_empty() && blank > 1 && (manifest.job == 0 || manifest.has_stream())).then(|| list_numbers(nodes))
+    let is_blank = |it: &Follower| if is_resumed { !has_state(it) } else { it.hello.past == Past::OutOfReach };
+    let has_two_hosts = || roster.followers.values().any(|it| it.hello.location.host != roster.config.location.host);
+    let spans_hosts = if manifest.view.epoch > 0 { manifest.view.spans_hosts } else { has_two_hosts() };
+    // Nodes that share a host now may have had two.
+    let former_hosts = roster.hosts_in(manifest.job, manifest.view.epoch);
+    let place = |node: usize| (roster.host_of(node), former_hosts.get(&node), (!spans_hosts).then_some(node));
+    let blank = BTreeSet::from_iter(new().filter(|(_, it)| is_blank(it)).map(|(&node, _)| place(node)));
+    (!nodes.is_empty() && blank.len() > 1 && (manifest.job == 0 || manifest.has_stream())).then(|| list_numbers(nodes))
 }
 
 /// Says how to get past the want of nodes that [`may_go_on`] has found.
