@@ -8,7 +8,7 @@
 //!
 //! Nodes that the user has said are gone are not waited for. Nor is any one host, in a running job that has only files or
 //! has had all of its reads: both sides of a partition would give the same bytes. If that host is silent, though, it first
-//! gets some time to come back. A job that serves lookups is not so lenient, since `stop` would end only one side.
+//! gets some time to come back.
 //!
 //! A thousand polls cost as many handshakes. So a large job first polls 32 nodes at random, and asks no more if nearly all
 //! of them answer.
@@ -247,16 +247,16 @@ impl Discovery {
         let known = self.manifest.inspect(|it| (it.arguments.clone(), !it.has_stream()));
         let (arguments, has_only_files) = known.unwrap_or_default();
         // A process that has just started may have missed the end of its job.
-        let has_all_reads =
+        let is_lenient =
             has_only_files && self.contact.borrow().last_leader().is_some() || self.progress.report().has_had_all_reads;
         let poll = Poll {
             answers: &answers,
             nodes,
             voters: &last.voters,
-            team: Electorate::new(&last.members, &self.config.spec.peers, &hosts_in(last.epoch, &arguments.processes)),
+            team: Electorate::new(&last.members, &self.config.spec.peers, &hosts_in(last.epoch, &arguments.processes))
+                .led_by_first(self.config.spec.serve && last.epoch > 0),
             gone: &self.config.gone,
-            has_all_reads,
-            serves_lookups: self.config.spec.serve,
+            is_lenient,
             was_out_of_touch: out_of_touch.is_some(),
             is_overdue: quiet + began.elapsed() >= self.wait_for_silent_nodes(),
         };

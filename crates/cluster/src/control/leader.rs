@@ -271,20 +271,22 @@ impl Leader {
         self.in_office(|term| term.feed(self.now(), event)).map_or_else(|| self.not_leader(), |()| Response::Done)
     }
 
+    /// Ends the job. It is acknowledged once so many nodes know of it that the others cannot go on.
     pub async fn stop(&self) -> Response {
-        match self.in_office(|term| term.coordinator.may_stop()) {
-            Some(Some(stop)) if self.commit(Command::Stop(stop)).await => {
-                // A group that is founded anew knows only what the followers have heard.
-                self.refresh();
-                Response::Done
-            }
-            Some(None) => {
+        match self.in_office(|term| (term.coordinator.may_stop(), term.coordinator.state().stop.is_some())) {
+            Some((Some(stop), _)) if self.commit(Command::Stop(stop)).await => {}
+            Some((None, true)) => {}
+            Some((None, false)) => {
                 let is_advancing = self.in_office(|term| term.coordinator.is_advancing()) == Some(true);
                 let answer = if is_advancing { Response::Advancing } else { Response::Later };
-                answer("the contigs are not published yet".to_owned())
+                return answer("the contigs are not published yet".to_owned());
             }
-            _ => self.not_leader(),
+            _ => return self.not_leader(),
         }
+        let verdict = |term: &mut Term| {
+            Some(term.coordinator.verdict_on_stop()?.map_or_else(Response::Refused, |()| Response::Done))
+        };
+        self.await_verdict(verdict, "too few nodes have heard of the stop yet").await
     }
 
     /// Ends a stream. It is acknowledged once that is in the manifests on enough disks.
@@ -304,16 +306,20 @@ impl Leader {
                 (source.closed.is_some() && term.coordinator.are_closings_saved()).then_some(Response::Done)
             }
         };
+        self.await_verdict(verdict, "the end of the stream is not yet saved on two nodes").await
+    }
+
+    async fn await_verdict(&self, verdict: impl Fn(&mut Term) -> Option<Response>, otherwise: &str) -> Response {
         let began = Instant::now();
         while began.elapsed() < ANSWER_LIMIT {
             self.refresh();
-            match self.in_office(verdict) {
+            match self.in_office(&verdict) {
                 None => return self.not_leader(),
                 Some(Some(response)) => return response,
                 Some(None) => sleep(TICK / 10).await,
             }
         }
-        Response::Later("the end of the stream is not yet saved on two nodes".to_owned())
+        Response::Later(otherwise.to_owned())
     }
 
     async fn commit(&self, command: Command) -> bool {

@@ -17,6 +17,8 @@ const HOST_WEIGHT: i64 = 1 << 32;
 pub(super) struct Electorate<'a> {
     hosts: BTreeMap<u64, Vec<usize>>,
     peers: &'a [String],
+    /// The member whose side wins a tie, if there is one.
+    casting_vote: Option<usize>,
 }
 
 impl<'a> Electorate<'a> {
@@ -28,23 +30,30 @@ impl<'a> Electorate<'a> {
             let host = hosts.get(&node).copied().unwrap_or_else(|| hash_of(&host_part(&peers[node])));
             by_host.entry(host).or_default().push(node);
         }
-        Self { hosts: by_host, peers }
+        Self { hosts: by_host, peers, casting_vote: None }
     }
 
-    /// Whether the nodes that count outweigh the others. A tie is broken by the number of members, then by that of all
-    /// nodes, and then by the seeds.
+    /// If so, a tie goes to the first member, by preference one on the job's first host. A team that serves lookups can
+    /// outlive only one of two hosts, and the user must know which.
+    pub fn led_by_first(self, is_so: bool) -> Self {
+        let place = |&node: &usize| (host_part(&self.peers[node]) != host_part(&self.peers[0]), node);
+        let casting_vote = self.hosts.values().flatten().copied().filter(|_| is_so).min_by_key(place);
+        Self { casting_vote, ..self }
+    }
+
+    /// Whether the nodes that count outweigh the others. A tie is broken by any casting vote, by the number of members,
+    /// then by that of all nodes, and then by the seeds.
     pub fn is_won(&self, counts: impl Fn(usize) -> bool) -> bool {
         let lead_on = |nodes: &Vec<usize>| HOST_WEIGHT * lead(nodes.iter().copied(), &counts) / nodes.len() as i64;
         let by_weight = self.hosts.values().map(lead_on).sum::<i64>().cmp(&0);
         let by_seeds = || lead(seeds(self.peers), &counts).cmp(&0);
         let by_nodes = || lead(0..self.peers.len(), &counts).cmp(&0);
-        by_weight.then(self.by_members(&counts)).then_with(by_nodes).then_with(by_seeds).is_gt()
-    }
-
-    /// Whether the first node counts, and the nodes that do not are no majority. That breaks the one tie which
-    /// [`Self::is_won`] leaves, in a job of two nodes.
-    pub fn is_won_by_first(&self, counts: impl Fn(usize) -> bool) -> bool {
-        counts(0) && !self.is_won(|node| !counts(node))
+        by_weight
+            .then(lead(self.casting_vote, &counts).cmp(&0))
+            .then(self.by_members(&counts))
+            .then_with(by_nodes)
+            .then_with(by_seeds)
+            .is_gt()
     }
 
     /// Compares the number of members that count with that of the others.
@@ -88,6 +97,8 @@ mod tests {
             for (team, side) in (0..256).flat_map(|team| (0..128).map(move |side| (team, side))) {
                 let members = Vec::from_iter((0..8).filter(|node| team >> node & 1 == 1));
                 let team = Electorate::new(&members, &peers, &BTreeMap::new());
+                assert_ne!(team.is_won(|node| side >> node & 1 == 1), team.is_won(|node| side >> node & 1 == 0));
+                let team = team.led_by_first(true);
                 assert_ne!(team.is_won(|node| side >> node & 1 == 1), team.is_won(|node| side >> node & 1 == 0));
             }
         }

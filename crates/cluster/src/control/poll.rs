@@ -63,8 +63,7 @@ pub(super) struct Poll<'a> {
     /// See [`crate::Config::gone`].
     pub gone: &'a BTreeSet<usize>,
     /// Whether the job is running, and no client can add to its reads.
-    pub has_all_reads: bool,
-    pub serves_lookups: bool,
+    pub is_lenient: bool,
     pub was_out_of_touch: bool,
     /// Whether a silent host has had its time to come back.
     pub is_overdue: bool,
@@ -95,12 +94,10 @@ impl Poll<'_> {
 
     fn are_enough_here(&self) -> bool {
         let is_here = |node| self.available(node).is_some();
-        let is_lenient = self.has_all_reads && !self.serves_lookups;
-        let lacks_one_host = is_lenient && self.team.lacks_only_one_host(is_here);
+        let lacks_one_host = self.is_lenient && self.team.lacks_only_one_host(is_here);
         let are_most = self.team.is_won(is_here)
             || self.answers.len() < self.nodes && are_convincing(self.answers)
-            || self.has_all_reads && self.serves_lookups && self.team.is_won_by_first(is_here)
-            || is_lenient && self.team.by_members(is_here).is_gt()
+            || self.is_lenient && self.team.by_members(is_here).is_gt()
             || lacks_one_host;
         let awaits_silent = !(lacks_one_host && self.is_overdue);
         are_most && !may_have_quorum(self.answers, self.voters, self.was_out_of_touch, awaits_silent)
@@ -136,8 +133,7 @@ mod tests {
             voters,
             team: Electorate::new(&Vec::from_iter(members), &peers, &BTreeMap::new()),
             gone: &BTreeSet::new(),
-            has_all_reads: false,
-            serves_lookups: false,
+            is_lenient: false,
             was_out_of_touch: false,
             is_overdue: true,
         };

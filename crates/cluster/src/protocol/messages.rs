@@ -217,6 +217,13 @@ pub(crate) struct Heartbeat {
     pub foreign_version: Option<u64>,
 }
 
+impl Heartbeat {
+    /// Whether the sender goes by this leader's word that a client has stopped the job. Only such updates have odd versions.
+    pub fn knows_of_stop(&self) -> bool {
+        self.foreign_version.is_none() && self.version & 1 == 1
+    }
+}
+
 /// What the leader tells a node.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct JobUpdate {

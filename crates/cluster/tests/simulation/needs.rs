@@ -115,7 +115,7 @@ impl History {
         let lacks_witnesses = self.may_be_half(cluster, |node| absent.contains(&node) || is_new(&node));
         let has_lost_one_host = !is_one_host(&mut left.iter().chain(absent)) && is_one_host(&mut unheard.iter());
         let could_split = has_open_stream || workload.spec.serve;
-        let may_go_on_alone = !could_split
+        let may_go_on_alone = !has_open_stream
             && has_lost_one_host
             && absent == unheard
             && !left.iter().any(|it| !cluster.has_worked(*it) || judge.is_struck(*it));
@@ -136,6 +136,7 @@ impl History {
     }
 
     /// Whether these nodes are half of a team that the job may take for the last. Every host weighs the same.
+    /// In a job that serves lookups, exactly half is too little without the first member.
     ///
     /// A leader may not have heard that the latest team has met, so the one before counts too. A process that has been
     /// restarted may have any team on its disk, or none.
@@ -145,12 +146,13 @@ impl History {
         let has_witness = (0..hosts.len()).any(|node| cluster.has_worked(node));
         let first = self.teams.iter().rev().filter(has_met).nth(1).filter(|_| has_witness).map_or(0, |it| *it.0);
         let all = BTreeSet::from_iter(0..hosts.len());
-        let mut teams =
-            self.teams.range(first..).chain(met.range(first..)).map(|it| it.1).chain((first == 0).then_some(&all));
-        teams.any(|team| {
+        let mut teams = self.teams.range(first..).chain(met.range(first..)).chain((first == 0).then_some((&0, &all)));
+        teams.any(|(&epoch, team)| {
+            let first = team.iter().min_by_key(|&&node| (hosts[node] != hosts[0], node));
+            let loses_a_tie = cluster.judge.workload.spec.serve && epoch > 0 && first.is_some_and(|&it| !counts(it));
             let weight = |&node: &Port| 1.0 / team.iter().filter(|&&other| hosts[other] == hosts[node]).count() as f64;
             let part: f64 = team.iter().filter(|&&node| counts(node)).map(weight).sum();
-            !team.is_empty() && 2.0 * part + 1e-9 >= team.iter().map(weight).sum()
+            !team.is_empty() && 2.0 * part + if loses_a_tie { -1e-9 } else { 1e-9 } >= team.iter().map(weight).sum()
         })
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::MutexGuard;
-use thresh_cluster::{Phase, Role, Status};
+use thresh_cluster::{Client, ClientError, Phase, Role, Status};
 use thresh_exchange::Routing;
 
 use crate::campaign;
@@ -259,6 +259,33 @@ impl Script {
         let port = self.nodes().end;
         self.cluster.start_client(port, |client, judge| clients::close(client, judge, 0));
         self.await_exit(port).inspect(|()| self.is_closed = true)
+    }
+
+    /// Runs a client that reaches only these nodes, and asks the job to end.
+    pub fn stop_at(&mut self, nodes: &[Port]) -> Result<(), String> {
+        self.ask_at(nodes, |client| async move { client.stop().await })
+    }
+
+    pub fn answers_lookups_at(&mut self, nodes: &[Port]) -> bool {
+        let ask = |client: Arc<Client>| async move {
+            tokio::time::timeout(seconds(20), client.k())
+                .await
+                .unwrap_or(Err(ClientError::Unanswered(20, String::new())))
+                .map(drop)
+        };
+        self.ask_at(nodes, ask).is_ok()
+    }
+
+    fn ask_at<F>(&mut self, nodes: &[Port], ask: impl FnOnce(Arc<Client>) -> F + Send + 'static) -> Result<(), String>
+    where
+        F: Future<Output = Result<(), ClientError>> + Send + 'static,
+    {
+        let (port, others) = (self.nodes().end, self.others(nodes));
+        self.network().troubles.insert(usize::MAX, Trouble::Firewall(vec![port], others));
+        self.cluster.start_client(port, |client, _| ask(client));
+        let exit = self.await_exit(port);
+        self.network().troubles.remove(&usize::MAX);
+        exit
     }
 
     /// Starts a client that finds the stream at once, and after this `delay` tries to close it with its first batch alone.

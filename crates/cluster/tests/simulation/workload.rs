@@ -73,6 +73,11 @@ impl Workload {
         workload
     }
 
+    pub fn serve(&mut self) {
+        (self.spec.serve, self.spec.options.trim) = (true, false);
+        self.expected = assemble(&self.reads, &self.spec.options);
+    }
+
     /// Repeats the reads, and makes the batches as many times as large, so that the job's traffic can fill a link.
     pub fn enlarge(&mut self, times: usize) {
         let reads = Vec::from_iter((0..times * self.reads.len()).map(|_| pick(&self.reads)));

@@ -444,15 +444,19 @@ impl World {
         // A node that has failed before there were any contigs is judged as if it had exited at once.
         let is_early = |&node: &Port| self.cluster.end_of(node).is_some_and(|end| Some(end) < self.finished);
         let early = Vec::from_iter(self.nodes().filter(is_early));
-        let mut since = self.judge.now();
+        let (began, limit) = (self.judge.now(), self.judge.workload.pause_limit + AFTERMATH);
+        let mut since = vec![began; self.nodes().len()];
         let is_awaited = |world: &Self, node| world.cluster.is_running(node) && world.cluster.pauses[node] == 0;
-        while let Some(node) = self.nodes().find(|&node| is_awaited(self, node)) {
-            // A node looks for its job only once it has checked its disk.
-            if self.nodes().any(|node| is_awaited(self, node) && self.cluster.is_starting(node)) {
-                since = self.judge.now();
+        while self.nodes().any(|node| is_awaited(self, node)) {
+            let now = self.judge.now();
+            for node in self.nodes().filter(|&node| is_awaited(self, node)) {
+                // A node looks for its job only once it has checked its disk.
+                if self.cluster.is_starting(node) {
+                    assert!(now < began + limit, "promise 5: the job has succeeded, and node {node} is still starting");
+                    since[node] = now;
+                }
+                assert!(now < since[node] + limit, "promise 5: the job has succeeded, and node {node} does not exit");
             }
-            let end = since + self.judge.workload.pause_limit + AFTERMATH;
-            assert!(self.judge.now() < end, "promise 5: the job has succeeded, and node {node} does not exit");
             exits.extend(self.cluster.turn());
         }
         assert!(self.judge.check_output(), "promise 5: the output has been taken away");

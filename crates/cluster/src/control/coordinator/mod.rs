@@ -52,6 +52,7 @@ use self::roster::Roster;
 use crate::config::Config;
 use crate::protocol::job_state::{Command, JobState};
 use crate::protocol::messages::{Heartbeat, Reach};
+use crate::protocol::view::LEAST_LINK_TIMEOUT;
 
 pub(crate) struct Coordinator {
     roster: Roster,
@@ -64,6 +65,8 @@ pub(crate) struct Coordinator {
     /// The last process of each node whose address has refused the leader.
     given_up_for_dead: BTreeMap<usize, u64>,
     is_proposing: bool,
+    /// When this leader first knew of a client's stop, and whether that has been [final](succession::is_stop_final) since.
+    stop: Option<(Duration, bool)>,
     /// What the user is told once the view change that has been proposed is committed.
     unannounced: Vec<String>,
     /// What is to be returned from the present call.
@@ -92,6 +95,7 @@ impl Coordinator {
             roster: Roster::new(now, config),
             given_up_for_dead: BTreeMap::new(),
             is_proposing: false,
+            stop: None,
             unannounced: Vec::new(),
             effects: Vec::new(),
         };
@@ -269,8 +273,19 @@ impl Coordinator {
         }
     }
 
+    /// Whether the job's end must wait until more nodes have said that they know of a stop. They say nothing once they have exited.
+    fn is_spreading_stop(&mut self) -> bool {
+        let roster = &self.roster;
+        roster.state.stop.is_some() && {
+            let (since, is_final) = self.stop.get_or_insert((roster.now, false));
+            *is_final = *is_final || succession::is_stop_final(roster);
+            !*is_final && roster.now < *since + roster.manifest().view.link_timeout.max(LEAST_LINK_TIMEOUT)
+        }
+    }
+
     /// Proposes the next change to the job state, if one is due. There is one proposal at a time.
     fn decide(&mut self) {
+        let is_spreading_stop = self.is_spreading_stop();
         let (roster, adoption) = (&self.roster, &self.adoption);
         if self.is_proposing || roster.state.outcome.is_some() {
             return;
@@ -290,7 +305,8 @@ impl Coordinator {
         let faults = if let Some(Command::ChangeView(change)) = &change { &change.faults[..] } else { &[] };
         self.effects.extend(self.deadline.note_trouble(roster, pause, faults).map(Effect::Warn));
         self.unannounced = faults.iter().map(|fault| format!("{}; carrying on", fault.what)).collect();
-        if let Some(command) = self.deadline.outcome(roster, faults.last()).map(Command::End).or(change) {
+        let outcome = self.deadline.outcome(roster, faults.last()).filter(|_| !is_spreading_stop);
+        if let Some(command) = outcome.map(Command::End).or(change) {
             self.is_proposing = true;
             self.effects.push(Effect::Propose(command));
         }

@@ -25,6 +25,7 @@ pub(super) struct Follower {
     /// Why its inputs do not fit the job, if they do not. It is told at its next heartbeat.
     pub misfit: Option<String>,
     heartbeat_number: u64,
+    pub knows_of_stop: bool,
     /// The [`Heartbeat::foreign_version`] that came with its hello.
     foreign_version: Option<u64>,
     pub report: Report,
@@ -140,6 +141,7 @@ impl Roster {
             manifest_job,
             misfit,
             heartbeat_number: 0,
+            knows_of_stop: false,
             foreign_version,
             report,
             reported,
@@ -192,6 +194,7 @@ impl Roster {
     pub fn take_report(&mut self, heartbeat: Heartbeat) -> Option<Report> {
         let follower = self.followers.get_mut(&heartbeat.node).filter(|it| it.heartbeat_number < heartbeat.number)?;
         (follower.heartbeat_number, follower.reported) = (heartbeat.number, [self.now, follower.reported[0]]);
+        follower.knows_of_stop |= heartbeat.knows_of_stop();
         let before = std::mem::replace(&mut follower.report, heartbeat.report);
         if let Some(report) = self.report_of(heartbeat.node).filter(|report| report.position >= self.reached.0) {
             self.reached = (report.position, report.phase);

@@ -12,7 +12,7 @@ use crate::protocol::messages::{JobUpdate, Phase, Reach, Saved};
 use crate::protocol::raft::VoterId;
 use crate::protocol::status::{NodeStatus, Role, Status};
 use crate::protocol::view::epoch_counter;
-use crate::source::hash_of;
+use crate::source::{hash_of, list_numbers};
 
 impl Coordinator {
     pub fn state(&self) -> &JobState {
@@ -46,6 +46,21 @@ impl Coordinator {
         } else {
             (!self.roster.config.spec.serve || is_waiting).then_some(Stop::WithoutContigs)
         }
+    }
+
+    /// What a client that has stopped the job is told, once that is settled.
+    pub fn verdict_on_stop(&self) -> Option<Result<(), String>> {
+        if self.stop?.1 {
+            return Some(Ok(()));
+        }
+        let is_unaware = |node: &usize| self.roster.followers.get(node).is_none_or(|it| !it.knows_of_stop);
+        let unaware = list_numbers((0..self.roster.nodes()).filter(is_unaware).map(|node| node as u64));
+        self.roster.state.outcome.is_some().then(|| {
+            Err(format!(
+                "the job has ended here, but nodes {unaware} may not have heard of that, and may be going on; \
+                 see that they are not running, or stop the job on one of their hosts too"
+            ))
+        })
     }
 
     /// Whether any member has lately made progress.
@@ -134,7 +149,7 @@ impl Coordinator {
         let sources_version = manifest.sources_version();
         let content = (manifest.view.epoch, sources_version, &voters, state.stop, &state.outcome);
         JobUpdate {
-            version: hash_of(&(roster.config.incarnation, content)),
+            version: hash_of(&(roster.config.incarnation, content)) & !1 | u64::from(state.stop.is_some()),
             job: manifest.job,
             finished_jobs: self.adoption.finished_jobs(),
             leader: roster.config.node,

@@ -60,7 +60,7 @@ pub(super) fn are_most(roster: &Roster, manifest: &JobManifest, counts: impl Fn(
         // have not heard that a node has moved since.
         let hosts = &if epoch == 0 { BTreeMap::new() } else { roster.hosts_in(manifest.job, epoch) };
         let team = Electorate::new(&all_but(&absent, peers.len()), peers, hosts);
-        team.is_won(&counts) || roster.config.spec.serve && epoch > 0 && team.is_won_by_first(&counts)
+        team.led_by_first(roster.config.spec.serve && epoch > 0).is_won(&counts)
     })
 }
 
@@ -91,6 +91,18 @@ pub(super) fn may_go_on(roster: &Roster, manifest: &JobManifest, is_member: impl
         Some(follower) => is_member(node) && (are_all_heard || is_witness(node, follower)),
         None => are_all_heard,
     }) && (!manifest.has_stream() || remembers_streams(roster, manifest, is_member))
+}
+
+/// Whether so many processes know of a client's stop that the others cannot go on as a team that takes reads or serves lookups.
+pub(super) fn is_stop_final(roster: &Roster) -> bool {
+    let (manifest, knows) = (roster.manifest(), |node| roster.followers.get(&node).is_some_and(|it| it.knows_of_stop));
+    if unaccounted_for(roster).is_empty() && roster.followers.values().all(|it| it.knows_of_stop) {
+        true
+    } else if manifest.job == 0 {
+        roster.followers.values().all(|it| it.manifest_job.is_none()) && may_begin(roster, knows)
+    } else {
+        !could_split(roster, manifest) || may_go_on(roster, manifest, knows)
+    }
 }
 
 /// Whether these nodes know what each team that may be the last has bound its streams to, if any node that is heard does.

@@ -5,6 +5,7 @@ use thresh_cluster::Status;
 use crate::entropy::{millis, one_in, pick};
 use crate::network::{Port, Trouble};
 use crate::script::{Script, seconds};
+use crate::workload::Workload;
 
 /// Parts these nodes from the others, so that each side takes the other's processes for ended.
 fn firewall(job: &Script, side: &[Port]) {
@@ -218,6 +219,51 @@ pub fn a_closed_stream_is_resumed_on_one_of_two_hosts_on_the_users_word() -> Scr
     assert_form_no_team(&mut job, &left);
     job.kill(left.clone());
     job.start_without(left, &lost);
+    job
+}
+
+/// The stop comes at once, before the leader has missed anybody, or when it has paused.
+pub fn a_stop_that_reaches_most_voters_but_not_most_of_the_team_fails() -> Script {
+    let mut job = Script::running(&Vec::from_iter(0..7));
+    let Status { leader, mut voters, .. } = job.status();
+    voters.sort_by_key(|&node| node != leader);
+    let side = &voters[..3];
+    firewall(&job, side);
+    job.wait(seconds(pick(&[0, 20])));
+    let complaint = job.stop_at(side).expect_err("the others know nothing of it");
+    assert!(complaint.contains("may be going on"), "{complaint}");
+    side.iter().for_each(|&node| assert!(job.await_exit(node).unwrap_err().contains("stopped by a client")));
+    let others = job.others(side);
+    await_work(&mut job, &others, 1);
+    job.stop_at(&others).unwrap();
+    others.iter().for_each(|&node| assert!(job.await_exit(node).is_err()));
+    job.abandon()
+}
+
+/// Gives the job once it has published without that host, the nodes that are lost, and those that are left.
+fn serving_job_that_loses_a_host(lost: usize) -> (Script, Vec<Port>, Vec<Port>) {
+    let hosts = pick(&[&[0, 1][..], &[0, 0, 1], &[0, 1, 1], &[0, 0, 1, 1], &[0, 1, 1, 1, 1]]);
+    let mut workload = Workload::streamed(hosts);
+    workload.spec.own_inputs = true;
+    workload.serve();
+    let mut job = Script::of(workload);
+    job.start_all();
+    job.save_rest();
+    job.close_and_end_ingest();
+    let lost = Vec::from_iter((0..hosts.len()).filter(|&node| hosts[node] == lost));
+    match one_in(2) {
+        true => job.cut_power(lost.clone()),
+        false => job.destroy(lost.clone()),
+    }
+    let left = job.others(&lost);
+    job.await_status("the other host has published", |it| it.published && Script::members_of(it) == left);
+    (job, lost, left)
+}
+
+pub fn a_job_that_serves_outlives_the_second_of_two_hosts() -> Script {
+    let (mut job, _, left) = serving_job_that_loses_a_host(1);
+    assert!(job.answers_lookups_at(&left));
+    job.stop_at(&left).unwrap();
     job
 }
 
