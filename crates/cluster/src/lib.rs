@@ -45,7 +45,7 @@ pub use control::manifest::SavedJob;
 pub use greeting::VERSION;
 pub use node::Node;
 pub use platform::{Disk, File, Network, Observer, Platform};
-pub use protocol::job_state::Outcome;
+pub use protocol::job_state::{Outcome, Success};
 pub use protocol::status::{NodeStatus, Pause, Role, Status};
 pub use provenance::{AssemblyVersion, Provenance, ReadLane, digest_of_names};
 pub use source::{BEFORE_READER, FileIdentity};

@@ -197,10 +197,10 @@ impl Node {
         tasks.spawn(epochs.run());
         let peers = &config.spec.peers;
         let mut outcome = self.follower.run().await;
-        if let Outcome::Published(place) = outcome {
+        if let Outcome::Published(success) = outcome {
             let _ = timeout(LINGER, self.follower.manifest.note_success(peers.len())).await;
             let job = self.follower.manifest.latest().unwrap_or_default().key();
-            outcome = out::finish(config, job, place);
+            outcome = out::finish(config, job, success);
         } else if self.follower.manifest.inspect(|it| it.arguments.awaits_mending()) == Some(true) {
             // Only the manifest can tell the next command that it may name mended files.
             let limit = self.context.job_update.borrow().view.disk_timeout();
@@ -224,8 +224,8 @@ impl Node {
             }
         };
         let spread = async {
-            if let Some((job, place)) = self.job().zip(success).filter(|_| matches!(outcome, Outcome::Published(_))) {
-                self.must_keep_record.store(!self.ending.spread(&last, job, place, has_recorded).await, Relaxed);
+            if let Some((job, success)) = self.job().zip(success).filter(|_| matches!(outcome, Outcome::Published(_))) {
+                self.must_keep_record.store(!self.ending.spread(&last, job, success, has_recorded).await, Relaxed);
             }
         };
         tokio::join!(biased; linger, spread);
@@ -303,8 +303,8 @@ impl Node {
                 Response::NotLeader(None) if self.follower.contact.borrow().knows_of_crash => Response::LeaderCrashed,
                 answer => answer,
             },
-            Request::Succeeded { from, job, place } if self.follower.own_job().is_some_and(|own| own.job == job) => {
-                self.follower.success.send_replace(Some(place));
+            Request::Succeeded { from, job, success } if self.follower.own_job().is_some_and(|own| own.job == job) => {
+                self.follower.success.send_replace(Some(success));
                 self.ending.acknowledge(from).await
             }
             Request::Succeeded { .. } => Response::Refused("it may be meant for the next job".to_owned()),

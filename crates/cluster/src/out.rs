@@ -7,7 +7,7 @@ use thresh_files::{Drafts, out};
 use thresh_rules::Options;
 
 use crate::config::{Config, EvaluationSpec};
-use crate::protocol::job_state::{JobKey, Outcome};
+use crate::protocol::job_state::{JobKey, Outcome, Success};
 use crate::source::hash_of;
 
 /// The bits of an assembly's id that stand for the closings of its streams, and for the command of an evaluation.
@@ -58,18 +58,19 @@ pub(crate) fn ensure_replaceable(config: &Config, job: JobKey) -> io::Result<()>
     out::ensure_unfinished(&config.out, |found| forfeited(config, job) == Some(found) || is_of(config, job, found))
 }
 
-/// Leaves OUT as it should be after `job` has succeeded, with its contigs in `place`, and gives this node's outcome.
+/// Leaves OUT as it should be after `job` has succeeded, and gives this node's outcome.
 ///
 /// A node that was not in the team that published may still have another assembly in an OUT of its own, which would be
-/// taken for this job's. It removes that as the members did theirs, but only if it is the one that was forfeited. Any
-/// other may be newer than this job's, so it stays, and the node fails.
-pub(crate) fn finish(config: &Config, job: JobKey, place: String) -> Outcome {
-    let id = assembly_id(config, job);
-    let other = match out::held(&config.out) {
-        Ok(Some(other)) if !is_of(config, job, other) => other,
+/// taken for this job's. It removes that as the members did theirs, but only if it is the one that was forfeited, or
+/// what an earlier run of this job has made of other reads. Any other may be newer than this job's, so it stays, and the
+/// node fails.
+pub(crate) fn finish(config: &Config, job: JobKey, success: Success) -> Outcome {
+    let (id, place) = (assembly_id(config, job), &success.place);
+    let other = match out::held_with_reads(&config.out) {
+        Ok(Some((other, reads))) if !is_of(config, job, other) || reads != success.reads => other,
         Ok(own) => {
-            out::note_success(&config.out, own.unwrap_or(id));
-            return Outcome::Published(place);
+            out::note_success(&config.out, own.map_or(id, |(own, _)| own));
+            return Outcome::Published(success);
         }
         Err(error) => {
             return Outcome::Failed(format!(
@@ -79,14 +80,15 @@ pub(crate) fn finish(config: &Config, job: JobKey, place: String) -> Outcome {
             ));
         }
     };
-    let removed = if forfeited(config, job) == Some(other) {
-        let drafts = Drafts::new(&config.out, id, 0, config.incarnation);
+    let is_earlier = config.published == Some(other) && is_of(config, job, other);
+    let removed = if is_earlier || forfeited(config, job) == Some(other) {
+        let drafts = Drafts::new(&config.out, id, 0, config.incarnation).with_reads(success.reads);
         drafts.make_private_folder().and_then(|()| drafts.remove_old_assembly(&config.spec.large_files(), Some(other)))
     } else {
         Err(io::Error::other("it has appeared since this command began"))
     };
     match removed {
-        Ok(()) => Outcome::Published(place),
+        Ok(()) => Outcome::Published(success),
         Err(reason) => Outcome::Refused(format!(
             "the job has put its contigs in {place}, but {} holds another assembly, which was not removed: {reason}; \
              do not take that for this job's",
@@ -99,11 +101,13 @@ pub(crate) fn finish(config: &Config, job: JobKey, place: String) -> Outcome {
 /// job learns of it this way, provided that it shares OUT with the node that published.
 ///
 /// The result that `--force` has given up shows nothing, though it has the job's id if that goes on from kept state.
-pub(crate) fn find_success(config: &Config, job: JobKey) -> Option<String> {
+pub(crate) fn find_success(config: &Config, job: JobKey) -> Option<Success> {
     let is_news = |&found: &u64| is_of(config, job, found) && config.forfeited != Some(found);
     let found = out::finished(&config.out).ok()?.filter(is_news)?;
     let last_file = config.out.join(if config.spec.parts { out::MANIFEST } else { config.spec.last_file() });
-    (out::looks_whole(&config.out) && !out::is_serving(&config.out, found)).then(|| describe_place(config, &last_file))
+    let (_, reads) = out::held_with_reads(&config.out).ok()?.filter(|&(held, _)| held == found)?;
+    let success = Success { place: describe_place(config, &last_file), reads };
+    (out::looks_whole(&config.out) && !out::is_serving(&config.out, found)).then_some(success)
 }
 
 /// Names a file in this node's OUT for the user, who may be reading the log of another host.

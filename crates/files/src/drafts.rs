@@ -31,6 +31,7 @@ pub struct Drafts {
     lock: Mutex<Option<File>>,
     pulse: Option<Pulse>,
     pub(crate) id: u64,
+    pub(crate) reads: Option<u64>,
     pub(crate) epoch: u64,
     writer: u64,
 }
@@ -40,12 +41,18 @@ impl Drafts {
     /// between the processes of one attempt. Nothing is made on disk yet.
     pub fn new(folder: &Path, id: u64, epoch: u64, writer: u64) -> Self {
         let (inodes, lock, pulse) = Default::default();
-        Self { path: folder.to_owned(), folder: OnceLock::new(), inodes, lock, pulse, id, epoch, writer }
+        Self { path: folder.to_owned(), folder: OnceLock::new(), inodes, lock, pulse, id, reads: None, epoch, writer }
     }
 
     /// The drafts of a result that one process makes in one attempt.
     pub fn of_lone_writer(folder: &Path) -> Self {
         Self::new(folder, fastrand::u64(..), 0, 0)
+    }
+
+    /// Gives the digest of the reads that the result is made of. One of other reads is another result, whatever its id.
+    pub fn with_reads(mut self, reads: Option<u64>) -> Self {
+        self.reads = reads;
+        self
     }
 
     /// Has `pulse` called at each step. Replacing thousands of parts on a file server takes long, and must not be taken for

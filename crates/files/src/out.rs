@@ -26,8 +26,13 @@ pub fn finished(out: &Path) -> io::Result<Option<u64>> {
 
 /// The id of the assembly that `out` holds, which only `--force` may replace.
 pub fn held(out: &Path) -> io::Result<Option<u64>> {
+    Ok(held_with_reads(out)?.map(|(id, _)| id))
+}
+
+/// The same, with the [digest of its reads](crate::Drafts::with_reads).
+pub fn held_with_reads(out: &Path) -> io::Result<Option<(u64, Option<u64>)>> {
     let Some(out) = open(out)? else { return Ok(None) };
-    Ok(held_receipt(&out)?.map(|receipt| receipt.id))
+    Ok(held_receipt(&out)?.map(|receipt| (receipt.id, receipt.reads)))
 }
 
 /// Fails if `out` holds an assembly, unless `may_replace` accepts its id.

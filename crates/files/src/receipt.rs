@@ -20,6 +20,10 @@ pub(crate) struct Receipt {
     format: String,
     /// Equal in two receipts only if the same job wrote both with the same options.
     pub id: u64,
+    /// A digest of the reads that a job has made the results of. The id does not settle that, since a job reads a file
+    /// anew where both copies of its batches are lost, and the file may have been edited there.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reads: Option<u64>,
     /// The inputs and options, in whatever form the command has described them.
     pub request: serde_json::Value,
     /// A name is listed twice if its file is being replaced. Either content is then ours.
@@ -42,7 +46,7 @@ pub struct Entry {
 
 impl Receipt {
     pub fn new(id: u64, request: serde_json::Value, files: Vec<Entry>) -> Self {
-        Self { format: FORMAT.to_owned(), id, request, files, parts: Vec::new(), pending: None }
+        Self { format: FORMAT.to_owned(), id, reads: None, request, files, parts: Vec::new(), pending: None }
     }
 
     /// Gives `None` if there is no such file, and fails if the file is not a receipt of this user's.
@@ -79,8 +83,7 @@ impl Receipt {
         self.files.iter().map(if_intact).filter_map(Result::transpose).collect()
     }
 
-    /// Whether it lists the same results as these files are. Its id alone does not show that, since a job reads a file anew
-    /// where both copies of its batches are lost, and the file may have been edited there.
+    /// Whether it lists the same results as these files are. Its id alone does not show that.
     pub fn has_results_of(&self, files: &[Entry]) -> bool {
         files.iter().filter(|entry| is_repeatable(&entry.name)).all(|entry| self.files.contains(entry))
     }

@@ -83,6 +83,7 @@ impl Drafts {
             ensure_no_clash_in(out, files.iter().map(Entry::name).filter(|name| !is_taken_over(name)))?;
 
             let mut receipt = Receipt::new(self.id, request, files.to_vec());
+            receipt.reads = self.reads;
             receipt.parts = parts.iter().map(|&part| part.to_owned()).collect();
             private.draft_receipt(FINAL_RECEIPT, &receipt)?;
             // An earlier attempt has the same contigs, so its files stay until each is replaced.
@@ -111,7 +112,7 @@ impl Drafts {
     /// file would stay that has the name of one of the `results`, and could be taken for that.
     pub fn remove_old_assembly(&self, results: &[&str], forfeited: Option<u64>) -> io::Result<()> {
         self.swap(forfeited, |private, old| {
-            let (out, old) = (self.folder()?, old.filter(|old| old.id != self.id));
+            let (out, old) = (self.folder()?, old.filter(|old| (old.id, old.reads) != (self.id, self.reads)));
             let intact = old.as_ref().map_or(Ok(Vec::new()), |old| old.intact(out))?;
             ensure_no_clash_in(out, results.iter().copied().filter(|name| intact.iter().all(|it| it.name != *name)))?;
             self.set_old_aside(private, old.map(|old| (old.id, intact)))?;

@@ -18,7 +18,7 @@ use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 use serde::{Deserialize, Serialize};
-use thresh_cluster::{Client, Config, Node, Outcome};
+use thresh_cluster::{Client, Config, Node, Outcome, Success};
 use thresh_files::{Access, Mark};
 use thresh_transport::{Endpoint, PortReservation, Secret};
 use tokio::sync::{oneshot, watch};
@@ -101,7 +101,7 @@ fn finish_cleanup(job: &Job) -> Result<bool> {
     let has_pipe = job.assembly.paths()?.iter().any(|path| !thresh_reads::is_regular_file(path));
     let is_done =
         !job.assembly.force && (job.cluster.use_saved_pipes || !has_pipe) && output::check_result(job).is_ok();
-    let outcome = Outcome::Published(job.assembly.out.display().to_string());
+    let outcome = Outcome::Published(Success { place: job.assembly.out.display().to_string(), reads: None });
     cleanup.run(&state, &outcome, None);
     drop(lock);
     state.remove_if_unused();

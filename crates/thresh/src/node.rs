@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, anyhow};
 use parking_lot::Mutex;
-use thresh_cluster::{Client, Config, Disk, Node, Outcome, Platform, Startup};
+use thresh_cluster::{Client, Config, Disk, Node, Outcome, Platform, Startup, Success};
 use thresh_exchange::Threads;
 use thresh_transport::{Endpoint, Secret};
 use tokio::runtime::Runtime;
@@ -150,7 +150,7 @@ fn cannot_start(folder: &Path, error: io::Error) -> anyhow::Error {
 /// Turns any outcome but success into an error.
 pub fn into_result(job: &Job, outcome: Outcome) -> Result<()> {
     match outcome {
-        Outcome::Published(place) => {
+        Outcome::Published(Success { place, .. }) => {
             let product = if job.evaluated.is_empty() { "its contigs are in" } else { "its last file is" };
             tracing::info!("the job has succeeded, and {product} {place}");
             Ok(())

@@ -17,6 +17,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::config::Config;
+use crate::protocol::job_state::Success;
 use crate::protocol::messages::JobUpdate;
 use crate::protocol::view::LEAST_LINK_TIMEOUT;
 use crate::protocol::{Request, Response};
@@ -50,11 +51,11 @@ impl Ending {
     }
 
     /// Tells those whom this node must tell. Gives whether it can do without a record of the end.
-    pub async fn spread(&self, last: &JobUpdate, job: u64, place: String, has_recorded: bool) -> bool {
+    pub async fn spread(&self, last: &JobUpdate, job: u64, success: Success, has_recorded: bool) -> bool {
         let (own, nodes) = (self.config.node, self.config.spec.peers.len());
         let from = has_recorded.then_some(own).inspect(|&own| self.note(own));
         self.has_recorded.send_replace(Some(has_recorded));
-        let news = &Request::Succeeded { from, job, place };
+        let news = &Request::Succeeded { from, job, success };
         let tell = async |node| {
             if node == own {
                 return;

@@ -21,7 +21,7 @@ use super::progress::Progress;
 use super::search::{OVERDUE, Route, Search};
 use crate::config::Config;
 use crate::out;
-use crate::protocol::job_state::{JobManifest, Out, Outcome};
+use crate::protocol::job_state::{JobManifest, Out, Outcome, Success};
 use crate::protocol::messages::{Heartbeat, Hello, JobUpdate, Past, Reach, Report, State, heartbeat_interval};
 use crate::protocol::view::LEAST_LINK_TIMEOUT;
 use crate::protocol::{Request, Response};
@@ -51,7 +51,7 @@ pub(crate) struct Follower {
     pub contact: watch::Sender<Contact>,
     pub heartbeats_sent: AtomicU64,
     /// Where the contigs are, once a leader has declared the success, as it or another node has told this one.
-    pub success: watch::Sender<Option<String>>,
+    pub success: watch::Sender<Option<Success>>,
     /// See [`Report::is_superseded`].
     pub is_superseded: AtomicBool,
 }
@@ -114,7 +114,7 @@ impl Follower {
         let mut success = self.success.subscribe();
         let told = async { success.wait_for(Option::is_some).await.ok()?.clone() };
         let mut outcome =
-            tokio::select! { biased; outcome = follow => outcome, Some(place) = told => Outcome::Published(place) };
+            tokio::select! { biased; outcome = follow => outcome, Some(success) = told => Outcome::Published(success) };
         // The batches or the nodes that the job has waited for may be missing because they have finished it.
         let Report { job, state, .. } = self.progress.report();
         let was_paused = matches!(state, State::Paused(_)) || self.contact.borrow().trouble.is_some();
@@ -147,8 +147,8 @@ impl Follower {
     /// Passes an update on. The error is the job's outcome, if it has one.
     fn take(&self, mut latest: JobUpdate) -> Result<(), Outcome> {
         let known = self.job_update.borrow().clone();
-        if let Some(Outcome::Published(place)) = &latest.outcome {
-            self.success.send_replace(Some(place.clone()));
+        if let Some(Outcome::Published(success)) = &latest.outcome {
+            self.success.send_replace(Some(success.clone()));
         }
         // The leader of a new Raft group is behind until it has heard from enough nodes.
         let is_behind = !latest.view.follows(&known.view);
@@ -280,15 +280,15 @@ impl Follower {
         if seconds < REMINDER_SECONDS {
             return Ok(());
         }
-        if let Some(place) = self.progress.report().published {
-            return Err(Outcome::Published(place));
+        if let Some(success) = self.progress.report().published {
+            return Err(Outcome::Published(success));
         }
         let has_missed_the_end = self.has_missed_the_end(search);
         let gives_up = seconds >= self.leaderless_limit() || has_missed_the_end && search.displacement().is_some();
         if (seconds.is_multiple_of(REMINDER_SECONDS) || gives_up)
-            && let Some(place) = self.find_success_in_out().await
+            && let Some(success) = self.find_success_in_out().await
         {
-            return Err(Outcome::Published(place));
+            return Err(Outcome::Published(success));
         }
         if let Some(complaint) = other_version {
             return Err(Outcome::Refused(complaint.to_owned()));
@@ -370,7 +370,7 @@ impl Follower {
     }
 
     /// OUT may be on a file server that hangs, so this waits only for a moment.
-    async fn find_success_in_out(&self) -> Option<String> {
+    async fn find_success_in_out(&self) -> Option<Success> {
         // A result that was there from the start shows nothing, since the command may be meant for the next sample.
         let (config, job) = (self.config.clone(), self.own_job().filter(|_| self.config.published.is_none())?.key());
         timeout(OVERDUE, self.scheduler.offload(move || out::find_success(&config, job))).await.ok()?

@@ -252,8 +252,8 @@ impl Reporter {
             _ => 0,
         };
         self.update(|report| {
-            if let State::Reached(Outcome::Published(place)) = &state {
-                report.published = Some(place.clone());
+            if let State::Reached(Outcome::Published(success)) = &state {
+                report.published = Some(success.clone());
             }
             if finality(&report.state) == 0 || finality(&state) > finality(&report.state) {
                 report.state = state;

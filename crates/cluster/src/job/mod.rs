@@ -99,7 +99,7 @@ fn finish(publisher: &Publisher, mut assemble_and_publish: impl FnMut() -> Resul
         publisher.confirm()?.ok_or_else(|| reporter.fail(Outcome::Failed(complaint.to_owned())))
     };
     let mut confirmed = ensure_published()?;
-    reporter.note_contigs(&confirmed.place);
+    reporter.note_contigs(&confirmed.success.place);
     reporter.begin_stage(PUBLISHING_STAGE);
     reporter.finish_at(Phase::PUBLISH);
     if config.spec.serve {
@@ -108,7 +108,8 @@ fn finish(publisher: &Publisher, mut assemble_and_publish: impl FnMut() -> Resul
         confirmed = ensure_published()?;
     }
     // Only a member that sees the contigs ends the job, so the leader cannot end it after their host has been lost.
-    let state = if confirmed.is_here { State::Reached(Outcome::Published(confirmed.place)) } else { State::Published };
+    let state =
+        if confirmed.is_here { State::Reached(Outcome::Published(confirmed.success)) } else { State::Published };
     reporter.set_state(state);
     Ok(())
 }

@@ -177,11 +177,20 @@ pub(crate) fn link(a: usize, b: usize) -> Link {
     (a.min(b), a.max(b))
 }
 
+/// The result with which a job has succeeded.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Success {
+    /// Where the contigs are: a path, and its host.
+    pub place: String,
+    /// The digest of the reads that their receipt has. It tells them from what the job has made of other reads before.
+    pub reads: Option<u64>,
+}
+
 /// How a job ended.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Outcome {
-    /// The contigs are complete, verified and in place. The text says where: a path, and its host.
-    Published(String),
+    /// The contigs are complete, verified and in place.
+    Published(Success),
     /// The input is at fault, so what has been saved of it is of no more use.
     BadInput(String),
     /// The input, the options or the user have ended the job, so the same command would fail again. What has been saved

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use thresh_assembly::Phase;
 use thresh_report::Fault;
 
-use super::job_state::{Arguments, JobManifest, Out, Outcome, Stop};
+use super::job_state::{Arguments, JobManifest, Out, Outcome, Stop, Success};
 use super::view::View;
 use crate::config::{DiskRoom, Location};
 use crate::source::{Declared, Source};
@@ -187,7 +187,7 @@ pub(crate) struct Report {
     /// Whether this process has been in a team that had all reads. Every member of that knew how the streams were closed.
     pub has_had_all_reads: bool,
     /// Where the contigs are, if the work is over and this node has seen them in its own output folder.
-    pub published: Option<String>,
+    pub published: Option<Success>,
     /// Whether a sync has been under way for longer than a link may be silent, a lookup hangs, or the node has been left out and its
     /// program has not ended.
     pub is_stuck: bool,

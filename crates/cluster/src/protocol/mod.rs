@@ -73,9 +73,9 @@ pub(crate) enum Request {
     Raft { group: GroupId, to: VoterId, request: Box<RaftRequest> },
     /// To the leader, from a node.
     Heartbeat(Box<Heartbeat>),
-    /// To any node, from one that knows: the job with this id has succeeded, and its contigs are there. The sender is
+    /// To any node, from one that knows: the job with this id has succeeded with this result. The sender is
     /// named if it has recorded that.
-    Succeeded { from: Option<usize>, job: u64, place: String },
+    Succeeded { from: Option<usize>, job: u64, success: job_state::Success },
     /// To the leader.
     Status,
     /// To the leader, from a client that has more reads to come, and may be waiting for an acknowledgement.

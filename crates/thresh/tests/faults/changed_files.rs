@@ -29,6 +29,12 @@ fn with_other_bases(bytes: &[u8], count: usize) -> Vec<u8> {
     other
 }
 
+fn remove_batches(job: &Job) {
+    let files = job.all().flat_map(|node| fs::read_dir(job.disk(node)).unwrap().flatten());
+    let segments = files.filter(|file| file.file_name().to_string_lossy().starts_with("batches-"));
+    segments.for_each(|file| fs::remove_file(file.path()).unwrap());
+}
+
 /// It is not deflated, so that a base can be damaged without any sign but the checksum.
 fn gzip_file() -> Vec<u8> {
     let mut encoder = GzEncoder::new(Vec::new(), Compression::none());
@@ -113,9 +119,7 @@ fn what_was_misread_from_a_gzip_file_is_not_kept_when_its_holder_joins_a_later_r
 
     // The next reading begins without the batches of the first.
     let misread = job.snapshot(1);
-    let files = job.all().flat_map(|node| fs::read_dir(job.disk(node)).unwrap().flatten());
-    let segments = files.filter(|file| file.file_name().to_string_lossy().starts_with("batches-"));
-    segments.for_each(|file| fs::remove_file(file.path()).unwrap());
+    remove_batches(&job);
     job.take_exits();
     job.all().for_each(|node| job.hold(node, Spot::INGEST));
     job.start_all();
@@ -212,4 +216,47 @@ fn the_node_of_a_touched_file_is_not_needed_once_it_has_compared_it() {
     rewrite(&job, SAMPLE.text(FILE));
     resume_and_lose_the_reader(&mut job, Spot::PUBLISH);
     job.succeeds();
+}
+
+/// Gives a job whose second node has published the contigs of a file that has been edited since, and of which nothing is
+/// saved any more. So the job will make other contigs under the same id.
+fn published_on_the_second_host_before_an_edit(is_killed_at_its_end: bool) -> Job {
+    let mut job = Setup { separate_outs: true, ..Setup::nodes(3) }.prepare();
+    let mut other = SAMPLE.text(FILE).to_vec();
+    let places = (64 << 10..other.len() - (64 << 10)).filter(|&at| SAMPLE.text(FILE)[at..].starts_with(b"ACGTA"));
+    places.for_each(|at| other[at] = b'C');
+    rewrite(&job, &other);
+    job.all().for_each(|node| job.hold(node, Spot::PUBLISH));
+    start_with_kept_state(&mut job, &[]);
+    job.all().for_each(|node| _ = job.await_hold(node));
+    job.await_whole_raft_group();
+    let disks = Vec::from_iter(job.all().filter(|_| is_killed_at_its_end).map(|node| job.snapshot(node)));
+    job.kill([0]);
+    job.release_all();
+    job.ends_well();
+    job.take_exits();
+    disks.iter().enumerate().for_each(|(node, disk)| job.replace_disk(node, disk));
+    rewrite(&job, SAMPLE.text(FILE));
+    remove_batches(&job);
+    job
+}
+
+#[track_caller]
+fn succeeds_and_leaves_no_old_contigs(mut job: Job, forced: &[usize]) {
+    let contigs = [0, 1].map(|node| job.out(node).join("contigs.fa"));
+    let old = fs::read(&contigs[1]).unwrap();
+    start_with_kept_state(&mut job, forced);
+    job.succeeds();
+    assert!(fs::read(&contigs[0]).unwrap() != old, "the edit has made no difference");
+    assert!(!contigs[1].exists(), "the old contigs have stayed");
+}
+
+#[test]
+fn a_forced_host_does_not_keep_contigs_of_other_reads_that_have_the_id_of_the_new_ones() {
+    succeeds_and_leaves_no_old_contigs(published_on_the_second_host_before_an_edit(false), &[1]);
+}
+
+#[test]
+fn a_host_that_was_killed_after_publishing_does_not_keep_its_contigs_once_the_job_has_other_reads() {
+    succeeds_and_leaves_no_old_contigs(published_on_the_second_host_before_an_edit(true), &[]);
 }

@@ -5,7 +5,7 @@ use thresh_rules::Options;
 
 use super::*;
 use crate::config::{JobSpec, Location};
-use crate::protocol::job_state::{JobManifest, Link, Outcome};
+use crate::protocol::job_state::{JobManifest, Link, Outcome, Success};
 use crate::protocol::messages::{Effort, GATHERING, Hello, LinkUse, Past, Phase, Report, Saved, State};
 use crate::protocol::view::{View, epoch_counter, next_epoch};
 use crate::source::{Declared, Pairing, SourceKind};
@@ -360,7 +360,10 @@ fn the_next_command_of_a_node_that_was_lost_waits_while_the_last_job_tells_of_it
     let mut leader = Leader::in_first_epoch();
     leader.run(1, |leader, _| Report { job: Some(leader.coordinator.roster.manifest().job), ..Report::default() });
     leader.on(Event::Gone(3));
-    leader.carry_out(vec![Effect::Propose(Command::End(Outcome::Published("out".to_owned())))]);
+    leader.carry_out(vec![Effect::Propose(Command::End(Outcome::Published(Success {
+        place: "out".to_owned(),
+        reads: None,
+    })))]);
     let stream = Declared {
         name: "next".to_owned(),
         pairing: Pairing::Single,

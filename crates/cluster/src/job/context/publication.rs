@@ -7,6 +7,8 @@ use std::time::SystemTime;
 #[derive(Clone)]
 pub(crate) struct Publication {
     pub epoch: u64,
+    /// The digest of the reads that the result was made of.
+    pub reads: u64,
     /// The number of files that make up the result. File 0 is `contigs.fa`, or the manifest of the parts.
     pub file_count: usize,
     /// The files that this member may be able to see.

@@ -15,17 +15,17 @@ use super::manifest::Manifest;
 use crate::config::Config;
 use crate::job::context::{FileVersion, Publication, PublishedFile};
 use crate::out;
+use crate::protocol::job_state::Success;
 
 /// The team has just found the whole result.
 pub(in crate::job) struct Confirmed {
-    /// The path of the contigs and their host, as text for the user.
-    pub place: String,
+    pub success: Success,
     /// Whether this member sees the contigs, or their manifest, in its own output folder.
     pub is_here: bool,
 }
 
 /// Looks at the files that have just been given their final names.
-pub(super) fn list_published(out: &OutFolder, folders: &Folders, manifest: &Manifest) -> Publication {
+pub(super) fn list_published(out: &OutFolder, folders: &Folders, manifest: &Manifest, reads: u64) -> Publication {
     let (member, config, job) = (out.member, out.config, out.updates.key());
     let look_at = |number: usize, name: &str| {
         let path = config.out.join(name);
@@ -49,14 +49,14 @@ pub(super) fn list_published(out: &OutFolder, folders: &Folders, manifest: &Mani
         let files = names.zip(numbers).filter_map(|(name, number)| look_at(number, name));
         (publishers.len() * manifest.len(), files.collect())
     };
-    Publication { epoch: member.view.epoch, file_count, files }
+    Publication { epoch: member.view.epoch, reads, file_count, files }
 }
 
 /// Looks whether every file of the latest publication can be seen by some member now. The whole team must call this,
 /// each member with the publication that it remembers.
 pub(super) fn confirm(team: &Team, config: &Config, own: Option<Publication>) -> Result<Option<Confirmed>> {
-    let latest = team.all_reduce(own.as_ref().map(|own| (own.epoch, own.file_count)), Ord::max)?;
-    let Some((epoch, file_count)) = latest else { return Ok(None) };
+    let latest = team.all_reduce(own.as_ref().map(|own| (own.epoch, own.reads, own.file_count)), Ord::max)?;
+    let Some((epoch, reads, file_count)) = latest else { return Ok(None) };
 
     let mut seen = own.filter(|own| own.epoch == epoch).map_or_else(Vec::new, |own| own.files);
     seen.retain(|file| FileVersion::of(&file.path) == Some(file.version));
@@ -65,7 +65,8 @@ pub(super) fn confirm(team: &Team, config: &Config, own: Option<Publication>) ->
 
     let own_sightings = (FixedBitSet::from_iter(seen.iter().map(|file| file.number)), own_place);
     let (seen, place) = team.all_reduce(own_sightings, |a, b| (&a.0 | &b.0, a.1.or(b.1)))?;
-    let confirmed = place.filter(|_| seen.count_ones(..) == file_count).map(|place| Confirmed { place, is_here });
+    let place = place.filter(|_| seen.count_ones(..) == file_count);
+    let confirmed = place.map(|place| Confirmed { success: Success { place, reads: Some(reads) }, is_here });
     if confirmed.is_none() && team.rank() == 0 {
         tracing::warn!("no live node sees the contigs that were published, so they are made and published again");
     }

@@ -136,9 +136,9 @@ impl OutFolder<'_> {
             format!("cannot write in {} on {}: {error}", self.config.out.display(), self.config.location.host);
         // A team that has gone on without this one removes its drafts.
         if error.kind() == ErrorKind::NotFound
-            && let Some(place) = out::find_success(self.config, self.updates.key())
+            && let Some(success) = out::find_success(self.config, self.updates.key())
         {
-            return self.reporter.fail(Outcome::Published(place));
+            return self.reporter.fail(Outcome::Published(success));
         }
         let is_broken = error.kind() == ErrorKind::StaleNetworkFileHandle || error.raw_os_error() == Some(libc::EIO);
         let is_full = matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded);

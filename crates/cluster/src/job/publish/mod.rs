@@ -63,7 +63,7 @@ pub(super) struct Publisher<'a> {
 impl Publisher<'_> {
     /// Publishes an assembly.
     pub fn publish(&self, reads: &Reads, trimming: Option<thresh_report::Trimming>, finished: &Finished) -> Result<()> {
-        let (drafts, config, team) = (self.begin(finished.graph.k()), self.out.config, &*self.out.member.team);
+        let (drafts, config, team) = (self.begin(finished.graph.k(), reads), self.out.config, &*self.out.member.team);
         let texts = texts(team, &config.spec.options, finished)?;
         let folders = Folders::survey(&self.out, &drafts)?;
         let (manifest, measured) = self.write((&drafts, &folders), &texts, || record::measure(team, finished))?;
@@ -80,7 +80,7 @@ impl Publisher<'_> {
             warnings: run.warnings,
             provenance: &reads.provenance,
         };
-        self.put_in_place((&drafts, &folders), &manifest, &small)
+        self.put_in_place((&drafts, &folders), &manifest, &small, reads)
     }
 
     /// Does the same for the evaluation of the assemblies with these names.
@@ -91,7 +91,7 @@ impl Publisher<'_> {
         comparison: &Comparison,
         places: &Places,
     ) -> Result<()> {
-        let (drafts, config, team) = (self.begin(comparison.k), self.out.config, &*self.out.member.team);
+        let (drafts, config, team) = (self.begin(comparison.k, reads), self.out.config, &*self.out.member.team);
         let texts = Vec::from_iter([SEQUENCES, ERRORS].into_iter().zip(places.texts(team)?));
         let folders = Folders::survey(&self.out, &drafts)?;
         let (manifest, ()) = self.write((&drafts, &folders), &texts, || Ok(()))?;
@@ -106,7 +106,7 @@ impl Publisher<'_> {
             warnings: evaluation.warnings,
             provenance,
         };
-        self.put_in_place((&drafts, &folders), &manifest, &small)
+        self.put_in_place((&drafts, &folders), &manifest, &small, reads)
     }
 
     /// Looks whether the result that was last published still exists.
@@ -115,10 +115,10 @@ impl Publisher<'_> {
         confirm::confirm(&self.out.member.team, self.out.config, own)
     }
 
-    fn begin(&self, k: usize) -> Drafts {
+    fn begin(&self, k: usize, reads: &Reads) -> Drafts {
         self.phases.begin_stage(PUBLISHING_STAGE);
         self.phases.enter(k, Phase::PUBLISH);
-        self.out.drafts()
+        self.out.drafts().with_reads(Some(reads.manifest))
     }
 
     /// Writes the drafts of the large results, and waits until they and the saved reads are synced.
@@ -135,9 +135,15 @@ impl Publisher<'_> {
         Ok(written)
     }
 
-    fn put_in_place(&self, place: (&Drafts, &Folders), manifest: &Manifest, small: &SmallFiles) -> Result<()> {
+    fn put_in_place(
+        &self,
+        place: (&Drafts, &Folders),
+        manifest: &Manifest,
+        small: &SmallFiles,
+        reads: &Reads,
+    ) -> Result<()> {
         place.1.describe(self.out).put_in_place(place, manifest, small)?;
-        let published = confirm::list_published(&self.out, place.1, manifest);
+        let published = confirm::list_published(&self.out, place.1, manifest, reads.manifest);
         *self.publication.lock() = Some(published);
         Ok(())
     }
