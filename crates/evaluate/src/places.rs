@@ -16,18 +16,40 @@ use thresh_rules::evaluation::{SEQUENCES_HEADER, SequenceRow, Support, Totals, w
 use crate::batches::Batches;
 use crate::compare::Answer;
 
-/// This node's range of the two files, with a piece for each batch.
+/// The bytes of `errors.bed` that are held as text. Each line repeats a name, so those of one batch may be far more.
+const BYTES_AT_ONCE: usize = 1 << 20;
+
+/// This node's range of the two files, with a piece for each batch: the text of its rows, and its encoded [`Stretches`].
 pub struct Places(Vec<[SpillCell<Vec<u8>>; 2]>);
+
+/// The lines that one batch has in `errors.bed`.
+#[derive(Serialize, Deserialize)]
+struct Stretches {
+    assembly: usize,
+    by_name: Vec<(String, Vec<Range<u64>>)>,
+}
 
 impl Places {
     /// The texts of `sequences.tsv` and of `errors.bed`.
     pub fn texts(&self, team: &Team) -> Result<[Text<'_>; 2]> {
-        let write = |file: usize, piece: usize, out: &mut Vec<u8>| {
-            out.extend_from_slice(&self.0[piece][file].read()?);
+        let rows = Text::measured(team, self.0.len(), |piece, out| {
+            out.extend_from_slice(&self.0[piece][0].read()?);
             Ok(())
-        };
-        let text = |file| Text::measured(team, self.0.len(), move |piece, out| write(file, piece, out));
-        Ok([text(0)?, text(1)?])
+        })?;
+        let errors = Text::measured_in_steps(team, self.0.len(), |piece, out, flush| {
+            let Stretches { assembly, by_name } =
+                postcard::from_bytes(&self.0[piece][1].read()?).expect("this node encoded them");
+            for (name, stretches) in &by_name {
+                for stretch in stretches {
+                    if out.len() >= BYTES_AT_ONCE {
+                        flush(out)?;
+                    }
+                    write_stretch(name, assembly, stretch, out);
+                }
+            }
+            Ok(())
+        })?;
+        Ok([rows, errors])
     }
 }
 
@@ -96,18 +118,19 @@ pub(crate) fn find(team: &Team, k: usize, batches: &Batches, answers: Inbox) -> 
         let pieces: Vec<Piece> = postcard::from_bytes(&pieces.into_inner()?).expect("this node encoded them");
         let (assembly, mut unfinished) = (batches.assembly_of(number), at_starts[number].clone());
         let mut rows = if number == 0 { SEQUENCES_HEADER.to_vec() } else { Vec::new() };
-        let (mut stretches, mut totals) = (Vec::new(), Totals::default());
+        let (mut by_name, mut totals) = (Vec::new(), Totals::default());
         for (name, piece) in labels.names.into_iter().zip(pieces) {
-            let support = unfinished.add(&piece, |stretch| {
-                write_stretch(&name, assembly, &stretch, &mut stretches);
-                totals.stretches += 1;
-            });
+            let mut stretches = Vec::new();
+            let support = unfinished.add(&piece, |stretch| stretches.push(stretch));
+            totals.stretches += stretches.len() as u64;
+            by_name.extend((!stretches.is_empty()).then(|| (name.clone(), stretches)));
             if let Some(support) = support {
                 let row = SequenceRow { name, assembly, length: piece.end, support };
                 row.write(k, &mut rows);
                 totals.add(&row);
             }
         }
+        let stretches = postcard::to_stdvec(&Stretches { assembly, by_name }).expect("plain data can be encoded");
         Ok(([SpillCell::new(rows, team.pool())?, SpillCell::new(stretches, team.pool())?], (assembly, totals)))
     })?;
     let (texts, of_batches): (_, Vec<_>) = written.into_iter().unzip();

@@ -355,6 +355,20 @@ fn the_long_window_of_an_assembly_in_zstd_is_counted() {
 }
 
 #[test]
+fn many_errors_in_a_sequence_with_a_long_name_are_written_within_the_limit() {
+    let (sandbox, name, errors) = (Sandbox::new(), "n".repeat(1000), 45_000);
+    sandbox.write_shares_of_reads(1);
+    sandbox.write("assembly.fa", format!(">{name}\n{}\n", "ACGGTCATTGACCATGAGTCAN".repeat(errors)));
+    let job = "evaluate --assembly assembly.fa -o out -k 21 --nodes 1 --threads 1 0.fq";
+    let mebibytes = needed(&sandbox.fail(&format!("{job} --memory 8M")));
+    sandbox.run(&format!("{job} --memory {mebibytes}M"));
+    let peak = peaks(&sandbox)[0];
+    assert!(peak <= mebibytes << 20, "{peak} bytes were resident, of {mebibytes}M");
+    let line = |error: usize| format!("{name}\t{}\t{}\t1\n", 22 * error, 22 * error + 21);
+    assert!(sandbox.read("out/errors.bed") == (0..errors).map(line).collect::<String>());
+}
+
+#[test]
 fn the_long_window_of_reads_in_zstd_is_counted_for_a_file_and_bounded_for_a_pipe() {
     let sandbox = Sandbox::new();
     sandbox.write_shares_of_reads(1);

@@ -41,7 +41,8 @@ impl<'a> Text<'a> {
         Self::measured_in_steps(team, pieces, move |piece, out, _| write_piece(piece, out))
     }
 
-    fn measured_in_steps(
+    /// The same for pieces that may be too large to hold. `write_piece` is also given a function that passes on its text so far.
+    pub fn measured_in_steps(
         team: &Team,
         pieces: usize,
         write_piece: impl Fn(usize, &mut Vec<u8>, &mut Flush) -> Result<()> + Sync + 'a,
