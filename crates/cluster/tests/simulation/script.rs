@@ -359,7 +359,8 @@ impl Script {
         let port = self.nodes().end;
         self.cluster.start_client(port, |client, judge| clients::close(client, judge, 0));
         let is_past = |phase| phase != Phase::START && phase != Phase::INGEST;
-        self.wait_until("all have the reads", |job| job.nodes().all(|node| job.phase_of(node).is_some_and(is_past)));
+        let running = Vec::from_iter(self.nodes().filter(|&node| self.is_running(node)));
+        self.wait_until("all have the reads", |job| running.iter().all(|&it| job.phase_of(it).is_some_and(is_past)));
         self.cluster.kill(port);
         self.exits.remove(&port);
         self.is_closed = true;

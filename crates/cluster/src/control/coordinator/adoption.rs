@@ -152,7 +152,9 @@ impl Adoption {
             [.., first] => {
                 // A new command must not succeed with the old reads of a node that is only late.
                 let is_any_new = roster.followers.values().any(|it| it.report.epoch == 0);
-                if succession::could_split(roster, first) || roster.config.spec.own_inputs && is_any_new {
+                let may_be_new_run =
+                    is_being_resumed(roster) || is_any_new && !succession::goes_on_anyway(roster, first);
+                if succession::could_split(roster, first) || roster.config.spec.own_inputs && may_be_new_run {
                     succession::await_absent(roster, first)?;
                 }
                 if is_being_resumed(roster) {

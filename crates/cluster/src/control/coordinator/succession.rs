@@ -64,6 +64,19 @@ pub(super) fn are_most(roster: &Roster, manifest: &JobManifest, counts: impl Fn(
     })
 }
 
+/// Whether the processes that still run a job would go on without the new ones, which they had left out: they are at least half
+/// of each team that may be the last, and all of its other members are unheard and on one host.
+pub(super) fn goes_on_anyway(roster: &Roster, manifest: &JobManifest) -> bool {
+    let peers = &roster.config.spec.peers;
+    let runs_job = |node| roster.followers.get(&node).is_some_and(|it| it.report.job == Some(manifest.job));
+    last_teams(roster, manifest).into_iter().all(|(epoch, absent)| {
+        let team = Electorate::new(&all_but(&absent, peers.len()), peers, &roster.hosts_in(manifest.job, epoch));
+        roster.followers.keys().all(|node| runs_job(*node) || absent.contains(node))
+            && team.by_members(runs_job).is_ge()
+            && team.lacks_only_one_host(runs_job)
+    })
+}
+
 /// Whether these nodes may draw a job. They must be most of all nodes, unless the user has said that the rest are gone.
 pub(super) fn may_begin(roster: &Roster, is_here: impl Fn(usize) -> bool) -> bool {
     let are_all_heard = unaccounted_for(roster).is_empty();

@@ -275,3 +275,20 @@ pub fn nodes_soon_find_a_new_leader_after_all_voters_have_died() -> Script {
     assert!(job.await_status("all have found it", has_all) < seconds(5));
     job.abandon()
 }
+
+/// Either member would go on alone, so a restarted node that is in no team must not hold it back.
+pub fn a_node_that_comes_back_does_not_hold_up_what_is_left_of_a_team_of_two() -> Script {
+    let (mut job, mut nodes) = (Script::of_peers(&[0, 1, 2]), [0, 1, 2]);
+    fastrand::shuffle(&mut nodes);
+    let [outsider, lost, left] = nodes;
+    job.start_all();
+    job.await_whole_team();
+    job.kill([outsider]);
+    job.await_status("it is left out", |status| Script::members_of(status).len() == 2);
+    job.save_rest();
+    job.close_and_end_ingest();
+    job.cut_power([lost]);
+    job.start([outsider]);
+    job.wait_until("the other member succeeds", |job| job.knows_of_success(left));
+    job
+}
