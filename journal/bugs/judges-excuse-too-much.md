@@ -20,7 +20,7 @@ took over 60 s. In that one case the 60 s now run from the last new batch that w
 It later proved to be [the product's fault](slow-disk-of-one-node-hides-behind-its-host.md), and the allowance no longer covers it.
 
 Seed 7020462 failed by the judge's mistake too. A node reached its pause limit, and stayed for 8 s to tell others. Meanwhile the other side of a partition
-published, and the node was judged as if it had failed after that. A node that came to its end before there were any contigs is now judged like one that exited then.
+published, and the node was judged as if it had failed after that. A node that came to its end before there were any contigs was then judged like one that exited at once, which has since been undone.
 In 7026454, the node that kept its manifest had itself recorded the end, and was paused for good before its exit. Its record now counts.
 In 7026867, a node took 56 s to check its sick disk while its job ended. Its pause limit now runs from the end of that check, as the node's own does.
 In 7064895, the only disk was wiped after publishing, and the new job rightly refused a finished evaluation in OUT. The judge knew only the words for an assembly.
@@ -41,3 +41,16 @@ judge no longer demands that one of the two goes on.
 **A later check.** The removal of three more excuses was checked only by reading, and each new condition about streams excuses less than the
 old one. The check of second copies is now timed from the team that has published, as the promise is, so it would excuse a harm between that
 team and a later one that never publishes. No limit, workload or seed of a test that must pass was changed.
+
+**Independent check of the four seeds.** Each was replayed, and judged by what was promised before these changes.
+
+- For 7020462 the judge was right, and the product at fault. A node that shares OUT with the publisher was promised success, and this one exited a second after the contigs
+  were there. The excuse is undone, and [the node is mended](failing-node-misses-a-success-while-it-stays.md).
+- For 7026454 the judge was wrong. It saw a node's record only once the process had ended, though the record is written before. The correction excuses only the node
+  that has the record, and so is as strict. This is by reading, since the seed's timing has changed.
+- For 7026867 the judge was wrong. The pause limit is for time without progress, and the check of the disk advanced. The node then gave up after its 150 s.
+  The first correction was not as strict, as said above. The present one is, since each node has a limit of its own, and so has the check.
+- For 7064895 the judge was wrong. A finished evaluation must no more be replaced than an assembly, and the refusal is accepted only under the same need as before.
+
+That most of a team may be replaced while it is only cut off is rightly among what is not promised. The replacements see the same as they would if the old hosts were dead, and
+must then go on, while the old ones are most of their team, and must go on too. It is also no new exception, but part of the earlier one for nodes that come back cut off with empty disks.

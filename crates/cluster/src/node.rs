@@ -176,10 +176,11 @@ impl Node {
         self.must_keep_record.load(Relaxed)
     }
 
-    /// Works until the job ends. `on_end` hears how at once; the node may then stay a moment to tell others.
+    /// Works until the job ends. `on_end` hears how at once; the node may then stay a moment to tell others. If it has
+    /// failed, and the other side of a partition succeeds meanwhile, `on_end` hears of that too.
     ///
     /// `on_end` gives `false` if it has failed to record a success. The other nodes then keep their records.
-    pub async fn run(&self, on_end: impl FnOnce(&Outcome) -> bool) -> Outcome {
+    pub async fn run(&self, mut on_end: impl FnMut(&Outcome) -> bool) -> Outcome {
         let epochs = Epochs {
             node_context: self.context.clone(),
             network: self.platform.network.clone(),
@@ -189,14 +190,22 @@ impl Node {
             manifest: self.follower.manifest.clone(),
         };
         let mut tasks = tokio::task::JoinSet::new();
-        let config = &self.context.config;
         tasks.spawn(self.discovery.clone().run());
         tasks.spawn(self.leader.clone().run());
         tasks.spawn(self.follower.manifest.clone().keep_saving());
         tasks.spawn(self.follower.progress.clone().keep_measuring(self.platform.scheduler.clone()));
         tasks.spawn(epochs.run());
-        let peers = &config.spec.peers;
-        let mut outcome = self.follower.run().await;
+        let first = self.follower.run().await;
+        let outcome = self.end(first.clone(), &mut on_end).await;
+        match self.follower.success_despite(&first).await {
+            Some(success) => self.end(Outcome::Published(success), on_end).await,
+            None => outcome,
+        }
+    }
+
+    /// Acts on the job's outcome, tells others of it, and gives this node's own.
+    async fn end(&self, mut outcome: Outcome, on_end: impl FnOnce(&Outcome) -> bool) -> Outcome {
+        let (config, peers) = (&self.context.config, &self.context.config.spec.peers);
         if let Outcome::Published(success) = outcome {
             let _ = timeout(LINGER, self.follower.manifest.note_success(peers.len())).await;
             let job = self.follower.manifest.latest().unwrap_or_default().key();

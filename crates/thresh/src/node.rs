@@ -80,7 +80,7 @@ pub async fn run(
     listener: TcpListener,
     endpoint: Arc<Endpoint>,
     hook: PlatformHook,
-    on_end: impl FnOnce(&Node, &Outcome) -> bool,
+    on_end: impl Fn(&Node, &Outcome) -> bool,
 ) -> Result<(Arc<Node>, Outcome)> {
     let own = state.node(node);
     let _lock = state.lock_node(node, TIME_TO_DIE)?;
@@ -99,7 +99,7 @@ pub async fn run_on(
     listener: TcpListener,
     endpoint: Arc<Endpoint>,
     hook: PlatformHook,
-    on_end: impl FnOnce(&Node, &Outcome) -> bool,
+    on_end: impl Fn(&Node, &Outcome) -> bool,
 ) -> Result<(Arc<Node>, Outcome)> {
     let (folder, config) = (config.spill_dir.clone(), Config { incarnation: fastrand::u64(..), ..config });
     memory::limit_reading(&config);

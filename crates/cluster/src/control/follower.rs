@@ -113,16 +113,22 @@ impl Follower {
         };
         let mut success = self.success.subscribe();
         let told = async { success.wait_for(Option::is_some).await.ok()?.clone() };
-        let mut outcome =
+        let outcome =
             tokio::select! { biased; outcome = follow => outcome, Some(success) = told => Outcome::Published(success) };
-        // The batches or the nodes that the job has waited for may be missing because they have finished it.
-        let Report { job, state, .. } = self.progress.report();
-        let was_paused = matches!(state, State::Paused(_)) || self.contact.borrow().trouble.is_some();
-        if matches!(outcome, Outcome::Failed(_)) && (job.is_none() || was_paused) {
-            outcome = self.find_success_in_out().await.map_or(outcome, Outcome::Published);
-        }
+        let outcome = self.success_despite(&outcome).await.map_or(outcome, Outcome::Published);
         self.contact.send_modify(|contact| contact.has_ended = true);
         outcome
+    }
+
+    /// The job's success, if this is a failure for want of batches or nodes, and those have finished the job.
+    pub async fn success_despite(&self, outcome: &Outcome) -> Option<Success> {
+        let Report { job, state, .. } = self.progress.report();
+        let was_paused = matches!(state, State::Paused(_)) || self.contact.borrow().trouble.is_some();
+        if !(matches!(outcome, Outcome::Failed(_)) && (job.is_none() || was_paused)) {
+            return None;
+        }
+        let told = self.success.borrow().clone();
+        if told.is_some() { told } else { self.find_success_in_out().await }
     }
 
     /// The job whose success would be this command's too, if there is one. A process that has met no leader goes by the

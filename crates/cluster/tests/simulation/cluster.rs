@@ -69,8 +69,6 @@ struct Window {
     has_had_all_reads: bool,
     /// The job that it has recorded as finished.
     record: Option<u64>,
-    /// When it came to its outcome. It may stay for some seconds more, to tell others.
-    ended: Option<Duration>,
     exit: Option<Result<(), String>>,
 }
 
@@ -177,7 +175,7 @@ impl Cluster {
     ) -> impl Future<Output = ()> + use<> {
         let (port, mut incoming) = (config.node, self.network.lock().listen(config.node));
         window.lock().is_first_process = config.is_first_process;
-        let (hosts, clock) = (&self.judge.workload.hosts, self.judge.clone());
+        let hosts = &self.judge.workload.hosts;
         let neighbours = (0..hosts.len()).filter(|&node| hosts[node] == hosts[port]).collect();
         let platform = Platform {
             link_readers: None,
@@ -200,7 +198,6 @@ impl Cluster {
                 }
             });
             let record = |it: &Outcome| {
-                window.lock().ended = Some(clock.now());
                 window.lock().record = node.job().filter(|_| matches!(it, Outcome::Published(_)));
                 true
             };
@@ -272,10 +269,6 @@ impl Cluster {
 
     pub fn is_starting(&self, node: Port) -> bool {
         self.running.get(&node).is_some_and(|(_, window)| window.lock().node.is_none())
-    }
-
-    pub fn end_of(&self, node: Port) -> Option<Duration> {
-        self.running.get(&node)?.1.lock().ended
     }
 
     pub fn knows_of_success(&self, node: Port) -> bool {

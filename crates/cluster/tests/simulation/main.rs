@@ -154,7 +154,7 @@ fn seeds_that_once_blamed_the_wrong_host_pass() {
             Run::Random,
             &[
                 9_911_062, 8_830_082, 813_061, 100_184, 320_372, 353_562, 361_158, 330_900, 544_610, 700_402, 761_266,
-                762_677, 821_533, 848_079, 7_023_178, 7_026_484, 7_072_440,
+                762_677, 821_533, 848_079, 7_023_178, 7_026_484,
             ][..],
         ),
         (
@@ -202,6 +202,11 @@ fn a_lossy_host_that_moves_the_most_data_is_expected_to_stay_too_long() {
 #[test]
 fn seeds_that_once_drew_a_second_job_pass() {
     campaign::run_all(vec![895_613, 908_342], &Run::Random);
+}
+
+#[test]
+fn seeds_that_once_failed_a_node_of_a_job_that_succeeded_pass() {
+    campaign::run_all(vec![7_020_462, 7_072_440], &Run::Random);
 }
 
 #[test]

@@ -441,9 +441,6 @@ impl World {
         self.judge.count("published", 1);
         self.judge.count("epochs", self.epoch as usize);
         self.in_force.drain(..).for_each(|blow| blow.mend(&mut self.cluster));
-        // A node that has failed before there were any contigs is judged as if it had exited at once.
-        let is_early = |&node: &Port| self.cluster.end_of(node).is_some_and(|end| Some(end) < self.finished);
-        let early = Vec::from_iter(self.nodes().filter(is_early));
         let (began, limit) = (self.judge.now(), self.judge.workload.pause_limit + AFTERMATH);
         let mut since = vec![began; self.nodes().len()];
         let is_awaited = |world: &Self, node| world.cluster.is_running(node) && world.cluster.pauses[node] == 0;
@@ -461,12 +458,8 @@ impl World {
         }
         assert!(self.judge.check_output(), "promise 5: the output has been taken away");
         let succeeded = BTreeSet::from_iter(exits.iter().filter(|(_, exit)| exit.is_ok()).map(|&(port, _)| port));
-        exits.retain(|(port, _)| self.nodes().contains(port));
-        for (node, exit) in exits {
-            match exit {
-                Err(_) if early.contains(&node) => self.on_exit(node, exit),
-                _ => exit.unwrap_or_else(|reason| self.judge_failure_after_success(node, &reason)),
-            }
+        for (node, exit) in exits.into_iter().filter(|(port, _)| self.nodes().contains(port)) {
+            exit.unwrap_or_else(|reason| self.judge_failure_after_success(node, &reason));
         }
         let has_record = self.cluster.records.values().any(|jobs| !jobs.is_empty());
         let is_undisturbed = self.nodes().all(|node| !self.judge.is_struck(node))
