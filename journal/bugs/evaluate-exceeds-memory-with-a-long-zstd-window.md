@@ -7,7 +7,7 @@
 **Cause.** The decoder's window of up to 128 MiB was counted nowhere.
 
 **Fix.** The window is read from the header of the file's first frame. It is part of the least memory of a node that sees the file, and
-is reserved in the pool while the file is read. A later frame with a longer window than the first is not counted.
+is reserved in the pool while the file is read. [Later frames](joined-zstd-long-files-exceed-memory.md) were dealt with afterwards.
 
 **Test.** `the_long_window_of_an_assembly_in_zstd_is_counted`.
 

@@ -12,8 +12,8 @@ As for files with different paths on different hosts, nothing tells whether one 
 
 **Test.** `a_pipe_that_brings_the_same_reads_on_every_host_is_refused`. Without the fix both nodes exit with 0.
 
-**Cost.** The refusal comes only after every host has saved its copy. Pipes that bring the same reads in different orders are not
-told from different reads.
+**Cost.** The refusal comes only after every host has saved its copy. The same reads in another order were not recognised until
+[a later fix](repeated-pipe-with-other-pairing-counts-twice.md).
 
 **Independent check.** A pipe was refused beside a plain file, a gzip file, a FASTA file and pairs with the same reads. It still counted
 twice if the two hosts had different values of `--batch-size`.

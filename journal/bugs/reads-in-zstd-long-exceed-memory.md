@@ -8,8 +8,8 @@
 
 **Fix.** The window of a file's first frame is one of its facts, and is part of the overhead of each node that names it, for as many
 lanes as the node has threads. `plan` counts it too. A pipe's window is not known beforehand, so its decoder takes only one that fits
-into the memory that reading leaves free. The refusal of a longer one says to decompress it first. A later frame of a file that has a
-longer window than the first is not counted.
+into the memory that reading leaves free. The refusal of a longer one says to decompress it first.
+[Later frames of a file](joined-zstd-long-files-exceed-memory.md) were dealt with afterwards.
 
 **Test.** `the_long_window_of_reads_in_zstd_is_counted_for_a_file_and_bounded_for_a_pipe`.
 

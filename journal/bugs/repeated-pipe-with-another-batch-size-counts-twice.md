@@ -4,13 +4,12 @@
 
 **How it showed.** All exited with 0, and had counted 20,000 reads for 10,000.
 
-**Cause.** Pipes are compared by the digests of their batches.
+**Cause.** Pipes were compared by the digests of their batches.
 
-**Fix.** A job of `--peers` with a pipe is refused at its start unless all of its inputs have one size of batch.
+**Fix.** At first, such a job was refused unless all of its inputs had one size of batch. That rule has gone, since pipes are now
+[compared by their reads](repeated-pipe-with-other-pairing-counts-twice.md).
 
 **Test.** A case of `a_pipe_that_brings_the_same_reads_on_every_host_is_refused`. Without the fix both nodes succeed.
-
-**Cost.** Hosts of such a job can no longer differ in `--batch-size`.
 
 **Independent check.** The first case is refused, and so was a pipe beside the same reads in another host's plain or gzip file, while a host
 without inputs may still differ. The same pipe still counts twice if only one of two hosts gives `--interleaved`, though with a warning that

@@ -13,20 +13,13 @@
 
 use std::collections::BTreeMap;
 
-use crate::source::{Declared, FileIdentity, Source, SourceChecksum, SourceId};
+use thresh_reads::{Batch, PackedRead};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::source::{Declared, FileIdentity, Source, SourceId};
 
 /// Compares the distinct sources of a job. Gives warnings, or the reason why the job must not go on.
 pub(crate) fn check<'a>(sources: impl IntoIterator<Item = &'a Declared>) -> Result<Vec<String>, String> {
-    let sources = Vec::from_iter(sources);
-    if let Some(pipe) = sources.iter().find(|it| it.is_pipe_of_peer())
-        && let Some(other) = sources.iter().find(|it| it.batch_size != pipe.batch_size)
-    {
-        return Err(format!(
-            "`{}` and `{}` have different --batch-size, so nothing would show whether they bring the same reads; give all \
-             hosts the same, and remove the state folder on every host",
-            pipe.name, other.name
-        ));
-    }
     let (mut seen, mut warnings) = (BTreeMap::<u64, Vec<(&str, &FileIdentity)>>::new(), Vec::new());
     for (name, file) in sources.into_iter().flat_map(|it| &it.identities).map(|file| (file.path.as_str(), file)) {
         let alike = seen.entry(file.start).or_default();
@@ -56,20 +49,22 @@ pub(crate) fn check<'a>(sources: impl IntoIterator<Item = &'a Declared>) -> Resu
     Ok(warnings)
 }
 
-/// Gives each source that has the same batches as an earlier one, if either is a pipe of `--peers`, with the reason to refuse it.
-/// That is what comes of running one command with a pipe on all hosts.
-pub(crate) fn repeated_pipes(
-    sources: &[Source],
-    checksums: &BTreeMap<SourceId, SourceChecksum>,
-) -> Vec<(SourceId, String)> {
-    let is_pipe = |it: &Source| it.declared.is_pipe_of_peer();
-    let mut firsts = BTreeMap::new();
-    let repeats = sources.iter().filter_map(|source| {
-        let first = *firsts.entry(checksums.get(&source.id)?).or_insert(source);
-        (first.id != source.id && (is_pipe(first) || is_pipe(source))).then(|| {
-            let remedy = "give those on one host only, and remove the state folder on every host";
-            (source.id, format!("{first} and {source} have brought the same reads, which would count twice; {remedy}"))
-        })
-    });
-    repeats.collect()
+/// Gives the groups of sources that have the same measure and include a pipe of `--peers`, each with its pipes first. That is what
+/// comes of running one command with a pipe on all hosts. A source without a measure is in no group.
+pub(crate) fn alike_with_pipe<'a>(sources: &'a [Source], measures: &BTreeMap<SourceId, u64>) -> Vec<Vec<&'a Source>> {
+    let mut groups = BTreeMap::<u64, Vec<&Source>>::new();
+    for (source, &measure) in sources.iter().filter_map(|it| Some((it, measures.get(&it.id)?))) {
+        groups.entry(measure).or_default().push(source);
+    }
+    groups.values_mut().for_each(|alike| alike.sort_by_key(|it| !it.declared.is_pipe_of_peer()));
+    groups.into_values().filter(|alike| alike.len() > 1 && alike[0].declared.is_pipe_of_peer()).collect()
+}
+
+/// Summed over the batches of a source, this depends on neither the order of its reads, nor their pairing, nor the size of a batch.
+pub(crate) fn digest_of_reads(batch: &Batch) -> u64 {
+    let digest = |read: PackedRead| {
+        let words = (0..read.len()).step_by(32).map(|at| read.word(at));
+        words.fold(read.len() as u64, |digest, word| xxh3_64_with_seed(&word.to_le_bytes(), digest))
+    };
+    batch.packed_reads().map(digest).fold(0, u64::wrapping_add)
 }

@@ -1,7 +1,9 @@
 //! Recognises compressed streams by their first bytes, and decompresses them.
 
+use std::fs::File;
 use std::io::{self, BufRead, BufReader, Cursor, Read};
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
 
 use sirocco::Format;
 use sirocco::inflate::Decoder;
@@ -12,7 +14,7 @@ use crate::window::{Text, refill_by_reading};
 
 /// The number of leading bytes that identify the compression format.
 pub const MAGIC_BYTES: u64 = 6;
-const COMPRESSED_BUFFER_BYTES: usize = 64 << 10;
+pub const COMPRESSED_BUFFER_BYTES: usize = 64 << 10;
 /// The size of a buffer that gzip is inflated into. Whenever it is full, its last 32 KiB are moved to the front.
 const INFLATED_BUFFER_BYTES: usize = 256 << 10;
 /// No more than this is inflated at first. Opening a file needs only its first letters, and must not depend on the rest.
@@ -56,9 +58,42 @@ pub const USUAL_ZSTD_WINDOW_BYTES: u64 = 8 << 20;
 pub const LONGEST_ZSTD_WINDOW_BYTES: u64 = 128 << 20;
 
 /// The memory that decoding needs if a stream was compressed with a long window, as by `zstd --long`, and otherwise 0.
+/// Only the first frame is looked at. It is a power of two, since a decoder can be held to no other bound.
 pub fn long_window_of(mut stream: impl Read) -> u64 {
     let is_long = |&bytes: &u64| bytes > USUAL_ZSTD_WINDOW_BYTES && bytes <= LONGEST_ZSTD_WINDOW_BYTES;
-    zstd_window_bytes(&mut stream).filter(is_long).unwrap_or(0)
+    zstd_window_bytes(&mut stream).filter(is_long).map_or(0, u64::next_power_of_two)
+}
+
+/// The same for all frames of a file, as far as that is sound zstd. It takes one short read for each block.
+pub fn longest_window_of(file: &File) -> u64 {
+    let end_of_frame = |start: u64| {
+        let word_at = |offset: u64| {
+            let mut bytes = [0; 4];
+            file.read_exact_at(&mut bytes, offset).ok().map(|()| u64::from(u32::from_le_bytes(bytes)))
+        };
+        let flags = match word_at(start)? {
+            0x184d_2a50..=0x184d_2a5f => return Some(start + 8 + word_at(start + 4)?),
+            0xfd2f_b528 => word_at(start + 4)? as usize & 0xff,
+            _ => return None,
+        };
+        // The header goes on with the window, the dictionary and the size of the content, each of which may be absent.
+        let single_segment = flags as u64 >> 5 & 1;
+        let mut end = start + 6 - single_segment + [0, 1, 2, 4][flags & 3] + [single_segment, 2, 4, 8][flags >> 6];
+        loop {
+            let block = word_at(end - 1)? >> 8;
+            let (is_last, is_one_repeated_byte) = (block & 1 == 1, block >> 1 & 3 == 1);
+            end += 3 + if is_one_repeated_byte { 1 } else { block >> 3 };
+            if is_last {
+                let has_checksum = flags & 4 != 0;
+                return Some(end + 4 * u64::from(has_checksum));
+            }
+        }
+    };
+    let window_at = |start| {
+        let mut header = [0; 18];
+        file.read_exact_at(&mut header, start).map_or(0, |()| long_window_of(&header[..]))
+    };
+    std::iter::successors(Some(0), |&start| end_of_frame(start)).map(window_at).max().unwrap_or(0)
 }
 
 /// The memory that a decoder needs for the first frame of a zstd stream. It is `None` for any other stream.

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::batch::Batch;
 use crate::builder::BatchBuilder;
-use crate::compression::{Decompressed, long_window_of};
+use crate::compression::{Decompressed, longest_window_of};
 use crate::error::{Cause, InputError};
 use crate::parse::{Format, Parser};
 use crate::window::{WINDOW_BYTES, Window};
@@ -31,10 +31,10 @@ pub struct Labels {
     pub is_cut: bool,
 }
 
-/// The memory that is needed to read a file that was compressed with a long window, as by `zstd --long`.
+/// The memory that is needed to read an assembly that was compressed with a long window, as by `zstd --long`.
 /// It is 0 for any other, and for one that cannot be read.
 pub fn long_window_bytes(path: &Path) -> u64 {
-    File::open(path).map_or(0, long_window_of)
+    File::open(path).map_or(0, |file| longest_window_of(&file))
 }
 
 /// Calls `deliver` with each batch of a FASTA file, in order. A batch has at most `batch_letters` new letters, and fewer

@@ -6,7 +6,7 @@
 //! be made, the batches together have parsed each byte of the file once, exactly as one reader from the start would.
 
 use std::fs::{self, File};
-use std::io::{self, Read};
+use std::io::{self, BufRead, BufReader, Read};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::batch::Batch;
 use crate::bgzf;
 use crate::builder::BatchBuilder;
-use crate::compression::{Codec, Decompressed, ensure_may_be_empty};
+use crate::compression::{COMPRESSED_BUFFER_BYTES, Codec, Decompressed, ensure_may_be_empty};
 use crate::direct::{AlignedBuffer, Direct, Reader};
 use crate::error::{Cause, InputError};
 use crate::parse::{Format, Limit, Parser};
@@ -92,9 +92,19 @@ impl Input {
         self.fingerprint
     }
 
-    /// See [`crate::long_window_bytes`].
+    /// What its decoder needs if its first frame was compressed with a long window, as by `zstd --long`, and otherwise 0.
     pub fn long_window_bytes(&self) -> u64 {
         self.long_window_bytes
+    }
+
+    /// Its text, given its bytes. A later frame of zstd may have a longer window than the first only if there is room for that.
+    pub(crate) fn decompress<'a>(&self, bytes: impl BufRead + Send + 'a) -> Result<Decompressed<'a>, Cause> {
+        Decompressed::within(bytes, self.long_window_bytes.max(crate::limits::file_window_bytes()))
+    }
+
+    /// Its bytes from the start.
+    pub(crate) fn buffered(&self) -> impl BufRead + Send {
+        BufReader::with_capacity(COMPRESSED_BUFFER_BYTES, FromStart::new(&self.file))
     }
 
     /// Fails if it is FASTQ.
@@ -107,7 +117,7 @@ impl Input {
     pub fn ensure_sound(&self) -> Result<(), InputError> {
         let read_through = || {
             let mut buffer = vec![0; WINDOW_BYTES];
-            let mut window = Window::new(Decompressed::new(FromStart::new(&self.file))?, 0, &mut buffer);
+            let mut window = Window::new(self.decompress(self.buffered())?, 0, &mut buffer);
             while let unread @ 1.. = window.peek(1)?.len() {
                 window.consume(unread);
             }

@@ -55,7 +55,7 @@ pub use error::{Cause, Damage, InputError, MateError, Place};
 pub use fasta::{Labels, for_each_fasta_batch, long_window_bytes};
 pub use input::{Input, Scratch};
 pub use lane::{Lane, ReadFiles, STANDARD_INPUT, Stream, is_pipe, is_regular_file, open_file, queue_bytes};
-pub use limits::{limit_reading, limit_windows_of_pipes};
+pub use limits::{limit_reading, limit_unknown_windows};
 pub use mates::{first_template_names, may_be_mates};
 pub use names::mate_file_names;
 pub use open_inputs::OpenInputs;

@@ -10,6 +10,7 @@ use crate::compression::{LONGEST_ZSTD_WINDOW_BYTES, USUAL_ZSTD_WINDOW_BYTES};
 static BATCH_LETTERS: AtomicUsize = AtomicUsize::new(BatchBuilder::MAX_BASES);
 static SLICE_TEXT_BYTES: AtomicUsize = AtomicUsize::new(usize::MAX);
 static PIPE_WINDOW_BYTES: AtomicU64 = AtomicU64::new(LONGEST_ZSTD_WINDOW_BYTES);
+static FILE_WINDOW_BYTES: AtomicU64 = AtomicU64::new(LONGEST_ZSTD_WINDOW_BYTES);
 
 /// Has a record refused if it takes its batch past `batch_letters`, since a record is never split. Also has a gzip file read
 /// by one thread if a slice of it has more than `slice_text_bytes`.
@@ -18,9 +19,16 @@ pub fn limit_reading(batch_letters: u64, slice_text_bytes: u64) {
     SLICE_TEXT_BYTES.store(slice_text_bytes as usize, Relaxed);
 }
 
-/// Has a pipe refused if it brings zstd with a long window of more than this. Unlike a file's, that is not known beforehand.
-pub fn limit_windows_of_pipes(bytes: u64) {
-    PIPE_WINDOW_BYTES.store(bytes.clamp(USUAL_ZSTD_WINDOW_BYTES, LONGEST_ZSTD_WINDOW_BYTES), Relaxed);
+/// Has zstd refused if it has a longer window than this where that is not known beforehand: in a pipe, or after the first
+/// frame of a file of reads.
+pub fn limit_unknown_windows(pipe_bytes: u64, file_bytes: u64) {
+    for (limit, bytes) in [(&PIPE_WINDOW_BYTES, pipe_bytes), (&FILE_WINDOW_BYTES, file_bytes)] {
+        limit.store(bytes.clamp(USUAL_ZSTD_WINDOW_BYTES, LONGEST_ZSTD_WINDOW_BYTES), Relaxed);
+    }
+}
+
+pub(crate) fn file_window_bytes() -> u64 {
+    FILE_WINDOW_BYTES.load(Relaxed)
 }
 
 pub(crate) fn pipe_window_bytes() -> u64 {

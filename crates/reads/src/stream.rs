@@ -17,7 +17,7 @@ use crate::compression::{Codec, Decompressed, ensure_may_be_empty};
 use crate::cut::Cutter;
 use crate::error::{Cause, InputError};
 use crate::gzip::{ParallelGzip, SLICE_BYTES};
-use crate::input::{FromStart, Input, Scratch};
+use crate::input::{Input, Scratch};
 use crate::lane::{Lane, Stream, is_regular_file, open_file};
 use crate::parse::{Parser, Sink};
 use crate::window::{Text, WINDOW_BYTES, Window, sized_buffer};
@@ -71,9 +71,9 @@ impl<P: AsRef<Path>> Lane<P> {
                     let workers = (threads_per_file - 1).min(MAX_GZIP_WORKERS);
                     Box::new(ParallelGzip::spawn(scope, input, SLICE_BYTES, workers, &on_rereading))
                 } else if input.is_compressed() && threads_per_file >= 2 && input.size() >= 3 * SLICE_BYTES {
-                    Box::new(Decompressed::of_buffered(input.read_ahead()).map_err(|it| it.in_file(input.name()))?)
+                    Box::new(input.decompress(input.read_ahead()).map_err(|it| it.in_file(input.name()))?)
                 } else {
-                    Box::new(Decompressed::new(FromStart::new(input.file())).map_err(|it| it.in_file(input.name()))?)
+                    Box::new(input.decompress(input.buffered()).map_err(|it| it.in_file(input.name()))?)
                 };
                 Ok((input.name().to_owned(), text))
             })?;

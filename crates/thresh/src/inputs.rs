@@ -34,10 +34,16 @@ impl Pipe {
 /// Gives the inputs, and the pipes that feed some of them.
 ///
 /// `earlier` is what the job began with, if this command resumes it. A pipe's stream is named by its path followed by
-/// `reader`, since `/dev/stdin` is a different pipe on each host.
-pub fn declare(job: &Job, earlier: &[Declared], reader: &str, host: &str) -> Result<(Vec<Declared>, Vec<Pipe>)> {
+/// `reader`, since `/dev/stdin` is a different pipe on each host. `is_saved` tells whether all of a stream has been saved.
+pub fn declare(
+    job: &Job,
+    earlier: &[Declared],
+    is_saved: impl Fn(&str) -> bool,
+    reader: &str,
+    host: &str,
+) -> Result<(Vec<Declared>, Vec<Pipe>)> {
     // Under --peers, other nodes may have saved the batches of a file that is gone. Only the leader knows that.
-    let lanes = lanes_of(job, earlier)?;
+    let lanes = lanes_of(job, earlier, is_saved)?;
     crate::lanes::log(&lanes, job.assembly.mate_libraries());
     declare_all(job, lanes, earlier, reader, host, job.cluster.peers.is_some())
 }
@@ -49,7 +55,7 @@ pub fn declare_as_found(job: &Job, node_id: usize) -> Result<Vec<Declared>> {
 }
 
 /// Groups the files into lanes. A command that pairs nothing can use batches of pairs that an earlier run has saved.
-fn lanes_of(job: &Job, earlier: &[Declared]) -> Result<Vec<ReadFiles>> {
+fn lanes_of(job: &Job, earlier: &[Declared], is_saved: impl Fn(&str) -> bool) -> Result<Vec<ReadFiles>> {
     // Files that are only named like mates have been taken as single reads. Once either is gone, only the state knows that.
     let saved_singly =
         |path: &PathBuf| earlier.iter().find(|it| it.pairing == Pairing::Single && Path::new(&it.name) == path);
@@ -68,6 +74,7 @@ fn lanes_of(job: &Job, earlier: &[Declared]) -> Result<Vec<ReadFiles>> {
         lanes.extend(lane.into_files().map(Lane::Single));
     }
     // Reads that can be read anew may have been given --single, or other contents, because their pairs were faulty.
+    // Those of a pipe that has been saved to its end were not.
     let (assembly, paths) = (&job.assembly, job.assembly.paths()?);
     let needs_saved = job.cluster.use_saved_pipes || paths.iter().any(|path| is_gone(path));
     let is_unitigs = assembly.options().is_ok_and(|it| it.unitigs);
@@ -76,7 +83,7 @@ fn lanes_of(job: &Job, earlier: &[Declared]) -> Result<Vec<ReadFiles>> {
         is_given_as_pairs && (!assembly.force || job.cluster.peers.is_some())
     };
     let is_taken_over = |saved: &&Declared| {
-        assembly.pairs_nothing() && needs_saved
+        assembly.pairs_nothing() && (needs_saved || is_same_pipe(saved) && is_saved(&saved.name))
             || is_unitigs && (saved.kind != SourceKind::Stream || is_same_pipe(saved))
     };
     for saved in earlier.iter().filter(is_taken_over) {

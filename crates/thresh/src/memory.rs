@@ -160,9 +160,14 @@ fn set_purge_delay(milliseconds: std::ffi::c_long) {
 pub fn limit_reading(config: &Config) {
     let workload = config.workload(0);
     thresh_reads::limit_reading(workload.most_batch_bases(config.memory), workload.most_slice_bytes(config.memory));
-    let streams = config.inputs.iter().filter(|input| input.kind == SourceKind::Stream);
-    let pipes = streams.flat_map(|input| input.files().into_files()).count().max(1);
-    thresh_reads::limit_windows_of_pipes(workload.spare_for_pipes(config.memory) / pipes as u64);
+    let files = |is_stream| {
+        let inputs = config.inputs.iter().filter(|input| (input.kind == SourceKind::Stream) == is_stream);
+        inputs.flat_map(|input| input.files().into_files()).count()
+    };
+    // All pipes are read at once, and each thread may be reading two files of mates. Pipes get all that there is to spare.
+    let (pipes, open_files) = (files(true), files(false).min(2 * config.threads));
+    let share = |decoders: usize| workload.spare_for_pipes(config.memory) / decoders.max(1) as u64;
+    thresh_reads::limit_unknown_windows(share(pipes), if pipes == 0 { share(open_files) } else { 0 });
 }
 
 /// Decides on huge pages for the nodes that this process will start. They inherit the setting, and would have taken

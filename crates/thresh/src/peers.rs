@@ -92,7 +92,8 @@ fn run_without_folder(
     disk: SickDisk,
     hook: PlatformHook,
 ) -> Result<()> {
-    let (inputs, pipes) = inputs::declare(job, &[], &format!("{BEFORE_READER}{node_id}"), &setup::host(job))?;
+    let (inputs, pipes) =
+        inputs::declare(job, &[], |_| false, &format!("{BEFORE_READER}{node_id}"), &setup::host(job))?;
     // What a pipe brings is compared with notes in the folder.
     ensure!(pipes.is_empty(), Transient(format!("{}; repair that disk, or choose another --state-dir", disk.trouble)));
     tracing::warn!(

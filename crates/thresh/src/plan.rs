@@ -96,7 +96,8 @@ impl Plan {
         let (inputs, batch_bytes) = (sizes.len(), Workload::USUAL_BATCH_BYTES);
         let batches = sizes.iter().map(|it| it.likely_text_bytes).sum::<u64>() / batch_bytes;
         // Each thread may read two files of mates.
-        let windows = args.assembly.paths()?.into_iter().map(|path| thresh_reads::long_window_bytes(&path));
+        let windows =
+            args.assembly.paths()?.into_iter().flat_map(thresh_reads::Input::open).map(|it| it.long_window_bytes());
         let window_bytes = Workload::largest_windows(windows, 2 * threads);
         let workload = |nodes| {
             let links = Grid::new(nodes, Routing::Auto.on_hosts(nodes, 1)).peers(0).len();

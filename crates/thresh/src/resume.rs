@@ -25,7 +25,7 @@ use thresh_files::{Mark, MarkedFolder};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::args::Job;
-use crate::client::pipes::Pipes;
+use crate::client::pipes::{Pipes, note_of};
 use crate::discard::{Cleanup, Reason, clear_away};
 use crate::lock::TIME_TO_DIE;
 use crate::state::{FirstAttempt, NodeDir, STATE, StateDir, unless_hung};
@@ -149,7 +149,7 @@ pub fn unfinished_cleanup(job: &Job, state: &StateDir) -> Result<Option<Cleanup>
 /// shows that a pipe brings the same.
 pub fn names_other_reads(job: &Job, state: &StateDir, node_id: usize, host: &str) -> Result<bool> {
     let Some(earlier) = state.node(node_id).first_attempt()? else { return Ok(false) };
-    let (inputs, pipes) = inputs::declare(job, &earlier.inputs, &format!("{BEFORE_READER}{node_id}"), host)?;
+    let (inputs, pipes) = inputs::declare(job, &earlier.inputs, |_| false, &format!("{BEFORE_READER}{node_id}"), host)?;
     Ok(!pipes.is_empty() || !inputs::are_same(&earlier.inputs, &inputs, false))
 }
 
@@ -193,7 +193,9 @@ impl Attempt {
         let earlier = found.iter().find_map(|it| it.first.clone());
 
         let reader = if is_peer { format!("{BEFORE_READER}{}", own.start) } else { String::new() };
-        let (inputs, pipes) = inputs::declare(job, earlier.as_ref().map_or(&[], |it| &it.inputs), &reader, host)?;
+        let is_saved = |stream: &str| folders.iter().any(|it| it.path().join(note_of(stream)).exists());
+        let (inputs, pipes) =
+            inputs::declare(job, earlier.as_ref().map_or(&[], |it| &it.inputs), is_saved, &reader, host)?;
         ensure_none_in_state(&inputs)?;
         if !is_peer {
             inputs::ensure_any(&inputs)?;

@@ -387,3 +387,23 @@ fn the_long_window_of_reads_in_zstd_is_counted_for_a_file_and_bounded_for_a_pipe
     assert!(String::from_utf8_lossy(&pipe(least("-")).stderr).contains("longer window than --memory"));
     assert!(pipe(least("-") + 200).status.success());
 }
+
+#[test]
+fn a_long_window_in_a_later_frame_of_zstd_is_counted_for_an_assembly_and_bounded_for_reads() {
+    let sandbox = Sandbox::new();
+    sandbox.write_shares_of_reads(1);
+    write_with_long_window(&sandbox, "long.zst");
+    let short = zstd::encode_all(&b">short\nACGT\n"[..], 1).unwrap();
+    let long = fs::read(sandbox.path("long.zst")).unwrap();
+    // The second has several blocks, of which some are one repeated byte. The third is a frame that is skipped.
+    let blocks = zstd::bulk::compress(format!(">{}\nACGT\n", "x".repeat(500_000)).as_bytes(), 1).unwrap();
+    sandbox.write("joined.zst", [short, blocks, b"\x50\x2a\x4d\x18\x01\0\0\0x".to_vec(), long].concat());
+    let least = |job: &str| needed(&sandbox.fail(&format!("{job} --memory 8M")));
+
+    let job = format!("assemble {UNITIGS} --force -o out --nodes 1 --threads 1 joined.zst");
+    assert!(sandbox.fail(&format!("{job} --memory {}M", least(&job))).contains("longer window than --memory"));
+    sandbox.run(&format!("{job} --memory {}M", least(&job) + 200));
+
+    let evaluation = |name| least(&format!("evaluate --assembly {name} -o judged -k 21 --nodes 1 --threads 1 0.fq"));
+    assert!(evaluation("joined.zst") >= evaluation("long.zst"));
+}

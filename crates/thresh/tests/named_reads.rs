@@ -183,23 +183,26 @@ fn single_reads_among_which_nobody_could_look_for_mates_draw_a_warning() {
 #[test]
 fn a_pipe_that_brings_the_same_reads_on_every_host_is_refused() {
     let sandbox = with_shares();
-    let codes = |name: &str, reads: [&str; 2], batch_sizes: [&str; 2]| {
+    let codes = |name: &str, reads: [&str; 2], options: [&str; 2]| {
         let place = format!("--peers {} --job-name {name} -o {name}", peer_addresses(2).join(","));
         let nodes = [0, 1].map(|rank| {
-            let mut node = sandbox.command(&format!("assemble {EXACT} -t 1 {place} --rank {rank} /dev/null -"));
-            node.args(["--batch-size", batch_sizes[rank]]);
+            let options = options[rank];
+            let mut node = sandbox
+                .command(&format!("assemble -k 21 --min-count 1 -t 1 {place} --rank {rank} /dev/null {options} -"));
             node.stdin(File::open(sandbox.path(reads[rank])).unwrap()).stderr(Stdio::piped()).spawn().unwrap()
         });
         nodes.map(|node| node.wait_with_output().unwrap())
     };
-    for (batch_size, complaint) in [("8K", "would count twice"), ("4K", "have different --batch-size")] {
-        for Output { status, stderr, .. } in codes(batch_size, ["0.fq", "0.fq"], ["8K", batch_size]) {
+    let usual = "--batch-size 8K";
+    for (name, options) in [("same", usual), ("cut", "--batch-size 4K"), ("paired", "--batch-size 8K --interleaved")] {
+        for Output { status, stderr, .. } in codes(name, ["0.fq", "0.fq"], [usual, options]) {
             let log = String::from_utf8(stderr).unwrap();
-            assert!(status.code() == Some(1) && log.contains(complaint), "{log}");
+            assert!(status.code() == Some(1) && log.contains("would count twice"), "{name}: {log}");
         }
     }
-    assert!(codes("shares", ["0.fq", "1.fq"], ["8K"; 2]).iter().all(|it| it.status.success()));
-    sandbox.run(&format!("reference {EXACT} -t 1 -o expected 0.fq 1.fq"));
+    // The two shares have equally many bases.
+    assert!(codes("shares", ["0.fq", "1.fq"], [usual, "--batch-size 4K"]).iter().all(|it| it.status.success()));
+    sandbox.run("reference -k 21 --min-count 1 -t 1 -o expected 0.fq 1.fq");
     sandbox.assert_same("shares", "expected", "with a pipe on each host");
 }
 

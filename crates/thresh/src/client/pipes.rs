@@ -214,13 +214,18 @@ fn transient_if_interrupted(client: &Client, error: anyhow::Error) -> anyhow::Er
     }
 }
 
+/// The name of the note that says that the pipe of this stream has been saved to its end.
+pub fn note_of(stream: &str) -> String {
+    format!("pipe-{:016x}.json", xxhash_rust::xxh3::xxh3_64(stream.as_bytes()))
+}
+
 impl Feeder {
     fn name(&self) -> String {
         self.pipe.files.to_string()
     }
 
     fn note(&self) -> String {
-        format!("pipe-{:016x}.json", xxhash_rust::xxh3::xxh3_64(self.pipe.stream.as_bytes()))
+        note_of(&self.pipe.stream)
     }
 
     fn open(&mut self) -> Result<Lane<Stream<'static>>> {

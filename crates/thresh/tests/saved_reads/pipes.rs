@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::Write;
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use rustix::fs::{CWD, Mode, mkfifoat};
@@ -11,11 +11,17 @@ use crate::common::{Running, Sandbox, peer_addresses, until};
 use crate::{OPTIONS, USUAL, sandbox};
 
 fn start_peer(sandbox: &Sandbox, peers: &[String], rank: usize, args: &str) -> Running {
+    sandbox.spawn(&mut peer(sandbox, peers, rank, args))
+}
+
+fn peer(sandbox: &Sandbox, peers: &[String], rank: usize, args: &str) -> Command {
     thresh_transport::Secret::load_or_create(&sandbox.path("secret")).unwrap();
     let contact = format!("--peers {} --job-name a --secret-file secret", peers.join(","));
     let place = format!("--rank {rank} --host n{rank} --state-dir n{rank} -o out");
     let words = format!("assemble {OPTIONS} --min-count 2 -t 1 --batch-size 1K {contact} {place} {args}");
-    sandbox.spawn(sandbox.command(&words).stdin(Stdio::piped()))
+    let mut command = sandbox.command(&words);
+    command.stdin(Stdio::piped());
+    command
 }
 
 /// Writes `0.fq` to a node in 100 pieces, unless it ends first.
@@ -98,6 +104,30 @@ fn peers_resume_with_the_same_pipe_and_no_other_when_its_node_has_lost_its_disk(
 }
 
 #[test]
+fn peers_say_how_to_go_on_if_the_node_of_a_pipe_that_is_being_compared_stays_away() {
+    let (sandbox, peers) = (sandbox(), peer_addresses(3));
+    let start = |options: &str| {
+        ["out", "n0"].iter().for_each(|folder| drop(fs::remove_dir_all(sandbox.path(folder))));
+        [(0, "-"), (1, "1.fq"), (2, "")].map(|(rank, reads)| {
+            let log = File::create(sandbox.path(&format!("{rank}.log"))).unwrap();
+            let mut command = peer(&sandbox, &peers, rank, &format!("--keep-state {options} {reads}"));
+            Running(command.stderr(log).spawn().unwrap())
+        })
+    };
+    let mut nodes = start("");
+    feed(&sandbox, &mut nodes[0], Duration::ZERO);
+    nodes.iter_mut().for_each(|node| assert!(node.0.wait().unwrap().success()));
+
+    let [reader, others @ ..] = start("--pause-limit 6");
+    let contact = format!("--peers {} --job-name a --secret-file secret", peers.join(","));
+    until("the team to await the pipe", || sandbox.status(&contact).is_some_and(|it| it["phase"] == "ingest"));
+    drop(reader);
+    others.into_iter().for_each(|mut node| assert!(!node.0.wait().unwrap().success()));
+    let log = sandbox.read("1.log");
+    assert!(log.contains("bring back node 0") && log.contains("--gone 0"), "{log}");
+}
+
+#[test]
 fn kept_pairs_of_a_pipe_serve_commands_that_pair_nothing() {
     let sandbox = sandbox();
     let run = |args: &str, piped: &str| {
@@ -114,5 +144,7 @@ fn kept_pairs_of_a_pipe_serve_commands_that_pair_nothing() {
         run(&format!("assemble {option} --min-count 1 --force -o out --use-saved-pipes"), "nothing");
         sandbox.run(&format!("reference {option} -k 21 --min-count 1 --force -o expected 0.fq"));
         sandbox.assert_same("out", "expected", option);
+        run(&format!("assemble {option} --min-count 1 -o piped{option}"), "0.fq");
+        sandbox.assert_same(&format!("piped{option}"), "expected", "the same pipe");
     }
 }

@@ -234,13 +234,22 @@ impl Deadline {
             let pause = interrupted.map_or_else(String::new, |(pause, _)| format!("{pause}; and then "));
             return Some(format!("no progress for {seconds} s: {pause}{reason}"));
         }
-        let (mut open, manifest) = (roster.open_streams(), roster.manifest());
-        let awaited = manifest.arguments.awaited_pipes.keys().filter_map(|&id| manifest.source(id));
-        open.extend(awaited.map(|pipe| pipe.declared.name.clone()));
-        let is_awaiting = !open.is_empty() && roster.reports().any(|(_, it)| it.state == State::AwaitingStreams);
-        (is_awaiting && roster.now > self.client_seen + limit).then(|| {
-            format!("no client for {seconds} s: streams {open:?} are still open; submit the rest of their reads and close them")
-        })
+        let is_awaiting = roster.reports().any(|(_, it)| it.state == State::AwaitingStreams);
+        if !is_awaiting || roster.now <= self.client_seen + limit {
+            return None;
+        }
+        let (open, manifest) = (roster.open_streams(), roster.manifest());
+        let of_open = (!open.is_empty())
+            .then(|| format!("streams {open:?} are still open; submit the rest of their reads and close them"));
+        let of_awaited = manifest.arguments.awaited_pipes.iter().filter_map(|(&id, node)| {
+            Some(format!(
+                "{} has not been compared with its saved reads; bring back node {node} with that pipe; if it is gone for \
+                 good, start the others again with --gone {node}",
+                manifest.source(id)?
+            ))
+        });
+        let wants = Vec::from_iter(of_open.into_iter().chain(of_awaited));
+        (!wants.is_empty()).then(|| format!("no client for {seconds} s: {}", wants.join("; ")))
     }
 }
 

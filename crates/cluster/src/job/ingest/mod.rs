@@ -14,6 +14,7 @@ mod inventory;
 mod numbering;
 mod read_failures;
 mod reconcile;
+mod repeats;
 mod streams;
 mod whole;
 
@@ -40,10 +41,8 @@ use self::whole::WholeReader;
 use crate::config::Config;
 use crate::control::manifest::ManifestFile;
 use crate::control::progress::Reporter;
-use crate::duplicates;
 use crate::job::context::{JobUpdates, Member};
 use crate::platform::Observer;
-use crate::protocol::job_state::Outcome;
 use crate::protocol::messages::{JobUpdate, State};
 use crate::source::{Declared, Source, SourceId, SourceKind};
 use crate::store::replicator::Replicator;
@@ -248,14 +247,6 @@ impl Ingest<'_> {
 
     fn batch_writer(&self) -> BatchWriter<'_> {
         BatchWriter::new(self.member, self.store, self.replicator, self.reporter, self.config.send_budget)
-    }
-
-    /// Sources without reads are all alike, and may be. So it is a member that holds some of the reads that ends the job.
-    fn refuse_repeated_pipes(&self, sources: &[Source], replicas: &[Replica], reconciled: &Reconciled) -> Result<()> {
-        let holds_reads = |source| replicas.iter().any(|it| it.version.id.source == source && it.summary.reads > 0);
-        let repeats = duplicates::repeated_pipes(sources, &reconciled.totals.checksums);
-        let repeat = repeats.into_iter().find(|(source, _)| holds_reads(*source));
-        repeat.map_or(Ok(()), |(_, reason)| Err(self.reporter.fail(Outcome::Refused(reason))))
     }
 
     fn whole_reader(&self) -> WholeReader<'_> {

@@ -1,0 +1,12 @@
+# A job asked for the rest of a closed stream when the node of a pipe stayed away
+
+**Found by.** A tester of [an earlier fix](same-pipe-does-not-resume-after-one-lost-disk.md).
+
+**How it showed.** A node was lost while it compared its pipe with the saved reads. The others gave up, and said that the stream was
+still open and that the rest of its reads should be submitted.
+
+**Cause.** Pipes that await their comparison were listed among the open streams.
+
+**Fix.** The job names the node, and says to bring it back or to give `--gone`.
+
+**Test.** `peers_say_how_to_go_on_if_the_node_of_a_pipe_that_is_being_compared_stays_away`.

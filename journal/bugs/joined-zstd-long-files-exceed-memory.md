@@ -1,0 +1,16 @@
+# Joined files of `zstd --long` still exceeded `--memory`
+
+**Found by.** A tester of [an earlier fix](reads-in-zstd-long-exceed-memory.md).
+
+**How it showed.** `cat small.fq.zst large.fq.zst` took 151M of the 55M that were accepted, and exited with 0.
+
+**Cause.** Only the window of the first frame was counted, and the decoder took up to 128 MiB whatever had been counted.
+
+**Fix.** The decoder of a file of reads takes a longer window than the first frame's only if that fits into the memory that reading leaves
+free, as that of a pipe does. Finding all frames beforehand would take a read for each block. An assembly is small enough for that, so
+the longest window of all its frames is counted.
+
+**Test.** `a_long_window_in_a_later_frame_of_zstd_is_counted_for_an_assembly_and_bounded_for_reads`.
+
+**Cost.** In little memory, or beside a pipe or stream, such a file of reads is refused once its long window is reached. A long window
+is counted as the next power of two, since a decoder can be held to no other bound.

@@ -1,0 +1,12 @@
+# `--single` still called the same piped pairs other reads
+
+**Found by.** A tester of [an earlier fix](kept-pairs-of-a-pipe-cannot-be-evaluated.md).
+
+**How it showed.** `--single --interleaved -` on kept state, with the very same bytes, exited with 1 and advised to remove the state.
+
+**Cause.** `--single` never took over the saved pairs of a pipe that is given again, since it may be the user's way around faulty pairs.
+So single reads were compared with batches of pairs.
+
+**Fix.** It takes them over if the pipe has been saved to its end, which shows that its pairs are sound.
+
+**Test.** `kept_pairs_of_a_pipe_serve_commands_that_pair_nothing`.
