@@ -18,3 +18,7 @@ either way, and one fails either way.
 a count of 5, of a branch of 500 and of 4k+1 k-mers.
 
 **Cost.** There are a few more alternates. None of the twenty samples lost any of its stretches at 8x beside such copies.
+
+**Independent check.** Circles of 5 kb at 20,000x with 0.2% errors and at 5,000x with 0.6% had no wrong contig, before or after. A sample
+with one at 3,000x and 1% errors had two short wrong contigs, against three. By reading, the changed test is as strict, since it replaces
+the one assertion with three that pin the new limits.

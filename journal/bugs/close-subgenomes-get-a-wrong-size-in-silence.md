@@ -14,3 +14,7 @@ fitted below it, and are kept apart. Their alleles count as evidence of three. W
 **Test.** Without the fix, `three_close_subgenomes_that_are_read_unevenly_do_not_pass_for_two_distant_ones` gets 52% of the size and `the_alleles_of_close_subgenomes_do_not_pass_for_one_copy` 195%, both without doubt.
 
 **Cost.** None was seen: [as many diploids](../subgenomes-or-haplotypes.md#the-third-sweep) draw the warning as before.
+
+**Independent check.** Seventeen fresh samples of one to three subgenomes, 0.8% to 4% apart, gave the same length of contigs before and
+after, with and without their size, and no diploid was written twice. Their coverage was even, so the case of the entry was checked only by
+reading, which found no fault.

@@ -19,4 +19,4 @@ Circles from 1,000x to 50,000x beside a genome, with σ from 1 to 2 and 0.2% to 
 the genome fraction fell from 84.48 to 84.24%, the auNG rose from 6,162 to 6,290, and the cuts from 1.1 to 1.3 a megabase. At `9a3407d` it had 64%.
 
 **Independent check.** Other circles, from 500x to 30,000x and with σ = 1.5, were whole, also one that is rich in AT and one beside 12x. But one at 30,000x had two contigs of errors. With σ = 2, nine of the fifteen
-from 1,500x on had wrong contigs or were cut, so the claim above does not hold there. That is [partly mended](errors-in-over-a-sixteenth-of-the-reads-cut-a-molecule.md).
+from 1,500x on had wrong contigs or were cut, so the claim above does not hold there. That is [still open](errors-in-over-a-sixteenth-of-the-reads-cut-a-molecule.md).

@@ -16,3 +16,7 @@ Keeping only the numbers whose fit is nearly the best refused true sizes. Taking
 `the_true_size_gives_the_true_depth_though_the_peaks_of_the_haplotypes_run_together` a size that is 23% too great.
 
 **Cost.** With a given size, the profile of such a sample takes a few more fits, which are a fraction of a second.
+
+**Independent check.** Ten fresh polyploids, 0.5% or 1% apart, were assembled with sizes that were 18% too low and 20% too high. One
+hexaploid rose from 63% to 108% of its length, and none got worse. Four inbred subgenomes, 0.5% apart at 20x, gave 69% with either size, as
+before.

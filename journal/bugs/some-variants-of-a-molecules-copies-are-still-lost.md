@@ -9,6 +9,6 @@ Six of those are in no file, with no warning. So were three of six short indels 
 it holds an indel to the limit for a substitution, although reads have far fewer of those.
 
 **What was tried.** Letting one side suffice wrote all twenty, and raised a hexaploid's genome fraction from 84.1 to 85.7%. But an error that is on one strand has its mates on one side too, so
-[a circle with frequent errors](dense-frequent-errors-lose-a-molecule.md) got 27 wrong contigs instead of none, and that was undone. To write such a variant as an alternate has not been tried, nor has telling indels from substitutions.
+[a circle with frequent errors](errors-in-over-a-sixteenth-of-the-reads-cut-a-molecule.md) got 27 wrong contigs instead of none, and that was undone. To write such a variant as an alternate has not been tried, nor has telling indels from substitutions.
 
 **Test.** [Its script](../../tests/known/figures/some-variants-of-a-molecules-copies-are-still-lost.py) is expected to fail.

@@ -62,3 +62,7 @@ The completeness of `noisy` is 0.4 points too low, and that of PAO1 falls from 9
 
 **Independent check** of the first fixes. Four fresh hexaploids gave 79% to 83% from pairs and 58% to 70% from single reads, as the table says. The changed test is as strict: it compares the same six series exactly, the
 later rounds are unchanged, and the two rows at low coverage still pin 63. It no longer shows that the first k follows the read length, which reads of 100 bases showed by 47, so a row for those at 6x has been added.
+
+**Independent check.** In three fresh hexaploids, the share of the k-mers that only a stretch at 6x has stayed at 55% from pairs, rose from
+50% to 59% from single reads, and from 26% to 28% with 0.8% errors. There was one more inexact contig among them, and none more in six other
+samples with up to 1% errors. By reading, the changed test is stricter than before.

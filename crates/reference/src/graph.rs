@@ -68,7 +68,7 @@ impl UnitigGraph {
         let k = self.k;
         let kinds = self.map_ends(|own, neighbours, branches| {
             let beyond = neighbours.iter().map(|end| self.unitigs[end.path()].coverage(k));
-            rules.end_kind(own, rules.leads_nowhere(own, beyond.clone()), rules.continued(branches.into_iter(), beyond))
+            rules.end_kind(own, neighbours.is_empty(), rules.continued(branches.into_iter(), beyond))
         });
         let mut left = Vec::new();
         for (id, unitig) in self.unitigs.into_iter().enumerate() {

@@ -32,7 +32,7 @@ const AMPLE_DEPTH: f64 = 10.0;
 impl Run {
     /// Fills in the estimates and the completeness, and adds the warnings that they and the contigs call for.
     pub fn assess(&mut self, measurements: &Measurements) {
-        let of_whole_spectrum = || GenomeProfile::of_raw_spectrum(self.rounds.first()?.k, &measurements.spectrum);
+        let of_whole_spectrum = || GenomeProfile::of_spectrum(self.rounds.first()?.k, &measurements.spectrum, None);
         let profile = if self.options.needs_sample() { measurements.profile } else { of_whole_spectrum() };
         self.estimate = profile.and_then(|profile| self.estimate_from(&profile, measurements));
         self.kmer_completeness = measurements.completeness();

@@ -32,22 +32,13 @@ pub const CAUTIOUS_PASSES: usize = 3;
 
 /// No branch of one copy is faint beside one that has less than so many times its mean count.
 const LEAST_FAINT_RATIO: u64 = 50;
-/// The same where the other is very deep, and has no further branch for k k-mers.
-const LEAST_FAINT_RATIO_IF_ALONE: u64 = 16;
-/// The same for a branch of more than one copy. Such a branch marks no place in the genome, so less is lost with it. An
-/// error that depends on the context is on one strand, so even two fifths of that strand's reads stay within this.
-const LEAST_FAINT_RATIO_OF_REPEAT: u64 = 4;
+/// The same for a branch of more than one copy. Such a branch marks no place in the genome, so less is lost with it.
+const LEAST_FAINT_RATIO_OF_REPEAT: u64 = 16;
 /// A branch has more than one copy if it is deeper than so many tenths of one.
 const MOST_SINGLE_COPY_TENTHS: u64 = 16;
 /// Errors are not spread evenly, and a faint branch may have so many times the usual count of one, if the deeper branch has
 /// k/2 k-mers. In a repeat of many copies true variants are everywhere, so there no deep unitig is nearly as long.
 const MOST_UNEVENNESS: u64 = 14;
-/// A branch of one copy may have so many times that count again, if the deeper branch has k k-mers.
-const FURTHER_UNEVENNESS_IF_ALONE: u64 = 4;
-/// What is left of a tangle of errors has at most so many times k k-mers.
-const LONGEST_TANGLE: u64 = 8;
-/// A piece of such a tangle leads nowhere if it is so many times as deep as all that follows it together.
-const LEAST_DROP: u64 = 3;
 
 /// Below this mean count, in tenths, the errors of a molecule seldom recur.
 const LEAST_DEEP_TENTHS: u64 = 2000;
@@ -172,15 +163,6 @@ impl Rules {
         })
     }
 
-    /// Whether an end of a unitig counts as a dead end, given the unitigs on the other side of its junction.
-    ///
-    /// The reads of a true repeat go on into its neighbours. But once a frequent error has been cut off from its molecule, only
-    /// its own rare errors are left to continue it.
-    pub fn leads_nowhere(&self, unitig: Coverage, neighbours: impl Iterator<Item = Coverage>) -> bool {
-        let beyond = neighbours.map(Coverage::mean_tenths).reduce(|sum, more| sum + more);
-        beyond.is_none_or(|beyond| LEAST_DROP * beyond < unitig.mean_tenths() && self.could_be_tangle(unitig))
-    }
-
     /// Classifies one end of a unitig. `branches` are the unitigs that end on the same side of its junction.
     pub fn end_kind(
         &self,
@@ -221,9 +203,7 @@ impl Rules {
             // one that an earlier round has left.
             DeadEnd => {
                 let most = if self.is_thin_piece(unitig) { k.min(MOST_THIN_ISLAND_KMERS) } else { k };
-                unitig.kmers <= most && self.could_be_error(unitig)
-                    || self.could_be_misread(unitig, self.deepest())
-                    || self.could_be_tangle(unitig)
+                unitig.kmers <= most && self.could_be_error(unitig) || self.could_be_misread(unitig, self.deepest())
             }
             _ => true,
         };
@@ -235,7 +215,13 @@ impl Rules {
                 Some(Artifact::PartOfError)
             }
             // No true repeat comes to a dead end, but a tangle of errors does once it has been cut off.
-            (DeadEnd, _) if pass >= CAUTIOUS_PASSES && self.could_be_tangle(unitig) => Some(Artifact::PartOfError),
+            (DeadEnd, _)
+                if pass >= CAUTIOUS_PASSES
+                    && self.is_repeat(unitig)
+                    && self.could_be_misread(unitig, self.deepest()) =>
+            {
+                Some(Artifact::PartOfError)
+            }
             _ => None,
         }
     }
@@ -245,27 +231,18 @@ impl Rules {
     pub fn is_minor_variant(&self, unitig: Coverage, ends: [EndKind; 2]) -> bool {
         use EndKind::{DoubtfulBranch, FaintBranch, LoneDoubtfulBranch, LoneFaintBranch};
         let is_doubtful = ends.iter().any(|end| matches!(end, LoneDoubtfulBranch | DoubtfulBranch));
-        let is_long = unitig.kmers > 2 * self.k as u64;
-        (is_doubtful || self.is_not_one_copy(unitig) && (is_long || self.stands_out(unitig, self.deepest())))
+        (is_doubtful || self.is_repeat(unitig) && self.stands_out(unitig, self.deepest()))
             && !ends.iter().any(|end| matches!(end, LoneFaintBranch | FaintBranch))
     }
 
     /// Whether a unitig is more frequent than the usual errors of a very deep one.
-    ///
-    /// A variant of one copy adds that copy's count to the errors that have the same base, so the limit lies halfway. But it
-    /// stays between 1.4 and 2 standard deviations above the errors' mean, so that few of them pass it by chance.
     fn stands_out(&self, unitig: Coverage, deep: Coverage) -> bool {
-        let mean = (u128::from(deep.mean_tenths()) * u128::from(self.mean_misread_millionths) / 1_000_000) as u64;
-        let deviation = (10 * mean).isqrt();
-        let margin = self.copy_tenths.map_or(u64::MAX, |copy| copy / 2).clamp(14 * deviation / 10, 2 * deviation);
-        let by_chance = self.error_tenths.max(mean) + margin;
-        !unitig.mean_is_at_most(by_chance.min(self.error_tenths + self.usual_error_tenths(deep)))
+        !unitig.mean_is_at_most(self.error_tenths + self.usual_error_tenths(deep))
     }
 
     /// Stands for the deep branch of a unitig that has lost its own.
     fn deepest(&self) -> Coverage {
-        let kmers = self.k.div_ceil(2) as u64;
-        Coverage::new(kmers, kmers * self.deepest_count)
+        Coverage::new(self.k as u64, self.k as u64 * self.deepest_count)
     }
 
     /// Whether a unitig is deeper than one copy.
@@ -283,11 +260,6 @@ impl Rules {
         unitig.is_below_solid() && self.is_too_thin_for_genome(unitig)
     }
 
-    /// Whether a unitig is deeper than one copy, or much thinner where the genome is itself a very deep molecule.
-    fn is_not_one_copy(&self, unitig: Coverage) -> bool {
-        self.is_repeat(unitig) || self.copy_tenths >= Some(LEAST_DEEP_TENTHS) && self.is_too_thin_for_genome(unitig)
-    }
-
     /// The mean count, in tenths, that the usual errors in the reads of a very deep unitig stay below.
     fn usual_error_tenths(&self, deep: Coverage) -> u64 {
         (u128::from(deep.mean_tenths()) * u128::from(self.misread_millionths) / 1_000_000) as u64
@@ -295,20 +267,8 @@ impl Rules {
 
     /// Whether a unitig could come from one or two errors that recur in the reads of a much deeper one.
     fn could_be_misread(&self, unitig: Coverage, deeper: Coverage) -> bool {
-        unitig.kmers <= 2 * self.k as u64 && self.errors_could_reach(unitig, deeper)
-    }
-
-    /// Whether a unitig could be glued together from several frequent errors of the deepest sequence.
-    fn could_be_tangle(&self, unitig: Coverage) -> bool {
-        unitig.kmers <= LONGEST_TANGLE * self.k as u64
-            && self.is_not_one_copy(unitig)
-            && self.errors_could_reach(unitig, self.deepest())
-    }
-
-    /// Whether an error in the reads of a much deeper unitig could have the mean count of this one.
-    fn errors_could_reach(&self, unitig: Coverage, deeper: Coverage) -> bool {
-        let (k, deep) = (self.k as u64, deeper.mean_tenths());
-        if !unitig.mean_is_at_most(deep / LEAST_FAINT_RATIO_OF_REPEAT) {
+        let k = self.k as u64;
+        if unitig.kmers > 2 * k || !unitig.mean_is_at_most(deeper.mean_tenths() / LEAST_FAINT_RATIO_OF_REPEAT) {
             return false;
         }
         let usual = self.usual_error_tenths(deeper);
@@ -317,13 +277,10 @@ impl Rules {
         match self.copy_tenths.filter(|_| self.is_repeat(unitig)) {
             Some(copy) => copy <= most,
             // Here the deep molecule is itself the genome, and no true variant is at stake.
-            None if deep >= LEAST_DEEP_TENTHS && self.is_too_thin_for_genome(unitig) => {
-                unitig.mean_is_at_most(most + MOST_UNEVENNESS.pow(2) * usual)
+            None if self.is_too_thin_for_genome(unitig) && deeper.mean_tenths() >= LEAST_DEEP_TENTHS => {
+                unitig.mean_is_at_most(most + 2 * MOST_UNEVENNESS * usual)
             }
-            None if deep >= LEAST_DEEP_TENTHS && deeper.kmers >= k => {
-                unitig.mean_is_at_most((FURTHER_UNEVENNESS_IF_ALONE * most).min(deep / LEAST_FAINT_RATIO_IF_ALONE))
-            }
-            None => unitig.mean_is_at_most(most.min(deep / LEAST_FAINT_RATIO)),
+            None => unitig.mean_is_at_most(most.min(deeper.mean_tenths() / LEAST_FAINT_RATIO)),
         }
     }
 

@@ -7,7 +7,6 @@
 //! - Its *copies* are the number of times that it occurs in an assembly.
 //! - Its *depth* is its count divided by its copies in all assemblies together. That is the same for a repeat as for unique
 //!   sequence if the assembly has the right number of copies, less if it has too many, and more if it has too few.
-//! - It is *solid* if its count reaches a threshold, unless it is a [misread](crate::MisreadSearch) k-mer of a very deep molecule.
 //!
 //! | File | One line for each |
 //! |---|---|
@@ -24,6 +23,8 @@ use std::ops::{AddAssign, Range};
 use serde::{Deserialize, Serialize};
 use thresh_dna::Spectrum;
 
+use crate::peak::peaks;
+use crate::profile::recurrent::end_of_errors;
 use crate::{GenomeProfile, LEAST_MIN_COUNT};
 
 /// One job compares at most this many assemblies with the reads.
@@ -53,10 +54,12 @@ pub fn choose_k(assembly_bases: u64, read_bases: u64) -> usize {
 }
 
 /// The least count of the k-mers that completeness is about. They lie beyond the valley between the errors and the genome,
-/// if the [profile](GenomeProfile) finds a peak in the spectrum of the k-mers that are not misread.
+/// if the reads' [profile](GenomeProfile) finds a peak.
 pub fn choose_min_count(k: usize, reads: &Spectrum, genome_size: Option<u64>) -> u64 {
     let valley = GenomeProfile::of_spectrum(k, reads, genome_size).and_then(|profile| profile.lowest_point(reads));
-    valley.map_or(LEAST_MIN_COUNT, |valley| valley + 1)
+    // The spectrum may be just as low before a peak of errors as after it.
+    let errors_end = peaks(reads).and_then(|peaks| end_of_errors(k, reads, &peaks));
+    valley.map_or(LEAST_MIN_COUNT, |valley| errors_end.unwrap_or(0).max(valley + 1))
 }
 
 /// The depth of a k-mer in [`DEPTH_UNITS`], rounded down.
@@ -193,15 +196,6 @@ impl CopySpectrum {
         self.0.iter().map(|(&(count, copies), &kmers)| (count, copies, kmers))
     }
 
-    /// The k-mers that are left without some of them.
-    pub fn without(&self, part: &Self) -> Self {
-        let mut rest = Self::default();
-        for (count, copies, kmers) in self.rows() {
-            rest.add(count, copies, kmers - part.0.get(&(count, copies)).unwrap_or(&0));
-        }
-        rest
-    }
-
     /// The spectrum in the reads of the k-mers whose copies are wanted.
     pub fn spectrum(&self, is_wanted: impl Fn(Copies) -> bool) -> Spectrum {
         let mut spectrum = Spectrum::default();
@@ -231,8 +225,6 @@ pub struct Comparison {
     pub genome_size: Option<u64>,
     /// It has every k-mer of the reads and of the assemblies.
     pub copies: CopySpectrum,
-    /// The same without the misread k-mers. The completeness and the estimates follow from this.
-    pub judged: CopySpectrum,
     /// The totals of each assembly.
     pub assemblies: Vec<Totals>,
 }
@@ -240,7 +232,7 @@ pub struct Comparison {
 impl Comparison {
     /// The number of distinct solid k-mers whose copies are wanted. Completeness is the share of all that have any copy.
     pub fn solid_kmers(&self, is_wanted: impl Fn(Copies) -> bool) -> u64 {
-        self.judged.spectrum(is_wanted).at_least(self.min_count)
+        self.copies.spectrum(is_wanted).at_least(self.min_count)
     }
 }
 

@@ -107,8 +107,7 @@ impl Choice<'_> {
             min_count: given.min_count.or(Some(times * (min_count - 1) + 1)),
             peak: peak.filter(|_| is_misleading).map(|peak| peak.times(times)),
             copy_tenths: self.profile.map(|it| (10.0 * it.depth(self.facts, k)).round() as u64),
-            wrong_millionths: self.profile.map(|it| (1e6 * it.error_rate) as u64),
-            has_deep_errors: self.has_deep_errors,
+            wrong_millionths: self.profile.filter(|_| self.has_deep_errors).map(|it| (1e6 * it.error_rate) as u64),
         }
     }
 

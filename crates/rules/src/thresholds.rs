@@ -29,23 +29,14 @@ pub struct RoundSpec {
     pub peak: Option<SpectrumPeak>,
     /// The mean count, in tenths, that the [profile](crate::GenomeProfile) gives a k-mer of one copy.
     pub copy_tenths: Option<u64>,
-    /// The wrong calls in a million bases by the profile.
+    /// The wrong calls in a million bases by the profile, if so many errors recur that the singletons understate them.
     pub wrong_millionths: Option<u64>,
-    /// Whether so many errors recur that the singletons understate them.
-    pub has_deep_errors: bool,
 }
 
 impl RoundSpec {
     /// A round of which nothing is decided but what the options say.
     pub fn given(options: &Options, k: usize) -> Self {
-        Self {
-            k,
-            min_count: options.min_count,
-            peak: None,
-            copy_tenths: None,
-            wrong_millionths: None,
-            has_deep_errors: false,
-        }
+        Self { k, min_count: options.min_count, peak: None, copy_tenths: None, wrong_millionths: None }
     }
 }
 
@@ -63,8 +54,6 @@ pub struct Rules {
     /// The usual limit on the count of one particular error in the reads of a very deep molecule, in millionths of the
     /// molecule's count.
     pub misread_millionths: u64,
-    /// The mean count of such an error, in the same unit.
-    pub mean_misread_millionths: u64,
     /// The count of the deepest sequence, which some hundred k-mers reach.
     pub deepest_count: u64,
     /// The least length of a contig that is written.
@@ -94,16 +83,14 @@ impl Rules {
         let shallow = Totals::of(spectrum, LEAST_MIN_COUNT..DEEP_COUNT).occurrences;
         let odds_of_singleton = (1_000_000 * u128::from(spectrum.at(1)) / shallow.max(1)).min(3_000_000);
         // A base can be wrong in three ways, and one of those seldom has twice its share.
-        let least_misread = 2 * round.wrong_millionths.filter(|_| round.has_deep_errors).unwrap_or(0) / 3;
-        let misread_millionths = least_misread.max(3 * odds_of_singleton as u64 / (4 * k as u64));
+        let least_misread = 2 * round.wrong_millionths.unwrap_or(0) / 3;
         let min_count = round.min_count.unwrap_or(SpectrumPeak::min_count(peak));
         Self {
             k,
             min_count,
             error_tenths: (10 * valley + 5).min(coverage / 3).max(10 * LEAST_MIN_COUNT),
             recurrent_error_millionths: singletons as u64 / (2 * k as u64),
-            misread_millionths,
-            mean_misread_millionths: (misread_millionths / 2).min(round.wrong_millionths.unwrap_or(u64::MAX) / 3),
+            misread_millionths: least_misread.max(3 * odds_of_singleton as u64 / (4 * k as u64)),
             deepest_count: deepest_count(spectrum),
             min_contig_len: options.min_contig_len,
             copy_tenths: round.copy_tenths,

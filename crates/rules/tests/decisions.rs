@@ -51,7 +51,6 @@ fn rules(min_count: u64) -> Rules {
         error_tenths: 40,
         recurrent_error_millionths: 1000,
         misread_millionths: 1500,
-        mean_misread_millionths: 750,
         deepest_count: 30,
         min_contig_len: 50,
         copy_tenths: None,

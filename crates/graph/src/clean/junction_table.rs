@@ -107,11 +107,7 @@ fn classify<const W: usize>(
 ) -> Result<()> {
     let kind = |end: &EndRecord<W>, all| {
         let branches = rules.continued(end.branches(all), end.neighbours(all).map(|it| it.coverage));
-        rules.end_kind(
-            end.coverage,
-            rules.leads_nowhere(end.coverage, end.neighbours(all).map(|it| it.coverage)),
-            branches,
-        )
+        rules.end_kind(end.coverage, end.is_dead_end(all), branches)
     };
     for end in ends {
         let now = kind(end, ends);

@@ -16,7 +16,7 @@ pub(super) const LEAST_BELIEVED_DIVERGENCE: f64 = 0.008;
 
 /// The mean count of the k-mers that the genome has once in each haplotype, if the spectrum has a peak. The flag says that
 /// the spectrum left a choice between several peaks, and that no given size has made it.
-pub fn single_copy_depth(Comparison { k, judged: copies, genome_size, .. }: &Comparison) -> Option<(f64, bool)> {
+pub fn single_copy_depth(Comparison { k, copies, genome_size, .. }: &Comparison) -> Option<(f64, bool)> {
     let reads = copies.spectrum(|_| true);
     let profile = GenomeProfile::of_spectrum(*k, &reads, *genome_size)?;
     let depth = profile.depth_in(&reads);
@@ -41,7 +41,7 @@ pub fn single_copy_depth(Comparison { k, judged: copies, genome_size, .. }: &Com
 
 /// The median count of the k-mers that the assemblies have once, if the reads have any of those.
 pub(super) fn usual_count(comparison: &Comparison) -> Option<u64> {
-    let once = comparison.judged.spectrum(|it| most_copies(it) == 1);
+    let once = comparison.copies.spectrum(|it| most_copies(it) == 1);
     let (all, mut passed) = (once.at_least(1), 0);
     once.rows().find_map(|(count, kmers)| {
         passed += kmers;
@@ -73,7 +73,7 @@ impl Discrepancies {
     /// The estimates for the assembly, or the two, whose copies of a k-mer are given by `copies_of`.
     pub(super) fn of(comparison: &Comparison, depth: f64, copies_of: impl Fn(Copies) -> u8) -> Self {
         let [mut missing, mut duplicated, mut collapsed, mut organelle_like] = [0.0; 4];
-        for (count, copies, kmers) in comparison.judged.rows().filter(|row| row.0 >= comparison.min_count) {
+        for (count, copies, kmers) in comparison.copies.rows().filter(|row| row.0 >= comparison.min_count) {
             let (copies, kmers) = (copies_of(copies), kmers as f64);
             let positions = f64::from(copies) * kmers;
             let relative_depth = count as f64 / depth / f64::from(copies.max(1));

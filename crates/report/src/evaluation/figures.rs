@@ -20,8 +20,6 @@ pub struct Evaluation {
     pub kmers_distinct: u64,
     /// Those that are solid.
     pub kmers_solid: u64,
-    /// Those that are frequent enough to be solid, but are taken for errors in the reads of a very deep molecule.
-    pub kmers_misread: u64,
     /// The mean count of the k-mers that the genome has once in each haplotype, if the spectrum has a peak.
     pub single_copy_depth: Option<f64>,
     /// The occurrences of solid k-mers divided by that depth. Each copy of an organelle counts.
@@ -109,9 +107,7 @@ impl Evaluation {
         let (reads, mut support) = (comparison.copies.spectrum(|_| true), Support::default());
         comparison.assemblies.iter().for_each(|totals| support += totals.support);
         let (depth, ploidy_is_doubtful) = single_copy_depth(comparison).unzip();
-        let judged = comparison.judged.spectrum(|_| true);
-        let kmers_solid = judged.at_least(comparison.min_count);
-        let solid_occurrences: u64 = judged.rows_in(comparison.min_count..).map(|(count, kmers)| count * kmers).sum();
+        let solid_occurrences: u64 = reads.rows_in(comparison.min_count..).map(|(count, kmers)| count * kmers).sum();
         let assemblies = comparison.assemblies.iter().enumerate().map(|(index, totals)| EvaluatedAssembly {
             path: assembly_paths[index].clone(),
             sequences: totals.sequences,
@@ -124,8 +120,7 @@ impl Evaluation {
             min_count: comparison.min_count,
             kmers_total: reads.occurrences(),
             kmers_distinct: reads.at_least(1),
-            kmers_solid,
-            kmers_misread: reads.at_least(comparison.min_count) - kmers_solid,
+            kmers_solid: reads.at_least(comparison.min_count),
             single_copy_depth: depth,
             estimated_genome_size: depth.map(|depth| (solid_occurrences as f64 / depth) as u64),
             ploidy_is_doubtful: ploidy_is_doubtful == Some(true),
@@ -162,7 +157,6 @@ impl Evaluation {
         let both = (self.assemblies.len() > 1).then(|| format!("both together: {}", self.figures.describe()));
         [reads]
             .into_iter()
-            .chain(self.note_on_misreads())
             .chain(each)
             .chain(both)
             .chain(self.figures.estimated_kmers.map(|it| it.describe()))

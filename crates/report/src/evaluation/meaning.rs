@@ -3,7 +3,7 @@
 use thresh_rules::GenomeProfile;
 use thresh_rules::evaluation::{Comparison, MANY_COPIES};
 
-use super::discrepancies::{LEAST_BELIEVED_DIVERGENCE, ORGANELLE_DEPTH, usual_count};
+use super::discrepancies::{LEAST_BELIEVED_DIVERGENCE, ORGANELLE_DEPTH, most_copies, usual_count};
 use super::{Discrepancies, EvaluatedAssembly, Evaluation};
 use crate::text::{bases, exact, percent, plural, rounded};
 
@@ -13,6 +13,12 @@ const LEAST_GOOD_DEPTH: f64 = 10.0;
 const LEAST_USUAL_QV: f64 = 20.0;
 /// An assembly whose usual k-mer is so many times as deep as the reads' peak is not of that peak's genome.
 const MOST_RELATIVE_DEPTH: f64 = 2.5;
+/// A k-mer is so many times as frequent as one of its errors, even in noisy reads.
+const LEAST_RATIO_TO_ERROR: f64 = 200.0;
+/// From this count on, the most frequent errors of a k-mer can be solid whatever the usual ones are.
+const VERY_DEEP_COUNT: u64 = 8000;
+/// Errors that are a smaller share of the solid k-mers are not worth a warning.
+const LEAST_SHARE_OF_ERRORS: f64 = 0.03;
 
 impl Evaluation {
     /// The warnings that follow from the figures.
@@ -52,6 +58,7 @@ impl Evaluation {
         };
         of_reads
             .clone()
+            .or_else(|| recurrent_errors(comparison))
             .into_iter()
             .chain(self.unlikely_size())
             .chain(self.assemblies.iter().filter_map(of_assembly))
@@ -92,7 +99,6 @@ impl Evaluation {
              not show whether sequences are joined in the right order"
                 .to_owned(),
         );
-        lines.extend(self.note_on_misreads());
         let Some((depth, amounts)) = self.single_copy_depth.zip(self.figures.estimated_kmers) else { return lines };
         let [missing, other_haplotype, duplicated, collapsed, organelle_like] = amounts.in_bases();
         let longest = self.assemblies.iter().max_by_key(|it| it.bases).expect("there is an assembly");
@@ -135,16 +141,6 @@ impl Evaluation {
         lines
     }
 
-    pub(super) fn note_on_misreads(&self) -> Option<String> {
-        (self.kmers_misread > 0).then(|| {
-            format!(
-                "{} more k-mers are as frequent as the solid ones, but are left out as errors of very deep sequence, such \
-                 as a plastid, from which each differs in one base",
-                exact(self.kmers_misread),
-            )
-        })
-    }
-
     pub(super) fn doubt_of_ploidy(&self) -> Option<String> {
         let depth = rounded(self.single_copy_depth.filter(|_| self.ploidy_is_doubtful)?);
         Some(format!(
@@ -152,6 +148,29 @@ impl Evaluation {
              word for it that the peak at {depth} is that of one copy; give --genome-size to settle it"
         ))
     }
+}
+
+/// Warns if the errors of a molecule with a quarter of the reads are as frequent as the genome's k-mers, so that no threshold parts the two.
+fn recurrent_errors(comparison: &Comparison) -> Option<String> {
+    let [found, absent] = [true, false].map(|wanted| comparison.copies.spectrum(|it| (most_copies(it) > 0) == wanted));
+    let ways = 3 * comparison.k as u64;
+    // A k-mer has so many occurrences for each of one particular error.
+    let ratio =
+        (ways as f64 * found.occurrences() as f64 / absent.occurrences().max(1) as f64).max(LEAST_RATIO_TO_ERROR);
+    // Unlike a repeat of the genome, a molecule is in an assembly only once or twice.
+    let rare = comparison.copies.spectrum(|it| (1..=2).contains(&most_copies(it)));
+    let rows = rare.rows_in(((ratio * comparison.min_count as f64 / 4.0) as u64).min(VERY_DEEP_COUNT)..);
+    let (deep, occurrences) = rows.fold((0, 0), |sums, (count, kmers)| (sums.0 + kmers, sums.1 + count * kmers));
+    let errors = absent.at_least(comparison.min_count).min(ways * deep);
+    let share = errors as f64 / comparison.solid_kmers(|_| true) as f64;
+    (share >= LEAST_SHARE_OF_ERRORS && 4 * occurrences >= found.occurrences()).then(|| {
+        format!(
+            "{} of the assembly is read so deeply that its errors are as frequent as solid k-mers, and may be up to {} of \
+             those, so the completeness and the missing amounts are probably too pessimistic; leave out the reads of organelles",
+            bases(deep as f64),
+            percent(share),
+        )
+    })
 }
 
 impl Discrepancies {

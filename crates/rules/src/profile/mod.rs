@@ -19,7 +19,7 @@
 mod copies;
 mod mixture;
 mod peaks;
-mod recurrent;
+pub(crate) mod recurrent;
 mod shares;
 mod variants;
 
@@ -112,25 +112,11 @@ impl GenomeProfile {
 
     /// Profiles the genome from the spectrum of all k-mers of one length, which shows less than the sample does.
     pub fn of_spectrum(k: usize, spectrum: &Spectrum, given_size: Option<u64>) -> Option<Self> {
-        Self::beyond_errors(k, spectrum, given_size, |_, _| None)
-    }
-
-    /// The same for a spectrum that may still have the errors of a very deep molecule.
-    pub fn of_raw_spectrum(k: usize, spectrum: &Spectrum) -> Option<Self> {
-        Self::beyond_errors(k, spectrum, None, |spectrum, peaks| recurrent::end_of_errors(k, spectrum, peaks))
-    }
-
-    fn beyond_errors(
-        k: usize,
-        spectrum: &Spectrum,
-        given_size: Option<u64>,
-        end_of_errors: impl Fn(&Spectrum, &[Window]) -> Option<u64>,
-    ) -> Option<Self> {
         let (occurrences, sampled_spectrum) = (&|_| spectrum.occurrences(), &|_| spectrum.clone());
         let facts = ReadFacts { reads: 0, pairs: 0, occurrences, sampled_spectrum, variant_pairs: None };
         let sample = Sample::new(&facts, k, share_given_twice(spectrum));
         let mut peaks = peaks(&sample.spectrum)?;
-        let end_of_errors = end_of_errors(&sample.spectrum, &peaks).unwrap_or(0);
+        let end_of_errors = recurrent::end_of_errors(k, &sample.spectrum, &peaks).unwrap_or(0);
         peaks.retain(|it| it.depth() > end_of_errors as f64);
         (!peaks.is_empty()).then(|| Sample { end_of_errors, ..sample }.choose(&peaks, given_size))
     }

@@ -1,7 +1,5 @@
 //! The warnings and the estimates are what the guide says they are.
 
-use std::collections::HashSet;
-
 use serde_json::Value;
 
 use super::Sample;
@@ -94,7 +92,7 @@ fn a_very_deep_molecule_that_is_read_alone_is_complete() {
 fn evaluate(sample: &Sample, truth: &[String]) -> Value {
     let records = truth.iter().enumerate().map(|(name, letters)| format!(">{name}\n{letters}\n"));
     sample.sandbox.write("truth.fa", String::from_iter(records));
-    sample.sandbox.run("evaluate --nodes 3 -t 3 --force --assembly truth.fa -o judged reads_1.fa reads_2.fa");
+    sample.sandbox.run("evaluate -t 3 --force --assembly truth.fa -o judged reads_1.fa reads_2.fa");
     sample.sandbox.json("judged/run.json")
 }
 
@@ -106,7 +104,7 @@ fn assert_complete_by_evaluation(sample: &Sample, truth: &[String]) {
 }
 
 #[test]
-fn evaluate_knows_the_errors_of_a_molecule_although_they_are_as_deep_as_the_genome() {
+fn evaluate_knows_the_errors_of_a_noisy_molecule_and_warns_if_they_are_as_deep_as_the_genome() {
     let mut sample = Sample { error_spacing: 100, ..Sample::new(11) };
     let (genome, circle) = (sample.random(30_000), sample.random(1200));
     sample.read_circle(&circle, 10_000);
@@ -116,26 +114,6 @@ fn evaluate_knows_the_errors_of_a_molecule_although_they_are_as_deep_as_the_geno
 
     sample.read(&truth[1], 40);
     sample.write_reads();
-    assert_complete_by_evaluation(&sample, &truth);
-    // What is truly missing still shows, and an assembly without the molecule is not charged with its errors.
-    let run = evaluate(&sample, &[truth[1][..15_600].to_owned()]);
-    assert!((0.49..0.51).contains(&run["kmer_completeness"].as_f64().unwrap()), "{}", run["kmer_completeness"]);
-
-    let load = |name| thresh_reference::records(&sample.sandbox.path(name)).unwrap();
-    let reads = Vec::from_iter(["reads_1.fa", "reads_2.fa"].into_iter().flat_map(load).map(|(_, letters)| letters));
-    let twin = thresh_reference::evaluate(&reads, &[load("truth.fa")], &thresh_rules::Options::DEFAULT).comparison;
-    assert_eq!(run["kmers_solid"], twin.solid_kmers(|_| true));
-}
-
-#[test]
-fn evaluate_does_not_take_the_variants_of_a_collapsed_repeat_for_its_errors() {
-    let mut sample = Sample::new(12);
-    let family = sample.random(500);
-    let genome = String::from_iter((0..200).map(|_| sample.random(200) + &sample.mutated(&family, 100)));
-    sample.read(&genome, 30);
-    sample.write_reads();
-    let run = evaluate(&sample, &[family]);
-    let distinct = HashSet::<&[u8]>::from_iter(genome.as_bytes().windows(run["k"].as_u64().unwrap() as usize)).len();
-    let solid = run["kmers_solid"].as_f64().unwrap();
-    assert!((0.97..1.03).contains(&(solid / distinct as f64)), "{solid} for {distinct}");
+    let warnings = evaluate(&sample, &truth)["warnings"].to_string();
+    assert!(warnings.contains("its errors are as frequent as solid k-mers"), "{warnings}");
 }

@@ -12,16 +12,11 @@ fn assert_whole(depth: usize, error_spacing: usize, options: &str) {
     sample.assemble(options);
 
     let turns = both_strands(&[circle.repeat(3)]);
-    let (of_circle, mut written) = (kmers(&turns), sample.sequences("out/contigs.fa"));
+    let (of_circle, mut written) = (kmers(&turns), sample.written());
     written.retain(|contig| contig.as_bytes().windows(31).any(|kmer| of_circle.contains(kmer)));
     let lengths = Vec::from_iter(written.iter().map(String::len));
     assert!(matches!(lengths[..], [len] if len >= 1200), "{depth}x gives contigs of {lengths:?}");
     assert!(turns.iter().any(|it| it.contains(&written[0])), "{depth}x gives a contig with errors");
-    // Where errors are as frequent as the genome, those that chance has made the most frequent look like its variants.
-    let most = if depth / (3 * error_spacing) < 10 { 0 } else { 3 * circle.len() / 20 };
-    let mut alternates = sample.sequences("out/alternates.fa");
-    alternates.retain(|it| it.as_bytes().windows(31).any(|kmer| of_circle.contains(kmer)));
-    assert!(alternates.len() <= most, "{depth}x gives {} alternates", alternates.len());
     sample.assert_same_as_reference(options);
 }
 
@@ -37,9 +32,13 @@ fn a_deep_molecule_is_whole_from_noisy_reads_and_from_single_ones() {
     assert_whole(20_000, 500, "--single");
 }
 
-/// Checks that the circle is one true contig, and that no other contig has any of it.
-#[track_caller]
-fn assert_only_circle(sample: &Sample, circle: &str) {
+#[test]
+fn a_deep_molecule_is_whole_though_its_errors_depend_on_the_context() {
+    let mut sample = Sample::new(7);
+    sample.make_errors_uneven(1.5);
+    let (genome, circle) = (sample.blocks_of_repeats(6).concat(), sample.random(1200));
+    sample.read(&genome, 40);
+    sample.read_circle(&circle, 30_000);
     sample.assemble("");
 
     let turns = both_strands(&[circle.repeat(3)]);
@@ -51,52 +50,6 @@ fn assert_only_circle(sample: &Sample, circle: &str) {
         "{lengths:?}"
     );
     sample.assert_same_as_reference("");
-}
-
-#[test]
-fn a_deep_molecule_is_whole_though_its_errors_depend_on_the_context() {
-    let mut sample = Sample::new(7);
-    sample.make_errors_uneven(1.5);
-    let (genome, circle) = (sample.blocks_of_repeats(6).concat(), sample.random(1200));
-    sample.read(&genome, 40);
-    sample.read_circle(&circle, 30_000);
-    assert_only_circle(&sample, &circle);
-}
-
-#[test]
-fn a_deep_molecule_is_whole_though_many_of_its_errors_are_in_a_tenth_of_the_reads() {
-    let mut sample = Sample::new(13);
-    let (genome, circle) = (sample.random(60_000), sample.random(1200));
-    sample.read(&genome, 40);
-    // Fifteen places are each misread in one of eight reads.
-    for _ in 0..200 {
-        let mut misread = circle.clone();
-        for at in (300..900).step_by(40).filter(|_| sample.rng.usize(..8) == 0) {
-            misread.replace_range(at..=at, &reverse_complement(&circle[at..=at]));
-        }
-        sample.read_circle(&misread, 100);
-    }
-    assert_only_circle(&sample, &circle);
-}
-
-#[test]
-fn variants_that_are_hardly_more_frequent_than_a_molecules_usual_errors_are_written() {
-    let mut sample = Sample::new(14);
-    let (circle, mut genome, mut variants) = (sample.random(1500), sample.random(10_000), Vec::new());
-    for place in 0..5 {
-        let mut piece = circle.repeat(2)[300 * place..][..1201].to_owned();
-        piece.replace_range(750..751, &reverse_complement(&piece[750..751]));
-        variants.push(piece[735..766].to_owned());
-        genome += &(piece + &sample.random(10_000));
-    }
-    sample.read(&genome, 40);
-    sample.read_circle(&circle, 50_000);
-    sample.assemble("");
-    // By chance, a variant can have no more reads than an error has.
-    let found = share_found(&variants, &sample.written());
-    assert!(found >= 0.8, "{found}");
-    let alternates = sample.sequences("out/alternates.fa").len();
-    assert!(alternates < 90, "{alternates} of the 4,500 errors are written");
 }
 
 #[test]
@@ -271,4 +224,19 @@ fn an_allele_as_long_as_a_contig_must_be_is_not_merged_away() {
     let found = share_found(&alleles, &sample.written());
     assert!(found > 0.97, "{found}");
     sample.assert_same_as_reference("--min-contig-len 100");
+}
+
+#[test]
+fn a_subfamily_of_a_young_repeat_is_not_taken_for_its_errors() {
+    let mut sample = Sample::new(std::env::var("S").unwrap().parse().unwrap());
+    let family = sample.random(2000);
+    let (subfamily, mut genome) = (sample.mutated(&family, 50), sample.random(1500));
+    for copy in 0..150 {
+        genome += &(sample.mutated(if copy % 6 == 0 { &subfamily } else { &family }, 500) + &sample.random(1000));
+    }
+    sample.read(&genome, 30);
+    sample.assemble("");
+    let (strands, mut contigs) = (both_strands(&[genome]), sample.sequences("out/contigs.fa"));
+    contigs.retain(|contig| !strands.iter().any(|it| it.contains(contig)));
+    assert!(contigs.len() > 99, "{} contigs are wrong", contigs.len());
 }

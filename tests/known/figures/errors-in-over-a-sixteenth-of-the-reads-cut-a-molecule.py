@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 # Promise: organelles and plasmids are contigs (guide, "The table of contigs"), and wrong contigs are never emitted.
-# A circle of 2 kb is read at 1,500x beside a genome at 40x. Its reads have 0.2% errors, as the others do, but the rate of
+# A circle of 2 kb is read at 30,000x beside a genome at 40x. Its reads have 0.2% errors, as the others do, but the rate of
 # each substitution depends on the five bases that end with it, log-normally with a sigma of 2.5.
 # Should: it is whole, and no contig is made of its errors.
-# Does: errors that are as deep as the genome branch off every few dozen bases, so no piece of it is long enough to be written.
+# Does: the most frequent errors are too deep to be cleaned away, so it is in pieces.
 import collections, itertools
 from lib import *
 
@@ -21,7 +21,7 @@ def errors_at(strand, start):
 
 def reads_at(strand, start):
     places, rates = errors_at(strand, start)
-    for _ in range(5):
+    for _ in range(100):
         letters, drawn = list(strand[start : start + 150]), rng.expovariate(1)
         while drawn < rates[-1]:
             at, base = rng.choices(places, cum_weights=rates)[0]
