@@ -94,3 +94,9 @@ nodes share, such as a bad block in a touched file that is being compared, still
 **`a_node_or_the_power_is_lost_while_mate_pairs_make_the_scaffolds`** was wrong. It held a node at waits 15, 30 and so on to 90,
 and the phase now has 85 to 89. It now strikes at every fifth wait until the phase ends, and demands at least 12 faults. That
 makes 17 instead of 6, and waits 15 to 75 get the same kinds of fault as before.
+
+## A stop that a follower had still heard
+
+`a_stop_is_not_acknowledged_by_a_leader_that_has_just_been_cut_off` failed once on a crowded machine. It asked for the stop as soon as it had signalled the
+followers, whose threads run on until one of them is scheduled to obey. The leader ended as only a committed stop makes it, so a follower must have answered.
+The test now waits until every thread has stopped. What it demands is unchanged.

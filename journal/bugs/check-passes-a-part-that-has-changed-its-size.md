@@ -6,6 +6,9 @@
 
 **Cause.** A copy of another size counted as gone, and the name vouches for what is gone.
 
-**Fix.** Every copy that is there must have the manifest's checksum.
+**Fix.** Of the copies of a part that are there, one must have the manifest's checksum.
 
 **Test.** `check_sees_that_a_part_of_an_evaluated_assembly_has_changed` now demands that a longer part is called changed. Without the fix it is called gone.
+
+**Independent check.** The first case is now refused. But if a spare copy of a part was short before the evaluation, `evaluate` succeeded
+and `check` called the assembly changed, even after it had been evaluated again.

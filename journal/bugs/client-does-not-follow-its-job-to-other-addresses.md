@@ -13,3 +13,7 @@ a digest of its addresses, so nothing tells its next run from another job, and i
 **Test.** `a_running_client_follows_its_job_to_other_ports`. Without the fix, the client failed at its time-out.
 
 **Cost.** A client reads one small file each second.
+
+**Independent check.** A `submit` followed a local job that was killed halfway through its stream, and the contigs were the reference's; it
+failed loudly if the state had been removed or copied. Under a real Slurm, five clients of six did not follow, since a later change had put
+the rank of the last task to write into the list.

@@ -9,3 +9,6 @@
 **Test.** `a_client_finds_the_last_few_of_a_thousand_nodes`, in the simulator. Without the fix, it gives up at node 320.
 
 **Cost.** None.
+
+**Independent check.** This was checked mainly by reading, which found no fault, since no job of 1,000 nodes was run. With 1,000 addresses
+and a hard limit of 256 open files, a client ran out of descriptors, said so, and missed the one live node.

@@ -12,3 +12,6 @@ every round.
 never tried.
 
 **Cost.** None.
+
+**Independent check.** Through a single reachable node, `query` succeeded with up to 48 nodes, `stop` with up to 64, and `submit` with 7.
+But the search is slow: `submit` failed with 64 nodes, and `status` failed with 7 and said wrongly that the job had no leader.

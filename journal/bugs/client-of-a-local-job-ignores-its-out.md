@@ -9,3 +9,7 @@
 **Fix.** Every kind of job lists one.
 
 **Test.** `a_local_job_takes_no_client_that_is_given_another_out_beside_its_state_folder`. Without the fix the client succeeds.
+
+**Independent check.** The first case no longer shows, and the wrong client was also kept out after a node had been killed. Rightful clients
+were served after OUT had been moved or changed between two runs. But under srun the listed rank varies from run to run, which kept a
+running client from following its job.

@@ -15,3 +15,7 @@ share a disk still each count its room, since nothing tells that reliably, and a
 
 **Cost.** A node of `--peers` samples a megabyte of up to 32 lanes at its start. The refusal comes once all hosts have
 joined. One more field in the protocol.
+
+**Independent check.** Three hosts with their own plain or compressed reads, which need 10M on each, were refused at once with disks of 6M
+or 9M, and succeeded with 12M; `plan` named 13M. One tiny disk of three was accepted and two were refused. Kept state on nearly full disks
+was not refused.

@@ -9,3 +9,6 @@
 **Fix.** The script tells `srun` to pass on its whole environment.
 
 **Test.** `a_stream_is_vouched_for_though_sbatch_exports_only_a_list`, in `jobs_under_slurm`.
+
+**Independent check.** A job with a stream succeeded under a real Slurm with a list of exports, with several tasks on a host, on one host,
+with a range of hosts and as an array of one. It also succeeded with a list of exports after two requeues.

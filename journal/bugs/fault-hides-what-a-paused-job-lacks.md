@@ -10,3 +10,6 @@ once a paused member has reported to it.
 **Test.** `a_job_whose_pause_is_interrupted_by_a_fault_still_ends_with_what_it_lacks`. Without the fix the reason named only the lost node.
 
 **Cost.** None.
+
+**Independent check.** While a job of seven nodes waited for lost batches, node 0 was stopped or killed, or another node was stopped, 1 to 3
+s before the limit. In all four runs, every node that was left named the lost batches first and the later fault after them.

@@ -12,3 +12,7 @@
 **Test.** `a_genome_is_written_though_the_errors_of_a_deep_molecule_hide_its_peak` finds 23% without the fix.
 
 **Cost.** A small genome that is itself read at over 500x can be passed over twice more before it is counted. That was not timed.
+
+**Independent check.** A genome of 15 kb at about 2,000x was as whole as before when it was alone, unevenly read or beside a second
+molecule. With 2% of reads from other DNA it was now cut, or had false contigs, in four samples with 0.5% of errors, though not with 0.3%. A
+quarter of it was lost if it also came in two variants, which had not happened before the fix.

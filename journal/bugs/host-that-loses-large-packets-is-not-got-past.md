@@ -17,3 +17,6 @@ All fail without the fix.
 
 **Cost.** The protocol has a new request. Each check of a link moves 20 kB. A client waits for one time-out before it goes round, which is 16 s for a batch.
 As with any broken link, a sound end may be left out first. That happened in 3 of 24 simulated runs, which then took up to 30 s.
+
+**Independent check.** The first cases were run again on eight hosts. The job succeeded in 13 s when one host lost all large packets, and in
+20 s when only the client's were lost.

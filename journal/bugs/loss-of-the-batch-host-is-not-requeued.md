@@ -14,3 +14,7 @@ never requeued. The reviewers' case has a copy of the old script, and holds when
 
 **Cost.** Three calls of `squeue` in ten seconds, and a step that Slurm's accounts show as cancelled. A user's own script
 needs the same lines, and they need Slurm 20.11.
+
+**Independent check.** Under a real Slurm, the job was requeued and finished after losing its batch host twice, and after losing another
+host first. It was not requeued if that host was marked as down while it still ran, or was lost together with the next two. In a job array,
+the loss of the last task's host requeued the other task too.

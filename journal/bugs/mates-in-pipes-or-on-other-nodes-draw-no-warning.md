@@ -9,3 +9,7 @@
 **Test.** `single_reads_among_which_nobody_could_look_for_mates_draw_a_warning`, which got no warning without the fix.
 
 **Cost.** Reads that really are single draw that warning in such jobs too. A minority of overlooked mates among pairs still draws none there.
+
+**Independent check.** The warning came for mates in a file and on standard input, in two pipes, in one pipe, in two streams, on two peers,
+and in a saved pipe that was used again. It rightly stayed away under `--single`, and for pipes given with `-1` and `-2`. One regular file
+with all first mates followed by all second ones drew none.

@@ -16,3 +16,6 @@ the fullest node had 51M of 58M, twice, and on later code 53M of 56M, twice.
 
 **Independent check.** The bound on writes was checked only by reading, which found no fault. The wait for a turn counts against the time
 limit of a write, so hung writes do not hang the others.
+
+**A later check.** At the least memory, node 0 or two of five nodes were killed in the scatter, one of three with batches of 64K, and one in
+cleaning. The fullest survivor had 48M of 56M, or 62M of 76M with two threads. The reviewers' case had 52M of 56M.

@@ -13,3 +13,6 @@ stays out.
 
 **Cost.** A job that cannot do without that node now fails at the pause limit, where it used to stay up and answer some
 lookups.
+
+**Independent check.** The node was also left out if the first client had been killed before the limit, if it was node 0, and if each of its
+reads took 2 s. When all four nodes hung for 35 s, the job paused and then answered. The counts were the same in all four cases.

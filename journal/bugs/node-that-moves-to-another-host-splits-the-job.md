@@ -15,3 +15,7 @@ move and the host that it had before. Each team is weighed by the hosts that it 
 
 **Cost.** The manifest's format changes, and it grows by up to 16 bytes for each node that has moved. Only a node's latest move is kept. That is
 not exact if it moves twice while no team meets, which has not been shown to split a job.
+
+**Independent check.** The first case now closes the stream on one side only. When the same two nodes were replaced a second time under yet
+another host's name, before the cut had been noticed, both sides closed it with different samples in three runs of three. A second
+replacement on the same host was safe in three runs.

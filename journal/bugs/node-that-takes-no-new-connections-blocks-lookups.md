@@ -14,3 +14,7 @@ an old connection would not do, since most nodes have none to each other.
 its time-out.
 
 **Cost.** Three handshakes for each lookup that takes over half a second, and twice the checks of links under `--serve`.
+
+**Independent check.** Lookups were answered with two of five nodes blocked, with a firewall that resets connections, and with a client that
+reached only one other node. A `submit` got past such a node too. With three of five or one of two blocked, the job paused and said why, and
+the query failed.

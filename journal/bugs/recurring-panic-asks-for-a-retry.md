@@ -11,3 +11,6 @@ the command exits with 101.
 **Test.** `a_panic_that_recurs_is_not_offered_for_a_retry`. Without the fix the code is 75.
 
 **Cost.** None.
+
+**Independent check.** Nodes were made to exit as a panic does, in writing a checkpoint, in reading a batch and in publishing. The command
+gave 101 if all or two of three did so, and the same contigs if one did. It still gave 75 if they were killed instead.

@@ -11,3 +11,6 @@ and was left out.
 on to the end.
 
 **Cost.** None.
+
+**Independent check.** This was checked only by reading the decoder. It asks whether to go on after every 8 MiB that it skips, and no fault
+was found.

@@ -13,3 +13,6 @@ restarts the time limits of a node without a leader, of a paused job and of a cl
 `a_paused_job_waits_for_a_node_that_checks_its_batches`. Without the fix the client and the job give up.
 
 **Cost.** One more kind of response in the protocol.
+
+**Independent check.** The reviewers' case holds. With a pause limit of 10 s, a disk that took 6 s or more for each read counted as hung,
+and the job ended with 75. Reading the fix found no fault.

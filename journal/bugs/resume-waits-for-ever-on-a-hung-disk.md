@@ -11,3 +11,6 @@ with 75. The launcher does not restart a node that has given up so, and fails on
 **Test.** `nodes_whose_checks_of_their_batches_hang_give_up`. Without the fix no node exits.
 
 **Cost.** A local node that exits with 75 for want of room at its start is no longer restarted either.
+
+**Independent check.** With the check hung on one node of three, the job gave the same contigs without it. With two hung, or with reads of
+checkpoints or syncs of batches hung on all, it ended with 75 within 42 s at a pause limit of 10 s.

@@ -16,3 +16,6 @@ third loss on, a node is not in the team that records the loss, unless the job w
 
 **Cost.** While the reads are being saved, a heartbeat has one more number. In later phases a new team repeats the work since the last checkpoint, so restarts of ever other nodes
 that leave no time to finish it still fail the job at the pause limit.
+
+**Independent check.** Four jobs of two to four nodes were each given twelve restarts, 2 s apart, while a stream came in, and all gave the
+reference's contigs. The slow saving of files was checked only by reading, which found no fault.

@@ -13,3 +13,6 @@ nothing can tell from one that hangs.
 **Test.** `a_long_sync_that_advances_is_progress`. Without the fix `run.json` lists a fault.
 
 **Cost.** A few more calls to the system for each sync.
+
+**Independent check.** Syncs were slowed to between 200 and 500 kB/s, for the batches of a file, for those of a stream, and for OUT. The
+jobs took up to 56 s at a pause limit of 10 s, lost no node and gave the same contigs. A single node that was so slow was left out.

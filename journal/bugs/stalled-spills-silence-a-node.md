@@ -14,3 +14,6 @@ heartbeats.
 
 **Changed tests.** `a_task_that_steps_aside_lets_others_use_the_only_worker` went with `Scheduler::step_aside`, which it
 tested.
+
+**Independent check.** Writes of spills were stalled on all nodes for 8 s, for 25 s and thirty times for 1 s, and reads for 8 s. There was
+no warning, and the results were the same. A single node that stalled was left out for its disk.

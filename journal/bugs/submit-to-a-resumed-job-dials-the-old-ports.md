@@ -9,3 +9,6 @@
 **Test.** `a_client_that_is_started_before_its_job_is_resumed_finds_the_new_addresses`. Without the fix, the client fails at its time-out.
 
 **Cost.** One ping before a client's first request.
+
+**Independent check.** A client was started 0, 0.3 and 5 s before its resumed job, after SIGINT and after SIGKILL, with and without
+`--state-dir`. The client and the job succeeded in all twelve cases.

@@ -13,3 +13,6 @@ for ever.
 
 **Cost.** A sound task that takes over 20 minutes, while nothing else in the job advances, needs a greater
 `--pause-limit`.
+
+**Independent check.** One node was made to spin for ever in a write to OUT. The job warned every 20 s, left the node out after the promised
+200 s, and gave the same contigs. A spin in the write of a batch cost one epoch, and a task that spins on every node was not tried.

@@ -42,18 +42,21 @@ pub fn locate(whole: &Path) -> Option<(u32, Vec<Option<PathBuf>>)> {
     Some((document.crc32, document.parts.iter().filter(|part| part.bytes > 0).map(find).collect()))
 }
 
-/// Says whether every copy that this folder has of the parts of a result is as the manifest lists it.
+/// Says whether this folder has a sound copy of each part of a result of which it has any copy.
 pub fn are_sound(whole: &Path) -> io::Result<bool> {
     let documents: BTreeMap<String, Document> =
         serde_json::from_slice(&std::fs::read(whole.with_file_name(MANIFEST))?)?;
     let document = whole.file_name().and_then(|name| documents.get(name.to_str()?));
     for part in document.iter().flat_map(|it| &it.parts) {
+        let mut checksums = Vec::new();
         for copy in &part.copies {
-            match File::open(whole.with_file_name(&copy.file)).and_then(|file| crc32_of(file, || ())) {
-                Ok(crc32) if crc32 != part.crc32 => return Ok(false),
-                Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
-                _ => {}
+            match File::open(whole.with_file_name(&copy.file)) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                file => checksums.push(crc32_of(file?, || ())?),
             }
+        }
+        if !checksums.is_empty() && !checksums.contains(&part.crc32) {
+            return Ok(false);
         }
     }
     Ok(true)

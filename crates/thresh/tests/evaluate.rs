@@ -409,6 +409,8 @@ fn check_sees_that_a_part_of_an_evaluated_assembly_has_changed() {
     let copies = part["copies"].as_array().unwrap().iter().map(|it| format!("parts/{}", it["file"].as_str().unwrap()));
     let copies = Vec::from_iter(copies);
     let text = sandbox.read(&copies[0]);
+    sandbox.write(&copies[1], &text[1..]);
+    sandbox.run(&format!("check {args}"));
     for edited in [text.replacen("AC", "CA", 1), text + "A"] {
         copies.iter().for_each(|copy| sandbox.write(copy, &edited));
         assert!(sandbox.fail(&format!("check {args}")).contains("has been changed"));

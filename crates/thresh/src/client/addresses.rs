@@ -11,6 +11,7 @@ use thresh_cluster::Network;
 use thresh_transport::{Endpoint, Stream};
 
 use crate::args::peer_list;
+use crate::state::BEFORE_OUT;
 
 const POLL: Duration = Duration::from_secs(1);
 
@@ -31,7 +32,7 @@ impl LatestAddresses {
             while let Some(network) = weak.upgrade() {
                 std::thread::sleep(POLL);
                 let Some(listing) = read().filter(|listing| *listing != last) else { continue };
-                if let Some(latest) = moves(&first, &listing) {
+                if let Some(latest) = moves(&first, &listing).filter(|it| *it != *network.latest.lock()) {
                     tracing::info!("the job has been started again at other addresses, and this client follows it");
                     *network.latest.lock() = latest;
                 }
@@ -42,16 +43,33 @@ impl LatestAddresses {
     }
 }
 
-/// Pairs the addresses of two listings, if they differ in nothing else.
+/// Pairs the addresses of two listings, if they differ in nothing else but the rank of the node that wrote them.
 fn moves(first: &str, latest: &str) -> Option<BTreeMap<String, String>> {
-    let ((old, old_job), (new, new_job)) = (first.split_once("\n#")?, latest.split_once("\n#")?);
-    let (old, new) = (peer_list(old).ok()?, peer_list(new).ok()?);
-    (old_job == new_job && old.len() == new.len()).then(|| old.into_iter().zip(new).collect())
+    fn parts(listing: &str) -> Option<(Vec<String>, [&str; 2])> {
+        let (addresses, job) = listing.split_once("\n#")?;
+        let (place, rank_and_rest) = job.split_once(BEFORE_OUT)?;
+        Some((peer_list(addresses).ok()?, [place, rank_and_rest.split_once(' ')?.1]))
+    }
+    let ((old, old_job), (new, new_job)) = (parts(first)?, parts(latest)?);
+    let is_same_job = old_job == new_job && old.len() == new.len();
+    is_same_job.then(|| old.into_iter().zip(new).filter(|(old, new)| old != new).collect())
 }
 
 impl Network for LatestAddresses {
     fn dial<'a>(&'a self, address: &'a str) -> Pin<Box<dyn Future<Output = io::Result<Stream>> + Send + 'a>> {
         let latest = self.latest.lock().get(address).cloned();
         Box::pin(async move { self.endpoint.dial(latest.as_deref().unwrap_or(address)).await })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_job_is_followed_whichever_task_has_listed_it_but_not_to_another_out() {
+        let listing = |port, rank, out| format!("a:{port}\n# in 1 2{BEFORE_OUT}{rank} {out}\n# job name");
+        assert_eq!(moves(&listing(1, 0, 7), &listing(2, 3, 7)), Some([("a:1".into(), "a:2".into())].into()));
+        assert_eq!(moves(&listing(1, 0, 7), &listing(2, 0, 8)), None);
     }
 }

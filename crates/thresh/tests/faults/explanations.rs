@@ -48,6 +48,7 @@ fn a_stop_is_not_acknowledged_by_a_leader_that_has_just_been_cut_off() {
     let (client, followers) = (job.client(std::time::Duration::from_secs(2)), job.followers());
     eventually("the client has found the leader", || job.block_on(client.status()).ok());
     followers.iter().for_each(|&node| job.node(node).signal(Signal::STOP));
+    eventually("they have stopped", || followers.iter().all(|&node| job.node(node).is_stopped()).then_some(()));
     assert!(job.block_on(client.stop()).is_err(), "only the leader knows of the stop");
 }
 

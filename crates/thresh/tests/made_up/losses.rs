@@ -228,7 +228,7 @@ fn an_allele_as_long_as_a_contig_must_be_is_not_merged_away() {
 
 #[test]
 fn a_subfamily_of_a_young_repeat_is_not_taken_for_its_errors() {
-    let mut sample = Sample::new(std::env::var("S").unwrap().parse().unwrap());
+    let mut sample = Sample::new(5);
     let family = sample.random(2000);
     let (subfamily, mut genome) = (sample.mutated(&family, 50), sample.random(1500));
     for copy in 0..150 {
@@ -238,5 +238,5 @@ fn a_subfamily_of_a_young_repeat_is_not_taken_for_its_errors() {
     sample.assemble("");
     let (strands, mut contigs) = (both_strands(&[genome]), sample.sequences("out/contigs.fa"));
     contigs.retain(|contig| !strands.iter().any(|it| it.contains(contig)));
-    assert!(contigs.len() > 99, "{} contigs are wrong", contigs.len());
+    assert!(contigs.is_empty(), "{} contigs are wrong", contigs.len());
 }

@@ -44,6 +44,12 @@ impl Process {
         fs::read_to_string(&self.log).unwrap_or_default()
     }
 
+    /// Whether every thread has obeyed a signal to stop. On a busy machine they run on for a moment after it is sent.
+    pub fn is_stopped(&self) -> bool {
+        let mut threads = std::fs::read_dir(format!("/proc/{}/task", self.child.id())).unwrap().flatten();
+        threads.all(|it| std::fs::read_to_string(it.path().join("stat")).map_or(true, |stat| stat.contains(") T ")))
+    }
+
     pub fn signal(&self, signal: Signal) {
         kill_process(Pid::from_child(&self.child), signal).unwrap();
     }

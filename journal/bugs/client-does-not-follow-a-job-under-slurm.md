@@ -1,0 +1,11 @@
+# A running client did not follow a job that Slurm had requeued
+
+**Found by.** A tester of [an earlier fix](client-of-a-local-job-ignores-its-out.md).
+
+**How it showed.** On a real Slurm, five of six clients timed out at the old addresses.
+
+**Cause.** Since that fix each task lists its own rank, and a client followed only a list that differed in nothing but the addresses.
+
+**Fix.** The rank may differ too.
+
+**Test.** `a_job_is_followed_whichever_task_has_listed_it_but_not_to_another_out`.
