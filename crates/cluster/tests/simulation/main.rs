@@ -199,6 +199,16 @@ fn a_lossy_host_that_moves_the_most_data_is_expected_to_stay_too_long() {
     }
 }
 
+/// The bug is in `journal/bugs/deaf-member-of-two-blames-the-other.md`.
+#[test]
+fn a_deaf_member_of_a_team_of_two_is_expected_to_blame_the_other() {
+    let seed = 8_103_981;
+    match campaign::run(seed, &Run::Series) {
+        Err(failure) => assert!(failure.contains("a host that was given no fault is left out"), "{failure}"),
+        Ok(_) => writeln!(std::io::stderr(), "seed {seed} PASSES, though it is expected to fail").unwrap(),
+    }
+}
+
 #[test]
 fn seeds_that_once_drew_a_second_job_pass() {
     campaign::run_all(vec![895_613, 908_342], &Run::Random);
