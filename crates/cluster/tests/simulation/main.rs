@@ -209,6 +209,16 @@ fn a_deaf_member_of_a_team_of_two_is_expected_to_blame_the_other() {
     }
 }
 
+/// The bug is in `journal/bugs/serving-job-fails-for-a-half-cut-first-member.md`.
+#[test]
+fn a_serving_job_whose_first_member_is_half_cut_off_is_expected_to_fail() {
+    let seed = 8_204_383;
+    match campaign::run(seed, &Run::Random) {
+        Err(failure) => assert!(failure.contains("no progress"), "{failure}"),
+        Ok(_) => writeln!(std::io::stderr(), "seed {seed} PASSES, though it is expected to fail").unwrap(),
+    }
+}
+
 #[test]
 fn seeds_that_once_drew_a_second_job_pass() {
     campaign::run_all(vec![895_613, 908_342], &Run::Random);
