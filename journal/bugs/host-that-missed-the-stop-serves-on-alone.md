@@ -22,7 +22,8 @@ the second node answers in both. `a_job_that_serves_goes_on_once_the_first_of_tw
 
 **Changed tests.** The simulator's judge now lets a job that serves wait for most of its last team, as it does one with a stream.
 
-**Cost.** A job with `--serve` on two hosts no longer outlives the first. It waits for a replacement, or for `--gone`.
+**Cost.** The lookups of a job on two hosts no longer outlive the first. They wait for a replacement, or for `--gone`. At first the assembly
+waited too, which [has been mended](serving-job-does-not-outlive-its-second-host.md).
 
 **Independent check.** A serving job answered on without its second host with one, two or three nodes on each, and without the largest of
 three hosts. It failed if the lost second host had more nodes than the first, and once when it had most voters. Four hosts of seven also

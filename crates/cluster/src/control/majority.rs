@@ -66,6 +66,11 @@ impl<'a> Electorate<'a> {
         let lacking = self.hosts.values().filter(|nodes| !nodes.iter().all(|&node| counts(node)));
         self.hosts.len() > 1 && lacking.count() <= 1
     }
+
+    /// Whether there are two hosts, and the members that count are just those of one.
+    pub fn is_one_of_two_hosts(&self, counts: impl Fn(usize) -> bool) -> bool {
+        self.hosts.len() == 2 && self.lacks_only_one_host(&counts) && self.lacks_only_one_host(|node| !counts(node))
+    }
 }
 
 /// By how many the nodes that count outnumber the others.

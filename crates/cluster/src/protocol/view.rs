@@ -43,6 +43,8 @@ pub(crate) struct View {
     pub link_timeout: Duration,
     /// Whether the job has two hosts, up or down. If so, no batch is acknowledged that is only on one.
     pub spans_hosts: bool,
+    /// Whether another team of this job may be serving lookups, or may have been stopped.
+    pub is_in_doubt: bool,
 }
 
 impl View {

@@ -154,7 +154,9 @@ impl Adoption {
                 let is_any_new = roster.followers.values().any(|it| it.report.epoch == 0);
                 let may_be_new_run =
                     is_being_resumed(roster) || is_any_new && !succession::goes_on_anyway(roster, first);
-                if succession::could_split(roster, first) || roster.config.spec.own_inputs && may_be_new_run {
+                let could_split =
+                    succession::could_split(roster, first) && !succession::may_go_on_in_doubt(roster, first);
+                if could_split || roster.config.spec.own_inputs && may_be_new_run {
                     succession::await_absent(roster, first)?;
                 }
                 if is_being_resumed(roster) {

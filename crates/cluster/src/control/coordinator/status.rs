@@ -71,7 +71,8 @@ impl Coordinator {
     /// Whether this job is known not to have been stopped. Members that have been lost may have gone on elsewhere, and been stopped there.
     pub fn is_serving(&self, job: u64) -> bool {
         let state = &self.roster.state;
-        state.manifest.job == job && state.stop.is_none() && state.outcome.is_none() && self.roster.lost.is_empty()
+        let is_alone = self.roster.lost.is_empty() && !succession::is_in_doubt(&self.roster, &state.manifest);
+        state.manifest.job == job && state.stop.is_none() && state.outcome.is_none() && is_alone
     }
 
     /// Who should be the voters, given who are. Members of the team are preferred, since they all reach each other.

@@ -12,7 +12,8 @@
 //!
 //! The rule ends once a whole team has had all reads. Every later team then knows how the streams were closed, so two would
 //! give the same bytes, as those of a job with only files do. But it holds for the whole life of a job that serves lookups,
-//! since one of two teams would answer on after the other had been stopped.
+//! since one of two teams would answer on after the other had been stopped. If such a job has only two hosts, the one that
+//! lacks the majority still assembles and publishes. But its teams are *in doubt*, and answer nothing until every node is heard.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -48,8 +49,28 @@ fn followers_of<'a>(roster: &'a Roster, manifest: &JobManifest) -> impl Iterator
 
 /// Whether two teams of this job could be given different reads, or one be stopped while the other serves.
 pub(super) fn could_split(roster: &Roster, manifest: &JobManifest) -> bool {
+    roster.config.spec.serve || awaits_reads(roster, manifest)
+}
+
+fn awaits_reads(roster: &Roster, manifest: &JobManifest) -> bool {
     let is_settled = |it: &Follower| it.report.job == Some(manifest.job) && it.report.has_had_all_reads;
-    roster.config.spec.serve || manifest.has_stream() && !roster.followers.values().any(is_settled)
+    manifest.has_stream() && !roster.followers.values().any(is_settled)
+}
+
+/// Whether a running job that has all of its reads has lost all of one of its two hosts and nothing else, and so may go on in doubt.
+pub(super) fn may_go_on_in_doubt(roster: &Roster, manifest: &JobManifest) -> bool {
+    let all = || Electorate::new(&[], &roster.config.spec.peers, &roster.hosts_in(manifest.job, manifest.view.epoch));
+    !awaits_reads(roster, manifest)
+        && roster.followers.values().all(|it| it.report.job == Some(manifest.job))
+        && !unaccounted_for(roster).is_empty()
+        && all().is_one_of_two_hosts(|node| roster.followers.contains_key(&node))
+}
+
+/// Whether a team that may be the last was formed in doubt, and some node that could resolve it is still not heard.
+pub(super) fn is_in_doubt(roster: &Roster, manifest: &JobManifest) -> bool {
+    let mut views = followers_of(roster, manifest).map(|it| &it.hello.view).chain([&manifest.view]);
+    views.any(|it| it.is_in_doubt && last_teams(roster, manifest).contains_key(&it.epoch))
+        && !unaccounted_for(roster).is_empty()
 }
 
 /// Whether these nodes are most of each team that may be the last.
@@ -90,8 +111,8 @@ pub(super) fn may_go_on(roster: &Roster, manifest: &JobManifest, is_member: impl
     let is_witness = |node: usize, it: &Follower| {
         let latest = roster.latest_process(manifest.job, node);
         let has_had_another = |(&epoch, absent): (&u64, &Vec<usize>)| {
-            let is_in_doubt = ![0, it.report.epoch].contains(&epoch) && absent.binary_search(&node).is_err();
-            is_in_doubt
+            let is_concerned = ![0, it.report.epoch].contains(&epoch) && absent.binary_search(&node).is_err();
+            is_concerned
                 && latest.is_some_and(|latest| {
                     latest.incarnation != it.incarnation || latest.has_returned && latest.since > epoch
                 })
@@ -104,6 +125,7 @@ pub(super) fn may_go_on(roster: &Roster, manifest: &JobManifest, is_member: impl
         Some(follower) => is_member(node) && (are_all_heard || is_witness(node, follower)),
         None => are_all_heard,
     }) && (!manifest.has_stream() || remembers_streams(roster, manifest, is_member))
+        && !is_in_doubt(roster, manifest)
 }
 
 /// Whether so many processes know of a client's stop that the others cannot go on as a team that takes reads or serves lookups.

@@ -91,8 +91,10 @@ impl Coordinator {
                 self.missing()
             )));
         } else if roster.is_whole() && !is_worth_admitting && is_current && kept > 0 {
-            return Err(self.want_of_batches());
-        } else if succession::could_split(roster, roster.manifest()) && !may_go_on() {
+            return Err(self.want_of_batches().or_else(|| self.want_of_certainty()));
+        }
+        let is_in_doubt = succession::could_split(roster, roster.manifest()) && !may_go_on();
+        if is_in_doubt && !succession::may_go_on_in_doubt(roster, roster.manifest()) {
             let (missing, way_out) = (self.missing(), succession::way_out(roster));
             return Err(Some(format!("most of the team may be going on elsewhere: {missing}; {way_out}")));
         }
@@ -119,6 +121,7 @@ impl Coordinator {
             suppliers,
             link_timeout: self.links.timeout(timeout_so_far, team.len()),
             spans_hosts: self.spans_hosts(),
+            is_in_doubt,
         };
         let is_restarted = kept == 0 && roster.is_cold_start();
         let mut outs = if is_restarted { BTreeMap::new() } else { roster.manifest().arguments.outs.clone() };
@@ -137,6 +140,14 @@ impl Coordinator {
             }
             State::Paused(what) => Some(what.clone()),
             _ => None,
+        })
+    }
+
+    fn want_of_certainty(&self) -> Option<String> {
+        let roster = &self.roster;
+        (succession::is_in_doubt(roster, roster.manifest()) && roster.is_published()).then(|| {
+            let (missing, way_out) = (self.missing(), succession::way_out(roster));
+            format!("the contigs are published, but lookups must wait, since the job may have been stopped elsewhere: {missing}; {way_out}")
         })
     }
 

@@ -113,6 +113,7 @@ scenarios! {
     splits::a_closed_stream_is_resumed_on_one_of_two_hosts_on_the_users_word: 12,
     splits::a_stop_that_reaches_most_voters_but_not_most_of_the_team_fails: 8,
     splits::a_job_that_serves_outlives_the_second_of_two_hosts: 24,
+    splits::the_second_of_two_hosts_publishes_alone_but_serves_only_with_the_first: 24,
     splits::nodes_soon_find_a_new_leader_after_all_voters_have_died: 1,
     latency::a_client_finds_the_last_few_of_a_thousand_nodes: 1,
     streams::a_paused_job_waits_for_a_client_that_is_restoring_its_stream: 6,

@@ -267,6 +267,23 @@ pub fn a_job_that_serves_outlives_the_second_of_two_hosts() -> Script {
     job
 }
 
+pub fn the_second_of_two_hosts_publishes_alone_but_serves_only_with_the_first() -> Script {
+    let (mut job, lost, left) = serving_job_that_loses_a_host(0);
+    assert!(job.judge().check_output());
+    assert!(!job.answers_lookups_at(&left));
+    assert!(job.is_paused_saying("lookups must wait"));
+    if one_in(3) {
+        assert!(job.stop_at(&left).unwrap_err().contains("may be going on"));
+        return job;
+    }
+    job.start(lost);
+    job.await_whole_team();
+    job.await_status("it has published", |it| it.published);
+    assert!(job.answers_lookups_at(&left));
+    job.stop_at(&left).unwrap();
+    job
+}
+
 pub fn nodes_soon_find_a_new_leader_after_all_voters_have_died() -> Script {
     let mut job = Script::running(&Vec::from_iter(0..96));
     job.kill(job.status().voters);
