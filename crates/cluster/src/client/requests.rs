@@ -166,6 +166,7 @@ impl Client {
             }
             (node, is_leader) = match answer {
                 Ok(Response::NotLeader(Some(leader))) if !is_leader => (leader, true),
+                Ok(Response::Underway) => (node, is_leader),
                 // Neighbours are often lost together, and trying each in turn would use up the time-out.
                 Err(_) => {
                     let steps = skipped.min(self.nodes - 1);

@@ -55,6 +55,7 @@ impl Retries {
                 self.waited = Some((Duration::ZERO, Stopwatch::start(TICK).run()));
                 reason
             }
+            Ok(Response::Underway) => "too few of its nodes have heard of the request yet".to_owned(),
             Ok(_) => "it has no leader yet, or its nodes have not started work".to_owned(),
             Err(error) => error.to_string(),
         };

@@ -286,7 +286,7 @@ impl Leader {
         let verdict = |term: &mut Term| {
             Some(term.coordinator.verdict_on_stop()?.map_or_else(Response::Refused, |()| Response::Done))
         };
-        self.await_verdict(verdict, "too few nodes have heard of the stop yet").await
+        self.await_verdict(verdict).await.unwrap_or(Response::Underway)
     }
 
     /// Ends a stream. It is acknowledged once that is in the manifests on enough disks.
@@ -306,20 +306,21 @@ impl Leader {
                 (source.closed.is_some() && term.coordinator.are_closings_saved()).then_some(Response::Done)
             }
         };
-        self.await_verdict(verdict, "the end of the stream is not yet saved on two nodes").await
+        let unsaved = || Response::Later("the end of the stream is not yet saved on two nodes".to_owned());
+        self.await_verdict(verdict).await.unwrap_or_else(unsaved)
     }
 
-    async fn await_verdict(&self, verdict: impl Fn(&mut Term) -> Option<Response>, otherwise: &str) -> Response {
+    async fn await_verdict(&self, verdict: impl Fn(&mut Term) -> Option<Response>) -> Option<Response> {
         let began = Instant::now();
         while began.elapsed() < ANSWER_LIMIT {
             self.refresh();
             match self.in_office(&verdict) {
-                None => return self.not_leader(),
-                Some(Some(response)) => return response,
+                None => return Some(self.not_leader()),
+                Some(Some(response)) => return Some(response),
                 Some(None) => sleep(TICK / 10).await,
             }
         }
-        Response::Later(otherwise.to_owned())
+        None
     }
 
     async fn commit(&self, command: Command) -> bool {

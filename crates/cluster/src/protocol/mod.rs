@@ -140,5 +140,7 @@ pub(crate) enum Response {
     Counts(Vec<u64>),
     /// Not yet, but the work that must come first has just made progress. So the caller's time limit begins anew.
     Advancing(String),
+    /// The leader is seeing to it, and will soon be gone. So ask it again, and no other node.
+    Underway,
     Echo(Bytes),
 }
