@@ -4,19 +4,21 @@
 
 ## Time
 
-Release builds of 9a3407d and faaac1b ran in turn, three times each, on an idle machine of 32 cores. The reads are those of
+Release builds of 9a3407d and 958df3bc ran in turn, three times each, on an idle machine of 32 cores. The reads are those of
 `thresh simulate --profile wheat --genome-size 100M --gzip`. Each figure is the median, with the range in brackets.
 
-| Job | Seconds at 9a3407d | At faaac1b | CPU seconds at 9a3407d | At faaac1b |
+| Job | Seconds at 9a3407d | At 958df3bc | CPU seconds at 9a3407d | At 958df3bc |
 |---|---|---|---|---|
-| The default assembly | 4.24 (4.18 to 4.27) | 5.92 (5.87 to 6.12) | 91 | 134 |
-| The same on 16 nodes, of which one is killed and loses its disk in the first count | 4.76 (4.72 to 4.79) | 6.54 (6.43 to 6.56) | 97 | 139 |
-| `-k 31 --unitigs` | 2.94 (2.92 to 2.94) | 3.04 (2.90 to 3.05) | 62 | 63 |
-| The same from one of the files, through `submit` | 6.58 (6.49 to 7.33) | 6.77 (6.67 to 6.83) | 32 | 33 |
+| The default assembly | 4.09 (4.04 to 4.34) | 8.85 (8.76 to 9.33) | 92 | 220 |
+| The same on 16 nodes, of which one is killed and loses its disk in the first count | 4.66 (4.61 to 4.81) | 9.92 (9.73 to 10.05) | 100 | 230 |
+| `-k 31 --unitigs` | 2.85 (2.82 to 2.96) | 3.10 (3.03 to 3.12) | 65 | 71 |
+| The same from one of the files, through `submit` | 6.68 (6.53 to 7.10) | 10.39 (10.10 to 11.22) | 34 | 38 |
 
-So the default assembly takes 1.4 times as long. It now has a round at k=57 before the one at k=103, which
-[keeps thin stretches](bugs/thin-stretches-dropped-yet-completeness-is-100.md). Jobs with one round changed by 3%, which is within the spread of the runs.
-Separate hosts have not been timed again.
+So the default assembly takes 2.2 times as long. A round at k=57 before the one at k=103, which [keeps thin stretches](bugs/thin-stretches-dropped-yet-completeness-is-100.md),
+had raised it to 5.9 s at faaac1b. Since then, reads of which a quarter are very deep are [sampled again without those](bugs/very-deep-reads-give-false-figures.md). The repeats of this
+genome are deep enough for that, and at 30 Mb the two further passes took a quarter of the job. They are left out beyond 34 Gb of reads, so the full job does not have them.
+
+`submit` takes 1.6 times as long for a compressed file, since it [checks that first](bugs/submit-of-a-corrupt-gzip-spoils-the-stream.md). Separate hosts have not been timed again.
 
 ## Availability
 
@@ -26,3 +28,6 @@ Separate hosts have not been timed again.
 - Moving or removing a file while it is being read pauses the job. Hosts that have their own copies of a file each read theirs through.
 - Saved reads that `--force` sets aside take room until the user removes them.
 - Of two forced jobs that run in one OUT, the second fails.
+- A job with `--serve` on two hosts answers no lookups without the first. `stop` fails unless most of the team has heard it.
+- A resumed job waits for a node that has shown a touched file, or that is comparing its pipe, until that node is back or `--gone`.
+- The least memory is higher with large batches, many inputs and long windows of zstd. A stream of very many small batches can be refused when it is under way.

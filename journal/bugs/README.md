@@ -5,36 +5,70 @@ Most were found at commit 9a3407d by reviewers, who read the code against [the f
 aimed at it. A name such as `inputs/list-from-a-pipe-is-dropped` is that of a reviewer's script. Those of the bugs that are fixed are
 not in this repository, since the tests have taken their place.
 
+- [A million pairs of one amplicon did not finish in the least memory, and exceeded it](amplicon-never-finishes-in-the-least-memory.md)
 - [After `gzip contigs.fa`, the rest of an assembly was replaced without `--force`](assembly-without-contigs-fa-is-replaced-without-force.md)
 - [Batches were acknowledged into files that had been deleted](batches-are-acknowledged-into-deleted-files.md)
 - [The whole files of Illumina's `bcl2fastq` were refused as cut short](bgzf-from-bcl2fastq-is-refused.md)
 - [A log that nobody read failed the job](blocked-log-fails-the-job.md)
-- [`check` cannot judge an evaluation (open)](check-cannot-judge-an-evaluation.md)
+- [Errors of a deep molecule that follow each other made false contigs](chains-of-errors-of-a-deep-molecule-make-contigs.md)
+- [A file that changed while it was read ended the job with 75, and another `--batch-size` was called a changed file](changed-file-asks-for-a-retry-that-cannot-work.md)
+- [`check` could not judge an evaluation](check-cannot-judge-an-evaluation.md)
 - [`thresh check` refused a whole result after a command for another result had failed](check-fails-after-a-command-for-another-result.md)
+- [After `evaluate` on kept pairs, `check` failed for every node of `--peers` but the publisher](check-fails-for-other-nodes-after-evaluating-kept-pairs.md)
+- [`check` never passed an evaluation beside a spare copy of a part that was short](check-never-passes-beside-a-short-copy-of-a-part.md)
+- [`check` passed an evaluation whose parts had changed in size](check-passes-a-part-that-has-changed-its-size.md)
 - [`thresh check` passed an earlier sample's contigs within one Slurm job](check-passes-an-earlier-sample-in-one-slurm-job.md)
+- [`check` passed an evaluation of an assembly whose parts had changed since](check-passes-an-evaluation-whose-parts-have-changed.md)
 - [`thresh check` passed a shared OUT that had lost all parts of two hosts](check-passes-though-parts-are-gone.md)
 - [Under `--peers`, `thresh check` knew only the reads of the node that had published](check-under-peers-passes-an-earlier-sample.md)
+- [A running client did not follow a job that Slurm had requeued](client-does-not-follow-a-job-under-slurm.md)
+- [A running client did not follow its job to other addresses](client-does-not-follow-its-job-to-other-addresses.md)
 - [A client did not get past a dead first host with many nodes](client-does-not-get-past-a-dead-first-host.md)
 - [Clients talked to whichever job answered at the addresses](client-fills-a-job-of-another-name.md)
+- [A client that was started with its job gave up after three seconds](client-gives-a-starting-job-only-three-seconds.md)
+- [With 992 of 1,000 nodes silent, a client did not find the job in 20 s](client-is-slow-to-find-the-last-few-nodes.md)
+- [A client that reached only one node never tried it as a relay](client-never-tries-the-one-relay-that-works.md)
+- [A client that was given a copy of OUT talked to the job in the original](client-of-a-copied-out-talks-to-the-original-job.md)
+- [The client of a local job ignored the OUT that it was given beside `--state-dir`](client-of-a-local-job-ignores-its-out.md)
+- [If a name was used again, the next sample's client filled the last job, though it was given another OUT](client-of-another-out-fills-the-last-job-of-its-name.md)
+- [If a name was used again, a client with only a `--state-dir` still filled the last job](client-with-a-state-dir-fills-the-last-job-of-its-name.md)
+- [Close subgenomes got half or twice their size, with no warning of doubt](close-subgenomes-get-a-wrong-size-in-silence.md)
 - [Collapsing alleles lost sequence that only one haplotype has](collapsing-loses-sequence.md)
+- [A contaminant at nearly half of the genome's depth is counted as genome (open)](contaminant-near-half-depth-counts-as-genome.md)
+- [After a rack's short absence, both copies of a batch stayed in the other](copies-stay-in-one-rack.md)
 - [Copies that differed in their middles passed as one file](copies-that-differ-on-two-hosts-pass-as-one.md)
-- [A node that is cut off until after its job has succeeded asks for a retry that cannot work (open)](cut-off-node-asks-for-a-retry-that-cannot-work.md)
+- [`submit` did not check a compressed file that was its standard input](corrupt-gzip-file-on-standard-input-spoils-the-stream.md)
+- [A node that is cut off until after its job has succeeded asks for one retry that cannot work (open)](cut-off-node-asks-for-a-retry-that-cannot-work.md)
 - [A counted shard whose spill was damaged was never counted again](damaged-spill-is-never-counted-again.md)
+- [A deaf member of a team of two goes on alone, and reports the sound one as lost (open)](deaf-member-of-two-blames-the-other.md)
 - [A plastid or a plasmid vanished from about 5,000x on, and its errors became contigs](deep-molecule-is-lost.md)
-- [A very deep molecule is partly lost if the rate of errors depends strongly on the context (open)](deep-molecule-with-uneven-errors-is-lost.md)
+- [A very deep molecule was partly lost if the rate of errors depended strongly on the context](deep-molecule-with-uneven-errors-is-lost.md)
 - [Acknowledged batches whose files were deleted went unnoticed, and vanished with the process](deleted-batches-of-an-idle-job-go-unnoticed.md)
+- [The check for disk under `--peers` was too lenient, and `plan` named too little](disk-for-a-job-is-underestimated.md)
+- [A node that had joined without its state disk left the manifest of a finished job](diskless-node-leaves-the-manifest-of-a-finished-job.md)
 - [A result that the user had edited was replaced if the edit kept its size and time](edit-that-keeps-size-and-time-is-not-seen.md)
-- [A folder that a cleaner has emptied gets its batches back, but no job resumes from it (open)](emptied-folder-gets-its-batches-back-but-not-its-job.md)
+- [An edited file passed if its node was lost before it had compared it](edited-file-passes-if-its-host-is-lost-while-comparing.md)
+- [A folder that a cleaner had emptied got its batches back, but no job resumed from it](emptied-folder-gets-its-batches-back-but-not-its-job.md)
 - [An empty file beside its mates, or an empty pipe beside other reads, was accepted](empty-file-of-mates-is-accepted.md)
+- [An empty environment variable made every command fail](empty-variable-is-refused.md)
+- [Errors that over a sixteenth of the reads share can cut a deep molecule (open)](errors-in-over-a-sixteenth-of-the-reads-cut-a-molecule.md)
+- [Errors of a deep and noisy molecule can still make short contigs (open)](errors-of-a-deep-molecule-still-make-short-contigs.md)
 - [Escapes in a file's name reached the terminal](escapes-reach-the-terminal.md)
 - [`evaluate` called a third of a true polyploid falsely duplicated](evaluate-calls-a-subgenome-falsely-duplicated.md)
 - [`evaluate` called the true genome 20% complete if the reads were deep or noisy](evaluate-completeness-counts-errors-as-genome.md)
+- [`evaluate` counts a deep molecule's errors as missing genome if they are as frequent as its k-mers (open)](evaluate-counts-errors-that-are-as-deep-as-the-genome.md)
+- [`evaluate` exceeded `--memory` by the window of an assembly in `zstd --long`](evaluate-exceeds-memory-with-a-long-zstd-window.md)
+- [`evaluate` did not flag an unpurged diploid, and had no way to settle its doubt](evaluate-has-no-way-to-settle-the-ploidy.md)
 - [Under srun, `evaluate` never used the reads that an assembly had kept](evaluate-under-srun-ignores-the-kept-reads.md)
 - [Every node read a large assembly through, where it had no time for that](every-node-reads-a-large-assembly-through.md)
+- [The example for Slurm failed after its job had succeeded, under `sbatch --export`](example-script-fails-a-stream-job-under-export-none.md)
 - [The shipped Slurm script ended FAILED after a job with a stream had succeeded](example-script-fails-a-stream-job-without-a-name.md)
 - [A failed `stat` left an old sample's scaffolds beside new contigs](failed-stat-leaves-old-scaffolds-beside-new-contigs.md)
+- [A node exited with 75 though its job had just put the contigs in its OUT](failing-node-misses-a-success-while-it-stays.md)
 - [A failure while `--force` swapped two assemblies deleted both](failure-in-the-swap-loses-both-assemblies.md)
 - [FASTA whose lines end in CR alone was one empty read](fasta-with-carriage-returns-is-one-empty-read.md)
+- [A job that had waited for lost reads ended with its latest fault as the reason](fault-hides-what-a-paused-job-lacks.md)
+- [`--force` and a `chmod` made a resumed job drop the saved reads of a lost host](force-and-touched-files-drop-a-lost-hosts-reads.md)
 - [`--force` and a touched file cost a stream its copies on the nodes that did not name it](force-deletes-acknowledged-batches-of-a-stream.md)
 - [`--force` deleted the saved reads of a file that was gone, on the nodes of `--peers` that had not named it](force-deletes-other-nodes-copies-of-a-file-that-is-gone.md)
 - [`--force` deleted the saved reads of two pipes that were gone or empty](force-deletes-saved-pipes-that-are-gone.md)
@@ -42,93 +76,171 @@ not in this repository, since the tests have taken their place.
 - [`--force` deleted the acknowledged batches of another command](force-discards-another-jobs-acknowledged-reads.md)
 - [Under srun, the reads that `--force` had set aside were never found again](force-under-srun-strands-the-reads-of-a-file-that-is-gone.md)
 - [A forced command with a pipe did not end the run that it was meant to replace](forced-command-with-a-pipe-gets-old-contigs.md)
+- [A forced node exited with 0 and the contigs of the old reads](forced-node-takes-the-old-contigs-for-its-success.md)
 - [A node with a full disk deleted the acknowledged batches of the job that it had before](full-disk-costs-another-job-its-batches.md)
-- [`--genome-size` does not keep three or four close subgenomes apart if they are heterozygous too (open)](genome-size-does-not-settle-close-heterozygous-subgenomes.md)
+- [A job failed because the OUT of rank 0, or of one holder of parts, was full, though other hosts had room](full-out-of-one-host-fails-the-job.md)
+- [A job failed because the host of the second copy of its results had no room, though a third had](full-out-of-the-second-copy-fails-the-job.md)
+- [Nine tenths of a genome were lost when the errors of a deep molecule hid its peak](genome-is-lost-under-the-errors-of-a-deep-molecule.md)
+- [`--genome-size` did not keep three or four close subgenomes apart if they were heterozygous too](genome-size-does-not-settle-close-heterozygous-subgenomes.md)
 - [A job that had lost most nodes before it began asked for `--gone`, and then still waited for them](gone-does-not-help-a-job-that-has-not-begun.md)
+- [Once a forced job had lost a node for good, no other could be restarted, even with `--gone`](gone-does-not-let-a-forced-node-rejoin.md)
+- [A job was not resumed without one of two files that were only named like mates](gone-file-named-like-a-mate-is-not-resumed.md)
+- [`--gone` did not resume a job whose stream only the absent node had named](gone-node-takes-its-stream-along.md)
+- [A host kept the contigs that its job had made of other reads](host-keeps-its-jobs-contigs-of-other-reads.md)
 - [Restarting most nodes after a stream was closed failed the whole job](host-restart-after-closing-fails-the-job.md)
+- [A host that lost only large packets failed the job, and clients did not go round it](host-that-loses-large-packets-is-not-got-past.md)
+- [One of two hosts that had missed `stop` went on answering lookups](host-that-missed-the-stop-serves-on-alone.md)
 - [Machines with the same name kept both copies of a batch on one of them](hosts-with-one-name-keep-both-copies-on-one.md)
+- [A command waited for ever if its state folder hung before any node had started](hung-state-folder-hangs-the-start.md)
+- [A job asked for the rest of a closed stream when the node of a pipe stayed away](job-asks-for-reads-when-the-node-of-a-pipe-is-away.md)
+- [A job with a stream that was killed before it met the damage in a file refused the mended file](job-killed-before-the-damage-refuses-the-mended-file.md)
+- [Joined files of `zstd --long` still exceeded `--memory`](joined-zstd-long-files-exceed-memory.md)
 - [The simulator excused failures that it should have caught](judges-excuse-too-much.md)
 - [The judges of the fault tests excused breaches of the promise to keep acknowledged reads](judges-excused-other-reads.md)
 - [Two junctions with one 64-bit hash were taken for one](junction-fingerprint-collision.md)
 - [Kept state with mate pairs served neither `evaluate` nor `--unitigs`](kept-mate-pairs-cannot-be-evaluated.md)
+- [Kept pairs from a pipe served neither `evaluate` nor `--unitigs` nor `--single`](kept-pairs-of-a-pipe-cannot-be-evaluated.md)
 - [Kept state gave the contigs of single reads for files of mates that were gone](kept-state-drops-the-pairs.md)
 - [Kept state kept the k that was chosen for another `--haplotypes`](kept-state-ignores-haplotypes.md)
 - [A fault in the second join of the pairs gave other contigs](kill-in-the-second-join-gives-other-contigs.md)
 - [A job that was killed just after publishing could not be resumed](killed-after-publishing-does-not-resume.md)
-- [Large, edited contigs of an old assembly stay in another host's OUT (open)](large-edited-contigs-stay-on-another-host.md)
+- [A command on kept state that was killed just after publishing did not resume](killed-after-publishing-from-kept-state-does-not-resume.md)
+- [A job that was resumed with another OUT, and killed while it cleared its state away, left its batches](killed-clearing-of-a-job-with-a-new-out-is-not-finished.md)
+- [A job that was killed while it cleared its state away left its batches for good](killed-while-clearing-away-leaves-the-reads-for-good.md)
+- [Large, edited contigs of an old assembly stayed in another host's OUT](large-edited-contigs-stay-on-another-host.md)
+- [A late publisher brought back the mark of a result that had been given up](late-publisher-brings-back-the-mark-of-a-given-up-result.md)
 - [A later client replaced acknowledged reads while their holders were away](later-client-displaces-acknowledged-reads.md)
-- [The leader exceeds `--memory` with many nodes and files (open)](leader-exceeds-memory-with-many-nodes-and-files.md)
+- [The leader exceeded `--memory` with many nodes and files](leader-exceeds-memory-with-many-nodes-and-files.md)
+- [A leader that had lacked a quorum for a while took every node for silent](leader-without-a-quorum-loses-every-node.md)
+- [Under `ulimit -v` the nodes aborted, and the job asked for a retry](limit-on-addresses-is-not-seen.md)
 - [Another user's link above OUT had a private assembly replaced](link-above-out-replaces-another-assembly.md)
-- [One link that breaks just as a job with a stream begins can fail the job (open)](link-that-breaks-at-the-start-fails-a-stream-job.md)
+- [One link that broke just as a job with a stream began could fail the job](link-that-breaks-at-the-start-fails-a-stream-job.md)
 - [The files of a `--list` that came from a pipe were left out](list-from-a-pipe-is-dropped.md)
 - [A log could go on after the line that says how the command ended](log-goes-on-after-the-error.md)
 - [A job of one node acknowledged batches as saved](lone-node-acknowledges-batches-as-saved.md)
 - [A long contig takes a node over `--memory` (open)](long-contig-exceeds-memory.md)
 - [The loss of the first of two hosts failed a job that had only files](loss-of-first-of-two-hosts-fails-job.md)
-- [The loss of the batch script's host is not requeued (open)](loss-of-the-batch-host-is-not-requeued.md)
-- [At the least memory, a fault takes nodes over `--memory` (open)](memory-exceeded-after-a-fault.md)
-- [`--memory` is exceeded with large batches (open)](memory-exceeded-with-large-batches.md)
-- [`--memory` is not kept while reading (open)](memory-limit-is-not-kept-while-reading.md)
-- [A job with a stream cannot go on once a file that was cut short has been mended (open)](mended-file-strands-a-streams-reads.md)
+- [The loss of the batch script's host was not requeued](loss-of-the-batch-host-is-not-requeued.md)
+- [A lossy host stays for as long as no other has been seen to be quicker (open)](lossy-host-that-moves-most-data-stays-long.md)
+- [If a closing was lost, a client could close the stream with other reads](lost-closing-lets-another-in-unchecked.md)
+- [A machine that may bind any address took all peers of its name for its own](machine-that-may-bind-any-address-takes-all-peers-for-its-own.md)
+- [`evaluate` exceeded its memory for many errors in a sequence with a long name](many-errors-under-a-long-name-exceed-memory.md)
+- [Mates in pipes, or on different nodes, were taken as single reads without a warning](mates-in-pipes-or-on-other-nodes-draw-no-warning.md)
+- [At the least memory, a fault took nodes over `--memory`](memory-exceeded-after-a-fault.md)
+- [`--memory` was exceeded with large batches, and with very many small ones](memory-exceeded-with-large-batches.md)
+- [`--memory` was not kept while reading](memory-limit-is-not-kept-while-reading.md)
+- [A job with a stream could not go on once a file that was cut short had been mended](mended-file-strands-a-streams-reads.md)
 - [Batches that were misread from a gzip file were assembled if their holder joined a later reading](misread-batches-return-with-a-late-holder.md)
 - [A node that may have missed the end gave up too soon, and asked for a retry that could not work](missed-end-asks-for-a-retry-that-cannot-work.md)
+- [A job with more files than a node may have descriptors failed](more-files-than-descriptors-fail-the-job.md)
+- [`--force` cleared away the state of a running job of an older build](new-build-deletes-the-state-of-a-running-9a3407d-job.md)
+- [The next sample's node was refused by a job of its name that had already succeeded](next-command-is-refused-while-the-last-job-ends.md)
 - [A node that was meant for the next sample joined the running job, and exited with 0](next-jobs-node-joins-the-running-job.md)
 - [One leftover folder revived a job that had finished](next-sample-exits-0-with-the-last-samples-contigs.md)
 - [A late host let the others resume the last sample, and exit with 0](next-sample-gets-an-interrupted-jobs-contigs.md)
 - [A node that had given up stayed, and failed beside a finished assembly](node-gives-up-and-stays-until-the-others-publish.md)
 - [A node of another job came to lead, and refused all the others](node-of-another-job-ends-the-running-job.md)
-- [A node that hangs in a lookup is never left out (open)](node-that-hangs-in-a-lookup-is-never-left-out.md)
-- [A node that takes no new connections blocks lookups (open)](node-that-takes-no-new-connections-blocks-lookups.md)
+- [A node that hung in a lookup was never left out](node-that-hangs-in-a-lookup-is-never-left-out.md)
+- [Nodes that returned under another host's name split a job with a stream](node-that-moves-to-another-host-splits-the-job.md)
+- [A node that took no new connections blocked lookups](node-that-takes-no-new-connections-blocks-lookups.md)
+- [A node that read a pipe often exited with 1 when its job had failed for a lost host](node-with-a-pipe-exits-1-for-a-lost-host.md)
+- [A node that had read a pipe, and missed the end of its job, blocked the next job of that name](node-with-an-old-note-of-a-pipe-blocks-the-next-job.md)
 - [Nodes failed after their job had succeeded, though they could have known](nodes-fail-after-the-job-has-succeeded.md)
 - [Nodes that cleared one state folder at the same time could leave a folder behind](nodes-that-share-a-state-folder-leave-one-behind.md)
-- [Cleaning removes the true variants of a plastid's copies in the nucleus (open)](nuclear-copies-of-a-deep-molecule-lose-their-variants.md)
+- [Nodes that had joined without their state folders let other reads replace a batch that was acknowledged](nodes-without-their-folders-vouch-for-a-stream.md)
+- [Standard input that does not block failed the job](non-blocking-standard-input-is-refused.md)
+- [Cleaning removed the true variants of a plastid's copies in the nucleus](nuclear-copies-of-a-deep-molecule-lose-their-variants.md)
 - [A job split, and published two different assemblies with exit 0](one-empty-disk-splits-a-job.md)
 - [One failed listing of the state folder had acknowledged batches deleted](one-failed-listing-discards-acknowledged-batches.md)
+- [One node that kept crashing failed a job that was making progress](one-flapping-node-fails-a-job-that-advances.md)
 - [One full disk failed a job that had a stream](one-full-disk-fails-a-job-with-a-stream.md)
+- [One full disk failed a new job with a stream if its host had two nodes](one-full-host-with-two-nodes-stops-a-stream-job.md)
 - [A true majority could not go on](one-host-holds-the-whole-sample.md)
 - [One node's I/O error while publishing ended the whole job](one-hosts-stale-mount-fails-the-job.md)
+- [Under `--peers`, one command with a pipe counted the same reads once for each host](one-input-piped-on-each-peer-counts-three-times.md)
 - [One lost disk and two pauses stranded acknowledged reads](one-lost-disk-and-pauses-strand-saved-reads.md)
-- [One owner gets several times the mean traffic at k=21 (open)](one-owner-gets-several-times-the-mean.md)
+- [One owner got several times the mean traffic at k=21](one-owner-gets-several-times-the-mean.md)
 - [Copies at one path counted twice if they differed by a byte](one-path-on-two-hosts-counts-twice.md)
 - [One failed open let a file count twice](one-read-error-lets-a-file-count-twice.md)
 - [One failed read made single reads of two files of mates](one-read-error-unpairs-the-mates.md)
-- [One writer of two named pipes can hang the job (open)](one-writer-of-two-pipes-hangs.md)
+- [One writer of two named pipes could hang the job](one-writer-of-two-pipes-hangs.md)
 - [Old contigs that were open in a viewer on NFS failed every later command in that OUT](open-old-contigs-on-nfs-fail-later-commands.md)
 - [Other reads with the same size and time passed for the file that had been read](other-reads-of-the-same-size-and-time-are-not-read.md)
 - [`--force` replaced an assembly that had been given the name of OUT during the run](out-exchanged-during-the-run-costs-another-assembly.md)
 - [Five commands panicked, and `score` overflowed its stack](panics-and-a-stack-overflow.md)
 - [`--force --parts` leaves a large, edited `contigs.fa` of the old assembly beside the new parts](parts-leave-large-edited-contigs-beside-them.md)
 - [`--parts` on NFS failed with "Stale file handle", attempt after attempt](parts-on-nfs-fail-with-stale-file-handles.md)
-- [A job of `--peers` or `srun` that is killed just after publishing does not resume (open)](peers-killed-after-publishing-do-not-resume.md)
+- [A job of `--peers` whose pipe took longer than the pause limit was never resumed](peers-cannot-resume-with-a-slow-pipe.md)
+- [A job of `--peers` or `srun`, or an evaluation, that was killed just after publishing did not resume](peers-killed-after-publishing-do-not-resume.md)
 - [A pipe could not restore its lost batches if its own node had lost its disk](pipe-cannot-restore-once-its-own-node-has-lost-its-disk.md)
 - [A pipe could not supply its lost batches again](pipe-with-lost-batches-cannot-be-supplied-again.md)
+- [A power cut soon after a success brought its saved reads back](power-cut-brings-back-the-state-of-a-success.md)
 - [A power cut could bring back the manifests of a finished job without its batches](power-cut-revives-a-job-that-is-being-cleared-away.md)
 - [Notes that were never synced came back empty, and stranded the acknowledged batches](power-cut-under-srun-loses-acknowledged-reads.md)
+- [A publisher exited with 75, though its OUT held the job's result and other nodes had exited with 0](publisher-fails-though-its-result-is-in-out.md)
+- [`query` gave up at `--timeout` though the job was counting](query-gives-up-while-the-job-counts.md)
 - [A node that read its manifest while a neighbour deleted it left a folder that blocked the next job](reading-a-manifest-leaves-a-folder-that-blocks-the-next-job.md)
+- [Reads in `zstd --long` exceeded `--memory` by their window](reads-in-zstd-long-exceed-memory.md)
 - [The batches of a gzip file that had failed its checksum were assembled once the file was mended](reads-of-a-corrupt-gzip-are-kept.md)
 - [A node that was killed as it tidied up revived its finished job](record-of-the-end-is-deleted-before-the-manifest.md)
+- [A panic that recurs asked for a retry](recurring-panic-asks-for-a-retry.md)
+- [A node that was refused for its OUT locked out the clients of its state folder](refused-node-locks-out-the-clients-of-its-folder.md)
 - [A refused command deleted the secret, without which the saved reads were nobody's](refused-resume-deletes-the-secret.md)
 - [One refused `submit` of the wrong file blocked the stream for good](refused-submit-blocks-the-stream.md)
+- [The same pipe on two hosts still counted twice if their `--batch-size` differed](repeated-pipe-with-another-batch-size-counts-twice.md)
+- [The same pipe on two hosts still counted twice if only one said `--interleaved`](repeated-pipe-with-other-pairing-counts-twice.md)
+- [A node that had been replaced, but lived on, split a job with a stream](replaced-node-that-lives-on-splits-the-job.md)
+- [A node that had been replaced failed the job when it woke up](replaced-node-that-wakes-up-fails-the-job.md)
 - [A job that Slurm requeued on shifted hosts found none of its acknowledged batches](requeue-on-shifted-hosts-loses-acknowledged-reads.md)
 - [A requeued job finished with the reads of one that had been cancelled](requeue-returns-to-the-reads-of-a-cancelled-job.md)
+- [A reader could not be interrupted while the serial gzip decoder caught up](rereading-cannot-be-interrupted.md)
+- [A command that was run again straight after exit 75 could meet the failing job, and exit with 75 again](rerun-meets-the-failure-of-its-last-run.md)
 - [A job gave up while a client was restoring its lost batches](restoring-a-stream-is-cut-off-at-the-pause-limit.md)
-- [A resume fails if most nodes take longer than the pause limit to check their batches (open)](resume-fails-while-nodes-check-their-batches.md)
-- [A resume waits for ever if reading the saved batches hangs on all nodes (open)](resume-waits-for-ever-on-a-hung-disk.md)
+- [A resume failed if nodes took longer than the pause limit to check their batches](resume-fails-while-nodes-check-their-batches.md)
+- [A resume waited for ever if reading the saved batches hung on all nodes](resume-waits-for-ever-on-a-hung-disk.md)
+- [A resume hung if one program wrote two named pipes, and only one had been saved](resume-with-two-pipes-of-one-writer-hangs.md)
+- [A node that came back held up what was left of a team, and a sound node failed](returning-node-holds-up-the-rest-of-a-team.md)
 - [A name that is used again gives the last sample's contigs if a node's note is damaged](reused-name-passes-once-a-note-is-damaged.md)
 - [A name that was used again put the last sample's closed stream into the next one's OUT](reused-name-puts-a-closed-stream-into-another-out.md)
+- [Restarts that came less than 16 s apart failed a job that could advance](rolling-restarts-fail-a-job-that-saves-its-files.md)
+- [A rough `--genome-size` miscounted subgenomes that are close and heterozygous](rough-size-miscounts-close-heterozygous-subgenomes.md)
+- [The same piped reads did not resume a job once their node had lost its disk](same-pipe-does-not-resume-after-one-lost-disk.md)
+- [`--single` still called the same piped pairs other reads](same-piped-pairs-are-other-reads-to-single.md)
 - [A stream's second copy could rot unseen, until one crash lost the batch](second-copy-rots-unseen.md)
 - [On NFS a second host deleted the reads of a running job, whose locks did not reach it](second-host-on-nfs-deletes-a-running-jobs-reads.md)
-- [A sick host is sometimes left out late, or costs an epoch between sound ones (open)](sick-host-is-left-out-late.md)
+- [A job with `--serve` on two hosts could fail when the second was lost](serving-job-does-not-outlive-its-second-host.md)
+- [A serving job fails if its first host's only member loses its links to the second host (open)](serving-job-fails-for-a-half-cut-first-member.md)
+- [A shortened file passed for a mended one when another had been damaged](shortened-file-passes-when-another-was-damaged.md)
+- [Under `--peers`, one host's state disk that was sick from the start failed the job](sick-disk-at-the-start-fails-a-peers-job.md)
+- [A sick host was sometimes left out late, or cost an epoch between sound ones](sick-host-is-left-out-late.md)
 - [`simulate` left the shards of an earlier genome among its reads](simulate-mixes-shards-of-two-genomes.md)
 - [`--single` was no part of the job](single-is-ignored-for-streams.md)
+- [A node with a slow disk of its own stayed, if its host had another node](slow-disk-of-one-node-hides-behind-its-host.md)
+- [A job failed at its pause limit while a slow pipe was bringing the batches that it lacked](slow-pipe-outlasts-the-pause-of-its-job.md)
 - [If OUT took over 48 s to sync, the job could never finish](slow-sync-of-out-never-finishes.md)
+- [A long sync or check of the disk counted as no progress, though it advanced](slow-sync-that-advances-fails-the-job.md)
+- [A pipe in small batches exceeded `--memory` without bound](small-batches-of-a-pipe-exceed-memory.md)
 - [Five statements of the guide were false, and amounts that are too low were not labelled](small-false-statements-of-the-guide.md)
+- [Some polyploids that are heterozygous, thin or very uneven are still miscounted (open)](some-polyploids-are-still-miscounted.md)
+- [Some variants of a deep molecule's copies are still lost (open)](some-variants-of-a-molecules-copies-are-still-lost.md)
 - [Sound compressed files were called corrupt](sound-compressed-files-are-called-corrupt.md)
+- [A sound host was left out for its links to slow ones](sound-host-is-left-out-among-slow-ones.md)
+- [A sound node was left out for two others that came back during the check of its links](sound-node-is-blamed-for-nodes-that-return-during-a-check.md)
+- [The sound partner of a sick node was left out](sound-partner-of-a-sick-node-is-left-out.md)
+- [Under `srun`, no client could reach a job that had lost its first task at the start](srun-job-without-its-first-task-cannot-be-reached.md)
 - [A task of srun that was run again in its step exited with 0 at once](srun-task-that-is-run-again-exits-0-without-contigs.md)
 - [One attempt with another number of tasks lost the acknowledged reads of a job of srun](srun-with-other-task-count-loses-acknowledged-reads.md)
+- [A spill that stalled made its node fall silent](stalled-spills-silence-a-node.md)
 - [Standard input was opened anew](standard-input-is-opened-again.md)
+- [`stop` gave up on a job with `--serve` that was advancing, and the job then stayed up](stop-gives-up-while-a-serving-job-works.md)
+- [`stop` exited with 0, and the job went on and published](stop-is-acknowledged-and-forgotten.md)
+- [`stop` exited with 0 on the side of most voters, and most of the team went on](stop-on-the-side-of-most-voters-is-forgotten.md)
+- [A node that had missed `stop` answered the next job's lookups](stopped-job-answers-the-next-query-of-its-name.md)
 - [One stranger's handshakes made a job fail](stranger-stalls-a-job-with-handshakes.md)
 - [A job of srun gave up its stream while a task was absent that might have had it](stream-is-given-up-while-a-task-is-absent.md)
+- [A job with a stream failed on losing the first of two hosts, even when all of its reads were in](stream-job-pauses-without-the-first-of-two-hosts.md)
+- [`submit` closed a stream with a mixture of two versions of a file](submit-mixes-a-file-that-changes.md)
+- [After `submit` had met a corrupt gzip file, the mended file was refused](submit-of-a-corrupt-gzip-spoils-the-stream.md)
 - [`submit` took one file as both mates, and every read counted twice](submit-takes-one-file-as-both-mates.md)
 - [A client that was started with its resumed job dialled the ports of the last run](submit-to-a-resumed-job-dials-the-old-ports.md)
 - [A job's success deleted the acknowledged batches of another with the same mark](success-deletes-another-jobs-acknowledged-batches.md)
@@ -138,13 +250,21 @@ not in this repository, since the tests have taken their place.
 - [Success deleted the saved reads of a stream while the contigs were on one host only](success-leaves-the-contigs-on-one-host.md)
 - [A member with a full disk forgot what it had bound, and the next team took other reads](supplier-forgets-acknowledged-batches.md)
 - [A job that read a pipe failed when it woke from a suspension](suspended-job-with-a-pipe-fails.md)
+- [A swap that stopped could mix two assemblies with one id](swap-mixes-two-assemblies-with-one-id.md)
+- [A task that computed for ever was never timed out](task-that-spins-is-never-timed-out.md)
 - [A damaged byte, or zeros, were published in `contigs.fa`](text-from-other-hosts-is-not-read-back.md)
-- [Part of a stretch at 6x is lost in a hexaploid or from single reads, and the completeness is too high (open)](thin-stretches-are-still-partly-lost.md)
+- [A host with a thin link held up the reading of gzip files without limit](thin-link-holds-up-ingest.md)
+- [Part of a stretch at 6x is lost in a polyploid (open)](thin-stretches-are-still-partly-lost.md)
 - [Thinly read stretches were dropped, and the completeness did not show it](thin-stretches-dropped-yet-completeness-is-100.md)
+- [The times of the faults in `run.json` could go backwards](times-of-faults-go-backwards.md)
+- [A trace of other DNA can cut a small, deep genome, or lose part of it (open)](trace-of-other-dna-harms-a-small-deep-genome.md)
 - [BGZF that was cut between two blocks passed for whole](truncated-bgzf-is-taken-as-complete.md)
 - [A tetraploid lost a subgenome with no warning, and its true size did not bring it back](uneven-subgenomes-collapsed-silently.md)
-- [A diploid that is unevenly 2% heterozygous is now written twice (open)](unevenly-heterozygous-diploid-is-written-twice.md)
+- [A diploid that is unevenly 2% heterozygous is written twice unless its size is given, which no rule can mend](unevenly-heterozygous-diploid-is-written-twice.md)
 - [An input that could not be looked at counted as gone, and got the last sample's contigs](unreadable-input-gets-the-old-samples-contigs.md)
-- [Where a molecule at 10,000x or more has most of the reads, the completeness and the estimates are false (open)](very-deep-reads-give-false-figures.md)
-- [Subgenomes over 2% apart are collapsed if their differences crowd into a small part of the genome (open)](very-uneven-subgenomes-are-collapsed.md)
-- [Other reads block the restoring of a closed stream that has lost every batch (open)](wrong-pipe-blocks-the-restoring-of-a-closed-stream.md)
+- [A local job could not restart its nodes once thresh had been installed anew](upgrade-during-a-local-job-makes-a-restart-fail.md)
+- [`--use-saved-pipes` took a shortened file for a mended one](use-saved-pipes-takes-a-shortened-file-for-mended.md)
+- [A variant that is no more frequent than a deep molecule's usual errors is lost (open)](variants-among-the-usual-errors-of-a-molecule-are-lost.md)
+- [Where a molecule at 10,000x or more had most of the reads, the completeness and the estimates were false](very-deep-reads-give-false-figures.md)
+- [Subgenomes whose differences crowd together were collapsed with no warning of doubt, or with a false one](very-uneven-subgenomes-are-collapsed.md)
+- [Other reads blocked the restoring of a closed stream that had lost every batch](wrong-pipe-blocks-the-restoring-of-a-closed-stream.md)

@@ -1,5 +1,7 @@
 # A million pairs of one amplicon did not finish in the least memory, and exceeded it
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** They took 6 s in 3G, and had not finished after 400 s in 165M. Three million took a node to 124M of 100M (`disks`, smaller things).
 
 **Cause.** There were two. The sample that makes the plan took every n-th read, and mates alternate, so for an even n it saw no second mate. Their minimizers

@@ -1,5 +1,7 @@
 # After `gzip contigs.fa`, the rest of an assembly was replaced without `--force`
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** The next job in that OUT deleted the scaffolds, the graph and the reports, and exited with 0
 (`files/assembly-without-contigs-fa-is-replaced-without-force`).
 

@@ -1,5 +1,7 @@
 # Batches were acknowledged into files that had been deleted
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** `disks/batches-are-acknowledged-into-deleted-files`: after a cleaner had emptied the nodes' folders, `submit`
 went on printing `saved`.
 

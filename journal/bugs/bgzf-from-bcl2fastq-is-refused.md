@@ -1,5 +1,7 @@
 # The whole files of Illumina's `bcl2fastq` were refused as cut short
 
+**Found by.** An independent check of an earlier fix.
+
 **How it showed.** By reading: `bcl2fastq` 2 writes BGZF and no closing block, as its compressor's source and its users'
 reports to htslib and fastQValidator show. So [the check for cut BGZF](truncated-bgzf-is-taken-as-complete.md) refused
 much raw Illumina data. No file of that program was at hand, and the test builds its blocks in the same way.

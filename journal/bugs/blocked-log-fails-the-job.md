@@ -1,5 +1,7 @@
 # A log that nobody read failed the job
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** With standard error in a pipe that was not read for a minute, the job failed with 75 although
 `contigs.fa` was in OUT (`disks/blocked-log-fails-the-job`).
 

@@ -1,5 +1,7 @@
 # A file that changed while it was read ended the job with 75, and another `--batch-size` was called a changed file
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** A file grew while it was read. The job paused, and ended with the code that asks for the same command
 again, which was then refused. And a resume with another `--batch-size` was told that its file "has changed", or that its
 pipe brought other reads.

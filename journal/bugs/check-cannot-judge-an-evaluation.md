@@ -1,5 +1,7 @@
 # `check` could not judge an evaluation
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** In `slurm/check-cannot-judge-an-evaluation`, srun reported a failure after a task was killed, though
 the evaluation was whole, and `check` refused it.
 

@@ -1,5 +1,7 @@
 # `thresh check` refused a whole result after a command for another result had failed
 
+**Found by.** An independent check of an earlier fix.
+
 **How it showed.** The reads of a named job were gone. A forced command of that name with another k failed, or an
 evaluation into the same OUT was refused. The check of the first command then failed for good.
 

@@ -1,5 +1,7 @@
 # `thresh check` passed an earlier sample's contigs within one Slurm job
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** In a loop over piped samples, the second failed and its check exited with 0
 (`files/check-passes-an-earlier-sample-in-one-slurm-job`).
 

@@ -1,5 +1,7 @@
 # `thresh check` passed a shared OUT that had lost all parts of two hosts
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** Four parts had no copy left (`files/check-passes-though-parts-are-gone`).
 
 **Cause.** A host of which no file was left was taken to have an OUT of its own.

@@ -1,5 +1,7 @@
 # Under `--peers`, `thresh check` knew only the reads of the node that had published
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** If that node named no reads, nothing was compared, and an earlier sample's contigs passed
 (`files/check-under-peers-passes-an-earlier-sample`). The check passed after another node's file had changed, and failed
 with any other node's command. It printed raw JSON when the reads differed.

@@ -1,5 +1,7 @@
 # A client did not get past a dead first host with many nodes
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** `thresh status` failed after its 5 s, while the job ran on 150 of 200 nodes
 (`scale/client-does-not-get-past-a-dead-first-host`).
 

@@ -1,5 +1,7 @@
 # Clients talked to whichever job answered at the addresses
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** One sample's reads went into another's job, and queries got the last sample's counts, all with exit 0: `histories/client-fills-a-job-of-another-name`,
 `histories/query-is-answered-by-the-job-before`, `coordination/query-after-stop-gets-the-last-samples-counts` and `coordination/query-answers-from-two-jobs`.
 

@@ -1,5 +1,7 @@
 # With 992 of 1,000 nodes silent, a client did not find the job in 20 s
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** Item 48 of the reviewers' `known`.
 
 **Cause.** It tried 64 nodes at a time, and each try took a whole time-out.

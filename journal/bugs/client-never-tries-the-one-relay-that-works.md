@@ -1,5 +1,7 @@
 # A client that reached only one node never tried it as a relay
 
+**Found by.** The audit of what clients sent and got back.
+
 **How it showed.** In a job of seven sound nodes, a `query` that a firewall let reach only one of them failed at any
 time-out (`histories/client-never-tries-the-one-relay-that-works`).
 

@@ -1,5 +1,7 @@
 # If a name was used again, the next sample's client filled the last job, though it was given another OUT
 
+**Found by.** The audit of what clients sent and got back.
+
 **How it showed.** One host of three went on to the next sample, with the same `--job-name` and another OUT. Its `submit -o` that OUT put the new reads into the job that
 the other two were still running, and exited with 0. Lookups and `stop` took the same way.
 

@@ -1,5 +1,7 @@
 # Collapsing alleles lost sequence that only one haplotype has
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** A quarter of the own sequence of insertions with short repeats in them was in no file. With
 `--min-contig-len 100`, alleles of 150 bases were lost too (`figures/collapsing-loses-sequence`).
 

@@ -1,5 +1,7 @@
 # Copies that differed in their middles passed as one file
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** Two hosts had files at one path with the same size and ends. The job assembled a mixture
 (`files/copies-that-differ-on-two-hosts-pass-as-one`), or judged the stale one of two assemblies
 (`figures/evaluate-judges-a-stale-copy-of-the-assembly`).

@@ -1,5 +1,7 @@
 # A node that is cut off until after its job has succeeded asks for one retry that cannot work (open)
 
+**Found by.** The audit of what clients sent and got back.
+
 **How it showed.** In 3 of 1,000 schedules of the audit, such as seed 20102, the packets of a node of `--peers` were
 dropped until its pause limit. It exited with 75 while the others succeeded, and so did every retry. The contigs were right.
 

@@ -1,5 +1,7 @@
 # A counted shard whose spill was damaged was never counted again
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** One flipped bit failed a job of one or two nodes at its pause limit
 (`disks/damaged-spill-is-never-counted-again`).
 

@@ -1,5 +1,7 @@
 # A plastid or a plasmid vanished from about 5,000x on, and its errors became contigs
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** A circle beside a genome at 40x was whole at 3,000x and absent at 6,000x, with exit 0 and no warning
 (`assembly/deep-molecule-is-lost`).
 

@@ -1,5 +1,7 @@
 # A very deep molecule was partly lost if the rate of errors depended strongly on the context
 
+**Found by.** An independent check of an earlier fix.
+
 **How it showed.** In `figures/deep-molecule-with-uneven-errors-is-lost`, a circle is read at 30,000x, and the rates of its errors vary
 log-normally with σ = 1.5. The longest true contig had 59% of it, and one contig was wrong. Other circles were broken from 3,000x on.
 

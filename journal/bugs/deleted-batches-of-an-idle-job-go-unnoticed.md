@@ -1,5 +1,7 @@
 # Acknowledged batches whose files were deleted went unnoticed, and vanished with the process
 
+**Found by.** An independent check of an earlier fix.
+
 **How it showed.** In the check of [the fix for deleted files](batches-are-acknowledged-into-deleted-files.md). The files of an open
 stream were deleted on both of its nodes, and nothing more was submitted. The job said nothing, and no disk had the batches.
 

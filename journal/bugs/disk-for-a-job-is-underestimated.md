@@ -1,5 +1,7 @@
 # The check for disk under `--peers` was too lenient, and `plan` named too little
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** Hosts that each brought their own reads passed the check and filled their disks later. `plan` was up
 to a third low.
 

@@ -1,5 +1,7 @@
 # A node that had joined without its state disk left the manifest of a finished job
 
+**Found by.** The audit of what clients sent and got back.
+
 **How it showed.** In seeds 68065 and 68288 of the audit. A node came back on a full disk, and all exited with 0. Once the
 disk had room, the next job of that name resumed the finished one. In one run of three, all exited with 0 and the last
 sample's contigs.

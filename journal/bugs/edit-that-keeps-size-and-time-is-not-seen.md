@@ -1,5 +1,7 @@
 # A result that the user had edited was replaced if the edit kept its size and time
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** `--force` overwrote a soft-masked `contigs.fa` (the second half of
 `files/edit-that-keeps-size-and-time-is-not-seen`). The first half is
 [about inputs](other-reads-of-the-same-size-and-time-are-not-read.md).

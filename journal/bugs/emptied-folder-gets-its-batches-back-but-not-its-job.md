@@ -1,5 +1,7 @@
 # A folder that a cleaner had emptied got its batches back, but no job resumed from it
 
+**Found by.** An independent check of an earlier fix.
+
 **How it showed.** In the independent check of [an earlier fix](deleted-batches-of-an-idle-job-go-unnoticed.md)
 (`histories/emptied-folder-gets-its-batches-back-but-not-its-job`). All files of one of two nodes were deleted, and it
 said that its batches were saved again. Then both nodes were killed, and the other lost its disk. The first refused its

@@ -1,5 +1,7 @@
 # An empty file beside its mates, or an empty pipe beside other reads, was accepted
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** An R1 of zero bytes made its R2 single reads, with exit 0 (`inputs/empty-file-of-mates-is-accepted`).
 `<(zcat missing.gz)` beside other reads drew no word.
 

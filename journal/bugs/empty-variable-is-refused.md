@@ -1,5 +1,7 @@
 # An empty environment variable made every command fail
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** With `THRESH_LOG=` or `THRESH_JOB_NAME=`, `assemble` exited with 2.
 
 **Cause.** The parser took the empty value for one that was given.

@@ -1,5 +1,7 @@
 # Errors that over a sixteenth of the reads share can cut a deep molecule (open)
 
+**Found by.** A developer, while mending other bugs.
+
 **How it showed.** In `figures/errors-in-over-a-sixteenth-of-the-reads-cut-a-molecule`, a circle is read at 30,000x, and the rates of its errors vary
 log-normally with σ = 2.5. The longest true contig has 72% of it, and there is a warning. With σ = 2 this one is whole, but nine of fifteen others were cut or
 had wrong contigs. At 1,500x with σ = 2.5, one was in no contig, and there was no warning.

@@ -1,5 +1,7 @@
 # Escapes in a file's name reached the terminal
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** A name with an escape sequence was printed as it is in a command's last line, `error: ...`.
 
 **Cause.** The log's lines are cleaned by its formatter, and that line does not go through it.

@@ -1,5 +1,7 @@
 # `evaluate` called a third of a true polyploid falsely duplicated
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** A hexaploid 2% apart at k=23 had half of its size, and no doubt was stated (`figures/evaluate-calls-a-subgenome-falsely-duplicated`).
 
 **Cause.** The profile [missed the copies](uneven-subgenomes-collapsed-silently.md) below the fullest peak, and the assembly was asked only if the profile had a doubt.

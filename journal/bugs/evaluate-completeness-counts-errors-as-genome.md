@@ -1,5 +1,7 @@
 # `evaluate` called the true genome 20% complete if the reads were deep or noisy
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** The threshold fell to 2 without a warning, as did that of `--unitigs --min-count auto` (`figures/evaluate-completeness-counts-errors-as-genome`).
 
 **Cause.** Two rules judged whether a spectrum has a peak. The threshold asked one, which failed where errors that recur in repeats outnumber the peak. The

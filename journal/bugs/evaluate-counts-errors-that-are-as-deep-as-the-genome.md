@@ -1,5 +1,7 @@
 # `evaluate` counts a deep molecule's errors as missing genome if they are as frequent as its k-mers (open)
 
+**Found by.** A developer, while mending other bugs.
+
 **How it showed.** In `figures/evaluate-counts-errors-that-are-as-deep-as-the-genome`, a circle at 20,000x lies beside a nucleus at 15x. The true
 sequences are called about a third complete, with a warning that names the cause. So are others at 40x beside 50,000x, or beside 6,000x with 1% errors. Errors that
 depend on the context cost 6 to 12%, since the most frequent of them are solid.

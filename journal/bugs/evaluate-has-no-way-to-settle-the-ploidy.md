@@ -1,5 +1,7 @@
 # `evaluate` did not flag an unpurged diploid, and had no way to settle its doubt
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** Two haplotypes in one file, 1% apart, were taken for subgenomes, and nothing was called duplicated. The log stated the doubt, but named no remedy.
 
 **Cause.** That file and its reads [are also a tetraploid's](unevenly-heterozygous-diploid-is-written-twice.md), and only `assemble` took `--genome-size`.

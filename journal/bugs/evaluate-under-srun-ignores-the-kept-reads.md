@@ -1,5 +1,7 @@
 # Under srun, `evaluate` never used the reads that an assembly had kept
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** `slurm/evaluate-under-srun-ignores-the-kept-reads`: with the input gone, the evaluation failed.
 
 **Cause.** A job of `srun` is known by its OUT, and an evaluation needs an OUT of its own.

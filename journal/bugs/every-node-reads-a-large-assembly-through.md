@@ -1,5 +1,7 @@
 # Every node read a large assembly through, where it had no time for that
 
+**Found by.** An independent check of an earlier fix.
+
 **How it showed.** By reading, in the independent check of [an earlier fix](edit-that-keeps-size-and-time-is-not-seen.md),
 which had caused it. A node that has missed the end of its job gives its look at OUT one second, so it could no longer find
 a success of some gigabytes. Each task of a forced `srun` job read the whole old assembly before the rendezvous, which goes

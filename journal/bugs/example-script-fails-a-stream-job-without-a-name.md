@@ -1,5 +1,7 @@
 # The shipped Slurm script ended FAILED after a job with a stream had succeeded
 
+**Found by.** An independent check of an earlier fix.
+
 **How it showed.** `jobs_under_slurm` failed with `killed did not complete`.
 
 **Cause.** Since the fix of [another bug](check-passes-an-earlier-sample-in-one-slurm-job.md), only a `--job-name` let the script's

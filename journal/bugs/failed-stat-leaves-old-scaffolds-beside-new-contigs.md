@@ -1,5 +1,7 @@
 # A failed `stat` left an old sample's scaffolds beside new contigs
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** `assemble --force` and `check` both exited with 0
 (`files/failed-stat-leaves-old-scaffolds-beside-new-contigs`). By reading, a node outside the team also exited with 0
 beside an old assembly whose receipt it could not read.

@@ -1,5 +1,7 @@
 # A failure while `--force` swapped two assemblies deleted both
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** One failed rename, or a peer that died at the barrier within the swap, left OUT empty
 (`files/failure-in-the-swap-loses-both-assemblies`). So did a full disk (`files/full-out-loses-the-old-assembly`), and a
 forced `--parts` job whose drafts another job had deleted

@@ -1,5 +1,7 @@
 # FASTA whose lines end in CR alone was one empty read
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** The job exited with 0 without that file's reads
 (`inputs/fasta-with-carriage-returns-is-one-empty-read`).
 

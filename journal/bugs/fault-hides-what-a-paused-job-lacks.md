@@ -1,5 +1,7 @@
 # A job that had waited for lost reads ended with its latest fault as the reason
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** In the audit on separate hosts (known defect 36): `no progress for 40 s: lost node 6: it was silent for 2.5s`.
 
 **Cause.** While the team changes, the job is not paused. If the limit ran out just then, only the fault was known.

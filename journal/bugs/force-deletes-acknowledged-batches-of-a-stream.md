@@ -1,5 +1,7 @@
 # `--force` and a touched file cost a stream its copies on the nodes that did not name it
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** `coordination/force-deletes-acknowledged-batches-of-a-stream`: two nodes of `--peers` deleted their
 folders, and a third of the closed stream was on no node.
 

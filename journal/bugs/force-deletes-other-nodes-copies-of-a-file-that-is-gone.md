@@ -1,5 +1,7 @@
 # `--force` deleted the saved reads of a file that was gone, on the nodes of `--peers` that had not named it
 
+**Found by.** An independent check of an earlier fix.
+
 **How it showed.** One node named another file, and set its folder aside. The others named what they had before, took their
 folders into the new job, and deleted them on its success.
 

@@ -1,5 +1,7 @@
 # `--force` deleted the saved reads of two pipes that were gone or empty
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** `state/force-deletes-saved-pipes-that-are-gone`: the kept state was deleted, and the command then
 failed for want of reads.
 

@@ -1,5 +1,7 @@
 # `--force` deletes the saved reads of a file that has been edited in its middle
 
+**Found by.** An independent check of an earlier fix.
+
 **How it showed.** In the independent check of [which batches are
 deleted](force-deletes-other-nodes-copies-of-a-file-that-is-gone.md). A job was killed, and its file was replaced by one
 of the same size and ends, with other bases between them. A forced command for other reads deleted the job's folders

@@ -1,5 +1,7 @@
 # `--force` deleted the acknowledged batches of another command
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** `files/force-discards-another-jobs-acknowledged-reads`: a job with another OUT and other reads, and
 the same `--state-dir`, deleted them without a word.
 

@@ -1,5 +1,7 @@
 # Under srun, the reads that `--force` had set aside were never found again
 
+**Found by.** An independent check of an earlier fix.
+
 **How it showed.** A job had saved a file that was then deleted. `--force` with other reads set its folders aside, and the old
 command then failed with `No such file or directory`, though the guide says that it finds them.
 

@@ -1,5 +1,7 @@
 # A forced command with a pipe did not end the run that it was meant to replace
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** One old process survived, the user started the next sample under the same name with `--force`, and the other hosts exited with 0 and the old contigs:
 `known/forced-command-with-a-pipe-gets-old-contigs`.
 

@@ -1,5 +1,7 @@
 # A node with a full disk deleted the acknowledged batches of the job that it had before
 
+**Found by.** An independent check of an earlier fix.
+
 **How it showed.** A node of `--peers` came to a job with the folder of another of the same name, could not write its
 manifest, and was left out. When the job succeeded, it deleted the folder.
 

@@ -1,5 +1,7 @@
 # A job failed because the host of the second copy of its results had no room, though a third had
 
+**Found by.** The audit of what clients sent and got back.
+
 **How it showed.** `histories/full-out-of-the-second-copy-fails-the-job`: all three nodes of a job with a stream exited
 with 75.
 

@@ -1,5 +1,7 @@
 # `--genome-size` did not keep three or four close subgenomes apart if they were heterozygous too
 
+**Found by.** An independent check of an earlier fix.
+
 **How it showed.** In `figures/genome-size-does-not-settle-close-heterozygous-subgenomes`, three subgenomes are 1% apart and 0.5% heterozygous.
 At 20x, their true size of 600 kb "fits no peak", and the contigs had 221 kb. They now have 571 kb.
 

@@ -1,5 +1,7 @@
 # A job that had lost most nodes before it began asked for `--gone`, and then still waited for them
 
+**Found by.** A developer, in the simulator.
+
 **How it showed.** Seed 7102164 of `seeds_keep_every_promise`, until a change of timing made it draw otherwise. Three nodes of five were lost before there was a job. The others found no leader and named `--gone`, which gave them a leader but no job.
 
 **Cause.** The user's word counted for founding a group and for resuming a job, but not for drawing one.

@@ -1,5 +1,7 @@
 # Once a forced job had lost a node for good, no other could be restarted, even with `--gone`
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** Item 38 of the reviewers' `known`.
 
 **Cause.** A new process with `--force` stays out until all nodes have confirmed their reads, since it may be meant for other reads on any host. That did not take the user's word.

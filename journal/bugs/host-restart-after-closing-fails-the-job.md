@@ -1,5 +1,7 @@
 # Restarting most nodes after a stream was closed failed the whole job
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** A host with most of the nodes was restarted, and all nodes exited with 1, even those that had never stopped:
 `coordination/host-restart-after-closing-fails-the-job` and `histories/restart-after-closing-fails-the-job`.
 

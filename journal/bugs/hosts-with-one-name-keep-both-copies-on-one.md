@@ -1,5 +1,7 @@
 # Machines with the same name kept both copies of a batch on one of them
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** `coordination/hosts-with-one-name-keep-both-copies-on-one`: the loss of one of two cloned machines lost
 acknowledged batches.
 

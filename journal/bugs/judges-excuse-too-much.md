@@ -1,5 +1,7 @@
 # The simulator excused failures that it should have caught
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** An audit of the judge (J5, J6, J8 and J18 of the known defects). Any three lost nodes excused a failure. An excuse lasted for
 the whole run, let any node fail for any reason, and turned off the check of second copies. A lost node's input was an excuse though it had been saved.
 All nodes had equal memory.

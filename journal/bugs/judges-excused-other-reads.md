@@ -1,5 +1,7 @@
 # The judges of the fault tests excused breaches of the promise to keep acknowledged reads
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** A review of the judges. Seed 5014449 failed wrongly, and seeds 5000516 and 5101823 passed though the true
 client was refused.
 

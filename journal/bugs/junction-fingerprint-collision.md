@@ -1,5 +1,7 @@
 # Two junctions with one 64-bit hash were taken for one
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** Crafted reads gave a contig in two pieces with exit 0, or a panic
 (`assembly/junction-fingerprint-collision`).
 

@@ -1,5 +1,7 @@
 # Kept state with mate pairs served neither `evaluate` nor `--unitigs`
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** Both were refused, since the library was "now paired differently"
 (`state/kept-mate-pairs-cannot-be-evaluated`).
 

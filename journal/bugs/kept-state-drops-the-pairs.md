@@ -1,5 +1,7 @@
 # Kept state gave the contigs of single reads for files of mates that were gone
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** R1 and R2 were saved by `--unitigs`, `--single` or `evaluate`, and removed. A plain `assemble` then
 exited with 0 and used no pairs (`state/kept-state-drops-the-pairs`).
 

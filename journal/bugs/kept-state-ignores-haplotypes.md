@@ -1,5 +1,7 @@
 # Kept state kept the k that was chosen for another `--haplotypes`
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** A very heterozygous diploid got other contigs than the reference's when it was run again with the
 other setting (`disks/kept-state-ignores-haplotypes`).
 

@@ -1,5 +1,7 @@
 # A fault in the second join of the pairs gave other contigs
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** With mate pairs among the pairs, a node that was killed while the contigs were made for the second
 time changed the result, with exit 0. So did Ctrl-C and a resume (`disks/kill-in-the-second-join-gives-other-contigs`).
 

@@ -1,5 +1,7 @@
 # A job that was killed just after publishing could not be resumed
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** The same command exited with 1 for the finished assembly in OUT, and the saved reads stayed: `files/killed-after-publishing-does-not-resume`.
 
 **Cause.** Any finished assembly was refused without `--force`, even the one that the state folder's own job had published.

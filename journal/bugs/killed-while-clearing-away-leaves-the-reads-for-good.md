@@ -1,5 +1,7 @@
 # A job that was killed while it cleared its state away left its batches for good
 
+**Found by.** The audit of what clients sent and got back.
+
 **How it showed.** `histories/killed-while-clearing-away-leaves-the-reads-for-good`: a local job was killed once it had
 deleted its manifests. The same command was refused, since OUT held a finished assembly, and the batches stayed.
 

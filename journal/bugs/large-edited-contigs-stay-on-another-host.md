@@ -1,5 +1,7 @@
 # Large, edited contigs of an old assembly stayed in another host's OUT
 
+**Found by.** The audit of what clients sent and got back.
+
 **How it showed.** A `contigs.fa` of 18 MB was edited to the same length, and `chmod` then touched its receipt. A forced
 job of `--peers` published on another host. This one exited with 0 and no warning, and its OUT held only the old
 contigs (`histories/large-edited-contigs-stay-on-another-host`).

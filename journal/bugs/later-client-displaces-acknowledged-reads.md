@@ -1,5 +1,7 @@
 # A later client replaced acknowledged reads while their holders were away
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** `coordination/later-client-displaces-acknowledged-reads`: with both holders paused, a second client closed the
 stream with other reads, all exited with 0, and the first reads were deleted. With one holder away and the other's disk lost,
 other reads took the name for good and the true client was refused (seeds 5000516 and 5101823). By reading, a closing could also

@@ -1,5 +1,7 @@
 # The leader exceeded `--memory` with many nodes and files
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** The leader of 400 nodes that each named 1,000 files took 1.6 GB (`scale/leader-exceeds-memory-with-many-nodes-and-files`).
 With 1,000 nodes and one file, voters took up to 108M of 80M.
 

@@ -1,5 +1,7 @@
 # Under `ulimit -v` the nodes aborted, and the job asked for a retry
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** At 500 MB the job ended with 75 (`disks`, smaller things). Even 1.2 GB was too little for a job that was given 100M.
 
 **Cause.** Neither `ulimit -v` nor `-d` was taken for a limit. The allocator also reserves a gibibyte of addresses at once, and the C library 64 MiB for each thread.

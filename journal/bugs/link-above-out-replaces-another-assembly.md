@@ -1,5 +1,7 @@
 # Another user's link above OUT had a private assembly replaced
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** In a sticky folder, a colleague linked `run7` into the user's home, and `--force -o run7/asm`
 replaced the assembly there (`files/link-above-out-replaces-another-assembly`). `--state-dir` was open to the same.
 

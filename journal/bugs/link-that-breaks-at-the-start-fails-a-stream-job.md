@@ -1,5 +1,7 @@
 # One link that broke just as a job with a stream began could fail the job
 
+**Found by.** The audit of what clients sent and got back.
+
 **How it showed.** In seed 40890 of the audit, the link between nodes 0 and 1 of three began to refuse packets before
 node 0 had begun the first epoch. The job paused, and all exited with 75. If the link was refused from its first
 packets, node 1 never joined, with the same end: `histories/link-that-breaks-at-the-start-fails-a-stream-job`.

@@ -1,5 +1,7 @@
 # The files of a `--list` that came from a pipe were left out
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** `--list <(find ...)` beside other reads gave exit 0 without the listed files, and a named pipe hung
 (`inputs/list-from-a-pipe-is-dropped`).
 

@@ -1,5 +1,7 @@
 # A log could go on after the line that says how the command ended
 
+**Found by.** The audit of what clients sent and got back.
+
 **How it showed.** Under `--log debug`, in 4 of 1,000 schedules of the audit, such as seed 20266, a line about a
 connection followed `error: ...`.
 

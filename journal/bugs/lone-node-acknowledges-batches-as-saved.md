@@ -1,5 +1,7 @@
 # A job of one node acknowledged batches as saved
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** `coordination/lone-node-acknowledges-batches-as-saved`: with `-t 1`, `submit` printed `saved` for one copy.
 
 **Cause.** The default number of nodes follows the threads, and a lone node has nobody to copy to.

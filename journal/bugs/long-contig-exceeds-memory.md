@@ -1,5 +1,7 @@
 # A long contig takes a node over `--memory` (open)
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** One contig of 40 Mb took a node to 212M of 58M (`disks/long-contig-exceeds-memory`). It now takes 86M.
 
 **Cause.** Sampling each node's memory shows that a contig is whole, outside the pool, in every phase after counting. The search for contigs that others hold took four bytes for each

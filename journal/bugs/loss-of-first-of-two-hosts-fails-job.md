@@ -1,5 +1,7 @@
 # The loss of the first of two hosts failed a job that had only files
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** `known/loss-of-first-of-two-hosts-fails-job`. The second host had every read, and still found no leader. So it was with either of two nodes.
 
 **Cause.** Founding a group took a majority, and the first host won the tie. A team needed two nodes.

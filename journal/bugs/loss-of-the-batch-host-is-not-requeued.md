@@ -1,5 +1,7 @@
 # The loss of the batch script's host was not requeued
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** In `slurm/loss-of-the-batch-host-is-not-requeued`, under Slurm 22.05, the other tasks finished, but
 nothing ran `check`, and the allocation stayed, idle.
 

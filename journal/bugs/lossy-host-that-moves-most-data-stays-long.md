@@ -1,5 +1,7 @@
 # A lossy host stays for as long as no other has been seen to be quicker (open)
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** In fresh seeds of the simulator, after [the other causes](sick-host-is-left-out-late.md) had been mended. In one of 800 seeds of
 `a_host_that_falls_sick_during_the_assembly_is_left_out_once` the host was left out after 23 s, and in one of 400 of
 `a_host_that_is_lossy_from_the_start_is_left_out` after 21 s. It is usually about 7 s. An earlier seed took 44 s. It costs only time.

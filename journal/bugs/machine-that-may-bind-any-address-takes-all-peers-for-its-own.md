@@ -1,5 +1,7 @@
 # A machine that may bind any address took all peers of its name for its own
 
+**Found by.** An independent check of an earlier fix.
+
 **How it showed.** By reading, in the check of [machines with one name](hosts-with-one-name-keep-both-copies-on-one.md).
 With `ip_nonlocal_bind`, two of them passed for one host, and both copies of a batch could be on one.
 

@@ -1,5 +1,7 @@
 # Mates in pipes, or on different nodes, were taken as single reads without a warning
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** The first mates in a file and the second on standard input, or each on a node of its own, were assembled as single reads. Nothing said so if the N50 reached 5 kb.
 
 **Cause.** A command looks for overlooked mates only in the regular files that it names itself.

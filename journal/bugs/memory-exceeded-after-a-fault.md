@@ -1,5 +1,7 @@
 # At the least memory, a fault took nodes over `--memory`
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** Survivors took 59 to 64M of 56M, where they take 45M without the fault (`known/memory-exceeded-after-a-fault`).
 
 **Cause.** Sampling each node's threads and memory showed 25 to 34 threads while replicas were restored, and 5 otherwise. Each replica that

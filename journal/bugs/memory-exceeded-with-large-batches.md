@@ -1,5 +1,7 @@
 # `--memory` was exceeded with large batches, and with very many small ones
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** With `--batch-size 512M` a node took 5.7 times the least memory that it had accepted (`known/memory-exceeded-with-large-batches`).
 With `4K` it took 94M of 55M.
 

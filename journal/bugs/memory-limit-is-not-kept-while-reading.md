@@ -1,5 +1,7 @@
 # `--memory` was not kept while reading
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** Given 330M, a command took 470 to 780M with eight lanes of pipes, with gzip whose later reads
 compress far better, or with a FASTA record of 200 Mb (`inputs/memory-limit-is-not-kept-while-reading`).
 

@@ -1,5 +1,7 @@
 # A job with a stream could not go on once a file that was cut short had been mended
 
+**Found by.** An independent check of an earlier fix.
+
 **How it showed.** A job had a gzip file that was cut short, and a stream that was closed and acknowledged. It failed,
 and advised copying the file again. With the whole file it was refused, since that "has changed"
 (`inputs/mended-file-strands-a-streams-reads`). `--force` set the stream's reads aside. A file that was still growing when

@@ -1,5 +1,7 @@
 # Batches that were misread from a gzip file were assembled if their holder joined a later reading
 
+**Found by.** An independent check of an earlier fix.
+
 **How it showed.** A run misread one base and failed the file's checksum. In the next run, a node came back with those
 batches while the file was being read again. The job exited with 0 and other contigs than the reference's.
 

@@ -1,5 +1,7 @@
 # A node that may have missed the end gave up too soon, and asked for a retry that could not work
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** It exited with 75, and so did every retry (`histories/missed-end-asks-for-a-retry-that-cannot-work`). It gave up after 12 s, whatever `--pause-limit` was, and so did a sound node whose voters had
 stalled before they died (item 16 of the reviewers' `known`, seed 5402424).
 

@@ -1,5 +1,7 @@
 # A job with more files than a node may have descriptors failed
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** 10,668 plain files under a hard limit of 1,024 descriptors failed after 120 s.
 
 **Cause.** A node kept every file open that it had looked at, both when it read alone and in slices.

@@ -1,5 +1,7 @@
 # The next sample's node was refused by a job of its name that had already succeeded
 
+**Found by.** A developer, in the simulator.
+
 **How it showed.** In seed 243 of `successive_jobs_leftovers_and_strangers_keep_every_promise`. A node was lost near the end of its job. Its host's next command had the same name and another OUT, and
 met the last leader while that was telling the others of the success. It exited with 1.
 

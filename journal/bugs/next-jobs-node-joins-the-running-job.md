@@ -1,5 +1,7 @@
 # A node that was meant for the next sample joined the running job, and exited with 0
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** In a loop over samples, one host went on to the next while the others were still at the last. It published the last sample's contigs, or
 added its reads to them: `coordination/next-jobs-node-joins-the-running-job`, `known/next-jobs-node-publishes-running-job` and
 `files/loop-over-samples-mixes-two-without-a-job-name`.

@@ -1,5 +1,7 @@
 # One leftover folder revived a job that had finished
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** A job succeeded without one node, and the next job of the same name adopted that node's manifest. It exited with 0 on the last sample's contigs and deleted its own
 batches (`coordination/next-sample-exits-0-with-the-last-samples-contigs`), assembled a lane that no command named (`coordination/reads-that-no-command-names-are-assembled`), or refused the
 next sample (`coordination/node-that-misses-the-end-blocks-the-next-job`).

@@ -1,5 +1,7 @@
 # A late host let the others resume the last sample, and exit with 0
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** `histories/next-sample-gets-an-interrupted-jobs-contigs` and `files/late-peer-gives-exit-0-with-its-old-reads`. The host
 that named the new reads came over 5 s late. The others resumed the saved job, and published its contigs in the new OUT. Giving each sample a
 name does not help a user who reuses it, or who has corrected one host's reads.

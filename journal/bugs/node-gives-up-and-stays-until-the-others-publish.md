@@ -1,5 +1,7 @@
 # A node that had given up stayed, and failed beside a finished assembly
 
+**Found by.** A developer, in the simulator.
+
 **How it showed.** In seed 157 of `seeds_keep_every_promise`, a deaf node gave up just before the others published in
 the OUT that it shares. It exited with 75 after the job had succeeded.
 

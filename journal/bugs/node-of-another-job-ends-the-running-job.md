@@ -1,5 +1,7 @@
 # A node of another job came to lead, and refused all the others
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** The leader crashed, and its host started the next job at once. The nodes of the running job exited with 1:
 `coordination/node-of-another-job-ends-the-running-job` and `histories/stray-node-ends-a-running-job`.
 

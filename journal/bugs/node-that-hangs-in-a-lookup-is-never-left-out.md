@@ -1,5 +1,7 @@
 # A node that hung in a lookup was never left out
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** Under `--serve`, one node's disk hung when its spilled table was read. Every query that touched its
 shards failed, and the job's log said nothing (`disks/node-that-hangs-in-a-lookup-is-never-left-out`).
 

@@ -1,5 +1,7 @@
 # A node that took no new connections blocked lookups
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** Behind a firewall that had begun to drop new connections, the job kept the node and every `query`
 failed (`histories/node-that-takes-no-new-connections-blocks-lookups`).
 

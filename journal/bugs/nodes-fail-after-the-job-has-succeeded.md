@@ -1,5 +1,7 @@
 # Nodes failed after their job had succeeded, though they could have known
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** In the simulator, once it followed every node to its exit (items 13 to 15 of the reviewers' `known`). A node that restarted near the end waited out the pause limit beside the
 finished contigs (seed 5000696). And when the leader died after it had told only some nodes of the end, the rest, the publisher among them, founded a group and paused for the batches that the first had deleted (seed 5000350).
 

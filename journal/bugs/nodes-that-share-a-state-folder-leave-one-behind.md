@@ -1,5 +1,7 @@
 # Nodes that cleared one state folder at the same time could leave a folder behind
 
+**Found by.** An independent check of an earlier fix.
+
 **How it showed.** Now and then a node's folder outlived the success of its job.
 
 **Cause.** A node learnt its job's id from its own folder, which a neighbour might have deleted. It then locked the other

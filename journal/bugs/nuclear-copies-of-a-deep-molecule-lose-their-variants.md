@@ -1,5 +1,7 @@
 # Cleaning removed the true variants of a plastid's copies in the nucleus
 
+**Found by.** An independent check of an earlier fix.
+
 **How it showed.** In `figures/nuclear-copies-of-a-deep-molecule-lose-their-variants`, a nucleus at 40x has ten pieces of 1.2 kb of a
 plastid at 4,000x, each with one base of its own. None of those bases was in any file, and there was no warning. At `9a3407d` three were missing.
 

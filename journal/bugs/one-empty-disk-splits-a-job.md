@@ -1,5 +1,7 @@
 # A job split, and published two different assemblies with exit 0
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** In four ways, each with a partition and a client on each side: `coordination/one-empty-disk-splits-a-job`,
 `histories/old-disks-split-a-job`, `coordination/job-splits-with-no-disk-lost` and `scale/minority-that-holds-the-sample-splits-the-job`.
 

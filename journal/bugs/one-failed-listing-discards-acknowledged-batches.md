@@ -1,5 +1,7 @@
 # One failed listing of the state folder had acknowledged batches deleted
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** `state/one-failed-listing-discards-acknowledged-batches`: after one EIO a job forgot its number of
 nodes, or that it had saved reads, and started afresh.
 

@@ -1,5 +1,7 @@
 # One full disk failed a job that had a stream
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** `coordination/one-full-disk-fails-a-job-with-a-stream`: the host with the full disk alone had a file, and each
 epoch ended before it had read that.
 

@@ -1,5 +1,7 @@
 # A true majority could not go on
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** `scale/one-host-holds-the-whole-sample`: 128 nodes were dealt to four hosts in turn, and the loss of one host failed the job, whether it
 was running or being resumed. `coordination/majority-without-a-founder`: the first 17 of 36 nodes died, and the other 19 never found a leader.
 

@@ -1,5 +1,7 @@
 # One node's I/O error while publishing ended the whole job
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** A stale mount of OUT on one host failed every attempt (`disks/one-hosts-stale-mount-fails-the-job`).
 One failed read of a spill was reported as "cannot write in OUT" (`disks/spill-error-while-publishing-fails-the-job`).
 

@@ -1,5 +1,7 @@
 # One lost disk and two pauses stranded acknowledged reads
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** `known/one-lost-disk-and-pauses-strand-saved-reads`. Of three nodes, one was paused from its start, one lost its
 folder, and the third, which had every batch, was paused meanwhile. The first two drew a new job, the third was refused as left over,
 and no rerun found the reads again. Seeds 895613 and 908342 of the simulator failed in the same way.

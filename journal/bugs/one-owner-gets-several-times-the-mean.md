@@ -1,5 +1,7 @@
 # One owner got several times the mean traffic at k=21
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** On the `motif` profile and 400 nodes, the busiest received 5.6 times the mean (`scale/one-owner-gets-several-times-the-mean`).
 
 **Cause.** The motif's minimizer was split in runs of five junctions, which go where their common core of 16 bases hashes to. The motif has 20 bases, and so holds

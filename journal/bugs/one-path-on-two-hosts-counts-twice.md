@@ -1,5 +1,7 @@
 # Copies at one path counted twice if they differed by a byte
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** Each host had compressed its own copy, or one copy lacked a later addition. Every read counted twice
 (`inputs/one-path-on-two-hosts-counts-twice`).
 

@@ -1,5 +1,7 @@
 # One failed open let a file count twice
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** Two hosts named one content by two paths, and one open failed on one of them. All reads counted twice
 (`state/one-read-error-lets-a-file-count-twice`).
 

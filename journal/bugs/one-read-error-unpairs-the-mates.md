@@ -1,5 +1,7 @@
 # One failed read made single reads of two files of mates
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** After one EIO at the start of R1, the job exited with 0 and an N50 of 1,221 in place of 16,961
 (`inputs/one-read-error-unpairs-the-mates`).
 

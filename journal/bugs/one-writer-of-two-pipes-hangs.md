@@ -1,5 +1,7 @@
 # One writer of two named pipes could hang the job
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** In `inputs/one-writer-of-two-pipes-hangs`, a program that wrote all of R1 and then all of R2 blocked
 the job for ever from 96 MiB on. `reference --unitigs` hung even if the program wrote them in turn.
 

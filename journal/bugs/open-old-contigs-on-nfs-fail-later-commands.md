@@ -1,5 +1,7 @@
 # Old contigs that were open in a viewer on NFS failed every later command in that OUT
 
+**Found by.** An independent check of an earlier fix.
+
 **How it showed.** In the independent check of [the swap](failure-in-the-swap-loses-both-assemblies.md), which had caused
 it, on a model of how NFS deletes. After a forced job had succeeded, the step with which `check` and every job begin failed
 with "Directory not empty".

@@ -1,5 +1,7 @@
 # Other reads with the same size and time passed for the file that had been read
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** Kept state gave the last sample's contigs, even under `--force`, and `thresh check` passed
 (`inputs/other-reads-of-the-same-size-and-time-are-not-read`, and the first half of
 `files/edit-that-keeps-size-and-time-is-not-seen`). Two files of mates that exchanged their names counted some reads

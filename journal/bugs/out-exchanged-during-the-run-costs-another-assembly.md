@@ -1,5 +1,7 @@
 # `--force` replaced an assembly that had been given the name of OUT during the run
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** A colleague renamed another of the user's folders to OUT while the job ran, and thresh deleted the
 assembly in it (`files/out-exchanged-during-the-run-costs-another-assembly`).
 

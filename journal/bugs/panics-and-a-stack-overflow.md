@@ -1,5 +1,7 @@
 # Five commands panicked, and `score` overflowed its stack
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** `score` overflowed on a contig that lacks some ten thousand of the genome's indels. `score` and
 `simulate --sum-truth` panicked on a full disk, `evaluate` on a name that is not UTF-8, and the nodes on a huge
 `--pause-limit` or `--threads` (`figures/panics-and-a-stack-overflow`).

@@ -1,5 +1,7 @@
 # `--force --parts` leaves a large, edited `contigs.fa` of the old assembly beside the new parts
 
+**Found by.** An independent check of an earlier fix.
+
 **How it showed.** In the independent check of [an earlier fix](every-node-reads-a-large-assembly-through.md), which
 caused it. A `contigs.fa` of 18 MB was edited to the same length, and `chmod` then touched its receipt. A forced job
 with `--parts` exited with 0 and no warning, the file stayed, and `check` passed. The parts were the new job's. With a

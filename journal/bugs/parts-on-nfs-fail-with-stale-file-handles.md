@@ -1,5 +1,7 @@
 # `--parts` on NFS failed with "Stale file handle", attempt after attempt
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** On a model of NFS, jobs of 20 hosts failed with no fault, and could leave OUT empty
 (`slurm/parts-on-nfs-fail-with-stale-file-handles`). One lost host ended a job in the same way
 (`slurm/host-lost-while-parts-are-published-on-nfs-fails-the-job`).

@@ -1,5 +1,7 @@
 # A job of `--peers` or `srun`, or an evaluation, that was killed just after publishing did not resume
 
+**Found by.** The audit of what clients sent and got back.
+
 **How it showed.** In six of six schedules that the audit aimed at that moment, the same commands exited with 1 on the
 publisher and with 75 elsewhere: `histories/peers-killed-after-publishing-do-not-resume`.
 

@@ -1,5 +1,7 @@
 # A pipe could not restore its lost batches if its own node had lost its disk
 
+**Found by.** An independent check of an earlier fix.
+
 **How it showed.** In the check of [the fix for lost batches of a pipe](pipe-with-lost-batches-cannot-be-supplied-again.md). Two of three
 nodes of `--peers` lost their folders, and one of them read the pipe. The same command was refused, and told to add `--use-saved-pipes`.
 With that option a pipe was never read, and the pause said to leave the option out.

@@ -1,5 +1,7 @@
 # A pipe could not supply its lost batches again
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** `known/pipe-with-lost-batches-cannot-be-supplied-again`: the same command read the whole pipe, paused, and
 exited with 75, every time.
 

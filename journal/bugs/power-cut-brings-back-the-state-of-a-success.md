@@ -1,5 +1,7 @@
 # A power cut soon after a success brought its saved reads back
 
+**Found by.** The audit of what clients sent and got back.
+
 **How it showed.** `histories/power-cut-brings-back-the-state-of-a-success`: the next job moved into those folders, and on
 its own success set them aside for good, with its reads, since no manifest accounted for the older batches.
 

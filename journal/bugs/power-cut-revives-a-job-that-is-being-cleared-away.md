@@ -1,5 +1,7 @@
 # A power cut could bring back the manifests of a finished job without its batches
 
+**Found by.** An independent check of an earlier fix.
+
 **How it showed.** By reading the code. No real power cut has shown it.
 
 **Cause.** The manifests were deleted before the batches, but nothing made the disk keep that order. The same held for the record

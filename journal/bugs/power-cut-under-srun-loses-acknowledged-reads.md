@@ -1,5 +1,7 @@
 # Notes that were never synced came back empty, and stranded the acknowledged batches
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** `slurm/power-cut-under-srun-loses-acknowledged-reads` and
 `slurm/full-quota-under-srun-loses-acknowledged-reads` emptied `lineage.json`, and
 `slurm/power-cut-strands-a-local-jobs-acknowledged-reads` emptied `inputs.json`.

@@ -1,5 +1,7 @@
 # A publisher exited with 75, though its OUT held the job's result and other nodes had exited with 0
 
+**Found by.** A developer, in the simulator.
+
 **How it showed.** In two random seeds of the simulator. In one, a publisher was stopped while the other of two hosts finished the job, and then woke as a leader of its own. In the
 other, most nodes were restarted after publishing while one was lost for good, so the job paused until its limit.
 

@@ -1,5 +1,7 @@
 # `query` gave up at `--timeout` though the job was counting
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** The guide says that it waits until counting is over. In a job that counts for over two minutes it
 failed.
 

@@ -1,5 +1,7 @@
 # A node that read its manifest while a neighbour deleted it left a folder that blocked the next job
 
+**Found by.** A developer, while mending other bugs.
+
 **How it showed.** Once in a thousand random sequences of commands, on a loaded machine (seed 348). Three peers that shared
 a state folder succeeded, and the next command was refused, since `node-1` "was not made by thresh". The folder's content
 was not kept, so the cause below was found by reading, and then shown by the test. It is

@@ -1,5 +1,7 @@
 # The batches of a gzip file that had failed its checksum were assembled once the file was mended
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** A flipped bit was found only by the CRC at the file's end, after its batches had been saved. With the
 file copied again, the same command exited with 0 and wrong counts (`inputs/reads-of-a-corrupt-gzip-are-kept`).
 

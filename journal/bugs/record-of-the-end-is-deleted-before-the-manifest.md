@@ -1,5 +1,7 @@
 # A node that was killed as it tidied up revived its finished job
 
+**Found by.** An independent check of an earlier fix.
+
 **How it showed.** In the independent check of [the record of the end](next-sample-exits-0-with-the-last-samples-contigs.md). One node of three was killed just after it had deleted
 its record. The next job of that name, with `--force` and a small sample, exited with 0 on all hosts and the last sample's contigs before its client had come.
 

@@ -1,5 +1,7 @@
 # A panic that recurs asked for a retry
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** By reading, and then with nodes that exit as a panic does: a local job ended with 75, "every node has
 died 4 times", and never with the documented 101. A pipeline would run it again in vain.
 

@@ -1,5 +1,7 @@
 # A refused command deleted the secret, without which the saved reads were nobody's
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** `state/refused-resume-deletes-the-secret`, where the nodes' folders were links or open to the group,
 and `files/refused-local-command-strands-a-slurm-jobs-stream`, where they were on other hosts.
 

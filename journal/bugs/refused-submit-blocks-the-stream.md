@@ -1,5 +1,7 @@
 # One refused `submit` of the wrong file blocked the stream for good
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** `histories/refused-submit-blocks-the-stream` and `coordination/refused-submit-blocks-the-stream-for-good`, with
 no fault. After the wrong file had been refused, so was the right one.
 

@@ -1,5 +1,7 @@
 # A job that Slurm requeued on shifted hosts found none of its acknowledged batches
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** `slurm/requeue-on-shifted-hosts-loses-acknowledged-reads`: the job moved from n1-n4 to n2-n5, started
 afresh, and waited in vain for its closed stream.
 

@@ -1,5 +1,7 @@
 # A requeued job finished with the reads of one that had been cancelled
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** `slurm/requeue-returns-to-the-reads-of-a-cancelled-job`: the job came back to the hosts of the
 cancelled one, and completed with the wrong sample.
 

@@ -1,5 +1,7 @@
 # A reader could not be interrupted while the serial gzip decoder caught up
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** By reading. If a fault came in that time, which may be minutes, the reader was late for the next team
 and was left out.
 

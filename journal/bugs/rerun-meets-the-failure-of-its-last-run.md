@@ -1,5 +1,7 @@
 # A command that was run again straight after exit 75 could meet the failing job, and exit with 75 again
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** Item 37 of the reviewers' `known`.
 
 **Cause.** The voters stay for a moment to tell others of the end, and told the new process too. Only after a success was it made to wait for the next group.

@@ -1,5 +1,7 @@
 # A job gave up while a client was restoring its lost batches
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** `coordination/restoring-a-stream-is-cut-off-at-the-pause-limit`: "no progress" in mid-stream, on every retry.
 
 **Cause.** A pause counted against `--pause-limit` whatever clients did meanwhile.

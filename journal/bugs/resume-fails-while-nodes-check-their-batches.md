@@ -1,5 +1,7 @@
 # A resume failed if nodes took longer than the pause limit to check their batches
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** On a slow disk, a node whose folder was empty gave up for want of a leader, in every attempt
 (`disks/resume-fails-while-nodes-check-their-batches`). A job that was paused for one such node failed likewise, and so
 did a client.

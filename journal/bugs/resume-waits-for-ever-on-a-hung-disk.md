@@ -1,5 +1,7 @@
 # A resume waited for ever if reading the saved batches hung on all nodes
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** A local job with `--pause-limit 10` was still waiting after 90 s, without a warning
 (`disks/resume-waits-for-ever-on-a-hung-disk`).
 

@@ -1,5 +1,7 @@
 # A name that is used again gives the last sample's contigs if a node's note is damaged
 
+**Found by.** An independent check of an earlier fix.
+
 **How it showed.** In the independent check of [an earlier fix](reused-name-puts-a-closed-stream-into-another-out.md). A
 job was killed after its stream was closed, and `inputs.json` was cut or deleted on the one node that names the stream.
 The next command, with the same name and another OUT, exited with 0 and the last sample's contigs. So did a local job

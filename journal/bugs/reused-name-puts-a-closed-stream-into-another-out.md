@@ -1,5 +1,7 @@
 # A name that was used again put the last sample's closed stream into the next one's OUT
 
+**Found by.** An independent check of an earlier fix.
+
 **How it showed.** In the independent check of [what a name vouches for](host-restart-after-closing-fails-the-job.md). A job was killed after its stream was closed. The next command had the same name
 and `--state-dir`, and another OUT. It exited with 0 and the last sample's contigs in two cases: as a local job, and under `--peers` if the only node that named the stream had lost its folder.
 

@@ -1,5 +1,7 @@
 # A rough `--genome-size` miscounted subgenomes that are close and heterozygous
 
+**Found by.** A developer, while mending other bugs.
+
 **How it showed.** Three subgenomes of 200 kb are 0.5% apart and 0.5% heterozygous. Their true size gave 542 kb of contigs, and a size that is a fifth
 too low gave 379 kb. Both now give 537 kb. Even with the true size, the depth of one copy could be up to 29% off, in silence.
 

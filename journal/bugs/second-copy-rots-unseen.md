@@ -1,5 +1,7 @@
 # A stream's second copy could rot unseen, until one crash lost the batch
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** It was known by reading. In the simulator, bits flip on one node of an idle job, and a minute later another
 loses its disk. The job then paused for acknowledged batches.
 

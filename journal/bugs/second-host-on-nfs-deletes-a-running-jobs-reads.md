@@ -1,5 +1,7 @@
 # On NFS a second host deleted the reads of a running job, whose locks did not reach it
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** `slurm/second-host-on-nfs-deletes-a-running-jobs-reads`. Also, a user who could only read OUT could
 block every job with `flock`.
 

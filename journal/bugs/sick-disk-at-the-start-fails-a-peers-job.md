@@ -1,5 +1,7 @@
 # Under `--peers`, one host's state disk that was sick from the start failed the job
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** If it was full, failed or hung, the others gave up after 120 s, even if they named the same reads.
 
 **Cause.** A new job needs every node to name its reads, and a node could not start without its folder.

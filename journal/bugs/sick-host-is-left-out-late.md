@@ -1,5 +1,7 @@
 # A sick host was sometimes left out late, or cost an epoch between sound ones
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** Two scenarios of the simulator missed their limits in 1 to 6% of fresh seeds (known defect 20). When the timing of all
 seeds moved, three pinned ones fell among those: 1034 took 20.8 s against 20, 1003 took 14.7 s against 10, and 1312 lost an epoch to
 a link between sound hosts.

@@ -1,5 +1,7 @@
 # `simulate` left the shards of an earlier genome among its reads
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** `*.fq` then named the reads of two genomes (`files/simulate-mixes-shards-of-two-genomes`).
 
 **Cause.** Each shard has a receipt of its own, and a simulation replaced only the files of its own receipt.

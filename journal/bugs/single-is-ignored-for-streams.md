@@ -1,5 +1,7 @@
 # `--single` was no part of the job
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** Submitted pairs were used as pairs despite `--single` (`state/single-is-ignored-for-streams`). One
 host with that option joined others without it, and the contigs were those of neither reference
 (`state/hosts-may-differ-in-single`).

@@ -1,5 +1,7 @@
 # A node with a slow disk of its own stayed, if its host had another node
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** Seed 937213 with mate pairs (known defect 33) took 131 s. That had been put down to a stream's need for
 two hosts, but the sick node's host had a sound node too.
 

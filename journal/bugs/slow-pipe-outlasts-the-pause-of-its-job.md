@@ -1,5 +1,7 @@
 # A job failed at its pause limit while a slow pipe was bringing the batches that it lacked
 
+**Found by.** An independent check of an earlier fix.
+
 **How it showed.** By reading, in the check of [restoring from a pipe](pipe-with-lost-batches-cannot-be-supplied-again.md).
 A node without its note of a pipe found the stream closed, and spooled all of the pipe before it sent any.
 

@@ -1,5 +1,7 @@
 # If OUT took over 48 s to sync, the job could never finish
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** Each attempt was given up, whatever `--pause-limit` was (`disks/slow-sync-of-out-never-finishes`).
 
 **Cause.** The limit on a sync depended only on the size of the drafts.

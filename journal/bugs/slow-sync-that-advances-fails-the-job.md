@@ -1,5 +1,7 @@
 # A long sync or check of the disk counted as no progress, though it advanced
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** By reading, and then with a disk that takes 24 s over one draft: the team was given up. With a sync
 of some minutes the job fails.
 

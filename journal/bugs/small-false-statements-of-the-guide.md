@@ -1,5 +1,7 @@
 # Five statements of the guide were false, and amounts that are too low were not labelled
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** `figures/small-false-statements-of-the-guide` tried each on a small genome of repeats.
 
 | Statement | Cause | Fix |

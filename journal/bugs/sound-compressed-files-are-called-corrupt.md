@@ -1,5 +1,7 @@
 # Sound compressed files were called corrupt
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** For `zstd --long=31`, and for gzip that is padded with zeros, the advice was to download the file
 again (`inputs/sound-compressed-files-are-called-corrupt`).
 

@@ -1,5 +1,7 @@
 # A sound host was left out for its links to slow ones
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** Seed 939140 of the evaluations (known defect 19), in which seven of twelve hosts had a slow network.
 Fresh seeds showed two more ways. In 10200839 with pairs, the sound end of a link to a lossy host was left out, though three
 nodes had complained of the lossy one. And where all disks were slow, a host ran up a debt by waiting for its partners' disks.

@@ -1,5 +1,7 @@
 # A task of srun that was run again in its step exited with 0 at once
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** `files/srun-task-that-is-run-again-exits-0-without-contigs`: all tasks exited with 0, and OUT held
 the earlier sample.
 

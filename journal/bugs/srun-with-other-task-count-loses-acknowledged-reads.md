@@ -1,5 +1,7 @@
 # One attempt with another number of tasks lost the acknowledged reads of a job of srun
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** `files/srun-with-other-task-count-loses-acknowledged-reads`: after an attempt with four tasks, the
 original three no longer found their stream.
 

@@ -1,5 +1,7 @@
 # A spill that stalled made its node fall silent
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** One evaluation on a crowded machine lost four epochs in a row to silent links. A test that holds up
 the spills of all nodes for 6 s now shows the same.
 

@@ -1,5 +1,7 @@
 # Standard input was opened anew
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** A file that had been partly consumed was read from its start, a socket was refused, and a named pipe
 whose writer had finished hung (`inputs/standard-input-is-opened-again`).
 

@@ -1,5 +1,7 @@
 # A node that had missed `stop` answered the next job's lookups
 
+**Found by.** The audit of what clients sent and got back.
+
 **How it showed.** In the audit of consecutive jobs with one name. A node was paused while its job was stopped and
 succeeded. When it woke, a `query` for the next job got the last sample's counts from it, with exit 0.
 

@@ -1,5 +1,7 @@
 # One stranger's handshakes made a job fail
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** A process without the secret sent 30,000 ClientHellos a second, and a job of one second failed at its
 pause limit (`files/stranger-stalls-a-job-with-handshakes`).
 

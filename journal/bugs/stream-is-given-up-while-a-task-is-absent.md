@@ -1,5 +1,7 @@
 # A job of srun gave up its stream while a task was absent that might have had it
 
+**Found by.** An independent check of an earlier fix.
+
 **How it showed.** In a review of the rule for lineages.
 
 **Cause.** A job started afresh if all of its hosts were there and no task had claimed a folder. But a host with several tasks

@@ -1,5 +1,7 @@
 # A job with a stream failed on losing the first of two hosts, even when all of its reads were in
 
+**Found by.** A developer, while mending other bugs.
+
 **How it showed.** The README said that any one host may be lost. But a job with a stream or a pipe found no leader without the first of two hosts, however
 far it had come. A job of two nodes paused on losing either, and `--gone` did not get it past that.
 

@@ -1,5 +1,7 @@
 # `submit` took one file as both mates, and every read counted twice
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** `submit -1 R1 -2 R1` closed the stream with exit 0 (`inputs/submit-takes-one-file-as-both-mates`).
 
 **Cause.** Only `assemble` looked for a file that is named twice.

@@ -1,5 +1,7 @@
 # A client that was started with its resumed job dialled the ports of the last run
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** `assemble & submit`, run again after Ctrl-C, both failed: `coordination/submit-to-a-resumed-job-dials-the-old-ports`.
 
 **Cause.** The client read the list of peers once, before the new run had replaced it.

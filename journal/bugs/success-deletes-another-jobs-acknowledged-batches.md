@@ -1,5 +1,7 @@
 # A job's success deleted the acknowledged batches of another with the same mark
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** `coordination/success-deletes-another-jobs-acknowledged-batches`: two jobs of `--peers` had one
 secret, name and state folder, and their hosts in another order.
 

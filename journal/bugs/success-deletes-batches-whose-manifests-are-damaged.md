@@ -1,5 +1,7 @@
 # A new job's success deleted the batches of one whose manifests were all damaged
 
+**Found by.** An independent check of an earlier fix.
+
 **How it showed.** With no sound manifest, the command began a new job in the same folders. Its success deleted them whole.
 
 **Cause.** Only a sound manifest was kept for the batches of another job.

@@ -1,5 +1,7 @@
 # A node could report success while the swap could still be undone
 
+**Found by.** An independent check of an earlier fix.
+
 **How it showed.** In the independent check of [the swap](failure-in-the-swap-loses-both-assemblies.md), by reading, and
 then in the test below. The publisher is killed just after `contigs.fa` has got its name. Nodes without a leader find the
 assembly in OUT, exit with 0 and delete their saved reads. If the user then compresses `contigs.fa`, the next command takes

@@ -1,5 +1,7 @@
 # A job that succeeded could leave a folder that blocked the next job
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** About one small job of seven peers in twenty, on a busy machine, left `node-N/manifest-1` without the
 folder's mark. The next command took that folder for the user's and was refused, even under `--force`
 (`histories/success-leaves-a-folder-that-blocks-the-next-job`). It also failed

@@ -1,5 +1,7 @@
 # Success deleted the saved reads of a stream while the contigs were on one host only
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** It was known from [an earlier entry](../confirming-contigs.md), and had no script. Under `--peers`
 with an OUT on each host, losing the publisher after the end lost the contigs, and the stream had been deleted. Under
 `--parts`, the same loss took `run.json` and `report.html`.

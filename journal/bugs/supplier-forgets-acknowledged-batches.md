@@ -1,5 +1,7 @@
 # A member with a full disk forgot what it had bound, and the next team took other reads
 
+**Found by.** An independent check of an earlier fix.
+
 **How it showed.** In the check of [the fix for one full disk](one-full-disk-fails-a-job-with-a-stream.md). The three other nodes came
 back with empty disks, and other reads were acknowledged under the old names, though the fourth had run all along.
 

@@ -1,5 +1,7 @@
 # A job that read a pipe failed when it woke from a suspension
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** After Ctrl-Z for longer than `--pause-limit`, it failed at once, though nothing was lost
 (`disks/suspended-job-with-a-pipe-fails`).
 

@@ -1,5 +1,7 @@
 # A task that computed for ever was never timed out
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** By reading, and in a test of the coordinator. The job only warned, though it is promised to fail once
 it makes no progress.
 

@@ -1,5 +1,7 @@
 # A damaged byte, or zeros, were published in `contigs.fa`
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** A byte that was damaged in a range from another host was published
 (`files/text-from-other-hosts-is-not-read-back`). So were zeros, where a node had written into its own view of the draft
 (`files/node-with-its-own-view-of-out-leaves-zeros-in-contigs`).

@@ -1,5 +1,7 @@
 # A host with a thin link held up the reading of gzip files without limit
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** Seed 936968 with mate pairs (known defect 18). Ingest took 56 s, and the host ran up no debt.
 
 **Cause.** It was not excused as a reader, as had been guessed. Slices of a gzip file pass their last 32 KB of text on

@@ -1,5 +1,7 @@
 # Part of a stretch at 6x is lost in a polyploid (open)
 
+**Found by.** An independent check of an earlier fix.
+
 **How it showed.** In `figures/thin-stretches-are-still-partly-lost`, 62% of a hexaploid's stretches at 6x in 40x was written, and the completeness was
 98.2% for a true 96.7%. From single reads about 80% was written. The pairs of a haploid give 95%.
 

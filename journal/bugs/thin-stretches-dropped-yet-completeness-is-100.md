@@ -1,5 +1,7 @@
 # Thinly read stretches were dropped, and the completeness did not show it
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** Of stretches at 6x in a genome of repeats at 40x, 21% was written, and `kmer_completeness` was 100.0% for a
 true 96.5% (`figures/thin-stretches-dropped-yet-completeness-is-100`).
 

@@ -1,5 +1,7 @@
 # The times of the faults in `run.json` could go backwards
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** In the independent audit (known defect 49).
 
 **Cause.** A leader gave each fault the age of its own process, which may have been started long after the job.

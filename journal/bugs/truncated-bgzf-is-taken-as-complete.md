@@ -1,5 +1,7 @@
 # BGZF that was cut between two blocks passed for whole
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** What a killed `samtools fastq` leaves was assembled with exit 0, from a file and from a pipe
 (`inputs/truncated-bgzf-is-taken-as-complete`).
 

@@ -1,5 +1,7 @@
 # A tetraploid lost a subgenome with no warning, and its true size did not bring it back
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** Subgenomes 2.7% apart, unevenly, gave mosaics that covered 52% of the genome (`figures/uneven-subgenomes-collapsed-silently`).
 At an even 1.3% the promised warning was missing (`figures/close-subgenomes-collapsed-without-the-warning`). In both, the true `--genome-size` fitted no peak.
 

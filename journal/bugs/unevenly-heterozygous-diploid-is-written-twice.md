@@ -1,5 +1,7 @@
 # A diploid that is unevenly 2% heterozygous is written twice unless its size is given, which no rule can mend
 
+**Found by.** An independent check of an earlier fix.
+
 **How it showed.** In `figures/unevenly-heterozygous-diploid-is-written-twice`, a diploid of 300 kb gives 602 kb, with the warning of doubt. At
 `9a3407d` it gave 318 kb. In [the sweep](../subgenomes-or-haplotypes.md#the-sweep), 2 of 18 diploids at 2% have the right size, against 11 before.
 

@@ -1,5 +1,7 @@
 # An input that could not be looked at counted as gone, and got the last sample's contigs
 
+**Found by.** A reviewer of commit 9a3407d.
+
 **How it showed.** With kept state and a new sample at the same path, a failing `stat` gave a warning and the old
 contigs (`state/unreadable-input-gets-the-old-samples-contigs`).
 

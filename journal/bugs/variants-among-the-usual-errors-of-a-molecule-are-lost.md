@@ -1,5 +1,7 @@
 # A variant that is no more frequent than a deep molecule's usual errors is lost (open)
 
+**Found by.** A developer, while mending other bugs.
+
 **How it showed.** In `figures/variants-among-the-usual-errors-of-a-molecule-are-lost`, a nucleus at 40x has five pieces of a plastid at 50,000x,
 each with one base of its own. Four of those bases are in no file, with no warning, as at `9a3407d`. With 0.2% errors, a fifth are lost at 20,000x
 and at 30,000x.

@@ -1,5 +1,7 @@
 # Where a molecule at 10,000x or more had most of the reads, the completeness and the estimates were false
 
+**Found by.** An independent check of an earlier fix.
+
 **How it showed.** In `figures/very-deep-reads-give-false-figures`, a circle is read alone at 20,000x. `evaluate` called it 2.2% complete, and
 `assemble` 0.0%. In `figures/deep-molecule-with-most-reads-misleads-the-estimates`, a circle at 10,000x has nine tenths of the reads. The nucleus of
 88 kb at 40x was given 51 kb and 6.2x, so k was 37 and the N50 3.3 kb. The same gave a genome of 5 kb at 20,000x "a coverage of 11x" at `9a3407d`.

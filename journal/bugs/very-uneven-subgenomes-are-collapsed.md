@@ -1,5 +1,7 @@
 # Subgenomes whose differences crowd together were collapsed with no warning of doubt, or with a false one
 
+**Found by.** An independent check of an earlier fix.
+
 **How it showed.** In `figures/very-uneven-subgenomes-are-collapsed`, a tetraploid that is 2.1% apart and 0.4% heterozygous was collapsed at 10x, and only
 the low coverage was named. A hexaploid, 2.5% apart, was collapsed with the warning that its copies were 0.24% apart. Others were said to have a contaminant.
 

@@ -1,5 +1,7 @@
 # Other reads blocked the restoring of a closed stream that had lost every batch
 
+**Found by.** An independent check of an earlier fix.
+
 **How it showed.** In the independent check of [restoring from a
 pipe](pipe-cannot-restore-once-its-own-node-has-lost-its-disk.md)
 (`histories/wrong-pipe-blocks-the-restoring-of-a-closed-stream`). Every node lost its batches and its note of the pipe,
