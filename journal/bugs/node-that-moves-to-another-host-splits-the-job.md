@@ -13,8 +13,8 @@ move and the host that it had before. Each team is weighed by the hosts that it 
 
 **Test.** `a_team_is_weighed_by_the_hosts_that_it_had_though_a_node_has_moved_since`. Without the fix, the losing side of a tie won too.
 
-**Cost.** The manifest's format changes, and it grows by up to 16 bytes for each node that has moved. Only a node's latest move is kept. That is
-not exact if it moves twice while no team meets, which has not been shown to split a job.
+**Cost.** The manifest's format changes, and it grows by up to 16 bytes for each node that has moved. Only a node's latest move was kept at first,
+which [still split a job](node-that-moves-twice-splits-the-job.md).
 
 **Independent check.** The first case now closes the stream on one side only. When the same two nodes were replaced a second time under yet
 another host's name, before the cut had been noticed, both sides closed it with different samples in three runs of three. A second

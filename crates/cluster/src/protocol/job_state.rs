@@ -116,7 +116,7 @@ impl Arguments {
 }
 
 /// A process that has been a member. Of two for one node, the greater has replaced the other.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct Process {
     /// The epoch in which it took the node's place, or 0 if it is known to be the node's first.
     pub since: u64,
@@ -125,13 +125,13 @@ pub(crate) struct Process {
     pub has_returned: bool,
     /// A digest of the name of its host. One host may have several addresses.
     pub host: u64,
-    /// The epoch in which the node came to that host, and the host that it had before, if it has moved.
-    pub moved: Option<(u64, u64)>,
+    /// Each epoch in which the node came to another host, in order, with the host that it had before.
+    pub moves: Vec<(u64, u64)>,
 }
 
 /// The host of each node in the team of an epoch.
 pub(crate) fn hosts_in(epoch: u64, processes: &BTreeMap<usize, Process>) -> BTreeMap<usize, u64> {
-    let host = |it: &Process| it.moved.filter(|&(since, _)| epoch < since).map_or(it.host, |(_, former)| former);
+    let host = |it: &Process| it.moves.iter().find(|&&(since, _)| epoch < since).map_or(it.host, |&(_, former)| former);
     processes.iter().map(|(&node, process)| (node, host(process))).collect()
 }
 

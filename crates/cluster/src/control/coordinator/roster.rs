@@ -152,14 +152,16 @@ impl Roster {
 
     fn note_processes(&mut self, manifest: &JobManifest) {
         let known = self.processes.entry(manifest.job).or_default();
-        for (&node, &process) in &manifest.arguments.processes {
-            known.entry(node).and_modify(|it| *it = process.max(*it)).or_insert(process);
+        for (&node, process) in &manifest.arguments.processes {
+            if known.get(&node) < Some(process) {
+                known.insert(node, process.clone());
+            }
         }
     }
 
     /// The process that was last made a member of this job for this node.
-    pub fn latest_process(&self, job: u64, node: usize) -> Option<Process> {
-        self.processes.get(&job)?.get(&node).copied()
+    pub fn latest_process(&self, job: u64, node: usize) -> Option<&Process> {
+        self.processes.get(&job)?.get(&node)
     }
 
     /// The host that each node had in this job's team of this epoch, as far as that is known.
@@ -176,9 +178,10 @@ impl Roster {
             let listed = processes.get(&node);
             if listed.is_none_or(|it| it.incarnation != incarnation) {
                 let since = if listed.is_none() && follower.hello.past == Past::None { 0 } else { epoch };
-                let moved = listed.and_then(|it| if it.host == host { it.moved } else { Some((epoch, it.host)) });
+                let mut moves = listed.map(|it| it.moves.clone()).unwrap_or_default();
+                moves.extend(listed.filter(|it| it.host != host).map(|it| (epoch, it.host)));
                 let has_returned = follower.report.job.is_some();
-                processes.insert(node, Process { since, incarnation, has_returned, host, moved });
+                processes.insert(node, Process { since, incarnation, has_returned, host, moves });
             }
         }
         processes

@@ -855,12 +855,18 @@ fn a_team_is_weighed_by_the_hosts_that_it_had_though_a_node_has_moved_since() {
         succession::are_most(roster, roster.manifest(), |node| side.contains(&node))
     };
     assert!(is_most(&leader, [1, 2]));
-    let mut heartbeat = Heartbeat { incarnation: 7, ..leader.heartbeat_of(2, Report::default(), None) };
-    heartbeat.hello.as_mut().unwrap().location.host = "host1".to_owned();
-    let effects = leader.coordinator.on_heartbeat(leader.now, heartbeat).ok().unwrap();
-    leader.carry_out(effects);
-    assert_eq!(leader.coordinator.state().incarnations[&2], 7);
-    assert!(!is_most(&leader, [0, 3]));
+    let (job, epoch) = (leader.coordinator.roster.manifest().job, leader.view().epoch);
+    let hosts = leader.coordinator.roster.hosts_in(job, epoch);
+    // It moves twice, and no team meets in between.
+    for (incarnation, host) in [(6, "host3"), (7, "host1")] {
+        let mut heartbeat = Heartbeat { incarnation, ..leader.heartbeat_of(2, Report::default(), None) };
+        heartbeat.hello.as_mut().unwrap().location.host = host.to_owned();
+        let effects = leader.coordinator.on_heartbeat(leader.now, heartbeat).ok().unwrap();
+        leader.carry_out(effects);
+        assert_eq!(leader.coordinator.state().incarnations[&2], incarnation);
+        assert!(!is_most(&leader, [0, 3]));
+        assert_eq!(leader.coordinator.roster.hosts_in(job, epoch), hosts);
+    }
     for (node, incarnation) in [(0, 0), (1, 1), (2, 7), (3, 3)] {
         leader.hear_process(node, incarnation, leader.awaiting());
     }
