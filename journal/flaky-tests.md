@@ -100,3 +100,14 @@ makes 17 instead of 6, and waits 15 to 75 get the same kinds of fault as before.
 `a_stop_is_not_acknowledged_by_a_leader_that_has_just_been_cut_off` failed once on a crowded machine. It asked for the stop as soon as it had signalled the
 followers, whose threads run on until one of them is scheduled to obey. The leader ended as only a committed stop makes it, so a follower must have answered.
 The test now waits until every thread has stopped. What it demands is unchanged.
+
+## A power cut that let `srun` speak
+
+A tester's script cut the power of a Slurm host as `cut_power` in the harness did: it stopped the host's processes, and then killed them, parents first.
+In 3 of 10 runs the job was not requeued, and the one log that was read shows that the watchers' step had been cancelled. The likely cause is that the
+kernel wakes a stopped process whose group is orphaned, so that `srun` could cancel its step on the other hosts. No host without power does that. With the
+youngest killed first, 5 of 5 runs were requeued.
+
+`a_job_that_loses_the_host_of_its_script_is_requeued` was not seen to fail, but had the same race. The harness now kills the deepest processes of the tree
+first. It goes by their parents, since process ids wrap around. It also lists the processes with one `grep` and not one for each, so that
+the list is fresh when it is used. No limit has changed.

@@ -9,7 +9,7 @@ nothing ran `check`, and the allocation stayed, idle.
 ends the job.
 
 **Fix.** The example starts a small step on up to three hosts, which requeues the job once the script's host has left
-the allocation. The job then resumes from its state.
+the allocation. The job then resumes from its state. [A later fix](batch-host-that-is-marked-down-is-not-requeued.md) puts that step on every host.
 
 **Test.** `a_job_that_loses_the_host_of_its_script_is_requeued`, in `jobs_under_slurm`. With the old script the job is
 never requeued. The reviewers' case has a copy of the old script, and holds when it is given the new one.

@@ -19,7 +19,10 @@ fn jobs_under_slurm() {
     a_job_starts_without_a_task_that_never_does_and_names_missing_flags(&slurm);
     without_srun_the_job_is_local(&slurm);
     a_stream_is_vouched_for_though_sbatch_exports_only_a_list(&slurm);
+    only_the_task_of_an_array_whose_first_host_is_marked_down_is_requeued(&slurm);
     a_job_that_loses_the_host_of_its_script_is_requeued(&slurm);
+    drop(slurm);
+    a_job_that_loses_its_first_three_hosts_is_requeued(&Slurm::start());
 }
 
 fn a_job_that_is_requeued_on_shifted_hosts_keeps_its_closed_stream(slurm: &Slurm) {
@@ -95,10 +98,49 @@ fn without_srun_the_job_is_local(slurm: &Slurm) {
     Job::start_wrapped(slurm, "local", "--nodes=2", "thresh assemble").succeeds();
 }
 
-/// This leaves that host down.
-fn a_job_that_loses_the_host_of_its_script_is_requeued(slurm: &Slurm) {
+fn resume_all_hosts(slurm: &Slurm) {
     slurm.run("for node in $(sinfo -h -N -t down -o %N); do scontrol update NodeName=$node State=RESUME; done");
     slurm.await_output("sinfo -h -t idle -o %T/%D", |idle| idle == "idle/4");
+}
+
+/// The example's watchers start beside its tasks, and are all that sleeps in this cluster.
+fn await_four_watchers(slurm: &Slurm) {
+    let names = "cat $(grep -lzx SLURM_CONF=$SLURM_CONF /proc/[0-9]*/environ | sed s/environ/comm/) /dev/null";
+    slurm.await_output(names, |names| names.lines().filter(|&name| name == "sleep").count() == 4);
+}
+
+/// The last task has the id of the whole array. The other is then cancelled, which must not requeue it.
+fn only_the_task_of_an_array_whose_first_host_is_marked_down_is_requeued(slurm: &Slurm) {
+    resume_all_hosts(slurm);
+    slurm.run(&format!("sed 's/^out=$1/&$SLURM_ARRAY_TASK_ID/' '{EXAMPLE}' > array.sbatch"));
+    let sbatch = "sbatch --parsable --array=1-2 --nodes=2 --exclusive --cpus-per-task=2 --mem=1000M";
+    let id = slurm.run(&format!("{sbatch} --output=array%a.log array.sbatch array --stream late"));
+    for task in [1, 2] {
+        slurm
+            .await_output(&format!("thresh status -o array{task} --timeout 1"), |text| text.contains("2 of 2 at work"));
+    }
+    await_four_watchers(slurm);
+    slurm.run(&format!("scontrol update NodeName=$(squeue -h -j {id}_2 -o %B) State=DOWN Reason=test"));
+    slurm.await_output(&format!("squeue -h -j {id}_2 -o %T"), |state| state == "PENDING");
+    assert_eq!(slurm.run(&format!("squeue -h -j {id}_1 -o %T")), "RUNNING");
+    slurm.run(&format!("scancel {id}"));
+    slurm.await_output("squeue -h", str::is_empty);
+    slurm.run("rm -rf scratch/*/thresh-*");
+}
+
+/// This leaves those hosts down.
+fn a_job_that_loses_its_first_three_hosts_is_requeued(slurm: &Slurm) {
+    let sbatch = "sbatch --parsable --nodes=4 --cpus-per-task=2 --mem=1000M --output=rack.log";
+    let id = slurm.run(&format!("{sbatch} '{EXAMPLE}' rack --stream late"));
+    slurm.await_output("thresh status -o rack --timeout 1", |text| text.contains("4 of 4 at work"));
+    await_four_watchers(slurm);
+    slurm.cut_power("n[1-3]");
+    slurm.await_output(&format!("squeue -h -j {id} -o %T"), |state| state == "PENDING");
+}
+
+/// This leaves that host down.
+fn a_job_that_loses_the_host_of_its_script_is_requeued(slurm: &Slurm) {
+    resume_all_hosts(slurm);
     let job = Job::start_example(slurm, "beheaded", "", "--job-name beheaded --stream early --stream late");
     job.submit("early part00");
     slurm.cut_power(&slurm.run(&format!("squeue -h -j {} -o %B", job.id)));

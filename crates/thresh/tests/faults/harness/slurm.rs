@@ -86,18 +86,26 @@ impl Slurm {
         String::from_utf8(output.stdout).unwrap().trim().to_owned()
     }
 
-    /// Ends a host's daemon and all that it has started, so that none can tell Slurm, and marks the host as down.
-    pub fn cut_power(&self, host: &str) {
+    /// Ends these hosts' daemons and all that they have started, so that none can tell Slurm, and marks the hosts as down.
+    ///
+    /// Children are killed before their parents. The kernel would wake a stopped `srun` whose parent has died, and it
+    /// would then cancel its step on the other hosts.
+    pub fn cut_power(&self, hosts: &str) {
         self.run(&format!(
-            r#"victims=$(cat slurm/{host}.pid)
-            for it in /proc/[0-9]*; do
-                if grep -qzx "SLURM_CONF=$SLURM_CONF" $it/environ && grep -qzx SLURMD_NODENAME={host} $it/environ; then
-                    victims+=" ${{it#/proc/}} $(awk '/^PPid/ && $2 > 1 {{ print $2 }}' $it/status || true)"
-                fi
+            r#"parent() {{ awk '/^PPid/ && $2 > 1 {{ print $2 }}' /proc/$1/status || true; }}
+            ours=$(grep -lzx "SLURM_CONF=$SLURM_CONF" /proc/[0-9]*/environ || true) victims=
+            for host in $(scontrol show hostnames '{hosts}'); do
+                victims+=" $(cat slurm/$host.pid)"
+                for it in $(grep -lzx SLURMD_NODENAME=$host $ours | cut -d / -f 3); do victims+=" $it $(parent $it)"; done
             done
             kill -STOP $victims || true
-            kill -KILL $victims || true
-            scontrol update NodeName={host} State=DOWN Reason=test"#
+            deepest_first=$(for victim in $victims; do
+                depth=0 it=$victim
+                while it=$(parent $it); [ -n "$it" ]; do depth=$((depth + 1)); done
+                echo $depth $victim
+            done | sort -rn | cut -d ' ' -f 2)
+            kill -KILL $deepest_first || true
+            scontrol update NodeName='{hosts}' State=DOWN Reason=test"#
         ));
     }
 
