@@ -28,3 +28,10 @@ probably because the dying `srun` could still cancel its steps. It held in 16 of
 
 All other promises were kept. P10 was checked apart, by one count beyond 2^32, and not for ids. P18, P35 to P37, P39 and P40 were checked only in part:
 the schedules have at most 64 nodes and tiny genomes, and no release was tried. They do not reach racks, a replaced node that lives on, or several full disks at once.
+
+## What came of it
+
+The change to `evaluate` [was undone](bugs/evaluate-counts-errors-that-are-as-deep-as-the-genome.md), so its completeness is Merqury's again. The second of two hosts now
+publishes alone, and holds back only lookups, which [it cannot answer safely](bugs/host-that-missed-the-stop-serves-on-alone.md). These are open:
+[the full disk](bugs/node-that-restarts-on-a-full-disk-leaves-its-folder.md), [the threads](bugs/no-more-threads-is-a-panic.md),
+[the firewall](bugs/pipe-gives-up-after-a-firewall-forgets-all-connections.md) and [the memory](bugs/leader-still-exceeds-memory-now-and-then.md).

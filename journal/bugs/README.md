@@ -1,12 +1,13 @@
 # The bugs
 
 One file for each bug: how it showed, what caused it, how it was fixed, which test shows it and what the fix costs.
-Most were found at commit 9a3407d by reviewers, who read the code against [the forty promises](../../docs/forty-promises.md) and then
+Each says who found it. About half were found at commit 9a3407d by reviewers, who read the code against [the forty promises](../../docs/forty-promises.md) and then
 aimed at it. A name such as `inputs/list-from-a-pipe-is-dropped` is that of a reviewer's script. Those of the bugs that are fixed are
 not in this repository, since the tests have taken their place.
 
 - [A million pairs of one amplicon did not finish in the least memory, and exceeded it](amplicon-never-finishes-in-the-least-memory.md)
 - [After `gzip contigs.fa`, the rest of an assembly was replaced without `--force`](assembly-without-contigs-fa-is-replaced-without-force.md)
+- [The example for Slurm was not requeued if its batch host was marked as down, or was lost with the next two](batch-host-that-is-marked-down-is-not-requeued.md)
 - [Batches were acknowledged into files that had been deleted](batches-are-acknowledged-into-deleted-files.md)
 - [The whole files of Illumina's `bcl2fastq` were refused as cut short](bgzf-from-bcl2fastq-is-refused.md)
 - [A log that nobody read failed the job](blocked-log-fails-the-job.md)
@@ -31,6 +32,7 @@ not in this repository, since the tests have taken their place.
 - [A client that was given a copy of OUT talked to the job in the original](client-of-a-copied-out-talks-to-the-original-job.md)
 - [The client of a local job ignored the OUT that it was given beside `--state-dir`](client-of-a-local-job-ignores-its-out.md)
 - [If a name was used again, the next sample's client filled the last job, though it was given another OUT](client-of-another-out-fills-the-last-job-of-its-name.md)
+- [A client that reaches only one node finds it as a relay too slowly (open)](client-seeks-its-relay-too-slowly.md)
 - [If a name was used again, a client with only a `--state-dir` still filled the last job](client-with-a-state-dir-fills-the-last-job-of-its-name.md)
 - [Close subgenomes got half or twice their size, with no warning of doubt](close-subgenomes-get-a-wrong-size-in-silence.md)
 - [Collapsing alleles lost sequence that only one haplotype has](collapsing-loses-sequence.md)
@@ -111,6 +113,7 @@ not in this repository, since the tests have taken their place.
 - [A late publisher brought back the mark of a result that had been given up](late-publisher-brings-back-the-mark-of-a-given-up-result.md)
 - [A later client replaced acknowledged reads while their holders were away](later-client-displaces-acknowledged-reads.md)
 - [The leader exceeded `--memory` with many nodes and files](leader-exceeds-memory-with-many-nodes-and-files.md)
+- [One of 200 nodes that name 1,000 files still exceeds `--memory` now and then (open)](leader-still-exceeds-memory-now-and-then.md)
 - [A leader that had lacked a quorum for a while took every node for silent](leader-without-a-quorum-loses-every-node.md)
 - [Under `ulimit -v` the nodes aborted, and the job asked for a retry](limit-on-addresses-is-not-seen.md)
 - [Another user's link above OUT had a private assembly replaced](link-above-out-replaces-another-assembly.md)
@@ -138,10 +141,13 @@ not in this repository, since the tests have taken their place.
 - [A node that was meant for the next sample joined the running job, and exited with 0](next-jobs-node-joins-the-running-job.md)
 - [One leftover folder revived a job that had finished](next-sample-exits-0-with-the-last-samples-contigs.md)
 - [A late host let the others resume the last sample, and exit with 0](next-sample-gets-an-interrupted-jobs-contigs.md)
+- [A node that may start no more threads panics (open)](no-more-threads-is-a-panic.md)
 - [A node that had given up stayed, and failed beside a finished assembly](node-gives-up-and-stays-until-the-others-publish.md)
 - [A node of another job came to lead, and refused all the others](node-of-another-job-ends-the-running-job.md)
 - [A node that hung in a lookup was never left out](node-that-hangs-in-a-lookup-is-never-left-out.md)
 - [Nodes that returned under another host's name split a job with a stream](node-that-moves-to-another-host-splits-the-job.md)
+- [Nodes that moved twice before a team had met split a job with a stream](node-that-moves-twice-splits-the-job.md)
+- [A node that is restarted on a full disk leaves its folder after a success (open)](node-that-restarts-on-a-full-disk-leaves-its-folder.md)
 - [A node that took no new connections blocked lookups](node-that-takes-no-new-connections-blocks-lookups.md)
 - [A node that read a pipe often exited with 1 when its job had failed for a lost host](node-with-a-pipe-exits-1-for-a-lost-host.md)
 - [A node that had read a pipe, and missed the end of its job, blocked the next job of that name](node-with-an-old-note-of-a-pipe-blocks-the-next-job.md)
@@ -173,6 +179,7 @@ not in this repository, since the tests have taken their place.
 - [A job of `--peers` whose pipe took longer than the pause limit was never resumed](peers-cannot-resume-with-a-slow-pipe.md)
 - [A job of `--peers` or `srun`, or an evaluation, that was killed just after publishing did not resume](peers-killed-after-publishing-do-not-resume.md)
 - [A pipe could not restore its lost batches if its own node had lost its disk](pipe-cannot-restore-once-its-own-node-has-lost-its-disk.md)
+- [A node with a pipe can give up after a firewall has forgotten all connections (open)](pipe-gives-up-after-a-firewall-forgets-all-connections.md)
 - [A pipe could not supply its lost batches again](pipe-with-lost-batches-cannot-be-supplied-again.md)
 - [A power cut soon after a success brought its saved reads back](power-cut-brings-back-the-state-of-a-success.md)
 - [A power cut could bring back the manifests of a finished job without its batches](power-cut-revives-a-job-that-is-being-cleared-away.md)
@@ -267,4 +274,5 @@ not in this repository, since the tests have taken their place.
 - [A variant that is no more frequent than a deep molecule's usual errors is lost (open)](variants-among-the-usual-errors-of-a-molecule-are-lost.md)
 - [Where a molecule at 10,000x or more had most of the reads, the completeness and the estimates were false](very-deep-reads-give-false-figures.md)
 - [Subgenomes whose differences crowd together were collapsed with no warning of doubt, or with a false one](very-uneven-subgenomes-are-collapsed.md)
+- [In a job array, the example's watcher requeued the other samples too](watcher-requeues-a-whole-job-array.md)
 - [Other reads blocked the restoring of a closed stream that had lost every batch](wrong-pipe-blocks-the-restoring-of-a-closed-stream.md)
