@@ -112,8 +112,7 @@ youngest killed first, 5 of 5 runs were requeued.
 first. It goes by their parents, since process ids wrap around. It also lists the processes with one `grep` and not one for each, so that
 the list is fresh when it is used. No limit has changed.
 
-## A state folder that a job under Slurm left behind (cause not found)
+## A state folder that a job under Slurm left behind
 
 In one of 15 runs of `jobs_under_slurm`, the requeued job of `a_job_that_loses_the_host_of_its_script_is_requeued` completed with the right contigs, but
-`OUT/state` was still there. What it held was not kept. Three of its tasks ended within 2 ms. By reading, a task can make its lock file in
-`remove_if_unused` just after another has deleted the folder's mark, so that neither removes the folder. That has not been confirmed, and nothing has been changed.
+`OUT/state` was still there. What it held was not kept. Three of its tasks ended within 2 ms. That is [a race of the product](bugs/tasks-that-end-together-leave-the-state-folder.md), and is mended.

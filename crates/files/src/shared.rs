@@ -5,6 +5,7 @@ use std::fs::{DirBuilder, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -17,6 +18,8 @@ const FILE_MARK: &str = ".thresh-made-";
 const FINISHED: &str = ".thresh-finished-";
 /// A file that is larger than this is not read to see whether it is one of ours.
 const LARGEST_FILE: u64 = 64 << 20;
+/// A folder that holds only locks is waited for so long before it is left in place.
+const LONGEST_VISIT: Duration = Duration::from_secs(2);
 
 /// A folder that may hold the user's files too. Each file that thresh writes in it gets a mark with a digest of its name
 /// and content, so one that the user has made or edited is never taken for ours.
@@ -102,9 +105,21 @@ impl SharedFolder {
         doomed.extend(folder.own_names(is_helper)?);
         doomed.iter().try_for_each(|name| destructive::remove_file(folder, name))?;
         drop(lock);
-        let remove = |(parent, name): (Folder, String)| destructive::remove_folder(&parent, &name).map(|()| parent);
-        let parent = is_folder_ours.then(|| Folder::above(&self.0).and_then(remove).ok()).flatten();
+        let parent = is_folder_ours.then(|| self.remove_itself(folder).ok()).flatten();
         parent.as_ref().unwrap_or(folder).sync()
+    }
+
+    /// Gives the folder above. Another process that ends now may lock this one for a moment. It finds the mark gone, and
+    /// so leaves the folder to us.
+    fn remove_itself(&self, folder: &Folder) -> io::Result<Folder> {
+        let ((parent, name), began) = (Folder::above(&self.0)?, Instant::now());
+        while let Err(error) = destructive::remove_folder(&parent, &name) {
+            if began.elapsed() > LONGEST_VISIT || !folder.list()?.iter().all(|it| is_lock(it)) {
+                return Err(error);
+            }
+            std::thread::sleep(LONGEST_VISIT / 1000);
+        }
+        Ok(parent)
     }
 }
 
@@ -156,4 +171,25 @@ fn mark_of(name: &str, content: &[u8]) -> String {
 
 fn record_of(identity: u64, node: u64, job: u64) -> String {
     name::checked(FINISHED, [identity, node, job], "job")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Access;
+
+    #[test]
+    fn a_folder_goes_though_several_processes_try_to_remove_it_at_once() {
+        let root = tempfile::tempdir().unwrap();
+        for round in 0..200 {
+            let folder = SharedFolder::create(&root.path().join("state")).unwrap();
+            let remove = |delay| {
+                std::thread::sleep(Duration::from_micros(delay));
+                let lock = Lock::try_take(folder.path(), "all", Access::Exclusive).ok().flatten();
+                lock.map(|lock| folder.remove(&[], lock))
+            };
+            std::thread::scope(|scope| (0..16).for_each(|other| _ = scope.spawn(move || remove(20 * other))));
+            assert!(!folder.path().exists(), "it is left in round {round}");
+        }
+    }
 }
