@@ -241,6 +241,7 @@ not in this repository, since the tests have taken their place.
 - [Standard input was opened anew](standard-input-is-opened-again.md)
 - [`stop` gave up on a job with `--serve` that was advancing, and the job then stayed up](stop-gives-up-while-a-serving-job-works.md)
 - [`stop` exited with 0, and the job went on and published](stop-is-acknowledged-and-forgotten.md)
+- [`stop` ended a local job, and then failed for want of an answer](stop-of-a-local-job-goes-unanswered.md)
 - [`stop` exited with 0 on the side of most voters, and most of the team went on](stop-on-the-side-of-most-voters-is-forgotten.md)
 - [A node that had missed `stop` answered the next job's lookups](stopped-job-answers-the-next-query-of-its-name.md)
 - [One stranger's handshakes made a job fail](stranger-stalls-a-job-with-handshakes.md)
@@ -259,6 +260,7 @@ not in this repository, since the tests have taken their place.
 - [A job that read a pipe failed when it woke from a suspension](suspended-job-with-a-pipe-fails.md)
 - [A swap that stopped could mix two assemblies with one id](swap-mixes-two-assemblies-with-one-id.md)
 - [A task that computed for ever was never timed out](task-that-spins-is-never-timed-out.md)
+- [Tasks that ended together could leave an empty state folder](tasks-that-end-together-leave-the-state-folder.md)
 - [A damaged byte, or zeros, were published in `contigs.fa`](text-from-other-hosts-is-not-read-back.md)
 - [A host with a thin link held up the reading of gzip files without limit](thin-link-holds-up-ingest.md)
 - [Part of a stretch at 6x is lost in a polyploid (open)](thin-stretches-are-still-partly-lost.md)

@@ -226,8 +226,8 @@ impl Node {
         let may_be_asked = !has_given_up && (has_clients || success.is_none() || !last.view.absent.is_empty());
         let is_voter = self.raft.group().is_some_and(|group| group.voters().0.iter().any(|id| id.node == config.node));
         let linger = async {
-            // A lone node has no other node to tell, but its answer to the closing of a stream may still be on its way out.
-            if is_voter && may_be_asked && (peers.len() > 1 || self.context.sources().iter().any(Source::is_stream)) {
+            // A lone node has no other node to tell, but its answer to a closing or a stop may still be on its way out.
+            if is_voter && may_be_asked && (peers.len() > 1 || has_clients) {
                 let was_turned_away = last.job == 0 && !matches!(outcome, Outcome::Published(_));
                 tokio::time::sleep(if was_turned_away { GATHERING } else { self.lingering() }).await;
             }

@@ -37,6 +37,8 @@ use crate::{machine, memory, output, setup};
 const MOST_RESTARTS: usize = 3;
 /// How often the launcher looks whether the job is standing still.
 const SUPERVISION: Duration = Duration::from_millis(250);
+/// The nodes of a job that has ended get so long to answer its clients.
+const TIME_TO_ANSWER: Duration = Duration::from_secs(1);
 /// Dead nodes are restarted once the job has been paused or leaderless for this long.
 const STANDSTILL: Duration = Duration::from_secs(3);
 /// The reason for a failure is cut to this length, since a pipe keeps only short writes of different processes apart.
@@ -149,6 +151,11 @@ fn run_nodes(
     state.write_peers(&launch.config, 0)?;
     let (mut children, outcome) = Children::start(state, peers, listeners, log, !is_resuming)?;
     let outcome = machine::runtime(2)?.block_on(pipes.feed_beside(&client, children.supervise(&client, outcome)));
+    // The request that has ended the job may not have been answered yet.
+    let has_failed = matches!(outcome, Ok(ref it) if !matches!(it, Outcome::Published(_)));
+    if job.cluster.serve || has_failed && !job.cluster.stream.is_empty() {
+        children.await_exits(TIME_TO_ANSWER);
+    }
     let panics = children.panics;
     drop(children);
     let result = outcome.inspect(|it| cleanup.run(state, it, None)).and_then(|outcome| node::into_result(job, outcome));
@@ -261,6 +268,13 @@ impl Children {
             }
         };
         tokio::select! { biased; outcome = outcome => Ok(outcome?), failure = restarts => failure, never = progress => match never {} }
+    }
+
+    fn await_exits(&mut self, limit: Duration) {
+        let began = Instant::now();
+        while began.elapsed() < limit && self.processes.iter_mut().any(|(it, _)| matches!(it.try_wait(), Ok(None))) {
+            std::thread::sleep(limit / 100);
+        }
     }
 
     fn restart_dead(&mut self) -> Result<()> {

@@ -181,6 +181,21 @@ fn a_running_client_follows_its_job_to_other_ports() {
     sandbox.assert_same("out", "expected", "after a restart");
 }
 
+/// The answer races with the end of the job, so there are many.
+#[test]
+fn a_local_job_answers_the_stop_that_ends_it() {
+    let sandbox = sandbox();
+    let serve_and_stop = |number: usize| {
+        let (out, nodes) = (format!("out{number}"), 1 + number % 3);
+        let args = format!("assemble {OPTIONS} --nodes {nodes} --serve -o {out} 0.fq");
+        let mut job = sandbox.start_logged(&args, &format!("{out}.log"));
+        sandbox.wait_for(&format!("{out}/contigs.fa"), &mut job);
+        sandbox.run(&format!("stop -o {out} --timeout 30"));
+        assert!(job.0.wait().unwrap().success());
+    };
+    std::thread::scope(|scope| (0..12).for_each(|number| _ = scope.spawn(move || serve_and_stop(number))));
+}
+
 #[test]
 fn status_and_the_log_show_phase_nodes_and_faults() {
     let sandbox = sandbox();
