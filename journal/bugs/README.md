@@ -114,6 +114,7 @@ not in this repository, since the tests have taken their place.
 - [A later client replaced acknowledged reads while their holders were away](later-client-displaces-acknowledged-reads.md)
 - [The leader exceeded `--memory` with many nodes and files](leader-exceeds-memory-with-many-nodes-and-files.md)
 - [One of 200 nodes that name 1,000 files still exceeds `--memory` now and then (open)](leader-still-exceeds-memory-now-and-then.md)
+- [A leader whose pipe had brought other reads exited before it had told all nodes](leader-with-a-refused-pipe-exits-before-it-tells-all.md)
 - [A leader that had lacked a quorum for a while took every node for silent](leader-without-a-quorum-loses-every-node.md)
 - [Under `ulimit -v` the nodes aborted, and the job asked for a retry](limit-on-addresses-is-not-seen.md)
 - [Another user's link above OUT had a private assembly replaced](link-above-out-replaces-another-assembly.md)
@@ -129,6 +130,7 @@ not in this repository, since the tests have taken their place.
 - [A machine that may bind any address took all peers of its name for its own](machine-that-may-bind-any-address-takes-all-peers-for-its-own.md)
 - [`evaluate` exceeded its memory for many errors in a sequence with a long name](many-errors-under-a-long-name-exceed-memory.md)
 - [Mates in pipes, or on different nodes, were taken as single reads without a warning](mates-in-pipes-or-on-other-nodes-draw-no-warning.md)
+- [Two pipes of mates count twice if one host pairs them and another does not (open)](mates-in-two-pipes-count-twice-if-one-host-pairs-them.md)
 - [At the least memory, a fault took nodes over `--memory`](memory-exceeded-after-a-fault.md)
 - [`--memory` was exceeded with large batches, and with very many small ones](memory-exceeded-with-large-batches.md)
 - [`--memory` was not kept while reading](memory-limit-is-not-kept-while-reading.md)
@@ -214,6 +216,7 @@ not in this repository, since the tests have taken their place.
 - [The same piped reads did not resume a job once their node had lost its disk](same-pipe-does-not-resume-after-one-lost-disk.md)
 - [`--single` still called the same piped pairs other reads](same-piped-pairs-are-other-reads-to-single.md)
 - [A stream's second copy could rot unseen, until one crash lost the batch](second-copy-rots-unseen.md)
+- [The second of two hosts publishes again after its serving job has succeeded (open)](second-host-marks-a-stopped-jobs-result-as-serving.md)
 - [On NFS a second host deleted the reads of a running job, whose locks did not reach it](second-host-on-nfs-deletes-a-running-jobs-reads.md)
 - [A job with `--serve` on two hosts could fail when the second was lost](serving-job-does-not-outlive-its-second-host.md)
 - [A serving job fails if its first host's only member loses its links to the second host (open)](serving-job-fails-for-a-half-cut-first-member.md)

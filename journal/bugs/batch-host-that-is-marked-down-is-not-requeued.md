@@ -18,3 +18,6 @@ under `ReturnToService=2` it can be back at once.
 **Cost.** Every host runs one more shell, and calls `scontrol` once if the job is cancelled, requeued or out of time. The calls of `squeue` are as
 frequent as before. If nearly all hosts are lost, the requeue can take 6 s for each host that the job had. The signal at a job's end leaves a watcher
 only Slurm's `KillWait`, which is 30 s by default, and a job of one host has no other to watch it. `jobs_under_slurm` takes about 20 s longer.
+
+**Independent check.** Only the changed way in which the tests cut a host's power was checked, by reading. It still stops all of the host's
+processes before it kills any, and the older test's demands are unchanged, so that is as strict as before.

@@ -12,3 +12,6 @@ they shared. The node then exited with a failure that asks for a retry, which co
 **Test.** `seeds_that_once_failed_a_node_of_a_job_that_succeeded_pass`, which fails without the fix. The judge's excuse for that seed is gone.
 
 **Cost.** A node that fails after a pause looks into OUT once more.
+
+**Independent check.** This was checked only by reading. The simulator's judge has lost an excuse and gained none, and seed 7072440 still
+always runs.

@@ -20,3 +20,7 @@ node fails if it has appeared since.
 exited with 0 in both, and the old contigs stayed.
 
 **Cost.** The receipt and the news of success have one more field.
+
+**Independent check.** A serving job had published on two hosts, and was run again after its file was edited and its batches were lost. The
+second host's old contigs were gone when the job ended, also if that host had been paused meanwhile, and they stayed if the file was
+unchanged. While the job still serves, the old contigs remain there, but `check` rejects them.

@@ -13,3 +13,6 @@ Both sides closed one stream, with different samples.
 then weighed by the wrong hosts.
 
 **Cost.** The manifest grows by about 11 bytes for each further move of a node. Its bytes are as before while no node has moved twice.
+
+**Independent check.** The first case was run once more, and only one side acknowledged reads and closed the stream. Reading found no order
+of moves that gives a team the wrong hosts.

@@ -10,3 +10,5 @@ acknowledges no batch that is only on one.
 **Fix.** Such a job counts the hosts of those nodes, both as they are now and as its manifest has them. A job on one host still counts nodes.
 
 **Test.** `a_stream_does_not_wait_for_one_full_host_with_two_nodes`. Without the fix the job pauses.
+
+**Independent check.** The first case was run once more, and the job succeeded. Nothing else was tried.

@@ -16,3 +16,7 @@ reads. It makes contigs in place of unitigs, for which nothing is paired.
 
 **Cost.** A job of `--peers` with a pipe has two more small exchanges in each epoch. Equally large shares cost one more pass over
 their saved reads in each epoch, on one thread of each node.
+
+**Independent check.** Reads of mixed lengths with Ns were refused when one copy was shuffled, paired, or a FASTA file with another batch
+size, and different shares were accepted. The same two pipes of mates still count twice, with a warning, if only one host gives them as `-1`
+and `-2`. By reading, the changed test is as strict as before, since it still demands a refusal for the same reads in both earlier cases.

@@ -15,3 +15,6 @@ host, and no new process is of that team. The new ones then join as they would h
 **Changed tests.** A script that closes a stream now waits for the nodes that are running, and not for all. In the older scripts all are running.
 
 **Cost.** None.
+
+**Independent check.** This was checked only by reading. The script that closes a stream is as strict as before, since it still waits for
+every node that was running when it began, even one that dies meanwhile.

@@ -10,3 +10,6 @@ So single reads were compared with batches of pairs.
 **Fix.** It takes them over if the pipe has been saved to its end, which shows that its pairs are sound.
 
 **Test.** `kept_pairs_of_a_pipe_serve_commands_that_pair_nothing`.
+
+**Independent check.** With `--single --interleaved`, the same piped pairs gave the contigs of `reference`, and other, fewer or more reads
+were refused. The same bytes are still called other reads if `--interleaved` is left out.

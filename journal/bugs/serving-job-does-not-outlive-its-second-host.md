@@ -18,3 +18,7 @@ That publishes, and then pauses. It takes no client for lookups until every node
 of two hosts go without a leader. After a success, each node has its own time to exit, and a bound on its start.
 
 **Cost.** A view has one more byte. Once the second host has gone on alone, its lookups wait for all nodes of the first, and not only for a majority.
+
+**Independent check.** The second host published alone and took no new client, also after its nodes were restarted, and it answered once the
+network was mended or `--gone` was given. If it shares OUT and wakes after the job has been stopped, it now publishes again, leaves a
+`.serving-*` file and exits with 75. By reading, the simulator's judge only excuses less than before.

@@ -12,3 +12,5 @@ and 55,000 of 60,000 reads, and said nothing of it.
 **Test.** `a_shorter_file_is_not_taken_for_a_mended_one_unasked`. Without the fix the job succeeds.
 
 **Cost.** A file that is mended by taking its broken records out needs that option.
+
+**Independent check.** The first case was run once more, and the shortened file was refused. Nothing else was tried.

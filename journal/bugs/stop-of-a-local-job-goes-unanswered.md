@@ -12,3 +12,6 @@ killed all nodes as soon as one had told it of the end, and a lone node did not 
 **Test.** `a_local_job_answers_the_stop_that_ends_it`, which fails without the fix.
 
 **Cost.** Such a command ends a second later.
+
+**Independent check.** stop` exited with 0 in all nine runs, for serving jobs of one and two nodes and for jobs of two nodes with an open
+stream.

@@ -15,3 +15,8 @@ others are not. The job's end waits for that, for as long as a link may be silen
 others. Without the fix the client succeeds.
 
 **Cost.** A stop takes one more heartbeat. If most of the team is dead it takes some seconds and exits with 1, though it has ended the job.
+
+**Independent check.** The leader of five nodes was killed around the moment of `stop` in six runs, and nobody answered a lookup afterwards,
+nor in three runs in which a partition was mended around that moment. On the second of two hosts, `stop` failed each time that it was
+repeated, and named the first. By reading, the test of a leader that has just been cut off is as strict as before, since it only waits until
+its signals have taken effect.

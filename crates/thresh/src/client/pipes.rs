@@ -35,6 +35,8 @@ use crate::state::{NodeDir, read_json};
 
 /// How often a feeder that could restore lost batches asks whether the job needs them.
 const SPOOL_POLL: Duration = Duration::from_millis(500);
+/// A node whose job has ended needs less than this to tell the others.
+const LONGEST_STAY: Duration = Duration::from_secs(3);
 
 /// The pipes that this process reads.
 pub struct Pipes(Vec<Feeder>);
@@ -192,7 +194,11 @@ impl Pipes {
             tokio::select! {
                 biased;
                 outcome = &mut job => break outcome?,
-                Some(fed) = tasks.join_next() => fed?.map_err(|error| transient_if_interrupted(client, error))?,
+                Some(fed) = tasks.join_next() => {
+                    let Err(error) = fed?.map_err(|error| transient_if_interrupted(client, error)) else { continue };
+                    tokio::select! { biased; _ = &mut job => {}, () = stay_if_ended(client) => {} }
+                    return Err(error);
+                }
             }
         };
         // A node that has lost its note and rejoins a running job finds its stream closed. The job does not wait for the
@@ -202,6 +208,13 @@ impl Pipes {
             fed?.context("the contigs are those of the reads that were saved earlier")?;
         }
         Ok(outcome)
+    }
+}
+
+/// The failure of a pipe may have ended the job, and this process may have the only node that can tell the others so.
+async fn stay_if_ended(client: &Client) {
+    if matches!(tokio::time::timeout(LONGEST_STAY, client.status()).await, Ok(Ok(status)) if status.outcome.is_some()) {
+        tokio::time::sleep(LONGEST_STAY).await;
     }
 }
 
