@@ -35,3 +35,12 @@ The change to `evaluate` [was undone](bugs/evaluate-counts-errors-that-are-as-de
 publishes alone, and holds back only lookups, which [it cannot answer safely](bugs/host-that-missed-the-stop-serves-on-alone.md). These are open:
 [the full disk](bugs/node-that-restarts-on-a-full-disk-leaves-its-folder.md), [the threads](bugs/no-more-threads-is-a-panic.md),
 [the firewall](bugs/pipe-gives-up-after-a-firewall-forgets-all-connections.md) and [the memory](bugs/leader-still-exceeds-memory-now-and-then.md).
+
+## Once more, after the last fixes but one
+
+An independent tester ran the checker again, with its judge unchanged, on a build of `b6df1dff` with overflow checks and 500 fresh seeds from 300000.
+All 500 schedules ran, and three broke a promise. None lost data or gave a wrong answer, and all three are known issues.
+In two (seeds 300147 and 300227), a node that was restarted on a full disk succeeded and left its folder, which breaks P31.
+In one (seed 300087), nodes that were cut off until their job had succeeded exited with 75, though a retry could not resume it, which breaks P27.
+P38 now held in all six schedules that judge it, and P10 was not checked. Of the reviewers' 86 scripts on reads, data and identity, not counting those on scale,
+72 were run once each, and all of them held, four as adapted copies that give each sample or client a job name. There was no time for the other 14, which are all on identity.

@@ -76,9 +76,9 @@ pub struct Assembly {
     #[arg(long, value_name = "N|auto", default_value = "auto", value_parser = parse_min_count)]
     min_count: MinCount,
 
-    // It gives the exact graph of the reads, and at k=31 takes half the time: 3.0 s against 5.9 at 100 Mb. It is off
-    // because unitigs end at every fork, and keep solid errors. Turn it on for a spectrum, or for a tool that takes
-    // unitigs. See journal/cost-of-the-fixes.md.
+    // It gives the exact graph of the reads, and at k=31 takes about a third of the time: 3.1 s against 8.9 at 100 Mb.
+    // It is off because unitigs end at every fork, and keep solid errors. Turn it on for a spectrum, or for a tool that
+    // takes unitigs. See journal/cost-of-the-fixes.md.
     /// Write every maximal unitig of the solid k-mers, with no cleaning and no length filter
     #[arg(long)]
     unitigs: bool,
