@@ -1,4 +1,4 @@
-# Two pipes of mates count twice if one host pairs them and another does not (open)
+# Two pipes of mates counted twice if one host paired them and another did not
 
 **Found by.** A tester of [an earlier fix](repeated-pipe-with-other-pairing-counts-twice.md).
 
@@ -7,6 +7,9 @@ for 5,332. There was a warning.
 
 **Cause.** Sources are compared one with one, and here one source has the reads of two.
 
-**What was tried.** Nothing yet. The sums of each node's sources could be compared too.
+**Fix.** The first mates of a source have a sum of their own, and so have its second mates. A pipe is compared with those too, and its own with every
+other source. So it is enough that one of the two pipes comes again, or a file with its reads.
 
-**Test.** [Its script](../../tests/known/histories/mates-in-two-pipes-count-twice-if-one-host-pairs-them.sh) is expected to fail.
+**Test.** `a_pipe_is_refused_if_one_of_the_two_has_the_mates_of_one_side_of_the_other`. Without the fix both hosts exit with 0.
+
+**Cost.** Sources are now read back if they have equally many reads, and no longer only if they have equally many bases.

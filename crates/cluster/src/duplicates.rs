@@ -9,7 +9,7 @@
 //! | One host, the same device and inode | Refused: it is one file under two names |
 //! | One host, distinct files | They count twice, with a warning |
 //! | Different hosts, different paths | Refused: nothing tells one file mounted in two places from a copy |
-//! | A pipe of `--peers`, and any other source | Refused once both turn out to have brought the very same reads |
+//! | A pipe of `--peers`, and any other source | Refused once one turns out to have brought the very same reads as the other, or as one of its files of mates |
 
 use std::collections::BTreeMap;
 
@@ -49,22 +49,34 @@ pub(crate) fn check<'a>(sources: impl IntoIterator<Item = &'a Declared>) -> Resu
     Ok(warnings)
 }
 
-/// Gives the groups of sources that have the same measure and include a pipe of `--peers`, each with its pipes first. That is what
-/// comes of running one command with a pipe on all hosts. A source without a measure is in no group.
-pub(crate) fn alike_with_pipe<'a>(sources: &'a [Source], measures: &BTreeMap<SourceId, u64>) -> Vec<Vec<&'a Source>> {
-    let mut groups = BTreeMap::<u64, Vec<&Source>>::new();
-    for (source, &measure) in sources.iter().filter_map(|it| Some((it, measures.get(&it.id)?))) {
-        groups.entry(measure).or_default().push(source);
-    }
-    groups.values_mut().for_each(|alike| alike.sort_by_key(|it| !it.declared.is_pipe_of_peer()));
-    groups.into_values().filter(|alike| alike.len() > 1 && alike[0].declared.is_pipe_of_peer()).collect()
+/// A measure of reads that adds up: over all those of a source, over its first mates, and over its second mates.
+pub(crate) type Sums = [u64; 3];
+
+/// Gives each pipe of `--peers` with each other source that has the same sum, or whose first or second mates have, or the other way
+/// round. That is what comes of running one command with a pipe on all hosts. A source without bases is like no other.
+pub(crate) fn alike_with_pipes<'a>(
+    sources: &'a [Source],
+    sums: &'a BTreeMap<SourceId, Sums>,
+) -> impl Iterator<Item = [&'a Source; 2]> {
+    let measured = || sources.iter().filter_map(|it| Some((it, sums.get(&it.id).filter(|sums| sums[0] != 0)?)));
+    let pipes = measured().filter(|(it, _)| it.declared.is_pipe_of_peer());
+    pipes.flat_map(move |(pipe, a)| {
+        let alike = measured().filter(|(other, b)| other.id != pipe.id && (a.contains(&b[0]) || b.contains(&a[0])));
+        alike.map(move |(other, _)| [pipe, other])
+    })
 }
 
-/// Summed over the batches of a source, this depends on neither the order of its reads, nor their pairing, nor the size of a batch.
-pub(crate) fn digest_of_reads(batch: &Batch) -> u64 {
+/// Summed over the batches of a source, these depend on neither the order of its reads nor the size of a batch, and the first not on
+/// their pairing.
+pub(crate) fn digests_of_reads(batch: &Batch) -> Sums {
     let digest = |read: PackedRead| {
         let words = (0..read.len()).step_by(32).map(|at| read.word(at));
         words.fold(read.len() as u64, |digest, word| xxh3_64_with_seed(&word.to_le_bytes(), digest))
     };
-    batch.packed_reads().map(digest).fold(0, u64::wrapping_add)
+    let mut halves = [0_u64; 2];
+    for (index, read) in batch.packed_reads().enumerate() {
+        halves[index % 2] = halves[index % 2].wrapping_add(digest(read));
+    }
+    let [first, second] = if batch.is_paired() { halves } else { [0; 2] };
+    [halves[0].wrapping_add(halves[1]), first, second]
 }

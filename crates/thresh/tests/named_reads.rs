@@ -207,6 +207,22 @@ fn a_pipe_that_brings_the_same_reads_on_every_host_is_refused() {
 }
 
 #[test]
+fn a_pipe_is_refused_if_one_of_the_two_has_the_mates_of_one_side_of_the_other() {
+    let sandbox = with_shares();
+    for (name, piping, other) in [("pairs", "-1 0.fq -2 -", "1.fq"), ("singles", "-", "-1 0.fq -2 1.fq")] {
+        let place = format!("--peers {} --job-name {name} -o {name}", peer_addresses(2).join(","));
+        let nodes = [(0, piping), (1, other)].map(|(rank, reads)| {
+            let mut node = sandbox.command(&format!("assemble -k 21 --min-count 1 -t 1 {place} --rank {rank} {reads}"));
+            node.stdin(File::open(sandbox.path("1.fq")).unwrap()).stderr(Stdio::piped()).spawn().unwrap()
+        });
+        for Output { status, stderr, .. } in nodes.map(|node| node.wait_with_output().unwrap()) {
+            let log = String::from_utf8(stderr).unwrap();
+            assert!(status.code() == Some(1) && log.contains("have brought the same reads"), "{name}: {log}");
+        }
+    }
+}
+
+#[test]
 fn standard_input_that_does_not_block_is_waited_for() {
     let (sandbox, (mut writer, reader)) = (with_shares(), UnixStream::pair().unwrap());
     reader.set_nonblocking(true).unwrap();
