@@ -1,4 +1,4 @@
-# A node that may start no more threads panics (open)
+# A node that could start no more threads panicked
 
 **Found by.** [The audit](../audit-after-the-second-fixes.md).
 
@@ -6,6 +6,6 @@
 
 **Cause.** The standard library, rayon and tokio all panic if they cannot start a thread.
 
-**What was tried.** Nothing yet. The hook for panics could know that error, name the limit and exit with 75.
+**Fix.** The hook for panics knows the words of those three. It names the limit and exits with 75, as a launcher does that cannot start a node.
 
-**Test.** [Its script](../../tests/known/histories/no-more-threads-is-a-panic.sh) is expected to fail.
+**Test.** `a_job_that_may_start_no_more_threads_names_that_limit_and_may_be_retried`. Without the fix the job exits with 101.

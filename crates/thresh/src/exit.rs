@@ -14,6 +14,11 @@ pub const TRY_AGAIN: i32 = 75;
 /// A bug in thresh. This is the code that Rust gives a panic.
 pub const PANICKED: i32 = 101;
 
+/// The standard library, tokio and rayon panic with these words if the system refuses them a thread.
+const CANNOT_START_THREAD: [&str; 3] = ["failed to spawn thread", "can't spawn worker thread", "ThreadPoolBuildError"];
+pub const NO_MORE_THREADS: &str =
+    "cannot start another thread; use fewer --threads or --nodes, or raise the limit on processes (ulimit -u)";
+
 /// A failure that is worth retrying, with its reason.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
@@ -29,6 +34,20 @@ pub fn with(error: &anyhow::Error) -> ! {
     // The exit code has to be right even if the log is on a full disk.
     let _ = writeln!(io::stderr(), "error: {}", log::without_controls(&format!("{error:#}")));
     std::process::exit(code(error))
+}
+
+/// Makes a panic in any thread end the whole process. The other nodes then take over its work, which is safer than going
+/// on with a broken invariant.
+pub fn on_any_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        let is_want_of_threads = |message: &str| CANNOT_START_THREAD.iter().any(|words| message.contains(words));
+        if panic.payload_as_str().is_some_and(is_want_of_threads) {
+            with(&Transient(NO_MORE_THREADS.to_owned()).into());
+        }
+        report(panic);
+        std::process::exit(PANICKED);
+    }));
 }
 
 /// Gives the exit code for a command that has failed.

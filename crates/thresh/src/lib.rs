@@ -46,7 +46,7 @@ mod state;
 use std::ffi::OsString;
 use std::io::Write;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use tracing::Level;
 
@@ -157,13 +157,7 @@ pub fn main(args: impl IntoIterator<Item = OsString>, hook: PlatformHook) -> ! {
     machine::spare_addresses();
     let cli = parse(args.into_iter().collect());
     log::start(cli.log);
-    // A panic in any thread ends the whole process. The other nodes then take over its work, which is safer than going
-    // on with a broken invariant.
-    let report = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |panic| {
-        report(panic);
-        std::process::exit(exit::PANICKED);
-    }));
+    exit::on_any_panic();
     let result = run(cli.command, cli.log, hook);
     log::finish();
     let Err(error) = result else { std::process::exit(0) };
@@ -211,7 +205,8 @@ fn reference(args: &args::Reference) -> Result<()> {
     inputs::warn_of_overlooked_mates(&args.assembly, lanes.clone());
     let forfeited = output::check_for_reference(&args.assembly)?;
     let _lock = lock::FolderLock::exclusive(&[&args.assembly.out])?;
-    rayon::ThreadPoolBuilder::new().num_threads(args.threads.map_or(0, |it| it.get().into())).build_global()?;
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(args.threads.map_or(0, |it| it.get().into()));
+    pool.build_global().context(exit::NO_MORE_THREADS)?;
     let reads = thresh_reference::Reads::from_files(&lanes, args.assembly.mate_libraries())?;
     let assembly = thresh_reference::assemble(&reads, &options);
     assembly.unusable_pairs.inspect(|reason| tracing::warn!("{reason}"));

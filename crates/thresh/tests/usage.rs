@@ -9,7 +9,7 @@ use std::process::Stdio;
 
 use common::{Sandbox, until};
 use rustix::fs::{CWD, Mode, mkfifoat, statvfs};
-use rustix::process::{Pid, Signal, kill_process, kill_process_group};
+use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, kill_process_group, setrlimit};
 
 const OPTIONS: &str = "-k 21 --min-count 2 --unitigs -t 1";
 const COMMANDS: [&str; 2] = ["assemble --nodes 3 --batch-size 4K", "reference"];
@@ -434,6 +434,23 @@ fn a_job_may_have_more_files_than_descriptors() {
         assert!(sandbox.spawn(limited.current_dir(sandbox.path(""))).0.wait().unwrap().success());
         sandbox.assert_same(out, "expected", "with few descriptors");
         assert_eq!(sandbox.json(&format!("{out}/run.json"))["faults"], serde_json::json!([]));
+    }
+}
+
+#[test]
+fn a_job_that_may_start_no_more_threads_names_that_limit_and_may_be_retried() {
+    // The limit does not bind root.
+    let Some(users) = common::users::TwoUsers::if_root() else { return };
+    let sandbox = users.sandbox();
+    sandbox.write_shares_of_reads(1);
+    for most in [1, 2, 4, 8, 12] {
+        let mut command = sandbox.command(&format!("assemble {OPTIONS} --nodes 2 --pause-limit 5 -o out{most} 0.fq"));
+        let limit = Rlimit { current: Some(most), maximum: Some(most) };
+        // SAFETY: the closure only makes a system call.
+        let ended = unsafe { command.pre_exec(move || Ok(setrlimit(Resource::Nproc, limit)?)) }.output().unwrap();
+        let log = String::from_utf8(ended.stderr).unwrap();
+        assert!(ended.status.code() == Some(75) && !log.contains("panicked"), "with {most}: {log}");
+        assert!(log.contains("raise the limit on processes"), "with {most}: {log}");
     }
 }
 
