@@ -1,4 +1,4 @@
-# The second of two hosts publishes again after its serving job has succeeded (open)
+# The second of two hosts published again after its serving job had succeeded
 
 **Found by.** A tester of [an earlier fix](serving-job-does-not-outlive-its-second-host.md).
 
@@ -7,6 +7,6 @@
 
 **Cause.** It may now publish alone, and the mark that it then makes hides the success from it.
 
-**What was tried.** Nothing yet. It could look for a success before it publishes. The fix stays, since without it the loss of the first host costs the assembly.
+**Fix.** Only the first team to publish in an OUT makes the mark. A later one that finds the job's result there without it ends with that success, and changes nothing.
 
-**Test.** [Its script](../../tests/known/histories/second-host-marks-a-stopped-jobs-result-as-serving.sh) is expected to fail.
+**Test.** `the_second_of_two_hosts_leaves_the_result_alone_if_the_first_has_been_stopped_meanwhile`. Without the fix the second host exits with 75.

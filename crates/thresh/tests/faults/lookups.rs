@@ -1,11 +1,12 @@
 //! Promise 3: a lookup after the barrier sees every insert, singletons included, and none is answered before it.
 
 use std::collections::BTreeMap;
+use std::os::unix::fs::MetadataExt;
 use std::sync::LazyLock;
 use std::thread;
 
 use rustix::process::Signal;
-use thresh_cluster::{Phase, Status};
+use thresh_cluster::{CONTIGS, Phase, Status};
 use thresh_dna::Kmer;
 
 use crate::harness::{Assembly, FILE, Job, SAMPLE, Setup};
@@ -133,4 +134,23 @@ fn a_query_waits_for_as_long_as_the_job_advances() {
     job.await_status("it has published", |status| status.published);
     job.stop();
     job.succeeds();
+}
+
+#[test]
+fn the_second_of_two_hosts_leaves_the_result_alone_if_the_first_has_been_stopped_meanwhile() {
+    let setup = Setup { assembly: Assembly::Unitigs, pause_limit: 20, ..Setup::nodes(2) };
+    let mut job = setup.without_stream().with("--serve").start();
+    job.run_until(job.all(), Spot::COUNT);
+    job.node(1).signal(Signal::STOP);
+    job.change(|script| script.cuts.extend([(0, 1), (1, 0)]));
+    job.release_all();
+    job.await_status("the first has published", |status| status.published);
+    job.stop();
+    job.node(0).succeeds();
+    let inode = |job: &Job| job.out(0).join(CONTIGS).metadata().unwrap().ino();
+    let before = inode(&job);
+
+    job.node(1).signal(Signal::CONT);
+    job.succeeds();
+    assert_eq!(inode(&job), before);
 }

@@ -70,6 +70,7 @@ impl OutFolder<'_> {
         // An older assembly must not stay in another folder, to be taken for this one.
         let changes_folder = publishes || folders.is_publisher(rank) && forfeited.is_some();
         let results = config.spec.large_files();
+        let must_mark = publishes && config.spec.serve && !self.is_marked_already()?;
         if folders.is_publisher(rank) {
             self.reporter.become_publisher();
         }
@@ -91,7 +92,7 @@ impl OutFolder<'_> {
             Vec::from_iter(copies.filter(|copy| is_holder(copy.holder)).map(|copy| copy.file.as_str()))
         };
         let publish = || {
-            if config.spec.serve {
+            if must_mark {
                 drafts.begin_serving()?;
             }
             let parts_here = parts_of(&|holder| folders.publisher_of(holder) == Some(rank));
@@ -124,6 +125,16 @@ impl OutFolder<'_> {
             drafts.remove_earlier_parts().map_err(|error| self.cannot_write(error))?;
         }
         Ok(())
+    }
+
+    /// Whether another team of this serving job has published here since this command began. It has then marked the result as served,
+    /// and only the job's success takes that mark away. If it has gone, this team ends too.
+    fn is_marked_already(&self) -> Result<bool> {
+        let (config, job) = (self.config, self.updates.key());
+        if config.published.is_some() || out::find_result(config, job).is_none() {
+            return Ok(false);
+        }
+        out::find_success(config, job).map_or(Ok(true), |it| Err(self.reporter.fail(Outcome::Published(it))))
     }
 
     /// A broken disk or mount may be this host's alone, so the others get the chance to go on without it. So they do if
