@@ -1,4 +1,4 @@
-# A node that is restarted on a full disk leaves its folder after a success (open)
+# A node that was restarted on a full disk left its folder after a success
 
 **Found by.** [The audit](../audit-after-the-second-fixes.md).
 
@@ -6,6 +6,7 @@
 
 **Cause.** [Such a node goes without its folder](sick-disk-at-the-start-fails-a-peers-job.md), so it does not know whose the batches are.
 
-**What was tried.** Nothing yet. A disk that is only full could still be read, and deleting takes no room.
+**Fix.** After a success, a node whose disk is only full clears away as any other does. A folder goes only if its manifest is of the very job that has succeeded, or if it has no
+batches. A disk that fails or hangs is still left alone, with a warning.
 
-**Test.** [Its script](../../tests/known/histories/node-that-restarts-on-a-full-disk-leaves-its-folder.sh) is expected to fail.
+**Test.** `a_node_that_has_restarted_on_a_full_disk_clears_its_folder_away_after_a_success`. Without the fix the folder stays.

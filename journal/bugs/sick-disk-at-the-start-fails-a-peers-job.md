@@ -15,7 +15,7 @@ the folder, and so does one whose disk passes that trial and fails in the next m
 `a_host_whose_disk_hangs_from_the_start_supplies_its_reads`. Without the fix the job fails.
 
 **Cost.** One more sync at the start. A disk that hangs delays the job by half of `--pause-limit`. Such a node writes no
-list of peers for clients, and clears no old state away.
+list of peers for clients, and [clears its state away](node-that-restarts-on-a-full-disk-leaves-its-folder.md) only if the disk is merely full.
 
 **Independent check.** It had brought two wrong answers, since the folder that such a node goes without may hold an earlier run's state. One [revived a finished job](diskless-node-leaves-the-manifest-of-a-finished-job.md),
 and one [replaced acknowledged reads](nodes-without-their-folders-vouch-for-a-stream.md). Both are fixed.

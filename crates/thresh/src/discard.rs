@@ -111,8 +111,8 @@ fn can_be_read_again(declared: &Declared) -> bool {
 pub struct Cleanup {
     pub mark: Mark,
     pub command: u64,
-    /// The [`FirstAttempt::id`] of the folders that this command has used.
-    pub id: u64,
+    /// The [`FirstAttempt::id`] of the folders that this command has used, if any.
+    pub id: Option<u64>,
     pub keep_state: bool,
     pub is_resuming: bool,
     /// Whether every other folder with this mark is known to be of a job that this one has replaced.
@@ -139,7 +139,8 @@ impl Cleanup {
     fn try_to_run(self, state: &StateDir, outcome: &Outcome, job: Option<u64>) -> Result<()> {
         let nodes = state.nodes_marked(self.mark)?;
         // Other nodes that share the state folder are deleting their own folders, which may go at any moment.
-        let is_own = |folder: &NodeDir| folder.first_attempt().is_ok_and(|it| it.is_some_and(|it| it.id == self.id));
+        let is_own =
+            |folder: &NodeDir| folder.first_attempt().is_ok_and(|it| it.is_some_and(|it| Some(it.id) == self.id));
         let mut own = nodes.iter().map(|&node| state.node(node)).filter(is_own);
         let job = job.or_else(|| Some(own.find_map(|folder| folder.saved_job().ok()?)?.id));
         let tidy = |node: usize| {

@@ -5,12 +5,13 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
-use thresh_cluster::{BEFORE_READER, Client, Config, Declared, DiskRoom};
+use anyhow::{Context, Result, anyhow, ensure};
+use thresh_cluster::{BEFORE_READER, Client, Config, Declared, DiskRoom, Outcome};
 use thresh_files::{Access, Mark};
 use thresh_transport::{Endpoint, Secret};
 
 use crate::args::{Job, peer_list};
+use crate::discard::Cleanup;
 use crate::exit::Transient;
 use crate::finished::FinishedJobs;
 use crate::lock::{FolderLock, TIME_TO_DIE};
@@ -96,21 +97,36 @@ fn run_without_folder(
         inputs::declare(job, &[], |_| false, &format!("{BEFORE_READER}{node_id}"), &setup::host(job))?;
     // What a pipe brings is compared with notes in the folder.
     ensure!(pipes.is_empty(), Transient(format!("{}; repair that disk, or choose another --state-dir", disk.trouble)));
-    tracing::warn!(
-        "{}; this node only supplies its reads, and leaves the work to the others. It clears away nothing that is in that folder",
-        disk.trouble
-    );
+    tracing::warn!("{}; this node only supplies its reads, and leaves the work to the others", disk.trouble);
     let _lock = FolderLock::take(&[&job.assembly.out], Access::Shared)?;
     let endpoint = Endpoint::new(&Secret::load_or_create(secret_file)?);
     let (mark, listener) = (identity(job, secret_file, &peers)?, listen_as_peer(&peers[node_id])?);
     let config = configure(job, (peers, node_id), inputs, mark)?;
-    let disk_room = disk.is_full.then(|| room_for(&config, 0));
+    let is_full = disk.is_full;
+    let disk_room = is_full.then(|| room_for(&config, 0));
     let spill_dir = StateDir::path_of(job);
     let config = Config { node: node_id, spill_dir, forfeited, lacks_folder: true, disk_room, ..config };
     let (runtime, endpoint) = (node::runtime_for(&config)?, Arc::new(endpoint.for_links(config.workload(0).links)));
-    let (_, outcome) =
+    let (node, outcome) =
         runtime.block_on(node::run_on(Arc::new(disk), config, listener, endpoint, hook, |_, _| false))?;
+    if matches!(outcome, Outcome::Published(_)) && !job.cluster.keep_state {
+        let cleared =
+            if is_full { clear_full_disk(job, mark, &outcome, node.job()) } else { Err(anyhow!("its disk is sick")) };
+        let place = StateDir::path_of(job);
+        cleared.unwrap_or_else(|error| tracing::warn!("nothing in {} is cleared away: {error:#}", place.display()));
+    }
     node::into_result(job, outcome)
+}
+
+/// Deleting takes no room. Only the manifests say which folders are of the job that has succeeded.
+fn clear_full_disk(job: &Job, mark: Mark, outcome: &Outcome, job_id: Option<u64>) -> Result<()> {
+    let Some(state) = StateDir::existing(job) else { return Ok(()) };
+    let (command, lock) = (resume::command_digest(job)?, state.lock(&job.assembly.out, Access::Shared)?);
+    let cleanup = Cleanup { mark, command, id: None, keep_state: false, is_resuming: true, replaces_others: false };
+    cleanup.run(&state, outcome, job_id);
+    drop(lock);
+    state.remove_if_unused();
+    Ok(())
 }
 
 /// The addresses are left out, so that a job can be resumed after a host has been replaced.

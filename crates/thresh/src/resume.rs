@@ -131,7 +131,7 @@ pub fn unfinished_cleanup(job: &Job, state: &StateDir) -> Result<Option<Cleanup>
     let (mark, command) = (local_identity(job)?, command_digest(job)?);
     for node in state.nodes_marked(mark)? {
         if let Some(first) = state.node(node).first_attempt()?.filter(|it| it.is_spent && it.command == command) {
-            let id = first.id;
+            let id = Some(first.id);
             return Ok(Some(Cleanup {
                 mark,
                 command,
@@ -328,7 +328,7 @@ impl Attempt {
 
     pub fn cleanup(&self) -> Cleanup {
         let Self { mark, command, keep_state, .. } = *self;
-        let (id, is_resuming) = (self.first.id, self.is_resuming());
+        let (id, is_resuming) = (Some(self.first.id), self.is_resuming());
         Cleanup { mark, command, id, keep_state, is_resuming, replaces_others: !self.is_peer }
     }
 

@@ -1,7 +1,7 @@
 //! Lets a node of `--peers` join its job though its state disk is full, fails or hangs from the start.
 //!
 //! A new job needs every node, since each names its own reads. So such a node goes without its folder, and leaves whatever
-//! may be there alone. To the job, it has lost its disk and has a new one that takes no writes: it supplies any reads that
+//! may be there alone while the job runs. To the job, it has lost its disk and has a new one that takes no writes: it supplies any reads that
 //! only it has, and the others do the rest. But what is in that folder may come back, so the others keep a record of the
 //! job's end, and a job with streams counts on no more than one such node: see [`thresh_cluster::Config::lacks_folder`].
 

@@ -2,7 +2,7 @@
 
 use thresh_cluster::{Phase, Role, Status};
 
-use crate::harness::{Job, SAMPLE, STREAM, Setup, assert_refused};
+use crate::harness::{Job, SAMPLE, STREAM, Setup, assert_refused, eventually};
 use crate::rig::{DiskFault, Spot};
 
 fn fill_disks(job: &Job, nodes: &[usize]) {
@@ -95,4 +95,21 @@ fn one_node_without_its_folder_is_awaited_if_another_has_lost_its_disk() {
     assert_refused(job.stream().submit(1, &SAMPLE.batches[2]), "other reads");
     job.stream().finish();
     job.succeeds();
+}
+
+#[test]
+fn a_node_that_has_restarted_on_a_full_disk_clears_its_folder_away_after_a_success() {
+    let mut job = Setup { shares_state_dir: false, ..Setup::nodes(3) }.run();
+    let stream = job.half_saved();
+    job.kill([2]);
+    assert!(job.has_batches(2));
+    fill_disks(&job, &[2]);
+    job.start_node(2);
+    eventually("it goes without its folder", || job.node(2).output().contains("only supplies its reads").then_some(()));
+    job.await_status("it has joined", |status| status.nodes[2].role != Role::Absent);
+    // Syncing a folder takes no room.
+    job.change(|script| script.disks = [(2, DiskFault::Full)].into());
+    stream.finish();
+    job.succeeds();
+    assert!(!job.disk(2).exists());
 }
