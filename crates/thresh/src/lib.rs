@@ -6,6 +6,7 @@
 //! | `client`, `plan` | The commands that talk to a job, and the one that sizes it |
 //! | `args`, `lanes`, `inputs`, `setup` | From the command line to a node's configuration |
 //! | `state`, `output`, `lock` | The two folders of a job, and the locks on them |
+//! | `listing` | The file by which clients find a job |
 //! | `resume`, `discard` | Whether the state folder holds this job, and whether what it holds may be deleted |
 //! | `machine`, `allocation`, `slurm_step` | What this machine has, and what Slurm has given to this process |
 //! | `input_size`, `demand`, `resources` | The size and needs of the input, and the share of each node |
@@ -26,6 +27,7 @@ mod input_size;
 mod inputs;
 mod lanes;
 mod launch;
+mod listing;
 mod lock;
 mod log;
 mod machine;

@@ -17,7 +17,6 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
@@ -34,18 +33,13 @@ use thresh_transport::Secret;
 use crate::args::Job;
 use crate::exit::{self, Transient};
 use crate::input_size::InputSize;
+use crate::listing::{Listing, place_of};
 use crate::lock::{self, FolderLock};
 
 /// The name of the state folder in OUT, where it is unless the user says otherwise.
 pub const STATE: &str = "state";
 pub const SECRET: &str = "secret";
 pub const PEERS: &str = "peers";
-/// In [`PEERS`], this comes between the addresses and the name. They are in one file so that they change together.
-pub const BEFORE_NAME: &str = "\n# job ";
-/// This comes between the two. The rank of the node that wrote the list follows, and a digest of its OUT.
-pub const BEFORE_OUT: &str = "\n# out ";
-/// This comes right after the addresses. The [`place_of`] the folder in which the list was written follows.
-pub const BEFORE_PLACE: &str = "\n# in ";
 pub const LAUNCH: &str = "launch.json";
 pub const LINEAGE_PREFIX: &str = "lineage-";
 
@@ -179,10 +173,9 @@ impl StateDir {
 
     /// Tells clients how to reach the job.
     pub fn write_peers(&self, config: &Config, rank: usize) -> Result<()> {
-        let out = format!("{BEFORE_OUT}{rank} {}", out_digest(&config.out));
-        let place = place_of(self.path()).map_err(|error| cannot_write(&self.path().join(PEERS), error))?.join(" ");
-        let (addresses, name) = (config.spec.peers.join("\n"), config.spec.name());
-        self.write(PEERS, &format!("{addresses}{BEFORE_PLACE}{place}{out}{BEFORE_NAME}{name}"))
+        let place = place_of(self.path()).map_err(|error| cannot_write(&self.path().join(PEERS), error))?;
+        let (addresses, out) = (config.spec.peers.join("\n"), Some((rank, out_digest(&config.out))));
+        self.write(PEERS, &Listing { addresses, place: Some(place), out, name: Some(config.spec.name()) }.to_string())
     }
 
     pub fn free_bytes(&self) -> u64 {
@@ -368,12 +361,6 @@ impl NodeDir {
         let removed = self.0.remove(NodeFiles::is_ours);
         removed.with_context(|| format!("cannot remove {}", self.path().display()))
     }
-}
-
-/// Gives a folder's inode and a digest of its path. A copy has neither. Any host that sees the folder itself finds at least one.
-pub fn place_of(folder: &Path) -> io::Result<[String; 2]> {
-    let path = xxhash_rust::xxh3::xxh3_64(folder.canonicalize()?.as_os_str().as_encoded_bytes());
-    Ok([folder.metadata()?.ino().to_string(), format!("{path:016x}")])
 }
 
 /// Gives `None` if the file is missing or damaged, or if another user could have written it.

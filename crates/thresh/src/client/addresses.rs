@@ -11,7 +11,7 @@ use thresh_cluster::Network;
 use thresh_transport::{Endpoint, Stream};
 
 use crate::args::peer_list;
-use crate::state::BEFORE_OUT;
+use crate::listing::Listing;
 
 const POLL: Duration = Duration::from_secs(1);
 
@@ -24,7 +24,11 @@ pub struct LatestAddresses {
 
 impl LatestAddresses {
     /// `first` is the listing that the client began with, and `read` gives the present one.
-    pub fn follow(endpoint: Endpoint, first: String, read: impl Fn() -> Option<String> + Send + 'static) -> Arc<Self> {
+    pub fn follow(
+        endpoint: Endpoint,
+        first: Listing,
+        read: impl Fn() -> Option<Listing> + Send + 'static,
+    ) -> Arc<Self> {
         let network = Arc::new(Self { endpoint, latest: Mutex::default() });
         let (weak, mut last) = (Arc::downgrade(&network), first.clone());
         // A filesystem that hangs must hold up neither a request nor the end of the process.
@@ -43,15 +47,10 @@ impl LatestAddresses {
     }
 }
 
-/// Pairs the addresses of two listings, if they differ in nothing else but the rank of the node that wrote them.
-fn moves(first: &str, latest: &str) -> Option<BTreeMap<String, String>> {
-    fn parts(listing: &str) -> Option<(Vec<String>, [&str; 2])> {
-        let (addresses, job) = listing.split_once("\n#")?;
-        let (place, rank_and_rest) = job.split_once(BEFORE_OUT)?;
-        Some((peer_list(addresses).ok()?, [place, rank_and_rest.split_once(' ')?.1]))
-    }
-    let ((old, old_job), (new, new_job)) = (parts(first)?, parts(latest)?);
-    let is_same_job = old_job == new_job && old.len() == new.len();
+/// Pairs the addresses that differ between two listings of one job.
+fn moves(first: &Listing, latest: &Listing) -> Option<BTreeMap<String, String>> {
+    let (old, new) = (peer_list(&first.addresses).ok()?, peer_list(&latest.addresses).ok()?);
+    let is_same_job = first.is_of_same_job(latest) && old.len() == new.len();
     is_same_job.then(|| old.into_iter().zip(new).filter(|(old, new)| old != new).collect())
 }
 
@@ -68,7 +67,7 @@ mod tests {
 
     #[test]
     fn a_job_is_followed_whichever_task_has_listed_it_but_not_to_another_out() {
-        let listing = |port, rank, out| format!("a:{port}\n# in 1 2{BEFORE_OUT}{rank} {out}\n# job name");
+        let listing = |port, rank, out| Listing::parse(&format!("a:{port}\n# in 1 2\n# out {rank} {out}\n# job name"));
         assert_eq!(moves(&listing(1, 0, 7), &listing(2, 3, 7)), Some([("a:1".into(), "a:2".into())].into()));
         assert_eq!(moves(&listing(1, 0, 7), &listing(2, 0, 8)), None);
     }

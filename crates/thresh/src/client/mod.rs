@@ -21,9 +21,10 @@ use tokio::task::JoinSet;
 
 use self::addresses::LatestAddresses;
 use crate::args::peer_list;
+use crate::listing::Listing;
 use crate::lock::WHOLE;
 use crate::machine;
-use crate::state::{BEFORE_NAME, BEFORE_OUT, BEFORE_PLACE, PEERS, SECRET, STATE, place_of};
+use crate::state::{PEERS, SECRET, STATE};
 
 /// A script may start a client right after its job, before that has locked its state folder.
 const START_UP: Duration = Duration::from_secs(3);
@@ -108,15 +109,14 @@ impl Contact {
     }
 
     /// What the state folder says of the job's addresses and its name, if a folder is given.
-    fn listing(&self) -> Result<Option<String>> {
+    fn listing(&self) -> Result<Option<Listing>> {
         let Some(state) = self.state() else { return Ok(None) };
         let text = thresh_files::read_own(&state, PEERS);
         let text =
             text.with_context(|| format!("cannot read the list of peers, {}", self.in_state(PEERS).display()))?;
-        let (text, place) = (String::from_utf8(text)?, place_of(&state)?);
-        let written_in = text.split_once(BEFORE_PLACE).and_then(|(_, rest)| rest.lines().next());
-        ensure!(written_in.is_none_or(|it| it.split(' ').zip(&place).any(|(then, now)| then == now)), Copied(state));
-        Ok(Some(text))
+        let listing = Listing::parse(&String::from_utf8(text)?);
+        ensure!(!listing.is_copied_to(&state)?, Copied(state));
+        Ok(Some(listing))
     }
 
     /// The state folder may still describe a run that was interrupted, so it is read again until a node has answered.
@@ -128,7 +128,7 @@ impl Contact {
                     listing.context("no job is found; give the -o OUT or the --state-dir of one that is running")?
                 }
             };
-            let Some(listing) = listing else { return self.client("", checks_out) };
+            let Some(listing) = listing else { return self.client(&Listing::default(), checks_out) };
             let client = self.client(&listing, checks_out)?;
             let change = async {
                 while self.listing().ok().flatten().is_none_or(|latest| latest == listing) {
@@ -140,20 +140,17 @@ impl Contact {
         }
     }
 
-    fn client(&self, listing: &str, checks_out: bool) -> Result<Arc<Client>> {
-        let (addresses, name) = listing.split_once(BEFORE_NAME).map_or((listing, None), |(list, it)| (list, Some(it)));
-        let (addresses, out) = addresses.split_once(BEFORE_OUT).unwrap_or((addresses, ""));
-        let out = out.split_once(' ').and_then(|(node, digest)| node.parse().ok().zip(digest.parse().ok()));
+    fn client(&self, listing: &Listing, checks_out: bool) -> Result<Arc<Client>> {
         // A state folder outside OUT may serve job after job, and its list may still be that of the last.
         let given = self.state_dir.as_ref().and(self.out.as_ref()).map(std::path::absolute).transpose()?;
-        let out = out.map(|(node, listed)| (node, given.as_deref().map_or(listed, out_digest)));
-        let peers = peer_list(self.peers.as_deref().unwrap_or(addresses))?;
+        let out = listing.out.map(|(node, listed)| (node, given.as_deref().map_or(listed, out_digest)));
+        let peers = peer_list(self.peers.as_deref().unwrap_or(&listing.addresses))?;
         let secret = Secret::load(&self.secret_file.clone().unwrap_or_else(|| self.in_state(SECRET)))?;
-        let (name, timeout) = (self.job_name.as_deref().or(name), Duration::from_secs(self.timeout));
+        let (name, timeout) = (self.job_name.as_deref().or(listing.name.as_deref()), Duration::from_secs(self.timeout));
         let (endpoint, contact) = (Endpoint::new(&secret), self.clone());
         let network: Arc<dyn Network> = match self.peers {
             Some(_) => Arc::new(endpoint),
-            None => LatestAddresses::follow(endpoint, listing.to_owned(), move || contact.listing().ok().flatten()),
+            None => LatestAddresses::follow(endpoint, listing.clone(), move || contact.listing().ok().flatten()),
         };
         Ok(Arc::new(Client::of_out(network, name, out.filter(|_| checks_out), &peers, timeout)))
     }
