@@ -58,8 +58,10 @@ impl UnitigGraph {
     }
 
     /// Leaves out the unitigs that have a flag. The others are not compacted again.
-    pub fn without_flagged(self, rules: &Rules) -> Self {
+    pub fn without_flagged(mut self, rules: &Rules) -> Self {
         let flags = self.flags(rules);
+        let sound = self.unitigs.iter().zip(&flags).filter(|(_, flags)| !flags.is_likely_error).map(|(it, _)| it);
+        self.variants.extend(sound.filter(|it| rules.is_piece_of_molecule(it.coverage(self.k))).cloned());
         self.subgraph(|id, _| !flags[id].is_short && !flags[id].is_likely_error)
     }
 

@@ -61,7 +61,7 @@ pub fn assemble(reads: &Reads, options: &Options) -> Assembly {
     let with_pairs = series.with_pairs.and_then(|specs| {
         // Short unitigs can be anchors, so the length filter waits for the contigs.
         let mut built = build_graph(reads, &Options { min_contig_len: 0, ..options.clone() }, &specs);
-        let contigs = pairs::contigs(&mut built.graph, reads, options, built.rules.copy_tenths)
+        let contigs = pairs::contigs(&mut built.graph, reads, options, Some(&built.rules))
             .map_err(|reason| unusable_pairs = Some(reason));
         let (contigs, percent) = contigs.ok()?;
         mate_pair_percent = percent;

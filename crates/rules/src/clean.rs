@@ -303,6 +303,12 @@ impl Rules {
         unitig.kmers + self.k as u64 > self.min_contig_len as u64
     }
 
+    /// Whether a unitig that is too short for a contig is written as an alternate, because it is a piece of a deep molecule.
+    /// Two variants of one cut each other into such pieces, and no contig of the genome runs through those.
+    pub fn is_piece_of_molecule(&self, unitig: Coverage) -> bool {
+        !self.is_long_enough(unitig) && self.molecule_tenths.is_some_and(|least| unitig.mean_tenths() >= least)
+    }
+
     /// Whether one end of a unitig that survived cleaning makes it too likely to be an error to be written. `branches`
     /// are the unitigs that end on the same side of that end's junction, and must include the unitig itself.
     ///

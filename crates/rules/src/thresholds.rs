@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use thresh_dna::Spectrum;
 
 use crate::Options;
+use crate::deep_reads::MOST_READS_PER_DEEP_READ;
 use crate::peak::{LEAST_MIN_COUNT, SpectrumPeak, Totals};
 use crate::table::DepthScale;
 
@@ -15,6 +16,12 @@ use crate::table::DepthScale;
 pub(crate) const DEEP_COUNT: u64 = 1000;
 /// Fewer k-mers than this make no molecule, but may be those of an adapter.
 const DEEPEST_KMERS: u64 = 500;
+/// A variant of a deep molecule has at least so many times the depth of one copy of the genome.
+const LEAST_MOLECULE_COPIES: u64 = 8;
+/// The deepest sequence has at most so many times its depth. Fainter variants are left to cleaning.
+const MOST_RATIO_TO_VARIANT: u64 = 16;
+/// Deep sequence with more k-mers than this is taken for the genome's repeats.
+const MOST_MOLECULE_KMERS: u64 = 1 << 20;
 
 /// What is decided about a round before it begins.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,6 +63,8 @@ pub struct Rules {
     pub misread_millionths: u64,
     /// The count of the deepest sequence, which some hundred k-mers reach.
     pub deepest_count: u64,
+    /// If small, deep molecules have much of the reads, the least mean count, in tenths, of their unitigs.
+    pub molecule_tenths: Option<u64>,
     /// The least length of a contig that is written.
     pub min_contig_len: usize,
     /// The mean count, in tenths, of a k-mer of one copy, if the genome's profile is known.
@@ -92,6 +101,7 @@ impl Rules {
             recurrent_error_millionths: singletons as u64 / (2 * k as u64),
             misread_millionths: least_misread.max(3 * odds_of_singleton as u64 / (4 * k as u64)),
             deepest_count: deepest_count(spectrum),
+            molecule_tenths: round.copy_tenths.and_then(|copy| molecule_tenths(spectrum, copy)),
             min_contig_len: options.min_contig_len,
             copy_tenths: round.copy_tenths,
             solid_occurrences: Totals::of(spectrum, min_count..).occurrences as u64,
@@ -112,4 +122,12 @@ fn deepest_count(spectrum: &Spectrum) -> u64 {
         left < DEEPEST_KMERS
     });
     last.map_or(0, |(count, _)| count)
+}
+
+/// See [`Rules::molecule_tenths`].
+fn molecule_tenths(spectrum: &Spectrum, copy_tenths: u64) -> Option<u64> {
+    let least = (deepest_count(spectrum) / MOST_RATIO_TO_VARIANT).max(LEAST_MOLECULE_COPIES * copy_tenths / 10);
+    let [deep, all] = [least, LEAST_MIN_COUNT].map(|least| Totals::of(spectrum, least..).occurrences);
+    (spectrum.at_least(least) <= MOST_MOLECULE_KMERS && u128::from(MOST_READS_PER_DEEP_READ) * deep >= all)
+        .then_some(10 * least)
 }

@@ -51,6 +51,7 @@ fn rules(min_count: u64) -> Rules {
         error_tenths: 40,
         recurrent_error_millionths: 1000,
         misread_millionths: 1500,
+        molecule_tenths: None,
         deepest_count: 30,
         min_contig_len: 50,
         copy_tenths: None,

@@ -33,7 +33,7 @@ use crate::glue::{OverlapLength, glue};
 use crate::graph::{UnitigGraph, survey};
 use crate::join::Unitigs;
 use crate::piece::Piece;
-use crate::shuffle::{self, BucketLayout, Inbox, RecordBuckets, RecordList};
+use crate::shuffle::{self, BucketLayout, Inbox, RecordBuckets, RecordList, Word};
 
 /// The k-mers that one node added to the graph and removed from it. Summed over all nodes, the k-mers before cleaning
 /// plus the rescued ones equal the k-mers after cleaning plus the removed ones and those of merged alleles.
@@ -157,16 +157,22 @@ impl<'a, const W: usize> EditableGraph<'a, W> {
     fn remove_artifacts(&mut self, rules: &Rules, pass: usize, keeps_variants: bool) -> Result<bool> {
         // One reply can be enough for a unitig to go.
         self.changed_ends_max = 2 * self.replies;
+        self.remove(|store| store.remove_artifacts::<W>(rules, pass, keeps_variants))?;
+        Ok(shuffle::total(self.team, self.stores.iter().map(|store| store.unannounced).sum())? > 0)
+    }
+
+    /// Removes unitigs from each store. `remove` gives the records of those that become alternates, and the others' checksum.
+    fn remove(&mut self, remove: impl Fn(&mut UnitigStore) -> (Vec<Word>, KmerChecksum) + Sync) -> Result<()> {
         let pool = self.team.pool();
         let removed = self.team.map(self.stores.iter_mut().collect(), |store| {
-            let (variants, dropped) = store.update(|store| store.remove_artifacts::<W>(rules, pass, keeps_variants))?;
+            let (variants, dropped) = store.update(&remove)?;
             Ok(((!variants.is_empty()).then(|| RecordList::new(variants, pool)).transpose()?, dropped))
         })?;
         for (variants, dropped) in removed {
             self.variants.extend(variants);
             self.changes.removed = self.changes.removed + dropped;
         }
-        Ok(shuffle::total(self.team, self.stores.iter().map(|store| store.unannounced).sum())? > 0)
+        Ok(())
     }
 
     fn filtered(mut self, rules: &Rules, filter: Option<Filter>) -> Result<Self> {
@@ -182,10 +188,7 @@ impl<'a, const W: usize> EditableGraph<'a, W> {
         // One reply is enough for a likely error to go, and a short unitig needs none.
         self.changed_ends_max =
             if rules.min_contig_len <= rules.k { 2 * self.changed_ends_max } else { u32::MAX.into() };
-        let leave_out = |store: &mut StoreCell| store.update(|store| store.leave_out::<W>(rules));
-        let removed = self.team.map(self.stores.iter_mut().collect(), leave_out)?;
-        self.changes.removed = self.changes.removed + removed.into_iter().sum();
-        Ok(())
+        self.remove(|store| store.leave_out::<W>(rules))
     }
 
     /// Surveys the depths of the unitigs on all nodes, given the depth of one copy if that is known.

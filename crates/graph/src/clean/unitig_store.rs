@@ -140,17 +140,22 @@ impl UnitigStore {
         (variants, KmerChecksum::of::<W>(dropped.into_iter().map(|index| self.piece(index)), rules.k))
     }
 
-    /// Removes the unitigs that are too short, and those that have been called likely errors. Returns the checksum of
-    /// their k-mers.
-    pub fn leave_out<const W: usize>(&mut self, rules: &Rules) -> KmerChecksum {
+    /// Removes the unitigs that are too short, and those that have been called likely errors. Returns the records of those
+    /// that are pieces of a deep molecule, and the checksum of the k-mers of the others.
+    pub fn leave_out<const W: usize>(&mut self, rules: &Rules) -> (Vec<Word>, KmerChecksum) {
+        let is_error = |entry: &Entry| entry.replies.contains(&Reply::LikelyError);
         let is_unfit = |&index: &usize| {
-            self.entries[index].replies.contains(&Reply::LikelyError)
-                || !rules.is_long_enough(self.piece(index).coverage(rules.k))
+            is_error(&self.entries[index]) || !rules.is_long_enough(self.piece(index).coverage(rules.k))
         };
         let mut unfit: Vec<usize> = (0..self.entries.len()).filter(is_unfit).collect();
         unfit.retain(|&index| std::mem::take(&mut self.entries[index].is_present));
         self.removed.extend(&unfit);
-        KmerChecksum::of::<W>(unfit.into_iter().map(|index| self.piece(index)), rules.k)
+        let (kept, dropped): (Vec<_>, Vec<_>) = unfit.into_iter().partition(|&index| {
+            !is_error(&self.entries[index]) && rules.is_piece_of_molecule(self.piece(index).coverage(rules.k))
+        });
+        let mut variants = Vec::new();
+        kept.into_iter().for_each(|index| self.piece(index).write(&mut variants));
+        (variants, KmerChecksum::of::<W>(dropped.into_iter().map(|index| self.piece(index)), rules.k))
     }
 
     /// Removes a unitig, and never tells the junction tables of this.

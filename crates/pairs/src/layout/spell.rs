@@ -95,7 +95,7 @@ impl Layout<'_> {
         team.map(self.buckets.iter().enumerate().collect(), |(bucket, laid)| {
             let (laid, mut list) = (laid.read()?, ContigList::new(rules.k));
             for unitig in graph.bucket(bucket)?.iter() {
-                if laid.role(unitig.id) == Role::Allele {
+                if rules.is_alternate(unitig.coverage(rules.k), laid.role(unitig.id), laid.joined_ends(unitig.id) > 0) {
                     list.push_alternate(unitig.sequence, unitig.total_count, laid.origins(unitig.id));
                 }
             }

@@ -91,7 +91,10 @@ impl Layout {
     /// Gives the alternates.
     pub fn alternates(&self, anchors: &Anchors) -> Vec<Contig> {
         let unitigs = anchors.graph.unitigs.iter().enumerate();
-        let alternates = unitigs.filter(|&(id, _)| self.roles[id] == Role::Allele);
+        let alternates = unitigs.filter(|&(id, unitig)| {
+            let is_joined = self.joins[2 * id..][..2].iter().any(Option::is_some);
+            anchors.rules.is_alternate(unitig.coverage(anchors.rules.k), self.roles[id], is_joined)
+        });
         let with_origins = |(id, unitig)| Contig {
             origins: UnitigEnd::both(id as u64).map(|end| self.origins.get(&end).copied()),
             ..Contig::of_unitig(id, unitig, anchors.rules.k)

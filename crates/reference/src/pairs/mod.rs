@@ -13,12 +13,12 @@ mod scaffolds;
 use rayon::prelude::*;
 use thresh_dna::with_width;
 use thresh_reads::Batch;
-use thresh_rules::Options;
 use thresh_rules::pairs::consensus::{CONTEXT, Stop};
 use thresh_rules::pairs::scaffolds::ScaffoldRules;
 use thresh_rules::pairs::{
     DepthSurvey, Library, MOST_ANCHORS_BEHIND, MOST_LATER_EXTENSIONS, PairRules, Unusable, is_worth_extending_again,
 };
+use thresh_rules::{Options, Rules};
 
 use self::anchors::Anchors;
 use self::consensus::Extended;
@@ -30,15 +30,16 @@ use crate::graph::UnitigGraph;
 use crate::reads::Reads;
 
 /// Gives the sorted contigs, alternates and scaffolds of a graph, or the reason why the pairs cannot be used.
-/// `copy_tenths` is that of the round's rules. The graph is left with its alleles merged. Also gives the share of the
+/// `round` has the rules that built it. The graph is left with its alleles merged. Also gives the share of the
 /// ordinary pairs that were found to be mate pairs, if they were left out.
 pub fn contigs(
     graph: &mut UnitigGraph,
     reads: &Reads,
     options: &Options,
-    copy_tenths: Option<u64>,
+    round: Option<&Rules>,
 ) -> Result<(Scaffolded, Option<u64>), Unusable> {
-    let (k, rules) = (graph.k, rules(graph, reads, options, copy_tenths));
+    let (copy_tenths, molecule_tenths) = round.map_or((None, None), |it| (it.copy_tenths, it.molecule_tenths));
+    let (k, rules) = (graph.k, PairRules { molecule_tenths, ..rules(graph, reads, options, copy_tenths) });
     if rules.collapses {
         *graph = bubbles::merge_alleles(graph, &rules);
     }

@@ -112,6 +112,7 @@ impl DepthSurvey {
             is_highly_heterozygous,
             collapses,
             min_contig_len: options.min_contig_len,
+            molecule_tenths: None,
         }
     }
 }

@@ -42,7 +42,7 @@
 //!    [`PairRules::is_written_alone`] for the unitigs that are joined to nothing. No contig is written that is shorter than
 //!    [`PairRules::min_contig_len`], and each gets the [mean count of its unitigs](PairRules::total_count). Each anchor
 //!    that was set aside as the other allele is an alternate, however short it is, because repeats cut a long insertion
-//!    into many short ones.
+//!    into many short ones. So are the [pieces of a deep molecule](PairRules::is_alternate).
 //! 10. **Scaffold.** Once the contigs are sorted, the pairs that span the gaps between them order them into
 //!     [`scaffolds`]. Libraries of [`mate_pairs`] take part in none of the steps before.
 //!
@@ -105,4 +105,6 @@ pub struct PairRules {
     pub collapses: bool,
     /// The least length of a contig that is written.
     pub min_contig_len: usize,
+    /// See [`Rules::molecule_tenths`](crate::Rules::molecule_tenths).
+    pub molecule_tenths: Option<u64>,
 }

@@ -34,6 +34,15 @@ impl PairRules {
         }
     }
 
+    /// Whether a unitig is written as an alternate. Besides alleles, those are the
+    /// [pieces of a deep molecule](crate::Rules::is_piece_of_molecule) that may be in no contig.
+    pub fn is_alternate(&self, unitig: Coverage, role: Role, is_joined: bool) -> bool {
+        let is_of_molecule = self.molecule_tenths.is_some_and(|least| unitig.mean_tenths() >= least);
+        let is_short = unitig.kmers as usize + self.k <= self.min_contig_len;
+        role == Role::Allele
+            || is_of_molecule && !is_joined && (is_short || !self.is_written_alone(unitig, role, [0; 2]))
+    }
+
     /// How many bases are cut from an open end of a contig, whose outermost `flank` bases come from an extension.
     /// `has_tandem_repeat` must [search](super::consensus::Consensus::has_tandem_repeat) up to so many bases from
     /// that end on, before any are cut.

@@ -81,6 +81,21 @@ fn a_genome_is_written_though_the_errors_of_a_deep_molecule_hide_its_peak() {
 }
 
 #[test]
+fn a_deep_molecule_in_two_variants_is_written_beside_a_thin_genome() {
+    let mut sample = Sample::new(3);
+    let (genome, circle) = (sample.random(30_000), sample.random(4000));
+    let variants = [sample.mutated(&circle, 100), circle];
+    sample.read(&genome, 15);
+    variants.iter().for_each(|it| sample.read_circle(it, 700));
+    for options in ["", "--single"] {
+        sample.assemble(options);
+        let found = share_found(&variants, &sample.written());
+        assert!(found > 0.99, "{found} with '{options}'");
+        sample.assert_same_as_reference(options);
+    }
+}
+
+#[test]
 fn the_variants_of_nuclear_copies_of_a_deep_molecule_are_written() {
     let mut sample = Sample::new(8);
     let (circle, mut genome, mut variants) = (sample.random(3000), String::new(), Vec::new());
