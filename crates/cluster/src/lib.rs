@@ -39,7 +39,7 @@ mod startup;
 mod stopwatch;
 mod store;
 
-pub use client::{Client, ClientError, SavedBatch, Submission};
+pub use client::{BATCHES_IN_FLIGHT, Client, ClientError, SavedBatch, Submission};
 pub use config::{Config, DiskRoom, EvaluationSpec, JobSpec, Location, out_digest};
 pub use control::manifest::SavedJob;
 pub use greeting::VERSION;

@@ -10,4 +10,4 @@ mod submit;
 
 pub use requests::Client;
 pub use retries::ClientError;
-pub use submit::{SavedBatch, Submission};
+pub use submit::{BATCHES_IN_FLIGHT, SavedBatch, Submission};

@@ -2,6 +2,9 @@
 //!
 //! Each batch goes to the primary for its name in the present team, which answers once it is synced on two nodes. Then all
 //! members [bind](crate::binding) it, many batches at a time. If either fails, the client asks for the team again and repeats.
+//!
+//! A batch is acknowledged only by the team that has saved it, since a later one may have lost its holders. So the client
+//! keeps each batch until then, and saves it again if the team has changed.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -10,6 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use thresh_reads::Batch;
 use tokio::sync::mpsc::UnboundedReceiver;
 
@@ -21,6 +25,8 @@ use crate::protocol::view::View;
 use crate::protocol::{Request, Response, primary};
 use crate::source::{BatchDigests, BatchId, Source, SourceChecksum};
 
+/// A client has this many batches of a stream on their way at once.
+pub const BATCHES_IN_FLIGHT: usize = 8;
 /// The first time limit on saving a batch, which waits for two disks.
 const SAVING_LIMIT: Duration = Duration::from_secs(4);
 /// A primary that still answers in the same epoch gets this many of those limits.
@@ -30,8 +36,8 @@ const LIMITS_WHILE_THERE: u32 = 4;
 const SHORTEST_GATHERING: Duration = Duration::from_millis(100);
 const LONGEST_GATHERING: Duration = Duration::from_secs(5);
 
-/// A batch that is synced on two nodes, and has yet to be acknowledged.
-#[derive(Clone, Copy, Debug)]
+/// A batch that has been synced on two nodes, and has yet to be acknowledged.
+#[derive(Clone)]
 pub struct SavedBatch {
     /// Its place in the stream.
     pub ordinal: u64,
@@ -41,6 +47,17 @@ pub struct SavedBatch {
     pub bases: u64,
     digest: u64,
     is_last: bool,
+    /// The team that has saved it.
+    epoch: u64,
+    /// The batch itself, for a later team.
+    kept: Option<Batch>,
+}
+
+impl SavedBatch {
+    /// Frees its memory, for a caller that tells nobody of acknowledgements. Acknowledging it then only keeps other reads out.
+    pub fn unkept(self) -> Self {
+        Self { kept: None, ..self }
+    }
 }
 
 /// One stream of a job. A batch may be submitted any number of times, by any number of clients.
@@ -118,7 +135,8 @@ impl Submission<'_> {
             let saved = client.routes.call(LIMITS_WHILE_THERE * limit, node, &request);
             match tokio::select! { biased; answer = saved => answer, answer = is_lost => answer } {
                 Ok(Response::Done) => {
-                    return Ok(SavedBatch { ordinal, reads: summary.reads, bases: summary.bases, digest, is_last });
+                    let (reads, bases, epoch) = (summary.reads, summary.bases, job_update.view.epoch);
+                    return Ok(SavedBatch { ordinal, reads, bases, digest, is_last, epoch, kept: Some(batch.clone()) });
                 }
                 answer => retries.after(answer).await?,
             }
@@ -150,16 +168,22 @@ impl Submission<'_> {
         Some(group)
     }
 
-    /// Returns once no other reads can take the place of these batches.
+    /// Returns once these batches are synced on two members of the present team, and no other reads can take their place.
     pub async fn acknowledge(&self, batches: &[SavedBatch]) -> Result<(), ClientError> {
-        // A stream that is closed has saved no other reads than its own, and its job may end at any moment.
-        if batches.is_empty() || self.source.closed.is_some() {
+        if batches.is_empty() {
             return Ok(());
         }
-        let (client, source) = (self.client, self.source.id);
+        let (client, source, mut batches) = (self.client, self.source.id, batches.to_vec());
         let (mut retries, mut job_update) = (client.retries(), client.job_update(None).await?);
         loop {
             let epoch = job_update.view.epoch;
+            if self.save_again(&mut batches, epoch).await? {
+                retries = client.retries();
+            }
+            // A stream that is closed has saved no other reads than its own, and its job may end at any moment.
+            if self.source.closed.is_some() {
+                return Ok(());
+            }
             let bind = |it: &SavedBatch| (it.ordinal, Binding { digest: it.digest, is_last: it.is_last, epoch });
             let request = Request::Bind { epoch, source, bindings: Bindings(batches.iter().map(bind).collect()) };
             match self.tell_members(&job_update.view, &request, &retries).await {
@@ -168,6 +192,17 @@ impl Submission<'_> {
             }
             job_update = client.job_update(Some(&job_update)).await?;
         }
+    }
+
+    /// Saves those batches again that a team before that of `epoch` has saved. Gives whether there were any.
+    async fn save_again(&self, batches: &mut [SavedBatch], epoch: u64) -> Result<bool, ClientError> {
+        let mut saves = Vec::new();
+        for saved in batches.iter_mut().filter(|it| it.epoch < epoch) {
+            let Some(batch) = saved.kept.clone() else { continue };
+            saves.push(async move { self.save(saved.ordinal, &batch).await.map(|again| *saved = again) });
+        }
+        let is_any = !saves.is_empty();
+        stream::iter(saves).buffer_unordered(BATCHES_IN_FLIGHT).try_collect().await.map(|()| is_any)
     }
 
     /// Says that the stream consists of these batches, all of which have been saved.

@@ -15,13 +15,15 @@ use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
 use crate::entropy::{millis, one_in, pick};
-use crate::judge::Judge;
+use crate::judge::{Asked, Judge};
 use crate::workload::{Input, Workload};
 
 /// What a client is told whose batch differs from the one that has its name.
 const OTHER_READS: &str = "before with other reads";
 /// The entry in the tally that counts what [`submit_for_ever`] has had acknowledged.
 pub const BATCHES_OF_LOAD: &str = "batches of the load";
+/// The entry that counts what [`acknowledge_late`] has saved.
+pub const LATE_BATCHES: &str = "batches that are acknowledged late";
 const LAST_FORGED_CLOSING: Duration = Duration::from_secs(40);
 const FORGERS_PATIENCE: Duration = Duration::from_secs(2);
 
@@ -44,8 +46,8 @@ pub async fn submit_range(
     let stream = client.stream(&judge.workload.inputs[input].declared.name).await?;
     let ordinals: Vec<usize> = ordinals.into_iter().flat_map(|ordinal| vec![ordinal; pick(&[1, 1, 1, 2])]).collect();
     let batches = &judge.workload.inputs[input].batches;
-    let check = async |ordinal: usize, began| {
-        judge.acknowledged(input, stream.source().id, ordinal, began);
+    let check = async |ordinal: usize, asked| {
+        judge.acknowledged(input, stream.source().id, ordinal, asked);
         let other = pick(batches);
         let is_forged = one_in(16) && other.digest() != batches[ordinal].digest();
         if is_forged && let Some(Ok(())) = unless_forgotten(&judge, stream.submit(ordinal as u64, &other)).await {
@@ -67,6 +69,21 @@ pub async fn submit_for_ever(
     submit_batches(&stream, &judge, 0, ordinals.cycle(), 8, &count).await
 }
 
+/// Saves the whole stream, and has it acknowledged only after a `delay`.
+pub async fn acknowledge_late(client: Arc<Client>, judge: Arc<Judge>, delay: Duration) -> Result<(), ClientError> {
+    let Input { declared, batches, .. } = &judge.workload.inputs[0];
+    let (stream, to_save, mut saved) = (client.stream(&declared.name).await?, judge.now(), Vec::new());
+    for (ordinal, batch) in (0..).zip(batches) {
+        saved.push(stream.save(ordinal, batch).await?);
+    }
+    judge.count(LATE_BATCHES, saved.len());
+    sleep(delay).await;
+    let asked = Asked { to_save, to_bind: judge.now() };
+    stream.acknowledge(&saved).await?;
+    (0..saved.len()).for_each(|ordinal| judge.acknowledged(0, stream.source().id, ordinal, asked));
+    Ok(())
+}
+
 pub async fn close(client: Arc<Client>, judge: Arc<Judge>, input: usize) -> Result<(), ClientError> {
     let Input { declared, batches, .. } = &judge.workload.inputs[input];
     let stream = client.stream(&declared.name).await?;
@@ -75,14 +92,14 @@ pub async fn close(client: Arc<Client>, judge: Arc<Judge>, input: usize) -> Resu
 }
 
 /// Saves so many batches at a time, and meanwhile acknowledges in groups those that are saved, as `thresh submit` does.
-/// `on_acknowledged` is given each ordinal, with the time at which it was sent.
+/// `on_acknowledged` is given each ordinal, with the times at which it was asked for.
 async fn submit_batches<F: Future<Output = ()>>(
     stream: &Submission<'_>,
     judge: &Judge,
     input: usize,
     ordinals: impl IntoIterator<Item = usize>,
     in_flight: usize,
-    on_acknowledged: impl Fn(usize, Duration) -> F,
+    on_acknowledged: impl Fn(usize, Asked) -> F,
 ) -> Result<(), ClientError> {
     let (batches, (sender, mut saved)) = (&judge.workload.inputs[input].batches, mpsc::unbounded_channel());
     let save = |ordinal: usize| async move {
@@ -95,8 +112,12 @@ async fn submit_batches<F: Future<Output = ()>>(
     });
     let acknowledge = async {
         while let Some(group) = stream.gather(&mut saved).await {
-            stream.acknowledge(&Vec::from_iter(group.iter().map(|&(batch, _)| batch))).await?;
-            join_all(group.into_iter().map(|(batch, began)| on_acknowledged(batch.ordinal as usize, began))).await;
+            // The batches of a closed stream are not bound, so the job is asked only once.
+            let to_bind = stream.source().closed.is_none().then(|| judge.now());
+            let asked = |to_save| Asked { to_save, to_bind: to_bind.unwrap_or(to_save) };
+            stream.acknowledge(&Vec::from_iter(group.iter().map(|(batch, _)| batch).cloned())).await?;
+            join_all(group.into_iter().map(|(batch, began)| on_acknowledged(batch.ordinal as usize, asked(began))))
+                .await;
         }
         Ok(())
     };

@@ -60,6 +60,14 @@ struct Harm {
     is_hidden: bool,
 }
 
+/// When a client began to save a batch, and when it began to have it acknowledged. A holder that is lost in between cannot
+/// answer for it any more, but one whose bits flip does not notice.
+#[derive(Clone, Copy)]
+pub struct Asked {
+    pub to_save: Duration,
+    pub to_bind: Duration,
+}
+
 impl Judge {
     pub fn new(workload: Arc<Workload>) -> Self {
         let disks = (0..workload.nodes()).map(|_| Disk::default()).collect();
@@ -144,14 +152,15 @@ impl Judge {
     }
 
     /// Promise 1. The acknowledgement was on its way for a while, so a disk counts if it was harmed in that time.
-    pub fn acknowledged(&self, input: usize, source: u64, ordinal: usize, submitted: Duration) {
+    pub fn acknowledged(&self, input: usize, source: u64, ordinal: usize, asked: Asked) {
         self.sources.lock().insert(input, source);
         self.count("acknowledgements checked", 1);
         let mut record = self.record.lock();
         record.acknowledged.insert((input, ordinal));
         let mut holders = self.holders(&record.images(), input, ordinal);
         record.has_lost_batch |= holders.is_empty();
-        let lately_harmed = record.harms.iter().filter(|harm| harm.when >= submitted);
+        let lately_harmed =
+            record.harms.iter().filter(|harm| harm.when >= if harm.is_hidden { asked.to_save } else { asked.to_bind });
         // A header can be synced, and damaged, before the rest of its batch is.
         let held = |harm: &&Harm| {
             self.holds(&harm.before, input, ordinal)

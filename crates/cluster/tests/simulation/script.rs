@@ -238,6 +238,15 @@ impl Script {
         self.await_exit(port)
     }
 
+    /// Starts a client that saves the whole stream, and returns when this `delay` is left until it asks to have that acknowledged.
+    pub fn save_unacknowledged(&mut self, delay: Duration) -> Port {
+        let port = self.nodes().end;
+        self.cluster.start_client(port, move |client, judge| clients::acknowledge_late(client, judge, delay));
+        self.wait_until("the batches are saved", |job| job.judge().tally().contains_key(clients::LATE_BATCHES));
+        self.saved = self.batches();
+        port
+    }
+
     /// Has the client send the batches that are saved over and over.
     pub fn load(&mut self) {
         let (port, saved) = (self.nodes().end, self.saved);

@@ -324,7 +324,7 @@ impl Feeder {
             self.is_unread = self.use_saved;
             // The batch of an empty pipe can be sent again even if the pipe has not been read.
             if measure(self.pipe.batch_size, self.nothing(), |_, _| Ok(()))?.checksum() == saved.checksum() {
-                submit_all(runtime, &stream, self.nothing(), |_| Ok(()))?;
+                submit_all(runtime, &stream, self.nothing(), None)?;
             }
             return Ok(runtime.block_on(stream.close(saved))?);
         }
@@ -347,7 +347,7 @@ impl Feeder {
                 self.resumed_from.is_some() || !self.use_saved || self.has_reads(),
                 "{name} brings no reads, and none have been saved from it for --use-saved-pipes; check --state-dir"
             );
-            submit_all(runtime, &stream, self.open()?, |_| Ok(()))?
+            submit_all(runtime, &stream, self.open()?, None)?
         };
         // A folder may have been lost with its node, which must not end the job.
         self.folders.iter().for_each(|folder| drop(folder.write_json(&self.note(), &(source.id, &digests))));
@@ -375,7 +375,7 @@ impl Feeder {
             Some(Spooled { spool, .. }) => {
                 spool.for_each(|ordinal, batch| Ok(runtime.block_on(stream.submit(ordinal, batch))?))?
             }
-            None if self.has_reads() => submit_all(runtime, &stream, self.open()?, |_| Ok(()))?,
+            None if self.has_reads() => submit_all(runtime, &stream, self.open()?, None)?,
             None => return Ok(()),
         };
         Ok(runtime.block_on(stream.close(&digests))?)

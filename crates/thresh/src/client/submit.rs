@@ -8,16 +8,16 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use rayon::prelude::*;
-use thresh_cluster::{BatchDigests, SavedBatch, Submission};
+use thresh_cluster::{BATCHES_IN_FLIGHT, BatchDigests, SavedBatch, Submission};
 use thresh_reads::{Batch, Input, InputError, Lane, ReadFiles, STANDARD_INPUT, Stream, open_file};
 use tokio::runtime::Handle;
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::{Notify, mpsc, watch};
 
 use super::Contact;
 use crate::lanes::distinct_paths;
 
-/// This many batches may be on their way at once.
-const IN_FLIGHT: usize = 8;
+/// Batches are kept until they are acknowledged, so reading gets only this many bytes of text ahead of that.
+const MOST_TEXT_KEPT: u64 = 1 << 30;
 /// The log gets a line this often while batches are being saved, and one at the end.
 const LOG_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -83,8 +83,8 @@ pub fn run(args: &Args) -> Result<()> {
         let (stream, runtime) = (client.stream(&args.stream).await?, Handle::current());
         tokio::task::block_in_place(|| ensure_sound(&files))?;
         let reads = files.open(stream.source().declared.batch_size, Duration::from_secs(args.contact.timeout))?;
-        let saved = |batch: &SavedBatch| Ok(writeln!(stdout(), "saved {} {}", batch.ordinal, batch.reads)?);
-        let digests = tokio::task::block_in_place(|| submit_all(&runtime, &stream, reads, saved))?;
+        let saved: Report = |batch| Ok(writeln!(stdout(), "saved {} {}", batch.ordinal, batch.reads)?);
+        let digests = tokio::task::block_in_place(|| submit_all(&runtime, &stream, reads, Some(saved)))?;
         if !args.no_close {
             stream.close(&digests).await?;
             writeln!(stdout(), "closed {}", digests.batches())?;
@@ -132,29 +132,41 @@ impl Throughput {
     }
 }
 
+/// Tells the user that a batch is acknowledged.
+type Report = fn(&SavedBatch) -> Result<()>;
+
 /// Submits all of `reads`, and calls `report` for each batch as it is acknowledged, in order. It blocks until all are.
+///
+/// Without a report nobody is promised anything of single batches, so they are not kept in memory for a later team.
 pub fn submit_all(
     runtime: &Handle,
     stream: &Submission,
     reads: Lane<Stream>,
-    report: impl Fn(&SavedBatch) -> Result<()> + Sync,
+    report: Option<Report>,
 ) -> Result<BatchDigests> {
     let (source, began) = (stream.source(), Instant::now());
     let (label, mut throughput) =
         (source.to_string(), Throughput { began, logged: began, batches: 0, reads: 0, bases: 0 });
     let ((sender, saved), failure) = (mpsc::unbounded_channel(), Notify::new());
+    let most_kept = (MOST_TEXT_KEPT / source.declared.batch_size).max(2 * BATCHES_IN_FLIGHT as u64);
+    // Batches below this ordinal may be saved. After a failure no acknowledgement may come to raise it.
+    let limit = &watch::Sender::new(if report.is_some() { most_kept } else { u64::MAX });
+    let lift_limit = || limit.send_modify(|limit| *limit = u64::MAX);
     let acknowledge = async {
         let all = stream.acknowledge_in_order(saved, |batch| {
+            limit.send_modify(|limit| *limit = limit.saturating_add(1));
             throughput.add(&label, batch);
-            report(batch)
+            report.map_or(Ok(()), |report| report(batch))
         });
         tokio::select! { biased; result = all => result, () = failure.notified() => Ok(()) }
     };
     let digests = std::thread::scope(|scope| {
-        let acknowledging = scope.spawn(|| runtime.block_on(acknowledge));
+        let acknowledging = scope.spawn(|| runtime.block_on(acknowledge).inspect_err(|_| lift_limit()));
         // The channel is closed only if acknowledging has failed, and that error is the one that counts.
         let digests = measure(source.declared.batch_size, reads, move |ordinal, batch| {
-            Ok(sender.send(runtime.block_on(stream.save(ordinal, batch))?)?)
+            drop(runtime.block_on(limit.subscribe().wait_for(|&limit| ordinal < limit)));
+            let saved = runtime.block_on(stream.save(ordinal, batch)).inspect_err(|_| lift_limit())?;
+            Ok(sender.send(if report.is_some() { saved } else { saved.unkept() })?)
         });
         if digests.is_err() {
             failure.notify_one();
@@ -172,7 +184,7 @@ pub fn measure(
     visit: impl Fn(u64, &Batch) -> Result<()> + Sync,
 ) -> Result<BatchDigests> {
     let digests = Mutex::new(BatchDigests::default());
-    reads.cut(batch_size, IN_FLIGHT, |ordinal, batch| {
+    reads.cut(batch_size, BATCHES_IN_FLIGHT, |ordinal, batch| {
         digests.lock().insert(ordinal, batch.digest());
         visit(ordinal, &batch)
     })?;

@@ -118,6 +118,7 @@ scenarios! {
     latency::a_client_finds_the_last_few_of_a_thousand_nodes: 1,
     streams::a_paused_job_waits_for_a_client_that_is_restoring_its_stream: 6,
     streams::a_lost_closing_lets_no_client_close_the_stream_with_other_reads: 2,
+    streams::batches_whose_holders_are_lost_before_the_acknowledgement_are_saved_again: 12,
     streams::a_copy_that_rots_unread_is_replaced_before_the_other_is_lost: 12,
     streams::machines_that_share_a_name_acknowledge_nothing: 3,
 }

@@ -1,5 +1,6 @@
 //! Streams whose batches are lost or damaged, or would not be on two machines.
 
+use crate::entropy::{millis, pick};
 use crate::script::{Script, seconds};
 use crate::workload::{LONG_PAUSE_LIMIT, Workload};
 
@@ -36,6 +37,14 @@ pub fn a_lost_closing_lets_no_client_close_the_stream_with_other_reads() -> Scri
     job.start_crashed();
     assert!(job.await_exit(client).is_err(), "promise 1: the stream is closed without reads that were acknowledged");
     job.close();
+    job
+}
+
+pub fn batches_whose_holders_are_lost_before_the_acknowledgement_are_saved_again() -> Script {
+    let mut job = Script::running(&[0, 1, 2, 3, 4]);
+    let (client, first) = (job.save_unacknowledged(millis(10..=3000)), fastrand::usize(..4));
+    job.destroy(first..first + pick(&[1, 2]));
+    job.await_exit(client).unwrap();
     job
 }
 
