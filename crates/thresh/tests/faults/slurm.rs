@@ -16,6 +16,7 @@ fn jobs_under_slurm() {
     a_job_outlives_a_task_and_then_a_node(&slurm);
     a_requeued_job_reads_its_files_again_if_the_scratch_is_wiped(&slurm);
     a_requeued_job_resumes_from_a_shared_state(&slurm);
+    a_requeued_job_serves_again_and_leaves_alone_the_array_that_has_submitted_it(&slurm);
     a_job_starts_without_a_task_that_never_does_and_names_missing_flags(&slurm);
     without_srun_the_job_is_local(&slurm);
     a_stream_is_vouched_for_though_sbatch_exports_only_a_list(&slurm);
@@ -82,6 +83,19 @@ fn a_requeued_job_resumes_from_a_shared_state(slurm: &Slurm) {
     job.submit("late part01");
     job.succeeds();
     assert!(!slurm.path("shared").exists());
+}
+
+/// A job inherits the variables of the task that submits it.
+fn a_requeued_job_serves_again_and_leaves_alone_the_array_that_has_submitted_it(slurm: &Slurm) {
+    let array = slurm.run("sbatch --parsable --array=1 --mem=100M --output=/dev/null --wrap 'tail -f /dev/null'");
+    let inherited = format!("SLURM_ARRAY_JOB_ID={array} SLURM_ARRAY_TASK_ID=1");
+    let job = Job::start_example(slurm, "served", &inherited, "--serve part00 part01");
+    slurm.await_output("ls served", |names| names.contains("contigs.fa"));
+    let commands = "cat $(grep -lzx SLURM_CONF=$SLURM_CONF /proc/[0-9]*/environ | sed s/environ/cmdline/) /dev/null";
+    slurm.await_output(commands, |commands| commands.contains(&format!("; watch {} ", job.id)));
+    job.requeue("true");
+    slurm.run(&format!("thresh query -o served {}; thresh stop -o served; scancel {array}", "A".repeat(31)));
+    job.succeeds();
 }
 
 fn a_job_starts_without_a_task_that_never_does_and_names_missing_flags(slurm: &Slurm) {
