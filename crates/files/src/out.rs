@@ -5,6 +5,7 @@
 //! it for as long as its receipt is there, even if the user compresses or moves some of its files. How one assembly takes
 //! the place of another is in the module `swap`.
 
+use std::collections::BTreeSet;
 use std::fs::Metadata;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
@@ -49,7 +50,10 @@ pub fn is_foreign(out: &Path, name: &str) -> io::Result<bool> {
 /// so a large file is read only if it has been touched. The publisher reads all before it replaces any.
 pub fn ensure_no_clash<'a>(out: &Path, names: impl IntoIterator<Item = &'a str>) -> io::Result<()> {
     let Some(out) = &open(out)? else { return Ok(()) };
-    ensure_no_clash_in(out, names.into_iter().filter(|name| !is_untouched(out, name)))
+    ensure_no_clash_in(out, names.into_iter().filter(|name| !is_untouched(out, name)))?;
+    let written = out.own_file(RECEIPT)?;
+    let is_older = |part: &Metadata| written.as_ref().is_some_and(|it| time_of_change(part) <= time_of_change(it));
+    ensure_no_foreign_parts(out, |part, bytes| part.len() == bytes && is_older(part))
 }
 
 /// Makes `out` if need be, and tries whether a file can be made in it.
@@ -88,7 +92,8 @@ pub fn verify(out: &Path) -> io::Result<Value> {
         }
     }
     if damaged.is_none() && receipt.files.iter().any(|entry| entry.name == MANIFEST) {
-        damaged = parts::first_damaged(&folder, &folder.read(MANIFEST, REMEDY)?, &receipt.parts)?;
+        let written = BTreeSet::from_iter(receipt.parts.iter().map(String::as_str));
+        damaged = parts::first_damaged(&folder, &folder.read(MANIFEST, REMEDY)?, |name, _| written.contains(name))?;
     }
     let Some(name) = damaged else { return Ok(receipt.request) };
     folder.ensure_free_or_own(&name, "assemble again")?;
@@ -192,8 +197,39 @@ fn is_untouched(out: &Folder, name: &str) -> bool {
     let (Ok(Some(written)), Ok(Some(receipt))) = (out.own_file(RECEIPT), Receipt::read(out, RECEIPT)) else {
         return false;
     };
-    let changed = |it: &Metadata| (it.ctime(), it.ctime_nsec());
-    changed(&file) <= changed(&written) && receipt.files.iter().any(|it| it.name == name && it.bytes == file.len())
+    time_of_change(&file) <= time_of_change(&written)
+        && receipt.files.iter().any(|it| it.name == name && it.bytes == file.len())
+}
+
+fn time_of_change(file: &Metadata) -> (i64, i64) {
+    (file.ctime(), file.ctime_nsec())
+}
+
+/// Any assembly deletes the parts that it finds. So this fails if the manifest lists one that the user has edited, or if the user has
+/// brought both here. It reads each part through, unless `is_untouched` accepts that, given its listed length.
+pub(crate) fn ensure_no_foreign_parts(out: &Folder, is_untouched: impl Fn(&Metadata, u64) -> bool) -> io::Result<()> {
+    let find = || {
+        let here = BTreeSet::from_iter(out.own_names(|name| id_of_part(name).is_some())?);
+        let manifest = match (!here.is_empty()).then(|| out.read(MANIFEST, REMEDY)) {
+            Some(Err(error)) if !is_gone(&error) && error.kind() != ErrorKind::AlreadyExists => return Err(error),
+            read => read.and_then(Result::ok).unwrap_or_default(),
+        };
+        let Some(first) = parts::listed(&manifest).and_then(|it| it.intersection(&here).next().cloned()) else {
+            return Ok(None);
+        };
+        if is_foreign_in(out, MANIFEST)? {
+            return Ok(Some(first));
+        }
+        let is_in_doubt = |name: &str, bytes| {
+            here.contains(name) && !matches!(out.own_file(name), Ok(Some(part)) if is_untouched(&part, bytes))
+        };
+        parts::first_damaged(out, &manifest, is_in_doubt)
+    };
+    // Another node may be in the middle of a swap, so a part is foreign only if it looks so twice.
+    match find()? {
+        Some(name) if find()?.as_ref() == Some(&name) => Err(out.refusal(&name, REMEDY)),
+        _ => Ok(()),
+    }
 }
 
 fn is_foreign_in(out: &Folder, name: &str) -> io::Result<bool> {

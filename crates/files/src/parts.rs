@@ -29,12 +29,28 @@ struct Replica {
     file: String,
 }
 
+/// A manifest describes each result by its name.
+type Manifest = BTreeMap<String, Document>;
+
+fn manifest_beside(path: &Path) -> io::Result<Manifest> {
+    Ok(serde_json::from_slice(&std::fs::read(path.with_file_name(MANIFEST))?)?)
+}
+
+fn document_of(whole: &Path) -> io::Result<Option<Document>> {
+    let mut manifest = manifest_beside(whole)?;
+    Ok(whole.file_name().and_then(|name| manifest.remove(name.to_str()?)))
+}
+
+/// Each copy's name, with the part that it holds.
+fn copies(manifest: &Manifest) -> impl Iterator<Item = (&String, &Part)> {
+    let parts = manifest.values().flat_map(|document| &document.parts);
+    parts.flat_map(|part| part.copies.iter().map(move |copy| (&copy.file, part)))
+}
+
 /// Looks for a result that was left in parts, given the path that it would have as one file. Gives its checksum, and for
-/// each part that is not empty, the path of a copy if its folder has one.
+/// each part that is not empty, the path of a copy if its folder has one of the right length.
 pub fn locate(whole: &Path) -> Option<(u32, Vec<Option<PathBuf>>)> {
-    let manifest = std::fs::read(whole.with_file_name(MANIFEST)).ok()?;
-    let documents: BTreeMap<String, Document> = serde_json::from_slice(&manifest).ok()?;
-    let document = documents.get(whole.file_name()?.to_str()?)?;
+    let document = document_of(whole).ok()??;
     let find = |part: &Part| {
         let mut paths = part.copies.iter().map(|copy| whole.with_file_name(&copy.file));
         paths.find(|path| path.metadata().is_ok_and(|it| it.len() == part.bytes))
@@ -42,20 +58,18 @@ pub fn locate(whole: &Path) -> Option<(u32, Vec<Option<PathBuf>>)> {
     Some((document.crc32, document.parts.iter().filter(|part| part.bytes > 0).map(find).collect()))
 }
 
-/// Says whether this folder has a sound copy of each part of a result of which it has any copy.
+/// Says whether this folder has a sound copy of each part of a result, but for those that only another host could supply.
 pub fn are_sound(whole: &Path) -> io::Result<bool> {
-    let documents: BTreeMap<String, Document> =
-        serde_json::from_slice(&std::fs::read(whole.with_file_name(MANIFEST))?)?;
-    let document = whole.file_name().and_then(|name| documents.get(name.to_str()?));
-    for part in document.iter().flat_map(|it| &it.parts) {
-        let mut checksums = Vec::new();
+    for part in document_of(whole)?.iter().flat_map(|it| &it.parts) {
+        let mut found = Vec::new();
         for copy in &part.copies {
-            match File::open(whole.with_file_name(&copy.file)) {
+            match File::open(whole.with_file_name(&copy.file)).and_then(|file| Ok((file.metadata()?.len(), file))) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-                file => checksums.push(crc32_of(file?, || ())?),
+                opened => found.push(opened.and_then(|(bytes, file)| Ok((bytes, crc32_of(file, || ())?)))?),
             }
         }
-        if !checksums.is_empty() && !checksums.contains(&part.crc32) {
+        let is_elsewhere = found.len() < part.copies.len() && found.iter().all(|&(bytes, _)| bytes != part.bytes);
+        if !is_elsewhere && !found.contains(&(part.bytes, part.crc32)) {
             return Ok(false);
         }
     }
@@ -64,22 +78,25 @@ pub fn are_sound(whole: &Path) -> io::Result<bool> {
 
 /// Reads a copy of a part through, and says whether it is as the manifest beside it lists it.
 pub fn is_sound(path: &Path) -> io::Result<bool> {
-    let documents: BTreeMap<String, Document> = serde_json::from_slice(&std::fs::read(path.with_file_name(MANIFEST))?)?;
-    let (mut parts, crc32) =
-        (documents.values().flat_map(|document| &document.parts), crc32_of(File::open(path)?, || ())?);
-    Ok(parts.any(|part| part.crc32 == crc32 && part.copies.iter().any(|copy| path.ends_with(&copy.file))))
+    let (manifest, crc32) = (manifest_beside(path)?, crc32_of(File::open(path)?, || ())?);
+    Ok(copies(&manifest).any(|(name, part)| part.crc32 == crc32 && path.ends_with(name)))
 }
 
-/// Names a part that is missing or changed, among those that were `written` in this folder.
-pub(crate) fn first_damaged(folder: &Folder, manifest: &[u8], written: &[String]) -> io::Result<Option<String>> {
-    let documents: BTreeMap<String, Document> = serde_json::from_slice(manifest)?;
-    let written = BTreeSet::from_iter(written);
-    for part in documents.values().flat_map(|document| &document.parts) {
-        for copy in part.copies.iter().filter(|copy| written.contains(&copy.file)) {
-            if !holds(folder, &copy.file, part.bytes, part.crc32)? {
-                return Ok(Some(copy.file.clone()));
-            }
+/// Names a part that is missing or changed, among those that `is_chosen` accepts by their name and their listed length.
+pub(crate) fn first_damaged(
+    folder: &Folder,
+    manifest: &[u8],
+    is_chosen: impl Fn(&str, u64) -> bool,
+) -> io::Result<Option<String>> {
+    for (name, part) in copies(&serde_json::from_slice(manifest)?) {
+        if is_chosen(name, part.bytes) && !holds(folder, name, part.bytes, part.crc32)? {
+            return Ok(Some(name.clone()));
         }
     }
     Ok(None)
+}
+
+/// The names of the copies that a text lists, if that is a manifest.
+pub(crate) fn listed(manifest: &[u8]) -> Option<BTreeSet<String>> {
+    Some(copies(&serde_json::from_slice(manifest).ok()?).map(|(name, _)| name.clone()).collect())
 }

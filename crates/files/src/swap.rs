@@ -18,7 +18,7 @@ use serde_json::Value;
 
 use crate::drafts::Drafts;
 use crate::folder::Folder;
-use crate::out::{ensure_no_clash_in, ensure_replaceable_in, open};
+use crate::out::{ensure_no_clash_in, ensure_no_foreign_parts, ensure_replaceable_in, open};
 use crate::private::{self, FINAL_RECEIPT, FIRST_RECEIPT, Private, SWAP, Writer, draft_name, is_gone, remove_drafts};
 use crate::receipt::{Entry, REMEDY, Receipt};
 use crate::results::{GIVEN_UP_PREFIX, PART_PREFIX, RECEIPT, id_of_part, is_last, serving_mark};
@@ -148,6 +148,7 @@ impl Drafts {
     /// Step 2 of the swap, given the old assembly's id and intact files. The parts that unfinished jobs have left go too.
     fn set_old_aside(&self, private: &Private, old: Option<(u64, Vec<Entry>)>) -> io::Result<()> {
         let out = self.folder()?;
+        ensure_no_foreign_parts(out, |_, _| false)?;
         let listed = old.iter().flat_map(|(_, files)| files).map(|it| it.name.clone());
         let (last, mut others): (Vec<_>, Vec<_>) = listed.partition(|it| is_last(it));
         let mark = old.as_ref().map(|&(id, _)| serving_mark(id));

@@ -415,6 +415,9 @@ fn check_sees_that_a_part_of_an_evaluated_assembly_has_changed() {
         copies.iter().for_each(|copy| sandbox.write(copy, &edited));
         assert!(sandbox.fail(&format!("check {args}")).contains("has been changed"));
     }
-    copies.iter().for_each(|copy| std::fs::remove_file(sandbox.path(copy)).unwrap());
-    assert!(sandbox.fail(&format!("check {args}")).contains("cannot tell"));
+    // The other copy may be on another host.
+    for copy in &copies {
+        std::fs::remove_file(sandbox.path(copy)).unwrap();
+        assert!(sandbox.fail(&format!("check {args}")).contains("cannot tell"));
+    }
 }

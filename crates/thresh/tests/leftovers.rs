@@ -333,3 +333,28 @@ fn the_same_command_succeeds_after_a_kill_between_publishing_and_clearing_away()
     sandbox.assert_same("out", "expected", "after the kill");
     assert!(!sandbox.path("out/state").exists());
 }
+
+#[test]
+fn parts_that_the_user_has_edited_or_gathered_are_never_deleted() {
+    let sandbox = sandbox();
+    let assemble = |options: &str| format!("assemble {OPTIONS} --nodes 2 {options} 0.fq");
+    sandbox.run(&assemble("--parts -o out"));
+    let mut parts = sandbox.list("out");
+    parts.retain(|name| name.starts_with("part-"));
+    std::fs::create_dir(sandbox.path("gathered")).unwrap();
+    for name in parts.iter().map(String::as_str).chain(["manifest.json"]) {
+        sandbox.write(&format!("gathered/{name}"), sandbox.read(&format!("out/{name}")));
+    }
+    let edited = parts.iter().map(|name| format!("out/{name}")).find(|it| sandbox.read(it).contains('>')).unwrap();
+    let text = sandbox.read(&edited);
+    sandbox.write(&edited, text.replacen("AC", "CA", 1));
+
+    for (out, options) in [("gathered", ""), ("out", "--force"), ("out", "--force --parts")] {
+        let complaint = sandbox.fail(&assemble(&format!("{options} -o {out}")));
+        assert!(complaint.contains(&format!("{out}/part-")), "{complaint}");
+        assert!(parts.iter().all(|name| sandbox.path(out).join(name).exists()));
+    }
+    sandbox.write(&edited, text);
+    sandbox.run(&assemble("--force -o out"));
+    assert!(sandbox.list("out").iter().all(|name| !name.starts_with("part-")));
+}
