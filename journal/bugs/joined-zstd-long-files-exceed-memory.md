@@ -12,7 +12,7 @@ the longest window of all its frames is counted.
 
 **Test.** `a_long_window_in_a_later_frame_of_zstd_is_counted_for_an_assembly_and_bounded_for_reads`.
 
-**Cost.** In little memory, or beside a pipe or stream, such a file of reads is refused once its long window is reached. A long window
+**Cost.** In little memory, such a file of reads is refused once its long window is reached. A long window
 is counted as the next power of two, since a decoder can be held to no other bound.
 
 **Independent check.** A long window in a later frame was refused in 70M and gave the right contigs in 1G. A long window in the first frame

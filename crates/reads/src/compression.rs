@@ -53,8 +53,9 @@ pub fn ensure_may_be_empty(name: &str) -> Result<(), Cause> {
     Err(Cause::Compression { codec, offset: 0, detail: "the file is empty".into() })
 }
 
-/// The window of `zstd -19`, which fits into a thread's own memory, and the longest that is decoded at all.
+/// The window of `zstd -19`, which fits into a thread's own memory.
 pub const USUAL_ZSTD_WINDOW_BYTES: u64 = 8 << 20;
+/// The longest window of zstd that is decoded at all.
 pub const LONGEST_ZSTD_WINDOW_BYTES: u64 = 128 << 20;
 
 /// The memory that decoding needs if a stream was compressed with a long window, as by `zstd --long`, and otherwise 0.

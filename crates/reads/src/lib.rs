@@ -51,6 +51,7 @@ mod window;
 
 pub use batch::{Batch, CorruptBatch};
 pub use builder::BatchBuilder;
+pub use compression::LONGEST_ZSTD_WINDOW_BYTES;
 pub use error::{Cause, Damage, InputError, MateError, Place};
 pub use fasta::{Labels, for_each_fasta_batch, long_window_bytes};
 pub use input::{Input, Scratch};

@@ -164,10 +164,11 @@ pub fn limit_reading(config: &Config) {
         let inputs = config.inputs.iter().filter(|input| (input.kind == SourceKind::Stream) == is_stream);
         inputs.flat_map(|input| input.files().into_files()).count()
     };
-    // All pipes are read at once, and each thread may be reading two files of mates. Pipes get all that there is to spare.
-    let (pipes, open_files) = (files(true), files(false).min(2 * config.threads));
-    let share = |decoders: usize| workload.spare_for_pipes(config.memory) / decoders.max(1) as u64;
-    thresh_reads::limit_unknown_windows(share(pipes), if pipes == 0 { share(open_files) } else { 0 });
+    // All pipes are read at once, and each thread may be reading two files of mates. Files get what the pipes cannot use.
+    let (pipes, open_files) = (files(true) as u64, files(false).min(2 * config.threads) as u64);
+    let spare = workload.spare_for_pipes(config.memory);
+    let for_files = spare.saturating_sub(pipes * thresh_reads::LONGEST_ZSTD_WINDOW_BYTES);
+    thresh_reads::limit_unknown_windows(spare / pipes.max(1), for_files / open_files.max(1));
 }
 
 /// Decides on huge pages for the nodes that this process will start. They inherit the setting, and would have taken

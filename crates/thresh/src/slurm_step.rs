@@ -3,9 +3,6 @@
 use crate::allocation::{self, variable};
 use crate::machine;
 
-/// Slurm numbers its batch, extern and interactive steps from here.
-const FIRST_SPECIAL_STEP: u32 = 0xffff_fff0;
-
 /// This process's place among the tasks that one `srun` has started.
 pub struct Step {
     pub job: u64,
@@ -26,7 +23,7 @@ pub struct Step {
 impl Step {
     /// Gives `None` in a batch script, and in a step of one task such as an interactive shell. Those run a local job.
     pub fn current() -> Option<Self> {
-        let number = variable("SLURM_STEP_ID").filter(|&number| number < FIRST_SPECIAL_STEP)?;
+        let number = allocation::step()?;
         let tasks = variable("SLURM_STEP_NUM_TASKS").filter(|&tasks| tasks > 1)?;
         let tasks_here = tasks_on(&variable::<String>("SLURM_STEP_TASKS_PER_NODE")?, variable("SLURM_NODEID")?)?;
         let share_of_cores = allocation::cores().map_or(1, |cores| (cores / tasks_here).max(1));

@@ -403,6 +403,8 @@ fn a_long_window_in_a_later_frame_of_zstd_is_counted_for_an_assembly_and_bounded
     let job = format!("assemble {UNITIGS} --force -o out --nodes 1 --threads 1 joined.zst");
     assert!(sandbox.fail(&format!("{job} --memory {}M", least(&job))).contains("longer window than --memory"));
     sandbox.run(&format!("{job} --memory {}M", least(&job) + 200));
+    let mut beside_a_pipe = sandbox.command(&format!("{job} --memory 1G -"));
+    assert!(beside_a_pipe.stdin(fs::File::open(sandbox.path("0.fq")).unwrap()).status().unwrap().success());
 
     let evaluation = |name| least(&format!("evaluate --assembly {name} -o judged -k 21 --nodes 1 --threads 1 0.fq"));
     assert!(evaluation("joined.zst") >= evaluation("long.zst"));

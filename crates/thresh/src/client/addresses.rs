@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use thresh_cluster::Network;
 use thresh_transport::{Endpoint, Stream};
 
-use crate::args::peer_list;
+use crate::args::{NOWHERE, peer_list};
 use crate::listing::Listing;
 
 const POLL: Duration = Duration::from_secs(1);
@@ -29,7 +29,8 @@ impl LatestAddresses {
         first: Listing,
         read: impl Fn() -> Option<Listing> + Send + 'static,
     ) -> Arc<Self> {
-        let network = Arc::new(Self { endpoint, latest: Mutex::default() });
+        let latest = moves(&first, &first).unwrap_or_default();
+        let network = Arc::new(Self { endpoint, latest: Mutex::new(latest) });
         let (weak, mut last) = (Arc::downgrade(&network), first.clone());
         // A filesystem that hangs must hold up neither a request nor the end of the process.
         std::thread::spawn(move || {
@@ -47,9 +48,15 @@ impl LatestAddresses {
     }
 }
 
+/// The addresses by which a client knows the nodes of this listing. Tasks that were absent all had one, so each gets an alias.
+pub fn first_addresses(listing: &Listing) -> anyhow::Result<Vec<String>> {
+    let alias = |(node, address)| if address == NOWHERE { format!("{NOWHERE} (for node {node})") } else { address };
+    Ok(peer_list(&listing.addresses)?.into_iter().enumerate().map(alias).collect())
+}
+
 /// Pairs the addresses that differ between two listings of one job.
 fn moves(first: &Listing, latest: &Listing) -> Option<BTreeMap<String, String>> {
-    let (old, new) = (peer_list(&first.addresses).ok()?, peer_list(&latest.addresses).ok()?);
+    let (old, new) = (first_addresses(first).ok()?, peer_list(&latest.addresses).ok()?);
     let is_same_job = first.is_of_same_job(latest) && old.len() == new.len();
     is_same_job.then(|| old.into_iter().zip(new).filter(|(old, new)| old != new).collect())
 }
@@ -70,5 +77,15 @@ mod tests {
         let listing = |port, rank, out| Listing::parse(&format!("a:{port}\n# in 1 2\n# out {rank} {out}\n# job name"));
         assert_eq!(moves(&listing(1, 0, 7), &listing(2, 3, 7)), Some([("a:1".into(), "a:2".into())].into()));
         assert_eq!(moves(&listing(1, 0, 7), &listing(2, 0, 8)), None);
+    }
+
+    #[test]
+    fn tasks_that_were_absent_are_each_followed_to_their_own_address() {
+        let listing = |addresses: &str| Listing::parse(&format!("{addresses}\n# out 0 7"));
+        let first = listing(&format!("a:1 {NOWHERE} {NOWHERE}"));
+        for (latest, expected) in [(listing("a:1 b:1 c:1"), ["b:1", "c:1"]), (first.clone(), [NOWHERE; 2])] {
+            let moves = moves(&first, &latest).unwrap();
+            assert_eq!(Vec::from_iter(first_addresses(&first).unwrap()[1..].iter().map(|it| &moves[it])), expected);
+        }
     }
 }

@@ -19,7 +19,7 @@ use thresh_files::Lock;
 use thresh_transport::{Endpoint, Secret};
 use tokio::task::JoinSet;
 
-use self::addresses::LatestAddresses;
+use self::addresses::{LatestAddresses, first_addresses};
 use crate::args::peer_list;
 use crate::listing::Listing;
 use crate::lock::WHOLE;
@@ -144,7 +144,7 @@ impl Contact {
         // A state folder outside OUT may serve job after job, and its list may still be that of the last.
         let given = self.state_dir.as_ref().and(self.out.as_ref()).map(std::path::absolute).transpose()?;
         let out = listing.out.map(|(node, listed)| (node, given.as_deref().map_or(listed, out_digest)));
-        let peers = peer_list(self.peers.as_deref().unwrap_or(&listing.addresses))?;
+        let peers = self.peers.as_deref().map_or_else(|| first_addresses(listing), peer_list)?;
         let secret = Secret::load(&self.secret_file.clone().unwrap_or_else(|| self.in_state(SECRET)))?;
         let (name, timeout) = (self.job_name.as_deref().or(listing.name.as_deref()), Duration::from_secs(self.timeout));
         let (endpoint, contact) = (Endpoint::new(&secret), self.clone());

@@ -3,9 +3,9 @@
 //! Slurm does not tell a task with which flags it was started. So they are read from the batch script and from the
 //! command line of `srun`. Where either cannot be seen, no warning is given for it.
 
-use std::process::Command;
 use std::thread::JoinHandle;
 
+use crate::allocation::scontrol;
 use crate::machine;
 use crate::slurm_step::Step;
 
@@ -62,11 +62,6 @@ impl Flag {
         let is_spelling = |word| word == self.long || word == self.short;
         words.split_whitespace().any(is_spelling) || std::env::var_os(self.variable).is_some()
     }
-}
-
-fn scontrol(arguments: &[&str]) -> Option<String> {
-    let output = Command::new("scontrol").args(arguments).output().ok().filter(|output| output.status.success())?;
-    String::from_utf8(output.stdout).ok()
 }
 
 #[cfg(test)]

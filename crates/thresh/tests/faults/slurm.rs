@@ -19,6 +19,7 @@ fn jobs_under_slurm() {
     a_requeued_job_serves_again_and_leaves_alone_the_array_that_has_submitted_it(&slurm);
     a_job_starts_without_a_task_that_never_does_and_names_missing_flags(&slurm);
     without_srun_the_job_is_local(&slurm);
+    the_memory_that_only_srun_was_given_is_kept(&slurm);
     a_stream_is_vouched_for_though_sbatch_exports_only_a_list(&slurm);
     only_the_task_of_an_array_whose_first_host_is_marked_down_is_requeued(&slurm);
     a_job_that_loses_the_host_of_its_script_is_requeued(&slurm);
@@ -110,6 +111,14 @@ fn a_job_starts_without_a_task_that_never_does_and_names_missing_flags(slurm: &S
 
 fn without_srun_the_job_is_local(slurm: &Slurm) {
     Job::start_wrapped(slurm, "local", "--nodes=2", "thresh assemble").succeeds();
+}
+
+fn the_memory_that_only_srun_was_given_is_kept(slurm: &Slurm) {
+    for launch in ["srun --mem=500M", "srun --mem-per-cpu=500M", "salloc --nodes=2 --mem=1G srun --mem=500M"] {
+        let task = format!("thresh assemble --log debug --force -o own {ASSEMBLY} part00");
+        let log = slurm.run(&format!("{launch} --nodes=2 --cpus-per-task=1 {task} 2>&1"));
+        assert!(log.contains("task 1 has 1 threads and 450 MiB"), "{launch}: {log}");
+    }
 }
 
 fn resume_all_hosts(slurm: &Slurm) {

@@ -128,6 +128,26 @@ fn peers_say_how_to_go_on_if_the_node_of_a_pipe_that_is_being_compared_stays_awa
 }
 
 #[test]
+fn a_serving_job_can_be_stopped_while_it_waits_for_a_pipe_that_is_being_compared() {
+    let (sandbox, peers) = (sandbox(), peer_addresses(3));
+    let start = |options: &str| {
+        ["out", "n0"].iter().for_each(|folder| drop(fs::remove_dir_all(sandbox.path(folder))));
+        let node = |(rank, reads)| peer(&sandbox, &peers, rank, &format!("--keep-state {options} {reads}"));
+        [(0, "-"), (1, "1.fq"), (2, "")].map(|it| Running(node(it).spawn().unwrap()))
+    };
+    let mut nodes = start("");
+    feed(&sandbox, &mut nodes[0], Duration::ZERO);
+    nodes.iter_mut().for_each(|node| assert!(node.0.wait().unwrap().success()));
+
+    let nodes = start("--serve");
+    let contact = format!("--peers {} --job-name a --secret-file secret", peers.join(","));
+    until("the team to await the pipe", || sandbox.status(&contact).is_some_and(|it| it["phase"] == "ingest"));
+    sandbox.run(&format!("stop {contact} --timeout 30"));
+    // Waiting for a process would close its pipe.
+    nodes.into_iter().for_each(|mut node| until("the node to end", || node.0.try_wait().unwrap().is_some()));
+}
+
+#[test]
 fn kept_pairs_of_a_pipe_serve_commands_that_pair_nothing() {
     let sandbox = sandbox();
     let run = |args: &str, piped: &str| {

@@ -40,7 +40,9 @@ impl Coordinator {
 
     /// How a client may end the job now, if at all. One that serves lookups ends without its contigs only if it is waiting for something.
     pub fn may_stop(&self) -> Option<Stop> {
-        let is_waiting = self.deadline.pause(&self.roster).is_some() || !self.roster.open_streams().is_empty();
+        let awaits_reads =
+            !self.roster.open_streams().is_empty() || !self.roster.manifest().arguments.awaited_pipes.is_empty();
+        let is_waiting = awaits_reads || self.deadline.pause(&self.roster).is_some();
         if self.roster.is_published() {
             Some(Stop::WithContigs)
         } else {
