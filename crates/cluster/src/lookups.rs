@@ -13,6 +13,7 @@ use tokio::time::{sleep, timeout};
 use crate::control::progress::Progress;
 use crate::job::context::{NodeContext, QueryIndex};
 use crate::protocol::Response;
+use crate::protocol::directory::Directory;
 use crate::stopwatch::unless_still;
 
 /// A lookup waits this long for a thread. Its client then asks again, so lookups that nobody waits for cannot pile up.
@@ -34,7 +35,11 @@ impl Lookups {
 
     pub fn directory(&self) -> Response {
         let unready = |why| if self.progress.is_advancing() { Response::Advancing(why) } else { Response::Later(why) };
-        self.query_index().map_or_else(unready, |query_index| Response::Directory(query_index.directory.clone()))
+        self.query_index().map_or_else(unready, |query_index| {
+            let is_old = query_index.directory.epoch < self.context.job_update.borrow().view.epoch;
+            let is_being_replaced = is_old && self.progress.is_advancing();
+            Response::Directory(Directory { is_being_replaced, ..query_index.directory.clone() })
+        })
     }
 
     pub async fn look_up(&self, plan: u64, keys: Bytes) -> Result<Vec<u64>, String> {

@@ -19,6 +19,7 @@
 
 mod destructive;
 mod drafts;
+mod failure;
 mod folder;
 mod links;
 mod lock;
@@ -36,6 +37,7 @@ mod swap;
 
 pub use destructive::scratch_file;
 pub use drafts::Drafts;
+pub use failure::is_disk_failure;
 pub use lock::{Access, Lock};
 pub use private::DRAFT_PREFIX;
 pub use receipt::Entry;

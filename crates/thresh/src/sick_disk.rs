@@ -42,9 +42,7 @@ impl SickDisk {
         let error = result.err()?;
         let cause = error.chain().find_map(|cause| cause.downcast_ref::<io::Error>())?;
         let is_full = matches!(cause.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded);
-        let is_failing = cause.kind() == ErrorKind::StaleNetworkFileHandle
-            || cause.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error());
-        (is_full || is_failing).then(|| sick(cause.to_string(), is_full))
+        (is_full || thresh_files::is_disk_failure(cause)).then(|| sick(cause.to_string(), is_full))
     }
 
     fn fail<T>(&self) -> io::Result<T> {

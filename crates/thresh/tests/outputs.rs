@@ -111,3 +111,18 @@ fn the_table_gives_the_depth_in_reads_and_flags_organelles_and_contaminants() {
     let mean = depths.iter().sum::<f64>() / depths.len() as f64;
     assert!((36.0..44.0).contains(&mean), "the reads cover the genome 40 times, and not {mean}");
 }
+
+/// Fills in the module's script as Nextflow would.
+#[test]
+fn the_module_for_nf_core_names_the_sample_in_its_reports() {
+    let (sandbox, module) = (Sandbox::new(), include_str!("../../../examples/nf-core/thresh/assemble/main.nf"));
+    sandbox.write_shares_of_reads(1);
+    let values =
+        [("args", "-k 21 --min-count 1"), ("task.cpus", "2"), ("memory", ""), ("prefix", "rye"), ("inputs", "0.fq")];
+    let script = module.split(r#"""""#).nth(1).unwrap().replace(r"\\", r"\");
+    let script = values.iter().fold(script, |script, (name, value)| script.replace(&format!("${{{name}}}"), value));
+    let mut shell = std::process::Command::new("bash");
+    shell.args(["-euc", &script.replacen("thresh", env!("CARGO_BIN_EXE_thresh"), 1)]).current_dir(sandbox.path(""));
+    assert!(shell.status().unwrap().success());
+    assert!(sandbox.json("rye.thresh_mqc.json")["data"]["rye"].is_object());
+}

@@ -47,7 +47,11 @@ impl Client {
             }
             let Some(failure) = failure else { return Ok(counts) };
             retries.after(failure).await?;
-            directory = self.directory(Some(&directory)).await?;
+            let latest = self.directory(Some(&directory)).await?;
+            if latest.is_being_replaced || latest.epoch > directory.epoch {
+                retries.note_progress();
+            }
+            directory = latest;
         }
     }
 

@@ -43,6 +43,11 @@ impl Retries {
         first + first * self.failures.min(40) / 8
     }
 
+    /// Starts the time-out anew.
+    pub fn note_progress(&mut self) {
+        self.waited = Some((Duration::ZERO, Stopwatch::start(TICK).run()));
+    }
+
     /// Waits before the next attempt. It fails if the last answer was final, or if the time is up.
     pub async fn after(&mut self, answer: io::Result<Response>) -> Result<(), ClientError> {
         let cause = match answer {
@@ -52,7 +57,7 @@ impl Retries {
             }
             Ok(Response::Later(reason)) => reason,
             Ok(Response::Advancing(reason)) => {
-                self.waited = Some((Duration::ZERO, Stopwatch::start(TICK).run()));
+                self.note_progress();
                 reason
             }
             Ok(Response::Underway) => "too few of its nodes have heard of the request yet".to_owned(),

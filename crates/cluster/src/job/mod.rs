@@ -121,7 +121,7 @@ fn serve_lookups(served: &Mutex<Option<Arc<QueryIndex>>>, epoch: u64, stages: &C
         tables.discard_served();
     }
     let ServedShards { plan, digest, owners, shards } = thresh_assembly::count_for_lookups(stages, tables)?;
-    let directory = Directory { epoch, digest, reads: stages.reads.digest, plan, owners };
+    let directory = Directory { epoch, digest, reads: stages.reads.digest, plan, owners, is_being_replaced: false };
     *served.lock() = Some(Arc::new(QueryIndex { directory, shards, is_damaged: false.into() }));
     Ok(())
 }

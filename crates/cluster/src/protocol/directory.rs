@@ -17,6 +17,8 @@ pub(crate) struct Directory {
     pub reads: u64,
     /// The node number of each shard's owner.
     pub owners: Vec<u32>,
+    /// Whether a later team is making progress towards the next directory.
+    pub is_being_replaced: bool,
 }
 
 /// Appends a key of a lookup.

@@ -238,6 +238,7 @@ fn is_sick_from_the_start(sick: usize, error: Option<i32>) {
 fn a_host_whose_disk_is_full_or_fails_from_the_start_supplies_its_reads() {
     is_sick_from_the_start(0, Some(libc::ENOSPC));
     is_sick_from_the_start(2, Some(libc::EIO));
+    is_sick_from_the_start(1, Some(libc::EROFS));
 }
 
 #[test]

@@ -137,6 +137,22 @@ fn a_query_waits_for_as_long_as_the_job_advances() {
 }
 
 #[test]
+fn a_query_waits_while_the_shards_of_a_lost_node_are_counted_again() {
+    let mut job = Setup { assembly: Assembly::Unitigs, ..Setup::nodes(3).without_stream() }.with("--serve").run();
+    let is_whole = |status: &Status| status.nodes.iter().all(|it| it.phase == Some(Phase::PUBLISH));
+    job.await_status("all serve", |status| status.published && is_whole(status));
+    let lost = job.followers()[0];
+    job.change(|script| script.slow = job.all().collect());
+    job.kill([lost]);
+    let mut query = job.client_command(&format!("query --fasta {FILE} --timeout 6"), job.peers());
+    thread::sleep(std::time::Duration::from_secs(9));
+    assert!(query.exit().is_none(), "it has not waited");
+    job.change(|script| script.slow.clear());
+    query.succeeds();
+    finish(job);
+}
+
+#[test]
 fn the_second_of_two_hosts_leaves_the_result_alone_if_the_first_has_been_stopped_meanwhile() {
     let setup = Setup { assembly: Assembly::Unitigs, pause_limit: 20, ..Setup::nodes(2) };
     let mut job = setup.without_stream().with("--serve").start();

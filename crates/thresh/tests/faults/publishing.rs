@@ -121,11 +121,22 @@ fn a_draft_that_a_nodes_writes_have_not_reached_is_not_published() {
 #[test]
 #[cfg(target_os = "linux")]
 fn a_host_whose_mount_of_out_is_stale_is_left_out() {
+    is_left_out_for(OutFault::Stale);
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_host_whose_out_turns_read_only_is_left_out() {
+    is_left_out_for(OutFault::ReadOnly);
+}
+
+#[cfg(target_os = "linux")]
+fn is_left_out_for(fault: OutFault) {
     let mut job = Setup { separate_outs: true, ..Setup::nodes(4).without_stream() }.start();
-    job.change(|script| _ = script.outs.insert(0, OutFault::Stale));
+    job.change(|script| _ = script.outs.insert(0, fault));
     job.release_all();
     (1..4).for_each(|node| job.node(node).succeeds());
-    assert!(job.has_seen(&Event::OutFailed(OutFault::Stale)));
+    assert!(job.has_seen(&Event::OutFailed(fault)));
     SAMPLE.check(job.setup.assembly, |name| fs::read(job.out(1).join(name)).unwrap());
 }
 

@@ -25,23 +25,27 @@ process THRESH_ASSEMBLE {
     def args = task.ext.args ?: ''
     def prefix = task.ext.prefix ?: "${meta.id}"
     def memory = task.memory ? "--memory ${task.memory.toBytes()}" : ''
+    if (!meta.single_end && reads.size() != 2) {
+        error("${meta.id} must have two files of mates; join its lanes first")
+    }
     def inputs = meta.single_end ? "--single ${reads}" : "-1 ${reads[0]} -2 ${reads[1]}"
+    // The reports call the sample by the name of its output folder.
     """
     thresh assemble \\
         ${args} \\
         --threads ${task.cpus} \\
         ${memory} \\
-        -o out \\
+        -o out/${prefix} \\
         ${inputs}
 
-    gzip -n -c out/contigs.fa > ${prefix}.contigs.fa.gz
-    if [ -f out/graph.gfa ]; then
-        gzip -n -c out/graph.gfa > ${prefix}.gfa.gz
+    gzip -n -c out/${prefix}/contigs.fa > ${prefix}.contigs.fa.gz
+    if [ -f out/${prefix}/graph.gfa ]; then
+        gzip -n -c out/${prefix}/graph.gfa > ${prefix}.gfa.gz
     fi
-    mv out/spectrum.tsv ${prefix}.spectrum.tsv
-    mv out/report.html ${prefix}.report.html
-    mv out/run.json ${prefix}.run.json
-    mv out/thresh_mqc.json ${prefix}.thresh_mqc.json
+    mv out/${prefix}/spectrum.tsv ${prefix}.spectrum.tsv
+    mv out/${prefix}/report.html ${prefix}.report.html
+    mv out/${prefix}/run.json ${prefix}.run.json
+    mv out/${prefix}/thresh_mqc.json ${prefix}.thresh_mqc.json
     """
 
     stub:

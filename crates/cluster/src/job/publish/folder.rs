@@ -151,7 +151,7 @@ impl OutFolder<'_> {
         {
             return self.reporter.fail(Outcome::Published(success));
         }
-        let is_broken = error.kind() == ErrorKind::StaleNetworkFileHandle || error.raw_os_error() == Some(libc::EIO);
+        let is_broken = thresh_files::is_disk_failure(&error);
         let is_full = matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded);
         if is_broken && Location::span_hosts(&self.member.locations) || is_full && self.has_stand_ins {
             return Interrupted::Local(complaint);

@@ -150,10 +150,10 @@ unsafe extern "C" fn pwrite64(descriptor: c_int, bytes: *const c_void, count: us
     }
     let is_in_out = fs::read_link(&link).is_ok_and(|path| path.parent().and_then(watched).is_some());
     match is_in_out.then(fault).flatten() {
-        Some(OutFault::Stale) => {
-            RIG.record(Event::OutFailed(OutFault::Stale));
+        Some(fault @ (OutFault::Stale | OutFault::ReadOnly)) => {
+            RIG.record(Event::OutFailed(fault));
             // SAFETY: the pointer is to this thread's `errno`.
-            unsafe { *libc::__errno_location() = libc::ESTALE };
+            unsafe { *libc::__errno_location() = if fault == OutFault::Stale { libc::ESTALE } else { libc::EROFS } };
             return -1;
         }
         Some(OutFault::OwnView) => {

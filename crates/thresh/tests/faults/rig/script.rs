@@ -97,6 +97,8 @@ pub enum DiskFault {
 pub enum OutFault {
     /// Writes into drafts fail, as after a file server has been replaced.
     Stale,
+    /// They fail since the filesystem has met damage, and has turned read-only.
+    ReadOnly,
     /// What it writes into a draft is seen only by itself. Others see zeros.
     OwnView,
     /// Once it has moved the old contigs away, it stands still.

@@ -1,0 +1,11 @@
+# The module for nf-core called every sample `out`
+
+**Found by.** A tester of the clients.
+
+**How it showed.** MultiQC showed one row for two samples. By reading, the module also dropped any files of mates after the first two.
+
+**Cause.** The reports name a sample after its OUT, and the module gave all the same one.
+
+**Fix.** OUT has the sample's name. Paired reads in other than two files are refused. That refusal has not been run, since the module has never been run under Nextflow.
+
+**Test.** `the_module_for_nf_core_names_the_sample_in_its_reports` runs the module's script.

@@ -1,0 +1,11 @@
+# One host's disk that turned read-only failed the whole job
+
+**Found by.** A tester of the core.
+
+**How it showed.** An ext4 met a damaged inode, and the kernel made it read-only. If it held that host's OUT, or its state from the start, all three hosts failed. With an I/O error instead, they succeeded.
+
+**Cause.** Two places knew a failing disk, each by the same two errors.
+
+**Fix.** One function serves both. It also knows a filesystem that is read-only, disconnected, shut down or corrupt.
+
+**Test.** `a_host_whose_out_turns_read_only_is_left_out`, and a case of `a_host_whose_disk_is_full_or_fails_from_the_start_supplies_its_reads`.
