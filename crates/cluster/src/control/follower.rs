@@ -327,6 +327,7 @@ impl Follower {
                 (false, true) => Past::None,
                 (false, false) => Past::OnDisk,
             },
+            has_all_lists: self.has_all_lists(),
             disk_room: self.config.disk_room,
             gone: self.config.gone.clone(),
             // A leader has taken up the job that this process goes by, though it knew of these records.
@@ -367,6 +368,11 @@ impl Follower {
     async fn call(&self, route: Route, request: Request) -> io::Result<Response> {
         let request = if route.via.is_some() { request.forwarded_to(route.to) } else { request };
         self.rpc.call_within(CALL_LIMIT, route.via.unwrap_or(route.to), &request).await
+    }
+
+    fn has_all_lists(&self) -> bool {
+        let sources = self.manifest.inspect(|it| it.sources.clone());
+        sources.is_some_and(|all| all.iter().filter(|it| it.is_stream()).all(|it| self.store.has_list_of(it)))
     }
 
     fn hello_bytes(&self) -> usize {

@@ -50,6 +50,8 @@ pub(crate) struct Hello {
     /// The latest view that this process has been sent, if any.
     pub view: View,
     pub past: Past,
+    /// Whether every stream of its manifest is closed, and it has their lists of digests.
+    pub has_all_lists: bool,
     /// See [`crate::Config::disk_room`].
     pub disk_room: Option<DiskRoom>,
     /// See [`crate::Config::gone`].

@@ -270,6 +270,11 @@ impl Store {
         state.bindings.clone()
     }
 
+    /// Whether the stream is closed, and its list of digests is here.
+    pub fn has_list_of(&self, stream: &Source) -> bool {
+        stream.closed.is_some_and(|checksum| self.state.lock().digest_lists.contains_key(&(stream.id, checksum)))
+    }
+
     /// If the stream is closed and its list of digests is here, hides all other versions and returns that list.
     pub fn select_versions(&self, stream: &Source) -> Option<Arc<BatchDigests>> {
         let mut state = self.state.lock();

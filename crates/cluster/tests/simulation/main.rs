@@ -209,14 +209,9 @@ fn a_deaf_member_of_a_team_of_two_is_expected_to_blame_the_other() {
     }
 }
 
-/// The bug is in `journal/bugs/serving-job-fails-for-a-half-cut-first-member.md`.
 #[test]
-fn a_serving_job_whose_first_member_is_half_cut_off_is_expected_to_fail() {
-    let seed = 8_204_383;
-    match campaign::run(seed, &Run::Random) {
-        Err(failure) => assert!(failure.contains("no progress"), "{failure}"),
-        Ok(_) => writeln!(std::io::stderr(), "seed {seed} PASSES, though it is expected to fail").unwrap(),
-    }
+fn seeds_that_once_paused_for_a_node_that_was_heard_pass() {
+    campaign::run_all(vec![8_204_383, 9_001_006, 9_002_026], &Run::Random);
 }
 
 #[test]

@@ -309,6 +309,18 @@ impl Script {
         port
     }
 
+    /// Starts a client that offers other reads as the first batch, again and again. It exits only if they are acknowledged.
+    pub fn start_to_forge(&mut self) {
+        self.cluster.start_client(self.nodes().end, |client, judge| async move {
+            let input = &judge.workload.inputs[0];
+            let stream = client.stream(&input.declared.name).await?;
+            while stream.submit(0, &input.batches[1]).await.is_err() {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+            Ok(())
+        });
+    }
+
     pub fn close(&mut self) {
         self.try_to_close().unwrap();
     }

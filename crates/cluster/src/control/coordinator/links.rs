@@ -3,7 +3,8 @@
 //! A member whose program is interrupted complains, either of itself or of its links to other members. Usually one of
 //! those has died, which a probe or its missing heartbeats will show. If they are all alive, the links in question are
 //! checked with large pings over new connections. Those that fail are broken, and as few nodes as possible are left out so that no broken
-//! link remains in the team. The leader is not exempt. Broken links are checked again and again, so that those nodes can come back.
+//! link remains in the team. The leader is not exempt. If the rest could not go on without those nodes, the other ends of the links
+//! go instead. Broken links are checked again and again, so that those nodes can come back.
 //!
 //! If every check passes, the same team tries again with a longer time-out, since the machines may only be overloaded.
 //! A complaint that keeps coming back is then believed without proof. So is one that only concerns the node that was lost
@@ -17,6 +18,7 @@ use super::events::{Effect, Order};
 use super::liveness::Liveness;
 use super::quarantine::Quarantine;
 use super::roster::Roster;
+use super::succession;
 use crate::protocol::job_state::{Link, link};
 use crate::protocol::view::least_link_timeout;
 use crate::source::list_numbers;
@@ -154,8 +156,20 @@ impl Links {
         };
         let reporter = own.iter().map(|it| &it.0).chain(&roster.members).find(|&&it| roster.complaint_of(it).is_some());
         let rebuild = reporter.map(|&node| Order::Rebuild(format!("node {node} reports: {}", cause_of(node))));
-        let cover = vertex_cover(guilty, |node| !view.suppliers.contains(&node), preference);
-        cover.into_iter().map(evict).chain(rebuild).collect()
+        let fewest = vertex_cover(guilty.clone(), |node| !view.suppliers.contains(&node), preference);
+        let other_ends = vertex_cover(guilty, |node| !fewest.contains(&node), preference);
+        let cover = [&fewest, &other_ends].into_iter().find(|it| self.can_do_without(roster, it)).unwrap_or(&fewest);
+        cover.iter().copied().map(evict).chain(rebuild).collect()
+    }
+
+    /// Whether the other members, and the nodes on standby that reach them, may be the next team.
+    fn can_do_without(&self, roster: &Roster, left_out: &[usize]) -> bool {
+        let stays = |node| roster.stays(node) && !left_out.contains(&node);
+        let is_next = |node| stays(node) || !roster.stays(node) && !self.cut_off_from(node).any(stays);
+        roster.followers.keys().filter(|&&node| is_next(node)).count() >= roster.config.spec.copies()
+            && succession::remembers_streams(roster, roster.manifest(), is_next)
+            && (!succession::could_split(roster, roster.manifest())
+                || succession::may_go_on(roster, roster.manifest(), is_next))
     }
 }
 

@@ -4,7 +4,10 @@
 //! a [`majority`](crate::control::majority) of the last one. Of two such teams, some process would be in both, and it
 //! takes part in the second only if the leader knew of the first: see [`View::follows`].
 //!
-//! That holds only for a *witness*, a process that remembers all that its node has done since that team: it has worked
+//! A member of the present team that has begun its epoch would tell any other leader of that team. So it counts for the earlier
+//! ones even if it is left out of the next, and a team that has taken back an unfit node can do without it again.
+//!
+//! All that holds only for a *witness*, a process that remembers all that its node has done since that team: it has worked
 //! on the job, or is its node's first. Any other cannot know whether its disk is old, or whether its predecessor has
 //! helped a team elsewhere to a majority. It counts only if every node is heard, so that there is no elsewhere, or if the
 //! user has said that the rest are gone. Nor is a process a witness if a team has had another in its place, since a host
@@ -53,8 +56,11 @@ pub(super) fn could_split(roster: &Roster, manifest: &JobManifest) -> bool {
 }
 
 fn awaits_reads(roster: &Roster, manifest: &JobManifest) -> bool {
-    let is_settled = |it: &Follower| it.report.job == Some(manifest.job) && it.report.has_had_all_reads;
-    manifest.has_stream() && !roster.followers.values().any(is_settled)
+    manifest.has_stream() && !roster.followers.values().any(|it| has_had_all_reads(it, manifest))
+}
+
+fn has_had_all_reads(follower: &Follower, manifest: &JobManifest) -> bool {
+    follower.report.job == Some(manifest.job) && follower.report.has_had_all_reads
 }
 
 /// Whether a running job that has all of its reads has lost all of one of its two hosts and nothing else, and so may go on in doubt.
@@ -75,13 +81,17 @@ pub(super) fn is_in_doubt(roster: &Roster, manifest: &JobManifest) -> bool {
 
 /// Whether these nodes are most of each team that may be the last.
 pub(super) fn are_most(roster: &Roster, manifest: &JobManifest, counts: impl Fn(usize) -> bool) -> bool {
+    are_most_by_epoch(roster, manifest, |_, node| counts(node))
+}
+
+fn are_most_by_epoch(roster: &Roster, manifest: &JobManifest, counts: impl Fn(u64, usize) -> bool) -> bool {
     let peers = &roster.config.spec.peers;
     last_teams(roster, manifest).into_iter().all(|(epoch, absent)| {
         // Every leader must weigh a team alike. Some know only the addresses of nodes that have been in none, and some
         // have not heard that a node has moved since.
         let hosts = &if epoch == 0 { BTreeMap::new() } else { roster.hosts_in(manifest.job, epoch) };
         let team = Electorate::new(&all_but(&absent, peers.len()), peers, hosts);
-        team.led_by_first(roster.config.spec.serve && epoch > 0).is_won(&counts)
+        team.led_by_first(roster.config.spec.serve && epoch > 0).is_won(|node| counts(epoch, node))
     })
 }
 
@@ -121,10 +131,11 @@ pub(super) fn may_go_on(roster: &Roster, manifest: &JobManifest, is_member: impl
             && !teams.iter().any(has_had_another)
     };
     let are_all_heard = unaccounted_for(roster).is_empty() && without_folders(roster, manifest).is_none();
-    are_most(roster, manifest, |node| match roster.followers.get(&node) {
-        Some(follower) => is_member(node) && (are_all_heard || is_witness(node, follower)),
+    let has_moved_on = |epoch, it: &Follower| epoch < it.report.epoch && it.report.epoch == manifest.view.epoch;
+    are_most_by_epoch(roster, manifest, |epoch, node| match roster.followers.get(&node) {
+        Some(it) => (is_member(node) || has_moved_on(epoch, it)) && (are_all_heard || is_witness(node, it)),
         None => are_all_heard,
-    }) && (!manifest.has_stream() || remembers_streams(roster, manifest, is_member))
+    }) && remembers_streams(roster, manifest, is_member)
         && !is_in_doubt(roster, manifest)
 }
 
@@ -142,8 +153,14 @@ pub(super) fn is_stop_final(roster: &Roster) -> bool {
 
 /// Whether these nodes know what each team that may be the last has bound its streams to, if any node that is heard does.
 /// A member of that team knows if it has worked on the job since it started. Otherwise its disk may have been lost, so it
-/// takes two.
-fn remembers_streams(roster: &Roster, manifest: &JobManifest, is_member: impl Fn(usize) -> bool) -> bool {
+/// takes two. Any process knows that has had all reads, or holds the lists with which they were closed.
+pub(super) fn remembers_streams(roster: &Roster, manifest: &JobManifest, is_member: impl Fn(usize) -> bool) -> bool {
+    let knows_all = |it: &Follower| {
+        has_had_all_reads(it, manifest) || it.hello.has_all_lists && it.manifest_job == Some(manifest.job)
+    };
+    if !manifest.has_stream() || roster.followers.iter().any(|(&node, it)| is_member(node) && knows_all(it)) {
+        return true;
+    }
     last_teams(roster, manifest).values().all(|absent| {
         let heard = || roster.followers.iter().filter(|(node, _)| absent.binary_search(node).is_err());
         let kept = || heard().filter(|(node, _)| is_member(**node));

@@ -103,6 +103,7 @@ impl Leader {
             gone: Default::default(),
             finished_jobs: Vec::new(),
             has_published: false,
+            has_all_lists: false,
             stop: None,
         });
         let (incarnation, number) = (node as u64, 1 + self.now.as_millis() as u64);

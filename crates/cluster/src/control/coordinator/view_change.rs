@@ -97,6 +97,11 @@ impl Coordinator {
         if is_in_doubt && !succession::may_go_on_in_doubt(roster, roster.manifest()) {
             let (missing, way_out) = (self.missing(), succession::way_out(roster));
             return Err(Some(format!("most of the team may be going on elsewhere: {missing}; {way_out}")));
+        } else if !succession::remembers_streams(roster, roster.manifest(), |it| team.contains_key(&it)) {
+            let missing = self.missing();
+            return Err(Some(format!(
+                "the rest may not know the reads of the streams: {missing}; repair or reconnect them"
+            )));
         }
 
         let is_suspect = |node| is_paused && self.quarantine.times(node) > 0;

@@ -114,11 +114,13 @@ scenarios! {
     splits::a_stop_that_reaches_most_voters_but_not_most_of_the_team_fails: 8,
     splits::a_job_that_serves_outlives_the_second_of_two_hosts: 24,
     splits::the_second_of_two_hosts_publishes_alone_but_serves_only_with_the_first: 24,
+    splits::a_job_that_serves_keeps_the_end_of_broken_links_that_it_needs: 12,
     splits::nodes_soon_find_a_new_leader_after_all_voters_have_died: 1,
     latency::a_client_finds_the_last_few_of_a_thousand_nodes: 1,
     streams::a_paused_job_waits_for_a_client_that_is_restoring_its_stream: 6,
     streams::a_lost_closing_lets_no_client_close_the_stream_with_other_reads: 2,
     streams::batches_whose_holders_are_lost_before_the_acknowledgement_are_saved_again: 12,
+    streams::a_closed_stream_takes_no_other_reads_while_the_only_node_that_knows_it_is_unfit: 6,
     streams::a_copy_that_rots_unread_is_replaced_before_the_other_is_lost: 12,
     streams::machines_that_share_a_name_acknowledge_nothing: 3,
 }

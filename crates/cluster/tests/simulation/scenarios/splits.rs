@@ -284,6 +284,25 @@ pub fn the_second_of_two_hosts_publishes_alone_but_serves_only_with_the_first() 
     job
 }
 
+/// The second host cannot follow a team without the first host's only node, though that has the most broken links. They are
+/// found one after another, so that both ends have been left out, and are taken back together.
+pub fn a_job_that_serves_keeps_the_end_of_broken_links_that_it_needs() -> Script {
+    let mut workload = Workload::streamed(&[0, 1, 1, 1]);
+    workload.serve();
+    let mut job = Script::of(workload);
+    job.start_all();
+    job.await_whole_team();
+    job.save_rest();
+    job.close_and_end_ingest();
+    job.cut_links(&[0], &[3]);
+    job.await_status("one end is left out", |it| !it.faults.is_empty());
+    job.cut_links(&[0], &[2, 3]);
+    job.await_status("the rest have published", |it| it.published && Script::members_of(it) == [0, 1]);
+    assert!(job.answers_lookups_at(&[0, 1]));
+    job.stop_at(&[0, 1]).unwrap();
+    job
+}
+
 pub fn nodes_soon_find_a_new_leader_after_all_voters_have_died() -> Script {
     let mut job = Script::running(&Vec::from_iter(0..96));
     job.kill(job.status().voters);

@@ -1,5 +1,6 @@
 //! Streams whose batches are lost or damaged, or would not be on two machines.
 
+use crate::disk::Ailment;
 use crate::entropy::{millis, pick};
 use crate::script::{Script, seconds};
 use crate::workload::{LONG_PAUSE_LIMIT, Workload};
@@ -45,6 +46,23 @@ pub fn batches_whose_holders_are_lost_before_the_acknowledgement_are_saved_again
     let (client, first) = (job.save_unacknowledged(millis(10..=3000)), fastrand::usize(..4));
     job.destroy(first..first + pick(&[1, 2]));
     job.await_exit(client).unwrap();
+    job
+}
+
+/// Node 0 has been away all along, and node 2 comes back empty. So only the one with the full disk knows the stream's reads.
+pub fn a_closed_stream_takes_no_other_reads_while_the_only_node_that_knows_it_is_unfit() -> Script {
+    let mut job = Script::large(3);
+    job.kill([0]);
+    job.await_status("it is left out", |status| Script::members_of(status) == [1, 2]);
+    job.save_rest();
+    job.close_and_end_ingest();
+    job.afflict([1], Some(Ailment::Full));
+    job.start_to_forge();
+    job.destroy([2]);
+    job.start([0, 2]);
+    job.wait_until("the job ends, or other reads are taken", |job| job.is_over() || !job.is_running(3));
+    assert!(job.is_running(3), "promise 1: other reads are acknowledged");
+    job.end_load();
     job
 }
 
