@@ -164,6 +164,8 @@ pub(crate) struct JobState {
 pub(crate) struct Stay {
     /// How often it has been left out.
     pub times: u32,
+    /// How many of the stays before this one have lasted to their end.
+    pub served: u32,
     /// What is left of the stay.
     pub length: Duration,
     /// What was wrong with it, if it was left out for keeping the others waiting.

@@ -215,6 +215,11 @@ fn seeds_that_once_paused_for_a_node_that_was_heard_pass() {
 }
 
 #[test]
+fn seeds_that_once_met_trouble_after_a_full_disk_pass() {
+    campaign::run_all(vec![9_002_680, 9_003_617], &Run::Paired);
+}
+
+#[test]
 fn seeds_that_once_drew_a_second_job_pass() {
     campaign::run_all(vec![895_613, 908_342], &Run::Random);
 }

@@ -1,5 +1,5 @@
 //! Keeps a live node that was left out from coming back at once. Each further stay is twice as long, so that any job has
-//! the time to finish in the end.
+//! the time to finish in the end. But a node is not held to account for a stay that a paused job has cut short.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -39,8 +39,10 @@ impl Quarantine {
     /// A node that has kept the others waiting is sick, and comes with the `cost` of an epoch.
     pub fn begin(&mut self, now: Duration, node: usize, why: String, cost: Option<Duration>) {
         let first_length = cost.map_or(FIRST_QUARANTINE, |cost| cost.saturating_mul(COSTS_IN_QUARANTINE));
-        let length = first_length.saturating_mul(2u32.saturating_pow(self.times(node)));
-        self.0.insert(node, (now, Stay { times: self.times(node) + 1, length, sickness: cost.and(Some(why)) }));
+        let served = self.0.get(&node).map_or(0, |(_, stay)| stay.served + u32::from(!self.holds(now, node, false)));
+        let length = first_length.saturating_mul(2u32.saturating_pow(served));
+        let stay = Stay { times: self.times(node) + 1, served, length, sickness: cost.and(Some(why)) };
+        self.0.insert(node, (now, stay));
     }
 
     pub fn forget(&mut self, node: usize) {
@@ -60,8 +62,16 @@ mod tests {
     #[test]
     fn a_hopeless_node_stays_out_for_ever_longer_unless_the_job_is_paused() {
         let mut quarantine = Quarantine::default();
-        (0..10).for_each(|_| quarantine.begin(Duration::ZERO, 1, String::new(), None));
-        assert!(quarantine.holds(Duration::from_secs(2000), 1, false));
-        assert!(!quarantine.holds(Duration::from_secs(6), 1, true));
+        let hours = |count: u64| Duration::from_secs(3600 * count);
+        (0..10).for_each(|hour| quarantine.begin(hours(hour), 1, String::new(), None));
+        assert!(quarantine.holds(hours(9) + Duration::from_secs(2000), 1, false));
+        assert!(!quarantine.holds(hours(9) + Duration::from_secs(6), 1, true));
+    }
+
+    #[test]
+    fn stays_that_were_cut_short_do_not_lengthen_the_next() {
+        let mut quarantine = Quarantine::default();
+        (0..10).for_each(|second| quarantine.begin(Duration::from_secs(second), 1, String::new(), None));
+        assert!(!quarantine.holds(Duration::from_secs(9) + FIRST_QUARANTINE, 1, false));
     }
 }
