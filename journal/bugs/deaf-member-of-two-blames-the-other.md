@@ -1,14 +1,17 @@
-# A deaf member of a team of two goes on alone, and reports the sound one as lost (open)
+# The judge forbade a deaf member of a team of two to go on alone
 
 **Found by.** A developer, while running fresh seeds of the simulator.
 
 **How it showed.** In seed 8103981 of the series, a job of four nodes began with nodes 0 and 2 only, and had all of its reads. Node 0 went deaf just as the other two started.
-The three sound nodes went on without it. Node 0 went on too, alone, and recorded that it had lost node 2. The judge stops the run there, since a host without a fault was left out.
+The three sound nodes went on without it. Node 0 went on too, alone, and recorded that node 2 was silent. The judge stopped the run there, since a host without a fault was left out.
 
-**Cause.** A job that has had all of its reads goes on without any one host of its team, since both sides give the same bytes. Node 0 cannot tell its own deafness from the loss of
-node 2. The judge allows that only if the job has no other sound host, and does not look at who was in the team.
+**Cause.** The judge was wrong. Node 0 hears exactly what it would if nodes 1 and 3 had long been without power, and node 2 had just lost its own. That job must go on, since any one host may be
+lost. So no node can do the one and not the other. Both sides give the same bytes, as [the promises](../../docs/promises.md#what-is-not-promised) say. The judge allowed for that only if the
+whole job had one sound host.
 
-**What is left to decide.** Either such a node should wait while it hears none of the job's other hosts, which would stop a job that has lost them one by one, or the judge should count the
-hosts of the team. Neither has been tried, and the judge is unchanged.
+**Fix.** The product is unchanged. The judge also allows it if the leader's last team had one sound host, and the leader hears no sound host at all. As before, the job must have had all reads,
+and a fault must have struck the leader's own host.
 
-**Test.** `a_deaf_member_of_a_team_of_two_is_expected_to_blame_the_other` runs the seed, and expects this failure.
+**Test.** `seeds_that_once_blamed_the_wrong_host_pass` has the seed, which now runs to its end under all other checks.
+
+**Changed tests.** The judge excuses that one further case. In return, `a_team_of_two_outlives_either_though_all_other_hosts_are_silent` demands its twin, which the judge of random seeds does not.

@@ -164,7 +164,7 @@ fn seeds_that_once_blamed_the_wrong_host_pass() {
                 792_710, 799_484,
             ],
         ),
-        (Run::Series, &[7_026_983]),
+        (Run::Series, &[7_026_983, 8_103_981]),
         (Run::MatePairs, &[743, 542_907, 937_213]),
         (
             Run::AimedAtPairs,
@@ -196,16 +196,6 @@ fn a_lossy_host_that_moves_the_most_data_is_expected_to_stay_too_long() {
             // The harness would hide `eprintln!` in a test that passes.
             Ok(_) => writeln!(std::io::stderr(), "seed {seed} PASSES, though it is expected to fail").unwrap(),
         }
-    }
-}
-
-/// The bug is in `journal/bugs/deaf-member-of-two-blames-the-other.md`.
-#[test]
-fn a_deaf_member_of_a_team_of_two_is_expected_to_blame_the_other() {
-    let seed = 8_103_981;
-    match campaign::run(seed, &Run::Series) {
-        Err(failure) => assert!(failure.contains("a host that was given no fault is left out"), "{failure}"),
-        Ok(_) => writeln!(std::io::stderr(), "seed {seed} PASSES, though it is expected to fail").unwrap(),
     }
 }
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use thresh_cluster::Phase;
+use thresh_cluster::{Phase, Status};
 use thresh_files::out::{finished, is_serving};
 
 use crate::cluster::{CANNOT_START, CLIENT_PATIENCE, Cluster, Place, Role};
@@ -253,7 +253,7 @@ impl World {
         let (now, (epoch, _, phase)) = (self.judge.now(), self.place().unwrap_or_default());
         self.epoch = self.epoch.max(epoch);
         if let Some(status) = self.cluster.status() {
-            let may_go_on_alone = self.may_go_on_alone(status.leader);
+            let may_go_on_alone = self.may_go_on_alone(&status);
             for fault in
                 status.faults.iter().filter(|it| self.recorded.insert((it.at_seconds.to_bits(), it.what.clone())))
             {
@@ -282,12 +282,19 @@ impl World {
     }
 
     /// A job that has all of its reads may go on without one host that it cannot reach. If the fault is with the leader's own host,
-    /// and only one host is sound, that may be the one.
-    fn may_go_on_alone(&self, leader: Port) -> bool {
-        let workload = &self.judge.workload;
-        let sound_hosts = self.nodes().filter(|&node| !self.judge.is_struck(node)).map(|node| workload.hosts[node]);
-        let has_all_reads = workload.streams().count() == 0 || self.judge.has_any_team_had_all_reads();
-        has_all_reads && self.judge.is_struck(leader) && BTreeSet::from_iter(sound_hosts).len() == 1
+    /// and only one host is sound, that may be the one. A leader that hears no sound host can know only of those in its last team.
+    fn may_go_on_alone(&self, status: &Status) -> bool {
+        let (judge, workload) = (&self.judge, &self.judge.workload);
+        let has_one_sound_host = |nodes: BTreeSet<Port>| {
+            let sound = nodes.into_iter().filter(|&node| !judge.is_struck(node));
+            BTreeSet::from_iter(sound.map(|node| workload.hosts[node])).len() == 1
+        };
+        let is_cut_off = status.nodes.iter().all(|it| it.host.is_none() || judge.is_struck(it.node));
+        let last_team = || judge.teams().into_iter().rfind(|&(epoch, _)| epoch < status.epoch).map(|(_, team)| team);
+        let has_all_reads = workload.streams().count() == 0 || judge.has_any_team_had_all_reads();
+        has_all_reads
+            && judge.is_struck(status.leader)
+            && (has_one_sound_host(self.nodes().collect()) || is_cut_off && last_team().is_some_and(has_one_sound_host))
     }
 
     fn has_lost_reads(&self) -> bool {

@@ -109,6 +109,7 @@ scenarios! {
     splits::any_majority_has_a_founder_and_finds_it: 3,
     splits::a_link_that_refuses_connections_from_the_start_costs_only_one_of_its_ends: 60,
     splits::a_job_whose_stream_is_closed_outlives_either_of_two_hosts: 24,
+    splits::a_team_of_two_outlives_either_though_all_other_hosts_are_silent: 8,
     splits::a_node_that_comes_back_does_not_hold_up_what_is_left_of_a_team_of_two: 8,
     splits::a_closed_stream_is_resumed_on_one_of_two_hosts_on_the_users_word: 12,
     splits::a_stop_that_reaches_most_voters_but_not_most_of_the_team_fails: 8,

@@ -312,6 +312,24 @@ pub fn nodes_soon_find_a_new_leader_after_all_voters_have_died() -> Script {
     job.abandon()
 }
 
+/// The last member hears nothing from any other host, just as if it had gone deaf itself.
+pub fn a_team_of_two_outlives_either_though_all_other_hosts_are_silent() -> Script {
+    let (mut job, mut nodes) = (Script::of_peers(&[0, 1, 2, 3]), [0, 1, 2, 3]);
+    fastrand::shuffle(&mut nodes);
+    let [first, second, third, left] = nodes;
+    job.start_all();
+    job.await_whole_team();
+    job.cut_power([first]);
+    job.await_whole_team();
+    job.cut_power([second]);
+    job.await_status("two are left", |status| Script::members_of(status).len() == 2);
+    job.save_rest();
+    job.close_and_end_ingest();
+    job.cut_power([third]);
+    job.wait_until("the other member succeeds", |job| job.knows_of_success(left));
+    job
+}
+
 /// Either member would go on alone, so a restarted node that is in no team must not hold it back.
 pub fn a_node_that_comes_back_does_not_hold_up_what_is_left_of_a_team_of_two() -> Script {
     let (mut job, mut nodes) = (Script::of_peers(&[0, 1, 2]), [0, 1, 2]);
