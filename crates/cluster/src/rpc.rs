@@ -79,12 +79,15 @@ pub(crate) struct RpcClient {
     peers: Arc<[String]>,
     connections: Mutex<BTreeMap<usize, Arc<Connection>>>,
     calls: AtomicU64,
+    /// Only a [pair](Self::pair) has this: when one of its connections that used to work last fell silent for [`CALL_LIMIT`].
+    doubted_before: Option<Arc<Mutex<Option<Instant>>>>,
 }
 
 struct Connection {
     /// This queue holds one request besides the one that is being written. Further callers wait for room.
     requests: mpsc::Sender<Vec<u8>>,
     state: Arc<Mutex<ConnectionState>>,
+    opened: Instant,
     _task: JoinSet<()>,
 }
 
@@ -94,12 +97,15 @@ struct ConnectionState {
     awaited: BTreeMap<u64, oneshot::Sender<Response>>,
     /// When the first call was made that came after the latest response, if there has been one.
     silent_since: Option<Instant>,
+    /// When the latest response came.
+    answered: Option<Instant>,
     failure: Option<io::Error>,
 }
 
 impl RpcClient {
     pub fn new(network: Arc<dyn Network>, greeting: Arc<Greeting>, peers: &[String]) -> Self {
-        Self { network, greeting, peers: peers.into(), connections: Mutex::default(), calls: AtomicU64::new(0) }
+        let (connections, calls, doubted_before) = Default::default();
+        Self { network, greeting, peers: peers.into(), connections, calls, doubted_before }
     }
 
     /// The client with which a node calls the others of its job.
@@ -110,6 +116,13 @@ impl RpcClient {
     /// A client for the same nodes that shares none of this one's connections.
     pub fn unconnected(&self) -> Self {
         Self::new(self.network.clone(), self.greeting.clone(), &self.peers)
+    }
+
+    /// Two clients for a caller that uses one connection after another. A firewall that has forgotten one has often forgotten
+    /// all. So once any is replaced for its silence, so are all that have given no answer since that began.
+    pub fn pair(&self) -> [Self; 2] {
+        let doubted_before = Some(Arc::default());
+        [(); 2].map(|()| Self { doubted_before: doubted_before.clone(), ..self.unconnected() })
     }
 
     /// Sends a request and waits for its response, for as long as the connection lasts.
@@ -143,16 +156,23 @@ impl RpcClient {
     fn connection(&self, node: usize) -> io::Result<Arc<Connection>> {
         let address = self.peers.get(node).ok_or_else(|| io::Error::other(format!("there is no node {node}")))?;
         let mut connections = self.connections.lock();
-        let is_sound = |connection: &&Arc<Connection>| {
-            let state = connection.state.lock();
-            state.failure.is_none() && state.silent_since.is_none_or(|since| since.elapsed() < CALL_LIMIT)
-        };
-        if let Some(connection) = connections.get(&node).filter(is_sound) {
+        if let Some(connection) = connections.get(&node).filter(|it| self.is_sound(it)) {
             return Ok(connection.clone());
         }
         let connection = Arc::new(Connection::open(self.network.clone(), self.greeting.clone(), address.clone()));
         connections.insert(node, connection.clone());
         Ok(connection)
+    }
+
+    fn is_sound(&self, connection: &Connection) -> bool {
+        let state = connection.state.lock();
+        let overdue = state.silent_since.filter(|since| since.elapsed() >= CALL_LIMIT);
+        let is_doubted = |doubted_before: &Mutex<Option<Instant>>| {
+            let mut doubted_before = doubted_before.lock();
+            *doubted_before = state.answered.and(overdue).max(*doubted_before);
+            doubted_before.is_some_and(|it| state.answered.unwrap_or(connection.opened) <= it)
+        };
+        state.failure.is_none() && !self.doubted_before.as_deref().is_some_and(is_doubted) && overdue.is_none()
     }
 }
 
@@ -171,7 +191,7 @@ impl Connection {
             state.failure = Some(error);
             state.awaited.clear();
         });
-        Self { requests, state, _task: task }
+        Self { requests, state, opened: Instant::now(), _task: task }
     }
 
     async fn run(stream: Stream, mut queue: mpsc::Receiver<Vec<u8>>, state: &Mutex<ConnectionState>) -> io::Result<()> {
@@ -186,7 +206,7 @@ impl Connection {
             loop {
                 let ((number, response), _): ((u64, Response), _) = receive(&mut reader, LARGEST_MESSAGE).await?;
                 let mut state = state.lock();
-                state.silent_since = None;
+                (state.silent_since, state.answered) = (None, Some(Instant::now()));
                 if let Some(caller) = state.awaited.remove(&number) {
                     // The caller may have stopped waiting.
                     let _ = caller.send(response);

@@ -13,12 +13,12 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::stream::{FuturesOrdered, FuturesUnordered};
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::greeting::{Greeting, Stranger};
 use crate::platform::Network;
 use crate::protocol::{Request, Response};
-use crate::rpc::RpcClient;
+use crate::rpc::{CALL_LIMIT, RpcClient};
 
 /// A call that has had no answer for this long makes the client look for another route.
 const SLOW_CALL: Duration = Duration::from_millis(500);
@@ -33,6 +33,8 @@ pub(super) struct Routes {
     bulk: RpcClient,
     /// For each node that is out of the client's reach, the node that forwards requests to it.
     relays: Mutex<BTreeMap<usize, usize>>,
+    /// When each node has last answered this client directly.
+    heard: Mutex<BTreeMap<usize, Instant>>,
     /// How often a relay has been sought for each node. Each search tries other relays than the one before.
     searches: Mutex<BTreeMap<usize, usize>>,
     /// The nodes to which a direct, bulky call has timed out.
@@ -43,10 +45,9 @@ pub(super) struct Routes {
 
 impl Routes {
     pub fn new(network: Arc<dyn Network>, greeting: Greeting, peers: &[String]) -> Self {
-        let greeting = Arc::new(greeting);
-        let [small, bulk] = [(); 2].map(|()| RpcClient::new(network.clone(), greeting.clone(), peers));
-        let (relays, searches, timed_out, reported) = Default::default();
-        Self { peers: peers.to_vec(), small, bulk, relays, searches, timed_out, reported }
+        let [small, bulk] = RpcClient::new(network, Arc::new(greeting), peers).pair();
+        let (relays, heard, searches, timed_out, reported) = Default::default();
+        Self { peers: peers.to_vec(), small, bulk, relays, heard, searches, timed_out, reported }
     }
 
     /// Calls a node that no other node can stand in for, and looks for a relay if need be.
@@ -80,6 +81,7 @@ impl Routes {
             Some(relay) => rpc.call_within(limit, relay, &request.forwarded_to(node)).await,
             None => rpc.call_within(limit, node, request).await,
         };
+        self.heard.lock().extend(answer.is_ok().then(|| (relay.unwrap_or(node), Instant::now())));
         // The trouble may be with the relay, so the next call looks for a route afresh.
         if relay.is_some() && matches!(answer, Err(_) | Ok(Response::Later(_))) {
             self.relays.lock().remove(&node);
@@ -105,10 +107,8 @@ impl Routes {
             matches!(answer, Ok(Response::Done | Response::Echo(_))).then_some(to)
         };
         let request = if self.timed_out.lock().contains(&node) { Request::LARGE_PING } else { Request::Ping };
-        let others = self.peers.len() - 1;
-        let first = RELAYS_TRIED * *self.searches.lock().entry(node).and_modify(|count| *count += 1).or_default();
-        let candidates = (first..).take(RELAYS_TRIED.min(others)).map(|turn| (node + 1 + turn % others) % (others + 1));
-        let indirect: FuturesUnordered<_> = candidates.map(|relay| ping(relay, request.forwarded_to(node))).collect();
+        let indirect = self.relays_to_try(node).into_iter().map(|relay| ping(relay, request.forwarded_to(node)));
+        let indirect = FuturesUnordered::from_iter(indirect);
         let mut answered = indirect.filter_map(std::future::ready);
         let (None, Some(relay)) = tokio::join!(biased; ping(node, request), answered.next()) else {
             return false;
@@ -119,6 +119,21 @@ impl Routes {
             tracing::warn!("this client cannot reach {node}, though the job can, so it goes through {relay}");
         }
         true
+    }
+
+    /// Gives the next few nodes in turn. Unless one of those has lately answered, the client may reach none of them, so it
+    /// also tries the node that it has last heard from.
+    fn relays_to_try(&self, node: usize) -> Vec<usize> {
+        let others = self.peers.len() - 1;
+        let first = RELAYS_TRIED * *self.searches.lock().entry(node).and_modify(|count| *count += 1).or_default();
+        let turns = (first..).take(RELAYS_TRIED.min(others));
+        let (mut relays, heard) =
+            (Vec::from_iter(turns.map(|it| (node + 1 + it % others) % (others + 1))), self.heard.lock());
+        if !relays.iter().any(|it| heard.get(it).is_some_and(|when| when.elapsed() < CALL_LIMIT)) {
+            let last_heard = heard.iter().filter(|it| *it.0 != node).max_by_key(|it| it.1).map(|it| *it.0);
+            relays.extend(last_heard.filter(|it| !relays.contains(it)));
+        }
+        relays
     }
 
     fn name(&self, node: usize) -> String {

@@ -89,6 +89,8 @@ struct Pipe {
     is_writer_gone: bool,
     has_ended: bool,
     is_reset: bool,
+    /// Whether a firewall drops all of its packets, for good.
+    is_forgotten: bool,
     reader: Option<Waker>,
     writer: Option<Waker>,
 }
@@ -133,6 +135,11 @@ impl Network {
     /// Breaks about half of a port's connections.
     pub fn reset(&mut self, port: Port) {
         self.open_pipes_from(port).into_iter().filter(|_| one_in(2)).for_each(|index| self.reset_connection(index));
+    }
+
+    /// Nothing passes any longer over the connections that are open, and nobody is told. New ones work.
+    pub fn forget_connections(&mut self) {
+        self.pipes.iter_mut().for_each(|pipe| pipe.is_forgotten = true);
     }
 
     fn open_pipes_from(&self, port: Port) -> Vec<usize> {
@@ -282,7 +289,7 @@ impl Network {
     fn deliver(&mut self, index: usize) {
         let (Pipe { from, to, .. }, now) = (&self.pipes[index], self.now);
         let (from, to, is_reader_gone) = (*from, *to, self.pipes[index ^ 1].is_writer_gone);
-        if !self.passes(from, to) {
+        if !self.passes(from, to) || self.pipes[index].is_forgotten {
             // The sender tries again, after a while.
             let next = self.pipes[index].flying.front_mut().filter(|(due, _)| *due <= now);
             return next.into_iter().for_each(|(due, _)| *due = now + millis(200..=3000));

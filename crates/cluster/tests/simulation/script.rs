@@ -218,6 +218,10 @@ impl Script {
         self.await_exit(port)
     }
 
+    pub fn ask_for_status(&mut self) -> Result<(), String> {
+        self.ask_at(&self.others(&[]), |client| async move { client.status().await.map(drop) })
+    }
+
     pub fn save_half(&mut self) {
         self.save_until(self.batches() / 2);
     }

@@ -295,3 +295,29 @@ fn with_a_node_away() -> (Script, Port) {
     job.wait(seconds(3));
     (job, away)
 }
+
+pub fn a_client_that_reaches_only_one_node_goes_through_that() -> Script {
+    let nodes = pick(&[7, 24]);
+    let mut job = Script::running(&Vec::from_iter(0..nodes));
+    job.cut_links(&[nodes], &job.others(&[fastrand::usize(..nodes)]));
+    let began = job.judge().now();
+    job.ask_for_status().unwrap();
+    let took = job.judge().now() - began;
+    assert!(took < seconds(6), "it took {took:?}");
+    job.save(0..1).unwrap();
+    job.heal();
+    job
+}
+
+/// The client has two connections to each node, and too little patience to wait out one after another.
+pub fn a_client_goes_on_after_a_firewall_has_forgotten_all_connections() -> Script {
+    let mut job = Script::large(7);
+    job.save_half();
+    job.load();
+    job.time_for_batches(100);
+    job.network().forget_connections();
+    let took = job.time_for_batches(100);
+    assert!(took < seconds(20), "it took {took:?}");
+    job.end_load();
+    job
+}
