@@ -24,4 +24,4 @@ Any change of timing can make them pass without mending anything, as it did the 
 however long.
 
 **A later check.** By reading only, the test that is expected to fail still accepts no failure but that of time, and the limit of 20 s is
-unchanged. Its former seed 6085, which is said to pass now, is no longer run by any test.
+unchanged. Its former seed 6085, which passes now, has since been put among those that must.

@@ -170,7 +170,10 @@ fn seeds_that_once_blamed_the_wrong_host_pass() {
             Run::AimedAtPairs,
             &[8_880_084, 9_910_799, 9_911_881, 303_283, 311_006, 311_220, 352_077, 531_564, 531_872, 532_298, 556_316],
         ),
-        (scripted("a_host_that_falls_sick_during_the_assembly_is_left_out_once"), &[9_920_012, 52, 82, 1021, 1034]),
+        (
+            scripted("a_host_that_falls_sick_during_the_assembly_is_left_out_once"),
+            &[9_920_012, 52, 82, 1021, 1034, 6085],
+        ),
         (scripted("a_sick_host_is_named_and_left_out_until_it_recovers"), &[1054, 1111, 1049, 1410, 1003, 1312]),
         (scripted("links_that_the_job_itself_fills_cost_no_host"), &[8_840_018, 88, 61, 1087, 3453, 3517]),
         (scripted("no_node_is_blamed_for_its_partners_beyond_a_partition"), &[9031, 9051]),
