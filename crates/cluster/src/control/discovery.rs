@@ -193,7 +193,7 @@ impl Discovery {
     /// Polls some nodes, and the rest too if those leave it open whether most are here. There has been no leader for
     /// `quiet`. At first the others may only be starting, and silent ones may be overloaded, which more polls would worsen.
     async fn poll_enough(&self, quiet: Duration) -> BTreeMap<usize, Answer> {
-        let limit = (quiet / 2).clamp(POLL_LIMIT, MOST_SLOWDOWN * POLL_LIMIT);
+        let limit = poll_limit(quiet, self.wait_for_silent_nodes());
         let (mut nodes, mut answers) = (Vec::from_iter(0..self.config.spec.peers.len()), BTreeMap::new());
         nodes.sort_by_cached_key(|node| hash_of(&(self.config.incarnation, node)));
         self.poll_all(&nodes[..nodes.len().min(FIRST_POLL)], limit, &mut answers).await;
@@ -270,4 +270,11 @@ impl Discovery {
         self.raft.found(group, voters).await;
         Some(group)
     }
+}
+
+/// The limit of a poll after this long without a leader. It is up to halved, so that a poll ends when the `wait` for silent nodes does.
+fn poll_limit(quiet: Duration, wait: Duration) -> Duration {
+    let (limit, left) = ((quiet / 2).clamp(POLL_LIMIT, MOST_SLOWDOWN * POLL_LIMIT), wait.saturating_sub(quiet));
+    let polls = left.div_duration_f32(limit).ceil() as u32;
+    left.checked_div(polls).map_or(limit, |share| share.max(limit / 2).max(POLL_LIMIT))
 }

@@ -326,6 +326,8 @@ pub fn a_team_of_two_outlives_either_though_all_other_hosts_are_silent() -> Scri
     job.save_rest();
     job.close_and_end_ingest();
     job.cut_power([third]);
+    let took = job.wait_until("it leads", |job| job.status_at(&[left]).is_some_and(|it| it.voters == [left]));
+    assert!(took < seconds(35), "it took {took:?}");
     job.wait_until("the other member succeeds", |job| job.knows_of_success(left));
     job
 }
