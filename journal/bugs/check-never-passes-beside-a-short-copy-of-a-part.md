@@ -9,3 +9,7 @@
 **Fix.** One is enough, as it is for `evaluate`.
 
 **Test.** A case of `check_sees_that_a_part_of_an_evaluated_assembly_has_changed`. Without the fix `check` fails there.
+
+**Independent check.** With all parts gathered in one folder, `check` passed beside a short or a damaged spare copy, and failed once no
+sound copy was left. But the fix is incomplete where hosts have their own OUT: on the host whose only copy of a part is short, `check` still
+refuses every evaluation, though each succeeds from the other host's copy.

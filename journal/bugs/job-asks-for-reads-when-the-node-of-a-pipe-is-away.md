@@ -10,3 +10,7 @@ still open and that the rest of its reads should be submitted.
 **Fix.** The job names the node, and says to bring it back or to give `--gone`.
 
 **Test.** `peers_say_how_to_go_on_if_the_node_of_a_pipe_that_is_being_compared_stays_away`.
+
+**Independent check.** The job names the node, and the same pipe, `--use-saved-pipes` and `--gone` on all others each gave the reference's
+contigs, while other reads were refused. `--gone` on only one node that restarts in the waiting job had no effect, and `stop` cannot end a
+serving job during that wait. If the node is lost before its pipe is closed, the others still say to submit the rest of the stream.

@@ -14,3 +14,7 @@ long contig is.
 **Test.** `many_errors_in_a_sequence_with_a_long_name_are_written_within_the_limit`. Without the fix, it takes about twice its limit.
 
 **Cost.** The lines are formatted twice, once to measure them.
+
+**Independent check.** With names of up to 3,000 letters, `errors.bed` of 227 MB equalled an independent computation on one node and four,
+with shared or own OUT, and in parts. With names of 4,000 letters and over 700 MB of results, the peak stayed at the limit. At the very
+minimum, nodes of `--peers` with one thread take up to 2M too much, with a name of one letter too.

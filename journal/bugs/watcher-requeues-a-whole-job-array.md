@@ -10,3 +10,7 @@
 
 **Test.** `only_the_task_of_an_array_whose_first_host_is_marked_down_is_requeued`, in `jobs_under_slurm`. If the watcher is given `SLURM_JOB_ID`,
 the other task is requeued too.
+
+**Independent check.** In an array of two under a real Slurm, only the task whose batch host was marked down was requeued, and a cancelled
+job was not. But the fix causes a new bug: a job that is submitted from a task of an array inherits that task's variables, so its watchers
+kill and requeue the submitting task within seconds, without any fault.
