@@ -50,8 +50,6 @@ pub struct Tuning {
     pub group_shards: Option<usize>,
     /// If each thread has at least this many batches, hosts that prove to be slow are given fewer shards.
     pub balance_from_batches: usize,
-    /// Whether the table of the first round is kept, so that clients can look up counts.
-    pub serve: bool,
 }
 
 impl Context<'_> {

@@ -72,6 +72,9 @@ pub struct Statistics {
     pub warnings: Vec<String>,
     /// The sample of the k-mers. It is added after the last stage, so that checkpoints need not hold it.
     pub(crate) sample: Option<Sample>,
+    /// The k of lookups, if they are served. It is added last too.
+    #[serde(skip)]
+    pub lookup_k: Option<usize>,
 }
 
 /// Saves an assembly. The whole team must call this.

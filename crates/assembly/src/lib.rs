@@ -70,13 +70,14 @@ pub use crate::trim::{TailCache, TrimmedReads};
 /// not to be of a short-insert library, the unitigs themselves are the contigs. Mate pairs order the contigs in either case.
 pub fn assemble(context: &Context, tables: &Tables, memo: &PairsMemo) -> Result<Finished> {
     let ((series, sample), mut warnings) = (series::choose(context)?, Vec::new());
+    let lookup_k = tables.served_round().map(|round| round.k);
     if let Some(rounds) = &series.with_pairs {
         context.progress.set_course(course(context.options, rounds, true));
         let graph = build_graph(context, tables, rounds, Use::Pairs(context.options.haplotypes));
         let join = |graph, key| pairs::run(context, memo, graph, key);
         match graph.then_with_key("pairs", pairs::options(context.options), join).run()? {
             Ok(mut finished) => {
-                finished.statistics.sample = sample;
+                (finished.statistics.sample, finished.statistics.lookup_k) = (sample, lookup_k);
                 return Ok(finished);
             }
             Err(unusable) => warnings.push(unusable.to_string()),
@@ -85,7 +86,7 @@ pub fn assemble(context: &Context, tables: &Tables, memo: &PairsMemo) -> Result<
     context.progress.set_course(course(context.options, &series.without_pairs, false));
     let mut assembly = build_graph(context, tables, &series.without_pairs, Use::Contigs).run()?;
     assembly.statistics.warnings.extend(warnings);
-    assembly.statistics.sample = sample;
+    (assembly.statistics.sample, assembly.statistics.lookup_k) = (sample, lookup_k);
     let sequences = match context.options.unitigs {
         true => Sequences::plain_unitigs(&assembly.graph),
         false => pairs::scaffold_unitigs(context, &mut assembly)?,

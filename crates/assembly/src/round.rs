@@ -56,7 +56,8 @@ pub(crate) fn run(
     spec: RoundSpec,
     used: Use,
 ) -> Result<Assembly> {
-    let input = Input { context, carried: carried.contigs.as_ref(), least_kmers: 0 };
+    let is_served = carried.contigs.is_none() && tables.served_round() == Some(spec);
+    let input = Input { context, carried: carried.contigs.as_ref(), least_kmers: 0, is_served };
     let mut table = tables.for_input(&input);
     let counted = table.count(&input, spec)?;
     let mut statistics = carried.statistics;

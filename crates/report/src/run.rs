@@ -24,6 +24,8 @@ pub struct Run {
     pub kmers_solid: u64,
     /// The figures of each round. A round is the whole assembly at one k.
     pub rounds: Vec<Round>,
+    /// The k of lookups, in a job that serves them. It is that of the first round, unless the pairs have proved unusable since.
+    pub lookup_k: Option<usize>,
     /// What the pairs have shown and done, if they were used.
     pub pairing: Option<Pairing>,
     /// The libraries of mate pairs that were used.

@@ -42,6 +42,7 @@ fn empty_run() -> Run {
             per_node: vec![NodeLoad::default()],
             ..Job::default()
         },
+        lookup_k: None,
         pairing: None,
         mate_pairs: Vec::new(),
         warnings: Vec::new(),

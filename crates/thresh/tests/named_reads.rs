@@ -235,3 +235,13 @@ fn standard_input_that_does_not_block_is_waited_for() {
     sandbox.run(&format!("reference {EXACT} -t 1 -o expected 0.fq"));
     sandbox.assert_same("out", "expected", "from a socket that does not block");
 }
+
+#[test]
+fn a_link_to_standard_input_is_a_pipe_even_if_that_is_a_file() {
+    let sandbox = with_shares();
+    std::os::unix::fs::symlink("/dev/stdin", sandbox.path("link")).unwrap();
+    let mut command = sandbox.command(&format!("assemble {EXACT} --nodes 2 -t 2 --pause-limit 5 -o out link"));
+    assert!(command.stdin(File::open(sandbox.path("0.fq")).unwrap()).status().unwrap().success());
+    sandbox.run(&format!("reference {EXACT} -t 1 -o expected 0.fq"));
+    sandbox.assert_same("out", "expected", "through a link");
+}

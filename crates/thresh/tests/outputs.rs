@@ -126,3 +126,15 @@ fn the_module_for_nf_core_names_the_sample_in_its_reports() {
     assert!(shell.status().unwrap().success());
     assert!(sandbox.json("rye.thresh_mqc.json")["data"]["rye"].is_object());
 }
+
+#[test]
+fn lookups_are_at_the_k_that_is_reported_even_if_the_pairs_prove_unusable() {
+    let sandbox = Sandbox::new();
+    let reads = sandbox.simulate("--profile wheat --genome-size 300k --coverage 25 --insert-size 2000").join(" ");
+    let mut job = sandbox.start(&format!("assemble --serve --nodes 2 -t 2 -o out {reads}"));
+    sandbox.wait_for("out/contigs.fa", &mut job);
+    let run = sandbox.json("out/run.json");
+    assert!(run["pairing"].is_null() && run["rounds"][0]["k"] != run["lookup_k"]);
+    sandbox.run(&format!("query -o out {}", "A".repeat(run["lookup_k"].as_u64().unwrap() as usize)));
+    sandbox.run("stop -o out");
+}

@@ -19,17 +19,14 @@ pub(crate) struct Input<'a> {
     pub carried: Option<&'a Checkpoint>,
     /// The table is divided at least as finely as for so many occurrences of k-mers.
     pub least_kmers: u64,
+    /// Whether clients will look up its counts.
+    pub is_served: bool,
 }
 
 impl Input<'_> {
     /// Differs whenever the content or the number of any batch does.
     pub fn digest(&self) -> u64 {
         digest(&(self.context.reads.digest, self.carried.map(|carried| carried.version)))
-    }
-
-    /// Whether clients will look up the counts of this input.
-    pub fn is_served(&self) -> bool {
-        self.context.tuning.serve && self.carried.is_none()
     }
 
     /// The number of batches in the whole team.

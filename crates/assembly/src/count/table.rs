@@ -80,7 +80,7 @@ impl Table {
     fn count_with<const W: usize>(&mut self, input: &Input, spec: RoundSpec) -> Result<Counted> {
         let (context, k) = (input.context, spec.k);
         let options = &Options { min_count: spec.min_count, ..context.options.clone() };
-        let sealer = Sealer::new(options, k, context.team.pool(), input.is_served());
+        let sealer = Sealer::new(options, k, context.team.pool(), input.is_served);
         let (mut tally, owners) = self.count_and_check::<W>(input, k, &sealer)?;
         let rules = Rules::of_round(options, spec, &tally.spectrum);
         if options.min_count.is_none() {

@@ -1,6 +1,6 @@
 //! The k-mer tables that a node keeps in memory when its team changes, so that a fault costs only the lost shards.
 
-use std::cell::{RefCell, RefMut};
+use std::cell::{Cell, RefCell, RefMut};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -23,6 +23,8 @@ const OCCURRENCES_PER_LOOKUP: u64 = 10;
 pub struct Tables {
     /// The table of the first round, in a job that serves lookups. It is kept until the job ends.
     served: RefCell<Table>,
+    /// That round. If the pairs prove unusable, the assembly begins again with another.
+    served_round: Cell<Option<RoundSpec>>,
     /// The table of the round that is under way. The next round replaces it.
     current: RefCell<Table>,
 }
@@ -57,9 +59,14 @@ impl Tables {
         self.served.take();
     }
 
+    /// The round whose table is served, if there is one.
+    pub(crate) fn served_round(&self) -> Option<RoundSpec> {
+        self.served_round.get()
+    }
+
     /// The table in which an input is counted.
     pub(crate) fn for_input(&self, input: &Input) -> RefMut<'_, Table> {
-        if input.is_served() { self.served.borrow_mut() } else { self.current.borrow_mut() }
+        if input.is_served { self.served.borrow_mut() } else { self.current.borrow_mut() }
     }
 
     /// Frees the table of the last round, once a checkpoint has made it unnecessary.
@@ -70,8 +77,9 @@ impl Tables {
 
     /// Counts whatever the team lacks of the served table. The whole team must call this.
     pub(crate) fn serve(&self, context: &Context, spec: RoundSpec) -> Result<ServedShards> {
+        self.served_round.set(Some(spec));
         let mut table = self.served.borrow_mut();
-        let counted = table.count(&Input { context, carried: None, least_kmers: 0 }, spec)?;
+        let counted = table.count(&Input { context, carried: None, least_kmers: 0, is_served: true }, spec)?;
         let plan = table.plan.clone().expect("counting is over");
         Ok(ServedShards {
             digest: digest(&(table.subject, &plan)),
@@ -84,7 +92,12 @@ impl Tables {
     /// Counts whatever the team lacks of a table in which about `kmers` k-mers will be looked up.
     pub(crate) fn count_for_comparison(&self, context: &Context, k: usize, kmers: u64) -> Result<CountedReads> {
         let mut table = self.current.borrow_mut();
-        let input = Input { context, carried: None, least_kmers: kmers.saturating_mul(OCCURRENCES_PER_LOOKUP) };
+        let input = Input {
+            context,
+            carried: None,
+            least_kmers: kmers.saturating_mul(OCCURRENCES_PER_LOOKUP),
+            is_served: false,
+        };
         let (tally, owners) = table.count_without_graph(&input, k)?;
         let plan = table.plan.clone().expect("counting is over");
         Ok(CountedReads { plan, spectrum: tally.spectrum, owners, shards: table.residents() })

@@ -95,11 +95,7 @@ impl EpochContext {
                 memory: config.memory,
                 workload: config.workload(reads.summary.bases),
             },
-            tuning: Tuning {
-                group_shards: spec.group_shards,
-                balance_from_batches: spec.work_stealing_from,
-                serve: spec.serve,
-            },
+            tuning: Tuning { group_shards: spec.group_shards, balance_from_batches: spec.work_stealing_from },
             reads,
         }
     }

@@ -240,7 +240,7 @@ impl Deadline {
         }
         let (open, manifest) = (roster.open_streams(), roster.manifest());
         let of_open = (!open.is_empty())
-            .then(|| format!("streams {open:?} are still open; submit the rest of their reads and close them"));
+            .then(|| format!("streams {open:?} are still open; submit the rest of their reads and close them, or if they are of pipes, run the same commands again"));
         let of_awaited = manifest.arguments.awaited_pipes.iter().filter_map(|(&id, node)| {
             Some(format!(
                 "{} has not been compared with its saved reads; bring back node {node} with that pipe; if it is gone for \

@@ -70,6 +70,7 @@ impl Recorder<'_> {
             kmers_distinct: spectrum.at_least(1),
             kmers_solid: statistics.rounds[0].kmers_solid,
             rounds: statistics.rounds.clone(),
+            lookup_k: statistics.lookup_k,
             pairing: statistics.pairing.clone(),
             mate_pairs: statistics.mate_pairs.clone(),
             warnings: [&self.config.input_warnings[..], &statistics.warnings].concat(),
