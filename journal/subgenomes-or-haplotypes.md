@@ -112,7 +112,25 @@ This added up to 60% repeats, a depth that varies by up to 20%, organelles, and 
 
 The rice hybrid and the three samples of real pairs have the same estimates as before, and the hybrid is still written once with 0.75, 1 and 1.25 times its size.
 
+## The fourth sweep
+
+These are profiles of fresh samples like those of the third, with more uneven coverage, and with GC bias in two fifths of those that are not made for their contaminant. The rules were made on 1,100 others, but two were dropped and the pairs of repeats were added after these had been seen. A depth is wrong outside 0.8 to 1.25 times the truth.
+
+| Samples | Before | Now |
+|---|---|---|
+| Of 200 diploids with a contaminant at 30% to 55% of their depth, the size is wrong | 107 | 71 |
+| It is, and the profile has no doubt and no contaminant | 45 | 9 |
+| The depth is wrong although the true size was given | 38 | 3 |
+| Of 200 clean diploids, the size is wrong | 26 | 26 |
+| A contaminant is named. In all five, 15% of each haplotype is its own | 0 | 5 |
+| Of 150 triploids and autotetraploids up to 1% apart, all copies are kept | 14 | 14 |
+| Of 400 polyploids from 0.5% to 4% apart, the size is wrong | 181 | 161 |
+| It is, and the profile has no doubt, except for two subgenomes under 1.4% apart | 12 | 10 |
+| The depth is wrong or unknown although the true size was given | 20 | 10 |
+| It is with 0.8 or 1.2 times that size | 18, 25 | 16, 18 |
+| The true size fits no peak | 4 | 0 |
+
 ## Where it is wrong
 
-- [Some polyploids](bugs/some-polyploids-are-still-miscounted.md) are still miscounted, and [a contaminant near half of the depth](bugs/contaminant-near-half-depth-counts-as-genome.md) is counted as genome.
+- [Some polyploids](bugs/some-polyploids-are-still-miscounted.md) are still miscounted, and [some contaminants near half of the depth](bugs/some-contaminants-near-half-depth-are-still-missed.md) are counted as genome.
 - In the second sweep, one octoploid that is 3.7% apart was said to have 3% of contamination. That was not seen again in the 1,000 samples of the third, nor in 27 more such octoploids, and nothing was changed for it.

@@ -67,8 +67,13 @@ fn thin_contaminant(contaminant: Contaminant, estimate: Estimate, is_settled: bo
     };
     let doubt = contaminant.as_subgenomes().filter(|_| !is_settled).map(|count| {
         let size = count as f64 * estimate.genome_size as f64 / (1.0 - contaminant.share);
+        let of_one_haplotype = match count {
+            2 => format!(", or {} if it is sequence that only one haplotype has", size_option(size / 2.0)),
+            _ => String::new(),
+        };
         format!(
-            "; k-mers cannot tell it from the places where {count} close subgenomes differ densely, so give {} if the genome has those",
+            "; k-mers cannot tell it from the places where {count} close subgenomes differ densely, so give {} if the genome has \
+             those{of_one_haplotype}",
             size_option(size)
         )
     });

@@ -139,6 +139,17 @@ fn a_thin_contaminant_is_set_apart_even_if_it_has_more_kmers_than_the_genome() {
 }
 
 #[test]
+fn a_contaminant_is_set_apart_though_its_peak_runs_into_the_genomes() {
+    let genome = || Sample::default().with_kmers(1e6, 0.02).with_kmers(1e4, 15.0);
+    for (sites, kmers) in [(20.0, 5000.0), (70.0, 12_000.0)] {
+        let (sample, size) = (genome().with_sites(sites, [7.5; 2]).with_kmers(kmers, 6.3), 1e4 + 31.0 * sites);
+        for profile in [None, Some(size as u64)].map(|given| sample.profile(given)) {
+            assert!((profile.size / size - 1.0).abs() < 0.15 && profile.contaminant.is_some(), "{profile:?}");
+        }
+    }
+}
+
+#[test]
 fn an_organelle_with_most_of_the_reads_is_not_the_genome() {
     let profile = Sample::inbred().with_kmers(500.0, 900.0).profile(None);
     assert!(profile.contaminant.is_none() && profile.is_true_kmer(20, 0), "{profile:?}");
@@ -245,6 +256,22 @@ fn the_alleles_of_close_subgenomes_do_not_pass_for_one_copy() {
     let hexaploid = Polyploid { apart: 0.01, heterozygosity: 0.01, ..CLOSE_HEXAPLOID };
     hexaploid.assert_right_or_in_doubt();
     hexaploid.assert_settled_by(&[1.0]);
+}
+
+#[test]
+fn a_few_pairs_do_not_overrule_the_true_size() {
+    Polyploid { depth: 9.0, unevenness: 0.4, ..CLOSE_HEXAPLOID }.assert_settled_by(&[1.0]);
+}
+
+#[test]
+fn copies_whose_pairs_show_six_haplotypes_are_subgenomes() {
+    let hexaploid = Polyploid { apart: 0.009, heterozygosity: 0.003, ..CLOSE_HEXAPLOID };
+    for seed in 0..3 {
+        let profile = hexaploid.sample(seed).profile(None);
+        assert!((profile.size / (3 * PLACES) as f64 - 1.0).abs() < 0.2 && is_doubtful(profile), "{profile:?}");
+        let triploid = Polyploid { heterozygosity: 0.0, ..hexaploid }.sample(seed).profile(None);
+        assert!(!triploid.has_subgenomes, "{triploid:?}");
+    }
 }
 
 #[test]

@@ -82,23 +82,23 @@ impl Reading {
 impl Sample<'_> {
     /// The readings of the genome that a peak belongs to, the likeliest first. Its k-mers have at least `least_count`.
     pub(super) fn readings(&self, peak: Window, least_count: u64) -> Vec<Reading> {
-        let readings = self.readings_from(peak.fullest_up_to(&self.spectrum, least_count), least_count);
+        let readings = self.readings_from(peak.fullest_up_to(&self.spectrum, least_count).depth(), least_count);
         // So far below the peak, what seems to be one copy can be the alleles of close subgenomes.
         if readings[0].copies.is_none() && peak.depth() > LEAST_RATIO_TO_ALLELES * readings[0].fit.depth {
-            let mut shared = self.readings_from(peak, least_count);
+            let mut shared = self.readings_from(peak.depth(), least_count);
             shared.retain(|it| it.copies.is_some_and(|it| it.count > 2 && !it.are_haplotypes));
             return [shared, readings].concat();
         }
         readings
     }
 
-    /// The readings that begin by fitting one window.
-    fn readings_from(&self, window: Window, least_count: u64) -> Vec<Reading> {
+    /// The readings that begin by fitting one copy at about some depth.
+    pub(super) fn readings_from(&self, guess: f64, least_count: u64) -> Vec<Reading> {
         let fit = |depth| Mixture::fit(&self.spectrum, depth, least_count, self.even_pairs());
-        let fullest = fit(window.depth());
+        let fullest = fit(guess);
         let (main, depth) = match self.divergence_of_two_copies(fullest) {
             // Fewer k-mers are in three of four haplotypes than in all. Here the fit has taken two of three copies for one.
-            Some(SUBGENOME_DIVERGENCE..) if fullest.one_and_a_half > fullest.double() => (fullest, window.depth()),
+            Some(SUBGENOME_DIVERGENCE..) if fullest.one_and_a_half > fullest.double() => (fullest, guess),
             Some(divergence @ SUBGENOME_DIVERGENCE..) => {
                 if !self.could_be_diploid(fullest) {
                     return vec![Reading { fit: fullest, copies: None }];
@@ -114,7 +114,7 @@ impl Sample<'_> {
                 return Reading::both(copies, fullest, fit(2.0 * fullest.depth));
             }
             Some(_) => (fit(2.0 * fullest.depth), 2.0 * fullest.depth),
-            None => (fullest, window.depth()),
+            None => (fullest, guess),
         };
         let top = self.top_near(depth);
         let mut found = self.fits_below(top, least_count).into_iter().map(|(count, apart)| {
@@ -155,7 +155,7 @@ impl Sample<'_> {
                 let (apart, copies) = self.with_foreign_as_own(top, count);
                 return Some((Reading::of(apart, copies, false), None));
             }
-            if count == 2 || !self.could_share(top, count) {
+            if !self.could_share(top, count) {
                 return None;
             }
             let least_count = foreign.map_or(self.end_of_errors, |it| it.end);
@@ -178,7 +178,7 @@ impl Sample<'_> {
         count == 2 || self.skew(top).is_none_or(|skew| skew > expected_skew / 2.0)
     }
 
-    fn even_pairs(&self) -> Option<&EvenPairs> {
+    pub(super) fn even_pairs(&self) -> Option<&EvenPairs> {
         self.pairs.as_ref().map(|(_, even)| even)
     }
 

@@ -27,8 +27,10 @@ const HALF: usize = 0;
 const SINGLE: usize = 1;
 const ONE_AND_A_HALF: usize = 2;
 const DOUBLE: usize = 3;
-/// The errors are one more component, after the peaks.
-const COMPONENTS: usize = COPIES.len() + 1;
+/// The errors are one more component, after the peaks. So is the peak of unrelated sequence, if one is looked for.
+const ERRORS: usize = COPIES.len();
+const UNRELATED: usize = ERRORS + 1;
+const COMPONENTS: usize = UNRELATED + 1;
 /// A site makes 62 k-mers of half depth, and is seen in 16 pairs.
 const LEAST_KMERS_PER_PAIR: f64 = 4.0;
 /// Indels, clusters of sites and sequence that only one haplotype has make such k-mers, but no pairs.
@@ -52,8 +54,26 @@ pub(super) struct Mixture {
     pub whole: [f64; MOST_COPIES],
     /// The least count from which on a k-mer is more likely to be the genome's than an error.
     pub least_true_count: u64,
+    /// The unrelated sequence, if any was looked for.
+    pub unrelated: Peak,
     /// The chi-squared of the fit.
     pub misfit: f64,
+}
+
+/// One peak of a mixture.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Peak {
+    pub kmers: f64,
+    pub depth: f64,
+    unevenness: f64,
+}
+
+impl Peak {
+    /// Its k-mers that have a count.
+    pub fn at(self, count: u64) -> f64 {
+        let shape = Shape { depth: self.depth, unevenness: self.unevenness, error_slope: 0.0, unrelated: None };
+        self.kmers * shape.heights(count as f64)[SINGLE]
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -63,6 +83,8 @@ struct Shape {
     unevenness: f64,
     /// The power of the count with which errors fall off.
     error_slope: f64,
+    /// The depth of the unrelated sequence.
+    unrelated: Option<f64>,
 }
 
 /// The part of a spectrum that is fitted.
@@ -79,13 +101,18 @@ impl Mixture {
     /// Fits a spectrum whose depth is within a third of `guess`.
     /// K-mers below `least_count` are not fitted, and count as errors.
     pub fn fit(spectrum: &Spectrum, guess: f64, least_count: u64, pairs: Option<&EvenPairs>) -> Self {
-        Self::of_bins(spectrum, &Bins::of(spectrum, guess, least_count, 1), guess, pairs)
+        Self::of_bins(spectrum, &Bins::of(spectrum, guess, least_count, 1), guess, None, pairs)
+    }
+
+    /// The same with a peak of unrelated sequence at a given depth, whose k-mers need no pairs.
+    pub fn fit_beside(spectrum: &Spectrum, guess: f64, unrelated: f64, pairs: &EvenPairs) -> Self {
+        Self::of_bins(spectrum, &Bins::of(spectrum, guess, 0, 1), guess, Some(unrelated), Some(pairs))
     }
 
     /// Fits a spectrum whose peak at `top` is of the k-mers that so many copies share. The same counts are fitted for any
     /// number of copies, so that the misfits can be compared.
     pub fn fit_below(spectrum: &Spectrum, top: f64, copies: usize, least: u64, pairs: Option<&EvenPairs>) -> Self {
-        Self::of_bins(spectrum, &Bins::of(spectrum, top / 2.0, least, copies), top / copies as f64, pairs)
+        Self::of_bins(spectrum, &Bins::of(spectrum, top / 2.0, least, copies), top / copies as f64, None, pairs)
     }
 
     /// The share of the true occurrences that lie in the peak at the depth.
@@ -98,19 +125,26 @@ impl Mixture {
         self.whole[1]
     }
 
-    fn of_bins(spectrum: &Spectrum, bins: &Bins, guess: f64, pairs: Option<&EvenPairs>) -> Self {
+    fn of_bins(
+        spectrum: &Spectrum,
+        bins: &Bins,
+        guess: f64,
+        unrelated: Option<f64>,
+        pairs: Option<&EvenPairs>,
+    ) -> Self {
         // The more copies there are, the more the peak that they share runs into the one below it, and the less is known of
         // its depth. But a long step could take one of them for the other.
         let depth_step = if bins.copies == 1 { 0.1 } else { 0.0125 * bins.copies as f64 };
         // That only ever lowers the peak. A smaller depth may fit better, but only by taking the shared peak for one of repeats.
         let least_depth = if bins.copies > 2 { 0.95 * guess } else { 0.0 };
-        let mut best = Shape { depth: guess, unevenness: 0.2, error_slope: 6.0 };
+        let mut best = Shape { depth: guess, unevenness: 0.2, error_slope: 6.0, unrelated };
         for level in 0..GRID_LEVELS {
             let steps = [-2.0, -1.0, 0.0, 1.0, 2.0].map(|step| step / f64::from(1 << level));
             let grid = (0..75).map(|point| Shape {
                 depth: (best.depth * (1.0 + depth_step * steps[point % 5])).max(least_depth),
                 unevenness: (best.unevenness + 0.08 * steps[point / 5 % 5]).clamp(0.02, 0.4),
                 error_slope: (best.error_slope + steps[point / 25 * 2]).clamp(3.0, 9.0),
+                unrelated,
             });
             let scored = grid.map(|shape| (bins.sizes(shape, pairs).1, shape));
             best = scored.min_by(|a, b| a.0.total_cmp(&b.0)).expect("the grid is not empty").1;
@@ -118,7 +152,7 @@ impl Mixture {
 
         let (sizes, misfit) = bins.sizes(best, pairs);
         let occurrences_at = |count: f64, component: usize| count * sizes[component] * best.heights(count)[component];
-        let errors_at = |count: f64| occurrences_at(count, COPIES.len());
+        let errors_at = |count: f64| occurrences_at(count, ERRORS);
         let true_at = |count: f64| (0..COPIES.len()).map(|peak| occurrences_at(count, peak)).sum::<f64>();
         let unexplained = |(count, kmers): (u64, u64)| ((count * kmers) as f64 - true_at(count as f64)).max(0.0);
         let errors_below_bins = spectrum.rows_in(..bins.first_count).map(unexplained);
@@ -135,6 +169,7 @@ impl Mixture {
             one_and_a_half: share(ONE_AND_A_HALF),
             whole: [SINGLE, DOUBLE, DOUBLE + 1, DOUBLE + 2].map(share),
             least_true_count: last_of_errors.map_or(bins.first_count, |count| count as u64 + 1),
+            unrelated: Peak { kmers: sizes[UNRELATED], depth: unrelated.unwrap_or(0.0), unevenness: best.unevenness },
             misfit,
         }
     }
@@ -147,7 +182,11 @@ impl Shape {
         let ways = ln_gamma(count + size) - ln_gamma(size) - ln_gamma(count + 1.0);
         let peak = |mean: f64| exp(ways - size * log1p(mean / size) - count * log1p(size / mean));
         let errors = pow(count / self.depth, -self.error_slope);
-        array::from_fn(|component| COPIES.get(component).map_or(errors, |copies| peak(copies * self.depth)))
+        array::from_fn(|component| match component {
+            ERRORS => errors,
+            UNRELATED => self.unrelated.map_or(0.0, peak),
+            _ => peak(COPIES[component] * self.depth),
+        })
     }
 }
 

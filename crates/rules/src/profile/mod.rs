@@ -3,7 +3,8 @@
 //!
 //! 1. If most reads were given twice, all counts are halved.
 //! 2. The heaviest peak of the spectrum at a small k belongs to the genome. Thinner k-mers that are not variants of the
-//!    genome's are [foreign](Foreign), and are left out of all that follows.
+//!    genome's are [foreign](Foreign), and are left out of all that follows. So is a large peak of [unrelated] k-mers
+//!    that runs into the genome's.
 //! 3. The peak with the most k-mers is that of one copy, or of the alleles of a very heterozygous sample, or of what close
 //!    subgenomes share. That is decided by how much the [similar copies](SimilarCopies) differ.
 //! 4. The figures are read off a [`Mixture`] of peaks. Uneven coverage can look like a peak at half of one copy's depth, so
@@ -21,12 +22,13 @@ mod mixture;
 mod peaks;
 pub(crate) mod recurrent;
 mod shares;
+mod unrelated;
 mod variants;
 
 use std::iter::{once, successors};
 use std::ops::Range;
 
-use libm::pow;
+use libm::{log, pow};
 use serde::{Deserialize, Serialize};
 use thresh_dna::Spectrum;
 
@@ -46,6 +48,13 @@ const SMALLER_K: usize = 21;
 const SIZE_TOLERANCE: Range<f64> = 0.75..1.6;
 /// A given size should be right to within a quarter. A profile that is further from it gives way to any that is nearer.
 const GREATEST_GOOD_DISTANCE: f64 = 4.0 / 3.0;
+/// A size that is further from the given one by this share costs a profile one unit of the logarithm of its likelihood. The cost
+/// grows with the square, so that a few pairs do not overrule an exact size.
+const SIZE_SPREAD: f64 = 0.1;
+/// The pairs show more than four haplotypes if the logarithm of their likelihood is then greater by so much.
+const LEAST_ODDS_OF_ALLELES: f64 = 15.0;
+/// Closer copies are taken for the haplotypes of an autopolyploid, however many they are.
+const LEAST_OUTBRED_DIVERGENCE: f64 = 0.008;
 /// Only so many peaks are compared with a given size.
 const MOST_PEAKS: usize = 3;
 
@@ -228,40 +237,63 @@ impl<'a> Sample<'a> {
 
     /// The profile that agrees with the given size, if there is one, and otherwise the likeliest.
     fn choose(&self, peaks: &[Window], given_size: Option<u64>) -> GenomeProfile {
-        let likeliest = self.profiles(peaks[0])[0];
+        let (first, plain) = (peaks[0], self.profiles(peaks[0])[0]);
+        let likeliest = self.beside_evident(first, plain).or_else(|| self.as_outbred(first, plain)).unwrap_or(plain);
         let Some(size) = given_size.map(|size| size as f64) else { return likeliest };
         let distance = |it: &GenomeProfile| (it.size / size).max(size / it.size);
+        let is_near = |it: &GenomeProfile| distance(it) <= GREATEST_GOOD_DISTANCE;
         let nearest = |profiles: Vec<GenomeProfile>| {
             let nearest = profiles.into_iter().min_by(|a, b| distance(a).total_cmp(&distance(b)));
             nearest.filter(|it| GenomeProfile::sizes_agree(it.size, size))
         };
         let peaks = || peaks.iter().copied().take(MOST_PEAKS);
-        let suggested = peaks().find_map(|peak| nearest(self.profiles(peak)));
+        let suggested = peaks().find_map(|peak| nearest([self.profiles(peak), vec![likeliest]].concat()));
         let is_counted = likeliest.has_subgenomes && !likeliest.copies.is_some_and(|it| it.is_doubtful && it.count > 2);
-        let is_good = is_counted || suggested.is_some_and(|it| distance(&it) <= GREATEST_GOOD_DISTANCE);
-        // Otherwise the size says how many subgenomes share a main peak.
+        let is_good = suggested.is_some_and(|it| is_counted || is_near(&it));
+        // Otherwise the size says how many subgenomes share a main peak, or else that some of the reads are of something else.
         let heaviest = peaks().map(Window::weight).max().unwrap_or(0);
         let allowed = || peaks().filter(|it| 2 * it.weight() >= heaviest).flat_map(|it| self.unlikely_profiles(it));
         let chosen = if is_good { suggested } else { nearest(allowed().chain(suggested).collect()) };
+        let chosen = chosen.filter(is_near).or_else(|| nearest(self.possibly_beside(first).chain(chosen).collect()));
         let rivals = || peaks().flat_map(|it| self.profiles(it)).chain(allowed());
         chosen.map_or(likeliest, |it| {
-            self.recounted(it, || rivals().filter(|it| GenomeProfile::sizes_agree(it.size, size)))
+            self.recounted(it, size, || rivals().filter(|it| GenomeProfile::sizes_agree(it.size, size)))
         })
     }
 
-    /// The chosen profile, unless a rival with one subgenome more or less explains the pairs better.
+    /// The chosen profile, unless a rival with one subgenome more or less explains the pairs and the given size better.
     fn recounted<I: Iterator<Item = GenomeProfile>>(
         &self,
         chosen: GenomeProfile,
+        size: f64,
         rivals: impl FnOnce() -> I,
     ) -> GenomeProfile {
         let subgenomes = |it: &GenomeProfile| it.copies.filter(|it| !it.are_haplotypes).map(|it| it.count);
         let count = subgenomes(&chosen).filter(|_| chosen.copies.is_some_and(|it| it.is_doubtful));
         let Some((count, (pairs, _))) = count.zip(self.pairs.as_ref()) else { return chosen };
-        let top = count as f64 * chosen.depth(self.facts, self.k) / chosen.times_given() as f64;
+        let top = count as f64 * self.depth_of(chosen);
         let rivals = rivals().filter_map(|it| Some((subgenomes(&it).filter(|other| other.abs_diff(count) == 1)?, it)));
-        let scored = once((count, chosen)).chain(rivals).map(|(count, it)| (shares::likelihood(pairs, top, count), it));
+        let scored = once((count, chosen)).chain(rivals).map(|(count, it)| {
+            (shares::likelihood(pairs, top, 2 * count) - pow(log(it.size / size) / SIZE_SPREAD, 2.0), it)
+        });
         scored.reduce(|best, it| if it.0 > best.0 { it } else { best }).map_or(chosen, |(_, best)| best)
+    }
+
+    /// The subgenomes that three or four supposed haplotypes must be, if the pairs show six or eight.
+    fn as_outbred(&self, peak: Window, likeliest: GenomeProfile) -> Option<GenomeProfile> {
+        likeliest.copies.filter(|it| it.are_haplotypes && it.count > 2 && it.divergence >= LEAST_OUTBRED_DIVERGENCE)?;
+        let pairs = &self.pairs.as_ref()?.0;
+        let [three, four, six, eight] = [3, 4, 6, 8].map(|it| shares::likelihood(pairs, self.depth_of(likeliest), it));
+        let count =
+            (six.max(eight) > three.max(four) + LEAST_ODDS_OF_ALLELES).then_some(if six >= eight { 3 } else { 4 })?;
+        let has_depth =
+            |it: &GenomeProfile| (0.8..1.25).contains(&(count as f64 * self.depth_of(*it) / self.depth_of(likeliest)));
+        self.unlikely_profiles(peak).filter(has_depth).find(|it| it.copies.is_some_and(|it| it.count == count))
+    }
+
+    /// The depth of one copy in this sample.
+    fn depth_of(&self, profile: GenomeProfile) -> f64 {
+        profile.depth(self.facts, self.k) / profile.times_given() as f64
     }
 
     fn foreign_below(&self, peak: Window) -> Option<Foreign> {

@@ -10,31 +10,32 @@ use super::variants::VariantPairs;
 /// Pairs are used if their counts add up to so many times the depth that all copies share. Below that, further variants have taken
 /// some of the copies from them.
 const WHOLE_SITES: std::ops::Range<f64> = 0.9..1.5;
-/// Repeats give a pair any shares with this chance.
-const STRAY_CHANCE: f64 = 1e-4;
 const FITTING_ROUNDS: usize = 30;
 
-/// The logarithm of the chance of the pairs at the depth `top`, if so many subgenomes share that.
-pub(super) fn likelihood(pairs: &VariantPairs, top: f64, subgenomes: usize) -> f64 {
+/// The logarithm of the chance of the pairs at the depth `top`, if so many haplotypes share that.
+pub(super) fn likelihood(pairs: &VariantPairs, top: f64, haplotypes: usize) -> f64 {
     // Of four subgenomes, two can be nearer to each other than to the rest.
-    let shares = [0.5, 1.0, 2.0].map(|copies| (copies / subgenomes as f64, 2.0 * copies <= subgenomes as f64));
+    let shares = [1, 2, 4].map(|carriers| (carriers as f64 / haplotypes as f64, 2 * carriers <= haplotypes));
     let is_used = |&(lesser, greater, _): &(u32, u32, f64)| {
         WHOLE_SITES.contains(&(f64::from(lesser + greater) / top)) && lesser >= least_count(lesser + greater)
     };
     let rows = Vec::from_iter(pairs.rows().filter(is_used).map(|(lesser, greater, pairs)| {
-        (pairs, shares.map(|(share, occurs)| if occurs { chance(lesser, lesser + greater, share) } else { 0.0 }))
+        let reads = lesser + greater;
+        let [one, two, four] = shares.map(|(share, occurs)| if occurs { chance(lesser, reads, share) } else { 0.0 });
+        // Repeats give a pair any shares.
+        (pairs, [one, two, four, 1.0 / f64::from(reads / 2 + 1 - least_count(reads))])
     }));
-    let mixed = |weights: [f64; 3], chances: [f64; 3]| {
-        STRAY_CHANCE + weights.iter().zip(chances).map(|(weight, chance)| weight * chance).sum::<f64>()
+    let mixed = |weights: [f64; 4], chances: [f64; 4]| {
+        weights.iter().zip(chances).map(|(weight, chance)| weight * chance).sum::<f64>()
     };
     // How many of the sites have each share is found by expectation maximisation.
-    let improve = |weights: [f64; 3], _| {
-        let sites = [0, 1, 2].map(|share| {
+    let improve = |weights: [f64; 4], _| {
+        let sites = [0, 1, 2, 3].map(|share| {
             rows.iter().map(|&(pairs, it)| pairs * weights[share] * it[share] / mixed(weights, it)).sum::<f64>()
         });
         sites.map(|it| it / sites.iter().sum::<f64>().max(f64::MIN_POSITIVE))
     };
-    let weights = (0..FITTING_ROUNDS).fold([1.0 / 3.0; 3], improve);
+    let weights = (0..FITTING_ROUNDS).fold([0.25; 4], improve);
     rows.iter().map(|&(pairs, chances)| pairs * log(mixed(weights, chances))).sum()
 }
 

@@ -81,6 +81,7 @@ impl VariantPairs {
 }
 
 /// Twice the number of pairs of which neither k-mer is over three times as frequent as the other, by the sum of their counts.
+#[derive(Clone)]
 pub(super) struct EvenPairs(Spectrum);
 
 impl EvenPairs {

@@ -1,0 +1,98 @@
+//! Finds unrelated sequence whose peak runs into the genome's, so that no valley shows it to be [foreign](Foreign).
+//!
+//! It is fitted as one more peak, beside the alleles that the pairs allow. Once that peak is taken out of the spectrum, the rest is
+//! read as usual. Uneven coverage also leaves some k-mers over at those depths, so it takes a large peak, or a given size.
+
+use std::ops::Range;
+
+use thresh_dna::Spectrum;
+
+use super::copies::Reading;
+use super::mixture::Mixture;
+use super::peaks::Foreign;
+use super::{GenomeProfile, Sample};
+use crate::peak::Window;
+
+/// The depths at which it is looked for, as shares of the genome's. The first is tried alone, which is enough for most samples.
+const DEPTHS: [f64; 6] = [0.46, 0.28, 0.34, 0.4, 0.52, 0.58];
+/// With a smaller share of the true occurrences, it moves no estimate far.
+const LEAST_SHARE: f64 = 0.05;
+/// GC bias feigns less than these shares. With more, it would be the genome itself.
+const EVIDENT_SHARES: Range<f64> = 0.1..0.45;
+/// The genome must have a peak of its own, with this share of the true occurrences.
+const LEAST_SINGLE_SHARE: f64 = 0.2;
+/// Nor does one more peak make a wide one fit so many times better.
+const LEAST_GAIN: f64 = 2.5;
+
+impl Sample<'_> {
+    /// The profile in which unrelated sequence is set apart, if the spectrum shows some that the `likeliest` takes for genome.
+    pub(super) fn beside_evident(&self, peak: Window, likeliest: GenomeProfile) -> Option<GenomeProfile> {
+        let tops = self.tops(peak);
+        // What several subgenomes have alone is unrelated too, wherever they differ densely.
+        let is_polyploid = likeliest.has_subgenomes || likeliest.copies.is_some_and(|it| it.count > 2);
+        let is_set_apart = likeliest.contaminant.is_some_and(|it| it.share >= LEAST_SHARE)
+            && self.depth_of(likeliest) > 0.75 * tops[0];
+        if is_polyploid || is_set_apart {
+            return None;
+        }
+        let evident = |top: f64| {
+            let fit = self.fit_beside(top)?;
+            let share = self.share_of(fit);
+            let has_genome = EVIDENT_SHARES.contains(&share) && fit.single() >= LEAST_SINGLE_SHARE;
+            let is_better =
+                || Mixture::fit(&self.spectrum, top, 0, self.even_pairs()).misfit >= LEAST_GAIN * fit.misfit;
+            let profile = (has_genome && is_better()).then(|| self.profiles_beside(fit)[0])?;
+            (0.85..1.15).contains(&(self.depth_of(profile) / fit.depth)).then_some(profile)
+        };
+        tops.into_iter().find_map(evident)
+    }
+
+    /// The profiles in which a peak's genome has unrelated sequence beside it. It takes a given size to choose one.
+    pub(super) fn possibly_beside(&self, peak: Window) -> impl Iterator<Item = GenomeProfile> {
+        let fits = self.tops(peak).into_iter().filter_map(|top| self.fit_beside(top));
+        fits.flat_map(|fit| self.profiles_beside(fit))
+    }
+
+    /// Where the genome's peak could be, given one that may be of its alleles and the unrelated sequence together.
+    fn tops(&self, peak: Window) -> [f64; 2] {
+        let windows = Window::all_from(&self.spectrum, (0.8 * peak.depth()) as u64);
+        let top = windows.take_while(|it| it.depth() < 2.6 * peak.depth()).max_by_key(|it| it.occurrences);
+        [top.unwrap_or(peak).depth(), 1.6 * peak.depth()]
+    }
+
+    fn fit_beside(&self, top: f64) -> Option<Mixture> {
+        let pairs = self.even_pairs()?;
+        let mut fits = DEPTHS.into_iter().map(|share| Mixture::fit_beside(&self.spectrum, top, share * top, pairs));
+        let first = fits.next().filter(|&fit| self.share_of(fit) >= LEAST_SHARE)?;
+        let best = fits.fold(first, |best, fit| if fit.misfit < best.misfit { fit } else { best });
+        Some(best).filter(|fit| fit.unrelated.depth < 0.65 * fit.depth && self.share_of(*fit) >= LEAST_SHARE)
+    }
+
+    fn share_of(&self, fit: Mixture) -> f64 {
+        fit.unrelated.kmers * fit.unrelated.depth / (self.spectrum.occurrences() as f64 * (1.0 - fit.erroneous))
+    }
+
+    /// The profiles of what is left if the unrelated k-mers are taken for errors, the likeliest first.
+    fn profiles_beside(&self, fit: Mixture) -> Vec<GenomeProfile> {
+        let (mut spectrum, mut foreign) = (Spectrum::default(), Foreign { end: 0, kmers: 0.0, occurrences: 0.0 });
+        for (count, kmers) in self.spectrum.rows() {
+            let unrelated = (fit.unrelated.at(count).round() as u64).min(kmers);
+            spectrum.add(count, kmers - unrelated);
+            spectrum.add(1, count * unrelated);
+            foreign.kmers += unrelated as f64;
+            foreign.occurrences += (count * unrelated) as f64;
+            if 2 * unrelated > kmers && (count as f64) < 0.8 * fit.depth {
+                foreign.end = count + 1;
+            }
+        }
+        let rest = Sample { spectrum, pairs: self.pairs.clone(), ..*self };
+        let profile = |mut reading: Reading| {
+            reading.fit.least_true_count = reading.fit.least_true_count.max(foreign.end);
+            rest.profile(reading, Some(foreign))
+        };
+        let mut readings = rest.readings_from(fit.depth, 0);
+        // The fit has left as many k-mers to the alleles as their pairs allow, which overstates their divergence.
+        readings.sort_by_key(|it| it.fit.depth < 0.75 * fit.depth);
+        readings.into_iter().map(profile).collect()
+    }
+}
