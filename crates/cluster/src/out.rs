@@ -64,12 +64,14 @@ pub(crate) fn ensure_replaceable(config: &Config, job: JobKey) -> io::Result<()>
 /// taken for this job's. It removes that as the members did theirs, but only if it is the one that was forfeited, or
 /// what an earlier run of this job has made of other reads. Any other may be newer than this job's, so it stays, and the
 /// node fails.
-pub(crate) fn finish(config: &Config, job: JobKey, success: Success) -> Outcome {
+pub(crate) fn finish(config: &Config, job: JobKey, mut success: Success) -> Outcome {
+    success.only_host.take_if(|host| *host == config.location.host);
     let (id, place) = (assembly_id(config, job), &success.place);
     let other = match out::held_with_reads(&config.out) {
         Ok(Some((other, reads))) if !is_of(config, job, other) || reads != success.reads => other,
         Ok(own) => {
             out::note_success(&config.out, own.map_or(id, |(own, _)| own));
+            success.only_host.take_if(|_| is_published_here(config, job));
             return Outcome::Published(success);
         }
         Err(error) => {
@@ -109,7 +111,7 @@ pub(crate) fn find_success(config: &Config, job: JobKey) -> Option<Success> {
     let found = find_result(config, job)?;
     let last_file = config.out.join(if config.spec.parts { out::MANIFEST } else { config.spec.last_file() });
     let (_, reads) = out::held_with_reads(&config.out).ok()?.filter(|&(held, _)| held == found)?;
-    let success = Success { place: describe_place(config, &last_file), reads };
+    let success = Success::found(describe_place(config, &last_file), reads);
     (out::looks_whole(&config.out) && !out::is_serving(&config.out, found)).then_some(success)
 }
 

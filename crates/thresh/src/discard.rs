@@ -1,8 +1,8 @@
 //! The one place where a node's folder is deleted.
 //!
 //! Saved batches may be the only copy of their reads: those of a stream or a pipe, or of a file that is gone or has
-//! changed. Only success deletes such batches, and only those of the job that has published. Whatever else needs their
-//! folder out of the way moves it, and says where. [`clear_away`] decides that.
+//! changed. Only success deletes such batches, and only those of the job that has published, and not if its results are
+//! on just one other host. Whatever else needs their folder out of the way moves it, and says where. [`clear_away`] decides that.
 
 use std::time::Duration;
 
@@ -154,7 +154,10 @@ impl Cleanup {
             let saved = folder.saved_job()?.filter(|it| Some(it.id) == job);
             let is_of_job = is_own(&folder) || saved.is_some();
             // A job with a stream blames its input only if that holds no reads.
-            let is_spent = saved.is_some_and(|it| matches!(outcome, Outcome::Published(_)) || it.has_stream());
+            let is_spent = saved.is_some_and(|it| match outcome {
+                Outcome::Published(success) => success.only_host.is_none(),
+                _ => it.has_stream(),
+            });
             match (self.keep_state, is_of_job) {
                 (true, true) => amend_note(&folder, |first| (first.has_succeeded, first.later_command) = (true, None)),
                 (false, true) => {

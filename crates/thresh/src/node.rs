@@ -47,8 +47,12 @@ impl StandaloneNode<'_> {
             Arc::new(Client::new(endpoint.clone(), Some(&config.spec.name()), &config.spec.peers, config.pause_limit));
         let mut job = None;
         let outcome = runtime_for(&config)?.block_on(async {
-            let record = |node: &Node, outcome: &Outcome| {
-                finished_jobs.iter().filter(|_| matches!(outcome, Outcome::Published(_))).all(|it| it.add(node))
+            // A node that keeps its reads must be able to resume the job, once the host with the results is lost.
+            let record = |node: &Node, outcome: &Outcome| match outcome {
+                Outcome::Published(success) => {
+                    finished_jobs.is_none_or(|it| success.only_host.is_none() && it.add(node))
+                }
+                _ => true,
             };
             let working = own_pipes.feed_beside(&client, async {
                 let (node, outcome) = run(config, node_id, state, listener, endpoint, hook, record).await?;

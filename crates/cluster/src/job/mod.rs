@@ -86,26 +86,37 @@ fn run_steps(context: &EpochContext, bindings: StreamBindings, cache: &mut Cache
 
 /// Reports success once the contigs are seen to exist, and calls `assemble_and_publish` whenever they do not.
 ///
-/// A job that serves lookups first waits until a client stops it, and then looks at the contigs once more.
+/// A job that serves lookups first waits until a client stops it, and then looks at the contigs once more. Missing copies
+/// matter only at that last look, since the reads are saved until then.
 fn finish(publisher: &Publisher, mut assemble_and_publish: impl FnMut() -> Result<()>) -> Result<()> {
     let OutFolder { member, config, updates, reporter, .. } = publisher.out;
-    let mut ensure_published = || -> Result<Confirmed> {
-        if let Some(confirmed) = publisher.confirm()? {
-            return Ok(confirmed);
+    let mut ensure_published = |is_last_look: bool| -> Result<Confirmed> {
+        match publisher.confirm()? {
+            Some(confirmed) if !(is_last_look && confirmed.needs_copies) => return Ok(confirmed),
+            Some(_) if member.rank() == 0 => {
+                tracing::warn!("the results lack a second copy, so they are made and published again");
+            }
+            _ => {}
         }
         reporter.set_state(State::Working);
         assemble_and_publish()?;
         let complaint = "the contigs were removed or changed as soon as they were written; run the same command again";
         publisher.confirm()?.ok_or_else(|| reporter.fail(Outcome::Failed(complaint.to_owned())))
     };
-    let mut confirmed = ensure_published()?;
+    let mut confirmed = ensure_published(!config.spec.serve)?;
     reporter.note_contigs(&confirmed.success.place);
     reporter.begin_stage(PUBLISHING_STAGE);
     reporter.finish_at(Phase::PUBLISH);
     if config.spec.serve {
         reporter.set_state(State::Published);
         updates.wait_for(&member.team, |update| update.stop == Some(Stop::WithContigs))?;
-        confirmed = ensure_published()?;
+        confirmed = ensure_published(true)?;
+    }
+    if let Some(host) = confirmed.success.only_host.as_ref().filter(|_| member.rank() == 0) {
+        tracing::warn!(
+            "no second host could be given the results, and streamed reads cannot be read again; copy the results from \
+             {host}, unless other hosts share its OUT"
+        );
     }
     // Only a member that sees the contigs ends the job, so the leader cannot end it after their host has been lost.
     let state =

@@ -186,6 +186,16 @@ pub struct Success {
     pub place: String,
     /// The digest of the reads that their receipt has. It tells them from what the job has made of other reads before.
     pub reads: Option<u64>,
+    /// The one host that is known to have the results of a stream, if the job has another. In a node's own outcome it is
+    /// set only if the results are not on that node's host, whose saved reads are then the second copy.
+    pub only_host: Option<String>,
+}
+
+impl Success {
+    /// That of a result which has been found in OUT.
+    pub fn found(place: String, reads: Option<u64>) -> Self {
+        Self { place, reads, only_host: None }
+    }
 }
 
 /// How a job ended.

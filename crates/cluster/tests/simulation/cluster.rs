@@ -183,7 +183,7 @@ impl Cluster {
             network: Arc::new(Dialler(self.network.clone(), port, neighbours)),
             disk: Arc::new(disk),
             scheduler: Arc::new(Coroutines),
-            observer: Arc::new(Watcher(window.clone(), judge, port)),
+            observer: Arc::new(Watcher(window.clone(), judge.clone(), port)),
         };
         window.lock().place = Some(Place::default());
         async move {
@@ -198,6 +198,9 @@ impl Cluster {
                 }
             });
             let record = |it: &Outcome| {
+                if matches!(it, Outcome::Published(success) if success.only_host.is_none()) {
+                    judge.may_delete_reads(port);
+                }
                 window.lock().record = node.job().filter(|_| matches!(it, Outcome::Published(_)));
                 true
             };

@@ -10,7 +10,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use thresh_cluster::Phase;
 use thresh_cluster::{CONTIGS, MANIFEST};
-use thresh_files::out::{COPIES, ERRORS, SPECTRUM};
+use thresh_files::out::{COPIES, ERRORS, SPECTRUM, finished};
 use thresh_rules::format::spectrum_tsv;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -196,6 +196,16 @@ impl Judge {
                 record.harms.iter().filter(|harm| harm.is_hidden && self.holds(&harm.before, input, ordinal));
             holders.extend(unnoticed.filter(|_| !has_patrolled).map(|harm| harm.node));
             assert!(holders.len() >= 2, "promise 1: batch {ordinal} of input {input} is left on nodes {holders:?}");
+        }
+    }
+
+    /// Promise 1: a node gives up the reads of a stream only if the results are on its own host, or on two others.
+    pub fn may_delete_reads(&self, node: usize) {
+        let workload = &self.workload;
+        let with_results = Vec::from_iter(workload.outs().into_iter().filter(|out| finished(out).unwrap().is_some()));
+        let own = workload.out_of(&format!("host{}", workload.hosts[node]));
+        if let ([only], true) = (&with_results[..], workload.spec.own_inputs && workload.streams().count() > 0) {
+            assert!(*only == own, "promise 1: node {node} deletes its reads, and only {} has results", only.display());
         }
     }
 

@@ -3,10 +3,10 @@
 use std::fs;
 
 use rustix::process::Signal;
-use thresh_cluster::{CONTIGS, MANIFEST, Phase, Role};
+use thresh_cluster::{CONTIGS, MANIFEST, Phase, Role, Status};
 
 use crate::harness::{Assembly, Job, SAMPLE, Setup};
-use crate::rig::Event;
+use crate::rig::{Event, Spot};
 
 /// Gives a job that has published on host 0, and serves lookups.
 fn serving(setup: Setup) -> Job {
@@ -115,4 +115,95 @@ fn the_results_of_a_stream_outlast_any_host_that_is_lost_after_the_end() {
         assert!(thresh_files::out::verify(&job.out(host)).is_ok() && job.out(host).join("run.json").exists());
     }
     assert_eq!(fs::read_dir(job.out(2)).unwrap().count(), 0);
+}
+
+/// Gives a job with three nodes on host 0 and one on host 1, which is held once it has all reads.
+fn counting_on_unequal_hosts() -> Job {
+    let setup = Setup { separate_outs: true, shares_state_dir: false, hosts: vec![0, 0, 0, 1], ..Setup::nodes(4) };
+    let mut job = Setup { assembly: Assembly::UntrimmedContigs, ..setup }.run();
+    job.run_until(job.all(), Spot::COUNT);
+    job
+}
+
+fn check_results_on(job: &Job, host: usize) {
+    SAMPLE.check(job.setup.assembly, |name| fs::read(job.out(host).join(name)).unwrap());
+}
+
+/// It would do too little of the work to be worth a new epoch for that alone.
+#[test]
+fn the_second_host_of_a_stream_is_taken_back_for_its_copies() {
+    let mut job = counting_on_unequal_hosts();
+    job.destroy(3);
+    job.await_status("it goes on without node 3", |status| status.faults.iter().any(|it| it.node == Some(3)));
+    job.start_node(3);
+    // The team that is held would in the end be formed anew, with all nodes.
+    let faults = job.await_role(3, Role::Member).faults;
+    assert!(faults.iter().all(|it| !it.what.contains("no progress")), "{faults:?}");
+    job.run_until([3], Spot::PUBLISH);
+    assert!(SAMPLE.batches.iter().all(|batch| job.holders(batch.bytes()).contains(&3)));
+    job.release_all();
+    job.succeeds();
+    check_results_on(&job, 1);
+}
+
+#[test]
+fn a_second_host_that_has_missed_the_publishing_gets_its_copy_before_the_end() {
+    let setup = Setup { separate_outs: true, assembly: Assembly::UntrimmedContigs, ..Setup::nodes(2) };
+    let mut job = setup.with("--serve").run();
+    job.run_until(job.all(), Spot::COUNT);
+    job.kill([1]);
+    job.release_all();
+    job.await_status("it has published", |status| status.published);
+    job.start_node(1);
+    job.await_role(1, Role::Member);
+    job.stop();
+    job.succeeds();
+    check_results_on(&job, 1);
+}
+
+#[test]
+fn parts_that_have_lost_a_copy_get_another_before_the_end() {
+    let mut job = serving(Setup::nodes(3).with("--parts"));
+    job.destroy(1);
+    fs::remove_dir_all(job.out(1)).unwrap();
+    job.await_role(1, Role::Absent);
+    job.start_node(1);
+    job.await_role(1, Role::Member);
+    job.stop();
+    job.ends_well();
+    let manifest: serde_json::Value = serde_json::from_slice(&fs::read(job.out(0).join(MANIFEST)).unwrap()).unwrap();
+    let exists = |copy: &serde_json::Value| {
+        let host = copy["host"].as_str().unwrap()["host-".len()..].parse().unwrap();
+        job.out(host).join(copy["file"].as_str().unwrap()).exists()
+    };
+    for part in manifest[CONTIGS]["parts"].as_array().unwrap() {
+        assert_eq!(part["copies"].as_array().unwrap().iter().filter(|it| exists(it)).count(), 2, "{part}");
+    }
+    assert!(job.out(1).join(MANIFEST).exists());
+}
+
+/// A node that has been lost three times is not taken back. The reads that it keeps must be enough to make the results again.
+#[test]
+fn a_second_host_that_gets_no_results_keeps_the_reads_of_the_stream() {
+    let mut job = counting_on_unequal_hosts();
+    for (earlier_losses, role) in [Role::Member, Role::Member, Role::Standby].into_iter().enumerate() {
+        job.kill([3]);
+        let has_all_losses = |it: &Status| it.faults.iter().filter(|it| it.node == Some(3)).count() > earlier_losses;
+        job.await_status("it goes on without node 3", has_all_losses);
+        job.start_node(3);
+        job.await_role(3, role);
+    }
+    job.release_all();
+    job.succeeds();
+    assert!(job.node(0).output().contains("copy the results from host-0"));
+    assert!((0..3).all(|node| !job.node(node).output().contains("has been moved to")));
+    let log = job.node(3).output();
+    let kept = log.split_once("has been moved to ").and_then(|it| it.1.split_once(';')).expect("the reads are kept").0;
+
+    job.take_exits();
+    fs::rename(job.path(kept), job.disk(3)).unwrap();
+    fs::remove_dir_all(job.out(0)).unwrap();
+    (0..3).for_each(|node| drop(fs::remove_dir_all(job.path(&job.state_dir(node)))));
+    job.start_all();
+    job.succeeds();
 }

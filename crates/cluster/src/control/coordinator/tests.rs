@@ -361,10 +361,7 @@ fn the_next_command_of_a_node_that_was_lost_waits_while_the_last_job_tells_of_it
     let mut leader = Leader::in_first_epoch();
     leader.run(1, |leader, _| Report { job: Some(leader.coordinator.roster.manifest().job), ..Report::default() });
     leader.on(Event::Gone(3));
-    leader.carry_out(vec![Effect::Propose(Command::End(Outcome::Published(Success {
-        place: "out".to_owned(),
-        reads: None,
-    })))]);
+    leader.carry_out(vec![Effect::Propose(Command::End(Outcome::Published(Success::found("out".to_owned(), None))))]);
     let stream = Declared {
         name: "next".to_owned(),
         pairing: Pairing::Single,

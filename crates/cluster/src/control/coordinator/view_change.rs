@@ -75,8 +75,11 @@ impl Coordinator {
         let hosts = |nodes: Vec<&usize>| BTreeSet::from_iter(nodes.into_iter().map(|&it| roster.host_of(it))).len();
         let has_slow_link = roster.reports().any(|(_, it)| it.effort.slowest_link.is_some_and(|it| it.1.busy > 0.5));
         let brings_third_host = || hosts(roster.members.iter().collect()) == 2 && hosts(team.keys().collect()) > 2;
+        // Safer copies of a stream are worth another try with a doubtful node, once the job has got over its loss.
+        let may_hold_copies = |node| !is_doubtful(node) || !is_flapping(node) && self.deadline.trouble(now).is_none();
         let is_worth_admitting = newcomers > 0 && !must_settle && (is_idle || has_slow_link && brings_third_host())
-            || untried.count() > kept / 3;
+            || untried.count() > kept / 3
+            || team.keys().any(|&node| !roster.stays(node) && may_hold_copies(node) && self.spreads_copies(node));
         // A follower that has heard of a later epoch, from another group, ignores this one.
         let latest = self.adoption.latest_epoch().max(old.epoch);
         let is_current = latest == old.epoch && succession::is_followed(roster);
@@ -136,6 +139,16 @@ impl Coordinator {
         let processes = roster.processes_with(&team, view.epoch);
         let touched = roster.touched_files(roster.manifest(), |node| team.contains_key(&node));
         Ok(ViewChange { view, incarnations: team, outs, processes, touched, broken_links, quarantine, faults })
+    }
+
+    /// Whether the job has a stream, whose reads and results this node would bring to a second host or rack.
+    fn spreads_copies(&self, node: usize) -> bool {
+        let roster = &self.roster;
+        let location = |node: &usize| roster.followers.get(node).map(|it| &it.hello.location);
+        let first = roster.members.first().and_then(location);
+        let distance = |node: &usize| Some(first?.distance(location(node)?));
+        let is_nearer = |member| distance(member).is_some_and(|it| Some(it) < distance(&node));
+        roster.manifest().has_stream() && roster.members.iter().all(is_nearer)
     }
 
     fn want_of_batches(&self) -> Option<String> {

@@ -11,6 +11,10 @@ pub(crate) struct Publication {
     pub reads: u64,
     /// The number of files that make up the result. File 0 is `contigs.fa`, or the manifest of the parts.
     pub file_count: usize,
+    /// The number of all copies of all parts, which is 0 without `--parts`.
+    pub part_copies: usize,
+    /// Whether every file was put on two hosts, or where two hosts see it.
+    pub spans_hosts: bool,
     /// The files that this member may be able to see.
     pub files: Vec<PublishedFile>,
 }

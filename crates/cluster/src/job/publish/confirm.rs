@@ -4,24 +4,30 @@
 //! that holds the contigs may have been lost since, or somebody may have removed them while the job served lookups.
 //! So each member remembers the files that were published, and the team looks at them again before it reports success.
 //! If any is missing, the team publishes again.
+//!
+//! Parts, and the results of a stream, must also outlast any one host. If they would not, and the team that is about to end
+//! the job has two hosts, it publishes again too. If it has one, any other host keeps its batches of the streams.
 
 use fixedbitset::FixedBitSet;
-use thresh_exchange::{Result, Team};
+use thresh_exchange::Result;
 use thresh_files::out::MANIFEST;
 
 use super::folder::OutFolder;
 use super::folders::Folders;
 use super::manifest::Manifest;
-use crate::config::Config;
+use crate::config::Location;
 use crate::job::context::{FileVersion, Publication, PublishedFile};
 use crate::out;
 use crate::protocol::job_state::Success;
+use crate::source::Source;
 
 /// The team has just found the whole result.
 pub(in crate::job) struct Confirmed {
     pub success: Success,
     /// Whether this member sees the contigs, or their manifest, in its own output folder.
     pub is_here: bool,
+    /// Whether the result lacks copies that it needs, and that this team could make.
+    pub needs_copies: bool,
 }
 
 /// Looks at the files that have just been given their final names.
@@ -31,9 +37,9 @@ pub(super) fn list_published(out: &OutFolder, folders: &Folders, manifest: &Mani
         let path = config.out.join(name);
         FileVersion::of(&path).map(|version| PublishedFile { number, path, version })
     };
+    let parts: Vec<_> = manifest.values().flat_map(|document| &document.parts).collect();
     let (file_count, files) = if config.spec.parts {
         // Every folder of the team has just got the manifest, and each part counts for the members that hold it.
-        let parts: Vec<_> = manifest.values().flat_map(|document| &document.parts).collect();
         let own_parts = parts.iter().zip(1..).filter_map(|(part, number)| {
             look_at(number, &part.copies.iter().find(|copy| copy.holder == member.rank())?.file)
         });
@@ -49,26 +55,44 @@ pub(super) fn list_published(out: &OutFolder, folders: &Folders, manifest: &Mani
         let files = names.zip(numbers).filter_map(|(name, number)| look_at(number, name));
         (publishers.len() * manifest.len(), files.collect())
     };
-    Publication { epoch: member.view.epoch, reads, file_count, files }
+    let part_copies = parts.iter().map(|part| part.copies.len()).sum();
+    let spans_hosts =
+        if config.spec.parts { Location::span_hosts(&member.locations) } else { folders.span_hosts(&member.locations) };
+    Publication { epoch: member.view.epoch, reads, file_count, part_copies, spans_hosts, files }
 }
 
 /// Looks whether every file of the latest publication can be seen by some member now. The whole team must call this,
 /// each member with the publication that it remembers.
-pub(super) fn confirm(team: &Team, config: &Config, own: Option<Publication>) -> Result<Option<Confirmed>> {
-    let latest = team.all_reduce(own.as_ref().map(|own| (own.epoch, own.reads, own.file_count)), Ord::max)?;
-    let Some((epoch, reads, file_count)) = latest else { return Ok(None) };
+pub(super) fn confirm(out: &OutFolder, own: Option<Publication>) -> Result<Option<Confirmed>> {
+    let (member, team, config) = (out.member, &out.member.team, out.config);
+    let outline = own.as_ref().map(|it| (it.epoch, it.reads, it.file_count, it.part_copies, it.spans_hosts));
+    let latest = team.all_reduce(outline, Ord::max)?;
+    let Some((epoch, reads, file_count, part_copies, spans_hosts)) = latest else { return Ok(None) };
 
     let mut seen = own.filter(|own| own.epoch == epoch).map_or_else(Vec::new, |own| own.files);
     seen.retain(|file| FileVersion::of(&file.path) == Some(file.version));
     let own_place = seen.iter().find(|file| file.number == 0).map(|file| out::describe_place(config, &file.path));
     let is_here = own_place.is_some();
 
-    let own_sightings = (FixedBitSet::from_iter(seen.iter().map(|file| file.number)), own_place);
-    let (seen, place) = team.all_reduce(own_sightings, |a, b| (&a.0 | &b.0, a.1.or(b.1)))?;
-    let place = place.filter(|_| seen.count_ones(..) == file_count);
-    let confirmed = place.map(|place| Confirmed { success: Success { place, reads: Some(reads) }, is_here });
-    if confirmed.is_none() && team.rank() == 0 {
-        tracing::warn!("no live node sees the contigs that were published, so they are made and published again");
-    }
-    Ok(confirmed)
+    let own_parts = seen.iter().filter(|file| config.spec.parts && file.number > 0).count();
+    let own_sightings = (FixedBitSet::from_iter(seen.iter().map(|file| file.number)), own_place, own_parts);
+    let (seen, place, copies_seen) = team.all_reduce(own_sightings, |a, b| (&a.0 | &b.0, a.1.or(b.1), a.2 + b.2))?;
+    let Some(place) = place.filter(|_| seen.count_ones(..) == file_count) else {
+        if team.rank() == 0 {
+            tracing::warn!("no live node sees the contigs that were published, so they are made and published again");
+        }
+        return Ok(None);
+    };
+
+    let has_streams = out.updates.sources().iter().any(Source::is_stream);
+    // Only under `--peers` may a whole result be in a folder that not all hosts share.
+    let is_at_risk = (config.spec.parts || has_streams && config.spec.own_inputs)
+        && member.view.spans_hosts
+        && !(spans_hosts && copies_seen == part_copies);
+    // A team that has published has made what copies it could.
+    let needs_copies = is_at_risk
+        && Location::span_hosts(&member.locations)
+        && (epoch != member.view.epoch || copies_seen < part_copies);
+    let only_host = (is_at_risk && has_streams && config.spec.own_inputs).then(|| member.locations[0].host.clone());
+    Ok(Some(Confirmed { success: Success { place, reads: Some(reads), only_host }, is_here, needs_copies }))
 }

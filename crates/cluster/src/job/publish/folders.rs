@@ -83,6 +83,11 @@ impl Folders {
         self.publishers[rank] == Some(rank)
     }
 
+    /// Whether the folders that get the whole results are seen from two hosts.
+    pub fn span_hosts(&self, locations: &[Location]) -> bool {
+        self.second.is_some() || is_first_shared(&self.publishers, locations)
+    }
+
     pub fn are_several(&self) -> bool {
         self.publishers.iter().flatten().any(|&publisher| publisher != 0)
     }
@@ -100,7 +105,11 @@ fn are_enough(out: &OutFolder, has_other_folder: impl Fn(usize) -> bool) -> bool
 /// The first of the publishers that are farthest from rank 0, if the folder of rank 0 is seen from one host only.
 fn second_of(publishers: &[Option<usize>], locations: &[Location]) -> Option<usize> {
     let distance = |rank: usize| locations[0].distance(&locations[rank]);
-    let elsewhere = || (0..publishers.len()).rev().filter(|&rank| distance(rank) > 0);
-    let is_shared = elsewhere().any(|rank| publishers[rank] == Some(0));
-    elsewhere().filter(|&rank| !is_shared && publishers[rank] == Some(rank)).max_by_key(|&rank| distance(rank))
+    let elsewhere = (0..publishers.len()).rev().filter(|&rank| distance(rank) > 0 && publishers[rank] == Some(rank));
+    elsewhere.max_by_key(|&rank| distance(rank)).filter(|_| !is_first_shared(publishers, locations))
+}
+
+/// Whether another host sees the folder of rank 0.
+fn is_first_shared(publishers: &[Option<usize>], locations: &[Location]) -> bool {
+    publishers.iter().zip(locations).any(|(&publisher, it)| publisher == Some(0) && locations[0].distance(it) > 0)
 }

@@ -112,7 +112,7 @@ impl Publisher<'_> {
     /// Looks whether the result that was last published still exists.
     pub fn confirm(&self) -> Result<Option<Confirmed>> {
         let own = self.publication.lock().clone();
-        confirm::confirm(&self.out.member.team, self.out.config, own)
+        confirm::confirm(&self.out, own)
     }
 
     fn begin(&self, k: usize, reads: &Reads) -> Drafts {

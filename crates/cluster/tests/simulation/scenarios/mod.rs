@@ -124,6 +124,7 @@ scenarios! {
     streams::a_lost_closing_lets_no_client_close_the_stream_with_other_reads: 2,
     streams::batches_whose_holders_are_lost_before_the_acknowledgement_are_saved_again: 12,
     streams::a_closed_stream_takes_no_other_reads_while_the_only_node_that_knows_it_is_unfit: 6,
+    streams::a_second_host_may_return_at_any_moment_while_the_results_are_published: 24,
     streams::a_copy_that_rots_unread_is_replaced_before_the_other_is_lost: 12,
     streams::machines_that_share_a_name_acknowledge_nothing: 3,
 }

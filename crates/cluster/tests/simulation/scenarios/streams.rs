@@ -1,5 +1,7 @@
 //! Streams whose batches are lost or damaged, or would not be on two machines.
 
+use thresh_cluster::Phase;
+
 use crate::disk::Ailment;
 use crate::entropy::{millis, pick};
 use crate::script::{Script, seconds};
@@ -63,6 +65,21 @@ pub fn a_closed_stream_takes_no_other_reads_while_the_only_node_that_knows_it_is
     job.wait_until("the job ends, or other reads are taken", |job| job.is_over() || !job.is_running(3));
     assert!(job.is_running(3), "promise 1: other reads are acknowledged");
     job.end_load();
+    job
+}
+
+/// It either gets a copy of them, or keeps its reads.
+pub fn a_second_host_may_return_at_any_moment_while_the_results_are_published() -> Script {
+    let mut job = Script::of_peers(&[0, 0, 0, 0, 1]);
+    job.start_all();
+    job.await_whole_team();
+    job.save_rest();
+    job.close_and_end_ingest();
+    job.kill([4]);
+    job.wait_until("the first host publishes", |job| job.phase_of(0) == Some(Phase::PUBLISH));
+    job.wait(millis(0..=300));
+    job.start([4]);
+    job.wait(seconds(3));
     job
 }
 
