@@ -204,7 +204,7 @@ fn a_lossy_host_that_moves_the_most_data_is_expected_to_stay_too_long() {
 
 #[test]
 fn seeds_that_once_paused_for_a_node_that_was_heard_pass() {
-    campaign::run_all(vec![8_204_383, 9_001_006, 9_002_026], &Run::Random);
+    campaign::run_all(vec![8_204_383, 9_001_006, 9_002_026, 9_019_189], &Run::Random);
 }
 
 #[test]

@@ -152,8 +152,8 @@ pub(super) fn is_stop_final(roster: &Roster) -> bool {
 }
 
 /// Whether these nodes know what each team that may be the last has bound its streams to, if any node that is heard does.
-/// A member of that team knows if it has worked on the job since it started. Otherwise its disk may have been lost, so it
-/// takes two. Any process knows that has had all reads, or holds the lists with which they were closed.
+/// A member of that team knows if its process was in it, or has worked on the job since. Otherwise its disk may have been lost,
+/// so it takes two. Any process knows that has had all reads, or holds the lists with which they were closed.
 pub(super) fn remembers_streams(roster: &Roster, manifest: &JobManifest, is_member: impl Fn(usize) -> bool) -> bool {
     let knows_all = |it: &Follower| {
         has_had_all_reads(it, manifest) || it.hello.has_all_lists && it.manifest_job == Some(manifest.job)
@@ -161,10 +161,15 @@ pub(super) fn remembers_streams(roster: &Roster, manifest: &JobManifest, is_memb
     if !manifest.has_stream() || roster.followers.iter().any(|(&node, it)| is_member(node) && knows_all(it)) {
         return true;
     }
-    last_teams(roster, manifest).values().all(|absent| {
+    last_teams(roster, manifest).iter().all(|(&epoch, absent)| {
+        let was_there = |node: usize, it: &Follower| {
+            let process = roster.latest_process(manifest.job, node).filter(|_| epoch > 0);
+            process.is_some_and(|process| process.incarnation == it.incarnation && process.since <= epoch)
+        };
         let heard = || roster.followers.iter().filter(|(node, _)| absent.binary_search(node).is_err());
         let kept = || heard().filter(|(node, _)| is_member(**node));
-        kept().count() >= heard().count().min(2) || kept().any(|(_, it)| it.report.job == Some(manifest.job))
+        kept().count() >= heard().count().min(2)
+            || kept().any(|(&node, it)| it.report.job == Some(manifest.job) || was_there(node, it))
     })
 }
 
