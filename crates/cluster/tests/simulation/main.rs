@@ -212,6 +212,13 @@ fn seeds_that_once_met_trouble_after_a_full_disk_pass() {
     campaign::run_all(vec![9_002_680, 9_003_617], &Run::Paired);
 }
 
+/// The node exits with 1, which is part of `journal/bugs/cut-off-node-asks-for-a-retry-that-cannot-work.md`.
+#[test]
+fn a_seed_in_which_most_voters_die_unseen_fails_loudly() {
+    let tally = campaign::run_all(vec![9_020_060], &Run::Random);
+    assert!(tally.contains_key("failed loudly for want of: Leader"), "{tally:?}");
+}
+
 #[test]
 fn seeds_that_once_drew_a_second_job_pass() {
     campaign::run_all(vec![895_613, 908_342], &Run::Random);

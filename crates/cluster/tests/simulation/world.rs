@@ -349,6 +349,15 @@ impl World {
         named.or(self.failed_for.filter(|need| need.is_named_in(reason) || reason.contains(NO_LEADER)))
     }
 
+    /// A node of `--peers` that was out of touch while most voters exited cannot tell their crash from their success, and
+    /// asks for no retry. It may do so only where it could have failed for want of a leader.
+    fn as_failure(&self, port: Port, reason: &str) -> String {
+        let was_away =
+            self.judge.workload.spec.own_inputs && self.nodes().contains(&port) && self.judge.is_struck(port);
+        let has_missed_the_end = was_away && reason.contains(NO_LEADER) && reason.contains("while it was out of touch");
+        reason.replacen("Refused", "Failed", has_missed_the_end.into())
+    }
+
     /// What fails is run again, as long as there is hope.
     fn on_exit(&mut self, port: Port, exit: Result<(), String>) {
         tracing::info!("{:?} {port} exits: {exit:?}", self.cluster.roles[port]);
@@ -364,7 +373,7 @@ impl World {
         if reason.starts_with(CANNOT_START) {
             assert!(self.judge.disk(port).is_failing(), "node {port} has a sound disk, but {reason}");
             self.starts.insert(port, self.judge.now() + millis(500..=2000));
-        } else if let Some(need) = self.need_behind(&reason).filter(|_| is_node) {
+        } else if let Some(need) = self.need_behind(&self.as_failure(port, &reason)).filter(|_| is_node) {
             self.failed_for.get_or_insert(need);
             self.gone.insert(port);
         } else {
