@@ -28,20 +28,23 @@ impl Invitations {
         Self { nodes, room: Arc::new(Semaphore::new(INVITED_BYTES)), awaited: Mutex::default() }
     }
 
-    /// Waits until there is room for this node's hello. The room is kept for it, if it `is_needed` even then.
-    pub async fn await_turn(&self, node: usize, bytes: usize, is_needed: impl FnOnce() -> bool) {
+    /// Waits until there is room for this node's hello, and gives whether it is invited. It is if the hello `is_needed` even then.
+    /// No node may be asked for its hello otherwise, or all that are waiting would be at once when the leader loses its quorum.
+    pub async fn await_turn(&self, node: usize, bytes: usize, is_needed: impl FnOnce() -> bool) -> bool {
         if self.nodes * bytes <= INVITED_BYTES {
-            return;
+            return true;
         }
         let room = self.room.clone().acquire_many_owned(bytes.min(INVITED_BYTES) as u32).await;
-        if is_needed() {
-            let (sender, arrival) = oneshot::channel();
-            self.awaited.lock().insert(node, sender);
-            tokio::spawn(async move {
-                let _ = timeout(PATIENCE, arrival).await;
-                drop(room);
-            });
+        if !is_needed() {
+            return false;
         }
+        let (sender, arrival) = oneshot::channel();
+        self.awaited.lock().insert(node, sender);
+        tokio::spawn(async move {
+            let _ = timeout(PATIENCE, arrival).await;
+            drop(room);
+        });
+        true
     }
 
     pub fn note_hello(&self, node: usize) {
@@ -65,5 +68,6 @@ mod tests {
         assert_eq!(began.elapsed(), Duration::ZERO);
         invitations.await_turn(3, INVITED_BYTES, || true).await;
         assert_eq!(began.elapsed(), PATIENCE);
+        assert!(!invitations.await_turn(4, INVITED_BYTES, || false).await, "no room is kept for it");
     }
 }

@@ -219,13 +219,15 @@ impl Leader {
             self.messages.fetch_add(1, Relaxed);
             term.coordinator.on_heartbeat(self.now(), heartbeat).map(|effects| term.queue(effects))
         });
+        let invite = async || {
+            let is_known = |term: &mut Term| term.coordinator.is_introduced(node, incarnation, foreign_version);
+            let is_invited =
+                self.invitations.await_turn(node, hello_bytes, || self.in_office(is_known) == Some(false)).await;
+            if is_invited { Response::Introduce } else { self.not_leader() }
+        };
         match taken {
             None => return self.not_leader(),
-            Some(Err(Rejection::Unknown)) => {
-                let is_known = |term: &mut Term| term.coordinator.is_introduced(node, incarnation, foreign_version);
-                self.invitations.await_turn(node, hello_bytes, || self.in_office(is_known) == Some(false)).await;
-                return Response::Introduce;
-            }
+            Some(Err(Rejection::Unknown)) => return invite().await,
             Some(Err(Rejection::Early)) => return Response::NotLeader(None),
             Some(Err(Rejection::Refused(reason))) => return Response::Refused(reason),
             Some(Ok(())) => {}
@@ -245,7 +247,10 @@ impl Leader {
             }
             Some(Response::JobUpdate(Box::new(latest)))
         });
-        answer.flatten().unwrap_or_else(|| self.not_leader())
+        match answer.flatten() {
+            Some(Response::Introduce) => invite().await,
+            answer => answer.unwrap_or_else(|| self.not_leader()),
+        }
     }
 
     pub fn status(&self) -> Response {
