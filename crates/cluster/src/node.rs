@@ -106,6 +106,7 @@ impl Node {
             backlog: watch::Sender::new(None),
             query_index: Mutex::default(),
             publication: Mutex::default(),
+            first_out: Default::default(),
             run_stats: Mutex::new(RunStats::new()),
             leader_messages: Arc::default(),
         });

@@ -99,16 +99,18 @@ pub(crate) fn finish(config: &Config, job: JobKey, mut success: Success) -> Outc
     }
 }
 
-/// The id of the finished assembly in this node's OUT, if that is of `job`. The result that `--force` has given up does not count,
-/// though it has the job's id if that goes on from kept state.
-pub(crate) fn find_result(config: &Config, job: JobKey) -> Option<u64> {
-    out::finished(&config.out).ok()?.filter(|&found| is_of(config, job, found) && config.forfeited != Some(found))
-}
-
 /// Says where the contigs are, if this node's OUT shows that `job` has succeeded. A node that has missed the end of its
 /// job learns of it this way, provided that it shares OUT with the node that published.
+///
+/// The result that `--force` has given up shows nothing, though it has the job's id if that goes on from kept state.
 pub(crate) fn find_success(config: &Config, job: JobKey) -> Option<Success> {
-    let found = find_result(config, job)?;
+    success_unless(config, job, config.forfeited)
+}
+
+/// The same, unless OUT holds the result with the id `excepted`.
+pub(crate) fn success_unless(config: &Config, job: JobKey, excepted: Option<u64>) -> Option<Success> {
+    let found =
+        out::finished(&config.out).ok()?.filter(|&found| is_of(config, job, found) && excepted != Some(found))?;
     let last_file = config.out.join(if config.spec.parts { out::MANIFEST } else { config.spec.last_file() });
     let (_, reads) = out::held_with_reads(&config.out).ok()?.filter(|&(held, _)| held == found)?;
     let success = Success::found(describe_place(config, &last_file), reads);

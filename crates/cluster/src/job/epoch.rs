@@ -103,7 +103,14 @@ impl EpochContext {
     pub(super) fn publisher(&self) -> Publisher<'_> {
         let (Self { node, member, updates, reporter, .. }, phases) = (self, self.phases());
         let NodeContext { config, store, pool, leader_messages, scheduler, publication, .. } = &**node;
-        let out = OutFolder { member, config, updates, reporter, has_stand_ins: false };
+        let out = OutFolder {
+            member,
+            config,
+            updates,
+            reporter,
+            first_state: node.first_out.get().copied(),
+            has_stand_ins: false,
+        };
         let recorder = Recorder { member, config, updates, phases, store, pool, leader_messages };
         Publisher { out, phases, recorder, scheduler, store, publication }
     }

@@ -24,7 +24,7 @@ use thresh_assembly::{Context, PairsMemo, Progress, ServedShards, Tables, TailCa
 use thresh_exchange::{Interrupted, Result};
 
 use self::checkpoints::DiskCheckpoints;
-use self::context::QueryIndex;
+use self::context::{OutState, QueryIndex};
 pub(crate) use self::epoch::EpochContext;
 use self::evaluate::Evaluator;
 use self::ingest::{FileCache, StreamBindings};
@@ -55,6 +55,9 @@ pub(crate) fn run(context: &EpochContext, bindings: StreamBindings, cache: &mut 
 
 fn run_steps(context: &EpochContext, bindings: StreamBindings, cache: &mut Cache) -> Result<()> {
     let EpochContext { node, member, updates, reporter, .. } = context;
+    if node.config.spec.serve {
+        node.first_out.get_or_init(|| OutState::of(&node.config.out));
+    }
     let (spec, phases, publisher) = (&node.config.spec, context.phases(), context.publisher());
     preflight::check(&member.team, &node.config, updates, reporter)?;
     preflight::check_host_names(member, &node.config, &*node.network, updates, reporter)?;

@@ -154,8 +154,26 @@ fn a_query_waits_while_the_shards_of_a_lost_node_are_counted_again() {
 
 #[test]
 fn the_second_of_two_hosts_leaves_the_result_alone_if_the_first_has_been_stopped_meanwhile() {
-    let setup = Setup { assembly: Assembly::Unitigs, pause_limit: 20, ..Setup::nodes(2) };
-    let mut job = setup.without_stream().with("--serve").start();
+    second_host_wakes_after_the_stop(two_serving_hosts());
+}
+
+#[test]
+fn the_second_of_two_hosts_leaves_the_result_of_a_resumed_job_alone_too() {
+    let mut job = two_serving_hosts();
+    job.release_all();
+    job.await_status("it has published", |status| status.published);
+    job.kill(job.all());
+    job.all().for_each(|node| job.hold(node, Spot::START));
+    job.start_all();
+    job.await_first_team();
+    second_host_wakes_after_the_stop(job);
+}
+
+fn two_serving_hosts() -> Job {
+    Setup { assembly: Assembly::Unitigs, pause_limit: 20, ..Setup::nodes(2) }.without_stream().with("--serve").start()
+}
+
+fn second_host_wakes_after_the_stop(mut job: Job) {
     job.run_until(job.all(), Spot::COUNT);
     job.node(1).signal(Signal::STOP);
     job.change(|script| script.cuts.extend([(0, 1), (1, 0)]));

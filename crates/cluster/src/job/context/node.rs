@@ -1,7 +1,7 @@
 //! What a node shares with the program of each epoch.
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use thresh_exchange::{Gauges, Scheduler};
@@ -10,7 +10,7 @@ use thresh_reads::Stamper;
 use tokio::sync::watch;
 
 use super::backlog::Backlog;
-use super::publication::Publication;
+use super::publication::{OutState, Publication};
 use super::query_index::QueryIndex;
 use super::run_stats::RunStats;
 use crate::config::Config;
@@ -45,6 +45,8 @@ pub(crate) struct NodeContext {
     pub query_index: Mutex<Option<Arc<QueryIndex>>>,
     /// The result files, once this node has taken part in publishing them.
     pub publication: Mutex<Option<Publication>>,
+    /// As this node found it when it began to work, in a job that serves lookups.
+    pub first_out: OnceLock<OutState>,
     pub run_stats: Mutex<RunStats>,
     /// Counts the heartbeats that this node has answered as leader.
     pub leader_messages: Arc<AtomicU64>,

@@ -3,6 +3,8 @@
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
+use thresh_files::out;
+
 /// What one member remembers of the last time that its team published.
 #[derive(Clone)]
 pub(crate) struct Publication {
@@ -36,7 +38,21 @@ pub(crate) struct FileVersion {
 
 impl FileVersion {
     pub fn of(path: &Path) -> Option<Self> {
-        let metadata = thresh_files::out::own_file(path)?;
+        let metadata = out::own_file(path)?;
         Some(Self { bytes: metadata.len(), modified: metadata.modified().ok()? })
+    }
+}
+
+/// How OUT stands. It differs once a team has published there, or a serving job has succeeded.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct OutState {
+    receipt: Option<FileVersion>,
+    pub is_served: bool,
+}
+
+impl OutState {
+    pub fn of(folder: &Path) -> Self {
+        let is_served = out::finished(folder).is_ok_and(|id| id.is_some_and(|id| out::is_serving(folder, id)));
+        Self { receipt: FileVersion::of(&folder.join(out::RECEIPT)), is_served }
     }
 }

@@ -10,7 +10,7 @@ use super::folders::Folders;
 use super::manifest::Manifest;
 use crate::config::{Config, Location};
 use crate::control::progress::Reporter;
-use crate::job::context::{JobUpdates, Member};
+use crate::job::context::{JobUpdates, Member, OutState};
 use crate::out;
 use crate::protocol::job_state::Outcome;
 use crate::provenance::Provenance;
@@ -42,6 +42,8 @@ pub(in crate::job) struct OutFolder<'a> {
     pub config: &'a Config,
     pub updates: &'a JobUpdates,
     pub reporter: &'a Reporter,
+    /// How it stood when this node began to work, if the job serves lookups.
+    pub first_state: Option<OutState>,
     /// Whether other hosts are known to have folders that would do without this one.
     pub has_stand_ins: bool,
 }
@@ -127,14 +129,14 @@ impl OutFolder<'_> {
         Ok(())
     }
 
-    /// Whether another team of this serving job has published here since this command began. It has then marked the result as served,
-    /// and only the job's success takes that mark away. If it has gone, this team ends too.
+    /// Whether the result of this serving job is here, and is marked as served. Only the job's success takes that mark away. So if the
+    /// result has come or the mark has gone since this node began, and there is none now, this team ends too.
     fn is_marked_already(&self) -> Result<bool> {
-        let (config, job) = (self.config, self.updates.key());
-        if config.published.is_some() || out::find_result(config, job).is_none() {
-            return Ok(false);
+        let (config, job, state) = (self.config, self.updates.key(), OutState::of(&self.config.out));
+        match out::success_unless(config, job, None).filter(|_| self.first_state != Some(state)) {
+            Some(success) => Err(self.reporter.fail(Outcome::Published(success))),
+            None => Ok(state.is_served && out::is_published_here(config, job)),
         }
-        out::find_success(config, job).map_or(Ok(true), |it| Err(self.reporter.fail(Outcome::Published(it))))
     }
 
     /// A broken disk or mount may be this host's alone, so the others get the chance to go on without it. So they do if
