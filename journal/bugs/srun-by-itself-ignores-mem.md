@@ -10,5 +10,4 @@
 
 **Test.** `the_memory_that_only_srun_was_given_is_kept`, in `jobs_under_slurm`.
 
-**Cost.** Each task asks the controller once, and waits up to 5 s for it. Without an answer it goes by its environment and its cgroup, as before. Slurm gives only a step's total,
-so where hosts have unequal numbers of its cores, some take less than they might.
+**Cost.** Each task asks the controller once or twice, and waits up to 5 s for it. Without an answer it goes by its environment and its cgroup, as before.

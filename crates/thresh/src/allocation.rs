@@ -17,10 +17,13 @@ pub fn cores() -> Option<usize> {
 
 /// The bytes of this machine's memory that are ours, if Slurm says. `--mem=0` stands for all of it.
 pub fn memory() -> Option<u64> {
-    static OF_STEP: LazyLock<Option<u64>> = LazyLock::new(ask_for_memory_of_step);
+    static ASKED: LazyLock<Option<u64>> = LazyLock::new(ask_for_mebibytes);
+    mebibytes_in_environment().into_iter().chain(*ASKED).min().map(|mebibytes| mebibytes << 20)
+}
+
+fn mebibytes_in_environment() -> Option<u64> {
     let by_core = || Some(variable::<u64>("SLURM_MEM_PER_CPU")? * cores()? as u64);
-    let of_job = variable("SLURM_MEM_PER_NODE").or_else(by_core).filter(|&mebibytes| mebibytes > 0);
-    of_job.into_iter().chain(*OF_STEP).min().map(|mebibytes| mebibytes << 20)
+    variable("SLURM_MEM_PER_NODE").or_else(by_core).filter(|&mebibytes| mebibytes > 0)
 }
 
 /// The number of the step, if `srun` has started this process.
@@ -29,21 +32,35 @@ pub fn step() -> Option<u32> {
 }
 
 /// The environment has only what `sbatch` or `salloc` was given, and not what `srun` was.
-fn ask_for_memory_of_step() -> Option<u64> {
-    let (step, (sender, answer)) = (format!("{}.{}", variable::<u64>("SLURM_JOB_ID")?, step()?), mpsc::channel());
-    std::thread::spawn(move || sender.send(scontrol(&["show", "step", &step])));
-    mebibytes_here(&answer.recv_timeout(PATIENCE).ok()??, cores()?)
+fn ask_for_mebibytes() -> Option<u64> {
+    let (job, step, cores, (sender, answer)) =
+        (variable::<String>("SLURM_JOB_ID")?, step()?, cores()?, mpsc::channel());
+    std::thread::spawn(move || {
+        let of_step = scontrol(&["show", "step", &format!("{job}.{step}")]).and_then(|it| share_of_step(&it, cores));
+        let description = mebibytes_in_environment().is_none().then(|| scontrol(&["show", "job", &job])).flatten();
+        sender.send(of_step.into_iter().chain(description.and_then(|it| share_of_job(&it, cores))).reduce(f64::min))
+    });
+    // A site that does not manage memory has Slurm count 1M for each host.
+    answer.recv_timeout(PATIENCE).ok()?.map(|mebibytes| mebibytes as u64).filter(|&mebibytes| mebibytes > 1)
 }
 
-/// A step's description has only its total, which may have been asked for by the host or by the core. So this gives the lesser share.
-fn mebibytes_here(description: &str, cores_here: usize) -> Option<u64> {
+fn share_of_job(description: &str, cores_here: usize) -> Option<f64> {
+    let size = |name| mebibytes(description.split_whitespace().find_map(|word| word.strip_prefix(name))?);
+    size("MinMemoryNode=").or_else(|| Some(size("MinMemoryCPU=")? * cores_here as f64))
+}
+
+/// A step's description has only its total, which may have been asked for by the host or by the core. No host has more than the greater share.
+fn share_of_step(description: &str, cores_here: usize) -> Option<f64> {
     let resources = description.split_whitespace().find_map(|word| word.strip_prefix("TRES="))?;
     let value = |name: &str| resources.split(',').find_map(|it| it.strip_prefix(name));
-    let (number, unit) = value("mem=").and_then(|it| it.split_at_checked(it.len().checked_sub(1)?))?;
-    let total = number.parse::<f64>().ok()? * 1024_f64.powi("MGTP".find(unit)? as i32);
     let (hosts, cores): (f64, f64) = (value("node=")?.parse().ok()?, value("cpu=")?.parse().ok()?);
-    // A site that does not manage memory has Slurm count 1M for each host.
-    Some((total / hosts).min(total * cores_here as f64 / cores) as u64).filter(|&mebibytes| mebibytes > 1)
+    mebibytes(value("mem=")?).map(|total| (total / hosts).max(total * cores_here as f64 / cores))
+}
+
+/// Reads a size such as `1.50G`. Slurm writes `0`, with no unit, for all of the memory.
+fn mebibytes(size: &str) -> Option<f64> {
+    let (number, unit) = size.split_at_checked(size.len().checked_sub(1)?)?;
+    Some(number.parse::<f64>().ok()? * 1024_f64.powi("MGTP".find(unit)? as i32))
 }
 
 /// Gives the output of this command of Slurm's, if it succeeds.
@@ -62,11 +79,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_host_has_its_share_of_the_memory_of_a_step() {
-        let share =
-            |resources: &str, cores| mebibytes_here(&format!("Nodes=2\n TRES={resources}\n Dist=Cyclic"), cores);
-        assert_eq!(share("cpu=4,mem=1.50G,node=2", 2), Some(768));
-        assert_eq!([1, 3].map(|cores| share("cpu=4,mem=800M,node=2", cores)), [Some(200), Some(400)]);
-        assert_eq!(["cpu=2,mem=0,node=2", "cpu=2,mem=2M,node=2", "cpu=2,node=2"].map(|it| share(it, 1)), [None; 3]);
+    fn a_host_with_few_of_the_cores_has_all_that_was_asked_for_each_host() {
+        let share = |resources: &str, cores| share_of_step(&format!("Nodes=2\n TRES={resources}\n Dist=Cyclic"), cores);
+        assert_eq!(share("cpu=4,mem=1.50G,node=2", 2), Some(768.0));
+        assert_eq!([1, 3].map(|cores| share("cpu=4,mem=800M,node=2", cores)), [Some(400.0), Some(600.0)]);
+        assert_eq!(["cpu=2,mem=0,node=2", "cpu=2,node=2"].map(|it| share(it, 1)), [None; 2]);
+        let of_job = ["MinMemoryNode=2G", "MinMemoryCPU=100M", "MinMemoryNode=0"].map(|it| share_of_job(it, 3));
+        assert_eq!(of_job, [Some(2048.0), Some(300.0), None]);
     }
 }

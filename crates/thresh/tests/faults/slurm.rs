@@ -119,6 +119,13 @@ fn the_memory_that_only_srun_was_given_is_kept(slurm: &Slurm) {
         let log = slurm.run(&format!("{launch} --nodes=2 --cpus-per-task=1 {task} 2>&1"));
         assert!(log.contains("task 1 has 1 threads and 450 MiB"), "{launch}: {log}");
     }
+    // One host has four cores, and the other one.
+    let task = format!("thresh assemble --log debug --force -o own {ASSEMBLY} part00");
+    let log = slurm.run(&format!("srun --nodes=2 --ntasks=5 --distribution=block,pack --mem=1000M {task} 2>&1"));
+    assert!(
+        log.contains("task 0 has 1 threads and 225 MiB") && log.contains("task 4 has 1 threads and 900 MiB"),
+        "{log}"
+    );
 }
 
 fn resume_all_hosts(slurm: &Slurm) {
