@@ -9,3 +9,6 @@
 **Fix.** One function serves both. It also knows a filesystem that is read-only, disconnected, shut down or corrupt.
 
 **Test.** `a_host_whose_out_turns_read_only_is_left_out`, and a case of `a_host_whose_disk_is_full_or_fails_from_the_start_supplies_its_reads`.
+
+**Cost.** Nothing tells a disk that has turned read-only from one that was mounted so. If that is a mistake on all of three or more hosts of `--peers`, the job names it, but now fails only at
+the pause limit, and with 75. So does one whose shared OUT turns read-only.

@@ -211,11 +211,12 @@ pub(crate) fn ensure_no_foreign_parts(out: &Folder, is_untouched: impl Fn(&Metad
     let find = || {
         let here = BTreeSet::from_iter(out.own_names(|name| id_of_part(name).is_some())?);
         let manifest = match (!here.is_empty()).then(|| out.read(MANIFEST, REMEDY)) {
-            Some(Err(error)) if !is_gone(&error) && error.kind() != ErrorKind::AlreadyExists => return Err(error),
-            read => read.and_then(Result::ok).unwrap_or_default(),
+            None => return Ok(None),
+            Some(Err(error)) if is_gone(&error) => return first_touched_part(out, &here),
+            Some(read) => read?,
         };
         let Some(first) = parts::listed(&manifest).and_then(|it| it.intersection(&here).next().cloned()) else {
-            return Ok(None);
+            return first_touched_part(out, &here);
         };
         if is_foreign_in(out, MANIFEST)? {
             return Ok(Some(first));
@@ -230,6 +231,18 @@ pub(crate) fn ensure_no_foreign_parts(out: &Folder, is_untouched: impl Fn(&Metad
         Some(name) if find()?.as_ref() == Some(&name) => Err(out.refusal(&name, REMEDY)),
         _ => Ok(()),
     }
+}
+
+/// Without their manifest, only the time of change shows that the parts of a receipt are as they were.
+fn first_touched_part(out: &Folder, here: &BTreeSet<String>) -> io::Result<Option<String>> {
+    let (Some(receipt), Some(written)) = (Receipt::read(out, RECEIPT)?, out.own_file(RECEIPT)?) else {
+        return Ok(None);
+    };
+    let is_touched = |name: &String| {
+        here.contains(name)
+            && matches!(out.own_file(name), Ok(Some(it)) if time_of_change(&it) > time_of_change(&written))
+    };
+    Ok(receipt.parts.into_iter().find(is_touched))
 }
 
 fn is_foreign_in(out: &Folder, name: &str) -> io::Result<bool> {

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use serde::Deserialize;
 
@@ -58,18 +60,22 @@ pub fn locate(whole: &Path) -> Option<(u32, Vec<Option<PathBuf>>)> {
     Some((document.crc32, document.parts.iter().filter(|part| part.bytes > 0).map(find).collect()))
 }
 
-/// Says whether this folder has a sound copy of each part of a result, but for those that only another host could supply.
-pub fn are_sound(whole: &Path) -> io::Result<bool> {
+/// Says whether this folder has a sound copy of each part of a result, but for those that another host must have supplied when it was `read`.
+pub fn are_sound(whole: &Path, read: SystemTime) -> io::Result<bool> {
     for part in document_of(whole)?.iter().flat_map(|it| &it.parts) {
-        let mut found = Vec::new();
+        let (mut checksums, mut passed_over) = (Vec::new(), 0);
         for copy in &part.copies {
-            match File::open(whole.with_file_name(&copy.file)).and_then(|file| Ok((file.metadata()?.len(), file))) {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-                opened => found.push(opened.and_then(|(bytes, file)| Ok((bytes, crc32_of(file, || ())?)))?),
-            }
+            let file = match File::open(whole.with_file_name(&copy.file)) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+                file => file?,
+            };
+            let found = file.metadata()?;
+            let changed = UNIX_EPOCH + Duration::new(found.ctime() as u64, found.ctime_nsec() as u32);
+            passed_over += usize::from(found.len() != part.bytes && changed <= read);
+            checksums.push(crc32_of(file, || ())?);
         }
-        let is_elsewhere = found.len() < part.copies.len() && found.iter().all(|&(bytes, _)| bytes != part.bytes);
-        if !is_elsewhere && !found.contains(&(part.bytes, part.crc32)) {
+        let is_elsewhere = passed_over == checksums.len() && passed_over < part.copies.len();
+        if !is_elsewhere && !checksums.contains(&part.crc32) {
             return Ok(false);
         }
     }

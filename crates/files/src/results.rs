@@ -52,6 +52,10 @@ pub(crate) fn id_of_part(name: &str) -> Option<u64> {
     name::parse(PART_PREFIX, name).map(|[_, id, _]| id)
 }
 
+pub(crate) fn id_of_serving_mark(name: &str) -> Option<u64> {
+    name::parse(SERVING_PREFIX, name).map(|[id]| id)
+}
+
 pub(crate) fn serving_mark(id: u64) -> String {
     name::checked(SERVING_PREFIX, [id], "job")
 }

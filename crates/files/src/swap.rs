@@ -21,7 +21,7 @@ use crate::folder::Folder;
 use crate::out::{ensure_no_clash_in, ensure_no_foreign_parts, ensure_replaceable_in, open};
 use crate::private::{self, FINAL_RECEIPT, FIRST_RECEIPT, Private, SWAP, Writer, draft_name, is_gone, remove_drafts};
 use crate::receipt::{Entry, REMEDY, Receipt};
-use crate::results::{GIVEN_UP_PREFIX, PART_PREFIX, RECEIPT, id_of_part, is_last, serving_mark};
+use crate::results::{GIVEN_UP_PREFIX, PART_PREFIX, RECEIPT, id_of_part, id_of_serving_mark, is_last, serving_mark};
 use crate::{destructive, name};
 
 /// The draft that a writer keeps locked from the start of its swap, to show that it is alive.
@@ -151,8 +151,9 @@ impl Drafts {
         ensure_no_foreign_parts(out, |_, _| false)?;
         let listed = old.iter().flat_map(|(_, files)| files).map(|it| it.name.clone());
         let (last, mut others): (Vec<_>, Vec<_>) = listed.partition(|it| is_last(it));
-        let mark = old.as_ref().map(|&(id, _)| serving_mark(id));
-        let is_old = |it: &str| id_of_part(it).is_some_and(|id| id != self.id) || mark.as_deref() == Some(it);
+        let keeps_mark = old.as_ref().is_none_or(|&(id, _)| id != self.id);
+        let is_old_mark = |it: &str| id_of_serving_mark(it).is_some_and(|id| id != self.id || !keeps_mark);
+        let is_old = |it: &str| id_of_part(it).is_some_and(|id| id != self.id) || is_old_mark(it);
         others.extend(out.own_names(|it| is_old(it) || name::parse::<1>(GIVEN_UP_PREFIX, it).is_some())?);
         private.sync()?;
         for names in [last, others, Vec::from_iter(old.map(|_| RECEIPT.to_owned()))] {

@@ -182,7 +182,7 @@ fn compare_files(lanes: &[ReadLane], job: &Job) -> Result<Option<String>> {
 /// Fails unless each evaluated assembly that this host sees is known to be the one that was read. Gives the name of one
 /// that it does not see whole, if there is any.
 fn compare_assemblies(versions: &[BTreeSet<AssemblyVersion>], job: &Job) -> Result<Option<String>> {
-    let mut unsure = None;
+    let (mut unsure, evaluated) = (None, job.assembly.out.join(out::RECEIPT).metadata()?.modified()?);
     for (path, versions) in job.evaluated.iter().zip(versions) {
         let name = path.display();
         let unreadable = || format!("cannot read {name}; check the path");
@@ -191,7 +191,7 @@ fn compare_assemblies(versions: &[BTreeSet<AssemblyVersion>], job: &Job) -> Resu
             // The version of parts is only that of their manifest.
             let is_same = versions.contains(version)
                 && (matches!(version, AssemblyVersion::File(_))
-                    || thresh_files::parts::are_sound(path).with_context(unreadable)?);
+                    || thresh_files::parts::are_sound(path, evaluated).with_context(unreadable)?);
             ensure!(is_same, "{name} has been changed, touched or replaced since it was evaluated; evaluate it again");
         }
         if found.is_none_or(|(_, files)| files.contains(&None)) {

@@ -411,13 +411,18 @@ fn check_sees_that_a_part_of_an_evaluated_assembly_has_changed() {
     let text = sandbox.read(&copies[0]);
     sandbox.write(&copies[1], &text[1..]);
     sandbox.run(&format!("check {args}"));
-    for edited in [text.replacen("AC", "CA", 1), text + "A"] {
+    for edited in [text.replacen("AC", "CA", 1), format!("{text}A")] {
         copies.iter().for_each(|copy| sandbox.write(copy, &edited));
         assert!(sandbox.fail(&format!("check {args}")).contains("has been changed"));
     }
-    // The other copy may be on another host.
-    for copy in &copies {
-        std::fs::remove_file(sandbox.path(copy)).unwrap();
-        assert!(sandbox.fail(&format!("check {args}")).contains("cannot tell"));
-    }
+    let is_in_doubt = || sandbox.fail(&format!("check {args}")).contains("cannot tell");
+    // The other copy may be on another host, and was the one that was read if this one was short already.
+    sandbox.write(&copies[1], &text);
+    sandbox.run(&format!("evaluate --force {args}"));
+    std::fs::remove_file(sandbox.path(&copies[1])).unwrap();
+    assert!(is_in_doubt());
+    sandbox.write(&copies[0], &text[1..]);
+    assert!(sandbox.fail(&format!("check {args}")).contains("has been changed"));
+    std::fs::remove_file(sandbox.path(&copies[0])).unwrap();
+    assert!(is_in_doubt());
 }

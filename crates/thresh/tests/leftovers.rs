@@ -358,3 +358,36 @@ fn parts_that_the_user_has_edited_or_gathered_are_never_deleted() {
     sandbox.run(&assemble("--force -o out"));
     assert!(sandbox.list("out").iter().all(|name| !name.starts_with("part-")));
 }
+
+#[test]
+fn the_mark_of_a_serving_job_goes_with_the_next_assembly_even_if_its_result_has_been_removed() {
+    let sandbox = sandbox();
+    let mut job = sandbox.start(&format!("assemble {OPTIONS} --nodes 1 --serve --state-dir first -o out 0.fq"));
+    sandbox.wait_for("out/contigs.fa", &mut job);
+    wait_until_all_serve(&sandbox, "--state-dir first");
+    drop(job);
+    let visible = sandbox.list("out").into_iter().filter(|name| !name.starts_with('.'));
+    visible.for_each(|name| std::fs::remove_file(sandbox.path("out").join(name)).unwrap());
+    let is_marked = || sandbox.list("out").iter().any(|name| name.starts_with(".serving-"));
+    assert!(is_marked());
+    sandbox.run(&format!("assemble {OPTIONS} --nodes 1 -o out 1.fq"));
+    assert!(!is_marked());
+}
+
+#[test]
+fn parts_stay_if_their_manifest_cannot_vouch_for_them() {
+    let sandbox = sandbox();
+    let assemble = |options: &str| format!("assemble {OPTIONS} --nodes 2 {options} 0.fq");
+    sandbox.run(&assemble("--parts -o out"));
+    let part = sandbox.list("out").into_iter().find(|name| name.starts_with("part-")).unwrap();
+    std::fs::rename(sandbox.path("out/manifest.json"), sandbox.path("moved.json")).unwrap();
+    for folder in ["out", "gathered"] {
+        std::fs::create_dir_all(sandbox.path(folder)).unwrap();
+        sandbox.write(&format!("{folder}/{part}"), ">edited\n");
+    }
+    std::os::unix::fs::symlink("../moved.json", sandbox.path("gathered/manifest.json")).unwrap();
+    for (out, named) in [("out", &*part), ("gathered", "manifest.json")] {
+        assert!(sandbox.fail(&assemble(&format!("--force -o {out}"))).contains(&format!("{out}/{named}")));
+        assert_eq!(sandbox.read(&format!("{out}/{part}")), ">edited\n");
+    }
+}

@@ -1,0 +1,11 @@
+# The example script failed a sound job beside an earlier job's mark
+
+**Found by.** A tester of [the fix for a requeued serving job](requeued-serving-job-completes-without-serving.md), which had caused it.
+
+**How it showed.** A serving job was cancelled, and `rm -r out/*` left its hidden mark. The next job succeeded, but Slurm said that it had failed.
+
+**Cause.** A swap removed only the mark of the receipt that it found.
+
+**Fix.** It removes those of all other jobs.
+
+**Test.** `the_mark_of_a_serving_job_goes_with_the_next_assembly_even_if_its_result_has_been_removed`.
