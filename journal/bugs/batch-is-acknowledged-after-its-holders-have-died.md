@@ -22,3 +22,8 @@ was asked for, and so seed 227 of `seeds_keep_every_promise` fails without the f
 **Cost.** `submit` holds the packed batches that await their acknowledgement, which are usually those of the last tenth of a second. It
 reads at most 1 GiB of text, or 16 batches if that is more, ahead of its acknowledgements. Where nodes times streams are 5,000 or more, they are
 gathered for five seconds, so that one client sends at most about 200 MB of text a second. After a change of team those batches are sent twice.
+
+**Independent check.** The two original cases now hold, as did 14 jobs with three clients on one stream and 10 with a pipe while nodes were
+killed with their disks; `submit` peaked at 221 MB on 1.5 GB of text, even with its output blocked, and no changed test is less strict. But
+the fix is incomplete: if lost disks set the job back to a lower epoch, `submit` does not save again, and acknowledged 15 of 16 batches that
+were on no disk.

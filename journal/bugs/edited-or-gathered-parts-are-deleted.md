@@ -12,3 +12,7 @@ for an edited `contigs.fa`. Parts that no manifest beside them lists are still t
 **Test.** `parts_that_the_user_has_edited_or_gathered_are_never_deleted`. Without the fix the first command succeeds.
 
 **Cost.** The publisher reads the old parts in its folder through before it replaces them, as it does whole files.
+
+**Independent check.** About 25 kinds of folder were tried, with `reference`, kept state, three hosts and an edit during the job: with a
+plain manifest beside them, the parts always stayed. They were still deleted if that manifest was a link, group-writable or compressed,
+which was reported.

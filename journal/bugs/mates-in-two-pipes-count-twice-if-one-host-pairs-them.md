@@ -13,3 +13,7 @@ other source. So it is enough that one of the two pipes comes again, or a file w
 **Test.** `a_pipe_is_refused_if_one_of_the_two_has_the_mates_of_one_side_of_the_other`. Without the fix both hosts exit with 0.
 
 **Cost.** Sources are now read back if they have equally many reads, and no longer only if they have equally many bases.
+
+**Independent check.** All 13 repeats of one side or of both were refused, also shuffled, as FASTA, compressed or with empty reads, and
+three jobs with distinct reads of equal number were accepted. One unpaired pipe that holds the reads of two others still counts twice, which
+the guide does not promise to notice.

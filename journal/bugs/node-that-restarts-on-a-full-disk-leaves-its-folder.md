@@ -10,3 +10,6 @@
 batches. A disk that fails or hangs is still left alone, with a warning.
 
 **Test.** `a_node_that_has_restarted_on_a_full_disk_clears_its_folder_away_after_a_success`. Without the fix the folder stays.
+
+**Independent check.** The folder went on tmpfs and ext4 that were out of blocks or of inodes, and the contigs were the reference's. It
+rightly stayed under `--keep-state`, on a read-only disk, and where it held an earlier job of the same name.

@@ -12,3 +12,6 @@
 
 **Cost.** Nothing tells a disk that has turned read-only from one that was mounted so. If that is a mistake on all of three or more hosts of `--peers`, the job names it, but now fails only at
 the pause limit, and with 75. So does one whose shared OUT turns read-only.
+
+**Independent check.** The three original cases on a real ext4 passed, and so did a node that was restarted on a read-only disk. A state
+folder that is read-only on all hosts now fails only at the pause limit, with 75, and no longer at once with 1, which was reported.

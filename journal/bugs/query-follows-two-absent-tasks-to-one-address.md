@@ -9,3 +9,6 @@
 **Fix.** The client gives each absent task an alias. Distinct addresses in the list itself were tried first, but the nodes then took the absent tasks for further hosts, and found no leader.
 
 **Test.** `tasks_that_were_absent_are_each_followed_to_their_own_address`.
+
+**Independent check.** The original case passed. With the first and the last task absent, `status`, `submit` and `stop` worked, the list
+served as `--peers @FILE`, a link to the folder was accepted and a copy was refused.

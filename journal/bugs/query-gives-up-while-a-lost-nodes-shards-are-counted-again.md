@@ -11,3 +11,6 @@
 **Test.** `a_query_waits_while_the_shards_of_a_lost_node_are_counted_again`.
 
 **Cost.** A directory has one more byte.
+
+**Independent check.** The original case passed, waiting 27 s with a time-out of 2 s. Twelve queries across kills, restarts, a pause and an
+unreachable owner gave the same counts, and with one node of four left the query still gave up on time.

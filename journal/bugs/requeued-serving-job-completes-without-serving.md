@@ -9,3 +9,6 @@
 **Fix.** The job is over only once the mark `.serving-*` has gone too. That also holds for the script's own exit code.
 
 **Test.** `a_requeued_job_serves_again_and_leaves_alone_the_array_that_has_submitted_it`, in `jobs_under_slurm`. Without the fix no task starts again.
+
+**Independent check.** The original case passed under a real Slurm. But the script now fails a sound job whose OUT has the hidden mark of an
+earlier, cancelled serving job, which was reported.

@@ -10,3 +10,6 @@
 **Fix.** Only the first team to publish in an OUT makes the mark. A later one that finds the job's result there without it ends with that success, and changes nothing.
 
 **Test.** `the_second_of_two_hosts_leaves_the_result_alone_if_the_first_has_been_stopped_meanwhile`. Without the fix the second host exits with 75.
+
+**Independent check.** It held in a first run, with `--parts`, with `--force`, and where the first host died without a stop. The old bug
+still showed if the job had been resumed after publishing, or was forced from kept state, which was reported.

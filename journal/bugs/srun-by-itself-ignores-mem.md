@@ -11,3 +11,6 @@
 **Test.** `the_memory_that_only_srun_was_given_is_kept`, in `jobs_under_slurm`.
 
 **Cost.** Each task asks the controller once or twice, and waits up to 5 s for it. Without an answer it goes by its environment and its cgroup, as before.
+
+**Independent check.** Sixteen ways to launch were tried on each of three set-ups of a real Slurm, and the figure was right wherever hosts
+had equal cores and Slurm managed memory. With unequal cores a job is now refused a `--memory` that it has, which was reported.

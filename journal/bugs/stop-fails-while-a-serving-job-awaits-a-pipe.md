@@ -9,3 +9,6 @@
 **Fix.** Both count.
 
 **Test.** `a_serving_job_can_be_stopped_while_it_waits_for_a_pipe_that_is_being_compared`.
+
+**Independent check.** The original case passed. By reading only, a pipe no longer counts as awaited once it has been compared, so a later
+`stop` still waits for the contigs.

@@ -9,3 +9,6 @@
 **Fix.** The task's index is added only if the job's id is the array's, which is the one case in which the id is ambiguous.
 
 **Test.** `a_requeued_job_serves_again_and_leaves_alone_the_array_that_has_submitted_it`, in `jobs_under_slurm`. Without the fix the watchers are given the array's id.
+
+**Independent check.** The original case passed. In an array of two, each task in turn lost the host of its script, and only that task was
+requeued, including the one with the array's own id.
