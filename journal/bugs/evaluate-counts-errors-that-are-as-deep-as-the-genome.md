@@ -1,19 +1,25 @@
-# `evaluate` counts a deep molecule's errors as missing genome if they are as frequent as its k-mers (open)
+# `evaluate` counted a deep molecule's errors as missing genome if they were as frequent as its k-mers
 
 **Found by.** A developer, while mending other bugs.
 
-**How it showed.** In `figures/evaluate-counts-errors-that-are-as-deep-as-the-genome`, a circle at 20,000x lies beside a nucleus at 15x. The true
-sequences are called about a third complete, with a warning that names the cause. So are others at 40x beside 50,000x, or beside 6,000x with 1% errors. Errors that
-depend on the context cost 6 to 12%, since the most frequent of them are solid.
+**How it showed.** A circle at 20,000x lay beside a nucleus at 15x. The true sequences were called about a third complete, with a warning that named the cause, and the errors were counted as missing sequence. A later sweep found
+the opposite too. The threshold could skip a nucleus together with the errors' peak, and an assembly that lacked half of it was then 100% complete, with no warning.
 
 **Cause.** Completeness is Merqury's: the share of the k-mers beyond a threshold that the assembly has. Here no threshold parts the errors from the genome.
 
-**What was tried.** [The errors' peak is skipped](very-deep-reads-give-false-figures.md) where it lies apart. The spectrum gives only an upper limit on the number of
-the others, and subtracting that could hide sequence that is truly missing.
+**Fix.** The 3k neighbours of each very deep k-mer are looked up, and those that errors explain are set apart. `kmer_completeness` stays Merqury's. If 3% of the solid k-mers are such neighbours, a second figure without them stands beside it in the log, on the page and in
+`run.json`, the estimated amounts leave them out, and a warning says so. The threshold is lowered if a genome shows without them. If it still lies above much of the assembly, a warning says that.
 
-**A fix that was undone.** a3859485 looked up the 3k neighbours of each very deep k-mer, and left out those that errors explain. In 22 samples the true sequences were then 98.7 to 100% complete,
-for a quarter more CPU time. But a tester found two new wrong figures. It hid a mitochondrion's missing variants, and gave 99.6% for a true 95.7% with no warning, since any neighbour with up to a sixteenth
-of the count was an error. And a true circle of 400 kb fell from 100% to 10%, since only 17 million neighbours were looked up. The figure was also no longer Merqury's, as is promised.
-What is left to try is to bound a neighbour by the rate of errors, to skip the errors' peak where the search is cut short, and to give both figures.
+In 43 fresh samples with a nucleus, from 1,500x to 50,000x and with up to 1% of uneven errors, a second figure was given for 31. It was 92% to 100% for the true sequences, where Merqury's was 24% to 98%. For assemblies that lacked about half, it was within 4.2 points of the truth, and never over 1.7 above it.
+In four, a nucleus of 60 kb at 15x still lay below the threshold, which is now a warning. Two molecules that were read alone, with very uneven errors, got a second figure of only 69% and 90%, and a third got only Merqury's, of 89%.
 
-**Test.** [Its script](../../tests/known/figures/evaluate-counts-errors-that-are-as-deep-as-the-genome.py) is expected to fail.
+**What cannot be fixed.** One exact figure is impossible. A copy of the plastid in the nucleus that differs from it in one base has the very k-mers of an error there, and the same counts. So both figures are given, and the warning says what each can get wrong.
+
+**A fix that was undone.** a3859485 gave only the second figure, took any neighbour up to a sixteenth of the count for an error, and cut a long search short. It hid a mitochondrion's missing variants, and called a true circle of 400 kb 10% complete. Now a neighbour
+may have at most twenty times the mean count of an error, and a search is made in full or not at all. Beyond 67 million neighbours there is only Merqury's figure, with the old warning. The testers' three cases hold.
+
+**Test.** `evaluate_knows_the_errors_of_a_noisy_molecule_and_warns_if_they_are_as_deep_as_the_genome` and `evaluate_does_not_skip_a_thin_genome_with_the_errors_of_a_molecule` fail without the fix.
+
+**Changed tests.** The first of those now demands both figures, besides the warning. The script is gone, since it demanded that Merqury's figure itself leave the errors out.
+
+**Cost.** Where the search is made, the undone fix measured a quarter more CPU time. The nodes exchange a second spectrum.

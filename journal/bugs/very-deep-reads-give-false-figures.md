@@ -29,8 +29,8 @@ On fresh seeds, with 0.2% errors unless the row says otherwise:
 **Cost.** One more pass over the reads and a table of up to 4 MB on each node, if a quarter of the sample is very deep and there are under 34 Gb of reads. One or two more if it is a molecule's.
 A first version always sent the largest table, and small jobs on the simulator's thinnest links then took too long.
 The completeness of `assemble` is then that of the genome without the molecule. `plan` still takes one sample. Where the errors' peak and the
-genome's coincide, `evaluate` [cannot part them](evaluate-counts-errors-that-are-as-deep-as-the-genome.md).
+genome's coincide, `evaluate` [could not part them](evaluate-counts-errors-that-are-as-deep-as-the-genome.md).
 
 **Independent check.** In eight other samples, with reads of 100 to 250 bases, uneven errors, two molecules or a heterozygous nucleus, the coverage was within 5%. So was the
 size, except for a circle of 6 kb with an inverted repeat. Its contigs are too short to be taken for an organelle's, so 120 kb were given as 2 Mb, with a warning that the contigs add up to too little.
-`evaluate` failed where errors are uneven, or at 50,000x with 1% errors, [which is still open](evaluate-counts-errors-that-are-as-deep-as-the-genome.md).
+`evaluate` failed where errors are uneven, or at 50,000x with 1% errors, [which has since been mended](evaluate-counts-errors-that-are-as-deep-as-the-genome.md).

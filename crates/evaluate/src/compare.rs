@@ -6,17 +6,19 @@
 
 use std::ops::Range;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
 use thresh_assembly::{Context, CountedReads};
 use thresh_dna::{Kmer, Stretches};
 use thresh_exchange::Result;
 use thresh_graph::Sequence;
 use thresh_graph::shuffle::{self, BucketId, BucketLayout, Compact, Inbox, Outbox, Record, RecordBuckets, Word};
+use thresh_rules::MisreadSearch;
 use thresh_rules::evaluation::{Copies, CopySpectrum, MANY_COPIES, MOST_ASSEMBLIES, depth_of};
 use thresh_table::{Locator, Place, Shard};
 
 use crate::batches::{Batches, MOST_LETTERS};
+use crate::misreads::{self, Counted};
 
 /// A bucket should have about so many k-mers, so that their table stays in the cache.
 const BUCKET_KMERS: u64 = 20_000;
@@ -47,13 +49,17 @@ pub(crate) struct Compared {
     pub kmers: u64,
     /// It lacks the k-mers that are only in the reads.
     pub copies: CopySpectrum,
+    /// The misread k-mers, whether an assembly has them or not, if they were looked for.
+    pub misread: Option<CopySpectrum>,
     /// It has a bucket of [`Answer`]s for each of this node's batches.
     pub answers: Inbox,
 }
 
 pub(crate) fn compare<const W: usize>(context: &Context, table: &CountedReads, batches: &Batches) -> Result<Compared> {
     let (team, k) = (context.team, table.plan.k());
-    let routes = Routes::new(context, table, batches.letters.iter().sum());
+    let search = MisreadSearch::new(k, &table.spectrum);
+    let routes = Routes::new(context, table, batches.letters.iter().sum::<u64>() + search.map_or(0, |it| it.lookups));
+    let misread = search.map(|search| misreads::find::<W>(context, table, &routes, search)).transpose()?;
     let own_buckets = table.shards.len() * routes.buckets_per_shard;
     context.progress.expect(batches.indices().len() + own_buckets);
     let (sent, runs) = shuffle::all_to_all(team, routes.layout, batches.indices(), |index, outbox| {
@@ -76,29 +82,33 @@ pub(crate) fn compare<const W: usize>(context: &Context, table: &CountedReads, b
     })?;
 
     let shards: Vec<_> = table.shards.iter().collect();
-    let copies = Mutex::new(CopySpectrum::default());
+    let spectra = Mutex::new(<[CopySpectrum; 2]>::default());
     let (_, answers) = shuffle::all_to_all(team, batches.layout, (0..own_buckets).collect(), |bucket, outbox| {
         let (&number, shard) = shards[bucket / routes.buckets_per_shard];
-        let task = Task { context, batches, k, shard, number, runs: runs.buckets(), bucket };
-        let tally = task.answer::<W>(outbox)?;
+        let (runs, misread) = (runs.buckets(), misread.as_ref().map(Inbox::buckets));
+        let task = Task { context, batches, k, shard, number, runs, misread, bucket };
+        let tallies = task.answer::<W>(outbox)?;
         context.progress.advance();
         // Tallies that were kept until the end would take memory that the pool does not count.
-        let mut copies = copies.lock();
-        tally.into_iter().for_each(|((count, of_kmer), kmers)| copies.add(count, of_kmer, kmers));
+        for (spectrum, tally) in spectra.lock().iter_mut().zip(tallies) {
+            tally.into_iter().for_each(|((count, of_kmer), kmers)| spectrum.add(count, of_kmer, kmers));
+        }
         Ok(())
     })?;
-    let copies = copies.into_inner();
-    let (kmers, copies) = team.all_reduce((sent.iter().sum::<u64>(), copies), |(kmers, mut copies), more| {
-        more.1.rows().for_each(|(count, of_kmer, kmers)| copies.add(count, of_kmer, kmers));
-        (kmers + more.0, copies)
+    let own = (sent.iter().sum::<u64>(), spectra.into_inner());
+    let (kmers, [copies, misread]) = team.all_reduce(own, |(kmers, mut spectra), more| {
+        for (spectrum, more) in spectra.iter_mut().zip(more.1) {
+            more.rows().for_each(|(count, of_kmer, kmers)| spectrum.add(count, of_kmer, kmers));
+        }
+        (kmers + more.0, spectra)
     })?;
-    Ok(Compared { kmers, copies, answers })
+    Ok(Compared { kmers, copies, misread: search.map(|_| misread), answers })
 }
 
 /// Gives each shard some buckets on its owner, which share out its partitions.
-struct Routes {
-    layout: BucketLayout,
-    buckets_per_shard: usize,
+pub(crate) struct Routes {
+    pub layout: BucketLayout,
+    pub buckets_per_shard: usize,
     first_buckets: Vec<BucketId>,
 }
 
@@ -115,7 +125,7 @@ impl Routes {
         Self { layout, buckets_per_shard, first_buckets }
     }
 
-    fn bucket_of(&self, place: Place) -> BucketId {
+    pub fn bucket_of(&self, place: Place) -> BucketId {
         self.first_buckets[place.shard as usize] + (place.partition & (self.buckets_per_shard as u32 - 1))
     }
 }
@@ -203,12 +213,14 @@ struct Task<'a> {
     shard: &'a Shard,
     number: u32,
     runs: &'a RecordBuckets,
+    misread: Option<&'a RecordBuckets>,
     bucket: usize,
 }
 
 impl Task<'_> {
-    /// Answers each run. Gives the number of distinct k-mers that have each count and copies.
-    fn answer<const W: usize>(&self, outbox: &mut Outbox) -> Result<HashMap<(u64, Copies), u64>> {
+    /// Answers each run. Gives the number of distinct k-mers that have each count and copies, among those of the runs and
+    /// among the misread ones.
+    fn answer<const W: usize>(&self, outbox: &mut Outbox) -> Result<[HashMap<(u64, Copies), u64>; 2]> {
         let (mut indices, mut queries) = (HashMap::<Kmer<W>, u32>::default(), Vec::new());
         let (mut copies, mut counts) = (Vec::<[u64; MOST_ASSEMBLIES]>::new(), Vec::new());
         indices.reserve((3 * self.runs.words_in(self.bucket)).min(2 * BUCKET_KMERS as usize));
@@ -225,12 +237,21 @@ impl Task<'_> {
                 }
             }
         })?;
-        let _room = self.context.team.pool().reserve(queries.len() * (2 * size_of::<Kmer<W>>() + BYTES_PER_KMER))?;
+        let mut misread = HashSet::<Counted<W>>::default();
+        if let Some(buckets) = self.misread {
+            buckets.scan(self.bucket, |words| misread.extend(Counted::<W>::read_all(words)))?;
+        }
+        let kmers = queries.len() + misread.len();
+        let _room = self.context.team.pool().reserve(kmers * (2 * size_of::<Kmer<W>>() + BYTES_PER_KMER))?;
         self.shard.lookup(&queries, &mut counts)?;
 
-        let mut tally = HashMap::default();
-        for (&count, copies) in counts.iter().zip(&copies) {
-            *tally.entry((count, copies.map(|it| it.min(MANY_COPIES.into()) as u8))).or_default() += 1;
+        let capped = |index: usize| copies[index].map(|it| it.min(MANY_COPIES.into()) as u8);
+        let mut tallies = <[HashMap<_, _>; 2]>::default();
+        for (index, &count) in counts.iter().enumerate() {
+            *tallies[0].entry((count, capped(index))).or_default() += 1;
+        }
+        for (kmer, count) in misread {
+            *tallies[1].entry((count, indices.get(&kmer).map_or([0; _], |&it| capped(it as usize)))).or_default() += 1;
         }
         self.runs.drain(self.bucket, |words| {
             Run::read_all(words, self.k).try_for_each(|run| {
@@ -243,6 +264,6 @@ impl Task<'_> {
                 outbox.send(run.batch as BucketId, &Compact(answer))
             })
         })?;
-        Ok(tally)
+        Ok(tallies)
     }
 }

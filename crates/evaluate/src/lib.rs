@@ -4,7 +4,7 @@
 //!
 //! 1. [`save`] reads the FASTA files, and saves their batches in a checkpoint. A batch is a small part of a chromosome.
 //! 2. The batches are dealt out in order, so that each node has one range of them (`batches`).
-//! 3. The reads are counted.
+//! 3. The reads are counted, and the errors of very deep molecules are found among their k-mers (`misreads`).
 //! 4. The k-mers of the batches go to the owners of their counts, in runs, and what the reads say comes back (`compare`).
 //! 5. Each node turns the answers into its range of `sequences.tsv` and `errors.bed` (`places`).
 //!
@@ -14,12 +14,13 @@
 
 mod batches;
 mod compare;
+mod misreads;
 mod places;
 
 use thresh_assembly::{Checkpoint, Context, Course, Phase, Tables, Workload, mebibytes};
 use thresh_dna::with_width;
 use thresh_exchange::Result;
-use thresh_rules::evaluation::{Comparison, choose_k, choose_min_count};
+use thresh_rules::evaluation::{Comparison, choose_k};
 
 use crate::batches::Batches;
 pub use crate::batches::{FastaFile, Refusal, save};
@@ -72,7 +73,5 @@ pub fn evaluate(
     let excess = found.rows().find(|&(count, kmers)| kmers > table.spectrum.at(count));
     context.verify("the k-mers that were found beyond those of the reads", excess, None)?;
     table.spectrum.rows().for_each(|(count, kmers)| copies.add(count, [0; _], kmers - found.at(count)));
-    let genome_size = options.genome_size;
-    let min_count = options.min_count.unwrap_or_else(|| choose_min_count(k, &table.spectrum, genome_size));
-    Ok(Ok((Comparison { k, min_count, genome_size, copies, assemblies }, places)))
+    Ok(Ok((Comparison::new(options, k, copies, compared.misread, assemblies), places)))
 }

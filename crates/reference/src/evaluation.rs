@@ -1,15 +1,15 @@
 //! The plain twin of `thresh evaluate`. It keeps every k-mer as its letters in one hash map, so it suits only tests.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::path::Path;
 
 use thresh_reads::{InputError, for_each_record};
-use thresh_rules::Options;
 use thresh_rules::evaluation::{
     Comparison, CopySpectrum, MANY_COPIES, MOST_ASSEMBLIES, SEQUENCES_HEADER, SequenceRow, Support, Totals, choose_k,
-    choose_min_count, depth_of, write_stretch,
+    depth_of, write_stretch,
 };
 use thresh_rules::format::spectrum_tsv;
+use thresh_rules::{MisreadSearch, Options};
 
 /// The name and the letters of a sequence.
 pub type Record = (String, Vec<u8>);
@@ -48,7 +48,7 @@ pub fn records(path: &Path) -> Result<Vec<Record>, InputError> {
 
 /// Compares assemblies with reads. Of the options, only k, the threshold and the genome's size count.
 pub fn evaluate(reads: &[Vec<u8>], assemblies: &[Vec<Record>], options: &Options) -> Evaluation {
-    let (k, &Options { min_count, genome_size, .. }) = (options.ks.first().copied(), options);
+    let k = options.ks.first().copied();
     let size = |assembly: &Vec<Record>| assembly.iter().map(|(_, letters)| letters.len() as u64).sum();
     let read_bases = reads.iter().map(|read| read.len() as u64).sum();
     let k = k.unwrap_or_else(|| choose_k(assemblies.iter().map(size).max().unwrap_or(0), read_bases));
@@ -59,8 +59,10 @@ pub fn evaluate(reads: &[Vec<u8>], assemblies: &[Vec<Record>], options: &Options
         let all = records.iter().flat_map(|(_, letters)| kmers(letters, k));
         all.for_each(|(_, kmer)| seen.entry(kmer).or_default().copies[assembly] += 1);
     }
-    let mut copies = CopySpectrum::default();
-    seen.values().for_each(|it| copies.add(it.count, it.copies.map(|it| it.min(MANY_COPIES.into()) as u8), 1));
+    let copies = tally(seen.values());
+    let spectrum = copies.spectrum(|_| true);
+    let misread =
+        MisreadSearch::new(k, &spectrum).map(|search| tally(misread(&seen, search).iter().map(|kmer| &seen[kmer])));
 
     let (mut sequences, mut errors) = (SEQUENCES_HEADER.to_vec(), Vec::new());
     let mut totals = vec![Totals::default(); assemblies.len()];
@@ -90,15 +92,36 @@ pub fn evaluate(reads: &[Vec<u8>], assemblies: &[Vec<Record>], options: &Options
             totals[assembly].add(&row);
         }
     }
-    let spectrum = copies.spectrum(|_| true);
-    let min_count = min_count.unwrap_or_else(|| choose_min_count(k, &spectrum, genome_size));
     Evaluation {
         sequences,
         errors,
         copies: copies.tsv(assemblies.len()).into_bytes(),
         spectrum: spectrum_tsv(&spectrum).into_bytes(),
-        comparison: Comparison { k, min_count, genome_size, copies, assemblies: totals },
+        comparison: Comparison::new(options, k, copies, misread, totals),
     }
+}
+
+fn tally<'a>(kmers: impl Iterator<Item = &'a Seen>) -> CopySpectrum {
+    let mut copies = CopySpectrum::default();
+    kmers.for_each(|it| copies.add(it.count, it.copies.map(|it| it.min(MANY_COPIES.into()) as u8), 1));
+    copies
+}
+
+/// The k-mers of the reads that are errors of very deep ones.
+fn misread(seen: &HashMap<Vec<u8>, Seen>, search: MisreadSearch) -> HashSet<Vec<u8>> {
+    let mut misread = HashSet::new();
+    for (kmer, deep) in seen.iter().filter(|(_, it)| it.count >= search.least_count) {
+        let mut neighbours = Vec::new();
+        for at in 0..kmer.len() {
+            for &letter in b"ACGT".iter().filter(|&&letter| letter != kmer[at]) {
+                let changed = [&kmer[..at], &[letter], &kmer[at + 1..]].concat();
+                neighbours.extend(kmers(&changed, kmer.len()).filter_map(|(_, it)| Some((seen.get(&it)?.count, it))));
+            }
+        }
+        let most = search.most_misread(deep.count, neighbours.iter().map(|it| it.0));
+        misread.extend(neighbours.into_iter().filter(|it| (1..=most).contains(&it.0)).map(|it| it.1));
+    }
+    misread
 }
 
 impl Evaluation {

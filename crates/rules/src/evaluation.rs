@@ -25,7 +25,7 @@ use thresh_dna::Spectrum;
 
 use crate::peak::peaks;
 use crate::profile::recurrent::end_of_errors;
-use crate::{GenomeProfile, LEAST_MIN_COUNT};
+use crate::{GenomeProfile, LEAST_MIN_COUNT, Options};
 
 /// One job compares at most this many assemblies with the reads.
 pub const MOST_ASSEMBLIES: usize = 2;
@@ -42,6 +42,8 @@ pub const SEQUENCES_HEADER: &[u8] = b"name\tassembly\tlength\tkmers\tunsupported
 const GREATEST_USUAL_COVERAGE: u64 = 100;
 /// A random k-mer should be in the genome by chance once in so many times. It is Merqury's default.
 const KMERS_PER_COLLISION: u64 = 1000;
+/// Fewer k-mers than one for so many misread ones may be errors that the search has missed.
+const MOST_ERRORS_PER_KMER_OF_GENOME: u64 = 10;
 /// The length of each list in a [`Totals`].
 const LISTED_SEQUENCES: usize = 10;
 
@@ -196,6 +198,15 @@ impl CopySpectrum {
         self.0.iter().map(|(&(count, copies), &kmers)| (count, copies, kmers))
     }
 
+    /// The k-mers that are left without some of them.
+    fn without(&self, part: &Self) -> Self {
+        let mut rest = Self::default();
+        for (count, copies, kmers) in self.rows() {
+            rest.add(count, copies, kmers - part.0.get(&(count, copies)).unwrap_or(&0));
+        }
+        rest
+    }
+
     /// The spectrum in the reads of the k-mers whose copies are wanted.
     pub fn spectrum(&self, is_wanted: impl Fn(Copies) -> bool) -> Spectrum {
         let mut spectrum = Spectrum::default();
@@ -227,9 +238,47 @@ pub struct Comparison {
     pub copies: CopySpectrum,
     /// The totals of each assembly.
     pub assemblies: Vec<Totals>,
+    /// The part of `copies` that could be [misread](crate::MisreadSearch), if that was looked for.
+    pub misread: Option<CopySpectrum>,
+    /// The count below which the errors of deep molecules lie, if that is known.
+    end_of_errors: Option<u64>,
 }
 
 impl Comparison {
+    /// Chooses the threshold, unless the options give one.
+    pub fn new(
+        options: &Options,
+        k: usize,
+        copies: CopySpectrum,
+        misread: Option<CopySpectrum>,
+        assemblies: Vec<Totals>,
+    ) -> Self {
+        let genome_size = options.genome_size;
+        let min_count = options.min_count.unwrap_or_else(|| {
+            let usual = choose_min_count(k, &copies.spectrum(|_| true), genome_size);
+            // A genome may lie among the errors that this skips.
+            let lower = misread.as_ref().and_then(|misread| {
+                let rest = copies.without(misread).spectrum(|_| true);
+                let lower = 1 + GenomeProfile::beyond_errors(k, &rest, genome_size, Some(0))?.lowest_point(&rest)?;
+                let skipped = rest.at_least(lower).checked_sub(rest.at_least(usual))?;
+                (MOST_ERRORS_PER_KMER_OF_GENOME * skipped > misread.spectrum(|_| true).at_least(1)).then_some(lower)
+            });
+            lower.unwrap_or(usual)
+        });
+        Self { k, min_count, genome_size, copies, assemblies, misread, end_of_errors: None }
+    }
+
+    /// The same without the misread k-mers, if those were looked for.
+    pub fn without_misreads(&self) -> Option<Self> {
+        let copies = self.copies.without(self.misread.as_ref()?);
+        Some(Self { copies, misread: None, end_of_errors: Some(self.min_count / 2), ..self.clone() })
+    }
+
+    /// The profile of the genome, if the spectrum of the reads has a peak.
+    pub fn profile(&self) -> Option<GenomeProfile> {
+        GenomeProfile::beyond_errors(self.k, &self.copies.spectrum(|_| true), self.genome_size, self.end_of_errors)
+    }
+
     /// The number of distinct solid k-mers whose copies are wanted. Completeness is the share of all that have any copy.
     pub fn solid_kmers(&self, is_wanted: impl Fn(Copies) -> bool) -> u64 {
         self.copies.spectrum(is_wanted).at_least(self.min_count)

@@ -16,9 +16,10 @@ pub(super) const LEAST_BELIEVED_DIVERGENCE: f64 = 0.008;
 
 /// The mean count of the k-mers that the genome has once in each haplotype, if the spectrum has a peak. The flag says that
 /// the spectrum left a choice between several peaks, and that no given size has made it.
-pub fn single_copy_depth(Comparison { k, copies, genome_size, .. }: &Comparison) -> Option<(f64, bool)> {
+pub fn single_copy_depth(comparison: &Comparison) -> Option<(f64, bool)> {
+    let Comparison { copies, genome_size, .. } = comparison;
     let reads = copies.spectrum(|_| true);
-    let profile = GenomeProfile::of_spectrum(*k, &reads, *genome_size)?;
+    let profile = comparison.profile()?;
     let depth = profile.depth_in(&reads);
     let is_settled = genome_size.is_some_and(|size| GenomeProfile::sizes_agree(profile.size, size as f64));
     let Some(similar) = profile.copies.filter(|_| !is_settled) else { return Some((depth, false)) };

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use thresh_rules::evaluation::{Comparison, Copies, MANY_COPIES, Support};
 
 use super::discrepancies::{Discrepancies, most_copies, single_copy_depth};
+use super::meaning::corrected;
 use crate::Job;
 use crate::text::{self, exact, plural};
 
@@ -65,6 +66,9 @@ pub struct Figures {
     pub qv: Option<f64>,
     /// The share of the solid k-mers that they have, if the reads have any.
     pub kmer_completeness: Option<f64>,
+    /// The same without the k-mers that could be errors of a very deep molecule, if those are many. They could also be its
+    /// rare variants, and the most frequent errors stay, so this is an estimate.
+    pub kmer_completeness_without_errors: Option<f64>,
     /// The positions in them that have a k-mer.
     pub assembly_kmers: u64,
     /// Those whose k-mer is in no read.
@@ -77,16 +81,29 @@ pub struct Figures {
 
 impl Figures {
     fn of(comparison: &Comparison, support: Support, depth: Option<f64>, copies_of: impl Fn(Copies) -> u8) -> Self {
-        let (solid_kmers_found, solid_kmers) =
-            (comparison.solid_kmers(|it| copies_of(it) > 0), comparison.solid_kmers(|_| true));
+        let found = |it: &Comparison| it.solid_kmers(|copies| copies_of(copies) > 0);
+        let completeness = |it: &Comparison| {
+            let solid_kmers = it.solid_kmers(|_| true);
+            (solid_kmers > 0).then(|| found(it) as f64 / solid_kmers as f64)
+        };
+        let corrected = corrected(comparison);
         Self {
             qv: support.qv(comparison.k),
-            kmer_completeness: (solid_kmers > 0).then(|| solid_kmers_found as f64 / solid_kmers as f64),
+            kmer_completeness: completeness(comparison),
+            kmer_completeness_without_errors: corrected.as_ref().and_then(completeness),
             assembly_kmers: support.kmers,
             unsupported_kmers: support.unsupported_kmers,
-            solid_kmers_found,
-            estimated_kmers: depth.map(|depth| Discrepancies::of(comparison, depth, copies_of)),
+            solid_kmers_found: found(comparison),
+            estimated_kmers: depth
+                .map(|depth| Discrepancies::of(corrected.as_ref().unwrap_or(comparison), depth, &copies_of)),
         }
+    }
+
+    /// The completeness, and that without errors if there is one.
+    pub(super) fn completeness(&self) -> Option<String> {
+        let percent = |share: f64| format!("{:.2}%", 100.0 * share);
+        let other = self.kmer_completeness_without_errors.map(|it| format!(" ({} without errors)", percent(it)));
+        Some(percent(self.kmer_completeness?) + &other.unwrap_or_default())
     }
 
     fn describe(&self) -> String {
@@ -95,7 +112,7 @@ impl Figures {
             self.qv.map_or("unknown".into(), |qv| format!("{qv:.1}")),
             exact(self.unsupported_kmers),
             exact(self.assembly_kmers),
-            self.kmer_completeness.map_or("unknown".into(), |share| format!("{:.2}%", 100.0 * share)),
+            self.completeness().unwrap_or("unknown".into()),
         )
     }
 }
@@ -106,8 +123,11 @@ impl Evaluation {
         assert_eq!(assembly_paths.len(), comparison.assemblies.len(), "each assembly has one file");
         let (reads, mut support) = (comparison.copies.spectrum(|_| true), Support::default());
         comparison.assemblies.iter().for_each(|totals| support += totals.support);
-        let (depth, ploidy_is_doubtful) = single_copy_depth(comparison).unzip();
-        let solid_occurrences: u64 = reads.rows_in(comparison.min_count..).map(|(count, kmers)| count * kmers).sum();
+        let corrected = corrected(comparison);
+        let judged = corrected.as_ref().unwrap_or(comparison);
+        let (depth, ploidy_is_doubtful) = single_copy_depth(judged).unzip();
+        let solid = judged.copies.rows().filter(|row| row.0 >= judged.min_count);
+        let solid_occurrences: u64 = solid.map(|(count, _, kmers)| count * kmers).sum();
         let assemblies = comparison.assemblies.iter().enumerate().map(|(index, totals)| EvaluatedAssembly {
             path: assembly_paths[index].clone(),
             sequences: totals.sequences,

@@ -1,7 +1,7 @@
 //! Says in sentences what the figures of an evaluation mean, and when they cannot be trusted.
 
-use thresh_rules::GenomeProfile;
 use thresh_rules::evaluation::{Comparison, MANY_COPIES};
+use thresh_rules::{GenomeProfile, LEAST_MIN_COUNT};
 
 use super::discrepancies::{LEAST_BELIEVED_DIVERGENCE, ORGANELLE_DEPTH, most_copies, usual_count};
 use super::{Discrepancies, EvaluatedAssembly, Evaluation};
@@ -19,6 +19,8 @@ const LEAST_RATIO_TO_ERROR: f64 = 200.0;
 const VERY_DEEP_COUNT: u64 = 8000;
 /// Errors that are a smaller share of the solid k-mers are not worth a warning.
 const LEAST_SHARE_OF_ERRORS: f64 = 0.03;
+/// Alleles and thin stretches put less of an assembly below the threshold.
+const LEAST_SKIPPED_SHARE: f64 = 0.25;
 
 impl Evaluation {
     /// The warnings that follow from the figures.
@@ -58,11 +60,23 @@ impl Evaluation {
         };
         of_reads
             .clone()
-            .or_else(|| recurrent_errors(comparison))
+            .or_else(|| recurrent_errors(comparison).filter(|_| comparison.misread.is_none()))
             .into_iter()
+            .chain(self.doubt_of_completeness())
+            .chain(skipped_genome(comparison))
             .chain(self.unlikely_size())
             .chain(self.assemblies.iter().filter_map(of_assembly))
             .collect()
+    }
+
+    fn doubt_of_completeness(&self) -> Option<String> {
+        Some(format!(
+            "the errors of a very deep molecule are as frequent as solid k-mers, so Merqury's completeness of {} counts them \
+             as missing; it is {} without those that were found, which the estimated amounts leave out too; that is too high \
+             if true variants of the molecule are as rare as its errors, and too low if a few errors are far more frequent",
+            percent(self.figures.kmer_completeness?),
+            percent(self.figures.kmer_completeness_without_errors?),
+        ))
     }
 
     fn unlikely_size(&self) -> Option<String> {
@@ -150,7 +164,27 @@ impl Evaluation {
     }
 }
 
-/// Warns if the errors of a molecule with a quarter of the reads are as frequent as the genome's k-mers, so that no threshold parts the two.
+/// The comparison without the misread k-mers, if many of those would be solid.
+pub(super) fn corrected(comparison: &Comparison) -> Option<Comparison> {
+    let solid = |it: &Comparison| it.solid_kmers(|_| true) as f64;
+    comparison.without_misreads().filter(|it| solid(it) < (1.0 - LEAST_SHARE_OF_ERRORS) * solid(comparison))
+}
+
+/// Warns if a very deep molecule was taken for the genome, although much of the assembly is far thinner.
+fn skipped_genome(comparison: &Comparison) -> Option<String> {
+    let found = comparison.copies.spectrum(|it| most_copies(it) > 0);
+    let share = 1.0 - found.at_least(comparison.min_count) as f64 / found.at_least(LEAST_MIN_COUNT) as f64;
+    (comparison.misread.is_some() && share >= LEAST_SKIPPED_SHARE).then(|| {
+        format!(
+            "{} of the assembly's k-mers are too rare to be solid beside a very deep molecule, so the completeness does not \
+             show what is missing of such sequence; give a --min-count below its depth",
+            percent(share),
+        )
+    })
+}
+
+/// Warns if the errors of a molecule with a quarter of the reads may be as frequent as the genome's k-mers. It is for molecules
+/// whose errors were not looked up.
 fn recurrent_errors(comparison: &Comparison) -> Option<String> {
     let [found, absent] = [true, false].map(|wanted| comparison.copies.spectrum(|it| (most_copies(it) > 0) == wanted));
     let ways = 3 * comparison.k as u64;

@@ -49,8 +49,7 @@ pub fn page(name: &str, evaluation: &Evaluation, comparison: &Comparison) -> Str
 /// The values under [`HEADS`].
 fn cells(figures: &Figures) -> [Option<String>; 6] {
     let amount = |index: usize| figures.estimated_kmers.map(|it| it.in_bases()[index].clone());
-    let completeness = figures.kmer_completeness.map(|share| format!("{:.2}%", 100.0 * share));
-    [figures.qv.map(|qv| format!("{qv:.1}")), completeness, amount(0), amount(1), amount(2), amount(3)]
+    [figures.qv.map(|qv| format!("{qv:.1}")), figures.completeness(), amount(0), amount(1), amount(2), amount(3)]
 }
 
 fn each_assembly(Evaluation { assemblies, .. }: &Evaluation) -> String {

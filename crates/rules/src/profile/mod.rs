@@ -121,11 +121,21 @@ impl GenomeProfile {
 
     /// Profiles the genome from the spectrum of all k-mers of one length, which shows less than the sample does.
     pub fn of_spectrum(k: usize, spectrum: &Spectrum, given_size: Option<u64>) -> Option<Self> {
+        Self::beyond_errors(k, spectrum, given_size, None)
+    }
+
+    /// The same, given the count at which the errors of deep molecules end, if that need not be guessed.
+    pub(crate) fn beyond_errors(
+        k: usize,
+        spectrum: &Spectrum,
+        given_size: Option<u64>,
+        end: Option<u64>,
+    ) -> Option<Self> {
         let (occurrences, sampled_spectrum) = (&|_| spectrum.occurrences(), &|_| spectrum.clone());
         let facts = ReadFacts { reads: 0, pairs: 0, occurrences, sampled_spectrum, variant_pairs: None };
         let sample = Sample::new(&facts, k, share_given_twice(spectrum));
         let mut peaks = peaks(&sample.spectrum)?;
-        let end_of_errors = recurrent::end_of_errors(k, &sample.spectrum, &peaks).unwrap_or(0);
+        let end_of_errors = end.or_else(|| recurrent::end_of_errors(k, &sample.spectrum, &peaks)).unwrap_or(0);
         peaks.retain(|it| it.depth() > end_of_errors as f64);
         (!peaks.is_empty()).then(|| Sample { end_of_errors, ..sample }.choose(&peaks, given_size))
     }

@@ -92,7 +92,7 @@ fn a_very_deep_molecule_that_is_read_alone_is_complete() {
 fn evaluate(sample: &Sample, truth: &[String]) -> Value {
     let records = truth.iter().enumerate().map(|(name, letters)| format!(">{name}\n{letters}\n"));
     sample.sandbox.write("truth.fa", String::from_iter(records));
-    sample.sandbox.run("evaluate -t 3 --force --assembly truth.fa -o judged reads_1.fa reads_2.fa");
+    sample.sandbox.run("evaluate --nodes 3 -t 3 --force --assembly truth.fa -o judged reads_1.fa reads_2.fa");
     sample.sandbox.json("judged/run.json")
 }
 
@@ -101,6 +101,28 @@ fn assert_complete_by_evaluation(sample: &Sample, truth: &[String]) {
     let run = evaluate(sample, truth);
     assert!(run["kmer_completeness"].as_f64().unwrap() > 0.98, "{}", run["kmer_completeness"]);
     assert_eq!(run["warnings"].to_string(), "[]");
+}
+
+#[test]
+fn evaluate_does_not_skip_a_thin_genome_with_the_errors_of_a_molecule() {
+    let mut sample = Sample::new(12);
+    let (genome, circle) = (sample.random(28_000), sample.random(2000));
+    sample.read(&genome, 15);
+    sample.read_circle(&circle, 6000);
+    sample.write_reads();
+    let run = evaluate(&sample, &[circle.clone() + &circle[..100], genome[..13_000].to_owned()]);
+    assert!(run["kmer_completeness"].as_f64().unwrap() < 0.5, "{}", run["kmer_completeness"]);
+    let corrected = run["kmer_completeness_without_errors"].as_f64().unwrap();
+    assert!((0.48..0.52).contains(&corrected), "{corrected}");
+
+    let load = |name| thresh_reference::records(&sample.sandbox.path(name)).unwrap();
+    let reads = Vec::from_iter(["reads_1.fa", "reads_2.fa"].into_iter().flat_map(load).map(|(_, letters)| letters));
+    let twin = thresh_reference::evaluate(&reads, &[load("truth.fa")], &thresh_rules::Options::DEFAULT).comparison;
+    let twin = twin.without_misreads().unwrap();
+    assert!((corrected - twin.solid_kmers(|it| it[0] > 0) as f64 / twin.solid_kmers(|_| true) as f64).abs() < 1e-12);
+
+    sample.sandbox.run("evaluate -t 3 --force --min-count 100 --assembly truth.fa -o judged reads_1.fa reads_2.fa");
+    assert!(sample.sandbox.read("judged/run.json").contains("too rare to be solid"));
 }
 
 #[test]
@@ -114,6 +136,13 @@ fn evaluate_knows_the_errors_of_a_noisy_molecule_and_warns_if_they_are_as_deep_a
 
     sample.read(&truth[1], 40);
     sample.write_reads();
-    let warnings = evaluate(&sample, &truth)["warnings"].to_string();
-    assert!(warnings.contains("its errors are as frequent as solid k-mers"), "{warnings}");
+    let both =
+        |run: &Value| ["kmer_completeness", "kmer_completeness_without_errors"].map(|it| run[it].as_f64().unwrap());
+    let run = evaluate(&sample, &truth);
+    assert!(run["warnings"].to_string().contains("are as frequent as solid k-mers"), "{}", run["warnings"]);
+    assert!(matches!(both(&run), [0.0..0.5, 0.99..=1.0]), "{:?}", both(&run));
+    assert!(run["estimated_kmers"]["missing"].as_u64() < Some(300), "{}", run["estimated_kmers"]);
+    // What is truly missing still shows, and an assembly without the molecule is not charged with its errors.
+    let run = evaluate(&sample, &[truth[1][..15_600].to_owned()]);
+    assert!(matches!(both(&run), [0.0..0.3, 0.49..0.51]), "{:?}", both(&run));
 }
