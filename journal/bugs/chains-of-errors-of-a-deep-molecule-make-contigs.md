@@ -7,7 +7,7 @@
 **Cause.** At that depth a few reads share nearly every error. Three or four such errors in a row make one unitig of over 2k k-mers, and cleaning took nothing so long for an error.
 
 **Fix.** A unitig of up to 4k k-mers is a doubtful branch if its count is that of an error, and at most twice what the usual errors of the deeper branch reach. It leaves the graph and, in
-the last round, becomes an alternate. Twenty fresh samples of 1,000x to 4,000x with 0.2% to 0.6% errors have 6 false contigs for 20. [The rest is open.](errors-of-a-deep-molecule-still-make-short-contigs.md)
+the last round, becomes an alternate. Twenty fresh samples of 1,000x to 4,000x with 0.2% to 0.6% errors have 6 false contigs for 20. [The rest has since been mended.](errors-of-a-deep-molecule-still-make-short-contigs.md)
 
 A limit of a fiftieth of the deeper branch was tried first. It lost thin stretches beside nuclear copies of the molecule in 2 of 16 samples, and so did four times the usual errors in one.
 

@@ -1,19 +1,42 @@
-# Errors that over a sixteenth of the reads share can cut a deep molecule (open)
+# Frequent errors can still cut a deep molecule that has copies in the nucleus (open)
 
 **Found by.** A developer, while mending other bugs.
 
-**How it showed.** In `figures/errors-in-over-a-sixteenth-of-the-reads-cut-a-molecule`, a circle is read at 30,000x, and the rates of its errors vary
-log-normally with σ = 2.5. The longest true contig has 72% of it, and there is a warning. With σ = 2 this one is whole, but nine of fifteen others were cut or
+**How it showed.** A circle was read at 30,000x, and the rates of its errors varied
+log-normally with σ = 2.5. The longest true contig had 72% of it, and there was a warning. With σ = 2 this one was whole, but nine of fifteen others were cut or
 had wrong contigs. At 1,500x with σ = 2.5, one was in no contig, and there was no warning.
 
 **Cause.** Cleaning takes no branch for an error that has over a sixteenth of the depth of the other. The pairs step over a few of those, but not over several in a row.
+Below about 1,500x, errors that are far rarer do the same, since they have the count of one copy of the nucleus. The pairs then take them for anchors, and join them into wrong contigs.
 
 **What was tried.** [The limit was raised](deep-molecule-with-uneven-errors-is-lost.md) from a fiftieth. Beyond it lie the mitochondrion's copies of the plastid, and the variants of
 any repeat of a few copies, which no count tells from such errors. The strands of their reads would, but the table of k-mers does not keep those.
 
 **A fix that was undone.** 4ceda1d4 took a branch of several copies for an error up to a quarter of the other's depth, and removed short tangles that lead nowhere.
 That mended five of the twelve circles with σ = 2 or more. But a tester found that it harmed ordinary genomes. In 25 samples with a young repeat of which a sixth is a
-subfamily, inexact contigs rose from 16 to 42. Short molecules beside a plastid also became alternates. The same limit for molecules alone has not been tried.
+subfamily, inexact contigs rose from 16 to 42. Short molecules beside a plastid also became alternates.
 `a_subfamily_of_a_young_repeat_is_not_taken_for_its_errors` now guards that side.
 
-**Test.** [Its script](../../tests/known/figures/errors-in-over-a-sixteenth-of-the-reads-cut-a-molecule.py) is expected to fail.
+**Fix, in part.** The limit is now a quarter for molecules alone. Depth does not tell a molecule from a repeat, but flanks do: each copy of a repeat has two, so as many reads lead out of a repeat as are in it.
+After the last cleaning, that *outflow* is summed for each doubling of the count. Where it is less than one copy, all that is so deep is a molecule. The same holds from 100 copies on if it is less than a quarter of the count. A short unitig that
+spells such a molecule, and has at most a quarter of its count, leaves the graph and becomes an alternate.
+
+| Sixteen fresh circles of 3 kb beside 40x, at 500x to 30,000x, with σ = 2 or 2.5 | Whole, before and now | Wrong contigs, before and now |
+|---|---|---|
+| With no piece in the nucleus | 7, 16 | 22, 0 |
+| With two pieces, at 30,000x (four samples) | 2, 4 | 12, 0 |
+| With two pieces, at 500x to 5,000x (twelve samples) | **5, 5** | **16, 16** |
+
+Four circles of 60 kb at 600x and 1,500x had 65 wrong contigs, and their longest had 3% to 20% of them. Now each is whole, with none. Twelve samples with a young repeat and its subfamily, six diploids and
+polyploids with repeats, and two simulated hexaploids of 6 Mb have as many contigs, and as many wrong ones, as before.
+
+**What is left.** A molecule of under 100 to 200 copies with pieces in the nucleus is as it was, and so is one that is no deeper than a young repeat of the same sample. That covers most plastids. Without the limit of 100 copies,
+tandem arrays, whose outflow is that of one piece, lost their variants to the alternates: five of twelve were collapsed, four of them with a new warning, and one got a wrong contig. Still to try are an outflow for each connected
+part of the deep sequence, and strands in the table of k-mers.
+
+**Test.** Without the fix, `a_molecule_is_whole_though_over_a_sixteenth_of_its_reads_share_some_errors` finds four pieces of its first circle, and an error in its second.
+`the_variants_of_a_tandem_array_are_not_taken_for_the_errors_of_a_molecule` guards the other side.
+[The script](../../tests/known/figures/errors-in-over-a-sixteenth-of-the-reads-cut-a-molecule.py), whose first case passes now, has a circle at 1,500x with a piece in the nucleus, and is expected to fail.
+
+**Cost.** From 100 to 200 copies on, the variants of a tandem array and of a molecule's pieces in the nucleus are alternates instead of short contigs. The arrays of 400 copies that were tried had no more wrong contigs for it. The ends of
+every unitig are looked up once.

@@ -1,11 +1,20 @@
-# Errors of a deep and noisy molecule can still make short contigs (open)
+# Errors of a deep and noisy molecule could still make short contigs
 
 **Found by.** A developer, while sweeping [the fix for chains of errors](chains-of-errors-of-a-deep-molecule-make-contigs.md).
 
 **How it showed.** Four of twenty circles at 1,000x to 4,000x had one or two false contigs of 230 to 450 bases, with no warning. Their reads had 0.4% or 0.6% errors.
 
-**Cause.** It has not been traced. They are probably errors whose deep branch is cut short by further errors, or that branch only off each other.
+**Cause.** Twelve such contigs were traced through every pass of cleaning. Each came from a chain of errors with a mean count of 1.2 to 2.9. Seven had no branch off the molecule at all, and the others
+hung on it by one end and on further errors by the other. At a great k most errors are in about two reads, so their k-mers end in dead ends, and a single read with two errors can bridge those.
+By its length, its count and its ends, such a chain is a piece of a thinly read stretch, so no limit on those could tell the two apart.
 
-**What was tried.** Wider limits on the count of a chain removed few more, and lost true stretches.
+**Fix.** A chain differs from a thin stretch in that it spells the molecule between its errors. After the last cleaning, every node gets a sample of the 19-mers of the long and deep unitigs. A short and rare unitig
+of whose 19-mers most are among those is an *echo*, and leaves the graph. If it is longer than two errors make it, it becomes an alternate.
 
-**Test.** [Its script](../../tests/known/figures/errors-of-a-deep-molecule-still-make-short-contigs.py) is expected to fail.
+Of 48 fresh circles of 12 kb at 1,000x to 4,000x, with 0.4% or 0.6% errors, half had pieces in the nucleus. They had 24 wrong contigs before, and 6 now. Those six are in two samples at 1,000x with uneven errors,
+which show [the bug of frequent errors](errors-in-over-a-sixteenth-of-the-reads-cut-a-molecule.md).
+
+**Test.** Without the fix, `errors_that_lose_touch_with_their_deep_molecule_make_no_contig` finds one to three more contigs, on each of the three seeds that were tried.
+
+**Cost.** A graph with anything deeper than a count of 64 takes up to six more reductions, of which two carry up to 0.6 MB, and two more compactions. Only the 65,536 deepest words are compared, which is about 260 kb of
+sequence. Stretches at 8x between pieces of the molecule lost no more than before, in six samples.

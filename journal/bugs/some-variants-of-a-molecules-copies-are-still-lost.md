@@ -2,13 +2,25 @@
 
 **Found by.** A developer, while trying to break [the earlier fixes](nuclear-copies-of-a-deep-molecule-lose-their-variants.md).
 
-**How it showed.** In `figures/some-variants-of-a-molecules-copies-are-still-lost`, a nucleus at 40x has twenty pieces of a plastid at 4,000x, each with one base of its own.
-Six of those are in no file, with no warning. So were three of six short indels in the copies of a plastid at 15,000x, beside 30x.
+**How it showed.** A nucleus at 40x had twenty pieces of a plastid at 4,000x, each with one base of its own.
+Six of those were in no file, with no warning. So were three of six short indels in the copies of a plastid at 15,000x, beside 30x.
 
 **Cause.** A variant that stays in the graph is written only if its mates extend it on both sides, and by chance those of one side may not reach back to it. And cleaning knows only the length and the count of a branch, so
 it holds an indel to the limit for a substitution, although reads have far fewer of those.
 
 **What was tried.** Letting one side suffice wrote all twenty, and raised a hexaploid's genome fraction from 84.1 to 85.7%. But an error that is on one strand has its mates on one side too, so
-[a circle with frequent errors](errors-in-over-a-sixteenth-of-the-reads-cut-a-molecule.md) got 27 wrong contigs instead of none, and that was undone. To write such a variant as an alternate has not been tried, nor has telling indels from substitutions.
+[a circle with frequent errors](errors-in-over-a-sixteenth-of-the-reads-cut-a-molecule.md) got 27 wrong contigs instead of none, and that was undone.
 
-**Test.** [Its script](../../tests/known/figures/some-variants-of-a-molecules-copies-are-still-lost.py) is expected to fail.
+**Fix, in part.** Such a variant is now an alternate if its mates agree on one side. Six fresh samples at 1,500x and 4,000x lost 21 of their 120 variants before, and lose 2. A hexaploid of 6 Mb with young transposons gains
+311 alternates, which are all true, and its contigs are the same.
+
+**What is left.** The two have mates on neither side. To write those too lost none, but so were the errors of large repeats written: 4 of 550 new alternates in the hexaploid were false, and a noisy sample with 200 copies of a repeat
+had 20 false ones for 5. That was not kept.
+
+Indels are kept at 4,000x, by [the limit of chance](variants-among-the-usual-errors-of-a-molecule-are-lost.md). At 15,000x beside 30x, 7 of 12 are still lost. Keeping every faint bubble that has not exactly k k-mers saved 2 of those, and was not kept.
+The outer k-mers of an indel are also those of a substitution, so cleaning meets its middle as an island, like the middle of an error. To align such an island with the molecule is still to try.
+
+**Test.** Without the fix, `a_variant_whose_mates_agree_on_one_side_only_is_written` finds 17 of its 20 variants. With it, it finds 19, and so does another seed.
+[The script](../../tests/known/figures/some-variants-of-a-molecules-copies-are-still-lost.py), whose first case passes now, has the indels, and is expected to fail.
+
+**Cost.** A genome of young repeats has alternates though it is inbred. A molecule with uneven errors has a few more false ones.

@@ -2,6 +2,7 @@
 
 use rayon::prelude::*;
 use thresh_dna::with_width;
+use thresh_rules::echoes::{EchoKind, Outflow, SourceWords, Sources};
 use thresh_rules::{Coverage, Rules};
 
 use crate::contigs::Contig;
@@ -57,12 +58,29 @@ impl UnitigGraph {
         self.unitigs.iter().enumerate().map(flags).collect()
     }
 
-    /// Leaves out the unitigs that have a flag. The others are not compacted again.
-    pub fn without_flagged(mut self, rules: &Rules) -> Self {
-        let flags = self.flags(rules);
-        let sound = self.unitigs.iter().zip(&flags).filter(|(_, flags)| !flags.is_likely_error).map(|(it, _)| it);
-        self.variants.extend(sound.filter(|it| rules.is_piece_of_molecule(it.coverage(self.k))).cloned());
-        self.subgraph(|id, _| !flags[id].is_short && !flags[id].is_likely_error)
+    /// Removes the echoes, and then leaves out the unitigs that have a flag. The others are not compacted again.
+    pub fn without_flagged(self, rules: &Rules) -> Self {
+        let mut graph = rules.echo_kinds().fold(self, |graph, kind| graph.without_echoes(rules, kind));
+        let flags = graph.flags(rules);
+        let sound = graph.unitigs.iter().zip(&flags).filter(|(_, flags)| !flags.is_likely_error).map(|(it, _)| it);
+        graph.variants.extend(sound.filter(|it| rules.is_piece_of_molecule(it.coverage(graph.k))).cloned());
+        graph.subgraph(|id, _| !flags[id].is_short && !flags[id].is_likely_error)
+    }
+
+    /// Removes the echoes of one kind, and compacts what is left.
+    fn without_echoes(mut self, rules: &Rules, kind: EchoKind) -> Self {
+        let (k, mut words, mut outflow, mut left) = (self.k, SourceWords::default(), Outflow::default(), Vec::new());
+        self.unitigs.iter().for_each(|it| words.add(rules, kind, it.coverage(k), |at| it.bases[at]));
+        let sources = Sources::new(rules, kind, words);
+        self.unitigs.iter().for_each(|it| sources.add_outflow(&mut outflow, it.coverage(k), |at| it.bases[at]));
+        for unitig in self.unitigs {
+            match sources.echo(&outflow, unitig.coverage(k), |at| unitig.bases[at]) {
+                None => left.push(unitig),
+                Some(echo) if echo.is_minor_variant => self.variants.push(unitig),
+                Some(_) => (),
+            }
+        }
+        Self { unitigs: with_width!(k, W => unitigs::<W>(&left, k)), ..self }
     }
 
     /// Removes the tips, bubbles, erroneous connections and islands, all at once, and compacts what is left.

@@ -231,17 +231,32 @@ impl Rules {
     pub fn is_minor_variant(&self, unitig: Coverage, ends: [EndKind; 2]) -> bool {
         use EndKind::{DoubtfulBranch, FaintBranch, LoneDoubtfulBranch, LoneFaintBranch};
         let is_doubtful = ends.iter().any(|end| matches!(end, LoneDoubtfulBranch | DoubtfulBranch));
-        (is_doubtful || self.is_repeat(unitig) && self.stands_out(unitig, self.deepest()))
+        (is_doubtful
+            || self.is_repeat(unitig) && self.stands_out(unitig, self.deepest())
+            || self.exceeds_chance(unitig, self.deepest()))
             && !ends.iter().any(|end| matches!(end, LoneFaintBranch | FaintBranch))
     }
 
-    /// Whether a unitig is more frequent than the usual errors of a very deep one.
-    fn stands_out(&self, unitig: Coverage, deep: Coverage) -> bool {
-        !unitig.mean_is_at_most(self.error_tenths + self.usual_error_tenths(deep))
+    /// Whether a unitig is more frequent than the usual errors of a very deep one, or than chance makes any of even errors.
+    pub(crate) fn stands_out(&self, unitig: Coverage, deep: Coverage) -> bool {
+        !unitig.mean_is_at_most(self.error_tenths + self.usual_error_tenths(deep)) || self.exceeds_chance(unitig, deep)
+    }
+
+    /// Whether only a few in a million errors of a very deep unitig would reach the count of this one, if all were equally likely.
+    ///
+    /// The number of reads with one error is Poisson distributed. Each has only some of the k-mers of a long unitig, and so weighs
+    /// less than one in their mean. The limit is 4.5 standard deviations above that mean, with a term for the skew.
+    fn exceeds_chance(&self, unitig: Coverage, deep: Coverage) -> bool {
+        let mean = (u128::from(deep.mean_tenths()) * u128::from(self.mean_misread_millionths) / 1_000_000) as u64;
+        let kmers = unitig.kmers.min(self.k as u64);
+        let (fewer, more) = (kmers.min(self.kmers_per_read), kmers.max(self.kmers_per_read));
+        let weight_percent = 100 * fewer * (3 * more - fewer) / (3 * kmers * more);
+        let limit = mean + (202 * mean * weight_percent / 100).isqrt() + 32 * weight_percent / 100;
+        !unitig.mean_is_at_most(limit.max(self.error_tenths + TIP_MARGIN_TENTHS))
     }
 
     /// Stands for the deep branch of a unitig that has lost its own.
-    fn deepest(&self) -> Coverage {
+    pub(crate) fn deepest(&self) -> Coverage {
         Coverage::new(self.k as u64, self.k as u64 * self.deepest_count)
     }
 
@@ -251,7 +266,7 @@ impl Rules {
     }
 
     /// Whether a unitig has at most half of the depth of one haplotype.
-    fn is_too_thin_for_genome(&self, unitig: Coverage) -> bool {
+    pub(crate) fn is_too_thin_for_genome(&self, unitig: Coverage) -> bool {
         self.copy_tenths.is_some_and(|copy| unitig.mean_is_at_most(copy / 4))
     }
 

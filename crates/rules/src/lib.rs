@@ -70,10 +70,11 @@
 //! 5. **Clean.** Remove all unitigs that are an [`Artifact`] according to [`Rules::artifact`], all at once, and compact
 //!    the graph again. [`CAUTIOUS_PASSES`] and [`MOST_CLEANING_PASSES`] say how often this is done. In the last round,
 //!    those that are [minor variants](Rules::is_minor_variant) become alternates, and take no part in any later step.
-//! 6. **Filter**, in the last round only. Leave out each unitig for which [`Rules::is_likely_error`] holds at either
-//!    end. Unless pairs are to join them, also leave out those that fail [`Rules::is_long_enough`], of which the
-//!    [pieces of a deep molecule](Rules::is_piece_of_molecule) become alternates. All ends are judged
-//!    before any unitig is left out, and the graph is not compacted afterwards.
+//! 6. **Filter**, in the last round only. First remove each kind of [`echoes`] of deep molecules, and compact the graph
+//!    after each. Then leave out each unitig for which [`Rules::is_likely_error`] holds at either end. Unless pairs are
+//!    to join them, also leave out those that fail [`Rules::is_long_enough`], of which the
+//!    [pieces of a deep molecule](Rules::is_piece_of_molecule) become alternates. All ends are judged before any unitig
+//!    is left out, and the graph is not compacted afterwards.
 //!
 //! No rule of a round depends on a strand, an order or a name, so there are no ties to settle. Cleaning removes a
 //! unitig with credible coverage only if it is short, and far rarer than sequence whose error it could be. That
@@ -90,6 +91,7 @@ pub mod agp;
 pub mod alternates;
 mod clean;
 mod deep_reads;
+pub mod echoes;
 mod ends;
 pub mod evaluation;
 pub mod format;

@@ -108,6 +108,7 @@ impl Choice<'_> {
             peak: peak.filter(|_| is_misleading).map(|peak| peak.times(times)),
             copy_tenths: self.profile.map(|it| (10.0 * it.depth(self.facts, k)).round() as u64),
             wrong_millionths: self.profile.filter(|_| self.has_deep_errors).map(|it| (1e6 * it.error_rate) as u64),
+            kmers_per_read: (self.facts.occurrences)(k).checked_div(self.facts.reads),
         }
     }
 

@@ -38,12 +38,21 @@ pub struct RoundSpec {
     pub copy_tenths: Option<u64>,
     /// The wrong calls in a million bases by the profile, if so many errors recur that the singletons understate them.
     pub wrong_millionths: Option<u64>,
+    /// The mean number of k-mers in a read.
+    pub kmers_per_read: Option<u64>,
 }
 
 impl RoundSpec {
     /// A round of which nothing is decided but what the options say.
     pub fn given(options: &Options, k: usize) -> Self {
-        Self { k, min_count: options.min_count, peak: None, copy_tenths: None, wrong_millionths: None }
+        Self {
+            k,
+            min_count: options.min_count,
+            peak: None,
+            copy_tenths: None,
+            wrong_millionths: None,
+            kmers_per_read: None,
+        }
     }
 }
 
@@ -61,6 +70,10 @@ pub struct Rules {
     /// The usual limit on the count of one particular error in the reads of a very deep molecule, in millionths of the
     /// molecule's count.
     pub misread_millionths: u64,
+    /// The mean count of such an error, likewise.
+    pub mean_misread_millionths: u64,
+    /// The mean number of k-mers in a read. It is taken to be great if it is not known.
+    pub kmers_per_read: u64,
     /// The count of the deepest sequence, which some hundred k-mers reach.
     pub deepest_count: u64,
     /// If small, deep molecules have much of the reads, the least mean count, in tenths, of their unitigs.
@@ -100,6 +113,8 @@ impl Rules {
             error_tenths: (10 * valley + 5).min(coverage / 3).max(10 * LEAST_MIN_COUNT),
             recurrent_error_millionths: singletons as u64 / (2 * k as u64),
             misread_millionths: least_misread.max(3 * odds_of_singleton as u64 / (4 * k as u64)),
+            mean_misread_millionths: round.wrong_millionths.unwrap_or(odds_of_singleton as u64 / k as u64) / 3,
+            kmers_per_read: round.kmers_per_read.unwrap_or(u32::MAX.into()),
             deepest_count: deepest_count(spectrum),
             molecule_tenths: round.copy_tenths.and_then(|copy| molecule_tenths(spectrum, copy)),
             min_contig_len: options.min_contig_len,

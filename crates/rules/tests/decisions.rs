@@ -51,6 +51,8 @@ fn rules(min_count: u64) -> Rules {
         error_tenths: 40,
         recurrent_error_millionths: 1000,
         misread_millionths: 1500,
+        mean_misread_millionths: 750,
+        kmers_per_read: 100,
         molecule_tenths: None,
         deepest_count: 30,
         min_contig_len: 50,
@@ -161,6 +163,17 @@ fn a_branch_is_faint_as_far_as_the_errors_of_a_far_deeper_one_explain_it() {
     assert_eq!([124, 125].map(|kmers| is_faint(unitig(kmers, 2), unitig(31, 7000))), [true, false], "a chain is rare");
     assert!(!is_faint(unitig(63, 2), unitig(31, 500)), "errors make no chains at this depth");
     assert!(!is_faint(unitig(31, 2), unitig(31, 90)), "a thin branch beside a few copies may be true");
+}
+
+#[test]
+fn a_faint_branch_is_a_minor_variant_if_chance_cannot_make_an_error_so_frequent() {
+    // An error is in 75 of the 100,000 reads, give or take 8.
+    let is_variant = |own| {
+        let end = rules(2).end_kind(own, false, [own, unitig(31, 100_000)]);
+        rules(2).is_minor_variant(own, [end; 2])
+    };
+    assert_eq!([114, 115].map(|mean| is_variant(unitig(31, mean))), [false, true]);
+    assert_eq!([116, 117].map(|mean| is_variant(unitig(1, mean))), [false, true], "one count varies more than a mean");
 }
 
 #[test]

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Promise: organelles and plasmids are contigs (guide, "The table of contigs"), and wrong contigs are never emitted.
-# A circle of 2 kb is read at 30,000x beside a genome at 40x. Its reads have 0.2% errors, as the others do, but the rate of
+# A circle of 2 kb is read at 1,500x beside a genome at 40x that has a piece of it. Its reads have 0.2% errors, as the others do, but the rate of
 # each substitution depends on the five bases that end with it, log-normally with a sigma of 2.5.
 # Should: it is whole, and no contig is made of its errors.
 # Does: the most frequent errors are too deep to be cleaned away, so it is in pieces.
@@ -8,8 +8,9 @@ import collections, itertools
 from lib import *
 
 start()
+rng.seed(4)
 families, circle = [bases(3000) for _ in range(5)], bases(2000)
-nucleus = "".join(bases(3000) + rng.choice(families) for _ in range(60))
+nucleus = "".join(bases(3000) + rng.choice(families) for _ in range(60)) + changed(circle[:600], 0.05) + bases(3000)
 weights, strands = collections.defaultdict(lambda: rng.lognormvariate(-3.125, 2.5)), [circle * 3, reverse(circle) * 3]
 
 
@@ -21,7 +22,7 @@ def errors_at(strand, start):
 
 def reads_at(strand, start):
     places, rates = errors_at(strand, start)
-    for _ in range(100):
+    for _ in range(5):
         letters, drawn = list(strand[start : start + 150]), rng.expovariate(1)
         while drawn < rates[-1]:
             at, base = rng.choices(places, cum_weights=rates)[0]
@@ -39,7 +40,7 @@ with open(reads[0], "a") as first, open(reads[1], "a") as second:
                 file.write(f"@c{at}-{number}\n{mate}\n+\n{'I' * 150}\n")
 must("assemble", *SMALL, "-o", "out", *reads)
 words = kmers([circle * 2], 16)
-own = [it for it in read_fasta("out/contigs.fa") if len(kmers([it], 16) & words) > len(it) / 10]
+own = [it for it in read_fasta("out/contigs.fa") if len(kmers([it], 16) & words) > len(it) / 2]
 right = [len(it) for it in own if it in strands[0] or it in strands[1]]
 longest, wrong = max(right, default=0) / len(circle), len(own) - len(right)
 seen = f"the longest true contig has {longest:.0%} of the circle, with {wrong} wrong contigs and {len(figures('out')['warnings'])} warnings"

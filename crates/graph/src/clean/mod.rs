@@ -19,21 +19,24 @@ mod unitig_store;
 
 use std::ops::Add;
 
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use thresh_exchange::{Result, Team};
 use thresh_pool::SpillCell;
+use thresh_rules::echoes::{EchoKind, Outflow, SourceWords, Sources};
 use thresh_rules::pairs::{DepthSurvey, PairRules};
 use thresh_rules::{CAUTIOUS_PASSES, MOST_CLEANING_PASSES, Rules};
 
 use self::junction_table::{JunctionTable, Purpose};
-use self::unitig_store::{StoreCell, UnitigStore};
+use self::unitig_store::{Removed, StoreCell, UnitigStore};
 use crate::checksum::KmerChecksum;
 use crate::end_record::EndRecord;
 use crate::glue::{OverlapLength, glue};
 use crate::graph::{UnitigGraph, survey};
 use crate::join::Unitigs;
 use crate::piece::Piece;
-use crate::shuffle::{self, BucketLayout, Inbox, RecordBuckets, RecordList, Word};
+use crate::shuffle::{self, BucketLayout, Inbox, RecordBuckets, RecordList};
 
 /// The k-mers that one node added to the graph and removed from it. Summed over all nodes, the k-mers before cleaning
 /// plus the rescued ones equal the k-mers after cleaning plus the removed ones and those of merged alleles.
@@ -62,8 +65,9 @@ impl Add for Changes {
     }
 }
 
-/// Leaves out the unitigs that are likely errors, and those of fewer than `min_len` bases. The others are not compacted
-/// again, so a unitig still stops where it branched into one that has been left out.
+/// Removes the echoes of deep molecules. Then it leaves out the unitigs that are likely errors, and those of fewer than
+/// `min_len` bases. The others are not compacted again, so a unitig still stops where it branched into one that has been
+/// left out.
 #[derive(Clone, Copy, Debug)]
 pub struct Filter {
     /// The least length of a unitig that stays.
@@ -158,11 +162,44 @@ impl<'a, const W: usize> EditableGraph<'a, W> {
         // One reply can be enough for a unitig to go.
         self.changed_ends_max = 2 * self.replies;
         self.remove(|store| store.remove_artifacts::<W>(rules, pass, keeps_variants))?;
-        Ok(shuffle::total(self.team, self.stores.iter().map(|store| store.unannounced).sum())? > 0)
+        Ok(self.unannounced()? > 0)
     }
 
-    /// Removes unitigs from each store. `remove` gives the records of those that become alternates, and the others' checksum.
-    fn remove(&mut self, remove: impl Fn(&mut UnitigStore) -> (Vec<Word>, KmerChecksum) + Sync) -> Result<()> {
+    /// Removes the echoes of one kind, and compacts what is left.
+    fn remove_echoes(&mut self, rules: &Rules, kind: EchoKind) -> Result<()> {
+        let k = self.k;
+        let add =
+            |words: &mut SourceWords, it: Piece| words.add(rules, kind, it.coverage(k), |at| it.sequence.base(at));
+        let sources = Sources::new(rules, kind, self.gather(add, SourceWords::merge)?);
+        let add = |sum: &mut Outflow, it: Piece| sources.add_outflow(sum, it.coverage(k), |at| it.sequence.base(at));
+        let outflow = self.gather(add, Outflow::merge)?;
+        let echo = |it: Piece| sources.echo(&outflow, it.coverage(k), |at| it.sequence.base(at));
+        self.remove(|store| {
+            let echoes = store.positions().filter_map(|at| Some((at, echo(store.piece(at))?.is_minor_variant)));
+            store.remove::<W>(echoes.collect(), k)
+        })?;
+        self.changed_ends_max = 2 * self.unannounced()?;
+        self.compact(rules)
+    }
+
+    /// Adds every unitig of the team to one value, which each node gets.
+    fn gather<T: Default + Send + Serialize + DeserializeOwned>(
+        &self,
+        add: impl Fn(&mut T, Piece) + Sync,
+        merge: fn(T, T) -> T,
+    ) -> Result<T> {
+        let idle = Mutex::new(Vec::new());
+        self.team.map(self.stores.iter().collect(), |store| {
+            let mut value = idle.lock().pop().unwrap_or_default();
+            store.read()?.pieces().for_each(|piece| add(&mut value, piece));
+            idle.lock().push(value);
+            Ok(())
+        })?;
+        self.team.all_reduce(idle.into_inner().into_iter().fold(T::default(), merge), merge)
+    }
+
+    /// Has each store remove some unitigs.
+    fn remove(&mut self, remove: impl Fn(&mut UnitigStore) -> Removed + Sync) -> Result<()> {
         let pool = self.team.pool();
         let removed = self.team.map(self.stores.iter_mut().collect(), |store| {
             let (variants, dropped) = store.update(&remove)?;
@@ -175,8 +212,14 @@ impl<'a, const W: usize> EditableGraph<'a, W> {
         Ok(())
     }
 
+    /// The number of unitigs that the team has added or removed since its last announcement.
+    fn unannounced(&self) -> Result<u64> {
+        shuffle::total(self.team, self.stores.iter().map(|store| store.unannounced).sum())
+    }
+
     fn filtered(mut self, rules: &Rules, filter: Option<Filter>) -> Result<Self> {
         if let Some(Filter { min_len }) = filter {
+            rules.echo_kinds().try_for_each(|kind| self.remove_echoes(rules, kind))?;
             self.leave_out(&Rules { min_contig_len: min_len, ..*rules })?;
         }
         Ok(self)

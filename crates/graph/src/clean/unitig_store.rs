@@ -13,6 +13,9 @@ use crate::end_record::EndRecord;
 use crate::piece::{self, Piece};
 use crate::shuffle::{Bucket, BucketId, Outbox, Record, Word};
 
+/// The records of the minor variants among some unitigs that have been removed, and the checksum of the others' k-mers.
+pub(super) type Removed = (Vec<Word>, KmerChecksum);
+
 /// A [`UnitigStore`] that is kept in the node's pool of memory.
 pub(super) struct StoreCell {
     cell: SpillCell<UnitigStore>,
@@ -112,50 +115,44 @@ impl UnitigStore {
         records
     }
 
-    /// Removes the tips, bubbles, erroneous connections and islands. If it `keeps_variants`, it returns the records of those
-    /// that are minor variants. It also returns the checksum of the k-mers of the others.
-    pub fn remove_artifacts<const W: usize>(
-        &mut self,
-        rules: &Rules,
-        pass: usize,
-        keeps_variants: bool,
-    ) -> (Vec<Word>, KmerChecksum) {
+    /// Removes the tips, bubbles, erroneous connections and islands. None is a minor variant unless it `keeps_variants`.
+    pub fn remove_artifacts<const W: usize>(&mut self, rules: &Rules, pass: usize, keeps_variants: bool) -> Removed {
         assert!(self.removed.is_empty(), "earlier removals have been announced");
-        let (mut variants, mut dropped) = (Vec::new(), Vec::new());
-        for (index, entry) in self.entries.iter_mut().enumerate().filter(|(_, entry)| entry.is_present) {
-            let [Reply::Kind(first), Reply::Kind(last)] = entry.replies else {
+        let artifacts = self.positions().filter_map(|index| {
+            let [Reply::Kind(first), Reply::Kind(last)] = self.entries[index].replies else {
                 unreachable!("a unitig that is to be glued has left the store")
             };
-            let piece = Piece::read(&self.records[entry.offset as usize..]);
-            let (coverage, ends) = (piece.coverage(rules.k), [first, last]);
-            if rules.artifact(coverage, ends, pass).is_some() {
-                entry.is_present = false;
-                self.removed.push(index);
-                match keeps_variants && rules.is_minor_variant(coverage, ends) {
-                    true => piece.write(&mut variants),
-                    false => dropped.push(index),
-                }
-            }
-        }
-        (variants, KmerChecksum::of::<W>(dropped.into_iter().map(|index| self.piece(index)), rules.k))
+            let (coverage, ends) = (self.piece(index).coverage(rules.k), [first, last]);
+            rules.artifact(coverage, ends, pass)?;
+            Some((index, keeps_variants && rules.is_minor_variant(coverage, ends)))
+        });
+        self.remove::<W>(artifacts.collect(), rules.k)
     }
 
-    /// Removes the unitigs that are too short, and those that have been called likely errors. Returns the records of those
-    /// that are pieces of a deep molecule, and the checksum of the k-mers of the others.
-    pub fn leave_out<const W: usize>(&mut self, rules: &Rules) -> (Vec<Word>, KmerChecksum) {
-        let is_error = |entry: &Entry| entry.replies.contains(&Reply::LikelyError);
-        let is_unfit = |&index: &usize| {
-            is_error(&self.entries[index]) || !rules.is_long_enough(self.piece(index).coverage(rules.k))
-        };
-        let mut unfit: Vec<usize> = (0..self.entries.len()).filter(is_unfit).collect();
-        unfit.retain(|&index| std::mem::take(&mut self.entries[index].is_present));
-        self.removed.extend(&unfit);
-        let (kept, dropped): (Vec<_>, Vec<_>) = unfit.into_iter().partition(|&index| {
-            !is_error(&self.entries[index]) && rules.is_piece_of_molecule(self.piece(index).coverage(rules.k))
+    /// Removes unitigs, each of which is given by its position and by whether it is a minor variant.
+    pub fn remove<const W: usize>(&mut self, unitigs: Vec<(usize, bool)>, k: usize) -> Removed {
+        let (mut variants, mut dropped) = (Vec::new(), Vec::new());
+        for (index, is_variant) in unitigs {
+            self.entries[index].is_present = false;
+            self.removed.push(index);
+            match is_variant {
+                true => self.piece(index).write(&mut variants),
+                false => dropped.push(index),
+            }
+        }
+        (variants, KmerChecksum::of::<W>(dropped.into_iter().map(|index| self.piece(index)), k))
+    }
+
+    /// Removes the unitigs that are too short, and those that have been called likely errors. The pieces of a deep molecule are
+    /// kept like minor variants.
+    pub fn leave_out<const W: usize>(&mut self, rules: &Rules) -> Removed {
+        let unfit = self.positions().filter_map(|index| {
+            let is_error = self.entries[index].replies.contains(&Reply::LikelyError);
+            let coverage = self.piece(index).coverage(rules.k);
+            (is_error || !rules.is_long_enough(coverage))
+                .then(|| (index, !is_error && rules.is_piece_of_molecule(coverage)))
         });
-        let mut variants = Vec::new();
-        kept.into_iter().for_each(|index| self.piece(index).write(&mut variants));
-        (variants, KmerChecksum::of::<W>(dropped.into_iter().map(|index| self.piece(index)), rules.k))
+        self.remove::<W>(unfit.collect(), rules.k)
     }
 
     /// Removes a unitig, and never tells the junction tables of this.
@@ -163,9 +160,14 @@ impl UnitigStore {
         self.entries[index].is_present = false;
     }
 
-    /// The unitigs that are still present.
+    /// The positions of the unitigs that are still present.
+    pub fn positions(&self) -> impl Iterator<Item = usize> {
+        (0..self.entries.len()).filter(|&index| self.entries[index].is_present)
+    }
+
+    /// Those unitigs.
     pub fn pieces(&self) -> impl Iterator<Item = Piece<'_>> {
-        (0..self.entries.len()).filter(|&index| self.entries[index].is_present).map(|index| self.piece(index))
+        self.positions().map(|index| self.piece(index))
     }
 
     /// Returns their records.

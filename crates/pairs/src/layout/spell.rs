@@ -94,8 +94,13 @@ impl Layout<'_> {
         let Setting { graph, rules, .. } = self.evidence.setting;
         team.map(self.buckets.iter().enumerate().collect(), |(bucket, laid)| {
             let (laid, mut list) = (laid.read()?, ContigList::new(rules.k));
+            let anchors = self.evidence.buckets[bucket].read()?;
             for unitig in graph.bucket(bucket)?.iter() {
-                if rules.is_alternate(unitig.coverage(rules.k), laid.role(unitig.id), laid.joined_ends(unitig.id) > 0) {
+                let (id, role, is_joined) = (unitig.id, laid.role(unitig.id), laid.joined_ends(unitig.id) > 0);
+                if rules.is_alternate(unitig.coverage(rules.k), role, is_joined)
+                    || !is_joined
+                        && rules.is_unconfirmed_variant(anchors.coverage(id), role, extensions(&anchors, id, role))
+                {
                     list.push_alternate(unitig.sequence, unitig.total_count, laid.origins(unitig.id));
                 }
             }
@@ -133,9 +138,11 @@ impl Layout<'_> {
                     let beyond =
                         if is_circle { Default::default() } else { ends.map(|end| bases_beyond(&anchors, &laid, end)) };
                     let len = unitig.sequence.len() + beyond.iter().map(|bases| bases.sequence().len()).sum::<usize>();
-                    let extension = |end| if role == Role::NoAnchor { 0 } else { anchors.end(end).extension.len() };
-                    let is_written_alone =
-                        rules.is_written_alone(anchors.coverage(unitig.id), role, ends.map(extension));
+                    let is_written_alone = rules.is_written_alone(
+                        anchors.coverage(unitig.id),
+                        role,
+                        extensions(&anchors, unitig.id, role),
+                    );
                     if !(is_joined || is_written_alone && len >= rules.min_contig_len) {
                         figures.accounted_for = figures.accounted_for.wrapping_add(unitig.sequence.checksum());
                         continue;
@@ -176,6 +183,11 @@ fn figures_of(unitig: Unitig, laid: &LayoutBucket) -> Figures {
         in_graph: unitig.sequence.checksum(),
         accounted_for: 0,
     }
+}
+
+/// The whole lengths of the two extensions of a unitig.
+fn extensions(anchors: &AnchorBucket, id: UnitigId, role: Role) -> [usize; 2] {
+    UnitigEnd::both(id).map(|end| if role == Role::NoAnchor { 0 } else { anchors.end(end).extension.len() })
 }
 
 /// The bases that follow the first or the last end of a unitig in its contig, before any further anchor.

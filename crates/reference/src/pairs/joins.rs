@@ -89,11 +89,13 @@ impl Layout {
     }
 
     /// Gives the alternates.
-    pub fn alternates(&self, anchors: &Anchors) -> Vec<Contig> {
+    pub fn alternates(&self, anchors: &Anchors, ends: &[Extended]) -> Vec<Contig> {
         let unitigs = anchors.graph.unitigs.iter().enumerate();
         let alternates = unitigs.filter(|&(id, unitig)| {
             let is_joined = self.joins[2 * id..][..2].iter().any(Option::is_some);
+            let extensions = [2 * id, 2 * id + 1].map(|end| ends[end].extension.bases.len());
             anchors.rules.is_alternate(unitig.coverage(anchors.rules.k), self.roles[id], is_joined)
+                || !is_joined && anchors.rules.is_unconfirmed_variant(anchors.coverage(id), self.roles[id], extensions)
         });
         let with_origins = |(id, unitig)| Contig {
             origins: UnitigEnd::both(id as u64).map(|end| self.origins.get(&end).copied()),

@@ -94,9 +94,9 @@ fn join<const W: usize>(
             break;
         }
     }
+    let alternates = [layout.alternates(anchors, &ends), anchors.graph.alternates()].concat();
     loops::close_loops(&mut layout, anchors, &ends);
     let (k, contigs) = (anchors.rules.k, layout.spell(anchors, &ends));
-    let alternates = [layout.alternates(anchors), anchors.graph.alternates()].concat();
     let sequences = Sequences { k, contigs, alternates, scaffolds: None }.sorted();
 
     let reaches = |rules: &ScaffoldRules| index.reaches(batches, rules);

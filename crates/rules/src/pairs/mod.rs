@@ -42,7 +42,8 @@
 //!    [`PairRules::is_written_alone`] for the unitigs that are joined to nothing. No contig is written that is shorter than
 //!    [`PairRules::min_contig_len`], and each gets the [mean count of its unitigs](PairRules::total_count). Each anchor
 //!    that was set aside as the other allele is an alternate, however short it is, because repeats cut a long insertion
-//!    into many short ones. So are the [pieces of a deep molecule](PairRules::is_alternate).
+//!    into many short ones. So are the [pieces of a deep molecule](PairRules::is_alternate), and the
+//!    [variants that mates do not confirm](PairRules::is_unconfirmed_variant). Both are chosen before step 8.
 //! 10. **Scaffold.** Once the contigs are sorted, the pairs that span the gaps between them order them into
 //!     [`scaffolds`]. Libraries of [`mate_pairs`] take part in none of the steps before.
 //!

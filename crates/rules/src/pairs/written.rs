@@ -43,6 +43,14 @@ impl PairRules {
             || is_of_molecule && !is_joined && (is_short || !self.is_written_alone(unitig, role, [0; 2]))
     }
 
+    /// Whether a unitig that is joined to nothing is an alternate, because it would be
+    /// [written alone](PairRules::is_written_alone) if its mates agreed on both sides as they do on one. An error that depends
+    /// on the context is on one strand, so it has mates on one side only. But by chance a true variant may have too.
+    pub fn is_unconfirmed_variant(&self, unitig: Coverage, role: Role, extensions: [usize; 2]) -> bool {
+        let better = extensions[0].max(extensions[1]);
+        self.is_written_alone(unitig, role, [better; 2]) && !self.is_written_alone(unitig, role, extensions)
+    }
+
     /// How many bases are cut from an open end of a contig, whose outermost `flank` bases come from an extension.
     /// `has_tandem_repeat` must [search](super::consensus::Consensus::has_tandem_repeat) up to so many bases from
     /// that end on, before any are cut.
