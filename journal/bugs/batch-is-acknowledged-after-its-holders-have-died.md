@@ -19,6 +19,9 @@ closes the stream. The job then pauses, and names them.
 simulator's judge had excused any disk that was lost after the batch was sent. It now excuses only one that is lost after the binding
 was asked for, and so seed 227 of `seeds_keep_every_promise` fails without the fix too.
 
+A second tester found that the first fix saved a batch again only for a team of a higher epoch, though old disks can set a job back to a lower one.
+Any other epoch now counts. `batches_are_saved_again_if_the_job_is_set_back_before_the_acknowledgement` fails without that.
+
 **Cost.** `submit` holds the packed batches that await their acknowledgement, which are usually those of the last tenth of a second. It
 reads at most 1 GiB of text, or 16 batches if that is more, ahead of its acknowledgements. Where nodes times streams are 5,000 or more, they are
 gathered for five seconds, so that one client sends at most about 200 MB of text a second. After a change of team those batches are sent twice.

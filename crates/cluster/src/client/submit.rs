@@ -178,7 +178,8 @@ impl Submission<'_> {
         loop {
             let epoch = job_update.view.epoch;
             if self.save_again(&mut batches, epoch).await? {
-                retries = client.retries();
+                (retries, job_update) = (client.retries(), client.job_update(None).await?);
+                continue;
             }
             // A stream that is closed has saved no other reads than its own, and its job may end at any moment.
             if self.source.closed.is_some() {
@@ -194,10 +195,11 @@ impl Submission<'_> {
         }
     }
 
-    /// Saves those batches again that a team before that of `epoch` has saved. Gives whether there were any.
+    /// Saves those batches again that another team than that of `epoch` has saved, and gives whether there were any. Old disks
+    /// can set a job back, so that team's epoch need not be lower.
     async fn save_again(&self, batches: &mut [SavedBatch], epoch: u64) -> Result<bool, ClientError> {
         let mut saves = Vec::new();
-        for saved in batches.iter_mut().filter(|it| it.epoch < epoch) {
+        for saved in batches.iter_mut().filter(|it| it.epoch != epoch) {
             let Some(batch) = saved.kept.clone() else { continue };
             saves.push(async move { self.save(saved.ordinal, &batch).await.map(|again| *saved = again) });
         }

@@ -123,6 +123,7 @@ scenarios! {
     streams::a_paused_job_waits_for_a_client_that_is_restoring_its_stream: 6,
     streams::a_lost_closing_lets_no_client_close_the_stream_with_other_reads: 2,
     streams::batches_whose_holders_are_lost_before_the_acknowledgement_are_saved_again: 12,
+    streams::batches_are_saved_again_if_the_job_is_set_back_before_the_acknowledgement: 6,
     streams::a_closed_stream_takes_no_other_reads_while_the_only_node_that_knows_it_is_unfit: 6,
     streams::a_second_host_may_return_at_any_moment_while_the_results_are_published: 24,
     streams::a_copy_that_rots_unread_is_replaced_before_the_other_is_lost: 12,

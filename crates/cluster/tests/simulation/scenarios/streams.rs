@@ -51,6 +51,21 @@ pub fn batches_whose_holders_are_lost_before_the_acknowledgement_are_saved_again
     job
 }
 
+/// Old disks give the team that comes later a lower epoch.
+pub fn batches_are_saved_again_if_the_job_is_set_back_before_the_acknowledgement() -> Script {
+    let mut job = Script::running(&[0, 1, 2]);
+    let disks = [0, 1, 2].map(|node| job.copy_of_disk(node));
+    job.kill([2]);
+    job.await_status("it is left out", |status| Script::members_of(status) == [0, 1]);
+    job.start_crashed();
+    let client = job.save_unacknowledged(millis(10..=3000));
+    job.kill(0..3);
+    disks.into_iter().enumerate().for_each(|(node, disk)| job.replace_disk(node, disk));
+    job.start_all();
+    job.await_exit(client).unwrap();
+    job
+}
+
 /// Node 0 has been away all along, and node 2 comes back empty. So only the one with the full disk knows the stream's reads.
 pub fn a_closed_stream_takes_no_other_reads_while_the_only_node_that_knows_it_is_unfit() -> Script {
     let mut job = Script::large(3);
