@@ -22,4 +22,4 @@ may have at most twenty times the mean count of an error, and a search is made i
 
 **Changed tests.** The first of those now demands both figures, besides the warning. The script is gone, since it demanded that Merqury's figure itself leave the errors out.
 
-**Cost.** Where the search is made, the undone fix measured a quarter more CPU time. The nodes exchange a second spectrum.
+**Cost.** The undone fix measured a quarter more CPU time for usual searches. Nearly the largest, of 300 kb at k=61 in 600 MB, took 205 s of CPU on a busy machine, against 16 s, and kept within its memory. The nodes exchange a second spectrum.

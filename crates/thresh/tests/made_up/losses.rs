@@ -148,6 +148,21 @@ fn a_genome_is_written_though_the_errors_of_a_deep_molecule_hide_its_peak() {
 }
 
 #[test]
+fn a_trace_of_other_dna_does_not_cut_a_small_deep_genome() {
+    let mut sample = Sample { error_spacing: 200, ..Sample::new(1) };
+    let (circle, other) = (sample.random(15_000), sample.random(60_000));
+    sample.read_circle(&circle, 2000);
+    sample.read(&other, 12);
+    sample.assemble("--single");
+
+    let turns = both_strands(&[circle.repeat(2)]);
+    let (of_circle, mut contigs) = (kmers(&turns), sample.sequences("out/contigs.fa"));
+    contigs.retain(|contig| contig.as_bytes().windows(31).any(|kmer| of_circle.contains(kmer)));
+    let lengths = Vec::from_iter(contigs.iter().map(String::len));
+    assert!(matches!(lengths[..], [len] if len >= 15_000), "{lengths:?}");
+}
+
+#[test]
 fn a_deep_molecule_in_two_variants_is_written_beside_a_thin_genome() {
     let mut sample = Sample::new(3);
     let (genome, circle) = (sample.random(30_000), sample.random(4000));
