@@ -14,6 +14,7 @@ use crate::control::progress::Progress;
 use crate::job::context::{NodeContext, QueryIndex};
 use crate::protocol::Response;
 use crate::protocol::directory::Directory;
+use crate::rpc::Caller;
 use crate::stopwatch::unless_still;
 
 /// A lookup waits this long for a thread. Its client then asks again, so lookups that nobody waits for cannot pile up.
@@ -42,19 +43,21 @@ impl Lookups {
         })
     }
 
-    pub async fn look_up(&self, plan: u64, keys: Bytes) -> Result<Vec<u64>, String> {
+    pub async fn look_up(&self, plan: u64, keys: Bytes, caller: &Caller) -> Result<Vec<u64>, String> {
         let Ok(Ok(permit)) = timeout(LOOKUP_WAIT, self.threads.clone().acquire_owned()).await else {
             return Err(format!("node {} is busy with other lookups", self.context.config.node));
         };
-        let (query_index, shards_done) = (self.query_index()?, Arc::new(AtomicU64::new(0)));
-        let (asked, counter) = (query_index.clone(), shards_done.clone());
+        let (query_index, partitions_done) = (self.query_index()?, Arc::new(AtomicU64::new(0)));
+        let (asked, counter) = (query_index.clone(), partitions_done.clone());
         let look_up = move || {
             let _permit = permit;
             asked.look_up(plan, &keys, &counter)
         };
         // Each of the many threads that sit idle in the pool would keep the memory of the last lookup that it had done.
         let mut lookup = pin!(self.context.scheduler.offload_apart(look_up));
-        let counts = match unless_still(self.limit(), || shards_done.load(Relaxed), &mut lookup).await {
+        let (progress, mut seen) = (|| partitions_done.load(Relaxed), 0);
+        let has_advanced = || std::mem::replace(&mut seen, progress()) != seen;
+        let counts = match caller.keep_waiting(has_advanced, unless_still(self.limit(), progress, &mut lookup)).await {
             Some(counts) => counts,
             None => self.keep_out_of_teams(lookup).await,
         };
@@ -69,7 +72,7 @@ impl Lookups {
         self.context.query_index.lock().clone().ok_or_else(|| "counting is not over".to_owned())
     }
 
-    /// For how long the lookups in one shard may take.
+    /// For how long the lookups in one partition may take.
     fn limit(&self) -> Duration {
         let view = &self.context.job_update.borrow().view;
         view.disk_timeout().min(self.context.config.pause_limit / 2).max(view.link_timeout)

@@ -35,7 +35,7 @@ use crate::protocol::messages::GATHERING;
 use crate::protocol::raft::VoterId;
 use crate::protocol::status::{Role, Status};
 use crate::protocol::{Durability, Purpose, Request, Response, ScanId};
-use crate::rpc::{self, CALL_LIMIT, RpcClient};
+use crate::rpc::{self, CALL_LIMIT, Caller, RpcClient};
 use crate::source::{BatchId, BatchVersion, Source, SourceId};
 use crate::store::Store;
 use crate::store::submit::SubmitHandler;
@@ -271,14 +271,14 @@ impl Node {
         match self.greeting.answer(&mut stream, has_ended).await {
             Ok(Purpose::Link { job, epoch, from }) => self.pending_links.arrive(job, epoch, from, stream),
             Ok(purpose) => {
-                let answer = |request| self.clone().answer(purpose, request);
+                let answer = |request, caller| self.clone().answer(purpose, request, caller);
                 rpc::serve(stream, &self.context.traffic.received, &self.encoder, answer).await;
             }
             Err(error) => tracing::debug!("a connection ended before its greeting: {error}"),
         }
     }
 
-    async fn answer(self: Arc<Self>, purpose: Purpose, request: Request) -> Response {
+    async fn answer(self: Arc<Self>, purpose: Purpose, request: Request, caller: Caller) -> Response {
         let context = &self.context;
         if let Purpose::CallsForOut { node, digest } = purpose
             && self.follower.manifest.inspect(|it| it.has_other_out(node, digest)) == Some(true)
@@ -293,7 +293,7 @@ impl Node {
             Request::Echo(bytes) => Response::Echo(bytes),
             Request::JobUpdate => self.job_update(),
             Request::CheckLink { to, limit } => self.check_link(to, limit, &Request::LARGE_PING).await,
-            Request::Forward { to, request } => self.forward(to, &request).await,
+            Request::Forward { to, request } => self.forward(to, &request, &caller).await,
             Request::Supersede { out } if context.config.force && out == context.config.out => {
                 self.follower.is_superseded.store(true, Relaxed);
                 Response::Done
@@ -342,7 +342,7 @@ impl Node {
             }
             Request::IsServing { job } => self.leader.is_serving(job),
             Request::Lookup { plan, keys } => {
-                self.lookups.look_up(plan, keys).await.map_or_else(Response::Later, Response::Counts)
+                self.lookups.look_up(plan, keys, &caller).await.map_or_else(Response::Later, Response::Counts)
             }
         }
     }
@@ -385,7 +385,7 @@ impl Node {
         }
     }
 
-    async fn forward(self: &Arc<Self>, to: usize, request: &[u8]) -> Response {
+    async fn forward(self: &Arc<Self>, to: usize, request: &[u8], caller: &Caller) -> Response {
         let Ok(request) = postcard::from_bytes(request) else {
             return Response::Refused("the request to be forwarded is malformed".to_owned());
         };
@@ -393,7 +393,8 @@ impl Node {
             tokio::spawn(self.clone().ensure_reachable(to, Request::clone(&request)));
         }
         let rpc = if Request::is_bulky(&request) { &self.batch_forwarder } else { &self.follower.rpc };
-        let answer = rpc.call_within(CALL_LIMIT, to, &request).await;
+        let answer =
+            caller.keep_waiting(|| rpc.is_advancing(to), rpc.call_unless_still(CALL_LIMIT, to, &request)).await;
         answer.unwrap_or_else(|error| {
             Response::Later(format!("node {} cannot reach node {to}: {error}", self.context.config.node))
         })

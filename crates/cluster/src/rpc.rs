@@ -2,10 +2,13 @@
 //!
 //! After a connection's [`Greeting`], each frame holds the number of a call and its request or response. Many calls share
 //! one connection, and their responses may come in any order.
+//!
+//! A server sends *signs of progress* while a request trickles in, and while a long one is worked on. So a caller can tell
+//! a thin link or a slow disk from a node that is dead or hung, or that its large packets do not reach.
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll};
@@ -14,10 +17,10 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use thresh_transport::{Stream, read_frame, write_frame};
-use tokio::io::{AsyncRead, ReadBuf};
+use tokio::io::{AsyncRead, ReadBuf, WriteHalf};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::config::JobSpec;
 use crate::greeting::{Greeting, Stranger};
@@ -32,9 +35,12 @@ const LARGEST_MESSAGE: usize = 1 << 30;
 const SERVED_BYTES: usize = 8 << 20;
 const LEAST_REQUEST_BYTES: usize = 32 << 10;
 /// A connection that has owed an answer for this long, and given none, is replaced when it is next needed. After a
-/// partition heals, a new connection works long before TCP retries on the old one. So no heartbeat and no forwarded
-/// request is waited for any longer.
+/// partition heals, a new connection works long before TCP retries on the old one. So no heartbeat is waited for any
+/// longer, nor a forwarded request that shows no progress.
 pub(crate) const CALL_LIMIT: Duration = Duration::from_secs(10);
+/// A sign of progress is a response with this number, which no call has.
+const SIGN: u64 = u64::MAX;
+const SIGN_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Answers a connection's requests until it closes. Requests that have begun by then are still carried out. Their bytes are
 /// added to `received` as they arrive, since one batch may take longer than the time over which speeds are measured.
@@ -42,15 +48,15 @@ pub(crate) async fn serve<F: Future<Output = Response> + Send + 'static>(
     stream: Stream,
     received: &AtomicU64,
     encoder: &Arc<ResponseEncoder>,
-    answer: impl Fn(Request) -> F,
+    answer: impl Fn(Request, Caller) -> F,
 ) {
     let (reader, writer) = tokio::io::split(stream);
-    let mut reader = Counted(reader, received);
-    let writer = Arc::new(tokio::sync::Mutex::new(writer));
+    let mut reader = Watched(reader, |bytes| _ = received.fetch_add(bytes as u64, Relaxed));
+    let caller = Caller(Arc::new(tokio::sync::Mutex::new(writer)));
     let room = Arc::new(Semaphore::new(SERVED_BYTES));
-    while let Ok(((number, request), size)) = receive::<(u64, Request)>(&mut reader, LARGEST_MESSAGE).await {
+    while let Ok(((number, request), size)) = receive::<(u64, Request)>(&mut reader, || caller.reassure()).await {
         let claim = room.clone().acquire_many_owned(size.clamp(LEAST_REQUEST_BYTES, SERVED_BYTES) as u32).await;
-        let (response, writer, encoder) = (answer(request), writer.clone(), encoder.clone());
+        let (response, writer, encoder) = (answer(request, caller.clone()), caller.0.clone(), encoder.clone());
         tokio::spawn(async move {
             let parts = encoder.encode(number, response.await);
             // If sending fails, so does the next read, which ends the loop.
@@ -60,14 +66,41 @@ pub(crate) async fn serve<F: Future<Output = Response> + Send + 'static>(
     }
 }
 
-/// Adds up the bytes that are read.
-struct Counted<'a, R>(R, &'a AtomicU64);
+/// The other end of a connection that is being served.
+#[derive(Clone)]
+pub(crate) struct Caller(Arc<tokio::sync::Mutex<WriteHalf<Stream>>>);
 
-impl<R: AsyncRead + Unpin> AsyncRead for Counted<'_, R> {
+impl Caller {
+    /// Waits for work, and tells the caller whenever that `has_advanced`.
+    pub async fn keep_waiting<T>(&self, mut has_advanced: impl FnMut() -> bool, work: impl Future<Output = T>) -> T {
+        let mut work = pin!(work);
+        loop {
+            match timeout(SIGN_INTERVAL, &mut work).await {
+                Ok(done) => return done,
+                Err(_) if has_advanced() => self.reassure(),
+                Err(_) => {}
+            }
+        }
+    }
+
+    /// Sends a sign of progress, unless something else is being sent, which is as good.
+    fn reassure(&self) {
+        if let Ok(mut writer) = self.0.clone().try_lock_owned() {
+            tokio::spawn(async move { write_frame(&mut *writer, &[&encode(&(SIGN, Response::Done))]).await });
+        }
+    }
+}
+
+/// Reports the number of bytes whenever some are read.
+struct Watched<R, F>(R, F);
+
+impl<R: AsyncRead + Unpin, F: FnMut(usize) + Unpin> AsyncRead for Watched<R, F> {
     fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
         let before = buffer.filled().len();
         let result = Pin::new(&mut self.0).poll_read(context, buffer);
-        self.1.fetch_add((buffer.filled().len() - before) as u64, Relaxed);
+        if buffer.filled().len() > before {
+            self.1(buffer.filled().len() - before);
+        }
         result
     }
 }
@@ -97,9 +130,18 @@ struct ConnectionState {
     awaited: BTreeMap<u64, oneshot::Sender<Response>>,
     /// When the first call was made that came after the latest response, if there has been one.
     silent_since: Option<Instant>,
-    /// When the latest response came.
+    /// When the latest response or sign of progress came.
     answered: Option<Instant>,
+    /// When the latest sign of progress came, or a piece of a response that is trickling in.
+    advanced: Option<Instant>,
     failure: Option<io::Error>,
+}
+
+impl ConnectionState {
+    fn note_progress(&mut self) {
+        self.advanced = Some(Instant::now());
+        (self.silent_since, self.answered) = (self.silent_since.and(self.advanced), self.advanced);
+    }
 }
 
 impl RpcClient {
@@ -127,7 +169,10 @@ impl RpcClient {
 
     /// Sends a request and waits for its response, for as long as the connection lasts.
     pub async fn call(&self, node: usize, request: &Request) -> io::Result<Response> {
-        let connection = self.connection(node)?;
+        self.call_on(&*self.connection(node)?, request).await
+    }
+
+    async fn call_on(&self, connection: &Connection, request: &Request) -> io::Result<Response> {
         let number = self.calls.fetch_add(1, Relaxed);
         let (sender, response) = oneshot::channel();
         {
@@ -149,8 +194,28 @@ impl RpcClient {
     }
 
     pub async fn call_within(&self, limit: Duration, node: usize, request: &Request) -> io::Result<Response> {
-        let late = || io::Error::new(ErrorKind::TimedOut, format!("no answer within {limit:.1?}"));
-        timeout(limit, self.call(node, request)).await.map_err(|_| late())?
+        timeout(limit, self.call(node, request)).await.map_err(|_| late(limit))?
+    }
+
+    /// The same, but the `limit` begins anew whenever the connection shows progress. It is then at least [`CALL_LIMIT`], since a
+    /// thin link delivers in bursts.
+    pub async fn call_unless_still(&self, limit: Duration, node: usize, request: &Request) -> io::Result<Response> {
+        let (connection, mut deadline) = (self.connection(node)?, Instant::now() + limit);
+        let mut call = pin!(self.call_on(&connection, request));
+        loop {
+            if let Ok(answer) = timeout_at(deadline, &mut call).await {
+                return answer;
+            }
+            let extended = connection.state.lock().advanced.map(|it| it + limit.max(CALL_LIMIT));
+            deadline = extended.filter(|&it| it > deadline).ok_or_else(|| late(limit))?;
+        }
+    }
+
+    /// Whether the connection to a node has lately shown progress with a slow call.
+    pub fn is_advancing(&self, node: usize) -> bool {
+        let Some(connection) = self.connections.lock().get(&node).cloned() else { return false };
+        let state = connection.state.lock();
+        state.failure.is_none() && state.advanced.is_some_and(|it| it.elapsed() < CALL_LIMIT)
     }
 
     fn connection(&self, node: usize) -> io::Result<Arc<Connection>> {
@@ -204,8 +269,12 @@ impl Connection {
         };
         let read = async {
             loop {
-                let ((number, response), _): ((u64, Response), _) = receive(&mut reader, LARGEST_MESSAGE).await?;
+                let ((number, response), _) = receive(&mut reader, || state.lock().note_progress()).await?;
                 let mut state = state.lock();
+                if number == SIGN {
+                    state.note_progress();
+                    continue;
+                }
                 (state.silent_since, state.answered) = (None, Some(Instant::now()));
                 if let Some(caller) = state.awaited.remove(&number) {
                     // The caller may have stopped waiting.
@@ -217,6 +286,10 @@ impl Connection {
     }
 }
 
+fn late(limit: Duration) -> io::Error {
+    io::Error::new(ErrorKind::TimedOut, format!("no answer within {limit:.1?}"))
+}
+
 fn copy(error: &io::Error) -> io::Error {
     match Stranger::of(error) {
         Some(stranger) => io::Error::new(error.kind(), stranger.clone()),
@@ -224,10 +297,19 @@ fn copy(error: &io::Error) -> io::Error {
     }
 }
 
-/// Reads one message of at most `limit` bytes, and returns it with its size.
-async fn receive<T: DeserializeOwned>(stream: &mut (impl AsyncRead + Unpin), limit: usize) -> io::Result<(T, usize)> {
-    let mut frame = Vec::new();
-    read_frame(stream, limit, &mut frame).await?;
+/// Reads one message, and returns it with its size. If it trickles in, `on_progress` hears of that now and then.
+async fn receive<T: DeserializeOwned>(
+    stream: &mut (impl AsyncRead + Unpin),
+    on_progress: impl Fn(),
+) -> io::Result<(T, usize)> {
+    let (mut frame, mut since) = (Vec::new(), None);
+    let on_bytes = |_| {
+        if since.get_or_insert_with(Instant::now).elapsed() >= SIGN_INTERVAL {
+            since = Some(Instant::now());
+            on_progress();
+        }
+    };
+    read_frame(&mut Watched(stream, on_bytes), LARGEST_MESSAGE, &mut frame).await?;
     let message = postcard::from_bytes(&frame).map_err(|error| io::Error::new(ErrorKind::InvalidData, error))?;
     Ok((message, frame.len()))
 }

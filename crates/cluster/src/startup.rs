@@ -94,6 +94,6 @@ impl Startup {
 
 async fn answer_calls(spec: &JobSpec, mut stream: Stream, answer: impl Fn() -> Response) {
     if let Ok(Purpose::Calls | Purpose::CallsForOut { .. }) = Greeting::of_node(spec).answer(&mut stream, false).await {
-        rpc::serve(stream, &AtomicU64::default(), &Arc::default(), |_| std::future::ready(answer())).await;
+        rpc::serve(stream, &AtomicU64::default(), &Arc::default(), |_, _| std::future::ready(answer())).await;
     }
 }

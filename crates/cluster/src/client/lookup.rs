@@ -77,7 +77,7 @@ impl Client {
     }
 }
 
-/// For each owner, the indices of its k-mers and their keys, with those of one shard together.
+/// For each owner, the indices of its k-mers and their keys, with those of one partition together.
 fn by_owner<const W: usize>(
     directory: &Directory,
     kmers: &[Kmer<W>],
@@ -85,7 +85,7 @@ fn by_owner<const W: usize>(
 ) -> BTreeMap<u32, (Vec<u32>, Vec<u8>)> {
     let mut located: Vec<_> =
         indices.iter().map(|&index| (directory.plan.locate_kmer(kmers[index as usize]), index)).collect();
-    located.sort_unstable_by_key(|(place, _)| place.shard);
+    located.sort_unstable_by_key(|&(place, _)| place);
     let mut requests = BTreeMap::<_, (Vec<_>, Vec<_>)>::new();
     for shard in located.chunk_by(|a, b| a.0.shard == b.0.shard) {
         let (indices, keys) = requests.entry(directory.owners[shard[0].0.shard as usize]).or_default();

@@ -74,12 +74,13 @@ impl Routes {
     }
 
     /// Calls a node through its relay if it has one, and otherwise directly. An error names the node that was dialled.
+    /// The `limit` is on the time without a sign of progress.
     pub async fn call_by_known_route(&self, limit: Duration, node: usize, request: &Request) -> io::Result<Response> {
         let (rpc, relay) =
             (if request.is_bulky() { &self.bulk } else { &self.small }, self.relays.lock().get(&node).copied());
         let answer = match relay {
-            Some(relay) => rpc.call_within(limit, relay, &request.forwarded_to(node)).await,
-            None => rpc.call_within(limit, node, request).await,
+            Some(relay) => rpc.call_unless_still(limit, relay, &request.forwarded_to(node)).await,
+            None => rpc.call_unless_still(limit, node, request).await,
         };
         self.heard.lock().extend(answer.is_ok().then(|| (relay.unwrap_or(node), Instant::now())));
         // The trouble may be with the relay, so the next call looks for a route afresh.
@@ -92,6 +93,11 @@ impl Routes {
             Some(_) => error,
             None => io::Error::new(error.kind(), format!("{}: {error}", self.name(relay.unwrap_or(node)))),
         })
+    }
+
+    /// Whether a slow, bulky call to a node has lately shown progress. Pings may then be lost only because it fills the link.
+    pub fn is_advancing(&self, node: usize) -> bool {
+        self.bulk.is_advancing(self.relays.lock().get(&node).copied().unwrap_or(node))
     }
 
     /// Pings these nodes all at once, and returns the first of them in order that answers in time.
@@ -113,6 +119,10 @@ impl Routes {
         let (None, Some(relay)) = tokio::join!(biased; ping(node, request), answered.next()) else {
             return false;
         };
+        // Signs of progress are small, so they do not vouch for a link that may lose large packets.
+        if self.bulk.is_advancing(node) && !self.timed_out.lock().contains(&node) {
+            return false;
+        }
         self.relays.lock().insert(node, relay);
         if self.reported.lock().insert(node) {
             let (node, relay) = (self.name(node), self.name(relay));

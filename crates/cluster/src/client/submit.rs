@@ -125,7 +125,10 @@ impl Submission<'_> {
                 let mut latest = job_update.clone();
                 while latest.view.epoch == job_update.view.epoch {
                     tokio::time::sleep(limit / 2).await;
-                    let Ok(_) = client.routes.call_by_known_route(limit / 2, node, &Request::Ping).await else { break };
+                    let ping = client.routes.call_by_known_route(limit / 2, node, &Request::Ping).await;
+                    if ping.is_err() && !client.routes.is_advancing(node) {
+                        break;
+                    }
                     // On a crowded link the primary's own news may be late, so any node may tell.
                     let Ok(news) = client.job_update(Some(&latest)).await else { break };
                     latest = news;

@@ -177,6 +177,16 @@ pub async fn forge(client: Arc<Client>, judge: Arc<Judge>) -> Result<(), ClientE
     }
 }
 
+/// Looks up one k-mer so many `times`, in one request.
+pub async fn query_in_bulk(client: Arc<Client>, judge: Arc<Judge>, times: usize) -> Result<(), ClientError> {
+    let k = client.k().await?;
+    let asked = vec![pick(&Workload::counts(&judge.workload, k)); times];
+    let answers =
+        with_width!(k, W => client.counts(&vec![Kmer::<W>::from_letters(&asked[0].0).unwrap(); times]).await?);
+    judge.looked_up(&asked, &answers);
+    Ok(())
+}
+
 /// Looks up k-mers over and over. Once the faults are over and the job has published, it stops the job.
 pub async fn query(client: Arc<Client>, judge: Arc<Judge>, is_calm: Arc<AtomicBool>) -> Result<(), ClientError> {
     let k = client.k().await?;

@@ -251,6 +251,15 @@ impl Script {
         port
     }
 
+    /// Saves any batch as the first of the stream, and does not have it acknowledged.
+    pub fn save_as_first(&mut self, batch: thresh_reads::Batch) -> Result<(), String> {
+        let port = self.nodes().end;
+        self.cluster.start_client(port, |client, judge| async move {
+            client.stream(&judge.workload.inputs[0].declared.name).await?.save(0, &batch).await.map(drop)
+        });
+        self.await_exit(port)
+    }
+
     /// Has the client send the batches that are saved over and over.
     pub fn load(&mut self) {
         let (port, saved) = (self.nodes().end, self.saved);
@@ -277,6 +286,12 @@ impl Script {
     /// Runs a client that reaches only these nodes, and asks the job to end.
     pub fn stop_at(&mut self, nodes: &[Port]) -> Result<(), String> {
         self.ask_at(nodes, |client| async move { client.stop().await })
+    }
+
+    pub fn start_lookup(&mut self, kmers: usize) -> Port {
+        let port = self.nodes().end;
+        self.cluster.start_client(port, move |client, judge| clients::query_in_bulk(client, judge, kmers));
+        port
     }
 
     pub fn answers_lookups_at(&mut self, nodes: &[Port]) -> bool {

@@ -117,3 +117,18 @@ fn a_node_that_hangs_in_a_lookup_is_left_out() {
     job.await_role(1, Role::Member);
     assert!(!without_it.is_empty() && counts(&job) == without_it, "the counts differ");
 }
+
+#[test]
+fn a_query_waits_for_a_lookup_that_advances() {
+    let mut job = spilling(Setup::nodes(4).without_stream().with("--serve"));
+    job.release_all();
+    job.start_all();
+    job.await_status("it has published", |status| status.published && status.phase == Phase::PUBLISH);
+    fs::write(job.path("probes.fa"), &fs::read(job.path("reads/genome.fa")).unwrap()[..100_000]).unwrap();
+    job.change(|script| script.disks = [(1, DiskFault::SpilledReadsCrawl)].into());
+    let mut query = job.client_command("query --fasta probes.fa --timeout 3", job.peers());
+    std::thread::sleep(Duration::from_secs(7));
+    assert_eq!(query.exit(), None, "{}", query.output().lines().last().unwrap_or_default());
+    job.change(|script| script.disks.clear());
+    query.succeeds();
+}

@@ -20,22 +20,22 @@ pub(crate) struct QueryIndex {
 }
 
 impl QueryIndex {
-    /// Keys of one shard are best given together. It blocks, and counts each shard that it has done.
-    pub fn look_up(&self, plan: u64, keys: &[u8], shards_done: &AtomicU64) -> Result<Vec<u64>, String> {
+    /// Keys of one partition are best given together. It blocks, and counts each partition that it has done.
+    pub fn look_up(&self, plan: u64, keys: &[u8], partitions_done: &AtomicU64) -> Result<Vec<u64>, String> {
         if plan != self.directory.digest {
             return Err("the plan has changed".to_owned());
         }
-        with_width!(self.directory.plan.k(), W => self.counts::<W>(keys, shards_done))
+        with_width!(self.directory.plan.k(), W => self.counts::<W>(keys, partitions_done))
     }
 
-    fn counts<const W: usize>(&self, keys: &[u8], shards_done: &AtomicU64) -> Result<Vec<u64>, String> {
+    fn counts<const W: usize>(&self, keys: &[u8], partitions_done: &AtomicU64) -> Result<Vec<u64>, String> {
         let keys = read_keys::<W>(keys);
         let mut counts = Vec::with_capacity(keys.len());
-        for keys in keys.chunk_by(|a, b| a.0.shard == b.0.shard) {
+        for keys in keys.chunk_by(|a, b| a.0 == b.0) {
             let shard = self.shards.get(&keys[0].0.shard).ok_or("another node owns these k-mers")?;
             let found = shard.lookup(keys, &mut counts).inspect_err(|_| self.is_damaged.store(true, Relaxed));
             found.map_err(|error| error.to_string())?;
-            shards_done.fetch_add(1, Relaxed);
+            partitions_done.fetch_add(1, Relaxed);
         }
         Ok(counts)
     }

@@ -128,4 +128,6 @@ scenarios! {
     streams::a_second_host_may_return_at_any_moment_while_the_results_are_published: 24,
     streams::a_copy_that_rots_unread_is_replaced_before_the_other_is_lost: 12,
     streams::machines_that_share_a_name_acknowledge_nothing: 3,
+    streams::a_client_waits_for_a_batch_that_fills_its_thin_link: 6,
+    streams::a_client_waits_for_a_lookup_that_its_link_carries_in_bursts: 6,
 }

@@ -1,9 +1,15 @@
-//! Streams whose batches are lost or damaged, or would not be on two machines.
+//! Streams whose batches are lost or damaged, or would not be on two machines, and clients on thin links.
 
 use thresh_cluster::Phase;
 
 use crate::disk::Ailment;
+use std::sync::OnceLock;
+
+use thresh_reads::InputError;
+
+use crate::cluster::CLIENT_PATIENCE;
 use crate::entropy::{millis, pick};
+use crate::network::Trouble;
 use crate::script::{Script, seconds};
 use crate::workload::{LONG_PAUSE_LIMIT, Workload};
 
@@ -119,4 +125,40 @@ pub fn machines_that_share_a_name_acknowledge_nothing() -> Script {
         assert!(reason.contains("give each machine its own --host"), "{reason}");
     }
     job.abandon()
+}
+
+/// The batch needs twice as long as the client waits for a job that makes no progress.
+pub fn a_client_waits_for_a_batch_that_fills_its_thin_link() -> Script {
+    let (mut job, text, kept) =
+        (Script::running(&[0, 1, 2]), format!(">r\n{}\n", "ACGT".repeat(250_000)), OnceLock::new());
+    thresh_reads::for_each_batch_of("long", text.as_bytes(), 2 << 20, 1, |_, batch| {
+        kept.get_or_init(|| batch);
+        Ok::<_, InputError>(())
+    })
+    .unwrap();
+    let batch = kept.into_inner().unwrap();
+    let rate = batch.bytes().len() as u64 / (2 * CLIENT_PATIENCE.as_secs());
+    job.trouble(vec![Trouble::Congestible(vec![1 << 30, 1 << 30, 1 << 30, rate])]);
+    job.save_as_first(batch).unwrap();
+    job.heal();
+    job
+}
+
+pub fn a_client_waits_for_a_lookup_that_its_link_carries_in_bursts() -> Script {
+    let mut workload = Workload::streamed(&[0, 1, 2]);
+    workload.serve();
+    let mut job = Script::of(workload);
+    job.start_all();
+    job.save_rest();
+    job.close_and_end_ingest();
+    job.await_status("it has published", |it| it.published);
+    let client = job.start_lookup(10_000);
+    for (rate, time) in [(16_000, 1), (1, 4)].repeat(12) {
+        job.trouble(vec![Trouble::Congestible(vec![1 << 30, 1 << 30, 1 << 30, rate])]);
+        job.wait(seconds(time));
+    }
+    job.heal();
+    job.await_exit(client).unwrap();
+    job.stop_at(&[0, 1, 2]).unwrap();
+    job
 }

@@ -29,6 +29,12 @@ pub fn hang_while(fault: DiskFault) {
     }
 }
 
+pub fn crawl_while(fault: DiskFault) {
+    if unless(fault).is_err() {
+        std::thread::sleep(10 * POLL);
+    }
+}
+
 /// Whether this is a file of spills, which has no name.
 pub fn is_spill(path: &Path) -> bool {
     path.to_str().is_some_and(|path| path.contains("/node-") && path.ends_with("(deleted)"))
@@ -86,9 +92,7 @@ impl File for UnreliableFile {
     fn read_at(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
         if self.name.starts_with("batches-") {
             hang_while(DiskFault::ReadsHang);
-            if unless(DiskFault::ReadsCrawl).is_err() {
-                std::thread::sleep(10 * POLL);
-            }
+            crawl_while(DiskFault::ReadsCrawl);
         }
         unless(DiskFault::ReadsFail).and_then(|()| self.sound.read_at(offset, bytes))
     }

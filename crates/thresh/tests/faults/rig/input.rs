@@ -18,6 +18,7 @@ unsafe extern "C" fn pread64(descriptor: c_int, buffer: *mut c_void, count: usiz
         let path = std::fs::read_link(format!("/proc/self/fd/{descriptor}")).unwrap_or_default();
         if disk::is_spill(&path) {
             disk::hang_while(DiskFault::SpilledReadsHang);
+            disk::crawl_while(DiskFault::SpilledReadsCrawl);
         }
         if path.extension().is_some_and(|extension| extension == "fq") {
             // SAFETY: the kernel has just written so many bytes there.

@@ -86,6 +86,8 @@ pub enum DiskFault {
     /// Reads of saved batches hang.
     ReadsHang,
     SpilledReadsHang,
+    /// Each read of what has been spilled takes a tenth of a second.
+    SpilledReadsCrawl,
     /// Even what the command syncs in its `--state-dir` before its node starts fails with this error, or hangs.
     Unusable(Option<i32>),
     /// The spills of what comes from other nodes hang.
