@@ -4,6 +4,7 @@ use std::io::{self, ErrorKind};
 use std::net::{IpAddr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use parking_lot::Mutex;
@@ -22,6 +23,10 @@ use crate::lock::TIME_TO_DIE;
 use crate::machine;
 use crate::memory::{self, AllocatorTuning};
 use crate::state::StateDir;
+
+/// A job's pause begins only once its nodes have found a leader and have gathered. So the client of a node's pipes waits this
+/// much longer than the pause limit, and leaves it to the job to give up.
+const TIME_TO_GATHER: Duration = Duration::from_secs(15);
 
 /// Replaces parts of the platform that a node runs on. The fault tests give it a network and a disk that can fail.
 pub type PlatformHook = fn(Platform) -> Platform;
@@ -43,8 +48,8 @@ impl StandaloneNode<'_> {
     pub fn run(self, own_pipes: Pipes, hook: PlatformHook) -> Result<(Outcome, Option<u64>)> {
         let Self { config, node_id, state, listener, secret_file, shows_progress, finished_jobs } = self;
         let endpoint = Arc::new(Endpoint::new(&Secret::load(&secret_file)?).for_links(config.workload(0).links));
-        let client =
-            Arc::new(Client::new(endpoint.clone(), Some(&config.spec.name()), &config.spec.peers, config.pause_limit));
+        let patience = config.pause_limit + TIME_TO_GATHER;
+        let client = Arc::new(Client::new(endpoint.clone(), Some(&config.spec.name()), &config.spec.peers, patience));
         let mut job = None;
         let outcome = runtime_for(&config)?.block_on(async {
             // A node that keeps its reads must be able to resume the job, once the host with the results is lost.

@@ -7,6 +7,7 @@ use std::time::SystemTime;
 
 use flate2::Compression;
 use flate2::write::GzEncoder;
+use rustix::fs::{CWD, Mode, mkfifoat};
 use thresh_cluster::Phase;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -35,6 +36,29 @@ fn with_a_node_that_never_comes_back() {
     job.cut_power();
     job.setup.args.push("--gone=0");
     (1..4).for_each(|node| job.start_node(node));
+    job.succeeds();
+}
+
+/// The nodes gather for longer than the pause limit.
+#[test]
+fn with_a_pipe_and_a_node_that_never_comes_back() {
+    let mut job = Setup { args: vec![FILE, "pipe"], ..Setup::nodes(4) }.prepare();
+    let pipe = job.path("pipe");
+    mkfifoat(CWD, &pipe, Mode::RWXU).unwrap();
+    std::thread::spawn(|| fs::write(pipe, SAMPLE.text(STREAM)));
+    job.start_node(0);
+    job.setup.args.pop();
+    (1..4).for_each(|node| job.start_node(node));
+    job.await_first_team();
+    job.run_until(job.all(), Spot::SCATTER);
+    job.kill(job.all());
+    job.release_all();
+
+    job.setup.pause_limit = 4;
+    job.setup.args.push("--gone=3");
+    (1..3).for_each(|node| job.start_node(node));
+    job.setup.args.extend(["pipe", "--use-saved-pipes"]);
+    job.start_node(0);
     job.succeeds();
 }
 
