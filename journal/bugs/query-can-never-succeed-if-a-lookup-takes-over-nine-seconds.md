@@ -9,9 +9,9 @@
 
 **Fix.** A client's limit is now on the time without a sign of progress. A node sends such a sign up to four times a second while a lookup finishes partitions, and
 [while a request trickles in](submit-gives-up-on-a-thin-link-that-it-keeps-full.md). A relay passes the signs on. After a sign, the limit is at least 10 s, since a thin link
-delivers in bursts. A node that is dead or hung sends none.
+delivers in bursts. A node that is dead or hung sends none. The time-out of a query also begins anew when some owners have answered.
 
-**Test.** `a_query_waits_for_a_lookup_that_advances` and `a_client_waits_for_a_lookup_that_its_link_carries_in_bursts`. Without the fix, the query gives up.
+**Test.** `a_query_waits_for_a_lookup_that_advances`, `a_client_waits_for_a_lookup_that_its_link_carries_in_bursts` and `the_answers_of_some_owners_are_progress`. Without the fix, the query gives up.
 No test has a slow lookup behind a relay.
 
 **Cost.** The protocol has a new message. A node that dies or hangs within 10 s of a sign is given up only after those 10 s.

@@ -32,7 +32,7 @@ impl Client {
                 async move { (indices, self.routes.call(limit, owner as usize, &request).await) }
             };
             let answers = join_all(by_owner(&directory, kmers, &unanswered).into_iter().map(ask)).await;
-            unanswered.clear();
+            let asked = std::mem::take(&mut unanswered).len();
             let mut failure = None;
             for (indices, answer) in answers {
                 match answer {
@@ -46,6 +46,9 @@ impl Client {
                 }
             }
             let Some(failure) = failure else { return Ok(counts) };
+            if unanswered.len() < asked {
+                retries.note_progress();
+            }
             retries.after(failure).await?;
             let latest = self.directory(Some(&directory)).await?;
             if latest.is_being_replaced || latest.epoch > directory.epoch {

@@ -187,6 +187,20 @@ pub async fn query_in_bulk(client: Arc<Client>, judge: Arc<Judge>, times: usize)
     Ok(())
 }
 
+/// Two seconds after it has found the job, looks up many k-mers of every owner, and far more of one.
+pub async fn query_unevenly(client: Arc<Client>, judge: Arc<Judge>) -> Result<(), ClientError> {
+    let k = client.k().await?;
+    let counts = Workload::counts(&judge.workload, k);
+    let asked = Vec::from_iter((0..1000).map(|_| pick(&counts)).chain(vec![pick(&counts); 10_000]));
+    sleep(Duration::from_secs(2)).await;
+    let answers = with_width!(k, W => {
+        let kmers: Vec<_> = asked.iter().map(|(letters, _)| Kmer::<W>::from_letters(letters).unwrap()).collect();
+        client.counts(&kmers).await?
+    });
+    judge.looked_up(&asked, &answers);
+    Ok(())
+}
+
 /// Looks up k-mers over and over. Once the faults are over and the job has published, it stops the job.
 pub async fn query(client: Arc<Client>, judge: Arc<Judge>, is_calm: Arc<AtomicBool>) -> Result<(), ClientError> {
     let k = client.k().await?;

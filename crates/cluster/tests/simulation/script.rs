@@ -294,6 +294,12 @@ impl Script {
         port
     }
 
+    pub fn start_uneven_lookup(&mut self) -> Port {
+        let port = self.nodes().end;
+        self.cluster.start_client(port, clients::query_unevenly);
+        port
+    }
+
     pub fn answers_lookups_at(&mut self, nodes: &[Port]) -> bool {
         let ask = |client: Arc<Client>| async move {
             tokio::time::timeout(seconds(20), client.k())

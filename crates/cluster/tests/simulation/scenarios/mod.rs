@@ -130,4 +130,5 @@ scenarios! {
     streams::machines_that_share_a_name_acknowledge_nothing: 3,
     streams::a_client_waits_for_a_batch_that_fills_its_thin_link: 6,
     streams::a_client_waits_for_a_lookup_that_its_link_carries_in_bursts: 6,
+    streams::the_answers_of_some_owners_are_progress: 6,
 }

@@ -9,7 +9,7 @@ use thresh_reads::InputError;
 
 use crate::cluster::CLIENT_PATIENCE;
 use crate::entropy::{millis, pick};
-use crate::network::Trouble;
+use crate::network::{Port, Trouble};
 use crate::script::{Script, seconds};
 use crate::workload::{LONG_PAUSE_LIMIT, Workload};
 
@@ -145,6 +145,16 @@ pub fn a_client_waits_for_a_batch_that_fills_its_thin_link() -> Script {
 }
 
 pub fn a_client_waits_for_a_lookup_that_its_link_carries_in_bursts() -> Script {
+    look_up_over_thin_link(|job| job.start_lookup(10_000), &[(16_000, 1), (1, 4)].repeat(12))
+}
+
+/// The first attempt fails at once. The second outlasts the client's time-out, and fails for only one owner.
+pub fn the_answers_of_some_owners_are_progress() -> Script {
+    look_up_over_thin_link(Script::start_uneven_lookup, &[(16_000, 1), (1, 3), (10_000, 20), (1, 13)])
+}
+
+/// The client's link carries each of these `rates` in turn, for so many seconds.
+fn look_up_over_thin_link(start: fn(&mut Script) -> Port, rates: &[(u64, u64)]) -> Script {
     let mut workload = Workload::streamed(&[0, 1, 2]);
     workload.serve();
     let mut job = Script::of(workload);
@@ -152,8 +162,8 @@ pub fn a_client_waits_for_a_lookup_that_its_link_carries_in_bursts() -> Script {
     job.save_rest();
     job.close_and_end_ingest();
     job.await_status("it has published", |it| it.published);
-    let client = job.start_lookup(10_000);
-    for (rate, time) in [(16_000, 1), (1, 4)].repeat(12) {
+    let client = start(&mut job);
+    for &(rate, time) in rates {
         job.trouble(vec![Trouble::Congestible(vec![1 << 30, 1 << 30, 1 << 30, rate])]);
         job.wait(seconds(time));
     }
