@@ -127,6 +127,14 @@ impl Outflow {
         Self(std::array::from_fn(|level| self.0[level] + other.0[level]))
     }
 
+    /// Confirms [`Rules::molecule_tenths`] if less than half as much leads into the genome as the deepest sequence would give as a
+    /// repeat. The spectrum alone cannot tell young repeats from molecules.
+    pub fn molecule_tenths(&self, rules: &Rules) -> Option<u64> {
+        rules
+            .molecule_tenths
+            .filter(|_| rules.deepest_count >= LEAST_SOURCE_COUNT && self.0[0] < 10 * rules.deepest_count)
+    }
+
     /// The powers of two from which on all sequence belongs to molecules, each with its outflow. That and the count of one
     /// `copy` are in tenths.
     fn levels_of_molecules(&self, copy: u64) -> impl Iterator<Item = (u64, u64)> {
@@ -163,6 +171,9 @@ impl<'a> Sources<'a> {
     pub fn add_outflow(&self, outflow: &mut Outflow, unitig: Coverage, base: impl Fn(usize) -> u8) {
         if self.kind == EchoKind::Frequent && unitig.mean_tenths() > self.rules.error_tenths {
             let [least, most] = self.likeness(unitig, base).map(|count| (u64::BITS - count.leading_zeros()) as usize);
+            // The lowest level is of what leads into the genome, which a molecule's own variants do not.
+            let is_of_molecule = self.rules.molecule_tenths.is_some_and(|least| 2 * unitig.mean_tenths() >= least);
+            let least = least.max(is_of_molecule.into()).min(most);
             outflow.0[least..most].iter_mut().for_each(|tenths| *tenths += unitig.mean_tenths());
         }
     }

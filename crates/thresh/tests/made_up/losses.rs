@@ -163,6 +163,20 @@ fn a_trace_of_other_dna_does_not_cut_a_small_deep_genome() {
 }
 
 #[test]
+fn young_repeats_are_not_written_as_pieces_of_a_molecule() {
+    let mut sample = Sample::new(4);
+    let family = sample.random(1500);
+    let genome = String::from_iter((0..60).map(|_| sample.random(600) + &sample.mutated(&family, 500)));
+    sample.read(&genome, 30);
+    for options in ["", "--single"] {
+        sample.assemble(options);
+        let alternates = sample.sequences("out/alternates.fa").len();
+        assert!(alternates < 10, "{alternates} with '{options}'");
+    }
+    sample.assert_same_as_reference("--single");
+}
+
+#[test]
 fn a_deep_molecule_in_two_variants_is_written_beside_a_thin_genome() {
     let mut sample = Sample::new(3);
     let (genome, circle) = (sample.random(30_000), sample.random(4000));
