@@ -7,7 +7,7 @@
 **Cause.** [Such a node goes without its folder](sick-disk-at-the-start-fails-a-peers-job.md), so it does not know whose the batches are.
 
 **Fix.** After a success, a node whose disk is only full clears away as any other does. A folder goes only if its manifest is of the very job that has succeeded, or if it has no
-batches. A disk that fails or hangs is still left alone, with a warning.
+batches. A disk that fails or hangs is still left alone, with a warning. This fix [could delete the only copy of acknowledged reads](full-disk-and-old-disk-lose-acknowledged-reads.md), which is mended.
 
 **Test.** `a_node_that_has_restarted_on_a_full_disk_clears_its_folder_away_after_a_success`. Without the fix the folder stays.
 

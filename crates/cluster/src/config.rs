@@ -143,7 +143,8 @@ pub struct Config {
     pub incarnation: u64,
     /// Whether it is certain that this node has had no earlier process in this job. An empty folder does not show that.
     pub is_first_process: bool,
-    /// Whether the node goes without its state folder, which may hold an earlier run's state, since its disk is sick.
+    /// Whether the node's disk is sick, so that it cannot write in its state folder. That may hold an earlier run's state,
+    /// which the node may be unable to read too.
     pub lacks_folder: bool,
     /// If all nodes give this, the leader refuses a new job that cannot fit.
     pub disk_room: Option<DiskRoom>,

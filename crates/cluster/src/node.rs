@@ -20,7 +20,7 @@ use crate::control::discovery::Discovery;
 use crate::control::ending::Ending;
 use crate::control::follower::Follower;
 use crate::control::leader::Leader;
-use crate::control::manifest::ManifestFile;
+use crate::control::manifest::{ManifestFile, SavedJob};
 use crate::control::progress::Progress;
 use crate::control::raft::RaftNode;
 use crate::epochs::{Epochs, PendingLinks};
@@ -169,6 +169,12 @@ impl Node {
     /// The id of the job that this node's manifest is of.
     pub fn job(&self) -> Option<u64> {
         self.follower.manifest.latest().map(|manifest| manifest.job)
+    }
+
+    /// Whether a folder of this node's job may hold acknowledged batches that the last team has never heard of. It cannot if
+    /// one process has been in both that team and the folder's last.
+    pub fn may_have_forgotten(&self, saved: &SavedJob) -> bool {
+        self.follower.manifest.inspect(|it| saved.may_know_more_than(it)) == Some(true)
     }
 
     /// Whether a node may have missed the success that [`Node::run`] has returned, so that the next command of this one

@@ -112,14 +112,14 @@ impl MarkedFolder {
         for name in folder.own_names(|name| NOTES.contains(&name))? {
             notes.push((name.clone(), folder.read(&name, REMEDY)?));
         }
-        parent.sync().map(|()| NodeFiles { folder, mark, notes, may_create: true, is_closed: false.into() })
+        parent.sync().map(|()| NodeFiles { folder, mark, notes, may_write: true, is_closed: false.into() })
     }
 
     /// Opens it for somebody who only looks, and who therefore makes no file in a folder that another is deleting.
     pub fn open_to_read(&self) -> io::Result<NodeFiles> {
         let Found { parent, folder, mark, .. } = self.find_marked()?;
         parent.sync()?;
-        Ok(NodeFiles { folder, mark, notes: Vec::new(), may_create: false, is_closed: false.into() })
+        Ok(NodeFiles { folder, mark, notes: Vec::new(), may_write: false, is_closed: false.into() })
     }
 
     /// The names of the files in it.
@@ -247,7 +247,7 @@ pub struct NodeFiles {
     mark: Option<Mark>,
     /// The names and the contents of the notes, as they were when the folder was opened.
     notes: Vec<(String, Vec<u8>)>,
-    may_create: bool,
+    may_write: bool,
     /// Whoever makes a name in the folder holds this for reading.
     is_closed: RwLock<bool>,
 }
@@ -263,11 +263,13 @@ impl NodeFiles {
         Ok(self.folder.list()?.into_iter().filter(|name| Self::is_ours(name)).collect())
     }
 
-    /// Opens a file for reading and writing. It is made if it is not there, and keeps its content if it is.
+    /// Opens a file, and keeps its content. Unless the folder was opened only to read, it can be written, and is made if it
+    /// is not there.
     pub fn open(&self, name: &str) -> io::Result<File> {
         debug_assert!(Self::is_ours(name), "`{name}` would never be deleted; add it to NODE_FILES in {}", file!());
         let _open = self.keep_open()?;
-        self.folder.open(name, File::options().read(true).write(true).create(self.may_create).mode(PRIVATE), REMEDY)
+        let may_write = self.may_write;
+        self.folder.open(name, File::options().read(true).write(may_write).create(may_write).mode(PRIVATE), REMEDY)
     }
 
     /// Replaces `to` in one step.

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use thresh_cluster::{BEFORE_READER, Client, Config, Declared, DiskRoom, Outcome};
-use thresh_files::{Access, Mark};
+use thresh_cluster::{BEFORE_READER, Client, Config, Declared, DiskRoom, Node, Outcome};
+use thresh_files::{Access, Mark, NodeFiles};
 use thresh_transport::{Endpoint, Secret};
 
 use crate::args::{Job, peer_list};
@@ -19,7 +19,7 @@ use crate::node::{self, PlatformHook, StandaloneNode};
 use crate::resources::Resources;
 use crate::resume::{self, Attempt};
 use crate::sick_disk::SickDisk;
-use crate::state::{PEERS, StateDir};
+use crate::state::{PEERS, StateDir, unless_hung};
 use crate::{input_size, inputs, machine, output, setup};
 
 /// Runs the node until the job ends.
@@ -38,7 +38,7 @@ pub fn run(job: &Job, hook: PlatformHook) -> Result<()> {
     if let Some(secret_file) = job.cluster.secret_file.as_deref().filter(|_| peers.len() > 2)
         && let Some(disk) = SickDisk::find(&StateDir::path_of(job), Duration::from_secs(job.cluster.pause_limit))
     {
-        return run_without_folder(job, (peers, node_id), secret_file, forfeited, disk, hook);
+        return run_without_folder(job, (peers, node_id), secret_file, (published, forfeited), disk, hook);
     }
     let state = StateDir::of(job)?;
     let lock = state.lock(&job.assembly.out, Access::Shared)?;
@@ -89,8 +89,8 @@ fn run_without_folder(
     job: &Job,
     (peers, node_id): (Vec<String>, usize),
     secret_file: &Path,
-    forfeited: Option<u64>,
-    disk: SickDisk,
+    (published, forfeited): (Option<u64>, Option<u64>),
+    mut disk: SickDisk,
     hook: PlatformHook,
 ) -> Result<()> {
     let (inputs, pipes) =
@@ -101,8 +101,16 @@ fn run_without_folder(
     let _lock = FolderLock::take(&[&job.assembly.out], Access::Shared)?;
     let endpoint = Endpoint::new(&Secret::load_or_create(secret_file)?);
     let (mark, listener) = (identity(job, secret_file, &peers)?, listen_as_peer(&peers[node_id])?);
-    let config = configure(job, (peers, node_id), inputs, mark)?;
-    let is_full = disk.is_full;
+    let saved =
+        if disk.hangs() { None } else { unless_hung(job, || find_saved_state(job, mark, node_id, peers.len())) };
+    let inputs = saved.as_ref().map_or(inputs, |(attempt, ..)| attempt.inputs.clone());
+    let mut config = configure(job, (peers, node_id), inputs, mark)?;
+    let (is_full, is_read) = (disk.is_full(), saved.is_some());
+    if let Some((attempt, files, finished_jobs)) = saved {
+        (config.published, config.finished_jobs) = (published, finished_jobs);
+        attempt.doubt_streams_of_other_command(job, &mut config);
+        disk.read_from(files);
+    }
     let disk_room = is_full.then(|| room_for(&config, 0));
     let spill_dir = StateDir::path_of(job);
     let config = Config { node: node_id, spill_dir, forfeited, lacks_folder: true, disk_room, ..config };
@@ -110,20 +118,42 @@ fn run_without_folder(
     let (node, outcome) =
         runtime.block_on(node::run_on(Arc::new(disk), config, listener, endpoint, hook, |_, _| false))?;
     if matches!(outcome, Outcome::Published(_)) && !job.cluster.keep_state {
-        let cleared =
-            if is_full { clear_full_disk(job, mark, &outcome, node.job()) } else { Err(anyhow!("its disk is sick")) };
+        let cleared = if is_full {
+            clear_full_disk(job, mark, &outcome, &node, (!is_read).then_some(node_id))
+        } else {
+            Err(anyhow!("its disk is sick"))
+        };
         let place = StateDir::path_of(job);
         cleared.unwrap_or_else(|error| tracing::warn!("nothing in {} is cleared away: {error:#}", place.display()));
     }
     node::into_result(job, outcome)
 }
 
-/// Deleting takes no room. Only the manifests say which folders are of the job that has succeeded.
-fn clear_full_disk(job: &Job, mark: Mark, outcome: &Outcome, job_id: Option<u64>) -> Result<()> {
+/// Gives the folder that this command would resume on a sound disk, and the node's records of finished jobs. It gives
+/// `None` if there is none, or it cannot be read.
+fn find_saved_state(job: &Job, mark: Mark, node_id: usize, nodes: usize) -> Option<(Attempt, NodeFiles, Vec<u64>)> {
+    let state = StateDir::existing(job)?;
+    let attempt = Attempt::check(job, &state, mark, node_id..node_id + 1, nodes, &setup::host(job)).ok()?;
+    let folder = attempt.resumed_folder().filter(|it| it.saved_job().is_ok())?;
+    let (files, finished_jobs) = (folder.open_to_read().ok()?, FinishedJobs::new(&state, mark, node_id).list().ok()?);
+    let can_be_opened = files.list().ok()?.iter().all(|name| files.open(name).is_ok());
+    can_be_opened.then_some((attempt, files, finished_jobs))
+}
+
+/// Deleting takes no room. Only the manifests say which folders are of the job that has succeeded. A folder that the job
+/// has not read may hold acknowledged reads that it has forgotten.
+fn clear_full_disk(job: &Job, mark: Mark, outcome: &Outcome, node: &Node, unread: Option<usize>) -> Result<()> {
     let Some(state) = StateDir::existing(job) else { return Ok(()) };
+    if let Some(folder) = unread.map(|node_id| state.node(node_id)) {
+        ensure!(
+            !(folder.saved_job()?.is_some_and(|it| node.may_have_forgotten(&it)) && folder.has_saved_reads()?),
+            "{} could not be read at the start, and may hold other reads of a stream; remove it if they are not needed",
+            folder.path().display()
+        );
+    }
     let (command, lock) = (resume::command_digest(job)?, state.lock(&job.assembly.out, Access::Shared)?);
     let cleanup = Cleanup { mark, command, id: None, keep_state: false, is_resuming: true, replaces_others: false };
-    cleanup.run(&state, outcome, job_id);
+    cleanup.run(&state, outcome, node.job());
     drop(lock);
     state.remove_if_unused();
     Ok(())

@@ -318,6 +318,11 @@ impl Attempt {
         !self.resumed.is_empty()
     }
 
+    /// The folder of the first node that it goes on from, wherever that is now.
+    pub fn resumed_folder(&self) -> Option<&NodeDir> {
+        self.resumed.first().map(|it| &it.folder)
+    }
+
     /// Keeps the job's name from vouching for closed streams if that state began with another OUT, or other names of
     /// reads. The name may have been used again for the next sample.
     pub fn doubt_streams_of_other_command(&self, job: &Job, config: &mut Config) {

@@ -1,9 +1,11 @@
 //! Lets a node of `--peers` join its job though its state disk is full, fails or hangs from the start.
 //!
-//! A new job needs every node, since each names its own reads. So such a node goes without its folder, and leaves whatever
-//! may be there alone while the job runs. To the job, it has lost its disk and has a new one that takes no writes: it supplies any reads that
-//! only it has, and the others do the rest. But what is in that folder may come back, so the others keep a record of the
-//! job's end, and a job with streams counts on no more than one such node: see [`thresh_cluster::Config::lacks_folder`].
+//! A new job needs every node, since each names its own reads. So such a node writes nothing in its folder while the job
+//! runs. It supplies any reads that only it has, and the others do the rest.
+//!
+//! The folder is still read, since the others' disks may be old or lost. If that fails too, or the disk hangs, it looks empty
+//! to the job. But what is there may come back, so the others keep a record of the job's end, and a job with streams counts
+//! on no more than one such node: see [`thresh_cluster::Config::lacks_folder`].
 
 use std::io::{self, ErrorKind, Write};
 use std::path::Path;
@@ -20,10 +22,20 @@ const LEAST_PATIENCE: Duration = Duration::from_secs(20);
 /// The notes and the manifest of a node take about this much.
 const PROBE_BYTES: usize = 64 << 10;
 
-/// Stands in for a disk that cannot be used. It has no files, and every write fails.
+/// The beginnings of the names of the files that a node can supply from. Whatever else it has can be made again.
+const SUPPLIES: [&str; 2] = ["manifest-", "batches-"];
+
+/// Stands in for a disk that cannot be written. It has no files, unless it has been given some to read.
 pub struct SickDisk {
     pub trouble: String,
-    pub is_full: bool,
+    cause: ErrorKind,
+    folder: Option<Arc<dyn Disk>>,
+}
+
+/// One of those files.
+struct SickFile {
+    file: Arc<dyn File>,
+    trouble: String,
 }
 
 impl SickDisk {
@@ -33,16 +45,32 @@ impl SickDisk {
         let (patience, (sender, result), probed) =
             (LEAST_PATIENCE.max(pause_limit / 2), mpsc::channel(), folder.to_owned());
         std::thread::spawn(move || sender.send(probe(&probed)));
-        let sick = |cause, is_full| Self { trouble: format!("cannot write in {}: {cause}", folder.display()), is_full };
+        let sick = |words, cause| Self {
+            trouble: format!("cannot write in {}: {words}", folder.display()),
+            cause,
+            folder: None,
+        };
         // Seconds are counted one by one, so that a stop of this process does not count.
         let Some(result) = (0..patience.as_secs()).find_map(|_| result.recv_timeout(Duration::from_secs(1)).ok())
         else {
-            return Some(sick(format!("no answer for {patience:.0?}"), false));
+            return Some(sick(format!("no answer for {patience:.0?}"), ErrorKind::TimedOut));
         };
         let error = result.err()?;
         let cause = error.chain().find_map(|cause| cause.downcast_ref::<io::Error>())?;
-        let is_full = matches!(cause.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded);
-        (is_full || thresh_files::is_disk_failure(cause)).then(|| sick(cause.to_string(), is_full))
+        Some(sick(cause.to_string(), cause.kind())).filter(|it| it.is_full() || thresh_files::is_disk_failure(cause))
+    }
+
+    pub fn is_full(&self) -> bool {
+        matches!(self.cause, ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
+    }
+
+    pub fn hangs(&self) -> bool {
+        self.cause == ErrorKind::TimedOut
+    }
+
+    /// Shows the manifest and the saved batches of this folder.
+    pub fn read_from(&mut self, folder: impl Disk + 'static) {
+        self.folder = Some(Arc::new(folder));
     }
 
     fn fail<T>(&self) -> io::Result<T> {
@@ -58,11 +86,17 @@ fn probe(folder: &Path) -> Result<()> {
 
 impl Disk for SickDisk {
     fn list(&self) -> io::Result<Vec<String>> {
-        Ok(Vec::new())
+        let mut names = self.folder.as_ref().map_or(Ok(Vec::new()), |it| it.list())?;
+        names.retain(|name| SUPPLIES.iter().any(|prefix| name.starts_with(prefix)));
+        Ok(names)
     }
 
-    fn open(&self, _: &str) -> io::Result<Arc<dyn File>> {
-        self.fail()
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        match self.folder.as_ref().map(|it| it.open(name)) {
+            None => self.fail(),
+            Some(Err(error)) if error.kind() == ErrorKind::NotFound => self.fail(),
+            Some(file) => Ok(Arc::new(SickFile { file: file?, trouble: self.trouble.clone() })),
+        }
     }
 
     fn rename(&self, _: &str, _: &str) -> io::Result<()> {
@@ -74,6 +108,28 @@ impl Disk for SickDisk {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.fail()
+        self.folder.as_ref().map_or_else(|| self.fail(), |it| it.sync())
+    }
+}
+
+impl File for SickFile {
+    fn size(&self) -> io::Result<u64> {
+        self.file.size()
+    }
+
+    fn truncate(&self, _: u64) -> io::Result<()> {
+        Err(io::Error::other(self.trouble.clone()))
+    }
+
+    fn read_at(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
+        self.file.read_at(offset, bytes)
+    }
+
+    fn write_at(&self, _: u64, _: &[u8]) -> io::Result<()> {
+        Err(io::Error::other(self.trouble.clone()))
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.file.sync()
     }
 }

@@ -301,6 +301,10 @@ impl NodeDir {
         self.0.open().with_context(|| format!("cannot use {}", self.path().display()))
     }
 
+    pub fn open_to_read(&self) -> Result<NodeFiles> {
+        self.0.open_to_read().with_context(|| format!("cannot use {}", self.path().display()))
+    }
+
     pub fn write_json(&self, name: &str, value: &impl Serialize) -> Result<()> {
         self.0.write(name, &serde_json::to_vec(value)?).map_err(|error| cannot_write(&self.path().join(name), error))
     }
@@ -335,10 +339,7 @@ impl NodeDir {
     /// What the node's manifest says, if it has a sound one.
     pub fn saved_job(&self) -> Result<Option<SavedJob>> {
         let Some(mark) = self.mark()? else { return Ok(None) };
-        let files = self.0.open_to_read();
-        files
-            .and_then(|files| SavedJob::read(&files, mark.job))
-            .with_context(|| format!("cannot use {}", self.path().display()))
+        SavedJob::read(&self.open_to_read()?, mark.job).with_context(|| format!("cannot use {}", self.path().display()))
     }
 
     /// See [`SavedJob::restore_displaced`].

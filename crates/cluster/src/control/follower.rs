@@ -323,7 +323,8 @@ impl Follower {
             manifest: self.manifest.latest(),
             view: known.view.clone(),
             past: match (self.config.lacks_folder, self.config.is_first_process) {
-                (true, _) => Past::OutOfReach,
+                (true, _) if self.store.bindings().is_empty() => Past::OutOfReach,
+                (true, _) => Past::ReadOnly,
                 (false, true) => Past::None,
                 (false, false) => Past::OnDisk,
             },

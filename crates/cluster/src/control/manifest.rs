@@ -213,12 +213,19 @@ pub struct SavedJob {
     /// The sources of all of its nodes.
     pub sources: Arc<Vec<Source>>,
     mending: Mending,
+    /// The incarnations of the members of its last team.
+    team: Vec<u64>,
 }
 
 impl SavedJob {
     /// Gives `None` if there is no sound manifest of a job with this [`crate::Config::job_id`].
     pub fn read(disk: &dyn Disk, job_id: u64) -> io::Result<Option<Self>> {
-        let of = |it: JobManifest| Self { id: it.job, sources: it.sources, mending: it.arguments.mending };
+        let of = |it: JobManifest| Self {
+            id: it.job,
+            team: incarnations_of_team(&it),
+            sources: it.sources,
+            mending: it.arguments.mending,
+        };
         Ok(read_latest(disk, job_id)?.map(|(_, manifest)| of(manifest)))
     }
 
@@ -248,10 +255,21 @@ impl SavedJob {
         disk.sync().map(|()| true)
     }
 
+    /// See [`crate::Node::may_have_forgotten`].
+    pub(crate) fn may_know_more_than(&self, later: &JobManifest) -> bool {
+        let is_unbroken = incarnations_of_team(later).iter().any(|it| self.team.contains(it));
+        self.id == later.job && self.has_stream() && !is_unbroken
+    }
+
     /// Whether any of its reads came from a client or a pipe.
     pub fn has_stream(&self) -> bool {
         self.sources.iter().any(Source::is_stream)
     }
+}
+
+fn incarnations_of_team(manifest: &JobManifest) -> Vec<u64> {
+    let processes = manifest.arguments.processes.iter();
+    processes.filter(|(node, _)| !manifest.view.absent.contains(node)).map(|(_, it)| it.incarnation).collect()
 }
 
 fn displaced_name(job: u64) -> String {

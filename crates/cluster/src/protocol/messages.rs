@@ -33,6 +33,8 @@ pub(crate) enum Past {
     None,
     /// See [`crate::Config::lacks_folder`].
     OutOfReach,
+    /// It can write nothing either, but has read bindings of streams that they have left.
+    ReadOnly,
 }
 
 /// What a process says of itself to each leader that it meets.

@@ -113,3 +113,53 @@ fn a_node_that_has_restarted_on_a_full_disk_clears_its_folder_away_after_a_succe
     job.succeeds();
     assert!(!job.disk(2).exists());
 }
+
+/// Has half of the stream acknowledged, and kills all nodes. Node 2 is then the only one that knows of those batches: the
+/// others have earlier copies of their disks, or have been away.
+fn known_only_to_node_2(away: &[usize], old: &[usize]) -> Job {
+    let mut job = Setup { shares_state_dir: false, ..Setup::nodes(3) }.run();
+    job.stream().save([0]);
+    let snapshots = Vec::from_iter(old.iter().map(|&node| (node, job.snapshot(node))));
+    job.kill(away.iter().copied());
+    job.half_saved();
+    job.kill(job.running());
+    snapshots.iter().for_each(|(node, snapshot)| job.replace_disk(*node, snapshot));
+    job
+}
+
+#[test]
+fn a_full_disk_is_read_and_makes_good_an_old_one() {
+    let mut job = known_only_to_node_2(&[0], &[1]);
+    job.change(|script| script.disks = [(2, DiskFault::FullFromTheStart)].into());
+    job.start_all();
+    let stream = job.stream();
+    assert_refused(stream.submit(1, &SAMPLE.batches[2]), "other reads");
+    assert!(job.node(2).output().contains("only supplies its reads"));
+    stream.finish();
+    job.succeeds();
+    assert!(!job.disk(2).exists());
+}
+
+/// The two would be enough of the last team, if only one of them had an old disk.
+#[test]
+fn a_full_disk_is_heard_before_two_old_ones_take_other_reads() {
+    let mut job = known_only_to_node_2(&[], &[0, 1]);
+    job.change(|script| script.disks = [(2, DiskFault::FullFromTheStart)].into());
+    job.start_all();
+    assert_refused(job.stream().submit(1, &SAMPLE.batches[2]), "other reads");
+    job.stream().save(0..SAMPLE.batches.len());
+    job.stream().close();
+    job.succeeds();
+}
+
+#[test]
+fn a_folder_that_could_not_be_read_stays_if_it_may_have_reads_that_the_job_has_forgotten() {
+    let mut job = known_only_to_node_2(&[0], &[1]);
+    fill_disks(&job, &[2]);
+    job.start_all();
+    let stream = job.half_saved();
+    job.change(|script| script.disks = [(2, DiskFault::Full)].into());
+    stream.finish();
+    job.succeeds();
+    assert!(job.disk(2).exists() && job.has_batches(2));
+}

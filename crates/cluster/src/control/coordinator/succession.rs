@@ -153,7 +153,8 @@ pub(super) fn is_stop_final(roster: &Roster) -> bool {
 
 /// Whether these nodes know what each team that may be the last has bound its streams to, if any node that is heard does.
 /// A member of that team knows if its process was in it, or has worked on the job since. Otherwise its disk may have been lost,
-/// so it takes two. Any process knows that has had all reads, or holds the lists with which they were closed.
+/// so it takes two, and any that would be left out only because it cannot write. Any process knows that has had all reads, or
+/// holds the lists with which they were closed.
 pub(super) fn remembers_streams(roster: &Roster, manifest: &JobManifest, is_member: impl Fn(usize) -> bool) -> bool {
     let knows_all = |it: &Follower| {
         has_had_all_reads(it, manifest) || it.hello.has_all_lists && it.manifest_job == Some(manifest.job)
@@ -161,6 +162,8 @@ pub(super) fn remembers_streams(roster: &Roster, manifest: &JobManifest, is_memb
     if !manifest.has_stream() || roster.followers.iter().any(|(&node, it)| is_member(node) && knows_all(it)) {
         return true;
     }
+    let is_read_only = |it: &Follower| it.hello.past == Past::ReadOnly && it.manifest_job == Some(manifest.job);
+    let is_any_unread = roster.followers.iter().any(|(&node, it)| is_read_only(it) && !is_member(node));
     last_teams(roster, manifest).iter().all(|(&epoch, absent)| {
         let was_there = |node: usize, it: &Follower| {
             let process = roster.latest_process(manifest.job, node).filter(|_| epoch > 0);
@@ -168,7 +171,7 @@ pub(super) fn remembers_streams(roster: &Roster, manifest: &JobManifest, is_memb
         };
         let heard = || roster.followers.iter().filter(|(node, _)| absent.binary_search(node).is_err());
         let kept = || heard().filter(|(node, _)| is_member(**node));
-        kept().count() >= heard().count().min(2)
+        kept().count() >= heard().count().min(2) && !is_any_unread
             || kept().any(|(&node, it)| it.report.job == Some(manifest.job) || was_there(node, it))
     })
 }

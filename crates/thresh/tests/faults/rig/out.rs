@@ -63,10 +63,19 @@ extern "C" fn sync_file_range(descriptor: c_int, offset: i64, count: i64, flags:
     unsafe { libc::syscall(libc::SYS_sync_file_range, descriptor, offset, count, flags) as c_int }
 }
 
+fn is_scratch(descriptor: c_int) -> bool {
+    fs::read_link(format!("/proc/self/fd/{descriptor}")).is_ok_and(|it| it.to_string_lossy().ends_with("(deleted)"))
+}
+
 fn sync(call: c_long, descriptor: c_int) -> c_int {
     crawl(descriptor, u64::MAX);
     if std::env::var_os(VARIABLE).is_some()
-        && let Some(&fault @ DiskFault::Unusable(error)) = RIG.script().disks.get(&RIG.node)
+        && let Some(&fault) = RIG.script().disks.get(&RIG.node)
+        && let Some(error) = match fault {
+            DiskFault::Unusable(error) => Some(error),
+            DiskFault::FullFromTheStart if is_scratch(descriptor) => Some(Some(libc::ENOSPC)),
+            _ => None,
+        }
         && fs::read_link(format!("/proc/self/fd/{descriptor}")).is_ok_and(|it| it.to_string_lossy().contains("/state"))
     {
         error.is_none().then(|| disk::hang_while(fault));

@@ -90,6 +90,8 @@ pub enum DiskFault {
     SpilledReadsCrawl,
     /// Even what the command syncs in its `--state-dir` before its node starts fails with this error, or hangs.
     Unusable(Option<i32>),
+    /// The command's trial write there finds no room, but what is on the disk can be read.
+    FullFromTheStart,
     /// The spills of what comes from other nodes hang.
     SpillingHangs,
 }
