@@ -19,7 +19,7 @@ use tokio::sync::mpsc::UnboundedReceiver;
 
 use super::requests::Client;
 use super::retries::{ClientError, Retries};
-use crate::binding::{Binding, Bindings};
+use crate::binding::Binding;
 use crate::protocol::messages::{JobUpdate, heartbeat_interval};
 use crate::protocol::view::View;
 use crate::protocol::{Request, Response, primary};
@@ -189,7 +189,7 @@ impl Submission<'_> {
                 return Ok(());
             }
             let bind = |it: &SavedBatch| (it.ordinal, Binding { digest: it.digest, is_last: it.is_last, epoch });
-            let request = Request::Bind { epoch, source, bindings: Bindings(batches.iter().map(bind).collect()) };
+            let request = Request::Bind { epoch, source, bindings: batches.iter().map(bind).collect() };
             match self.tell_members(&job_update.view, &request, &retries).await {
                 Ok(Response::Done) => return Ok(()),
                 failure => retries.after(failure).await?,

@@ -10,6 +10,7 @@ pub mod raft;
 pub mod status;
 pub mod view;
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -20,7 +21,7 @@ use self::directory::Directory;
 use self::messages::{Heartbeat, JobUpdate};
 use self::raft::{GroupId, Presence, RaftRequest, RaftResponse, VoterId};
 use self::status::Status;
-use crate::binding::Bindings;
+use crate::binding::Binding;
 use crate::source::{BatchDigests, BatchId, BatchVersion, SourceChecksum, SourceId, hash_of};
 
 /// Names one pass over the reads: the epoch, and the number of passes that its team made before.
@@ -87,7 +88,7 @@ pub(crate) enum Request {
     /// To a member of that epoch: save this batch on two nodes.
     Submit { epoch: u64, id: BatchId, batch: Bytes },
     /// To every member of that epoch: from now on, refuse other reads than these, which have been saved.
-    Bind { epoch: u64, source: SourceId, bindings: Bindings },
+    Bind { epoch: u64, source: SourceId, bindings: BTreeMap<u64, Binding> },
     /// To every member of that epoch, before `Close`: bind the stream to this list, and sync it.
     PrepareClose { epoch: u64, source: SourceId, digests: BatchDigests },
     /// To a member of that epoch: store the second replica of a batch.

@@ -131,6 +131,8 @@ struct State {
     found_bindings: Vec<(u64, SourceId, Bindings)>,
     /// Bindings that are in no segment, since the disk was unfit when they came.
     noted_bindings: BTreeMap<SourceId, Bindings>,
+    /// See [`Store::known_epochs`].
+    known_epochs: BTreeSet<u64>,
     /// Whether a search for damage has dropped replicas since the team last took an inventory.
     has_dropped_replicas: bool,
     /// The earliest epoch that is not over.
@@ -268,6 +270,20 @@ impl Store {
             state.bindings.entry(source).or_default().merge(bindings);
         }
         state.bindings.clone()
+    }
+
+    /// The epochs of which this process is sure to have every binding that is acknowledged. It has been a member in them, or has
+    /// got all bindings of a process that knew them. This is never saved, since a disk may lose later records.
+    pub fn known_epochs(&self) -> BTreeSet<u64> {
+        self.state.lock().known_epochs.clone()
+    }
+
+    /// Adds `epoch` and those that its team knows, unless it is over, since the team's bindings may then have come too late.
+    pub fn note_known_epochs(&self, epoch: u64, others: BTreeSet<u64>) {
+        let mut state = self.state.lock();
+        if epoch >= state.fence {
+            state.known_epochs.extend(others.into_iter().chain([epoch]));
+        }
     }
 
     /// Whether the stream is closed, and its list of digests is here.

@@ -17,7 +17,7 @@ use thresh_reads::Batch;
 
 use super::Store;
 use super::replicator::Replicator;
-use crate::binding::{Bindings, other_reads};
+use crate::binding::{Binding, Bindings, other_reads};
 use crate::protocol::{Durability, Response};
 use crate::source::{BatchDigests, BatchId, BatchVersion, Source, SourceId};
 
@@ -36,6 +36,8 @@ pub(crate) struct SubmitHandler {
     pub spares_disk: bool,
     /// Those that the team knew when the epoch began, and those that this member has agreed to since.
     pub bindings: Mutex<BTreeMap<SourceId, Bindings>>,
+    /// The earlier epochs of which those are sure to have all that was acknowledged.
+    pub earlier_epochs: Vec<u64>,
 }
 
 impl SubmitHandler {
@@ -62,10 +64,13 @@ impl SubmitHandler {
     }
 
     /// Binds all of these batches or none, and answers [`Response::Done`] once that is synced.
-    pub async fn bind(&self, stream: &Source, new: Bindings) -> Response {
+    pub async fn bind(&self, stream: &Source, asked: BTreeMap<u64, Binding>) -> Response {
         if let Some(hindrance) = &self.hindrance {
             return Response::Later(hindrance.clone());
         }
+        let (epoch, source) = (self.replicator.epoch, stream.id);
+        let bound = self.bindings.lock().get(&source).map_or(0, Bindings::batches);
+        let new = Bindings::new(asked, self.earlier_epochs.iter().map(|&earlier| (earlier, bound)).collect());
         if let Err(refusal) = self.agree_to(stream, &new, u64::MAX) {
             return Response::Refused(refusal);
         }
@@ -73,7 +78,6 @@ impl SubmitHandler {
         if let Err(cause) = (self.ensure_room)(batches) {
             return self.answer(Err(cause));
         }
-        let (epoch, source) = (self.replicator.epoch, stream.id);
         if self.spares_disk {
             return self.answer(Ok(self.store.note_bindings(epoch, source, new)));
         }
@@ -102,7 +106,7 @@ impl SubmitHandler {
     fn agree_to(&self, stream: &Source, new: &Bindings, most_batches: u64) -> Result<(), String> {
         let mut all = self.bindings.lock();
         let known = all.entry(stream.id).or_default();
-        new.0.iter().try_for_each(|(&ordinal, binding)| self.check(stream, known, ordinal, binding.digest))?;
+        new.by_ordinal.iter().try_for_each(|(&ordinal, binding)| self.check(stream, known, ordinal, binding.digest))?;
         if known.batches() > most_batches {
             return Err(format!(
                 "more has been saved of {stream} than the {most_batches} batches given now; submit the whole stream, \

@@ -346,6 +346,25 @@ impl Script {
         });
     }
 
+    /// Starts a client whose last batch is not the stream's, and returns just before it asks to have all acknowledged.
+    pub fn save_other_ending(&mut self) -> Port {
+        let port = self.nodes().end;
+        self.cluster.start_client(port, |client, judge| async move {
+            let input = &judge.workload.inputs[0];
+            let (stream, mut saved) = (client.stream(&input.declared.name).await?, Vec::new());
+            let (_, same) = input.batches.split_last().unwrap();
+            for (ordinal, batch) in (0..).zip(same.iter().chain(&same[..1])) {
+                saved.push(stream.save(ordinal, batch).await?);
+            }
+            judge.count(clients::LATE_BATCHES, saved.len());
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            stream.acknowledge(&saved).await
+        });
+        let has_saved = |job: &Self| job.judge().tally().contains_key(clients::LATE_BATCHES) || !job.is_running(port);
+        self.wait_until("the batches are saved or refused", has_saved);
+        port
+    }
+
     pub fn close(&mut self) {
         self.try_to_close().unwrap();
     }

@@ -22,7 +22,7 @@ pub(crate) struct Member {
     pub partners: Vec<usize>,
     /// A number that differs for every process and epoch.
     pub unique_id: u64,
-    /// Whether all members began the epoch with the same bindings of streams, as they mostly do.
+    /// Whether all members began the epoch with the same bindings of streams and the same known epochs, as they mostly do.
     pub are_bindings_alike: bool,
 }
 
@@ -33,7 +33,8 @@ impl Member {
         store.retry_unreadable();
         // A member that knows more than it has written is like no other.
         let distinction = if store.noted_bindings().is_empty() { 0 } else { config.incarnation };
-        let own = (config.location.clone(), hash_of(&store.bindings()) ^ distinction);
+        let epochs = store.known_epochs().iter().fold(0, |digest, epoch| digest ^ hash_of(epoch));
+        let own = (config.location.clone(), hash_of(&store.bindings()) ^ epochs ^ distinction);
         let (locations, digests): (Vec<_>, Vec<u64>) = team.all_gather(own)?.into_iter().unzip();
         let are_bindings_alike = digests.iter().all(|&digest| digest == digests[0]);
         let partners = fit_partners(team.rank(), &locations, |rank| view.suppliers.contains(&nodes[rank]));

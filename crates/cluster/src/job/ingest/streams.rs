@@ -1,6 +1,6 @@
 //! What a team does for its streams: it agrees on what they are bound to, takes batches from clients, and guards those.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -25,7 +25,11 @@ impl Ingest<'_> {
     pub fn share_bindings(&self) -> Result<StreamBindings> {
         let (team, streams, mut own) = (&self.member.team, self.streams(), self.store.bindings());
         own.retain(|stream, _| streams.contains(stream));
+        let epoch = self.member.view.epoch;
         if self.member.are_bindings_alike {
+            if !streams.is_empty() {
+                self.store.note_known_epochs(epoch, BTreeSet::new());
+            }
             return Ok(own);
         }
         let merge = |mut all: StreamBindings, others: StreamBindings| {
@@ -33,9 +37,10 @@ impl Ingest<'_> {
             others.for_each(|(stream, bindings)| all.entry(stream).or_default().merge(bindings));
             all
         };
-        let all = team.all_reduce(merge(own.clone(), self.store.noted_bindings()), merge)?;
+        let known = (merge(own.clone(), self.store.noted_bindings()), self.store.known_epochs());
+        let (all, epochs) = team.all_reduce(known, |a, b| (merge(a.0, b.0), &a.1 | &b.1))?;
         for (&stream, bindings) in all.iter().filter(|&(stream, bindings)| own.get(stream) != Some(bindings)) {
-            let (epoch, bindings) = (self.member.view.epoch, bindings.clone());
+            let bindings = bindings.clone();
             if self.member.spares_disk() {
                 self.store.note_bindings(epoch, stream, bindings);
             } else {
@@ -43,7 +48,9 @@ impl Ingest<'_> {
                 team.wait_for_self(self.store.write(put, Durability::Sync, self.replicator.disk_timeout))??;
             }
         }
-        self.member.barrier().map(|()| all)
+        self.member.barrier()?;
+        self.store.note_known_epochs(epoch, epochs);
+        Ok(all)
     }
 
     /// Starts to take batches from clients, and to look for damage to those that are saved.
@@ -58,6 +65,7 @@ impl Ingest<'_> {
             hindrance: self.hindrance_to_streams(),
             spares_disk: self.member.spares_disk(),
             bindings: Mutex::new(bindings),
+            earlier_epochs: self.store.known_epochs().range(..self.member.view.epoch).copied().collect(),
         })));
         if !streams.is_empty() {
             let manifest = self.manifest.clone();

@@ -126,6 +126,8 @@ scenarios! {
     streams::batches_are_saved_again_if_the_job_is_set_back_before_the_acknowledgement: 6,
     streams::a_closed_stream_takes_no_other_reads_while_the_only_node_that_knows_it_is_unfit: 6,
     streams::a_second_host_may_return_at_any_moment_while_the_results_are_published: 24,
+    streams::bindings_that_reached_only_a_lost_node_do_not_refuse_a_later_client: 8,
+    streams::acknowledged_bindings_outlast_a_team_that_old_disks_have_made_forget_them: 3,
     streams::a_copy_that_rots_unread_is_replaced_before_the_other_is_lost: 12,
     streams::machines_that_share_a_name_acknowledge_nothing: 3,
     streams::a_client_waits_for_a_batch_that_fills_its_thin_link: 6,

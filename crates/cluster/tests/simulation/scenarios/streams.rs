@@ -104,6 +104,42 @@ pub fn a_second_host_may_return_at_any_moment_while_the_results_are_published() 
     job
 }
 
+/// A client dies with node 0, when only that has its bindings. The next client's reads differ only at their end.
+pub fn bindings_that_reached_only_a_lost_node_do_not_refuse_a_later_client() -> Script {
+    let mut job = Script::large(3);
+    let client = job.save_other_ending();
+    job.cut_links(&[0, client], &[1, 2]);
+    job.wait(seconds(1));
+    job.kill([0, client]);
+    job.heal();
+    job.await_status("it is left out", |status| Script::members_of(status) == [1, 2]);
+    job.save_half();
+    // What the others know must outlive their processes, both before node 0 returns and after.
+    for _ in 0..2 {
+        job.kill(pick(&[0..0, 0..3]));
+        job.start_crashed();
+    }
+    job.save_rest();
+    job
+}
+
+/// Here too a later team has never heard of the last batches. But that shows nothing, since its processes are new.
+pub fn acknowledged_bindings_outlast_a_team_that_old_disks_have_made_forget_them() -> Script {
+    let mut job = Script::large(3);
+    job.save_half();
+    let disks = [1, 2].map(|node| (node, job.copy_of_disk(node)));
+    job.save_rest();
+    job.kill(0..3);
+    disks.into_iter().for_each(|(node, disk)| job.replace_disk(node, disk));
+    job.start_without([1, 2], &[0]);
+    job.save(0..1).unwrap();
+    job.start_crashed();
+    let client = job.save_other_ending();
+    assert!(job.await_exit(client).is_err_and(|it| it.contains("other reads")), "promise 1: other reads are taken");
+    job.save(0..job.batches()).unwrap();
+    job
+}
+
 pub fn a_copy_that_rots_unread_is_replaced_before_the_other_is_lost() -> Script {
     let mut job = Script::half_saved(&[0, 1, 2]);
     job.judge().harm(0, true, |disk| (disk.rot(), disk).1);
