@@ -30,3 +30,6 @@ gathered for five seconds, so that one client sends at most about 200 MB of text
 killed with their disks; `submit` peaked at 221 MB on 1.5 GB of text, even with its output blocked, and no changed test is less strict. But
 the fix is incomplete: if lost disks set the job back to a lower epoch, `submit` does not save again, and acknowledged 15 of 16 batches that
 were on no disk.
+
+**A later check.** The original case and the one with a lower epoch passed, as did 16 runs of single faults under streams whose copies were
+looked up on the disks. The changed judge is stricter, since it excuses fewer lost disks.

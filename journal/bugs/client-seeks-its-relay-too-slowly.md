@@ -14,3 +14,6 @@
 **Test.** `a_client_that_reaches_only_one_node_goes_through_that` fails in half of its seeds without the fix.
 
 **Cost.** A search may send one more ping.
+
+**Independent check.** A client that could reach only one node of seven got the status through each of them in under 5 s, and `submit`,
+`query` and `stop` worked through the last. The script on real processes was removed, and only the simulator tests this now.

@@ -13,3 +13,7 @@ was left out.
 **Test.** `a_closed_stream_takes_no_other_reads_while_the_only_node_that_knows_it_is_unfit` fails in all of its seeds without the fix.
 
 **Cost.** Such a job pauses for a second, or for as long as that node can be in no team.
+
+**Independent check.** In about 60 random runs with full disks, broken links, partitions, restarts and an empty disk, no client had other
+reads acknowledged, and all contigs that were written were right. Four runs aimed at this case held too, but so did they without the fix, so
+the original case was not reached on real processes.

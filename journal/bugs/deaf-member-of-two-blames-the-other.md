@@ -15,3 +15,9 @@ and a fault must have struck the leader's own host.
 **Test.** `seeds_that_once_blamed_the_wrong_host_pass` has the seed, which now runs to its end under all other checks.
 
 **Changed tests.** The judge excuses that one further case. In return, `a_team_of_two_outlives_either_though_all_other_hosts_are_silent` demands its twin, which the judge of random seeds does not.
+
+**Independent check.** By reading, the old judge was wrong: the deaf node cannot tell its case from one in which it must go on, and the
+promises let both sides finish. The new one keeps all checks of the results and adds the twin case, which also held on real processes. Its
+excuse is a little wider than said, since it takes the last team of either side, and of any size that has one sound host.
+
+The excuse has since been narrowed to a last team on two hosts.

@@ -15,3 +15,6 @@ team, and needs most of that too, so the job still cannot split. And one member 
 **Test.** `seeds_that_once_paused_for_a_node_that_was_heard_pass` has the three seeds, which fail without the fix.
 
 **Cost.** A node's first message to a leader has one more byte.
+
+**Independent check.** A serving job that was down to two nodes, one with a full disk, finished once the third was back, though it did so
+without the fix too. About 60 random runs of overlapping faults split no job, and reading the new rule showed no way to two teams.

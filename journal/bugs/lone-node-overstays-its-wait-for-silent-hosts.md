@@ -11,3 +11,6 @@
 **Test.** `a_team_of_two_outlives_either_though_all_other_hosts_are_silent` now demands a leader within 35 s. All of its seeds fail without the fix.
 
 **Cost.** The last polls before that time may give a slow node 4 s to answer, and not 8.
+
+**Independent check.** In one run, the last node of four hosts that fell silent one by one finished alone after 26 s with the right contigs.
+Slow nodes under the shorter polls were not tried. The changed test only gained a time limit.

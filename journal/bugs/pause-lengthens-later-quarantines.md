@@ -14,3 +14,6 @@ another disk became slow, and its host could not be left out for want of a secon
 **Changed tests.** The unit test of a hopeless node now lets each of its ten stays end before the next begins.
 
 **Cost.** The record of each node in quarantine has one more number.
+
+**Independent check.** After all three disks had been full for 10 s, a host that was then cut off for 6 s was a member again 12 s after the
+repair, and the contigs were right. The changed unit test keeps its limits, and the old one demanded the very doubling that was the bug.

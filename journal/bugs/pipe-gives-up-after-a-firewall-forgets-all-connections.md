@@ -13,3 +13,6 @@ a batch is waited for longer still while its node answers pings. In the simulato
 **Test.** In `a_client_goes_on_after_a_firewall_has_forgotten_all_connections`, batches must be acknowledged again within 20 s. Eight of its twelve seeds fail without the fix.
 
 **Cost.** After a node has fallen silent, a client dials once more the nodes that it had not heard from meanwhile. A pause limit of little over 10 s is still too short for this fault.
+
+**Independent check.** Twice, every open connection of seven hosts and of a `submit` from a pipe fell silent at once. The client finished 12
+s later, and the contigs were right. A node's own pipe was not tried.

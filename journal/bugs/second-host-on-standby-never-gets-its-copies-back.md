@@ -13,3 +13,7 @@ quarantine, and waits until the job has got over its loss. One that has been los
 **Test.** `the_second_host_of_a_stream_is_taken_back_for_its_copies`. Without the fix the node stays on standby until something else ends the epoch.
 
 **Cost.** Each such return costs an epoch, and the time to copy the reads. A sick host may be tried twice more than before.
+
+**Independent check.** The original case passed, and a second host that kept crashing or had a full disk was tried twice and held nothing
+up. But one returning node of a lost first host now pauses a serving job that is assembling on the second, and fails it at the pause limit,
+which was reported.

@@ -13,3 +13,7 @@ broken links, and did not ask whether the rest might go on. The paused job took 
 **Test.** `a_job_that_serves_keeps_the_end_of_broken_links_that_it_needs` fails in all of its seeds without the fix. `seeds_that_once_paused_for_a_node_that_was_heard_pass` has the seed.
 
 **Cost.** Such a job may go on with fewer nodes than reach each other.
+
+**Independent check.** Two serving jobs on two hosts had a link from the first host's only member cut for good and another node restarted,
+and both answered lookups and succeeded. The exact case of the seed was only read. Its test was expected to fail and now must pass, which is
+stricter.

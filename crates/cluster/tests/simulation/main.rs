@@ -194,11 +194,16 @@ fn a_lossy_host_that_moves_the_most_data_is_expected_to_stay_too_long() {
         ("a_host_that_falls_sick_during_the_assembly_is_left_out_once", 6550),
         ("a_host_that_is_lossy_from_the_start_is_left_out", 297),
     ] {
-        match campaign::run(seed, &Run::Scripted(scenario.to_owned())) {
-            Err(failure) => assert!(failure.contains("it took"), "{failure}"),
-            // The harness would hide `eprintln!` in a test that passes.
-            Ok(_) => writeln!(std::io::stderr(), "seed {seed} PASSES, though it is expected to fail").unwrap(),
-        }
+        expect_failure(seed, &Run::Scripted(scenario.to_owned()), "it took");
+    }
+}
+
+/// The seed of an open bug may fail, but only with these words.
+#[expect(clippy::explicit_write, reason = "the harness would hide `eprintln!` in a test that passes")]
+fn expect_failure(seed: u64, how: &Run, words: &str) {
+    match campaign::run(seed, how) {
+        Err(failure) => assert!(failure.contains(words), "{failure}"),
+        Ok(_) => writeln!(std::io::stderr(), "seed {seed} PASSES, though it is expected to fail").unwrap(),
     }
 }
 
@@ -214,9 +219,8 @@ fn seeds_that_once_met_trouble_after_a_full_disk_pass() {
 
 /// The node exits with 1, which is part of `journal/bugs/cut-off-node-asks-for-a-retry-that-cannot-work.md`.
 #[test]
-fn a_seed_in_which_most_voters_die_unseen_fails_loudly() {
-    let tally = campaign::run_all(vec![9_020_060], &Run::Random);
-    assert!(tally.contains_key("failed loudly for want of: Leader"), "{tally:?}");
+fn a_node_that_misses_the_crash_of_most_voters_is_expected_to_ask_for_no_retry() {
+    expect_failure(9_020_060, &Run::Random, "while it was out of touch");
 }
 
 #[test]

@@ -291,10 +291,13 @@ impl World {
         };
         let is_cut_off = status.nodes.iter().all(|it| it.host.is_none() || judge.is_struck(it.node));
         let last_team = || judge.teams().into_iter().rfind(|&(epoch, _)| epoch < status.epoch).map(|(_, team)| team);
+        let has_two_hosts =
+            |team: &BTreeSet<Port>| BTreeSet::from_iter(team.iter().map(|&it| workload.hosts[it])).len() == 2;
         let has_all_reads = workload.streams().count() == 0 || judge.has_any_team_had_all_reads();
         has_all_reads
             && judge.is_struck(status.leader)
-            && (has_one_sound_host(self.nodes().collect()) || is_cut_off && last_team().is_some_and(has_one_sound_host))
+            && (has_one_sound_host(self.nodes().collect())
+                || is_cut_off && last_team().filter(has_two_hosts).is_some_and(has_one_sound_host))
     }
 
     fn has_lost_reads(&self) -> bool {
@@ -349,15 +352,6 @@ impl World {
         named.or(self.failed_for.filter(|need| need.is_named_in(reason) || reason.contains(NO_LEADER)))
     }
 
-    /// A node of `--peers` that was out of touch while most voters exited cannot tell their crash from their success, and
-    /// asks for no retry. It may do so only where it could have failed for want of a leader.
-    fn as_failure(&self, port: Port, reason: &str) -> String {
-        let was_away =
-            self.judge.workload.spec.own_inputs && self.nodes().contains(&port) && self.judge.is_struck(port);
-        let has_missed_the_end = was_away && reason.contains(NO_LEADER) && reason.contains("while it was out of touch");
-        reason.replacen("Refused", "Failed", has_missed_the_end.into())
-    }
-
     /// What fails is run again, as long as there is hope.
     fn on_exit(&mut self, port: Port, exit: Result<(), String>) {
         tracing::info!("{:?} {port} exits: {exit:?}", self.cluster.roles[port]);
@@ -373,7 +367,7 @@ impl World {
         if reason.starts_with(CANNOT_START) {
             assert!(self.judge.disk(port).is_failing(), "node {port} has a sound disk, but {reason}");
             self.starts.insert(port, self.judge.now() + millis(500..=2000));
-        } else if let Some(need) = self.need_behind(&self.as_failure(port, &reason)).filter(|_| is_node) {
+        } else if let Some(need) = self.need_behind(&reason).filter(|_| is_node) {
             self.failed_for.get_or_insert(need);
             self.gone.insert(port);
         } else {
