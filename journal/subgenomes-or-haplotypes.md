@@ -130,7 +130,9 @@ These are profiles of fresh samples like those of the third, with more uneven co
 | It is with 0.8 or 1.2 times that size | 18, 25 | 16, 18 |
 | The true size fits no peak | 4 | 0 |
 
+The rule that set a contaminant apart without a given size [has since been undone](bugs/uneven-coverage-is-set-apart-as-a-contaminant.md). It bears on the first five rows, and the sweep was not repeated.
+
 ## Where it is wrong
 
-- [Some polyploids](bugs/some-polyploids-are-still-miscounted.md) are still miscounted, and [some contaminants near half of the depth](bugs/some-contaminants-near-half-depth-are-still-missed.md) are counted as genome.
+- [Some polyploids](bugs/some-polyploids-are-still-miscounted.md) are still miscounted, and [contaminants near half of the depth](bugs/contaminant-near-half-depth-counts-as-genome.md) are counted as genome.
 - In the second sweep, one octoploid that is 3.7% apart was said to have 3% of contamination. That was not seen again in the 1,000 samples of the third, nor in 27 more such octoploids, and nothing was changed for it.

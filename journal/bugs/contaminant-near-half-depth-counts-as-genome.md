@@ -1,4 +1,4 @@
-# A contaminant at nearly half of the genome's depth was counted as genome
+# A contaminant at nearly half of the genome's depth is counted as genome (open)
 
 **Found by.** A reviewer of the figures, and again [the third sweep](../subgenomes-or-haplotypes.md#the-third-sweep).
 
@@ -7,11 +7,11 @@ times too great, both haplotypes were written, and the true size then "fit no pe
 
 **Cause.** Foreign sequence was known only by a valley between it and the genome, which such a contaminant does not leave.
 
-**Fix.** It is fitted as one more peak, beside the alleles that the pairs allow. That peak is set apart if it has a tenth of the reads and fits far better, or if a given size needs it. Sequence that only one
-haplotype has makes the same peak, so the warning states that doubt, with the size that settles it. In [the fourth sweep](../subgenomes-or-haplotypes.md#the-fourth-sweep), wrong sizes that the profile did not
-doubt fell from 45 to 9 of 200, and wrong depths despite the true size from 38 to 3. [Those are open.](some-contaminants-near-half-depth-are-still-missed.md)
+**What is fixed.** If a given size needs it, the contaminant is fitted as one more peak, and set apart. In [the fourth sweep](../subgenomes-or-haplotypes.md#the-fourth-sweep), wrong depths despite the true size fell from 38 to 3 of 200, though that was measured with the rule below.
 
-**Test.** Without the fix, `a_contaminant_is_set_apart_though_its_peak_runs_into_the_genomes` fails. The script now gets 315 kb and the warning.
+**A fix that was undone.** Without a given size, that peak was set apart if it had a tenth of the reads and fitted far better. Wrong sizes without any doubt fell from 45 to 9 of 200.
+But [clean genomes with uneven coverage lost up to half of their size](uneven-coverage-is-set-apart-as-a-contaminant.md), and real reads among them.
 
-**Cost.** If 15% of each haplotype is its own and there are few other variants, that may be named as a contaminant, and the size is then up to a fifth too low. It was in 5 of 200 diploids, and their size settled it.
-The profile takes up to two more fits for a clean sample. The contigs are the same bytes for the real pairs, for the rice hybrid from 14x to 40x, and for `plant` with up to ten times its GC bias.
+**What is left to try.** The spectrum cannot tell the two apart. The finished contigs might, since uneven coverage does not make long ones at another depth. But the profile is needed before there are any.
+
+**Test.** [Its script](../../tests/known/figures/contaminant-near-half-depth-counts-as-genome.py) is expected to fail. `the_true_size_sets_apart_a_contaminant_whose_peak_runs_into_the_genomes` covers what is fixed.

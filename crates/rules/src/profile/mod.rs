@@ -3,8 +3,8 @@
 //!
 //! 1. If most reads were given twice, all counts are halved.
 //! 2. The heaviest peak of the spectrum at a small k belongs to the genome. Thinner k-mers that are not variants of the
-//!    genome's are [foreign](Foreign), and are left out of all that follows. So is a large peak of [unrelated] k-mers
-//!    that runs into the genome's.
+//!    genome's are [foreign](Foreign), and are left out of all that follows. So is a peak of [unrelated] k-mers
+//!    that runs into the genome's, if a given size needs that.
 //! 3. The peak with the most k-mers is that of one copy, or of the alleles of a very heterozygous sample, or of what close
 //!    subgenomes share. That is decided by how much the [similar copies](SimilarCopies) differ.
 //! 4. The figures are read off a [`Mixture`] of peaks. Uneven coverage can look like a peak at half of one copy's depth, so
@@ -248,7 +248,7 @@ impl<'a> Sample<'a> {
     /// The profile that agrees with the given size, if there is one, and otherwise the likeliest.
     fn choose(&self, peaks: &[Window], given_size: Option<u64>) -> GenomeProfile {
         let (first, plain) = (peaks[0], self.profiles(peaks[0])[0]);
-        let likeliest = self.beside_evident(first, plain).or_else(|| self.as_outbred(first, plain)).unwrap_or(plain);
+        let likeliest = self.as_outbred(first, plain).unwrap_or(plain);
         let Some(size) = given_size.map(|size| size as f64) else { return likeliest };
         let distance = |it: &GenomeProfile| (it.size / size).max(size / it.size);
         let is_near = |it: &GenomeProfile| distance(it) <= GREATEST_GOOD_DISTANCE;

@@ -1,9 +1,7 @@
 //! Finds unrelated sequence whose peak runs into the genome's, so that no valley shows it to be [foreign](Foreign).
 //!
 //! It is fitted as one more peak, beside the alleles that the pairs allow. Once that peak is taken out of the spectrum, the rest is
-//! read as usual. Uneven coverage also leaves some k-mers over at those depths, so it takes a large peak, or a given size.
-
-use std::ops::Range;
+//! read as usual. Uneven coverage makes such a peak too, so it takes a given size.
 
 use thresh_dna::Spectrum;
 
@@ -17,36 +15,8 @@ use crate::peak::Window;
 const DEPTHS: [f64; 6] = [0.46, 0.28, 0.34, 0.4, 0.52, 0.58];
 /// With a smaller share of the true occurrences, it moves no estimate far.
 const LEAST_SHARE: f64 = 0.05;
-/// GC bias feigns less than these shares. With more, it would be the genome itself.
-const EVIDENT_SHARES: Range<f64> = 0.1..0.45;
-/// The genome must have a peak of its own, with this share of the true occurrences.
-const LEAST_SINGLE_SHARE: f64 = 0.2;
-/// Nor does one more peak make a wide one fit so many times better.
-const LEAST_GAIN: f64 = 2.5;
 
 impl Sample<'_> {
-    /// The profile in which unrelated sequence is set apart, if the spectrum shows some that the `likeliest` takes for genome.
-    pub(super) fn beside_evident(&self, peak: Window, likeliest: GenomeProfile) -> Option<GenomeProfile> {
-        let tops = self.tops(peak);
-        // What several subgenomes have alone is unrelated too, wherever they differ densely.
-        let is_polyploid = likeliest.has_subgenomes || likeliest.copies.is_some_and(|it| it.count > 2);
-        let is_set_apart = likeliest.contaminant.is_some_and(|it| it.share >= LEAST_SHARE)
-            && self.depth_of(likeliest) > 0.75 * tops[0];
-        if is_polyploid || is_set_apart {
-            return None;
-        }
-        let evident = |top: f64| {
-            let fit = self.fit_beside(top)?;
-            let share = self.share_of(fit);
-            let has_genome = EVIDENT_SHARES.contains(&share) && fit.single() >= LEAST_SINGLE_SHARE;
-            let is_better =
-                || Mixture::fit(&self.spectrum, top, 0, self.even_pairs()).misfit >= LEAST_GAIN * fit.misfit;
-            let profile = (has_genome && is_better()).then(|| self.profiles_beside(fit)[0])?;
-            (0.85..1.15).contains(&(self.depth_of(profile) / fit.depth)).then_some(profile)
-        };
-        tops.into_iter().find_map(evident)
-    }
-
     /// The profiles in which a peak's genome has unrelated sequence beside it. It takes a given size to choose one.
     pub(super) fn possibly_beside(&self, peak: Window) -> impl Iterator<Item = GenomeProfile> {
         let fits = self.tops(peak).into_iter().filter_map(|top| self.fit_beside(top));

@@ -1,12 +1,12 @@
 #!/usr/bin/env python3
 # Promise (guide, "Is the assembly good?"): contaminants are named in a warning, and left out of the genome's size.
-# Should: unrelated sequence at five eighths of the genome's depth of 20x, with a quarter of the reads, is named.
+# Should: unrelated sequence with a fifth of the reads, at nearly half of the genome's depth of 20x, is named.
 # Does: its peak runs into the genome's, so it is counted as genome, and the size is far too great, with no warning.
 from lib import *
 
 start()
 genome = bases(300_000)
-must("assemble", *SMALL, "-o", "out", *write_pairs("reads", [(genome, 10), (changed(genome, 0.002), 10), (bases(160_000), 12.5)]))
+must("assemble", *SMALL, "-o", "out", *write_pairs("reads", [(genome, 10), (changed(genome, 0.002), 10), (bases(150_000), 9)]))
 size, warnings = figures("out")["estimated_genome_size"], figures("out")["warnings"]
 seen = f"a genome of 300 kb is estimated at {size:,} bases, with {len(warnings)} warnings"
 end(1, "BUG: " + seen) if size > 375_000 and not warnings else end(0, "ok: " + seen)
