@@ -15,3 +15,8 @@ But [clean genomes with uneven coverage lost up to half of their size](uneven-co
 **What is left to try.** The spectrum cannot tell the two apart. The finished contigs might, since uneven coverage does not make long ones at another depth. But the profile is needed before there are any.
 
 **Test.** [Its script](../../tests/known/figures/contaminant-near-half-depth-counts-as-genome.py) is expected to fail. `the_true_size_sets_apart_a_contaminant_whose_peak_runs_into_the_genomes` covers what is fixed.
+
+**Independent check.** Of 10 fresh diploids with a contaminant at 35% to 50% of their depth, 3 were mended and none was worse, and one,
+three and five nodes gave the same bytes. But clean genomes with uneven coverage are now called contaminated: 11 of 13 subsamples of the
+real wheat pairs at 10x got 37% to 76% of their size, and 7 of 8 bacteria that are three or four times as deep at the origin got about half.
+The old program had those right, so as it stands the fix does more harm than good.

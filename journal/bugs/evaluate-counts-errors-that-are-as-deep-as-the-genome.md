@@ -23,3 +23,9 @@ may have at most twenty times the mean count of an error, and a search is made i
 **Changed tests.** The first of those now demands both figures, besides the warning. The script is gone, since it demanded that Merqury's figure itself leave the errors out.
 
 **Cost.** The undone fix measured a quarter more CPU time for usual searches. Nearly the largest, of 300 kb at k=61 in 600 MB, took 205 s of CPU on a busy machine, against 16 s, and kept within its memory. The nodes exchange a second spectrum.
+
+**Independent check.** Beside plastids at 2,000x to 15,000x, the second figure was within a point of the truth for whole and for half
+assemblies, whatever the nodes, after a killed node, and within the memory given. But the true variants of a young repeat are taken for
+errors, so an assembly that lacked 32,815 k-mers was said to lack 1,574, which the old program had right. With very uneven errors the
+threshold can fall to a trace or into the errors, and a true warning can be lost; a circle of 100 kb took 4 times the CPU time at k=21, and
+17 times at k=63.

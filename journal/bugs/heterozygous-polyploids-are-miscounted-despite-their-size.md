@@ -14,3 +14,7 @@ and [some samples are still wrong](some-polyploids-are-still-miscounted.md).
 **Test.** `copies_whose_pairs_show_six_haplotypes_are_subgenomes` fails without the fix, and so does the sample of `a_few_pairs_do_not_overrule_the_true_size`. The script's hexaploid is now written 3.1 times.
 
 **Cost.** Subgenomes that are only 1% apart make short contigs when they are kept apart: an N50 of 1 to 2 kb, against 4 to 10 kb for their mosaics. The warning names the options that collapse them.
+
+**Independent check.** Of 14 fresh heterozygous polyploids about 1% apart, three that had been collapsed are now kept apart, and a rough
+size now settles one more. None of 34 triploids and autotetraploids or 13 wider allopolyploids changed, and no diploid with a rough size was
+newly written twice.
