@@ -8,6 +8,8 @@ not in this repository, since the tests have taken their place.
 - [A million pairs of one amplicon did not finish in the least memory, and exceeded it](amplicon-never-finishes-in-the-least-memory.md)
 - [After `gzip contigs.fa`, the rest of an assembly was replaced without `--force`](assembly-without-contigs-fa-is-replaced-without-force.md)
 - [The example for Slurm was not requeued if its batch host was marked as down, or was lost with the next two](batch-host-that-is-marked-down-is-not-requeued.md)
+- [`submit` acknowledged batches that one node held, or none](batch-is-acknowledged-after-its-holders-have-died.md)
+- [While one of two racks is away, batches are acknowledged in the other (open)](batches-are-acknowledged-in-one-rack.md)
 - [Batches were acknowledged into files that had been deleted](batches-are-acknowledged-into-deleted-files.md)
 - [The whole files of Illumina's `bcl2fastq` were refused as cut short](bgzf-from-bcl2fastq-is-refused.md)
 - [A log that nobody read failed the job](blocked-log-fails-the-job.md)
@@ -17,9 +19,11 @@ not in this repository, since the tests have taken their place.
 - [`thresh check` refused a whole result after a command for another result had failed](check-fails-after-a-command-for-another-result.md)
 - [After `evaluate` on kept pairs, `check` failed for every node of `--peers` but the publisher](check-fails-for-other-nodes-after-evaluating-kept-pairs.md)
 - [`check` never passed an evaluation beside a spare copy of a part that was short](check-never-passes-beside-a-short-copy-of-a-part.md)
+- [`check` never passed an evaluation on a host whose only copy of a part was short](check-never-passes-on-the-host-of-a-short-part.md)
 - [`check` passed an evaluation whose parts had changed in size](check-passes-a-part-that-has-changed-its-size.md)
 - [`thresh check` passed an earlier sample's contigs within one Slurm job](check-passes-an-earlier-sample-in-one-slurm-job.md)
 - [`check` passed an evaluation of an assembly whose parts had changed since](check-passes-an-evaluation-whose-parts-have-changed.md)
+- [`check` passed an evaluation though every part had since been edited](check-passes-though-every-part-has-been-edited.md)
 - [`thresh check` passed a shared OUT that had lost all parts of two hosts](check-passes-though-parts-are-gone.md)
 - [Under `--peers`, `thresh check` knew only the reads of the node that had published](check-under-peers-passes-an-earlier-sample.md)
 - [A running client did not follow a job that Slurm had requeued](client-does-not-follow-a-job-under-slurm.md)
@@ -32,9 +36,10 @@ not in this repository, since the tests have taken their place.
 - [A client that was given a copy of OUT talked to the job in the original](client-of-a-copied-out-talks-to-the-original-job.md)
 - [The client of a local job ignored the OUT that it was given beside `--state-dir`](client-of-a-local-job-ignores-its-out.md)
 - [If a name was used again, the next sample's client filled the last job, though it was given another OUT](client-of-another-out-fills-the-last-job-of-its-name.md)
-- [A client that reaches only one node finds it as a relay too slowly (open)](client-seeks-its-relay-too-slowly.md)
+- [A client that reached only one node found it as a relay too slowly](client-seeks-its-relay-too-slowly.md)
 - [If a name was used again, a client with only a `--state-dir` still filled the last job](client-with-a-state-dir-fills-the-last-job-of-its-name.md)
 - [Close subgenomes got half or twice their size, with no warning of doubt](close-subgenomes-get-a-wrong-size-in-silence.md)
+- [A closed stream acknowledged other reads while the only node that knew it was left out](closed-stream-acknowledges-other-reads.md)
 - [Collapsing alleles lost sequence that only one haplotype has](collapsing-loses-sequence.md)
 - [A contaminant at nearly half of the genome's depth is counted as genome (open)](contaminant-near-half-depth-counts-as-genome.md)
 - [After a rack's short absence, both copies of a batch stayed in the other](copies-stay-in-one-rack.md)
@@ -42,7 +47,8 @@ not in this repository, since the tests have taken their place.
 - [`submit` did not check a compressed file that was its standard input](corrupt-gzip-file-on-standard-input-spoils-the-stream.md)
 - [A node that is cut off until after its job has succeeded asks for one retry that cannot work (open)](cut-off-node-asks-for-a-retry-that-cannot-work.md)
 - [A counted shard whose spill was damaged was never counted again](damaged-spill-is-never-counted-again.md)
-- [A deaf member of a team of two goes on alone, and reports the sound one as lost (open)](deaf-member-of-two-blames-the-other.md)
+- [The judge forbade a deaf member of a team of two to go on alone](deaf-member-of-two-blames-the-other.md)
+- [A quarter of a deep molecule in two variants was in no file](deep-molecule-in-two-variants-is-lost.md)
 - [A plastid or a plasmid vanished from about 5,000x on, and its errors became contigs](deep-molecule-is-lost.md)
 - [A very deep molecule was partly lost if the rate of errors depended strongly on the context](deep-molecule-with-uneven-errors-is-lost.md)
 - [Acknowledged batches whose files were deleted went unnoticed, and vanished with the process](deleted-batches-of-an-idle-job-go-unnoticed.md)
@@ -50,21 +56,23 @@ not in this repository, since the tests have taken their place.
 - [A node that had joined without its state disk left the manifest of a finished job](diskless-node-leaves-the-manifest-of-a-finished-job.md)
 - [A result that the user had edited was replaced if the edit kept its size and time](edit-that-keeps-size-and-time-is-not-seen.md)
 - [An edited file passed if its node was lost before it had compared it](edited-file-passes-if-its-host-is-lost-while-comparing.md)
+- [Parts that the user had edited or gathered were deleted](edited-or-gathered-parts-are-deleted.md)
 - [A folder that a cleaner had emptied got its batches back, but no job resumed from it](emptied-folder-gets-its-batches-back-but-not-its-job.md)
 - [An empty file beside its mates, or an empty pipe beside other reads, was accepted](empty-file-of-mates-is-accepted.md)
 - [An empty environment variable made every command fail](empty-variable-is-refused.md)
-- [Errors that over a sixteenth of the reads share can cut a deep molecule (open)](errors-in-over-a-sixteenth-of-the-reads-cut-a-molecule.md)
-- [Errors of a deep and noisy molecule can still make short contigs (open)](errors-of-a-deep-molecule-still-make-short-contigs.md)
+- [Frequent errors can still cut a deep molecule that has copies in the nucleus (open)](errors-in-over-a-sixteenth-of-the-reads-cut-a-molecule.md)
+- [Errors of a deep and noisy molecule could still make short contigs](errors-of-a-deep-molecule-still-make-short-contigs.md)
 - [Escapes in a file's name reached the terminal](escapes-reach-the-terminal.md)
 - [`evaluate` called a third of a true polyploid falsely duplicated](evaluate-calls-a-subgenome-falsely-duplicated.md)
 - [`evaluate` called the true genome 20% complete if the reads were deep or noisy](evaluate-completeness-counts-errors-as-genome.md)
-- [`evaluate` counts a deep molecule's errors as missing genome if they are as frequent as its k-mers (open)](evaluate-counts-errors-that-are-as-deep-as-the-genome.md)
+- [`evaluate` counted a deep molecule's errors as missing genome if they were as frequent as its k-mers](evaluate-counts-errors-that-are-as-deep-as-the-genome.md)
 - [`evaluate` exceeded `--memory` by the window of an assembly in `zstd --long`](evaluate-exceeds-memory-with-a-long-zstd-window.md)
 - [`evaluate` did not flag an unpurged diploid, and had no way to settle its doubt](evaluate-has-no-way-to-settle-the-ploidy.md)
 - [Under srun, `evaluate` never used the reads that an assembly had kept](evaluate-under-srun-ignores-the-kept-reads.md)
 - [Every node read a large assembly through, where it had no time for that](every-node-reads-a-large-assembly-through.md)
 - [The example for Slurm failed after its job had succeeded, under `sbatch --export`](example-script-fails-a-stream-job-under-export-none.md)
 - [The shipped Slurm script ended FAILED after a job with a stream had succeeded](example-script-fails-a-stream-job-without-a-name.md)
+- [The example script failed a sound job beside an earlier job's mark](example-script-fails-beside-an-old-serving-mark.md)
 - [A failed `stat` left an old sample's scaffolds beside new contigs](failed-stat-leaves-old-scaffolds-beside-new-contigs.md)
 - [A node exited with 75 though its job had just put the contigs in its OUT](failing-node-misses-a-success-while-it-stays.md)
 - [A failure while `--force` swapped two assemblies deleted both](failure-in-the-swap-loses-both-assemblies.md)
@@ -79,6 +87,7 @@ not in this repository, since the tests have taken their place.
 - [Under srun, the reads that `--force` had set aside were never found again](force-under-srun-strands-the-reads-of-a-file-that-is-gone.md)
 - [A forced command with a pipe did not end the run that it was meant to replace](forced-command-with-a-pipe-gets-old-contigs.md)
 - [A forced node exited with 0 and the contigs of the old reads](forced-node-takes-the-old-contigs-for-its-success.md)
+- [With one full disk and one old disk, other reads replaced acknowledged ones, whose intact copy was then deleted](full-disk-and-old-disk-lose-acknowledged-reads.md)
 - [A node with a full disk deleted the acknowledged batches of the job that it had before](full-disk-costs-another-job-its-batches.md)
 - [A job failed because the OUT of rank 0, or of one holder of parts, was full, though other hosts had room](full-out-of-one-host-fails-the-job.md)
 - [A job failed because the host of the second copy of its results had no room, though a third had](full-out-of-the-second-copy-fails-the-job.md)
@@ -88,6 +97,7 @@ not in this repository, since the tests have taken their place.
 - [Once a forced job had lost a node for good, no other could be restarted, even with `--gone`](gone-does-not-let-a-forced-node-rejoin.md)
 - [A job was not resumed without one of two files that were only named like mates](gone-file-named-like-a-mate-is-not-resumed.md)
 - [`--gone` did not resume a job whose stream only the absent node had named](gone-node-takes-its-stream-along.md)
+- [Heterozygous polyploids were miscounted, some although their true size was given](heterozygous-polyploids-are-miscounted-despite-their-size.md)
 - [A host kept the contigs that its job had made of other reads](host-keeps-its-jobs-contigs-of-other-reads.md)
 - [Restarting most nodes after a stream was closed failed the whole job](host-restart-after-closing-fails-the-job.md)
 - [A host that lost only large packets failed the job, and clients did not go round it](host-that-loses-large-packets-is-not-got-past.md)
@@ -96,6 +106,8 @@ not in this repository, since the tests have taken their place.
 - [A command waited for ever if its state folder hung before any node had started](hung-state-folder-hangs-the-start.md)
 - [A job asked for the rest of a closed stream when the node of a pipe stayed away](job-asks-for-reads-when-the-node-of-a-pipe-is-away.md)
 - [A job with a stream that was killed before it met the damage in a file refused the mended file](job-killed-before-the-damage-refuses-the-mended-file.md)
+- [A job waited for ever for an unfit node that had been half of a small team](job-waits-for-ever-for-an-unfit-node-of-a-small-team.md)
+- [Beside a pipe, a joined file of `zstd --long` was refused whatever the memory](joined-zstd-is-refused-beside-a-pipe-whatever-the-memory.md)
 - [Joined files of `zstd --long` still exceeded `--memory`](joined-zstd-long-files-exceed-memory.md)
 - [The simulator excused failures that it should have caught](judges-excuse-too-much.md)
 - [The judges of the fault tests excused breaches of the promise to keep acknowledged reads](judges-excused-other-reads.md)
@@ -119,10 +131,13 @@ not in this repository, since the tests have taken their place.
 - [Under `ulimit -v` the nodes aborted, and the job asked for a retry](limit-on-addresses-is-not-seen.md)
 - [Another user's link above OUT had a private assembly replaced](link-above-out-replaces-another-assembly.md)
 - [One link that broke just as a job with a stream began could fail the job](link-that-breaks-at-the-start-fails-a-stream-job.md)
+- [A link to standard input was taken for a file](link-to-standard-input-is-taken-for-a-file.md)
 - [The files of a `--list` that came from a pipe were left out](list-from-a-pipe-is-dropped.md)
 - [A log could go on after the line that says how the command ended](log-goes-on-after-the-error.md)
 - [A job of one node acknowledged batches as saved](lone-node-acknowledges-batches-as-saved.md)
+- [A node waited up to 38 s for silent hosts, and not 30](lone-node-overstays-its-wait-for-silent-hosts.md)
 - [A long contig takes a node over `--memory` (open)](long-contig-exceeds-memory.md)
+- [If the pairs proved unusable, no report had the k of lookups](lookups-are-at-another-k-if-the-pairs-are-unusable.md)
 - [The loss of the first of two hosts failed a job that had only files](loss-of-first-of-two-hosts-fails-job.md)
 - [The loss of the batch script's host was not requeued](loss-of-the-batch-host-is-not-requeued.md)
 - [A lossy host stays for as long as no other has been seen to be quicker (open)](lossy-host-that-moves-most-data-stays-long.md)
@@ -130,7 +145,7 @@ not in this repository, since the tests have taken their place.
 - [A machine that may bind any address took all peers of its name for its own](machine-that-may-bind-any-address-takes-all-peers-for-its-own.md)
 - [`evaluate` exceeded its memory for many errors in a sequence with a long name](many-errors-under-a-long-name-exceed-memory.md)
 - [Mates in pipes, or on different nodes, were taken as single reads without a warning](mates-in-pipes-or-on-other-nodes-draw-no-warning.md)
-- [Two pipes of mates count twice if one host pairs them and another does not (open)](mates-in-two-pipes-count-twice-if-one-host-pairs-them.md)
+- [Two pipes of mates counted twice if one host paired them and another did not](mates-in-two-pipes-count-twice-if-one-host-pairs-them.md)
 - [At the least memory, a fault took nodes over `--memory`](memory-exceeded-after-a-fault.md)
 - [`--memory` was exceeded with large batches, and with very many small ones](memory-exceeded-with-large-batches.md)
 - [`--memory` was not kept while reading](memory-limit-is-not-kept-while-reading.md)
@@ -143,21 +158,25 @@ not in this repository, since the tests have taken their place.
 - [A node that was meant for the next sample joined the running job, and exited with 0](next-jobs-node-joins-the-running-job.md)
 - [One leftover folder revived a job that had finished](next-sample-exits-0-with-the-last-samples-contigs.md)
 - [A late host let the others resume the last sample, and exit with 0](next-sample-gets-an-interrupted-jobs-contigs.md)
-- [A node that may start no more threads panics (open)](no-more-threads-is-a-panic.md)
+- [The module for nf-core called every sample `out`](nf-core-module-names-every-sample-out.md)
+- [A node that could start no more threads panicked](no-more-threads-is-a-panic.md)
 - [A node that had given up stayed, and failed beside a finished assembly](node-gives-up-and-stays-until-the-others-publish.md)
 - [A node of another job came to lead, and refused all the others](node-of-another-job-ends-the-running-job.md)
 - [A node that hung in a lookup was never left out](node-that-hangs-in-a-lookup-is-never-left-out.md)
 - [Nodes that returned under another host's name split a job with a stream](node-that-moves-to-another-host-splits-the-job.md)
 - [Nodes that moved twice before a team had met split a job with a stream](node-that-moves-twice-splits-the-job.md)
-- [A node that is restarted on a full disk leaves its folder after a success (open)](node-that-restarts-on-a-full-disk-leaves-its-folder.md)
+- [A node that was restarted on a full disk left its folder after a success](node-that-restarts-on-a-full-disk-leaves-its-folder.md)
 - [A node that took no new connections blocked lookups](node-that-takes-no-new-connections-blocks-lookups.md)
 - [A node that read a pipe often exited with 1 when its job had failed for a lost host](node-with-a-pipe-exits-1-for-a-lost-host.md)
 - [A node that had read a pipe, and missed the end of its job, blocked the next job of that name](node-with-an-old-note-of-a-pipe-blocks-the-next-job.md)
 - [Nodes failed after their job had succeeded, though they could have known](nodes-fail-after-the-job-has-succeeded.md)
 - [Nodes that cleared one state folder at the same time could leave a folder behind](nodes-that-share-a-state-folder-leave-one-behind.md)
 - [Nodes that had joined without their state folders let other reads replace a batch that was acknowledged](nodes-without-their-folders-vouch-for-a-stream.md)
+- [A noisy, deep genome can still be cut beside a trace of other DNA, or get a false contig (open)](noisy-deep-genome-is-still-cut-beside-other-dna.md)
+- [A very deep and noisy molecule in two variants can still be partly lost (open)](noisy-molecule-in-two-variants-is-still-partly-lost.md)
 - [Standard input that does not block failed the job](non-blocking-standard-input-is-refused.md)
 - [Cleaning removed the true variants of a plastid's copies in the nucleus](nuclear-copies-of-a-deep-molecule-lose-their-variants.md)
+- [One host's disk that turned read-only failed the whole job](one-disk-that-turns-read-only-fails-the-job.md)
 - [A job split, and published two different assemblies with exit 0](one-empty-disk-splits-a-job.md)
 - [One failed listing of the state folder had acknowledged batches deleted](one-failed-listing-discards-acknowledged-batches.md)
 - [One node that kept crashing failed a job that was making progress](one-flapping-node-fails-a-job-that-advances.md)
@@ -176,17 +195,23 @@ not in this repository, since the tests have taken their place.
 - [Other reads with the same size and time passed for the file that had been read](other-reads-of-the-same-size-and-time-are-not-read.md)
 - [`--force` replaced an assembly that had been given the name of OUT during the run](out-exchanged-during-the-run-costs-another-assembly.md)
 - [Five commands panicked, and `score` overflowed its stack](panics-and-a-stack-overflow.md)
+- [Parts were still deleted if their manifest could not be read](parts-beside-an-unread-manifest-are-still-deleted.md)
 - [`--force --parts` leaves a large, edited `contigs.fa` of the old assembly beside the new parts](parts-leave-large-edited-contigs-beside-them.md)
 - [`--parts` on NFS failed with "Stale file handle", attempt after attempt](parts-on-nfs-fail-with-stale-file-handles.md)
+- [A few seconds of full disks kept a sound node out for minutes](pause-lengthens-later-quarantines.md)
 - [A job of `--peers` whose pipe took longer than the pause limit was never resumed](peers-cannot-resume-with-a-slow-pipe.md)
 - [A job of `--peers` or `srun`, or an evaluation, that was killed just after publishing did not resume](peers-killed-after-publishing-do-not-resume.md)
 - [A pipe could not restore its lost batches if its own node had lost its disk](pipe-cannot-restore-once-its-own-node-has-lost-its-disk.md)
-- [A node with a pipe can give up after a firewall has forgotten all connections (open)](pipe-gives-up-after-a-firewall-forgets-all-connections.md)
+- [A node with a pipe could give up after a firewall had forgotten all connections](pipe-gives-up-after-a-firewall-forgets-all-connections.md)
+- [A node with a pipe gave up while the nodes gathered](pipe-gives-up-while-the-nodes-gather.md)
 - [A pipe could not supply its lost batches again](pipe-with-lost-batches-cannot-be-supplied-again.md)
 - [A power cut soon after a success brought its saved reads back](power-cut-brings-back-the-state-of-a-success.md)
 - [A power cut could bring back the manifests of a finished job without its batches](power-cut-revives-a-job-that-is-being-cleared-away.md)
 - [Notes that were never synced came back empty, and stranded the acknowledged batches](power-cut-under-srun-loses-acknowledged-reads.md)
 - [A publisher exited with 75, though its OUT held the job's result and other nodes had exited with 0](publisher-fails-though-its-result-is-in-out.md)
+- [`query` could never succeed if one request took a node over 9 s](query-can-never-succeed-if-a-lookup-takes-over-nine-seconds.md)
+- [A running client did not follow a job whose last run had lacked two tasks](query-follows-two-absent-tasks-to-one-address.md)
+- [`query` gave up while a lost node's shards were being counted again](query-gives-up-while-a-lost-nodes-shards-are-counted-again.md)
 - [`query` gave up at `--timeout` though the job was counting](query-gives-up-while-the-job-counts.md)
 - [A node that read its manifest while a neighbour deleted it left a folder that blocked the next job](reading-a-manifest-leaves-a-folder-that-blocks-the-next-job.md)
 - [Reads in `zstd --long` exceeded `--memory` by their window](reads-in-zstd-long-exceed-memory.md)
@@ -202,6 +227,7 @@ not in this repository, since the tests have taken their place.
 - [A node that had been replaced failed the job when it woke up](replaced-node-that-wakes-up-fails-the-job.md)
 - [A job that Slurm requeued on shifted hosts found none of its acknowledged batches](requeue-on-shifted-hosts-loses-acknowledged-reads.md)
 - [A requeued job finished with the reads of one that had been cancelled](requeue-returns-to-the-reads-of-a-cancelled-job.md)
+- [A serving job that the example script had requeued completed, and never served again](requeued-serving-job-completes-without-serving.md)
 - [A reader could not be interrupted while the serial gzip decoder caught up](rereading-cannot-be-interrupted.md)
 - [A command that was run again straight after exit 75 could meet the failing job, and exit with 75 again](rerun-meets-the-failure-of-its-last-run.md)
 - [A job gave up while a client was restoring its lost batches](restoring-a-stream-is-cut-off-at-the-pause-limit.md)
@@ -216,10 +242,12 @@ not in this repository, since the tests have taken their place.
 - [The same piped reads did not resume a job once their node had lost its disk](same-pipe-does-not-resume-after-one-lost-disk.md)
 - [`--single` still called the same piped pairs other reads](same-piped-pairs-are-other-reads-to-single.md)
 - [A stream's second copy could rot unseen, until one crash lost the batch](second-copy-rots-unseen.md)
-- [The second of two hosts publishes again after its serving job has succeeded (open)](second-host-marks-a-stopped-jobs-result-as-serving.md)
+- [The second of two hosts published again after its serving job had succeeded](second-host-marks-a-stopped-jobs-result-as-serving.md)
 - [On NFS a second host deleted the reads of a running job, whose locks did not reach it](second-host-on-nfs-deletes-a-running-jobs-reads.md)
+- [The second of two hosts stayed on standby, so its lost copies of a stream were never made again](second-host-on-standby-never-gets-its-copies-back.md)
+- [The second of two hosts still published again after a success, if the job had been resumed](second-host-still-marks-a-resumed-jobs-result.md)
 - [A job with `--serve` on two hosts could fail when the second was lost](serving-job-does-not-outlive-its-second-host.md)
-- [A serving job fails if its first host's only member loses its links to the second host (open)](serving-job-fails-for-a-half-cut-first-member.md)
+- [A serving job failed if its first host's only member lost its links to the second host](serving-job-fails-for-a-half-cut-first-member.md)
 - [A shortened file passed for a mended one when another had been damaged](shortened-file-passes-when-another-was-damaged.md)
 - [Under `--peers`, one host's state disk that was sick from the start failed the job](sick-disk-at-the-start-fails-a-peers-job.md)
 - [A sick host was sometimes left out late, or cost an epoch between sound ones](sick-host-is-left-out-late.md)
@@ -231,17 +259,19 @@ not in this repository, since the tests have taken their place.
 - [A long sync or check of the disk counted as no progress, though it advanced](slow-sync-that-advances-fails-the-job.md)
 - [A pipe in small batches exceeded `--memory` without bound](small-batches-of-a-pipe-exceed-memory.md)
 - [Five statements of the guide were false, and amounts that are too low were not labelled](small-false-statements-of-the-guide.md)
-- [Some polyploids that are heterozygous, thin or very uneven are still miscounted (open)](some-polyploids-are-still-miscounted.md)
+- [Some polyploids that are contaminated, thin or very uneven are still miscounted (open)](some-polyploids-are-still-miscounted.md)
 - [Some variants of a deep molecule's copies are still lost (open)](some-variants-of-a-molecules-copies-are-still-lost.md)
 - [Sound compressed files were called corrupt](sound-compressed-files-are-called-corrupt.md)
 - [A sound host was left out for its links to slow ones](sound-host-is-left-out-among-slow-ones.md)
 - [A sound node was left out for two others that came back during the check of its links](sound-node-is-blamed-for-nodes-that-return-during-a-check.md)
 - [The sound partner of a sick node was left out](sound-partner-of-a-sick-node-is-left-out.md)
+- [`srun --mem` was ignored](srun-by-itself-ignores-mem.md)
 - [Under `srun`, no client could reach a job that had lost its first task at the start](srun-job-without-its-first-task-cannot-be-reached.md)
 - [A task of srun that was run again in its step exited with 0 at once](srun-task-that-is-run-again-exits-0-without-contigs.md)
 - [One attempt with another number of tasks lost the acknowledged reads of a job of srun](srun-with-other-task-count-loses-acknowledged-reads.md)
 - [A spill that stalled made its node fall silent](stalled-spills-silence-a-node.md)
 - [Standard input was opened anew](standard-input-is-opened-again.md)
+- [`stop` could not end a serving job that waited for a pipe to be compared](stop-fails-while-a-serving-job-awaits-a-pipe.md)
 - [`stop` gave up on a job with `--serve` that was advancing, and the job then stayed up](stop-gives-up-while-a-serving-job-works.md)
 - [`stop` exited with 0, and the job went on and published](stop-is-acknowledged-and-forgotten.md)
 - [`stop` ended a local job, and then failed for want of an answer](stop-of-a-local-job-goes-unanswered.md)
@@ -250,6 +280,7 @@ not in this repository, since the tests have taken their place.
 - [One stranger's handshakes made a job fail](stranger-stalls-a-job-with-handshakes.md)
 - [A job of srun gave up its stream while a task was absent that might have had it](stream-is-given-up-while-a-task-is-absent.md)
 - [A job with a stream failed on losing the first of two hosts, even when all of its reads were in](stream-job-pauses-without-the-first-of-two-hosts.md)
+- [`submit` gave up on a thin link that it kept full](submit-gives-up-on-a-thin-link-that-it-keeps-full.md)
 - [`submit` closed a stream with a mixture of two versions of a file](submit-mixes-a-file-that-changes.md)
 - [After `submit` had met a corrupt gzip file, the mended file was refused](submit-of-a-corrupt-gzip-spoils-the-stream.md)
 - [`submit` took one file as both mates, and every read counted twice](submit-takes-one-file-as-both-mates.md)
@@ -258,6 +289,7 @@ not in this repository, since the tests have taken their place.
 - [A new job's success deleted the batches of one whose manifests were all damaged](success-deletes-batches-whose-manifests-are-damaged.md)
 - [A node could report success while the swap could still be undone](success-is-reported-while-the-swap-can-be-undone.md)
 - [A job that succeeded could leave a folder that blocked the next job](success-leaves-a-folder-that-blocks-the-next-job.md)
+- [After one restart of a node, success deleted a stream's reads while the results were on one host only](success-leaves-a-streams-results-on-one-host-after-a-restart.md)
 - [Success deleted the saved reads of a stream while the contigs were on one host only](success-leaves-the-contigs-on-one-host.md)
 - [A member with a full disk forgot what it had bound, and the next team took other reads](supplier-forgets-acknowledged-batches.md)
 - [A job that read a pipe failed when it woke from a suspension](suspended-job-with-a-pipe-fails.md)
@@ -269,8 +301,11 @@ not in this repository, since the tests have taken their place.
 - [Part of a stretch at 6x is lost in a polyploid (open)](thin-stretches-are-still-partly-lost.md)
 - [Thinly read stretches were dropped, and the completeness did not show it](thin-stretches-dropped-yet-completeness-is-100.md)
 - [The times of the faults in `run.json` could go backwards](times-of-faults-go-backwards.md)
-- [A trace of other DNA can cut a small, deep genome, or lose part of it (open)](trace-of-other-dna-harms-a-small-deep-genome.md)
+- [A trace of other DNA cut a small, deep genome, or lost part of it](trace-of-other-dna-harms-a-small-deep-genome.md)
 - [BGZF that was cut between two blocks passed for whole](truncated-bgzf-is-taken-as-complete.md)
+- [A returning node's bindings, which had never been acknowledged, refused a client that had had acknowledgements](unacknowledged-bindings-of-a-returning-node-refuse-a-running-client.md)
+- [With unequal cores on its hosts, a job was refused memory that it had](uneven-cores-under-srun-refuse-the-allocated-memory.md)
+- [Uneven coverage was set apart as a contaminant](uneven-coverage-is-set-apart-as-a-contaminant.md)
 - [A tetraploid lost a subgenome with no warning, and its true size did not bring it back](uneven-subgenomes-collapsed-silently.md)
 - [A diploid that is unevenly 2% heterozygous is written twice unless its size is given, which no rule can mend](unevenly-heterozygous-diploid-is-written-twice.md)
 - [An input that could not be looked at counted as gone, and got the last sample's contigs](unreadable-input-gets-the-old-samples-contigs.md)
@@ -280,4 +315,6 @@ not in this repository, since the tests have taken their place.
 - [Where a molecule at 10,000x or more had most of the reads, the completeness and the estimates were false](very-deep-reads-give-false-figures.md)
 - [Subgenomes whose differences crowd together were collapsed with no warning of doubt, or with a false one](very-uneven-subgenomes-are-collapsed.md)
 - [In a job array, the example's watcher requeued the other samples too](watcher-requeues-a-whole-job-array.md)
+- [The example script requeued the task of an array that had submitted it](watcher-requeues-the-array-task-that-submitted-it.md)
 - [Other reads blocked the restoring of a closed stream that had lost every batch](wrong-pipe-blocks-the-restoring-of-a-closed-stream.md)
+- [Young repeats were written as the pieces of a deep molecule](young-repeats-are-written-as-pieces-of-a-molecule.md)

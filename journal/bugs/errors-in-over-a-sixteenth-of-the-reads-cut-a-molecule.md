@@ -40,3 +40,7 @@ part of the deep sequence, and strands in the table of k-mers.
 
 **Cost.** From 100 to 200 copies on, the variants of a tandem array and of a molecule's pieces in the nucleus are alternates instead of short contigs. The arrays of 400 copies that were tried had no more wrong contigs for it. The ends of
 every unitig are looked up once.
+
+**Independent check.** In nine fresh circles with very uneven errors, wrong contigs fell from 11 to 1, and the reference and several nodes
+agreed, also in the least memory and with a node killed. But a plasmid beside a relative of 20 times its depth now moves from the contigs to
+the alternates, and a collapsed tandem array can get good pairs called unusable in a genome with few repeats.

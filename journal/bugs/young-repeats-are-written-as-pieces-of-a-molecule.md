@@ -12,3 +12,6 @@ Judging by the outflow of each level of depth was tried first, and lost four mor
 **Test.** Without the fix, `young_repeats_are_not_written_as_pieces_of_a_molecule` finds 269 alternates.
 
 **Cost.** One of those 30 molecules [is partly lost again](noisy-molecule-in-two-variants-is-still-partly-lost.md).
+
+**Independent check.** A fresh hexaploid of 3 Mb fell from 8,498 alternates to 201, and two haploids from over 800 to 15 or fewer, with the
+same contigs. But the flanks of a host's repeats now also veto a true molecule in two variants, which is partly lost again.
