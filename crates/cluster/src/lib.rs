@@ -47,7 +47,7 @@ pub use node::Node;
 pub use platform::{Disk, File, Network, Observer, Platform};
 pub use protocol::job_state::{Outcome, Success};
 pub use protocol::status::{NodeStatus, Pause, Role, Status};
-pub use provenance::{AssemblyVersion, Provenance, ReadLane, digest_of_names};
+pub use provenance::{AssemblyVersion, LaneDigest, Provenance, ReadLane, digest_of_names};
 pub use source::{BEFORE_READER, FileIdentity};
 pub use source::{
     BatchDigests, Declared, FileFacts, Pairing, Source, SourceChecksum, SourceId, SourceKind, likely_text_bytes,

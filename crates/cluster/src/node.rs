@@ -35,6 +35,7 @@ use crate::protocol::messages::GATHERING;
 use crate::protocol::raft::VoterId;
 use crate::protocol::status::{Role, Status};
 use crate::protocol::{Durability, Purpose, Request, Response, ScanId};
+use crate::provenance::ReadLane;
 use crate::rpc::{self, CALL_LIMIT, Caller, RpcClient};
 use crate::source::{BatchId, BatchVersion, Source, SourceId};
 use crate::store::Store;
@@ -102,6 +103,7 @@ impl Node {
             pool: config.workload(0).pool(config.memory, &config.spill_dir),
             observer: platform.observer.clone(),
             stamper: platform.stamper,
+            compared_files: Mutex::default(),
             submit_handler: watch::Sender::new(None),
             backlog: watch::Sender::new(None),
             query_index: Mutex::default(),
@@ -181,6 +183,13 @@ impl Node {
     /// must have the job among its [`Config::finished_jobs`].
     pub fn must_keep_record(&self) -> bool {
         self.must_keep_record.load(Relaxed)
+    }
+
+    /// The files that this node has named, and that are not known to hold the reads with which the job has succeeded. That
+    /// is this node's success only if each [is unchanged](ReadLane::is_unchanged).
+    pub fn doubted_files(&self, outcome: &Outcome) -> Vec<ReadLane> {
+        let Outcome::Published(success) = outcome else { return Vec::new() };
+        self.context.compared_files.lock().doubted(&self.context.config.inputs, &success.files)
     }
 
     /// Works until the job ends. `on_end` hears how at once; the node may then stay a moment to tell others. If it has

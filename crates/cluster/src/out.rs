@@ -3,11 +3,13 @@
 use std::io;
 use std::path::Path;
 
+use serde::Deserialize;
 use thresh_files::{Drafts, out};
 use thresh_rules::Options;
 
 use crate::config::{Config, EvaluationSpec};
 use crate::protocol::job_state::{JobKey, Outcome, Success};
+use crate::provenance::Provenance;
 use crate::source::hash_of;
 
 /// The bits of an assembly's id that stand for the closings of its streams, and for the command of an evaluation.
@@ -113,7 +115,9 @@ pub(crate) fn success_unless(config: &Config, job: JobKey, excepted: Option<u64>
         out::finished(&config.out).ok()?.filter(|&found| is_of(config, job, found) && excepted != Some(found))?;
     let last_file = config.out.join(if config.spec.parts { out::MANIFEST } else { config.spec.last_file() });
     let (_, reads) = out::held_with_reads(&config.out).ok()?.filter(|&(held, _)| held == found)?;
-    let success = Success::found(describe_place(config, &last_file), reads);
+    let request = out::request_of(&config.out, found)?;
+    let files = Provenance::deserialize(&request["reads"]).ok()?.digests();
+    let success = Success { files, ..Success::found(describe_place(config, &last_file), reads) };
     (out::looks_whole(&config.out) && !out::is_serving(&config.out, found)).then_some(success)
 }
 

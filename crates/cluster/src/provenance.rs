@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use thresh_reads::{InputError, Lane, Stamp, Stamper};
 
-use crate::source::{Declared, FileFacts, SourceChecksum, hash_of};
+use crate::source::{Declared, FileFacts, SourceChecksum, SourceKind, hash_of};
 
 /// The reads of a whole job. It is kept in OUT with the results.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -22,6 +22,13 @@ pub struct Provenance {
     pub names: BTreeMap<usize, u64>,
     /// For each assembly that was evaluated against them, the versions of it that the nodes saw.
     pub assemblies: Vec<BTreeSet<AssemblyVersion>>,
+}
+
+impl Provenance {
+    /// The short form of its files.
+    pub(crate) fn digests(&self) -> Vec<LaneDigest> {
+        self.files.iter().map(ReadLane::digest).collect()
+    }
 }
 
 /// Tells the versions of an assembly apart.
@@ -55,13 +62,58 @@ pub struct ReadLane {
     pub(crate) batch_size: u64,
     pub(crate) fingerprint: u64,
     pub(crate) checksum: SourceChecksum,
-    /// The stamps under which the files are known to have given those batches.
+    /// The stamps under which the files are known to have given those batches. That of the copy that was read comes first.
     pub(crate) stamps: Vec<Stamp>,
 }
 
+/// The short form of a [`ReadLane`], which goes to every node with the news of a success.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LaneDigest {
+    name: u64,
+    checksum: SourceChecksum,
+    stamp: Option<Stamp>,
+}
+
+/// The files that a member has seen while they were known to give the job's batches.
+#[derive(Default)]
+pub(crate) struct ComparedFiles(BTreeSet<(u64, SourceChecksum)>);
+
+impl ComparedFiles {
+    pub fn extend(&mut self, lanes: impl Iterator<Item = ReadLane>) {
+        self.0.extend(lanes.map(|it| (it.digest().name, it.checksum)));
+    }
+
+    /// Gives those of a node's `inputs` that are not known to hold the reads which have been `assembled` under their
+    /// names, each with those reads. Its copies may never have been compared, if it was out of the team.
+    pub fn doubted(&self, inputs: &[Declared], assembled: &[LaneDigest]) -> Vec<ReadLane> {
+        let assembled = BTreeMap::from_iter(assembled.iter().map(|it| (it.name, it)));
+        let doubt = |input: &Declared| {
+            let SourceKind::File(facts) = input.kind else { return None };
+            let mut lane = ReadLane::of(input, &facts, SourceChecksum::default(), Vec::new());
+            if let Some(read) = assembled.get(&lane.digest().name) {
+                (lane.checksum, lane.stamps) = (read.checksum, Vec::from_iter(read.stamp));
+            }
+            let is_known = lane.stamps.contains(&facts.stamp) || self.0.contains(&(lane.digest().name, lane.checksum));
+            (!is_known).then_some(lane)
+        };
+        inputs.iter().filter_map(doubt).collect()
+    }
+}
+
 impl ReadLane {
-    /// Whether this host's files at these paths hold these reads. Where that is in doubt, they are read through.
-    pub fn is_unchanged(&self, threads: usize) -> Result<bool, InputError> {
+    pub(crate) fn of(input: &Declared, facts: &FileFacts, checksum: SourceChecksum, stamps: Vec<Stamp>) -> Self {
+        let paths = input.files().map(str::to_owned);
+        Self { paths, batch_size: input.batch_size, fingerprint: facts.fingerprint, checksum, stamps }
+    }
+
+    pub(crate) fn digest(&self) -> LaneDigest {
+        let name = hash_of(&(&self.paths, self.batch_size, self.fingerprint));
+        LaneDigest { name, checksum: self.checksum, stamp: self.stamps.first().copied() }
+    }
+
+    /// Whether this host's files at these paths hold these reads. Where that is in doubt, they are read through, and
+    /// `on_batch` is called for each batch.
+    pub fn is_unchanged(&self, threads: usize, on_batch: impl Fn() + Sync) -> Result<bool, InputError> {
         let (paths, checksum) = (self.paths.as_ref().map(Path::new), Mutex::new(SourceChecksum::default()));
         let facts = FileFacts::of(&paths, self.batch_size, Stamp::of)?;
         if facts.fingerprint != self.fingerprint || self.stamps.contains(&facts.stamp) {
@@ -69,6 +121,7 @@ impl ReadLane {
         }
         let add = |ordinal, batch: thresh_reads::Batch| {
             checksum.lock().add(ordinal, batch.digest());
+            on_batch();
             Ok::<_, InputError>(())
         };
         paths.for_each_batch(self.batch_size, threads, || true, add)?;

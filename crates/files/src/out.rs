@@ -36,6 +36,11 @@ pub fn held_with_reads(out: &Path) -> io::Result<Option<(u64, Option<u64>)>> {
     Ok(held_receipt(&out)?.map(|receipt| (receipt.id, receipt.reads)))
 }
 
+/// What the command asked for that has made the finished assembly in `out`, if that has this id.
+pub fn request_of(out: &Path, id: u64) -> Option<Value> {
+    finished_receipt(&open(out).ok()??).ok()?.filter(|receipt| receipt.id == id).map(|receipt| receipt.request)
+}
+
 /// Fails if `out` holds an assembly, unless `may_replace` accepts its id.
 pub fn ensure_unfinished(out: &Path, may_replace: impl FnOnce(u64) -> bool) -> io::Result<()> {
     open(out)?.map_or(Ok(()), |out| ensure_replaceable_in(&out, may_replace, "choose another OUT, or add --force"))

@@ -179,8 +179,12 @@ pub fn run_child(args: &ChildArgs, hook: PlatformHook) -> Result<()> {
     let endpoint = Arc::new(Endpoint::new(&Secret::load(&secret_file)?));
     let tell_launcher = |_: &Node, outcome: &Outcome| {
         let mut outcome = outcome.clone();
-        if let Outcome::Failed(reason) | Outcome::Refused(reason) | Outcome::BadInput(reason) = &mut outcome {
-            reason.truncate(reason.floor_char_boundary(LONGEST_REASON));
+        match &mut outcome {
+            Outcome::Failed(reason) | Outcome::Refused(reason) | Outcome::BadInput(reason) => {
+                reason.truncate(reason.floor_char_boundary(LONGEST_REASON));
+            }
+            // All of the nodes see the same files.
+            Outcome::Published(success) => success.files.clear(),
         }
         // The launcher reads only the first line that any child writes, so a later write may fail.
         let _ = std::io::stdout().write_all(format!("{}\n", serde_json::json!(outcome)).as_bytes());

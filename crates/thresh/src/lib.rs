@@ -21,6 +21,7 @@ mod args;
 mod client;
 mod demand;
 mod discard;
+mod end;
 mod exit;
 mod finished;
 mod input_size;

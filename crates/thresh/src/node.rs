@@ -17,6 +17,7 @@ use tokio::task::JoinSet;
 use crate::args::Job;
 use crate::client::pipes::Pipes;
 use crate::client::progress;
+use crate::end::End;
 use crate::exit::Transient;
 use crate::finished::FinishedJobs;
 use crate::lock::TIME_TO_DIE;
@@ -44,13 +45,13 @@ pub struct StandaloneNode<'a> {
 }
 
 impl StandaloneNode<'_> {
-    /// Works until the job ends. It also gives the job's id, if it has heard of one.
-    pub fn run(self, own_pipes: Pipes, hook: PlatformHook) -> Result<(Outcome, Option<u64>)> {
+    /// Works until the job ends.
+    pub fn run(self, own_pipes: Pipes, hook: PlatformHook) -> Result<End> {
         let Self { config, node_id, state, listener, secret_file, shows_progress, finished_jobs } = self;
         let endpoint = Arc::new(Endpoint::new(&Secret::load(&secret_file)?).for_links(config.workload(0).links));
         let patience = config.pause_limit + TIME_TO_GATHER;
         let client = Arc::new(Client::new(endpoint.clone(), Some(&config.spec.name()), &config.spec.peers, patience));
-        let mut job = None;
+        let (mut ended, threads) = (None, config.threads);
         let outcome = runtime_for(&config)?.block_on(async {
             // A node that keeps its reads must be able to resume the job, once the host with the results is lost.
             let record = |node: &Node, outcome: &Outcome| match outcome {
@@ -62,7 +63,7 @@ impl StandaloneNode<'_> {
             let working = own_pipes.feed_beside(&client, async {
                 let (node, outcome) = run(config, node_id, state, listener, endpoint, hook, record).await?;
                 finished_jobs.iter().for_each(|it| it.note_end(&node));
-                job = node.job();
+                ended = Some(node);
                 Ok(outcome)
             });
             tokio::select! {
@@ -70,7 +71,7 @@ impl StandaloneNode<'_> {
                 never = progress::show(&client, |_| ()), if shows_progress => match never {},
             }
         })?;
-        Ok((outcome, job))
+        Ok(End::of(&ended.expect("only the node gives an outcome"), threads, outcome))
     }
 }
 

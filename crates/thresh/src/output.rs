@@ -167,7 +167,7 @@ fn compare_files(lanes: &[ReadLane], job: &Job) -> Result<Option<String>> {
     for (name, lanes) in by_path {
         let is_gone = lanes[0].paths.files().all(|path| inputs::is_gone(path.as_ref()));
         if !is_gone {
-            let mut answers = lanes.iter().map(|lane| lane.is_unchanged(machine::cores()));
+            let mut answers = lanes.iter().map(|lane| lane.is_unchanged(machine::cores(), || ()));
             let is_unchanged = answers.find(|answer| !matches!(answer, Ok(false))).transpose()?.is_some();
             let files = Vec::from_iter(lanes[0].paths.files().map(String::as_str)).join(" or ");
             ensure!(is_unchanged, "{files} has changed since {} was assembled", job.assembly.out.display());

@@ -12,6 +12,7 @@ use thresh_transport::{Endpoint, Secret};
 
 use crate::args::{Job, peer_list};
 use crate::discard::Cleanup;
+use crate::end::End;
 use crate::exit::Transient;
 use crate::finished::FinishedJobs;
 use crate::lock::{FolderLock, TIME_TO_DIE};
@@ -74,14 +75,14 @@ pub fn run(job: &Job, hook: PlatformHook) -> Result<()> {
     // State that is kept is meant to be used again.
     let (shows_progress, finished_jobs) = (node_id == 0, (!job.cluster.keep_state).then_some(&finished_jobs));
     let node = StandaloneNode { config, node_id, state: &state, listener, secret_file, shows_progress, finished_jobs };
-    let (outcome, job_id) = node.run(pipes, hook)?;
-    cleanup.run(&state, &outcome, job_id);
+    let end = node.run(pipes, hook)?;
+    cleanup.run(&state, &end.outcome, end.job_id);
     finished_jobs.inspect(|it| it.tidy(&state));
     drop(lock);
-    if cleanup.removes_state(&outcome) {
+    if cleanup.removes_state(&end.outcome) {
         state.remove_if_unused();
     }
-    node::into_result(job, outcome)
+    end.into_result(job)
 }
 
 /// See [`crate::sick_disk`].
@@ -115,6 +116,7 @@ fn run_without_folder(
     let spill_dir = StateDir::path_of(job);
     let config = Config { node: node_id, spill_dir, forfeited, lacks_folder: true, disk_room, ..config };
     let (runtime, endpoint) = (node::runtime_for(&config)?, Arc::new(endpoint.for_links(config.workload(0).links)));
+    let threads = config.threads;
     let (node, outcome) =
         runtime.block_on(node::run_on(Arc::new(disk), config, listener, endpoint, hook, |_, _| false))?;
     if matches!(outcome, Outcome::Published(_)) && !job.cluster.keep_state {
@@ -126,7 +128,7 @@ fn run_without_folder(
         let place = StateDir::path_of(job);
         cleared.unwrap_or_else(|error| tracing::warn!("nothing in {} is cleared away: {error:#}", place.display()));
     }
-    node::into_result(job, outcome)
+    End::of(&node, threads, outcome).into_result(job)
 }
 
 /// Gives the folder that this command would resume on a sound disk, and the node's records of finished jobs. It gives

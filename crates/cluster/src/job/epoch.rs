@@ -66,6 +66,7 @@ impl EpochContext {
             reporter,
             observer: &**observer,
             stamper: node.stamper,
+            compared_files: &node.compared_files,
         }
     }
 

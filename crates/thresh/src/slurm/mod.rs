@@ -120,20 +120,20 @@ pub fn run(job: &Job, step: &Step, hook: PlatformHook) -> Result<()> {
 
     let node =
         StandaloneNode { config, node_id, state: &state, listener, secret_file, shows_progress, finished_jobs: None };
-    let (outcome, job_id) = node.run(no_pipes, hook)?;
-    if cleanup.removes_state(&outcome) {
+    let end = node.run(no_pipes, hook)?;
+    if cleanup.removes_state(&end.outcome) {
         lineages.end(list.lineage);
     }
-    cleanup.run(&state, &outcome, job_id);
+    cleanup.run(&state, &end.outcome, end.job_id);
     rendezvous.clear();
     drop(locks);
-    if cleanup.removes_state(&outcome) {
+    if cleanup.removes_state(&end.outcome) {
         let other_home = (home != shared.path() && home.exists()).then(|| StateDir::create(home).ok()).flatten();
         [&state, &shared].into_iter().chain(&other_home).for_each(StateDir::remove_if_unused);
     }
     // A short job, such as a first trial of a script, can end before a busy controller has answered.
     drop(warning.map(JoinHandle::join));
-    node::into_result(job, outcome)
+    end.into_result(job)
 }
 
 /// See [`resume::own_result`]. A host that is new to the job has nothing to go by, and leaves it to the others.

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::Write;
+use std::os::unix::fs::symlink;
 
 use flate2::Compression;
 use flate2::write::GzEncoder;
@@ -259,4 +260,38 @@ fn a_forced_host_does_not_keep_contigs_of_other_reads_that_have_the_id_of_the_ne
 #[test]
 fn a_host_that_was_killed_after_publishing_does_not_keep_its_contigs_once_the_job_has_other_reads() {
     succeeds_and_leaves_no_old_contigs(published_on_the_second_host_before_an_edit(true), &[]);
+}
+
+/// Gives a job that has succeeded while node 2 was paused, which has a copy of its own with these bytes. The path is a link,
+/// which leads to that copy only while the node runs.
+fn finished_without_the_copy(bytes: &[u8]) -> Job {
+    let mut job = Setup::nodes(3).without_stream().prepare();
+    let lead_to = |job: &Job, copy| {
+        symlink(job.path(copy), job.path("link")).and_then(|()| fs::rename(job.path("link"), job.path(FILE))).unwrap();
+    };
+    fs::rename(job.path(FILE), job.path("theirs")).and_then(|()| fs::write(job.path("own"), bytes)).unwrap();
+    lead_to(&job, "own");
+    job.start_all();
+    job.await_first_team();
+    job.node(2).signal(Signal::STOP);
+    eventually("it has stopped", || job.node(2).is_stopped().then_some(()));
+    lead_to(&job, "theirs");
+    job.release_all();
+    (0..2).for_each(|node| job.node(node).succeeds());
+    job.check_results();
+    lead_to(&job, "own");
+    job.node(2).signal(Signal::CONT);
+    job
+}
+
+#[test]
+fn a_host_that_was_paused_does_not_succeed_with_the_contigs_of_another_hosts_differing_copy() {
+    let mut job = finished_without_the_copy(&with_other_bases(SAMPLE.text(FILE), 1));
+    job.node(2).fails_saying(&[FILE, "differs from another host's copy"]);
+    assert!(!job.disk(2).exists());
+}
+
+#[test]
+fn a_host_that_was_paused_succeeds_with_the_contigs_of_another_hosts_equal_copy() {
+    finished_without_the_copy(SAMPLE.text(FILE)).succeeds();
 }

@@ -17,6 +17,7 @@ use crate::config::Config;
 use crate::control::manifest::ManifestFile;
 use crate::platform::{Disk, Network, Observer};
 use crate::protocol::messages::JobUpdate;
+use crate::provenance::ComparedFiles;
 use crate::source::Source;
 use crate::store::Store;
 use crate::store::replicator::Traffic;
@@ -37,6 +38,7 @@ pub(crate) struct NodeContext {
     pub pool: Arc<Pool>,
     pub observer: Arc<dyn Observer>,
     pub stamper: Stamper,
+    pub compared_files: Mutex<ComparedFiles>,
     /// Takes batches from clients, once the present team is ready for them.
     pub submit_handler: watch::Sender<Option<Arc<SubmitHandler>>>,
     /// The batches that this node is to read in the present pass, which others may ask to take over.

@@ -5,12 +5,16 @@ use std::time::SystemTime;
 
 use thresh_files::out;
 
+use crate::provenance::LaneDigest;
+
 /// What one member remembers of the last time that its team published.
 #[derive(Clone)]
 pub(crate) struct Publication {
     pub epoch: u64,
     /// The digest of the reads that the result was made of.
     pub reads: u64,
+    /// The files among those.
+    pub lanes: Vec<LaneDigest>,
     /// The number of files that make up the result. File 0 is `contigs.fa`, or the manifest of the parts.
     pub file_count: usize,
     /// The number of all copies of all parts, which is 0 without `--parts`.

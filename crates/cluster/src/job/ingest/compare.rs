@@ -4,7 +4,8 @@
 //! reading. With any other, it may have been touched, copied, edited or replaced, and one member that sees it reads it
 //! through. That happens before any more is read from it, so that two versions are never mixed. Once a source is complete,
 //! it also happens to every other copy that a member sees. If the only node that has shown a new stamp is lost before that,
-//! the job waits for it.
+//! the job waits for it. A node whose own copy has missed the comparison makes up for it after the job: see
+//! [`crate::Node::doubted_files`].
 //!
 //! The batches of a compressed file are sound only once its checksum has been passed, which the last batch shows. A run
 //! that finds such a file unfinished therefore compares it whatever its stamp, and does so again if a member comes with

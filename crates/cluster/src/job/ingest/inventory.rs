@@ -113,6 +113,17 @@ impl BatchInventory {
         self.readers.keys().copied()
     }
 
+    /// Returns those, after the stamp of the copy from which all batches were read, if there is one.
+    pub fn origin_and_stamps(&self) -> Vec<Stamp> {
+        let origin = self.origins.first().copied().filter(|&stamp| self.is_origin(stamp));
+        origin.into_iter().chain(self.stamps().filter(|&stamp| Some(stamp) != origin)).collect()
+    }
+
+    /// Whether this rank can read any copy.
+    pub fn is_seen_by(&self, rank: usize) -> bool {
+        self.readers.values().any(|ranks| ranks.contains(rank))
+    }
+
     /// Chooses the one copy from which missing batches are read, since copies are not yet known to be equal.
     pub fn stamp_to_read(&self) -> Option<Stamp> {
         self.stamps().max_by_key(|stamp| (self.is_origin(*stamp), self.readers[stamp].count_ones(..)))

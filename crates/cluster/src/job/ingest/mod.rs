@@ -21,6 +21,7 @@ mod whole;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use thresh_assembly::TailCache;
 use thresh_exchange::Result;
 use thresh_reads::Stamper;
@@ -33,7 +34,7 @@ use self::compare::{Unchanged, find_uncompared_file};
 use self::files::FileReader;
 use self::inventory::BatchInventory;
 pub(super) use self::numbering::Reads;
-use self::numbering::{number_batches, provenance};
+use self::numbering::{number_batches, provenance, read_lane};
 use self::read_failures::ReadFailures;
 use self::reconcile::{Reconciled, reconcile_replicas};
 pub(crate) use self::streams::StreamBindings;
@@ -44,6 +45,7 @@ use crate::control::progress::Reporter;
 use crate::job::context::{JobUpdates, Member};
 use crate::platform::Observer;
 use crate::protocol::messages::{JobUpdate, State};
+use crate::provenance::ComparedFiles;
 use crate::source::{Declared, Source, SourceId, SourceKind};
 use crate::store::replicator::Replicator;
 use crate::store::submit::SubmitHandler;
@@ -74,6 +76,7 @@ pub(super) struct Ingest<'a> {
     pub reporter: &'a Reporter,
     pub observer: &'a dyn Observer,
     pub stamper: Stamper,
+    pub compared_files: &'a Mutex<ComparedFiles>,
 }
 
 impl Ingest<'_> {
@@ -117,6 +120,9 @@ impl Ingest<'_> {
                 is_checked = true;
                 if is_complete && ambiguity.is_none() {
                     self.refuse_repeated_pipes(&sources, &replicas, &reconciled)?;
+                    let seen = sources.iter().zip(&inventories).filter(|(_, it)| it.is_seen_by(team.rank()));
+                    let lanes = seen.filter_map(|(source, inventory)| read_lane(source, inventory, &reconciled));
+                    self.compared_files.lock().extend(lanes);
                     let pairs_nothing = self.config.spec.options.single;
                     let provenance = provenance(&sources, &inventories, &reconciled, self.updates, pairs_nothing);
                     return number_batches(team, &sources, &replicas, reconciled, provenance)

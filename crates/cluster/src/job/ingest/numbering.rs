@@ -121,15 +121,7 @@ pub(super) fn provenance(
     updates: &JobUpdates,
     pairs_nothing: bool,
 ) -> Provenance {
-    let lane = |(source, inventory): (&Source, &BatchInventory)| {
-        Some(ReadLane {
-            paths: source.declared.files().map(str::to_owned),
-            batch_size: source.declared.batch_size,
-            fingerprint: source.facts()?.fingerprint,
-            checksum: reconciled.totals.checksums.get(&source.id).copied().unwrap_or_default(),
-            stamps: inventory.stamps().collect(),
-        })
-    };
+    let lane = |(source, inventory)| read_lane(source, inventory, reconciled);
     let arguments = updates.arguments();
     let digest =
         |node| digest_of_names(arguments.named_by(node, sources).map(|source| &source.declared), pairs_nothing);
@@ -139,4 +131,10 @@ pub(super) fn provenance(
         names: (0..arguments.naming_nodes).map(|node| (node, digest(node))).collect(),
         assemblies: Vec::new(),
     }
+}
+
+/// The same for one source, if it is a file.
+pub(super) fn read_lane(source: &Source, inventory: &BatchInventory, reconciled: &Reconciled) -> Option<ReadLane> {
+    let checksum = reconciled.totals.checksums.get(&source.id).copied().unwrap_or_default();
+    Some(ReadLane::of(&source.declared, source.facts()?, checksum, inventory.origin_and_stamps()))
 }

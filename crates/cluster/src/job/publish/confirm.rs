@@ -17,6 +17,7 @@ use super::folders::Folders;
 use super::manifest::Manifest;
 use crate::config::Location;
 use crate::job::context::{FileVersion, Publication, PublishedFile};
+use crate::job::ingest::Reads;
 use crate::out;
 use crate::protocol::job_state::Success;
 use crate::source::Source;
@@ -31,7 +32,7 @@ pub(in crate::job) struct Confirmed {
 }
 
 /// Looks at the files that have just been given their final names.
-pub(super) fn list_published(out: &OutFolder, folders: &Folders, manifest: &Manifest, reads: u64) -> Publication {
+pub(super) fn list_published(out: &OutFolder, folders: &Folders, manifest: &Manifest, reads: &Reads) -> Publication {
     let (member, config, job) = (out.member, out.config, out.updates.key());
     let look_at = |number: usize, name: &str| {
         let path = config.out.join(name);
@@ -58,16 +59,18 @@ pub(super) fn list_published(out: &OutFolder, folders: &Folders, manifest: &Mani
     let part_copies = parts.iter().map(|part| part.copies.len()).sum();
     let spans_hosts =
         if config.spec.parts { Location::span_hosts(&member.locations) } else { folders.span_hosts(&member.locations) };
-    Publication { epoch: member.view.epoch, reads, file_count, part_copies, spans_hosts, files }
+    let (reads, lanes) = (reads.manifest, reads.provenance.digests());
+    Publication { epoch: member.view.epoch, reads, lanes, file_count, part_copies, spans_hosts, files }
 }
 
 /// Looks whether every file of the latest publication can be seen by some member now. The whole team must call this,
 /// each member with the publication that it remembers.
 pub(super) fn confirm(out: &OutFolder, own: Option<Publication>) -> Result<Option<Confirmed>> {
     let (member, team, config) = (out.member, &out.member.team, out.config);
-    let outline = own.as_ref().map(|it| (it.epoch, it.reads, it.file_count, it.part_copies, it.spans_hosts));
+    let outline =
+        own.as_ref().map(|it| (it.epoch, it.reads, it.lanes.clone(), it.file_count, it.part_copies, it.spans_hosts));
     let latest = team.all_reduce(outline, Ord::max)?;
-    let Some((epoch, reads, file_count, part_copies, spans_hosts)) = latest else { return Ok(None) };
+    let Some((epoch, reads, files, file_count, part_copies, spans_hosts)) = latest else { return Ok(None) };
 
     let mut seen = own.filter(|own| own.epoch == epoch).map_or_else(Vec::new, |own| own.files);
     seen.retain(|file| FileVersion::of(&file.path) == Some(file.version));
@@ -94,5 +97,5 @@ pub(super) fn confirm(out: &OutFolder, own: Option<Publication>) -> Result<Optio
         && Location::span_hosts(&member.locations)
         && (epoch != member.view.epoch || copies_seen < part_copies);
     let only_host = (is_at_risk && has_streams && config.spec.own_inputs).then(|| member.locations[0].host.clone());
-    Ok(Some(Confirmed { success: Success { place, reads: Some(reads), only_host }, is_here, needs_copies }))
+    Ok(Some(Confirmed { success: Success { place, reads: Some(reads), files, only_host }, is_here, needs_copies }))
 }

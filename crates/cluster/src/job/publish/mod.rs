@@ -143,7 +143,7 @@ impl Publisher<'_> {
         reads: &Reads,
     ) -> Result<()> {
         place.1.describe(self.out).put_in_place(place, manifest, small)?;
-        let published = confirm::list_published(&self.out, place.1, manifest, reads.manifest);
+        let published = confirm::list_published(&self.out, place.1, manifest, reads);
         *self.publication.lock() = Some(published);
         Ok(())
     }

@@ -1,0 +1,70 @@
+//! Decides whether the success of a job is also that of one node's command.
+//!
+//! Hosts may have copies of their own at one path, and the team compares only those of its members. A job does not wait for
+//! a lost host whose file another has too. So a node whose copy has missed the comparison reads it through before it exits.
+
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use thresh_cluster::{Node, Outcome, ReadLane};
+
+use crate::args::Job;
+use crate::node;
+
+/// However short the pause limit, the reading of one batch may take this many seconds.
+const LEAST_SECONDS_FOR_A_BATCH: u64 = 10;
+
+/// What a node knows once its job has ended.
+pub struct End {
+    pub outcome: Outcome,
+    /// The job's id, if it has heard of one.
+    pub job_id: Option<u64>,
+    /// See [`Node::doubted_files`].
+    doubted_files: Vec<ReadLane>,
+    threads: usize,
+}
+
+impl End {
+    pub fn of(node: &Node, threads: usize, outcome: Outcome) -> Self {
+        Self { job_id: node.job(), doubted_files: node.doubted_files(&outcome), outcome, threads }
+    }
+
+    /// Fails unless the job has succeeded with the reads that this node has named.
+    pub fn into_result(self, job: &Job) -> Result<()> {
+        let Outcome::Published(success) = &self.outcome else { return node::into_result(job, self.outcome) };
+        for lane in self.doubted_files {
+            let news = format!("the job has put its results in {}, without this host's {}", success.place, lane.paths);
+            tracing::info!("comparing {} with the reads that the job has used", lane.paths);
+            let is_same = match compare(lane, self.threads, job) {
+                Ok(is_same) => is_same,
+                Err(error) => {
+                    bail!("{news}, and that cannot be compared: {error:#}; restore it, and run `thresh check`")
+                }
+            };
+            ensure!(
+                is_same,
+                "{news}, which has changed or differs from another host's copy; make the copies equal, or give them \
+                 different paths, and start afresh with --force on every host"
+            );
+        }
+        node::into_result(job, self.outcome)
+    }
+}
+
+/// The node may have been left out because its file hangs, so this waits only as long as the reading advances.
+fn compare(lane: ReadLane, threads: usize, job: &Job) -> Result<bool> {
+    let (limit, (sender, news)) = (job.cluster.pause_limit.max(LEAST_SECONDS_FOR_A_BATCH), mpsc::channel());
+    std::thread::spawn(move || sender.send(Some(lane.is_unchanged(threads, || drop(sender.send(None))))));
+    // Seconds are counted one by one, so that a stop of this process does not count.
+    let mut seconds = 0;
+    while seconds < limit {
+        match news.recv_timeout(Duration::from_secs(1)) {
+            Ok(Some(verdict)) => return Ok(verdict?),
+            Ok(None) => seconds = 0,
+            Err(RecvTimeoutError::Timeout) => seconds += 1,
+            Err(RecvTimeoutError::Disconnected) => bail!("its reader has panicked"),
+        }
+    }
+    bail!("no answer for {limit}s")
+}
