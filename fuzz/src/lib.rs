@@ -144,6 +144,7 @@ pub fn configure(folder: &Path) -> Config {
         gone: Default::default(),
         job_id: 1,
         finished_jobs: Vec::new(),
+        jobs_beside: Default::default(),
         location: Default::default(),
         inputs: vec![Declared {
             name: path.display().to_string(),

@@ -69,6 +69,7 @@ pub fn run(job: &Job, hook: PlatformHook) -> Result<()> {
 
     let cleanup = attempt.cleanup();
     let (_, pipes) = attempt.begin(&state)?;
+    config.jobs_beside = resume::jobs_beside(job, &state, mark, node_id)?;
     config.unconfirmed_streams.extend(pipes.unread());
     config.disk_room = Some(room_for(&config, state.free_bytes()));
     state.write_peers(&config, node_id)?;

@@ -15,6 +15,7 @@
 //! Saved batches may be the only copy of their reads. So they are not cleared away for a command that needs them, and
 //! [`crate::discard`] decides whether that deletes them or sets them aside.
 
+use std::collections::BTreeMap;
 use std::fs::{File, TryLockError};
 use std::ops::Range;
 use std::path::Path;
@@ -90,6 +91,22 @@ pub fn find_folders(job: &Job, state: &StateDir, mark: Mark, nodes: impl Iterato
     let id = notes.min_by_key(|first| first.command != command).map(|first| first.id);
     let is_of_job = |found: &Found| found.first.as_ref().is_none_or(|first| Some(first.id) == id);
     Ok(all.into_iter().filter_map(|it| it.into_iter().filter(is_of_job).min_by_key(|it| it.first.is_none())).collect())
+}
+
+/// See [`Config::jobs_beside`]. The other nodes may be making or deleting their folders, so one that cannot be read is passed over.
+pub fn jobs_beside(job: &Job, state: &StateDir, mark: Mark, own: usize) -> Result<BTreeMap<u64, String>> {
+    if state.node(own).saved_job()?.is_some() {
+        return Ok(BTreeMap::new());
+    }
+    let (command, others) = (command_digest(job)?, state.node_numbers()?.into_iter().filter(|&node| node != own));
+    let streamed = |Found { folder, first, .. }: Found| {
+        let saved = folder.saved_job().ok()?.filter(|it| it.has_stream() && !first.is_some_and(|it| it.is_spent))?;
+        folder.has_saved_reads().ok()?.then(|| (saved.id, folder.path().display().to_string()))
+    };
+    Ok(others
+        .flat_map(|node| candidates(state, node, mark, command).unwrap_or_default())
+        .filter_map(streamed)
+        .collect())
 }
 
 /// The number of nodes with which this job began, if it has state here. If no note says that, its folders do.

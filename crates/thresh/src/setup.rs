@@ -55,6 +55,7 @@ pub fn configure(
     let mut config = Config {
         job_id,
         finished_jobs: Vec::new(),
+        jobs_beside: Default::default(),
         spec: spec(job, peers)?,
         node: 0,
         incarnation: 0,

@@ -333,6 +333,7 @@ impl Follower {
             gone: self.config.gone.clone(),
             // A leader has taken up the job that this process goes by, though it knew of these records.
             finished_jobs: self.config.finished_jobs.iter().copied().filter(|&job| job != known.job).collect(),
+            jobs_beside: self.config.jobs_beside.clone(),
             has_published: self.config.published.is_some(),
             stop: known.stop,
         });

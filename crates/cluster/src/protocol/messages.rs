@@ -1,6 +1,6 @@
 //! What a node and its leader tell each other: heartbeats, and the job updates that answer them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -60,6 +60,8 @@ pub(crate) struct Hello {
     pub gone: BTreeSet<usize>,
     /// See [`crate::Config::finished_jobs`].
     pub finished_jobs: Vec<u64>,
+    /// See [`crate::Config::jobs_beside`].
+    pub jobs_beside: BTreeMap<u64, String>,
     /// Whether it has a [`crate::Config::published`].
     pub has_published: bool,
     /// How a client has asked the job to end, if an earlier leader has told it so.

@@ -205,6 +205,7 @@ impl Workload {
             gone: Default::default(),
             job_id: 1,
             finished_jobs: Vec::new(),
+            jobs_beside: Default::default(),
             out: self.out_of(&host),
             location: Location { host, rack: None },
             inputs: named.map(|input| input.declared.clone()).collect(),

@@ -11,7 +11,7 @@ use rustix::fs::{CWD, Mode, mkfifoat};
 use thresh_cluster::Phase;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::harness::{FILE, Job, SAMPLE, STREAM, Setup};
+use crate::harness::{FILE, Job, SAMPLE, STREAM, Setup, eventually};
 use crate::rig::Spot;
 
 in_every_phase!(after_a_power_cut_with_other_threads_and_the_inputs_gone);
@@ -238,4 +238,38 @@ fn a_graph_that_was_damaged_before_it_was_saved_is_built_again() {
     job.release_all();
     job.start_all();
     assert!(job.succeeds().job.phases.iter().any(|phase| phase.phase == "count"));
+}
+
+#[test]
+fn hosts_that_have_changed_their_ranks_draw_no_new_job_beside_acknowledged_reads() {
+    let mut job = Setup { shares_state_dir: false, ..Setup::nodes(3) }.run();
+    let stream = job.half_saved();
+    job.kill(job.all());
+    let rotate = |job: &Job| {
+        for (from, to) in [(2, 3), (1, 2), (0, 1), (3, 0)] {
+            fs::rename(job.path(&job.state_dir(from)), job.path(&job.state_dir(to))).unwrap();
+        }
+    };
+    rotate(&job);
+    job.start_all();
+    job.fails_saying(&["/node-", "under another rank"]);
+
+    (0..2).for_each(|_| rotate(&job));
+    job.start_all();
+    stream.finish();
+    job.succeeds();
+    assert!(job.all().all(|node| !job.path(&job.state_dir(node)).exists()));
+}
+
+#[test]
+fn a_blank_node_that_starts_first_is_not_refused_for_the_folders_beside_its_own() {
+    let mut job = Setup::nodes(3).run();
+    let stream = job.half_saved();
+    job.kill(job.all());
+    job.wipe(0);
+    job.start_node(0);
+    eventually("it has looked at the folders", || job.disk(0).join("pid").exists().then_some(()));
+    (1..3).for_each(|node| job.start_node(node));
+    stream.finish();
+    job.succeeds();
 }

@@ -143,7 +143,7 @@ impl Adoption {
         let mut candidates: Vec<_> = candidates.collect();
         candidates.sort_by_key(|it| support(it));
         match candidates[..] {
-            [] => new_job(roster).map(Command::Adopt),
+            [] => new_job(roster).map(|job| self.refusal_for_other_ranks(roster, &job).unwrap_or(Command::Adopt(job))),
             [.., second, first] if support(second) == support(first) && first.has_stream() => {
                 let remedy = "start the other nodes, or remove the folders of the job that is not wanted";
                 Err(format!("the nodes' state folders belong to two different jobs; {remedy}"))
@@ -166,6 +166,23 @@ impl Adoption {
                 }
             }
         }
+    }
+
+    /// Refuses a `new` job that may mean the streams of one which no node has brought, though a node sees its folder. Call it
+    /// only once all have come, since they may share their state folder.
+    fn refusal_for_other_ranks(&self, roster: &Roster, new: &JobManifest) -> Option<Command> {
+        if !new.has_stream() && !roster.followers.values().any(|it| it.hello.means_saved_streams) {
+            return None;
+        }
+        let (host, folder) = roster.followers.values().find_map(|Follower { hello, .. }| {
+            let is_stranded = |&(&job, _): &(&u64, _)| !self.has_manifest_of(job) && !self.is_finished(job);
+            Some((&hello.location.host, hello.jobs_beside.iter().find(is_stranded)?.1))
+        })?;
+        Some(Command::End(Outcome::Refused(format!(
+            "{folder} on {host} holds streamed reads of a job with this name, which that host ran under another rank; \
+             order --peers so that each host has the --rank of its folder, or remove the state folder on every host to \
+             start afresh"
+        ))))
     }
 
     /// Whether no follower has begun this group's job, while some run another that may have acknowledged a client's
