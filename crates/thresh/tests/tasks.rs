@@ -233,3 +233,27 @@ fn a_client_waits_for_a_job_that_is_waiting_for_a_late_task() {
     assert_eq!(codes(vec![first, late]), [0; 2]);
     sandbox.assert_same("out", "expected", "with a late task");
 }
+
+/// The mark in OUT has the id of the job, and a running query follows only its own.
+#[test]
+fn a_job_that_serves_comes_back_though_two_of_its_tasks_have_no_folder() {
+    for force in ["", "--force"] {
+        let sandbox = sandbox();
+        let command = format!("assemble {OPTIONS} --job-name sample --serve -o out {force} 0.fq 1.fq");
+        let serve = |step, hosts| {
+            let mut tasks = start_step(&sandbox, step, hosts, &command);
+            until("it has published", || {
+                assert!(tasks[0].0.try_wait().unwrap().is_none(), "step {step} has ended");
+                sandbox.status("-o out").is_some_and(|status| status["published"] == true)
+            });
+            (tasks, Vec::from_iter(sandbox.list("out").into_iter().filter(|name| name.starts_with(".serving-"))))
+        };
+        let (tasks, marks) = serve(0, &[1, 2, 3]);
+        drop(tasks);
+        let (tasks, later_marks) = serve(1, &[1, 4, 5]);
+        assert!(marks.len() == 1 && later_marks == marks, "{marks:?} and then {later_marks:?}");
+        sandbox.run("stop -o out");
+        assert_eq!(codes(tasks), [0; 3]);
+        sandbox.assert_same("out", "expected", force);
+    }
+}

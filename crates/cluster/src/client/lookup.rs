@@ -73,7 +73,7 @@ impl Client {
         let latest = self.ask(&Request::Directory, accept).await?;
         if known.is_some_and(|known| (known.reads, known.plan.k()) != (latest.reads, latest.plan.k())) {
             let complaint =
-                "the job has ended, and another of the same name has other counts; give each job its own name";
+                "the job has ended, and another of the same name may have other counts; give each job its own name";
             return Err(ClientError::Refused(complaint.to_owned()));
         }
         Ok(self.directory.lock().insert(latest).clone())

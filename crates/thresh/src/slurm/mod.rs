@@ -59,8 +59,13 @@ pub fn run(job: &Job, step: &Step, hook: PlatformHook) -> Result<()> {
     }
     state.ensure_room(&attempt.inputs, step.tasks_here, step.tasks)?;
     let has = |kind| attempt.inputs.iter().any(|input| input.kind == kind);
-    let needs =
-        Needs { tasks: step.tasks, has_streams: has(SourceKind::Stream), lacks_files: has(SourceKind::AbsentFile) };
+    let was_serving = job.cluster.serve && forfeited.is_some_and(|id| thresh_files::out::is_serving(out, id));
+    let needs = Needs {
+        tasks: step.tasks,
+        has_streams: has(SourceKind::Stream),
+        lacks_files: has(SourceKind::AbsentFile),
+        may_have_published: published.is_some() || was_serving,
+    };
     // An earlier attempt has left its lineage in OUT, whatever has become of this host's disk. This one has yet to write it.
     let is_first_attempt = !attempt.is_resuming() && lineages.current().is_none();
 

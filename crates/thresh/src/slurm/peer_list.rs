@@ -34,6 +34,8 @@ pub struct Needs {
     pub has_streams: bool,
     /// Whether it names files that are gone.
     pub lacks_files: bool,
+    /// Whether OUT holds a result whose job may not have ended. A new job could not take that for its own.
+    pub may_have_published: bool,
 }
 
 /// What one task tells the others.
@@ -111,23 +113,26 @@ impl PeerList {
 
 /// Gives the current lineage if it goes on, or else the reason why it can neither go on nor be given up.
 ///
-/// With more than one folder lost, files must be read again anyway, so the job starts afresh. Reads that cannot be read
-/// again are given up only if all tasks are here, on every host that may have had them, and none has them.
+/// With more than one folder lost, files must be read again anyway, so the job starts afresh, unless it may have
+/// published. Reads that cannot be read again are given up only if all tasks are here, on every host that may have had them,
+/// and none has them.
 fn resumed_lineage(
     all: &BTreeMap<usize, Registration>,
     Current { lineage, disks, .. }: &Current,
     needs: Needs,
 ) -> Result<Option<Lineage>, String> {
     let (claims, tasks) = (all.values().filter_map(|it| it.claim), lineage.tasks);
+    let has_manifest = claims.clone().any(|it| it.has_manifest);
     if !lineage.has_streams && !needs.lacks_files {
         let folders = BTreeSet::from_iter(claims.map(|it| it.folder)).len();
-        return Ok(Some(*lineage).filter(|_| tasks == needs.tasks && !needs.has_streams && folders + 1 >= tasks));
+        let is_worth_it = folders + 1 >= tasks || needs.may_have_published && has_manifest;
+        return Ok(Some(*lineage).filter(|_| tasks == needs.tasks && !needs.has_streams && is_worth_it));
     }
     let here = BTreeSet::from_iter(all.values().map(|it| &it.disk));
     let absent = disks.iter().filter(|disk| !here.contains(disk));
     let absent = Vec::from_iter(absent.map(|disk| disk.rsplit_once('+').map_or(&**disk, |(host, _)| host)));
     let trouble = "the job may have saved reads that cannot be read again";
-    match claims.into_iter().any(|it| it.has_manifest) {
+    match has_manifest {
         false if absent.is_empty() && all.len() == needs.tasks && !needs.lacks_files => Ok(None),
         _ if tasks != needs.tasks => Err(format!("{trouble}, and began with {tasks} tasks; give it {tasks}")),
         false if !absent.is_empty() => Err(format!(
@@ -170,7 +175,7 @@ mod tests {
         let names = hosts.iter().map(register).enumerate().map(|(task, it)| it.file_name(task));
         let lineage = Lineage { generation: 0, id: 7, tasks: 4, has_streams };
         let current = Current { lineage, disks: (0..4).map(|host| host.to_string()).collect(), home: PathBuf::new() };
-        let needs = Needs { tasks: 4, has_streams, lacks_files: false };
+        let needs = Needs { tasks: 4, has_streams, lacks_files: false, may_have_published: false };
         PeerList::of(&names.filter_map(|name| Registration::from_file_name(&name)).collect(), Some(&current), needs)
     }
 
@@ -195,7 +200,7 @@ mod tests {
         let current = Current { lineage, disks: ["host".to_owned()].into(), home: PathBuf::new() };
         let refuses = |present: usize| {
             let blank = |task| (task, Registration { address: String::new(), disk: "host".to_owned(), claim: None });
-            let needs = Needs { tasks: 3, has_streams: true, lacks_files: false };
+            let needs = Needs { tasks: 3, has_streams: true, lacks_files: false, may_have_published: false };
             PeerList::of(&(0..present).map(blank).collect(), Some(&current), needs).refusal.is_some()
         };
         assert!(refuses(2) && !refuses(3));
