@@ -29,7 +29,7 @@ pub fn open_file(path: &Path) -> io::Result<File> {
 /// Whether a path can be read only once, or means something only to this process even if it leads to a regular file.
 pub fn is_pipe(path: &Path) -> io::Result<bool> {
     let mut links = std::iter::successors(Some(path.to_owned()), |it| Some(it.parent()?.join(it.read_link().ok()?)));
-    let is_descriptor = |it: PathBuf| it.starts_with("/dev/fd") || it.starts_with("/proc/self");
+    let is_descriptor = |it: PathBuf| it.starts_with("/dev/fd") || it.starts_with("/proc/self/fd");
     // Links that lead to a file do not go round in a circle.
     Ok(path == STANDARD_INPUT || !path.metadata()?.is_file() || links.any(is_descriptor))
 }
