@@ -40,6 +40,9 @@ part of the deep sequence, and strands in the table of k-mers.
 
 **Cost.** From 100 to 200 copies on, the variants of a tandem array and of a molecule's pieces in the nucleus are alternates instead of short contigs. The arrays of 400 copies that were tried had no more wrong contigs for it. The ends of
 every unitig are looked up once.
+A tester found that young tandem arrays of 250 to 400 copies become one consensus, which is often inexact, with alternates. The fix also harmed
+[a plasmid beside a deeper relative](plasmid-is-taken-for-the-errors-of-a-deeper-relative.md), and [the pairs of a small genome with such an array](tandem-array-makes-good-pairs-unusable.md).
+With uneven errors, the tester counted up to five times as many false alternates after db68c71c, which holds this fix and three others.
 
 **Independent check.** In nine fresh circles with very uneven errors, wrong contigs fell from 11 to 1, and the reference and several nodes
 agreed, also in the least memory and with a node killed. But a plasmid beside a relative of 20 times its depth now moves from the contigs to

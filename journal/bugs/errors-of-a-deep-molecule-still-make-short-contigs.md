@@ -18,6 +18,7 @@ which show [the bug of frequent errors](errors-in-over-a-sixteenth-of-the-reads-
 
 **Cost.** A graph with anything deeper than a count of 64 takes up to six more reductions, of which two carry up to 0.6 MB, and two more compactions. Only the 65,536 deepest words are compared, which is about 260 kb of
 sequence. Stretches at 8x between pieces of the molecule lost no more than before, in six samples.
+But a tester found that stretches at 7x to 8x which hold pieces of the molecule lost 17 to 163 more 31-mers in 6 of 21 samples, and fewer in 5.
 
 **Independent check.** The former script passes, and about 150 fresh samples showed no new kind of wrong contig but the inexact consensus of
 a collapsed tandem array. Stretches at 7x or 8x that hold pieces of the molecule lost 17 to 163 more 31-mers in six of 21 samples, and fewer

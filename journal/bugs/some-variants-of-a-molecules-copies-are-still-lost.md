@@ -24,6 +24,7 @@ The outer k-mers of an indel are also those of a substitution, so cleaning meets
 [The script](../../tests/known/figures/some-variants-of-a-molecules-copies-are-still-lost.py), whose first case passes now, has the indels, and is expected to fail.
 
 **Cost.** A genome of young repeats has alternates though it is inbred. A molecule with uneven errors has a few more false ones.
+With uneven errors, a tester counted up to five times as many false alternates after db68c71c, which holds this fix and three others.
 
 **Independent check.** The former case of twenty variants passes. In nine fresh haploids at 25x or 40x with pieces of a plastid no more true
 k-mers were lost than before, and in three fewer; with uneven errors the false alternates rose up to threefold.

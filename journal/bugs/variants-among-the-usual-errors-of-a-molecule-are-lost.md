@@ -35,3 +35,4 @@ that variant can give the very same reads.
 **Test.** `a_faint_branch_is_a_minor_variant_if_chance_cannot_make_an_error_so_frequent` pins the limit, and fails without it. [Its script](../../tests/known/figures/variants-among-the-usual-errors-of-a-molecule-are-lost.py) is expected to fail.
 
 **Cost.** Where errors are uneven, a few more of them are alternates. The rules of a round have two more numbers.
+With uneven errors, a tester counted up to five times as many false alternates after db68c71c, which holds this fix and three others.
