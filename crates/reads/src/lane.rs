@@ -31,7 +31,10 @@ pub fn is_pipe(path: &Path) -> io::Result<bool> {
     let mut links = std::iter::successors(Some(path.to_owned()), |it| Some(it.parent()?.join(it.read_link().ok()?)));
     let is_descriptor = |it: PathBuf| it.starts_with("/dev/fd") || it.starts_with("/proc/self/fd");
     // Links that lead to a file do not go round in a circle.
-    Ok(path == STANDARD_INPUT || !path.metadata()?.is_file() || links.any(is_descriptor))
+    Ok(path == STANDARD_INPUT
+        || !path.metadata()?.is_file()
+        || path.starts_with("/proc/self")
+        || links.any(is_descriptor))
 }
 
 /// Whether a path is known to lead to a file that any process can read from its start, again and again.
