@@ -25,7 +25,7 @@ use thresh_dna::Spectrum;
 
 use crate::peak::peaks;
 use crate::profile::recurrent::end_of_errors;
-use crate::{GenomeProfile, LEAST_MIN_COUNT, Options};
+use crate::{GenomeProfile, LEAST_MIN_COUNT, MisreadSearch, Options};
 
 /// One job compares at most this many assemblies with the reads.
 pub const MOST_ASSEMBLIES: usize = 2;
@@ -44,6 +44,8 @@ const GREATEST_USUAL_COVERAGE: u64 = 100;
 const KMERS_PER_COLLISION: u64 = 1000;
 /// Fewer k-mers than one for so many misread ones may be errors that the search has missed.
 const MOST_ERRORS_PER_KMER_OF_GENOME: u64 = 10;
+/// Thin sequence is not taken for the genome if the assemblies have fewer than one in so many of its k-mers.
+const MOST_KMERS_PER_ASSEMBLED_KMER: u64 = 10;
 /// The length of each list in a [`Totals`].
 const LISTED_SEQUENCES: usize = 10;
 
@@ -232,13 +234,15 @@ pub struct Comparison {
     pub k: usize,
     /// The least count of a solid k-mer.
     pub min_count: u64,
+    /// The lower one that would take in thin sequence which the assemblies lack, if a deep molecule's errors hide much of that.
+    pub min_count_of_trace: Option<u64>,
     /// The size of the genome, if the user has given it.
     pub genome_size: Option<u64>,
     /// It has every k-mer of the reads and of the assemblies.
     pub copies: CopySpectrum,
     /// The totals of each assembly.
     pub assemblies: Vec<Totals>,
-    /// The part of `copies` that could be [misread](crate::MisreadSearch), if that was looked for.
+    /// The part of `copies` that could be [misread](MisreadSearch), if that was looked for and has no peak of true variants.
     pub misread: Option<CopySpectrum>,
     /// The count below which the errors of deep molecules lie, if that is known.
     end_of_errors: Option<u64>,
@@ -253,22 +257,30 @@ impl Comparison {
         misread: Option<CopySpectrum>,
         assemblies: Vec<Totals>,
     ) -> Self {
-        let genome_size = options.genome_size;
-        let min_count = options.min_count.unwrap_or_else(|| {
-            let usual = choose_min_count(k, &copies.spectrum(|_| true), genome_size);
-            // A genome may lie among the errors that this skips.
-            let lower = misread.as_ref().and_then(|misread| {
-                let rest = copies.without(misread).spectrum(|_| true);
-                let lower = 1 + GenomeProfile::beyond_errors(k, &rest, genome_size, Some(0))?.lowest_point(&rest)?;
-                let skipped = rest.at_least(lower).checked_sub(rest.at_least(usual))?;
-                (MOST_ERRORS_PER_KMER_OF_GENOME * skipped > misread.spectrum(|_| true).at_least(1)).then_some(lower)
-            });
-            lower.unwrap_or(usual)
+        let (genome_size, reads) = (options.genome_size, copies.spectrum(|_| true));
+        let misread = misread.filter(|misread| {
+            MisreadSearch::new(k, &reads).is_some_and(|it| !it.has_found_variants(&reads, &misread.spectrum(|_| true)))
         });
-        Self { k, min_count, genome_size, copies, assemblies, misread, end_of_errors: None }
+        let mut min_count = options.min_count.unwrap_or_else(|| choose_min_count(k, &reads, genome_size));
+        // A genome may lie among the errors that this skips. Only the assemblies tell it from a trace of other DNA.
+        let thin = misread.as_ref().filter(|_| options.min_count.is_none()).and_then(|misread| {
+            let rest = copies.without(misread);
+            let [all, found] = [rest.spectrum(|_| true), rest.spectrum(|it| it != [0; _])];
+            let lower = 1 + GenomeProfile::beyond_errors(k, &all, genome_size, Some(0))?.lowest_point(&all)?;
+            let [all, found] = [all, found].map(|it| it.at_least(lower).saturating_sub(it.at_least(min_count)));
+            let is_much = MOST_ERRORS_PER_KMER_OF_GENOME * all > misread.spectrum(|_| true).at_least(1);
+            is_much.then_some((lower, MOST_KMERS_PER_ASSEMBLED_KMER * found > all))
+        });
+        let mut min_count_of_trace = None;
+        match thin {
+            Some((lower, true)) => min_count = lower,
+            Some((lower, false)) => min_count_of_trace = Some(lower),
+            None => {}
+        }
+        Self { k, min_count, min_count_of_trace, genome_size, copies, assemblies, misread, end_of_errors: None }
     }
 
-    /// The same without the misread k-mers, if those were looked for.
+    /// The same without the misread k-mers, if those are known.
     pub fn without_misreads(&self) -> Option<Self> {
         let copies = self.copies.without(self.misread.as_ref()?);
         Some(Self { copies, misread: None, end_of_errors: Some(self.min_count / 2), ..self.clone() })

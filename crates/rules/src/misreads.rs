@@ -4,12 +4,15 @@
 //! each of them is one of the 3k *neighbours* of a very deep k-mer, which differ from it in one base. The true variants of a
 //! repeat are such neighbours too. So all faint neighbours are *misread* only where together they are no more frequent than errors
 //! explain, and only as far as an error can reach. Elsewhere only those are whose count a usual error reaches by chance.
-//! A true variant of that count has the very same k-mers, so the completeness without them is given only beside Merqury's.
-//! All of this follows from the reads alone, so every assembly is measured against the same k-mers.
+//! A young repeat can pass for a molecule, but its variants make a peak that no error does, and then nothing is set apart.
+//! A true variant with an error's count has the very same k-mers, so figures without them are given only beside the plain ones.
+//! All of this follows from the reads alone, so the same k-mers are set apart for every assembly.
+
+use std::iter::successors;
 
 use thresh_dna::{Kmer, Spectrum};
 
-use crate::peak::Totals;
+use crate::peak::{Totals, Window};
 use crate::thresholds::DEEP_COUNT;
 
 /// A k-mer that is seen less often than this is taken for an error when the rate of errors is estimated.
@@ -24,6 +27,8 @@ const MOST_EXCESS: f64 = 2.0;
 const MOST_NEIGHBOURS: u64 = 1 << 26;
 /// Nor is one made if there are over so many common k-mers for each neighbour, since no figure would show it.
 const MOST_KMERS_PER_NEIGHBOUR: u64 = 40;
+/// A peak with fewer than one in so many of the misread k-mers may be chance.
+const MOST_MISREAD_PER_KMER_OF_PEAK: u64 = 100;
 
 /// Says where misread k-mers are looked for, and which they are.
 #[derive(Clone, Copy, Debug)]
@@ -68,6 +73,18 @@ impl MisreadSearch {
         let occurrences: f64 = neighbours.map(|it| it.min(most) as f64).sum();
         let is_of_molecule = occurrences <= MOST_EXCESS * (3 * self.k) as f64 * mean;
         if is_of_molecule { most } else { most.min((mean + 2.0 * libm::sqrt(mean)) as u64) }
+    }
+
+    /// Whether the k-mers that were found have a peak of true variants. Beyond their mean count, errors only get fewer.
+    pub(crate) fn has_found_variants(&self, reads: &Spectrum, misread: &Spectrum) -> bool {
+        let least_kmers = misread.at_least(1) / MOST_MISREAD_PER_KMER_OF_PEAK;
+        let counts = successors(Some(2 * LEAST_COMMON_COUNT), |count| Some(count + 1 + count / 16));
+        counts.take_while(|&count| misread.at_least(count) > least_kmers).any(|count| {
+            let [first, end] = [count * 2 / 3, count * 3 / 2];
+            let [before, after] = [first..count, count..end].map(|counts| Window::of(misread, counts).kmers);
+            let errors = 3 * self.k as u64 * reads.at_least((first as f64 / self.share) as u64);
+            after > before.max(least_kmers).max(errors)
+        })
     }
 }
 

@@ -77,6 +77,8 @@ pub struct Figures {
     pub solid_kmers_found: u64,
     /// What they lack and have too often, if the single-copy depth is known.
     pub estimated_kmers: Option<Discrepancies>,
+    /// The same for the k-mers of `kmer_completeness_without_errors`, if there is one.
+    pub estimated_kmers_without_errors: Option<Discrepancies>,
 }
 
 impl Figures {
@@ -86,6 +88,7 @@ impl Figures {
             let solid_kmers = it.solid_kmers(|_| true);
             (solid_kmers > 0).then(|| found(it) as f64 / solid_kmers as f64)
         };
+        let amounts = |it: &Comparison| depth.map(|depth| Discrepancies::of(it, depth, &copies_of));
         let corrected = corrected(comparison);
         Self {
             qv: support.qv(comparison.k),
@@ -94,8 +97,8 @@ impl Figures {
             assembly_kmers: support.kmers,
             unsupported_kmers: support.unsupported_kmers,
             solid_kmers_found: found(comparison),
-            estimated_kmers: depth
-                .map(|depth| Discrepancies::of(corrected.as_ref().unwrap_or(comparison), depth, &copies_of)),
+            estimated_kmers: amounts(comparison),
+            estimated_kmers_without_errors: corrected.as_ref().and_then(amounts),
         }
     }
 

@@ -60,20 +60,24 @@ impl Evaluation {
         };
         of_reads
             .clone()
-            .or_else(|| recurrent_errors(comparison).filter(|_| comparison.misread.is_none()))
+            .or_else(|| {
+                recurrent_errors(comparison).filter(|_| self.figures.kmer_completeness_without_errors.is_none())
+            })
             .into_iter()
             .chain(self.doubt_of_completeness())
-            .chain(skipped_genome(comparison))
+            .chain(skipped_genome(comparison).or_else(|| skipped_trace(comparison)))
             .chain(self.unlikely_size())
             .chain(self.assemblies.iter().filter_map(of_assembly))
             .collect()
     }
 
     fn doubt_of_completeness(&self) -> Option<String> {
+        let amounts = self.figures.estimated_kmers_without_errors;
+        let missing = amounts.map_or(String::new(), |it| format!(", with {} missing", bases(it.missing as f64)));
         Some(format!(
-            "the errors of a very deep molecule are as frequent as solid k-mers, so Merqury's completeness of {} counts them \
-             as missing; it is {} without those that were found, which the estimated amounts leave out too; that is too high \
-             if true variants of the molecule are as rare as its errors, and too low if a few errors are far more frequent",
+            "the errors of a very deep molecule are as frequent as solid k-mers, so Merqury's completeness of {} and the \
+             estimated amounts count them as missing; it is {} without those that were found{missing}; that is too high if \
+             true variants of the molecule are as rare as its errors, and too low if a few errors are far more frequent",
             percent(self.figures.kmer_completeness?),
             percent(self.figures.kmer_completeness_without_errors?),
         ))
@@ -183,8 +187,17 @@ fn skipped_genome(comparison: &Comparison) -> Option<String> {
     })
 }
 
+/// Warns if thin sequence that the assembly lacks was taken for a trace of other DNA.
+fn skipped_trace(comparison: &Comparison) -> Option<String> {
+    Some(format!(
+        "beside a very deep molecule, the reads have many k-mers that are too rare to be solid, and that the assembly lacks; \
+         they were taken for other DNA or errors that recur, but if they are of the genome, give --min-count {}",
+        comparison.min_count_of_trace?,
+    ))
+}
+
 /// Warns if the errors of a molecule with a quarter of the reads may be as frequent as the genome's k-mers. It is for molecules
-/// whose errors were not looked up.
+/// whose errors were not set apart.
 fn recurrent_errors(comparison: &Comparison) -> Option<String> {
     let [found, absent] = [true, false].map(|wanted| comparison.copies.spectrum(|it| (most_copies(it) > 0) == wanted));
     let ways = 3 * comparison.k as u64;
@@ -200,7 +213,8 @@ fn recurrent_errors(comparison: &Comparison) -> Option<String> {
     (share >= LEAST_SHARE_OF_ERRORS && 4 * occurrences >= found.occurrences()).then(|| {
         format!(
             "{} of the assembly is read so deeply that its errors are as frequent as solid k-mers, and may be up to {} of \
-             those, so the completeness and the missing amounts are probably too pessimistic; leave out the reads of organelles",
+             those, so the completeness and the missing amounts are probably too pessimistic, unless it is a collapsed \
+             repeat; leave out the reads of organelles",
             bases(deep as f64),
             percent(share),
         )

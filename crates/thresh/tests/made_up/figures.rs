@@ -126,6 +126,32 @@ fn evaluate_does_not_skip_a_thin_genome_with_the_errors_of_a_molecule() {
 }
 
 #[test]
+fn evaluate_does_not_lower_its_threshold_to_a_trace_that_the_assembly_lacks() {
+    let mut sample = Sample::new(12);
+    let (trace, circle) = (sample.random(28_000), sample.random(2000));
+    sample.read(&trace, 15);
+    sample.read_circle(&circle, 6000);
+    sample.write_reads();
+    let run = evaluate(&sample, &[circle.clone() + &circle[..100]]);
+    assert!(run["kmer_completeness"].as_f64().unwrap() > 0.99, "{}", run["kmer_completeness"]);
+    assert!(run["warnings"].to_string().contains("taken for other DNA"), "{}", run["warnings"]);
+}
+
+#[test]
+fn evaluate_does_not_take_the_variants_of_a_young_repeat_for_errors() {
+    let mut sample = Sample::new(13);
+    let (genome, unit) = (sample.random(20_000), sample.random(600));
+    let array = String::from_iter((0..200).map(|_| sample.mutated(&unit, 400)));
+    sample.read(&genome, 40);
+    sample.read(&array, 40);
+    sample.write_reads();
+    let run = evaluate(&sample, &[genome.clone(), unit.clone() + &unit[..100]]);
+    assert!(run["kmer_completeness_without_errors"].is_null(), "{}", run["kmer_completeness_without_errors"]);
+    assert!(run["estimated_kmers"]["missing"].as_u64() > Some(3000), "{}", run["estimated_kmers"]);
+    assert_eq!(evaluate(&sample, &[genome, array])["warnings"].to_string(), "[]");
+}
+
+#[test]
 fn evaluate_knows_the_errors_of_a_noisy_molecule_and_warns_if_they_are_as_deep_as_the_genome() {
     let mut sample = Sample { error_spacing: 100, ..Sample::new(11) };
     let (genome, circle) = (sample.random(30_000), sample.random(1200));
@@ -141,8 +167,21 @@ fn evaluate_knows_the_errors_of_a_noisy_molecule_and_warns_if_they_are_as_deep_a
     let run = evaluate(&sample, &truth);
     assert!(run["warnings"].to_string().contains("are as frequent as solid k-mers"), "{}", run["warnings"]);
     assert!(matches!(both(&run), [0.0..0.5, 0.99..=1.0]), "{:?}", both(&run));
-    assert!(run["estimated_kmers"]["missing"].as_u64() < Some(300), "{}", run["estimated_kmers"]);
+    let missing = ["estimated_kmers", "estimated_kmers_without_errors"].map(|it| run[it]["missing"].as_u64().unwrap());
+    assert!(missing[0] > 3000 && missing[1] < 300, "{missing:?}");
     // What is truly missing still shows, and an assembly without the molecule is not charged with its errors.
     let run = evaluate(&sample, &[truth[1][..15_600].to_owned()]);
     assert!(matches!(both(&run), [0.0..0.3, 0.49..0.51]), "{:?}", both(&run));
+}
+
+#[test]
+fn evaluate_warns_of_solid_errors_that_its_search_has_missed() {
+    let mut sample = Sample { error_spacing: 1000, ..Sample::new(5) };
+    sample.make_errors_uneven(2.3);
+    let circles = [1000, 2000].map(|len| sample.random(len));
+    sample.read_circle(&circles[0], 10_000);
+    sample.read_circle(&circles[1], 2000);
+    sample.write_reads();
+    let run = evaluate(&sample, &circles.map(|it| it.clone() + &it[..100]));
+    assert!(run["warnings"].to_string().contains("are as frequent as solid k-mers"), "{}", run["kmer_completeness"]);
 }
