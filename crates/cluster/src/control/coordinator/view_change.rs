@@ -83,6 +83,10 @@ impl Coordinator {
         // A follower that has heard of a later epoch, from another group, ignores this one.
         let latest = self.adoption.latest_epoch().max(old.epoch);
         let is_current = latest == old.epoch && succession::is_followed(roster);
+        let is_sound = roster.is_whole() && is_current && kept > 0;
+        let want = || self.want_of_batches().or_else(|| self.want_of_certainty());
+        // A sound team that wants nothing goes on as it is, if it may not take in a newcomer.
+        let pause = |reason| (!is_sound || want().is_some()).then_some(reason);
         let may_go_on = || succession::may_go_on(roster, roster.manifest(), |it| team.contains_key(&it));
         // The last node that is left goes on alone, unless it would have to acknowledge a client's batches.
         let is_last = (roster.followers.len(), team.len()) == (1, 1)
@@ -93,16 +97,16 @@ impl Coordinator {
                 "too few nodes are left to keep two copies: {}; start them again",
                 self.missing()
             )));
-        } else if roster.is_whole() && !is_worth_admitting && is_current && kept > 0 {
-            return Err(self.want_of_batches().or_else(|| self.want_of_certainty()));
+        } else if is_sound && !is_worth_admitting {
+            return Err(want());
         }
         let is_in_doubt = succession::could_split(roster, roster.manifest()) && !may_go_on();
         if is_in_doubt && !succession::may_go_on_in_doubt(roster, roster.manifest()) {
             let (missing, way_out) = (self.missing(), succession::way_out(roster));
-            return Err(Some(format!("most of the team may be going on elsewhere: {missing}; {way_out}")));
+            return Err(pause(format!("most of the team may be going on elsewhere: {missing}; {way_out}")));
         } else if !succession::remembers_streams(roster, roster.manifest(), |it| team.contains_key(&it)) {
             let missing = self.missing();
-            return Err(Some(format!(
+            return Err(pause(format!(
                 "the rest may not know the reads of the streams: {missing}; repair or reconnect them"
             )));
         }

@@ -117,6 +117,7 @@ scenarios! {
     splits::a_stop_that_reaches_most_voters_but_not_most_of_the_team_fails: 8,
     splits::a_job_that_serves_outlives_the_second_of_two_hosts: 24,
     splits::the_second_of_two_hosts_publishes_alone_but_serves_only_with_the_first: 24,
+    splits::the_second_of_two_hosts_publishes_alone_though_a_part_of_the_first_returns: 8,
     splits::a_job_that_serves_keeps_the_end_of_broken_links_that_it_needs: 12,
     splits::nodes_soon_find_a_new_leader_after_all_voters_have_died: 1,
     latency::a_client_finds_the_last_few_of_a_thousand_nodes: 1,

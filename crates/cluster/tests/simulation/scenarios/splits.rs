@@ -284,6 +284,29 @@ pub fn the_second_of_two_hosts_publishes_alone_but_serves_only_with_the_first() 
     job
 }
 
+/// The node would bring a second host for the copies, but no team may have it while the other is unheard.
+pub fn the_second_of_two_hosts_publishes_alone_though_a_part_of_the_first_returns() -> Script {
+    let mut workload = Workload::streamed(&[0, 0, 1, 1, 1, 1]);
+    workload.spec.own_inputs = true;
+    workload.serve();
+    let mut job = Script::of(workload);
+    job.start_all();
+    job.save_rest();
+    job.close_and_end_ingest();
+    job.kill([0, 1]);
+    job.await_status("the second host goes on", |it| Script::members_of(it) == [2, 3, 4, 5]);
+    job.start([0]);
+    job.await_status("it has published", |it| {
+        assert!(it.published || it.pause.is_none(), "{:?}", it.pause);
+        it.published
+    });
+    job.start([1]);
+    job.await_whole_team();
+    job.await_status("it serves", |it| it.published && it.pause.is_none());
+    job.stop_at(&[0, 1, 2, 3, 4, 5]).unwrap();
+    job
+}
+
 /// The second host cannot follow a team without the first host's only node, though that has the most broken links. They are
 /// found one after another, so that both ends have been left out, and are taken back together.
 pub fn a_job_that_serves_keeps_the_end_of_broken_links_that_it_needs() -> Script {
