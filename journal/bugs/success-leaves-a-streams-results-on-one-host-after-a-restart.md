@@ -20,8 +20,8 @@ now looks at the OUTs whenever a node is told that it may delete a stream's read
 `a_second_host_may_return_at_any_moment_while_the_results_are_published` fail without the two fixes.
 
 **Cost.** Such a job assembles once more before it ends, which under `--serve` is after `stop`. It does so too if a holder of parts has only been
-restarted, or shares its OUT, since nobody else knows its files. The second host needs room for its copy, and if it has none the job fails and can be resumed, as
-it would without the restart. Reads that are set aside take room until the user removes them. A success has one more field in the protocol.
+restarted, or shares its OUT, since nobody else knows its files. If the second host had no room for its copy the job failed, which
+[has been mended](serving-job-fails-at-stop-beside-gathered-parts.md). Reads that are set aside take room until the user removes them. A success has one more field in the protocol.
 
 **Independent check.** The original case passed, a host that had missed the publishing got its copy, and one that could take none kept its
 reads. But publishing again deletes a part that the user has edited, and fails the job beside parts that were joined in OUT, which were both

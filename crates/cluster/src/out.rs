@@ -67,13 +67,14 @@ pub(crate) fn ensure_replaceable(config: &Config, job: JobKey) -> io::Result<()>
 /// what an earlier run of this job has made of other reads. Any other may be newer than this job's, so it stays, and the
 /// node fails.
 pub(crate) fn finish(config: &Config, job: JobKey, mut success: Success) -> Outcome {
-    success.only_host.take_if(|host| *host == config.location.host);
+    // A host with a manifest need not have all parts.
+    success.only_host.take_if(|host| !config.spec.parts && *host == config.location.host);
     let (id, place) = (assembly_id(config, job), &success.place);
     let other = match out::held_with_reads(&config.out) {
         Ok(Some((other, reads))) if !is_of(config, job, other) || reads != success.reads => other,
         Ok(own) => {
             out::note_success(&config.out, own.map_or(id, |(own, _)| own));
-            success.only_host.take_if(|_| is_published_here(config, job));
+            success.only_host.take_if(|_| !config.spec.parts && is_published_here(config, job));
             return Outcome::Published(success);
         }
         Err(error) => {

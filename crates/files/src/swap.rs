@@ -67,6 +67,8 @@ impl Drafts {
     pub fn ensure_publishable(&self, files: &[Entry], results: &[&str], forfeited: Option<u64>) -> io::Result<()> {
         let names = BTreeSet::from_iter(files.iter().map(Entry::name).chain(results.iter().copied()));
         ensure_no_clash_in(self.folder()?, names)?;
+        // A team that publishes twice gives its parts the same names, and installs them before the swap.
+        ensure_no_foreign_parts(self.folder()?, |_, _| false)?;
         self.ensure_replaceable(forfeited)
     }
 

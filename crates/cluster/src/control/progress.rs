@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use thresh_assembly::Course;
-use thresh_exchange::{Gauges, Inflow, Interrupted, Scheduler, Team};
+use thresh_exchange::{Gauges, Inflow, Interrupted, Result, Scheduler, Team};
 use thresh_pool::Pool;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
@@ -28,6 +28,9 @@ pub(crate) struct Progress {
     /// Only a change of state wakes the watchers.
     report: watch::Sender<Report>,
     is_program_running: AtomicBool,
+    /// See [`Reporter::try_to_copy`].
+    is_copying: AtomicBool,
+    has_failed_to_copy: AtomicBool,
     /// Where the contigs were when this node last heard that its team had found them.
     pub contigs: Mutex<Option<String>>,
     pub hung_lookups: AtomicUsize,
@@ -61,6 +64,8 @@ impl Progress {
         Self {
             report: watch::Sender::default(),
             is_program_running: false.into(),
+            is_copying: false.into(),
+            has_failed_to_copy: false.into(),
             contigs: Mutex::default(),
             hung_lookups: 0.into(),
             advanced: Mutex::default(),
@@ -238,9 +243,30 @@ impl Reporter {
         self.update(|report| report.has_met_damage = is_met);
     }
 
-    /// Ends the job. Gives what the program should return.
+    /// Calls `publish` for the sake of further copies of a result that is whole. A failure then ends only the epoch.
+    pub fn try_to_copy(&self, publish: impl FnOnce() -> Result<()>) -> Result<()> {
+        self.progress.is_copying.store(true, Relaxed);
+        let result = publish();
+        self.progress.is_copying.store(false, Relaxed);
+        self.progress.has_failed_to_copy.fetch_or(matches!(result, Err(Interrupted::Local(_))), Relaxed);
+        result
+    }
+
+    /// Whether [`Self::try_to_copy`] has failed on this node, in any epoch.
+    pub fn has_failed_to_copy(&self) -> bool {
+        self.progress.has_failed_to_copy.load(Relaxed)
+    }
+
+    /// Ends the job, unless it is only making further copies. Gives what the program should return.
     pub fn fail(&self, outcome: Outcome) -> Interrupted {
-        self.set_state(State::Reached(outcome));
+        self.set_state(match outcome {
+            Outcome::Failed(why) | Outcome::Refused(why) if self.progress.is_copying.load(Relaxed) => {
+                self.progress.has_failed_to_copy.store(true, Relaxed);
+                // The remedy that follows the cause is for a job that has ended.
+                State::CannotCopy(why.split("; ").take(1).collect())
+            }
+            outcome => State::Reached(outcome),
+        });
         Interrupted::Dissolved
     }
 
@@ -248,7 +274,7 @@ impl Reporter {
     pub fn set_state(&self, state: State) {
         let finality = |state: &State| match state {
             State::Reached(Outcome::Failed(_) | Outcome::Refused(_) | Outcome::BadInput(_)) => 2,
-            State::Broken { .. } => 1,
+            State::Broken { .. } | State::CannotCopy(_) => 1,
             _ => 0,
         };
         self.update(|report| {

@@ -94,15 +94,20 @@ fn run_steps(context: &EpochContext, bindings: StreamBindings, cache: &mut Cache
 fn finish(publisher: &Publisher, mut assemble_and_publish: impl FnMut() -> Result<()>) -> Result<()> {
     let OutFolder { member, config, updates, reporter, .. } = publisher.out;
     let mut ensure_published = |is_last_look: bool| -> Result<Confirmed> {
+        let mut publish = || {
+            reporter.set_state(State::Working);
+            assemble_and_publish()
+        };
         match publisher.confirm()? {
-            Some(confirmed) if !(is_last_look && confirmed.needs_copies) => return Ok(confirmed),
-            Some(_) if member.rank() == 0 => {
-                tracing::warn!("the results lack a second copy, so they are made and published again");
+            Some(confirmed) if !(is_last_look && confirmed.may_get_copies) => return Ok(confirmed),
+            Some(_) => {
+                if member.rank() == 0 {
+                    tracing::warn!("the results lack a second copy, so they are made and published again");
+                }
+                reporter.try_to_copy(publish)?;
             }
-            _ => {}
+            None => publish()?,
         }
-        reporter.set_state(State::Working);
-        assemble_and_publish()?;
         let complaint = "the contigs were removed or changed as soon as they were written; run the same command again";
         publisher.confirm()?.ok_or_else(|| reporter.fail(Outcome::Failed(complaint.to_owned())))
     };
@@ -115,7 +120,9 @@ fn finish(publisher: &Publisher, mut assemble_and_publish: impl FnMut() -> Resul
         updates.wait_for(&member.team, |update| update.stop == Some(Stop::WithContigs))?;
         confirmed = ensure_published(true)?;
     }
-    if let Some(host) = confirmed.success.only_host.as_ref().filter(|_| member.rank() == 0) {
+    if confirmed.is_at_risk && config.spec.parts && member.rank() == 0 {
+        tracing::warn!("some parts may have only one copy that is as it was published; copy the results elsewhere");
+    } else if let Some(host) = confirmed.success.only_host.as_ref().filter(|_| member.rank() == 0) {
         tracing::warn!(
             "no second host could be given the results, and streamed reads cannot be read again; copy the results from \
              {host}, unless other hosts share its OUT"

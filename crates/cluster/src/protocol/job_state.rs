@@ -190,7 +190,7 @@ pub struct Success {
     /// The files among those reads.
     pub files: Vec<LaneDigest>,
     /// The one host that is known to have the results of a stream, if the job has another. In a node's own outcome it is
-    /// set only if the results are not on that node's host, whose saved reads are then the second copy.
+    /// set only if the results are in parts or are not on that node's host, whose saved reads are then the second copy.
     pub only_host: Option<String>,
 }
 

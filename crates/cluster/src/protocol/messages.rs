@@ -136,6 +136,8 @@ pub(crate) enum State {
     Paused(String),
     /// The team cannot go on. The fault is with the links to these nodes or, if there are none, with this one.
     Broken { accused: Vec<usize>, cause: String },
+    /// The team cannot make further copies of its result, for this reason. No node is at fault, and a new epoch does without.
+    CannotCopy(String),
     /// The job has come to this end.
     Reached(Outcome),
 }

@@ -1,11 +1,12 @@
 //! Promise 6: a job succeeds, and deletes its saved reads, only if its contigs exist at that moment.
 
 use std::fs;
+use std::path::PathBuf;
 
 use rustix::process::Signal;
 use thresh_cluster::{CONTIGS, MANIFEST, Phase, Role, Status};
 
-use crate::harness::{Assembly, Job, SAMPLE, Setup};
+use crate::harness::{Assembly, Job, SAMPLE, Setup, eventually};
 use crate::rig::{Event, Spot};
 
 /// Gives a job that has published on host 0, and serves lookups.
@@ -206,4 +207,89 @@ fn a_second_host_that_gets_no_results_keeps_the_reads_of_the_stream() {
     (0..3).for_each(|node| drop(fs::remove_dir_all(job.path(&job.state_dir(node)))));
     job.start_all();
     job.succeeds();
+}
+
+/// Restarts a node of a job that serves, with all that it has on its disks.
+fn restart(job: &mut Job, node: usize) {
+    job.kill([node]);
+    job.await_role(node, Role::Absent);
+    job.start_node(node);
+    job.await_role(node, Role::Member);
+    job.await_status("it serves again", |status| status.published);
+}
+
+/// The host and the path of each copy of the first part of the contigs.
+fn first_part(job: &Job) -> Vec<(usize, PathBuf)> {
+    let manifest: serde_json::Value = serde_json::from_slice(&fs::read(job.out(0).join(MANIFEST)).unwrap()).unwrap();
+    let locate = |copy: &serde_json::Value| {
+        let host = copy["host"].as_str().unwrap()["host-".len()..].parse().unwrap();
+        (host, job.out(host).join(copy["file"].as_str().unwrap()))
+    };
+    manifest[CONTIGS]["parts"][0]["copies"].as_array().unwrap().iter().map(locate).collect()
+}
+
+/// Gives a check that the edits are still there.
+fn edit(copies: &[(usize, PathBuf)]) -> impl Fn() {
+    copies.iter().for_each(|(_, path)| fs::write(path, "edited").unwrap());
+    || assert!(copies.iter().all(|(_, path)| fs::read(path).unwrap() == b"edited"), "an edit is lost")
+}
+
+#[test]
+fn a_part_that_is_edited_while_the_job_serves_stays_and_fails_no_job_that_has_another_copy() {
+    for is_restarted in [false, true] {
+        let mut job = serving(Setup { shares_state_dir: false, ..Setup::nodes(3) }.with("--parts"));
+        let copies = first_part(&job);
+        if is_restarted {
+            restart(&mut job, (0..3).find(|&node| copies.iter().all(|it| it.0 != node)).unwrap());
+        }
+        let check_edit = edit(&copies[..1]);
+        job.stop();
+        job.ends_well();
+        check_edit();
+        // The reads are the second copy now, and no host has all of them.
+        assert!(job.all().all(|node| job.node(node).output().contains("has been moved to")));
+    }
+}
+
+/// The same team would give the new parts the same names.
+#[test]
+fn a_part_of_which_all_copies_are_edited_is_not_published_over() {
+    let mut job = serving(Setup::nodes(3).with("--parts"));
+    let copies = first_part(&job);
+    let check_edits = edit(&copies);
+    job.stop();
+    job.all().for_each(|node| assert_eq!(eventually("it ends", || job.node(node).exit()).code(), Some(75)));
+    check_edits();
+}
+
+#[test]
+fn a_file_of_the_users_that_is_in_the_way_of_further_copies_fails_no_job() {
+    let mut job = serving(Setup::nodes(3).without_stream().with("--parts"));
+    fs::write(job.out(0).join(CONTIGS), "joined").unwrap();
+    restart(&mut job, 2);
+    job.stop();
+    job.ends_well();
+    assert_eq!(fs::read(job.out(0).join(CONTIGS)).unwrap(), b"joined");
+    assert!(job.node(0).output().contains("may have only one copy"));
+    job.all().for_each(|host| _ = thresh_files::out::verify(&job.out(host)).unwrap());
+}
+
+/// The host that returns is the first, so the team's rank 0 is not the one that has the results.
+#[test]
+#[cfg(target_os = "linux")]
+fn a_host_that_returns_without_room_for_its_copy_keeps_the_reads_and_fails_no_job() {
+    let setup = Setup { separate_outs: true, shares_state_dir: false, hosts: vec![0, 1, 1], ..Setup::nodes(3) };
+    let mut job = Setup { assembly: Assembly::UntrimmedContigs, ..setup }.with("--serve").run();
+    job.run_until(job.all(), Spot::COUNT);
+    job.kill([0]);
+    job.release_all();
+    job.await_status("it has published", |status| status.published);
+    job.change(|script| _ = script.outs.insert(0, crate::rig::OutFault::Full));
+    job.start_node(0);
+    job.await_role(0, Role::Member);
+    job.stop();
+    job.ends_well();
+    check_results_on(&job, 1);
+    let log = job.node(0).output();
+    assert!(log.contains("copy the results from host-1") && log.contains("has been moved to"), "{log}");
 }

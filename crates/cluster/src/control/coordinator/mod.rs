@@ -51,7 +51,7 @@ use self::quarantine::Quarantine;
 use self::roster::Roster;
 use crate::config::Config;
 use crate::protocol::job_state::{Command, JobState};
-use crate::protocol::messages::{Heartbeat, Reach};
+use crate::protocol::messages::{Heartbeat, Reach, State};
 use crate::protocol::view::LEAST_LINK_TIMEOUT;
 
 pub(crate) struct Coordinator {
@@ -157,7 +157,11 @@ impl Coordinator {
             let latest = &self.roster.followers[&node].report;
             self.deadline.note_progress(&before, latest);
             self.effects.extend(self.links.take_complaint(&self.roster, node));
-            if before.state != latest.state || is_new && self.roster.followers.len() == self.roster.nodes() {
+            let has_changed = before.state != latest.state;
+            if let Some(State::CannotCopy(why)) = self.roster.report_of(node).map(|it| &it.state) {
+                self.roster.break_down(format!("no further copies of the results can be made: {why}"));
+            }
+            if has_changed || is_new && self.roster.followers.len() == self.roster.nodes() {
                 self.decide();
             }
         }

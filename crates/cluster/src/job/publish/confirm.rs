@@ -6,7 +6,8 @@
 //! If any is missing, the team publishes again.
 //!
 //! Parts, and the results of a stream, must also outlast any one host. If they would not, and the team that is about to end
-//! the job has two hosts, it publishes again too. If it has one, any other host keeps its batches of the streams.
+//! the job is a later one with two hosts, it tries to publish again too. If it has one, or that fails, the job succeeds all the
+//! same, and each host that lacks the whole results keeps its batches of the streams.
 
 use fixedbitset::FixedBitSet;
 use thresh_exchange::Result;
@@ -27,8 +28,10 @@ pub(in crate::job) struct Confirmed {
     pub success: Success,
     /// Whether this member sees the contigs, or their manifest, in its own output folder.
     pub is_here: bool,
-    /// Whether the result lacks copies that it needs, and that this team could make.
-    pub needs_copies: bool,
+    /// Whether the result is not known to outlast any one host, as it should.
+    pub is_at_risk: bool,
+    /// Whether this team should try to make the copies that it lacks.
+    pub may_get_copies: bool,
 }
 
 /// Looks at the files that have just been given their final names.
@@ -74,13 +77,14 @@ pub(super) fn confirm(out: &OutFolder, own: Option<Publication>) -> Result<Optio
 
     let mut seen = own.filter(|own| own.epoch == epoch).map_or_else(Vec::new, |own| own.files);
     seen.retain(|file| FileVersion::of(&file.path) == Some(file.version));
-    let own_place = seen.iter().find(|file| file.number == 0).map(|file| out::describe_place(config, &file.path));
+    let describe = |file: &PublishedFile| (out::describe_place(config, &file.path), config.location.host.clone());
+    let own_place = seen.iter().find(|file| file.number == 0).map(describe);
     let is_here = own_place.is_some();
 
     let own_parts = seen.iter().filter(|file| config.spec.parts && file.number > 0).count();
     let own_sightings = (FixedBitSet::from_iter(seen.iter().map(|file| file.number)), own_place, own_parts);
     let (seen, place, copies_seen) = team.all_reduce(own_sightings, |a, b| (&a.0 | &b.0, a.1.or(b.1), a.2 + b.2))?;
-    let Some(place) = place.filter(|_| seen.count_ones(..) == file_count) else {
+    let Some((place, host)) = place.filter(|_| seen.count_ones(..) == file_count) else {
         if team.rank() == 0 {
             tracing::warn!("no live node sees the contigs that were published, so they are made and published again");
         }
@@ -92,10 +96,10 @@ pub(super) fn confirm(out: &OutFolder, own: Option<Publication>) -> Result<Optio
     let is_at_risk = (config.spec.parts || has_streams && config.spec.own_inputs)
         && member.view.spans_hosts
         && !(spans_hosts && copies_seen == part_copies);
-    // A team that has published has made what copies it could.
-    let needs_copies = is_at_risk
-        && Location::span_hosts(&member.locations)
-        && (epoch != member.view.epoch || copies_seen < part_copies);
-    let only_host = (is_at_risk && has_streams && config.spec.own_inputs).then(|| member.locations[0].host.clone());
-    Ok(Some(Confirmed { success: Success { place, reads: Some(reads), files, only_host }, is_here, needs_copies }))
+    // A team that has published has made what copies it could. If any is amiss since, that is the user's doing.
+    let has_tried = team.all_reduce(epoch == member.view.epoch || out.reporter.has_failed_to_copy(), Ord::max)?;
+    let may_get_copies = is_at_risk && !has_tried && Location::span_hosts(&member.locations);
+    let only_host = (is_at_risk && has_streams && config.spec.own_inputs).then_some(host);
+    let success = Success { place, reads: Some(reads), files, only_host };
+    Ok(Some(Confirmed { success, is_here, is_at_risk, may_get_copies }))
 }
