@@ -58,7 +58,7 @@ pub fn ensure_no_clash<'a>(out: &Path, names: impl IntoIterator<Item = &'a str>)
     ensure_no_clash_in(out, names.into_iter().filter(|name| !is_untouched(out, name)))?;
     let written = out.own_file(RECEIPT)?;
     let is_older = |part: &Metadata| written.as_ref().is_some_and(|it| time_of_change(part) <= time_of_change(it));
-    ensure_no_foreign_parts(out, |part, bytes| part.len() == bytes && is_older(part))
+    ensure_no_foreign_parts(out, |_| false, |part, bytes| part.len() == bytes && is_older(part))
 }
 
 /// Makes `out` if need be, and tries whether a file can be made in it.
@@ -211,10 +211,15 @@ fn time_of_change(file: &Metadata) -> (i64, i64) {
 }
 
 /// Any assembly deletes the parts that it finds. So this fails if the manifest lists one that the user has edited, or if the user has
-/// brought both here. It reads each part through, unless `is_untouched` accepts that, given its listed length.
-pub(crate) fn ensure_no_foreign_parts(out: &Folder, is_untouched: impl Fn(&Metadata, u64) -> bool) -> io::Result<()> {
+/// brought both here. It reads each part through, unless `is_untouched` accepts that, given its listed length. It passes over
+/// those whose names `is_new` accepts.
+pub(crate) fn ensure_no_foreign_parts(
+    out: &Folder,
+    is_new: impl Fn(&str) -> bool,
+    is_untouched: impl Fn(&Metadata, u64) -> bool,
+) -> io::Result<()> {
     let find = || {
-        let here = BTreeSet::from_iter(out.own_names(|name| id_of_part(name).is_some())?);
+        let here = BTreeSet::from_iter(out.own_names(|name| id_of_part(name).is_some() && !is_new(name))?);
         let manifest = match (!here.is_empty()).then(|| out.read(MANIFEST, REMEDY)) {
             None => return Ok(None),
             Some(Err(error)) if is_gone(&error) => return first_touched_part(out, &here),

@@ -68,7 +68,7 @@ impl Drafts {
         let names = BTreeSet::from_iter(files.iter().map(Entry::name).chain(results.iter().copied()));
         ensure_no_clash_in(self.folder()?, names)?;
         // A team that publishes twice gives its parts the same names, and installs them before the swap.
-        ensure_no_foreign_parts(self.folder()?, |_, _| false)?;
+        ensure_no_foreign_parts(self.folder()?, |_| false, |_, _| false)?;
         self.ensure_replaceable(forfeited)
     }
 
@@ -150,7 +150,9 @@ impl Drafts {
     /// Step 2 of the swap, given the old assembly's id and intact files. The parts that unfinished jobs have left go too.
     fn set_old_aside(&self, private: &Private, old: Option<(u64, Vec<Entry>)>) -> io::Result<()> {
         let out = self.folder()?;
-        ensure_no_foreign_parts(out, |_, _| false)?;
+        let is_new =
+            |it: &str| name::parse(PART_PREFIX, it).is_some_and(|[epoch, id, _]| [epoch, id] == [self.epoch, self.id]);
+        ensure_no_foreign_parts(out, is_new, |_, _| false)?;
         let listed = old.iter().flat_map(|(_, files)| files).map(|it| it.name.clone());
         let (last, mut others): (Vec<_>, Vec<_>) = listed.partition(|it| is_last(it));
         let keeps_mark = old.as_ref().is_none_or(|&(id, _)| id != self.id);

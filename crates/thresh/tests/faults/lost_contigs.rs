@@ -293,3 +293,13 @@ fn a_host_that_returns_without_room_for_its_copy_keeps_the_reads_and_fails_no_jo
     let log = job.node(0).output();
     assert!(log.contains("copy the results from host-1") && log.contains("has been moved to"), "{log}");
 }
+
+/// The new parts have the names of the old ones, and are younger than the receipt that lists those.
+#[test]
+fn parts_are_published_again_if_somebody_has_removed_their_manifest() {
+    let mut job = serving(Setup::nodes(2).with("--parts"));
+    job.all().for_each(|host| fs::remove_file(job.out(host).join(MANIFEST)).unwrap());
+    job.stop();
+    job.ends_well();
+    job.all().for_each(|host| _ = thresh_files::out::verify(&job.out(host)).unwrap());
+}
