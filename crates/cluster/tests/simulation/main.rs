@@ -198,6 +198,12 @@ fn a_lossy_host_that_moves_the_most_data_is_expected_to_stay_too_long() {
     }
 }
 
+/// The bug is in `journal/bugs/serving-job-refuses-its-own-result-after-many-losses.md`.
+#[test]
+fn a_serving_job_that_has_lost_most_of_its_disks_is_expected_to_refuse_its_own_result() {
+    expect_failure(9_104_406, &Run::Random, "holds a finished assembly");
+}
+
 /// The seed of an open bug may fail, but only with these words.
 #[expect(clippy::explicit_write, reason = "the harness would hide `eprintln!` in a test that passes")]
 fn expect_failure(seed: u64, how: &Run, words: &str) {
