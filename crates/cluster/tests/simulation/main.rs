@@ -229,6 +229,12 @@ fn a_node_that_misses_the_crash_of_most_voters_is_expected_to_ask_for_no_retry()
     expect_failure(9_020_060, &Run::Random, "while it was out of touch");
 }
 
+/// The bug is in `journal/bugs/team-in-doubt-waits-for-a-node-that-was-left-out-before.md`.
+#[test]
+fn a_team_in_doubt_is_expected_to_wait_for_a_node_that_was_left_out_before() {
+    expect_failure(9_201_941, &Run::Series, "most of the team may be going on elsewhere");
+}
+
 #[test]
 fn seeds_that_once_drew_a_second_job_pass() {
     campaign::run_all(vec![895_613, 908_342], &Run::Random);
