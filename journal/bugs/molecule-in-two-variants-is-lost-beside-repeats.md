@@ -1,4 +1,4 @@
-# A molecule in two variants is partly lost again beside a genome with repeats (open)
+# A molecule in two variants was partly lost again beside a genome with repeats
 
 **Found by.** A tester of [the fix](young-repeats-are-written-as-pieces-of-a-molecule.md) for the pieces of young repeats.
 
@@ -6,4 +6,10 @@
 
 **Cause.** That commit held the outflow of all deep sequence against the depth of the one molecule. So the flanks of an unrelated repeat kept [the molecule's pieces](deep-molecule-in-two-variants-is-lost.md) from being written.
 
-**Test.** [Its script](../../tests/known/figures/molecule-in-two-variants-is-lost-beside-repeats.py) is expected to fail.
+**Fix.** That commit is undone, since lost sequence is worse than redundant alternates. No sum over the whole graph can tell the two apart, as a sample may have both. The four samples now lose nothing.
+
+**Test.** `a_deep_molecule_in_two_variants_is_written_beside_a_genome_with_repeats` fails without the fix.
+
+**Changed tests.** The test of the undone commit is now an expected failure.
+
+**Cost.** Young repeats [get redundant alternates again](young-repeats-are-written-as-pieces-of-a-molecule.md).

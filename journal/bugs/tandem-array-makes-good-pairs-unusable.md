@@ -1,4 +1,4 @@
-# A deep tandem array makes good pairs unusable in a small genome (open)
+# A deep tandem array made good pairs unusable in a small genome
 
 **Found by.** A tester of [the fix](errors-in-over-a-sixteenth-of-the-reads-cut-a-molecule.md) for frequent errors.
 
@@ -7,4 +7,9 @@
 **Cause.** Since db68c71c the array's variants are echoes, so its unit becomes one short and deep anchor. An array of identical units always did. The mates of a pair that spans two units seem to face away from each other there.
 Where long anchors have too few ends, the library is measured in all anchors, and the array's reads then outvote the genome's.
 
-**Test.** [Its script](../../tests/known/figures/tandem-array-makes-good-pairs-unusable.py) is expected to fail.
+**Fix.** If the pairs within all anchors often fail to face each other, but at least 200 reads in anchors longer than any insert nearly all do, those describe the library. The four samples now use their pairs, without that warning.
+Any other library is measured as before.
+
+**Test.** `the_pairs_of_a_tandem_array_do_not_put_the_library_in_doubt` fails without the fix.
+
+**Cost.** Each sample of inserts has a third table of sizes. The fix cannot help a genome whose long anchors have fewer such reads than that.

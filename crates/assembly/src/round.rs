@@ -124,13 +124,10 @@ fn build_graph<const W: usize>(
 fn merge_alleles<const W: usize>(
     context: &Context,
     graph: &mut EditableGraph<W>,
-    &Rules { k, copy_tenths, .. }: &Rules,
+    &Rules { k, copy_tenths, molecule_tenths, .. }: &Rules,
 ) -> Result<(DepthSurvey, PairRules)> {
     let (survey, summary) = (graph.survey(copy_tenths)?, context.reads.summary);
-    let rules = PairRules {
-        molecule_tenths: graph.molecule_tenths,
-        ..survey.rules(context.options, k, summary.reads, summary.kmers(k))
-    };
+    let rules = PairRules { molecule_tenths, ..survey.rules(context.options, k, summary.reads, summary.kmers(k)) };
     if rules.collapses {
         graph.merge_alleles(&rules)?;
     }

@@ -67,18 +67,12 @@ impl UnitigGraph {
         graph.subgraph(|id, _| !flags[id].is_short && !flags[id].is_likely_error)
     }
 
-    /// The sources of one kind of echo, and their outflow.
-    pub(crate) fn sources<'a>(&self, rules: &'a Rules, kind: EchoKind) -> (Sources<'a>, Outflow) {
-        let (k, mut words, mut outflow) = (self.k, SourceWords::default(), Outflow::default());
+    /// Removes the echoes of one kind, and compacts what is left.
+    fn without_echoes(mut self, rules: &Rules, kind: EchoKind) -> Self {
+        let (k, mut words, mut outflow, mut left) = (self.k, SourceWords::default(), Outflow::default(), Vec::new());
         self.unitigs.iter().for_each(|it| words.add(rules, kind, it.coverage(k), |at| it.bases[at]));
         let sources = Sources::new(rules, kind, words);
         self.unitigs.iter().for_each(|it| sources.add_outflow(&mut outflow, it.coverage(k), |at| it.bases[at]));
-        (sources, outflow)
-    }
-
-    /// Removes the echoes of one kind, and compacts what is left.
-    fn without_echoes(mut self, rules: &Rules, kind: EchoKind) -> Self {
-        let (k, (sources, outflow), mut left) = (self.k, self.sources(rules, kind), Vec::new());
         for unitig in self.unitigs {
             match sources.echo(&outflow, unitig.coverage(k), |at| unitig.bases[at]) {
                 None => left.push(unitig),

@@ -26,7 +26,6 @@ mod unitig;
 mod walk;
 
 use thresh_dna::{Spectrum, with_width};
-use thresh_rules::echoes::EchoKind;
 use thresh_rules::pairs::Unusable;
 use thresh_rules::{CENTRE_LENGTH, Options, ReadFacts, RoundSpec, Rules, Series};
 
@@ -112,8 +111,6 @@ fn build_graph(reads: &Reads, options: &Options, specs: &[RoundSpec]) -> Built {
         outcome = run(spec, &outcome.graph.unitigs);
     }
     if !options.unitigs {
-        let (_, outflow) = outcome.graph.sources(&outcome.rules, EchoKind::Frequent);
-        outcome.rules.molecule_tenths = outflow.molecule_tenths(&outcome.rules);
         outcome.graph = outcome.graph.without_flagged(&outcome.rules);
     }
     rounds.push(figures(&outcome));

@@ -28,6 +28,9 @@ const LEAST_SOURCE_COUNT: u64 = 64;
 const LEAST_RATIO_TO_FREQUENT: u64 = 4;
 /// A source has at least so many times the greatest count of a rare echo.
 const LEAST_RATIO_TO_RARE: u64 = 16;
+/// What is longer than two errors make it, and has the depth of a genome, is no echo but a relative of its source, unless that
+/// has more than so many times its count. Chains of frequent errors reach about a hundredth.
+const MOST_RATIO_TO_RELATIVE: u64 = 32;
 /// An echo has at most so many times k k-mers.
 const LONGEST_ECHO: u64 = 8;
 /// Sequence that has an [outflow](Outflow) is a molecule only if its count is more than so many times that,
@@ -127,14 +130,6 @@ impl Outflow {
         Self(std::array::from_fn(|level| self.0[level] + other.0[level]))
     }
 
-    /// Confirms [`Rules::molecule_tenths`] if less than half as much leads into the genome as the deepest sequence would give as a
-    /// repeat. The spectrum alone cannot tell young repeats from molecules.
-    pub fn molecule_tenths(&self, rules: &Rules) -> Option<u64> {
-        rules
-            .molecule_tenths
-            .filter(|_| rules.deepest_count >= LEAST_SOURCE_COUNT && self.0[0] < 10 * rules.deepest_count)
-    }
-
     /// The powers of two from which on all sequence belongs to molecules, each with its outflow. That and the count of one
     /// `copy` are in tenths.
     fn levels_of_molecules(&self, copy: u64) -> impl Iterator<Item = (u64, u64)> {
@@ -171,9 +166,6 @@ impl<'a> Sources<'a> {
     pub fn add_outflow(&self, outflow: &mut Outflow, unitig: Coverage, base: impl Fn(usize) -> u8) {
         if self.kind == EchoKind::Frequent && unitig.mean_tenths() > self.rules.error_tenths {
             let [least, most] = self.likeness(unitig, base).map(|count| (u64::BITS - count.leading_zeros()) as usize);
-            // The lowest level is of what leads into the genome, which a molecule's own variants do not.
-            let is_of_molecule = self.rules.molecule_tenths.is_some_and(|least| 2 * unitig.mean_tenths() >= least);
-            let least = least.max(is_of_molecule.into()).min(most);
             outflow.0[least..most].iter_mut().for_each(|tenths| *tenths += unitig.mean_tenths());
         }
     }
@@ -202,7 +194,11 @@ impl<'a> Sources<'a> {
             EchoKind::Rare => self.count_of((0..(unitig.kmers + k - 1) as usize).map(base), 2),
         };
         let is_minor_variant = unitig.kmers > 2 * k || rules.stands_out(unitig, Coverage::new(1, source));
-        (source >= least_source).then_some(Echo { is_minor_variant })
+        let is_relative = self.kind == EchoKind::Frequent
+            && unitig.kmers > 2 * k
+            && !rules.is_too_thin_for_genome(unitig)
+            && MOST_RATIO_TO_RELATIVE * tenths >= 10 * source;
+        (source >= least_source && !is_relative).then_some(Echo { is_minor_variant })
     }
 
     /// The count of the deepest source that a unitig spells throughout, and of the deepest that it spells at either junction.

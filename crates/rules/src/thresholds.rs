@@ -76,8 +76,7 @@ pub struct Rules {
     pub kmers_per_read: u64,
     /// The count of the deepest sequence, which some hundred k-mers reach.
     pub deepest_count: u64,
-    /// If small, deep molecules may have much of the reads, the least mean count, in tenths, of their unitigs. The
-    /// [outflow](crate::echoes::Outflow::molecule_tenths) of the last graph must confirm it.
+    /// If small, deep molecules have much of the reads, the least mean count, in tenths, of their unitigs.
     pub molecule_tenths: Option<u64>,
     /// The least length of a contig that is written.
     pub min_contig_len: usize,

@@ -107,8 +107,6 @@ pub struct EditableGraph<'a, const W: usize> {
     changes: Changes,
     /// The minor variants that have been taken out of this node's stores.
     variants: Vec<RecordList>,
-    /// The [`Rules::molecule_tenths`] that this graph has confirmed.
-    pub molecule_tenths: Option<u64>,
     /// One store for each of this node's buckets in `store_layout`.
     stores: Vec<StoreCell>,
     store_layout: BucketLayout,
@@ -150,7 +148,6 @@ impl<'a, const W: usize> EditableGraph<'a, W> {
             k,
             changes,
             variants: Vec::new(),
-            molecule_tenths: None,
             stores,
             store_layout,
             junctions,
@@ -176,9 +173,6 @@ impl<'a, const W: usize> EditableGraph<'a, W> {
         let sources = Sources::new(rules, kind, self.gather(add, SourceWords::merge)?);
         let add = |sum: &mut Outflow, it: Piece| sources.add_outflow(sum, it.coverage(k), |at| it.sequence.base(at));
         let outflow = self.gather(add, Outflow::merge)?;
-        if kind == EchoKind::Frequent {
-            self.molecule_tenths = outflow.molecule_tenths(rules);
-        }
         let echo = |it: Piece| sources.echo(&outflow, it.coverage(k), |at| it.sequence.base(at));
         self.remove(|store| {
             let echoes = store.positions().filter_map(|at| Some((at, echo(store.piece(at))?.is_minor_variant)));
@@ -226,7 +220,7 @@ impl<'a, const W: usize> EditableGraph<'a, W> {
     fn filtered(mut self, rules: &Rules, filter: Option<Filter>) -> Result<Self> {
         if let Some(Filter { min_len }) = filter {
             rules.echo_kinds().try_for_each(|kind| self.remove_echoes(rules, kind))?;
-            self.leave_out(&Rules { min_contig_len: min_len, molecule_tenths: self.molecule_tenths, ..*rules })?;
+            self.leave_out(&Rules { min_contig_len: min_len, ..*rules })?;
         }
         Ok(self)
     }

@@ -31,6 +31,8 @@ pub struct InsertSample {
     unbiased: Measured,
     /// The reads whose mate is in the same anchor. Short anchors hold only short inserts, so these favour them.
     same_anchor: Measured,
+    /// Those of them whose anchor is longer than any insert.
+    same_long_anchor: Measured,
     /// The reads with room for the longest insert ahead of them, whose mate was not found at all.
     without_mate: u64,
 }
@@ -107,6 +109,10 @@ impl Measured {
     fn reads(&self) -> u64 {
         self.inward.iter().sum::<u64>() + self.other
     }
+
+    fn is_usually_inward(&self) -> bool {
+        100 * (self.reads() - self.other) >= USUAL_INWARD_PERCENT * self.reads()
+    }
 }
 
 impl InsertSample {
@@ -124,7 +130,12 @@ impl InsertSample {
                 usize::try_from(to_start - to_mate).ok().filter(|insert| (1..=LONGEST_INSERT).contains(insert));
             let insert = insert.filter(|_| mate.end == read.end.opposite());
             match to_start as usize {
-                ..LONGEST_INSERT if mate.end.unitig() == read.end.unitig() => self.same_anchor.add(insert),
+                ..LONGEST_INSERT if mate.end.unitig() == read.end.unitig() => {
+                    self.same_anchor.add(insert);
+                    if read.from_start + to_start > LONGEST_INSERT as i32 {
+                        self.same_long_anchor.add(insert);
+                    }
+                }
                 LONGEST_INSERT..FARTHEST_START => self.unbiased.add(insert),
                 _ => (),
             }
@@ -143,6 +154,7 @@ impl InsertSample {
     pub fn merge(mut self, other: Self) -> Self {
         self.unbiased.merge(other.unbiased);
         self.same_anchor.merge(other.same_anchor);
+        self.same_long_anchor.merge(other.same_long_anchor);
         self.without_mate += other.without_mate;
         self
     }
@@ -153,9 +165,22 @@ impl InsertSample {
         Orientation { reads: found + self.without_mate, inward: found - elsewhere, elsewhere }
     }
 
+    /// The reads that describe the library. A short anchor may be the unit of a tandem array. The mates that lie in two units
+    /// then seem to face away from each other, and may outnumber all others.
+    fn best_measured(&self) -> &Measured {
+        let (all, long) = (&self.same_anchor, &self.same_long_anchor);
+        if self.unbiased.reads() >= AMPLE_PAIRS {
+            &self.unbiased
+        } else if long.reads() >= AMPLE_PAIRS && long.is_usually_inward() && !all.is_usually_inward() {
+            long
+        } else {
+            all
+        }
+    }
+
     /// Describes the library, or says why its reads cannot be used as pairs.
     pub fn library(&self) -> Result<Library, Unusable> {
-        let measured = if self.unbiased.reads() >= AMPLE_PAIRS { &self.unbiased } else { &self.same_anchor };
+        let measured = self.best_measured();
         let (reads, inward) = (measured.reads(), measured.reads() - measured.other);
         if reads < LEAST_PAIRS {
             return Err(Unusable::TooFew);

@@ -117,6 +117,32 @@ fn the_variants_of_a_tandem_array_are_not_taken_for_the_errors_of_a_molecule() {
 }
 
 #[test]
+fn a_plasmid_is_not_taken_for_the_errors_of_a_deeper_relative() {
+    let mut sample = Sample::new(1);
+    let (genome, plasmid) = (sample.random(120_000), sample.random(5000));
+    let relative = sample.mutated(&plasmid, 50);
+    sample.read(&genome, 40);
+    sample.read_circle(&plasmid, 80);
+    sample.read_circle(&relative, 1600);
+    sample.assemble("");
+    let found = share_found(&[plasmid], &sample.sequences("out/contigs.fa"));
+    assert!(found > 0.95, "{found}");
+    sample.assert_same_as_reference("");
+}
+
+#[test]
+fn the_pairs_of_a_tandem_array_do_not_put_the_library_in_doubt() {
+    let mut sample = Sample::new(1);
+    let (unit, mut genome) = (sample.random(500), sample.random(60_000));
+    (0..400).for_each(|_| genome += &sample.mutated(&unit, 500));
+    genome += &sample.random(60_000);
+    sample.read(&genome, 25);
+    let warnings = sample.assemble("")["warnings"].to_string();
+    assert!(!warnings.contains("Hi-C"), "{warnings}");
+    sample.assert_same_as_reference("");
+}
+
+#[test]
 fn a_variant_whose_mates_agree_on_one_side_only_is_written() {
     let mut sample = Sample::new(1);
     let (circle, mut genome, mut variants) = (sample.random(3000), sample.random(3000), Vec::new());
@@ -163,20 +189,6 @@ fn a_trace_of_other_dna_does_not_cut_a_small_deep_genome() {
 }
 
 #[test]
-fn young_repeats_are_not_written_as_pieces_of_a_molecule() {
-    let mut sample = Sample::new(4);
-    let family = sample.random(1500);
-    let genome = String::from_iter((0..60).map(|_| sample.random(600) + &sample.mutated(&family, 500)));
-    sample.read(&genome, 30);
-    for options in ["", "--single"] {
-        sample.assemble(options);
-        let alternates = sample.sequences("out/alternates.fa").len();
-        assert!(alternates < 10, "{alternates} with '{options}'");
-    }
-    sample.assert_same_as_reference("--single");
-}
-
-#[test]
 fn a_deep_molecule_in_two_variants_is_written_beside_a_thin_genome() {
     let mut sample = Sample::new(3);
     let (genome, circle) = (sample.random(30_000), sample.random(4000));
@@ -189,6 +201,20 @@ fn a_deep_molecule_in_two_variants_is_written_beside_a_thin_genome() {
         assert!(found > 0.99, "{found} with '{options}'");
         sample.assert_same_as_reference(options);
     }
+}
+
+#[test]
+fn a_deep_molecule_in_two_variants_is_written_beside_a_genome_with_repeats() {
+    let mut sample = Sample::new(1);
+    let (repeat, circle) = (sample.random(300), sample.random(8000));
+    let genome = String::from_iter((0..200).map(|_| sample.random(1000) + &sample.mutated(&repeat, 300)));
+    let variants = [sample.mutated(&circle, 100), circle];
+    sample.read(&genome, 15);
+    variants.iter().for_each(|it| sample.read_circle(it, 700));
+    sample.assemble("");
+    let found = share_found(&variants, &sample.written());
+    assert!(found > 0.99, "{found}");
+    sample.assert_same_as_reference("");
 }
 
 #[test]
