@@ -9,3 +9,6 @@
 **Fix.** It does only if it has not changed since the evaluation.
 
 **Test.** A case of `check_sees_that_a_part_of_an_evaluated_assembly_has_changed`.
+
+**Independent check.** The original case is now refused. But `check` passes again once the evaluation's folder has been copied with `cp -r`
+or touched, since it goes by the time of the receipt.

@@ -32,3 +32,6 @@ The opposite mistake stays too. A node that comes back in touch and finds most v
 processes a node that had missed the crash of the others exited with 1, and the same commands then resumed the job. The guide has long
 described that exit, and no node can be right in both histories. But its seed should be a test that is expected to fail, whereas the new
 test passes with either code.
+
+**A later check.** By reading only: the judge's demand for 75 is back just as it was, and the seed's test accepts only a failure that says
+that the node was out of touch.

@@ -21,3 +21,6 @@ promises let both sides finish. The new one keeps all checks of the results and 
 excuse is a little wider than said, since it takes the last team of either side, and of any size that has one sound host.
 
 The excuse has since been narrowed to a last team on two hosts.
+
+**A later check.** By reading only: the judge's excuse now needs a last team on exactly two hosts, which is strictly narrower. It still
+takes the last team of either side.

@@ -9,3 +9,6 @@
 **Fix.** It removes those of all other jobs.
 
 **Test.** `the_mark_of_a_serving_job_goes_with_the_next_assembly_even_if_its_result_has_been_removed`.
+
+**Independent check.** The original case completed under a real Slurm. A serving job of three hosts kept exactly one mark through a forced
+run from kept state, a lost host, a removed result and a restart, with and without `--parts`, and none after `stop`.

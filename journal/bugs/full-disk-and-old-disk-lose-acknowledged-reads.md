@@ -23,3 +23,8 @@ acknowledged. `a_folder_that_could_not_be_read_stays_if_it_may_have_reads_that_t
 
 **Cost.** A node's first message has another form. A node with a full disk checks its saved batches before it joins, as others do, and a job with an open
 stream that is resumed with such a node forms one or two teams more. A node whose disk refuses a write and then hangs at reading exits with 75.
+
+**Independent check.** Jobs of three to six nodes with open streams, closed streams and files were resumed with one or two full disks and
+gave the right contigs, and a folder on a read-only disk revived nothing in two later jobs of the same name. If the full disk also gave read
+errors for its batches and the other holder came back empty, other reads were accepted and the folder was deleted, where the job used to
+wait.

@@ -10,3 +10,6 @@ overloaded both times.
 **What was tried.** Killing the leader, and pausing four voters in turn, did not show it.
 
 **Test.** [Its script](../../tests/known/scale/leader-still-exceeds-memory-now-and-then.py) is expected to fail now and then.
+
+**Independent check.** By reading only, of the change that asks no node for its hello without an invitation. Both ways to that request now
+wait for room, a node that is turned away only looks for the leader again, and small jobs are not affected.

@@ -12,3 +12,7 @@ place, so that each later team counted it all again.
 **Test.** `lookups_are_at_the_k_that_is_reported_even_if_the_pairs_prove_unusable`. Without the fix there is no such figure. The tester's own script asks at the k of the first round, and so still fails.
 
 **Cost.** `run.json` has one more field.
+
+**Independent check.** With unusable pairs, three nodes and the least memory, 300 lookups at `lookup_k` matched a count of the reads and the
+contigs were the reference's, also with a node killed early or after publishing. For a genome of 10 Mb the peak of memory was as before the
+fix, and within the limit.

@@ -20,3 +20,7 @@ twin with an equal copy.
 
 **Cost.** A node that has missed the comparison reads its own copy once before it exits, and fails if it cannot, though the job has succeeded. A file on a shared
 filesystem is read again only if its stamp has changed. The news of a success grows by about 30 bytes for each file.
+
+**Independent check.** A host with a differing copy exited with 1 when it was paused, cut off or had a full disk, and when paused under
+`evaluate`, while hosts with equal copies exited with 0. But if a job had a file and a stream, and the file was deleted after it had been
+read, nodes with their own copy or with a file touched before a resume exited with 1 beside right contigs, where they used to succeed.

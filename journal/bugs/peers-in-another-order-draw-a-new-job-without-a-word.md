@@ -19,3 +19,7 @@ all nodes have come. Resuming would not be right either, since each rank has nam
 
 **Cost.** A hello has one more field. A record of a success counts only for the rank that made it, so if the ranks change after a job that has succeeded without a
 node, the next job of that name is refused until that node's folder is removed.
+
+**Independent check.** Rotating all three ranks was refused with the name of a folder, and after a swap of two the other reads were refused
+if the third host knew the batches. If that host had been away while they were acknowledged, other reads were accepted, all nodes exited
+with 0, and both intact copies were deleted.

@@ -12,3 +12,6 @@ at its start, and said only that it had no answer.
 **Test.** `with_a_pipe_and_a_node_that_never_comes_back`. Without the fix, the pipe's node exits with 75.
 
 **Cost.** If the job goes on but that client gets no answer, the node gives up 15 s later.
+
+**Independent check.** Under a pause limit of 3 s, a node with a pipe was left alone, lacked one of three nodes, or lost both others amid
+its reads. Each time it exited with 75 within 16 s and gave the job's own reason.

@@ -13,3 +13,7 @@ If every folder is lost, the command does begin another job. That needs `--force
 **Test.** `a_job_that_serves_comes_back_though_two_of_its_tasks_have_no_folder`. Without the fix the second step is refused.
 
 **Cost.** Under `--force`, such a job now waits for tasks that are absent from the restart, as any resumed job with `--serve` does.
+
+**Independent check.** Five tasks with Slurm's environment, started by hand, served and were killed, and were restarted in twelve ways with
+one folder or none. The same or a touched file gave the same counts and contigs. A replaced or edited file, or another k, was refused, and
+gave the right new contigs under `--force`.

@@ -12,3 +12,5 @@ They come from the receiver, so bytes that only fill a buffer or are lost do not
 **Test.** `a_client_waits_for_a_batch_that_fills_its_thin_link`. Without the fix, the client gives up.
 
 **Cost.** If a node falls silent in the middle of a slow call, its client may need 10 s more to try again or to go round it.
+
+**Independent check.** The original case, with a link of 1 Mbit/s, had all 13 batches acknowledged in 123 s. No faults were added to it.

@@ -19,3 +19,7 @@ they are then the very bytes of acknowledged ones that old disks have made the o
 `acknowledged_bindings_outlast_a_team_that_old_disks_have_made_forget_them` guard against dropping too much.
 
 **Cost.** Bindings have another form on disk and between members, with a few bytes more for each earlier epoch. A job without faults sends nothing more. A team with a new process always exchanges its bindings.
+
+**Independent check.** The first case now passes. After each of 22 random kills of one, two or all nodes under a running client, other reads
+for the last acknowledged batch were refused. They were refused too after old disks had made two teams forget the batches and the only node
+that knew them returned.

@@ -11,3 +11,6 @@
 **Test.** The last case of `the_memory_that_only_srun_was_given_is_kept`, and `a_host_with_few_of_the_cores_has_all_that_was_asked_for_each_host`.
 
 **Cost.** Where a step asks for less than its job has, and its hosts have unequal cores, a host may still take more than its part of the step's, though not of the job's.
+
+**Independent check.** Under a real Slurm the original case ran, and uneven hosts got their true shares of `srun --mem` and `--mem-per-cpu`.
+The stated cost showed: in a step of 600M a host within a job of 2G, the host with eight of nine cores took 959 MiB.

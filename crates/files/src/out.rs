@@ -243,15 +243,14 @@ pub(crate) fn ensure_no_foreign_parts(
     }
 }
 
-/// Without their manifest, only the time of change shows that the parts of a receipt are as they were.
+/// Without their manifest, only their times show that the parts of a receipt are as they were. `chmod` renews the receipt's time of change.
 fn first_touched_part(out: &Folder, here: &BTreeSet<String>) -> io::Result<Option<String>> {
     let (Some(receipt), Some(written)) = (Receipt::read(out, RECEIPT)?, out.own_file(RECEIPT)?) else {
         return Ok(None);
     };
-    let is_touched = |name: &String| {
-        here.contains(name)
-            && matches!(out.own_file(name), Ok(Some(it)) if time_of_change(&it) > time_of_change(&written))
-    };
+    let modified = |it: &Metadata| (it.mtime(), it.mtime_nsec());
+    let is_newer = |it: &Metadata| time_of_change(it) > time_of_change(&written) || modified(it) > modified(&written);
+    let is_touched = |name: &String| here.contains(name) && matches!(out.own_file(name), Ok(Some(it)) if is_newer(&it));
     Ok(receipt.parts.into_iter().find(is_touched))
 }
 

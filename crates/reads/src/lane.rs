@@ -23,18 +23,25 @@ const BUFFER_BYTES: usize = 64 << 10;
 /// Opens a file or a pipe. Standard input is taken as it is: opening it anew would go back to the start of a file, fail
 /// for a socket, and wait for ever for the writer of a named pipe that has finished.
 pub fn open_file(path: &Path) -> io::Result<File> {
-    if path == STANDARD_INPUT { io::stdin().as_fd().try_clone_to_owned().map(File::from) } else { File::open(path) }
+    if links(path).any(|it| it == Path::new(STANDARD_INPUT)) {
+        io::stdin().as_fd().try_clone_to_owned().map(File::from)
+    } else {
+        File::open(path)
+    }
+}
+
+/// A path, and each that it leads to as a link, for as far as the system would follow them.
+fn links(path: &Path) -> impl Iterator<Item = PathBuf> {
+    std::iter::successors(Some(path.to_owned()), |it| Some(it.parent()?.join(it.read_link().ok()?))).take(41)
 }
 
 /// Whether a path can be read only once, or means something only to this process even if it leads to a regular file.
 pub fn is_pipe(path: &Path) -> io::Result<bool> {
-    let mut links = std::iter::successors(Some(path.to_owned()), |it| Some(it.parent()?.join(it.read_link().ok()?)));
     let is_descriptor = |it: PathBuf| it.starts_with("/dev/fd") || it.starts_with("/proc/self/fd");
-    // Links that lead to a file do not go round in a circle.
     Ok(path == STANDARD_INPUT
         || !path.metadata()?.is_file()
         || path.starts_with("/proc/self")
-        || links.any(is_descriptor))
+        || links(path).any(is_descriptor))
 }
 
 /// Whether a path is known to lead to a file that any process can read from its start, again and again.

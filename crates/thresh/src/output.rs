@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
@@ -99,6 +100,9 @@ fn recover(folder: &Path) -> Result<()> {
 pub fn request(job: &Job) -> Result<Value> {
     let mut request = common_terms(job)?;
     (request["inputs"], request["streams"]) = (job.assembly.describe_reads()?, json!(job.cluster.stream));
+    if !job.evaluated.is_empty() {
+        request["began"] = json!(SystemTime::now());
+    }
     Ok(request)
 }
 
@@ -143,9 +147,10 @@ pub fn check_result(job: &Job) -> Result<()> {
         ["inputs", "streams"].into_iter().try_for_each(ensure_same)?;
     }
 
+    let began = serde_json::from_value(found["began"].clone()).unwrap_or(SystemTime::UNIX_EPOCH);
     // What cannot be compared, the user has to vouch for. A Slurm job cannot, since it may assemble many samples.
     let unsure = compare_files(&reads.files, job)?.or(reads.streams.first().map(|name| format!("`{name}`")));
-    let Some(unsure) = unsure.or(compare_assemblies(&reads.assemblies, job)?) else { return Ok(()) };
+    let Some(unsure) = unsure.or(compare_assemblies(&reads.assemblies, began, job)?) else { return Ok(()) };
     let doubt = format!(
         "cannot tell whether {place} is of these inputs, since {unsure} was a pipe or a stream, is gone, or is another node's"
     );
@@ -181,8 +186,12 @@ fn compare_files(lanes: &[ReadLane], job: &Job) -> Result<Option<String>> {
 
 /// Fails unless each evaluated assembly that this host sees is known to be the one that was read. Gives the name of one
 /// that it does not see whole, if there is any.
-fn compare_assemblies(versions: &[BTreeSet<AssemblyVersion>], job: &Job) -> Result<Option<String>> {
-    let (mut unsure, evaluated) = (None, job.assembly.out.join(out::RECEIPT).metadata()?.modified()?);
+fn compare_assemblies(
+    versions: &[BTreeSet<AssemblyVersion>],
+    evaluated: SystemTime,
+    job: &Job,
+) -> Result<Option<String>> {
+    let mut unsure = None;
     for (path, versions) in job.evaluated.iter().zip(versions) {
         let name = path.display();
         let unreadable = || format!("cannot read {name}; check the path");

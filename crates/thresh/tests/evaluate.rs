@@ -422,6 +422,8 @@ fn check_sees_that_a_part_of_an_evaluated_assembly_has_changed() {
     std::fs::remove_file(sandbox.path(&copies[1])).unwrap();
     assert!(is_in_doubt());
     sandbox.write(&copies[0], &text[1..]);
+    // A copy of the evaluation has a newer receipt.
+    sandbox.write("judged/thresh-assembly.json", sandbox.read("judged/thresh-assembly.json"));
     assert!(sandbox.fail(&format!("check {args}")).contains("has been changed"));
     std::fs::remove_file(sandbox.path(&copies[0])).unwrap();
     assert!(is_in_doubt());

@@ -385,6 +385,8 @@ fn parts_stay_if_their_manifest_cannot_vouch_for_them() {
         std::fs::create_dir_all(sandbox.path(folder)).unwrap();
         sandbox.write(&format!("{folder}/{part}"), ">edited\n");
     }
+    let receipt = sandbox.path("out/thresh-assembly.json");
+    std::fs::set_permissions(&receipt, receipt.metadata().unwrap().permissions()).unwrap();
     std::os::unix::fs::symlink("../moved.json", sandbox.path("gathered/manifest.json")).unwrap();
     for (out, named) in [("out", &*part), ("gathered", "manifest.json")] {
         assert!(sandbox.fail(&assemble(&format!("--force -o {out}"))).contains(&format!("{out}/{named}")));

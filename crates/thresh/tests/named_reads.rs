@@ -241,7 +241,10 @@ fn a_link_to_standard_input_is_a_pipe_even_if_that_is_a_file() {
     let sandbox = with_shares();
     std::os::unix::fs::symlink("/dev/stdin", sandbox.path("link")).unwrap();
     let mut command = sandbox.command(&format!("assemble {EXACT} --nodes 2 -t 2 --pause-limit 5 -o out link"));
-    assert!(command.stdin(File::open(sandbox.path("0.fq")).unwrap()).status().unwrap().success());
+    sandbox.write("both.fq", sandbox.read("1.fq") + &sandbox.read("0.fq"));
+    let mut file = File::open(sandbox.path("both.fq")).unwrap();
+    file.seek(SeekFrom::Start(sandbox.read("1.fq").len() as u64)).unwrap();
+    assert!(command.stdin(file).status().unwrap().success());
     sandbox.run(&format!("reference {EXACT} -t 1 -o expected 0.fq"));
     sandbox.assert_same("out", "expected", "through a link");
 }

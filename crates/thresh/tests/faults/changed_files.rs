@@ -8,7 +8,7 @@ use flate2::Compression;
 use flate2::write::GzEncoder;
 use rustix::process::Signal;
 
-use crate::harness::{FILE, Job, SAMPLE, STREAM, Setup, eventually};
+use crate::harness::{FILE, Job, SAMPLE, STREAM, Setup, Stream, eventually};
 use crate::rig::{Damage, Event, Spot};
 
 /// Writes over the file, and gives it back its time of modification.
@@ -294,4 +294,23 @@ fn a_host_that_was_paused_does_not_succeed_with_the_contigs_of_another_hosts_dif
 #[test]
 fn a_host_that_was_paused_succeeds_with_the_contigs_of_another_hosts_equal_copy() {
     finished_without_the_copy(SAMPLE.text(FILE)).succeeds();
+}
+
+#[test]
+fn a_file_that_has_been_compared_may_be_deleted_while_a_stream_is_open() {
+    let mut job = Setup::nodes(3).run();
+    let has_read_file = |job: &Job| {
+        job.stream().save(Stream::halves()[0].clone());
+        job.await_status("it has only the stream left", |status| status.total > 0 && status.done == status.total);
+        // Nothing shows when the team has come to wait for the stream.
+        std::thread::sleep(std::time::Duration::from_secs(3));
+    };
+    has_read_file(&job);
+    job.kill(job.all());
+    rewrite(&job, SAMPLE.text(FILE));
+    job.start_all();
+    has_read_file(&job);
+    fs::remove_file(job.path(FILE)).unwrap();
+    job.stream().finish();
+    job.succeeds();
 }

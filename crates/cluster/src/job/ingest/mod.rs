@@ -88,7 +88,7 @@ impl Ingest<'_> {
         cache.read_failures.extend(failed_places);
         let members = Members { count: self.member.team.size(), threads, suppliers: self.member.suppliers() };
         let team = &*self.member.team;
-        let mut unsliceable = BTreeSet::new();
+        let (mut unsliceable, mut compared) = (BTreeSet::new(), BTreeSet::new());
         loop {
             let sources = self.updates.sources();
             let (replicas, inventories) = self.take_inventory(&sources, &mut files, cache)?;
@@ -101,8 +101,12 @@ impl Ingest<'_> {
             let is_complete = inventories.iter().all(|it| it.is_complete() && !it.is_awaited);
             let mut ambiguity = None;
             let would_mix = inventories.iter().any(|it| !it.is_complete() && it.doubted().next().is_some());
+            // A file may be deleted as soon as it has been read, so its other copies are compared then.
+            let complete = || sources.iter().zip(&inventories).filter(|(_, it)| it.is_complete());
+            let has_other_copies =
+                complete().any(|(source, it)| it.doubted().next().is_some() && !compared.contains(&source.id));
             // Replicas are reconciled before anything is added to them, and again once nothing is missing.
-            if is_complete || !is_checked || would_mix {
+            if is_complete || !is_checked || would_mix || has_other_copies {
                 let reconciled = self.reconcile(&sources, &inventories, &replicas)?;
                 if let Some(bindings) = bindings.take() {
                     self.serve_streams(bindings);
@@ -118,11 +122,11 @@ impl Ingest<'_> {
                     continue;
                 }
                 is_checked = true;
+                compared.extend(complete().map(|(source, _)| source.id));
+                let seen = complete().filter(|(_, it)| it.is_seen_by(team.rank()));
+                self.compared_files.lock().extend(seen.filter_map(|(source, it)| read_lane(source, it, &reconciled)));
                 if is_complete && ambiguity.is_none() {
                     self.refuse_repeated_pipes(&sources, &replicas, &reconciled)?;
-                    let seen = sources.iter().zip(&inventories).filter(|(_, it)| it.is_seen_by(team.rank()));
-                    let lanes = seen.filter_map(|(source, inventory)| read_lane(source, inventory, &reconciled));
-                    self.compared_files.lock().extend(lanes);
                     let pairs_nothing = self.config.spec.options.single;
                     let provenance = provenance(&sources, &inventories, &reconciled, self.updates, pairs_nothing);
                     return number_batches(team, &sources, &replicas, reconciled, provenance)
