@@ -20,8 +20,14 @@ genome are deep enough for that, and at 30 Mb the two further passes took a quar
 
 `submit` takes 1.6 times as long for a compressed file, since it [checks that first](bugs/submit-of-a-corrupt-gzip-spoils-the-stream.md). Separate hosts have not been timed again.
 
+The fixes from 5d8ba6c6 to 12bfc0f7 were timed in the same way. The default assembly went from 9.0 s (8.8 to 9.5) to 9.7 s (9.2 to 9.7), the unitigs from 3.1 s (3.0 to 3.7) to 3.2 s (3.0 to 3.2), and
+`submit` from 11.7 s (10.2 to 11.9) to 11.6 s (10.8 to 11.9). The contigs were the same bytes, but there were 2,640 alternates for 442. Beside a deep molecule, `evaluate`
+[takes 4 to 17 times the CPU time](bugs/evaluate-counts-errors-that-are-as-deep-as-the-genome.md).
+
 ## Availability
 
+- `submit` keeps up to 1 GiB of reads until they are acknowledged. A job with a stream assembles once more if a second host returns after it has published.
+- A state folder that is read-only on all hosts fails the job only at the pause limit.
 - A resumed job of `--peers`, or one with a stream, waits for every node or for `--gone`. So does a job with a stream that restarts half of its team while a node is absent.
 - A stream needs two nodes, and each group of acknowledgements needs a sync on every member.
 - A node that has missed the end of its job waits for the whole pause limit.

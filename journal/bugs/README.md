@@ -20,6 +20,7 @@ not in this repository, since the tests have taken their place.
 - [After `evaluate` on kept pairs, `check` failed for every node of `--peers` but the publisher](check-fails-for-other-nodes-after-evaluating-kept-pairs.md)
 - [`check` never passed an evaluation beside a spare copy of a part that was short](check-never-passes-beside-a-short-copy-of-a-part.md)
 - [`check` never passed an evaluation on a host whose only copy of a part was short](check-never-passes-on-the-host-of-a-short-part.md)
+- [`check` passed a copied evaluation though every part had been edited](check-passes-a-copied-evaluation-of-edited-parts.md)
 - [`check` passed an evaluation whose parts had changed in size](check-passes-a-part-that-has-changed-its-size.md)
 - [`thresh check` passed an earlier sample's contigs within one Slurm job](check-passes-an-earlier-sample-in-one-slurm-job.md)
 - [`check` passed an evaluation of an assembly whose parts had changed since](check-passes-an-evaluation-whose-parts-have-changed.md)
@@ -57,6 +58,7 @@ not in this repository, since the tests have taken their place.
 - [A result that the user had edited was replaced if the edit kept its size and time](edit-that-keeps-size-and-time-is-not-seen.md)
 - [An edited file passed if its node was lost before it had compared it](edited-file-passes-if-its-host-is-lost-while-comparing.md)
 - [Parts that the user had edited or gathered were deleted](edited-or-gathered-parts-are-deleted.md)
+- [Edited parts without their manifest were still deleted after `chmod`](edited-parts-without-a-manifest-are-deleted-after-chmod.md)
 - [A folder that a cleaner had emptied got its batches back, but no job resumed from it](emptied-folder-gets-its-batches-back-but-not-its-job.md)
 - [An empty file beside its mates, or an empty pipe beside other reads, was accepted](empty-file-of-mates-is-accepted.md)
 - [An empty environment variable made every command fail](empty-variable-is-refused.md)
@@ -68,6 +70,8 @@ not in this repository, since the tests have taken their place.
 - [`evaluate` counted a deep molecule's errors as missing genome if they were as frequent as its k-mers](evaluate-counts-errors-that-are-as-deep-as-the-genome.md)
 - [`evaluate` exceeded `--memory` by the window of an assembly in `zstd --long`](evaluate-exceeds-memory-with-a-long-zstd-window.md)
 - [`evaluate` did not flag an unpurged diploid, and had no way to settle its doubt](evaluate-has-no-way-to-settle-the-ploidy.md)
+- [`evaluate` took the true variants of a young repeat for errors, and no longer counted them as missing](evaluate-hid-the-missing-variants-of-a-young-repeat.md)
+- [`evaluate` lowered its threshold to a trace of other DNA or into uneven errors, and lost a true warning](evaluate-lowered-its-threshold-to-a-trace.md)
 - [Under srun, `evaluate` never used the reads that an assembly had kept](evaluate-under-srun-ignores-the-kept-reads.md)
 - [Every node read a large assembly through, where it had no time for that](every-node-reads-a-large-assembly-through.md)
 - [The example for Slurm failed after its job had succeeded, under `sbatch --export`](example-script-fails-a-stream-job-under-export-none.md)
@@ -131,6 +135,7 @@ not in this repository, since the tests have taken their place.
 - [Under `ulimit -v` the nodes aborted, and the job asked for a retry](limit-on-addresses-is-not-seen.md)
 - [Another user's link above OUT had a private assembly replaced](link-above-out-replaces-another-assembly.md)
 - [One link that broke just as a job with a stream began could fail the job](link-that-breaks-at-the-start-fails-a-stream-job.md)
+- [A link to standard input was opened anew](link-to-standard-input-is-opened-anew.md)
 - [A link to standard input was taken for a file](link-to-standard-input-is-taken-for-a-file.md)
 - [The files of a `--list` that came from a pipe were left out](list-from-a-pipe-is-dropped.md)
 - [A log could go on after the line that says how the command ended](log-goes-on-after-the-error.md)
@@ -152,6 +157,7 @@ not in this repository, since the tests have taken their place.
 - [A job with a stream could not go on once a file that was cut short had been mended](mended-file-strands-a-streams-reads.md)
 - [Batches that were misread from a gzip file were assembled if their holder joined a later reading](misread-batches-return-with-a-late-holder.md)
 - [A node that may have missed the end gave up too soon, and asked for a retry that could not work](missed-end-asks-for-a-retry-that-cannot-work.md)
+- [A molecule in two variants was partly lost again beside a genome with repeats](molecule-in-two-variants-is-lost-beside-repeats.md)
 - [A job with more files than a node may have descriptors failed](more-files-than-descriptors-fail-the-job.md)
 - [`--force` cleared away the state of a running job of an older build](new-build-deletes-the-state-of-a-running-9a3407d-job.md)
 - [The next sample's node was refused by a job of its name that had already succeeded](next-command-is-refused-while-the-last-job-ends.md)
@@ -160,6 +166,7 @@ not in this repository, since the tests have taken their place.
 - [A late host let the others resume the last sample, and exit with 0](next-sample-gets-an-interrupted-jobs-contigs.md)
 - [The module for nf-core called every sample `out`](nf-core-module-names-every-sample-out.md)
 - [A node that could start no more threads panicked](no-more-threads-is-a-panic.md)
+- [Nodes failed a successful job for a file that had been deleted after it was read](node-fails-a-successful-job-for-a-file-deleted-after-it-was-read.md)
 - [A node that had given up stayed, and failed beside a finished assembly](node-gives-up-and-stays-until-the-others-publish.md)
 - [A node of another job came to lead, and refused all the others](node-of-another-job-ends-the-running-job.md)
 - [A node that hung in a lookup was never left out](node-that-hangs-in-a-lookup-is-never-left-out.md)
@@ -173,7 +180,7 @@ not in this repository, since the tests have taken their place.
 - [Nodes that cleared one state folder at the same time could leave a folder behind](nodes-that-share-a-state-folder-leave-one-behind.md)
 - [Nodes that had joined without their state folders let other reads replace a batch that was acknowledged](nodes-without-their-folders-vouch-for-a-stream.md)
 - [A noisy, deep genome can still be cut beside a trace of other DNA, or get a false contig (open)](noisy-deep-genome-is-still-cut-beside-other-dna.md)
-- [A very deep and noisy molecule in two variants can still be partly lost (open)](noisy-molecule-in-two-variants-is-still-partly-lost.md)
+- [A very deep and noisy molecule in two variants was partly lost](noisy-molecule-in-two-variants-is-still-partly-lost.md)
 - [Standard input that does not block failed the job](non-blocking-standard-input-is-refused.md)
 - [Cleaning removed the true variants of a plastid's copies in the nucleus](nuclear-copies-of-a-deep-molecule-lose-their-variants.md)
 - [One host's disk that turned read-only failed the whole job](one-disk-that-turns-read-only-fails-the-job.md)
@@ -199,12 +206,15 @@ not in this repository, since the tests have taken their place.
 - [`--force --parts` leaves a large, edited `contigs.fa` of the old assembly beside the new parts](parts-leave-large-edited-contigs-beside-them.md)
 - [`--parts` on NFS failed with "Stale file handle", attempt after attempt](parts-on-nfs-fail-with-stale-file-handles.md)
 - [A few seconds of full disks kept a sound node out for minutes](pause-lengthens-later-quarantines.md)
+- [A paused host exited with 0 beside the contigs of another host's differing copy](paused-host-succeeds-with-the-contigs-of-another-hosts-copy.md)
 - [A job of `--peers` whose pipe took longer than the pause limit was never resumed](peers-cannot-resume-with-a-slow-pipe.md)
+- [`--peers` with the hosts in another order drew a new job beside the saved one](peers-in-another-order-draw-a-new-job-without-a-word.md)
 - [A job of `--peers` or `srun`, or an evaluation, that was killed just after publishing did not resume](peers-killed-after-publishing-do-not-resume.md)
 - [A pipe could not restore its lost batches if its own node had lost its disk](pipe-cannot-restore-once-its-own-node-has-lost-its-disk.md)
 - [A node with a pipe could give up after a firewall had forgotten all connections](pipe-gives-up-after-a-firewall-forgets-all-connections.md)
 - [A node with a pipe gave up while the nodes gathered](pipe-gives-up-while-the-nodes-gather.md)
 - [A pipe could not supply its lost batches again](pipe-with-lost-batches-cannot-be-supplied-again.md)
+- [A plasmid is taken for the errors of a deeper relative (open)](plasmid-is-taken-for-the-errors-of-a-deeper-relative.md)
 - [A power cut soon after a success brought its saved reads back](power-cut-brings-back-the-state-of-a-success.md)
 - [A power cut could bring back the manifests of a finished job without its batches](power-cut-revives-a-job-that-is-being-cleared-away.md)
 - [Notes that were never synced came back empty, and stranded the acknowledged batches](power-cut-under-srun-loses-acknowledged-reads.md)
@@ -230,10 +240,12 @@ not in this repository, since the tests have taken their place.
 - [A serving job that the example script had requeued completed, and never served again](requeued-serving-job-completes-without-serving.md)
 - [A reader could not be interrupted while the serial gzip decoder caught up](rereading-cannot-be-interrupted.md)
 - [A command that was run again straight after exit 75 could meet the failing job, and exit with 75 again](rerun-meets-the-failure-of-its-last-run.md)
+- [A serving job fails beside a file of the user's, once both holders of a part have been restarted (open)](restarted-holders-of-parts-forget-them.md)
 - [A job gave up while a client was restoring its lost batches](restoring-a-stream-is-cut-off-at-the-pause-limit.md)
 - [A resume failed if nodes took longer than the pause limit to check their batches](resume-fails-while-nodes-check-their-batches.md)
 - [A resume waited for ever if reading the saved batches hung on all nodes](resume-waits-for-ever-on-a-hung-disk.md)
 - [A resume hung if one program wrote two named pipes, and only one had been saved](resume-with-two-pipes-of-one-writer-hangs.md)
+- [A node that came back paused the host that was assembling alone](returning-node-fails-the-host-that-assembles-alone.md)
 - [A node that came back held up what was left of a team, and a sound node failed](returning-node-holds-up-the-rest-of-a-team.md)
 - [A name that is used again gives the last sample's contigs if a node's note is damaged](reused-name-passes-once-a-note-is-damaged.md)
 - [A name that was used again put the last sample's closed stream into the next one's OUT](reused-name-puts-a-closed-stream-into-another-out.md)
@@ -241,13 +253,18 @@ not in this repository, since the tests have taken their place.
 - [A rough `--genome-size` miscounted subgenomes that are close and heterozygous](rough-size-miscounts-close-heterozygous-subgenomes.md)
 - [The same piped reads did not resume a job once their node had lost its disk](same-pipe-does-not-resume-after-one-lost-disk.md)
 - [`--single` still called the same piped pairs other reads](same-piped-pairs-are-other-reads-to-single.md)
+- [The completeness without errors flatters a collapsed repeat whose errors are as frequent as its variants (open)](second-completeness-flatters-a-noisy-collapsed-repeat.md)
 - [A stream's second copy could rot unseen, until one crash lost the batch](second-copy-rots-unseen.md)
 - [The second of two hosts published again after its serving job had succeeded](second-host-marks-a-stopped-jobs-result-as-serving.md)
 - [On NFS a second host deleted the reads of a running job, whose locks did not reach it](second-host-on-nfs-deletes-a-running-jobs-reads.md)
 - [The second of two hosts stayed on standby, so its lost copies of a stream were never made again](second-host-on-standby-never-gets-its-copies-back.md)
 - [The second of two hosts still published again after a success, if the job had been resumed](second-host-still-marks-a-resumed-jobs-result.md)
 - [A job with `--serve` on two hosts could fail when the second was lost](serving-job-does-not-outlive-its-second-host.md)
+- [A job whose result was whole failed, because it could not make further copies of it](serving-job-fails-at-stop-beside-gathered-parts.md)
 - [A serving job failed if its first host's only member lost its links to the second host](serving-job-fails-for-a-half-cut-first-member.md)
+- [A serving job that has lost most of its disks can refuse its own result (open)](serving-job-refuses-its-own-result-after-many-losses.md)
+- [A serving job whose manifest had been removed took its own new parts for the user's](serving-job-takes-its-own-new-parts-for-the-users.md)
+- [A serving job of `srun` that had lacked two tasks could not be restarted](serving-srun-job-that-lacked-two-tasks-cannot-be-restarted.md)
 - [A shortened file passed for a mended one when another had been damaged](shortened-file-passes-when-another-was-damaged.md)
 - [Under `--peers`, one host's state disk that was sick from the start failed the job](sick-disk-at-the-start-fails-a-peers-job.md)
 - [A sick host was sometimes left out late, or cost an epoch between sound ones](sick-host-is-left-out-late.md)
@@ -271,6 +288,7 @@ not in this repository, since the tests have taken their place.
 - [One attempt with another number of tasks lost the acknowledged reads of a job of srun](srun-with-other-task-count-loses-acknowledged-reads.md)
 - [A spill that stalled made its node fall silent](stalled-spills-silence-a-node.md)
 - [Standard input was opened anew](standard-input-is-opened-again.md)
+- [A serving job replaced a part that the user had edited, and exited with 0](stop-deletes-a-part-that-was-edited-while-serving.md)
 - [`stop` could not end a serving job that waited for a pipe to be compared](stop-fails-while-a-serving-job-awaits-a-pipe.md)
 - [`stop` gave up on a job with `--serve` that was advancing, and the job then stayed up](stop-gives-up-while-a-serving-job-works.md)
 - [`stop` exited with 0, and the job went on and published](stop-is-acknowledged-and-forgotten.md)
@@ -294,14 +312,17 @@ not in this repository, since the tests have taken their place.
 - [A member with a full disk forgot what it had bound, and the next team took other reads](supplier-forgets-acknowledged-batches.md)
 - [A job that read a pipe failed when it woke from a suspension](suspended-job-with-a-pipe-fails.md)
 - [A swap that stopped could mix two assemblies with one id](swap-mixes-two-assemblies-with-one-id.md)
+- [A deep tandem array made good pairs unusable in a small genome](tandem-array-makes-good-pairs-unusable.md)
 - [A task that computed for ever was never timed out](task-that-spins-is-never-timed-out.md)
 - [Tasks that ended together could leave an empty state folder](tasks-that-end-together-leave-the-state-folder.md)
+- [A team in doubt waits for a node that had been left out before the doubt arose (open)](team-in-doubt-waits-for-a-node-that-was-left-out-before.md)
 - [A damaged byte, or zeros, were published in `contigs.fa`](text-from-other-hosts-is-not-read-back.md)
 - [A host with a thin link held up the reading of gzip files without limit](thin-link-holds-up-ingest.md)
 - [Part of a stretch at 6x is lost in a polyploid (open)](thin-stretches-are-still-partly-lost.md)
 - [Thinly read stretches were dropped, and the completeness did not show it](thin-stretches-dropped-yet-completeness-is-100.md)
 - [The times of the faults in `run.json` could go backwards](times-of-faults-go-backwards.md)
 - [A trace of other DNA cut a small, deep genome, or lost part of it](trace-of-other-dna-harms-a-small-deep-genome.md)
+- [Two kinds of bubble that must stay were removed as echoes](true-bubbles-are-taken-for-echoes.md)
 - [BGZF that was cut between two blocks passed for whole](truncated-bgzf-is-taken-as-complete.md)
 - [A returning node's bindings, which had never been acknowledged, refused a client that had had acknowledgements](unacknowledged-bindings-of-a-returning-node-refuse-a-running-client.md)
 - [With unequal cores on its hosts, a job was refused memory that it had](uneven-cores-under-srun-refuse-the-allocated-memory.md)
@@ -317,4 +338,4 @@ not in this repository, since the tests have taken their place.
 - [In a job array, the example's watcher requeued the other samples too](watcher-requeues-a-whole-job-array.md)
 - [The example script requeued the task of an array that had submitted it](watcher-requeues-the-array-task-that-submitted-it.md)
 - [Other reads blocked the restoring of a closed stream that had lost every batch](wrong-pipe-blocks-the-restoring-of-a-closed-stream.md)
-- [Young repeats were written as the pieces of a deep molecule](young-repeats-are-written-as-pieces-of-a-molecule.md)
+- [Young repeats are written as the pieces of a deep molecule (open)](young-repeats-are-written-as-pieces-of-a-molecule.md)

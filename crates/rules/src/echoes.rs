@@ -54,9 +54,11 @@ pub enum EchoKind {
 }
 
 impl Rules {
-    /// The kinds of echo that are looked for, in order. There are none unless something is deep enough to be a source.
+    /// The kinds of echo that are looked for, in order. There are none unless the reads have errors, and something is deep enough to be a source.
     pub fn echo_kinds(&self) -> impl Iterator<Item = EchoKind> {
-        [EchoKind::Frequent, EchoKind::Rare].into_iter().filter(|&kind| self.is_source(kind, self.deepest()))
+        [EchoKind::Frequent, EchoKind::Rare]
+            .into_iter()
+            .filter(|&kind| self.mean_misread_millionths > 0 && self.is_source(kind, self.deepest()))
     }
 
     fn is_source(&self, kind: EchoKind, unitig: Coverage) -> bool {
@@ -198,7 +200,10 @@ impl<'a> Sources<'a> {
             && unitig.kmers > 2 * k
             && !rules.is_too_thin_for_genome(unitig)
             && MOST_RATIO_TO_RELATIVE * tenths >= 10 * source;
-        (source >= least_source && !is_relative).then_some(Echo { is_minor_variant })
+        // Cleaning has already weighed a rare, lone substitution in the genome itself, and has let it stay.
+        let is_in_genome = rules.copy_tenths.is_none_or(|copy| 10 * source < LEAST_COPIES * copy);
+        let is_judged = is_in_genome && unitig.kmers == k && LEAST_RATIO_TO_RARE * tenths <= 10 * source;
+        (source >= least_source && !is_relative && !is_judged).then_some(Echo { is_minor_variant })
     }
 
     /// The count of the deepest source that a unitig spells throughout, and of the deepest that it spells at either junction.
