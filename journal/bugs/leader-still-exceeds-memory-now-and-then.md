@@ -5,9 +5,11 @@
 **How it showed.** In two of seven runs of the script of [the earlier bug](leader-exceeds-memory-with-many-nodes-and-files.md), a node took 109M and 196M of 95M. The machine was
 overloaded both times.
 
-**Cause.** It has not been found. It was always the first node of a host, and so probably a voter.
+**Cause.** One is known, by reading. If a leader lost its quorum while nodes were waiting for their invitations, it asked them all for their hellos at once. Pausing the leader, then the followers and some voters, and
+waking all together took one of 160 nodes to 110M of 92M in one run.
 
-**What was tried.** Killing the leader, and pausing four voters in turn, did not show it.
+**What was tried.** No node is now asked for its hello without an invitation, which `a_large_hello_waits_for_the_one_before_it_but_not_for_ever` checks. Whether that mends the bug has not been shown. With 100 nodes
+those pauses showed nothing in two runs before the change and two after it, and 160 have not been run since. Nodes that are slow to answer their invitations can still send their hellos together.
 
 **Test.** [Its script](../../tests/known/scale/leader-still-exceeds-memory-now-and-then.py) is expected to fail now and then.
 
