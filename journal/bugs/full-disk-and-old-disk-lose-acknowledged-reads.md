@@ -15,8 +15,10 @@ its batches, and supplies them like one whose disk has filled up later. If it ha
 A folder that could not be read at the start is deleted only if its job has no stream, or if one process has been in both its last team and the job's.
 Otherwise it stays, with a warning.
 
-If the disk hangs, or its folder cannot be opened either, the job still takes other reads in this case. It then sees the very bytes of a job with two sound disks and one that
-has failed, which must go on. Nothing is deleted from such a disk.
+If the disk hangs, or its folder cannot be opened either, the job still takes other reads in this case. That [is open](old-disk-and-unreadable-disk-let-other-reads-in.md), and the folder
+can be deleted if its node is started again with a repaired disk. If all disks that knew of a batch are lost or old, the job sees the very bytes of one that has never had it.
+
+This fix [took a folder for read if only its manifest was](folder-whose-batches-could-not-be-read-is-still-deleted.md), which is mended.
 
 **Test.** `a_full_disk_is_read_and_makes_good_an_old_one` and `a_full_disk_is_heard_before_two_old_ones_take_other_reads`. Without the fix, other reads are
 acknowledged. `a_folder_that_could_not_be_read_stays_if_it_may_have_reads_that_the_job_has_forgotten` finds the folder gone.

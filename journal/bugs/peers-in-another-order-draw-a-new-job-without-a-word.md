@@ -13,6 +13,7 @@ cannot mean those reads. It runs as before, and leaves their folders alone.
 
 The node cannot decide that alone, since the folder may be that of a node which shares the state folder and starts later. The leader draws a job only once
 all nodes have come. Resuming would not be right either, since each rank has named reads of its own.
+This fix [missed the case in which only some hosts change their ranks](two-hosts-that-swap-ranks-lose-and-delete-acknowledged-reads.md).
 
 **Test.** `hosts_that_have_changed_their_ranks_draw_no_new_job_beside_acknowledged_reads`, in which a new job waits for reads without the fix, and
 `a_blank_node_that_starts_first_is_not_refused_for_the_folders_beside_its_own`.

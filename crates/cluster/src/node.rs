@@ -173,10 +173,14 @@ impl Node {
         self.follower.manifest.latest().map(|manifest| manifest.job)
     }
 
-    /// Whether a folder of this node's job may hold acknowledged batches that the last team has never heard of. It cannot if
-    /// one process has been in both that team and the folder's last.
-    pub fn may_have_forgotten(&self, saved: &SavedJob) -> bool {
-        self.follower.manifest.inspect(|it| saved.may_know_more_than(it)) == Some(true)
+    /// What this node's manifest says, with the last team that it has heard of.
+    pub fn saved_job(&self) -> Option<SavedJob> {
+        self.follower.manifest.latest().map(SavedJob::of)
+    }
+
+    /// Whether it could read all of its files of batches when it started.
+    pub fn was_read_whole(&self) -> bool {
+        self.context.store.was_read_whole()
     }
 
     /// Whether a node may have missed the success that [`Node::run`] has returned, so that the next command of this one
@@ -211,6 +215,10 @@ impl Node {
         tasks.spawn(self.follower.manifest.clone().keep_saving());
         tasks.spawn(self.follower.progress.clone().keep_measuring(self.platform.scheduler.clone()));
         tasks.spawn(epochs.run());
+        // A node that cannot write might be left out of the team before it had listed what it has found.
+        if self.context.store.has_gaps() && !self.context.config.lacks_folder {
+            tasks.spawn(self.context.store.clone().watch_gaps());
+        }
         let first = self.follower.run().await;
         let outcome = self.end(first.clone(), &mut on_end).await;
         match self.follower.success_despite(&first).await {

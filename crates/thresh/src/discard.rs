@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use rayon::prelude::*;
-use thresh_cluster::{Declared, Outcome, SourceKind};
+use thresh_cluster::{Declared, Outcome, SavedJob, SourceKind};
 use thresh_files::Mark;
 use thresh_reads::{Input, Stamp};
 
@@ -106,6 +106,9 @@ fn can_be_read_again(declared: &Declared) -> bool {
     then.are_current(&files, Stamp::of) && files.files().all(|path| Input::open(path).is_ok())
 }
 
+/// Says something of a folder, given its node's number and its manifest.
+type FolderTest<'a> = &'a (dyn Fn(usize, &SavedJob) -> bool + Sync);
+
 /// Deals with the state of a job once it has ended.
 #[derive(Clone, Copy)]
 pub struct Cleanup {
@@ -131,12 +134,23 @@ impl Cleanup {
     /// Removes the job's folders unless they are of further use. That includes those of nodes that have died here, but
     /// not those of nodes that are still running. `job` is the job's id, if this process has been one of its nodes.
     pub fn run(self, state: &StateDir, outcome: &Outcome, job: Option<u64>) {
+        self.run_sparing(state, outcome, job, &|_, _| false);
+    }
+
+    /// The same, but sets aside the folders that may hold acknowledged batches which the job has forgotten.
+    pub fn run_sparing(self, state: &StateDir, outcome: &Outcome, job: Option<u64>, may_know_more: FolderTest) {
         if self.removes_state(outcome) || matches!(outcome, Outcome::Published(_)) {
-            self.try_to_run(state, outcome, job).unwrap_or_else(|error| tracing::warn!("{error:#}"));
+            self.try_to_run(state, outcome, job, may_know_more).unwrap_or_else(|error| tracing::warn!("{error:#}"));
         }
     }
 
-    fn try_to_run(self, state: &StateDir, outcome: &Outcome, job: Option<u64>) -> Result<()> {
+    fn try_to_run(
+        self,
+        state: &StateDir,
+        outcome: &Outcome,
+        job: Option<u64>,
+        may_know_more: FolderTest,
+    ) -> Result<()> {
         let nodes = state.nodes_marked(self.mark)?;
         // Other nodes that share the state folder are deleting their own folders, which may go at any moment.
         let is_own =
@@ -153,6 +167,12 @@ impl Cleanup {
             // Only the manifest says whose the batches are.
             let saved = folder.saved_job()?.filter(|it| Some(it.id) == job);
             let is_of_job = is_own(&folder) || saved.is_some();
+            if !self.keep_state
+                && saved.as_ref().is_some_and(|it| may_know_more(node, it))
+                && folder.has_saved_reads()?
+            {
+                return keep_apart(state, node, &folder);
+            }
             // A job with a stream blames its input only if that holds no reads.
             let is_spent = saved.is_some_and(|it| match outcome {
                 Outcome::Published(success) => success.only_host.is_none(),

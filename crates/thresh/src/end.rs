@@ -7,7 +7,7 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use thresh_cluster::{Node, Outcome, ReadLane};
+use thresh_cluster::{Node, Outcome, ReadLane, SavedJob};
 
 use crate::args::Job;
 use crate::node;
@@ -20,6 +20,9 @@ pub struct End {
     pub outcome: Outcome,
     /// The job's id, if it has heard of one.
     pub job_id: Option<u64>,
+    saved_job: Option<SavedJob>,
+    /// See [`Node::was_read_whole`].
+    pub was_read_whole: bool,
     /// See [`Node::doubted_files`].
     doubted_files: Vec<ReadLane>,
     threads: usize,
@@ -27,7 +30,13 @@ pub struct End {
 
 impl End {
     pub fn of(node: &Node, threads: usize, outcome: Outcome) -> Self {
-        Self { job_id: node.job(), doubted_files: node.doubted_files(&outcome), outcome, threads }
+        let (job_id, saved_job, was_read_whole) = (node.job(), node.saved_job(), node.was_read_whole());
+        Self { job_id, saved_job, was_read_whole, doubted_files: node.doubted_files(&outcome), outcome, threads }
+    }
+
+    /// Whether a folder with this manifest, if the job has not read it, may hold acknowledged batches that the job has forgotten.
+    pub fn may_have_forgotten(&self, unread: &SavedJob) -> bool {
+        self.saved_job.as_ref().is_some_and(|last| unread.may_know_more_than(last))
     }
 
     /// Fails unless the job has succeeded with the reads that this node has named.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use thresh_cluster::{BEFORE_READER, Client, Config, Declared, DiskRoom, Node, Outcome};
+use thresh_cluster::{BEFORE_READER, Client, Config, Declared, DiskRoom, Outcome, SavedJob};
 use thresh_files::{Access, Mark, NodeFiles};
 use thresh_transport::{Endpoint, Secret};
 
@@ -76,8 +76,14 @@ pub fn run(job: &Job, hook: PlatformHook) -> Result<()> {
     // State that is kept is meant to be used again.
     let (shows_progress, finished_jobs) = (node_id == 0, (!job.cluster.keep_state).then_some(&finished_jobs));
     let node = StandaloneNode { config, node_id, state: &state, listener, secret_file, shows_progress, finished_jobs };
+    let at_start = state.node(node_id).saved_job()?;
     let end = node.run(pipes, hook)?;
-    cleanup.run(&state, &end.outcome, end.job_id);
+    // The job may have read no folder of another rank. This node's own has got a new manifest, whatever it could read there.
+    let may_know_more = |node: usize, saved: &SavedJob| {
+        let unread = if node == node_id { at_start.as_ref().filter(|_| !end.was_read_whole) } else { Some(saved) };
+        unread.is_some_and(|it| end.may_have_forgotten(it))
+    };
+    cleanup.run_sparing(&state, &end.outcome, end.job_id, &may_know_more);
     finished_jobs.inspect(|it| it.tidy(&state));
     drop(lock);
     if cleanup.removes_state(&end.outcome) {
@@ -120,16 +126,17 @@ fn run_without_folder(
     let threads = config.threads;
     let (node, outcome) =
         runtime.block_on(node::run_on(Arc::new(disk), config, listener, endpoint, hook, |_, _| false))?;
-    if matches!(outcome, Outcome::Published(_)) && !job.cluster.keep_state {
+    let end = End::of(&node, threads, outcome);
+    if matches!(end.outcome, Outcome::Published(_)) && !job.cluster.keep_state {
         let cleared = if is_full {
-            clear_full_disk(job, mark, &outcome, &node, (!is_read).then_some(node_id))
+            clear_full_disk(job, mark, &end, node_id, is_read && end.was_read_whole)
         } else {
             Err(anyhow!("its disk is sick"))
         };
         let place = StateDir::path_of(job);
         cleared.unwrap_or_else(|error| tracing::warn!("nothing in {} is cleared away: {error:#}", place.display()));
     }
-    End::of(&node, threads, outcome).into_result(job)
+    end.into_result(job)
 }
 
 /// Gives the folder that this command would resume on a sound disk, and the node's records of finished jobs. It gives
@@ -145,18 +152,20 @@ fn find_saved_state(job: &Job, mark: Mark, node_id: usize, nodes: usize) -> Opti
 
 /// Deleting takes no room. Only the manifests say which folders are of the job that has succeeded. A folder that the job
 /// has not read may hold acknowledged reads that it has forgotten.
-fn clear_full_disk(job: &Job, mark: Mark, outcome: &Outcome, node: &Node, unread: Option<usize>) -> Result<()> {
+fn clear_full_disk(job: &Job, mark: Mark, end: &End, node_id: usize, is_read: bool) -> Result<()> {
     let Some(state) = StateDir::existing(job) else { return Ok(()) };
-    if let Some(folder) = unread.map(|node_id| state.node(node_id)) {
+    if !is_read {
+        let folder = state.node(node_id);
         ensure!(
-            !(folder.saved_job()?.is_some_and(|it| node.may_have_forgotten(&it)) && folder.has_saved_reads()?),
+            !(folder.saved_job()?.is_some_and(|it| end.may_have_forgotten(&it)) && folder.has_saved_reads()?),
             "{} could not be read at the start, and may hold other reads of a stream; remove it if they are not needed",
             folder.path().display()
         );
     }
     let (command, lock) = (resume::command_digest(job)?, state.lock(&job.assembly.out, Access::Shared)?);
     let cleanup = Cleanup { mark, command, id: None, keep_state: false, is_resuming: true, replaces_others: false };
-    cleanup.run(&state, outcome, node.job());
+    let may_know_more = |node: usize, saved: &SavedJob| node != node_id && end.may_have_forgotten(saved);
+    cleanup.run_sparing(&state, &end.outcome, end.job_id, &may_know_more);
     drop(lock);
     state.remove_if_unused();
     Ok(())

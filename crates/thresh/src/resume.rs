@@ -94,14 +94,14 @@ pub fn find_folders(job: &Job, state: &StateDir, mark: Mark, nodes: impl Iterato
 }
 
 /// See [`Config::jobs_beside`]. The other nodes may be making or deleting their folders, so one that cannot be read is passed over.
-pub fn jobs_beside(job: &Job, state: &StateDir, mark: Mark, own: usize) -> Result<BTreeMap<u64, String>> {
+pub fn jobs_beside(job: &Job, state: &StateDir, mark: Mark, own: usize) -> Result<BTreeMap<(u64, usize), String>> {
     if state.node(own).saved_job()?.is_some() {
         return Ok(BTreeMap::new());
     }
     let (command, others) = (command_digest(job)?, state.node_numbers()?.into_iter().filter(|&node| node != own));
-    let streamed = |Found { folder, first, .. }: Found| {
+    let streamed = |Found { node, folder, first }: Found| {
         let saved = folder.saved_job().ok()?.filter(|it| it.has_stream() && !first.is_some_and(|it| it.is_spent))?;
-        folder.has_saved_reads().ok()?.then(|| (saved.id, folder.path().display().to_string()))
+        folder.has_saved_reads().ok()?.then(|| ((saved.id, node), folder.path().display().to_string()))
     };
     Ok(others
         .flat_map(|node| candidates(state, node, mark, command).unwrap_or_default())

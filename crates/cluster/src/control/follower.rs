@@ -314,7 +314,10 @@ impl Follower {
     async fn send_heartbeat(&self, route: Route, with_hello: bool) -> (Route, io::Result<Response>) {
         let Config { location, inputs, node, incarnation, .. } = &*self.config;
         let known = self.job_update.borrow().clone();
-        let hello = with_hello.then(|| Hello {
+        // The leader may be waiting to hear that this node's disk has recovered.
+        let has_recovered =
+            !self.store.was_read_whole() && !self.store.has_gaps() && self.progress.report().job.is_none();
+        let hello = (with_hello || has_recovered).then(|| Hello {
             unconfirmed_streams: self.config.unconfirmed_streams.clone(),
             means_saved_streams: self.config.means_saved_streams,
             location: location.clone(),
@@ -323,6 +326,9 @@ impl Follower {
             manifest: self.manifest.latest(),
             view: known.view.clone(),
             past: match (self.config.lacks_folder, self.config.is_first_process) {
+                (lacks_folder, _) if self.store.has_gaps() => {
+                    Past::PartlyRead { is_read_only: lacks_folder && !self.store.bindings().is_empty() }
+                }
                 (true, _) if self.store.bindings().is_empty() => Past::OutOfReach,
                 (true, _) => Past::ReadOnly,
                 (false, true) => Past::None,

@@ -220,13 +220,12 @@ pub struct SavedJob {
 impl SavedJob {
     /// Gives `None` if there is no sound manifest of a job with this [`crate::Config::job_id`].
     pub fn read(disk: &dyn Disk, job_id: u64) -> io::Result<Option<Self>> {
-        let of = |it: JobManifest| Self {
-            id: it.job,
-            team: incarnations_of_team(&it),
-            sources: it.sources,
-            mending: it.arguments.mending,
-        };
-        Ok(read_latest(disk, job_id)?.map(|(_, manifest)| of(manifest)))
+        Ok(read_latest(disk, job_id)?.map(|(_, manifest)| Self::of(manifest)))
+    }
+
+    pub(crate) fn of(manifest: JobManifest) -> Self {
+        let team = incarnations_of_team(&manifest);
+        Self { id: manifest.job, team, sources: manifest.sources, mending: manifest.arguments.mending }
     }
 
     /// Whether the job would go on with this input, as one of its sources or as the mending of one.
@@ -255,10 +254,11 @@ impl SavedJob {
         disk.sync().map(|()| true)
     }
 
-    /// See [`crate::Node::may_have_forgotten`].
-    pub(crate) fn may_know_more_than(&self, later: &JobManifest) -> bool {
-        let is_unbroken = incarnations_of_team(later).iter().any(|it| self.team.contains(it));
-        self.id == later.job && self.has_stream() && !is_unbroken
+    /// Whether its folder may hold acknowledged batches that the job's `later` team has never heard of. It cannot if one
+    /// process has been in both teams, or if its node has seen the job succeed, which leaves it no team.
+    pub fn may_know_more_than(&self, later: &Self) -> bool {
+        let is_unbroken = self.team.is_empty() || later.team.iter().any(|it| self.team.contains(it));
+        self.id == later.id && self.has_stream() && !is_unbroken
     }
 
     /// Whether any of its reads came from a client or a pipe.

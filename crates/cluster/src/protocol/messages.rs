@@ -35,6 +35,8 @@ pub(crate) enum Past {
     OutOfReach,
     /// It can write nothing either, but has read bindings of streams that they have left.
     ReadOnly,
+    /// It could not read all of their files of batches. It may be like [`Past::ReadOnly`] too.
+    PartlyRead { is_read_only: bool },
 }
 
 /// What a process says of itself to each leader that it meets.
@@ -61,7 +63,7 @@ pub(crate) struct Hello {
     /// See [`crate::Config::finished_jobs`].
     pub finished_jobs: Vec<u64>,
     /// See [`crate::Config::jobs_beside`].
-    pub jobs_beside: BTreeMap<u64, String>,
+    pub jobs_beside: BTreeMap<(u64, usize), String>,
     /// Whether it has a [`crate::Config::published`].
     pub has_published: bool,
     /// How a client has asked the job to end, if an earlier leader has told it so.

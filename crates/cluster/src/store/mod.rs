@@ -39,7 +39,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use thresh_reads::{Batch, Summary};
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use self::segment::{Record, is_damage};
 use crate::binding::Bindings;
@@ -52,6 +52,9 @@ const SEGMENT_PREFIX: &str = "batches-";
 /// Each write that is under way has a thread, which keeps memory of its own for long afterwards. When replicas are restored,
 /// hundreds may come at once.
 const MOST_WRITES: usize = 4;
+
+/// The rest between two tries to read what could not be read at the start.
+const GAP_REST: Duration = Duration::from_secs(1);
 
 /// What is known of a replica without reading it.
 #[derive(Clone)]
@@ -121,6 +124,10 @@ struct State {
     unreadable: Vec<Replica>,
     /// The parts of segments that could not be read when the store was opened, likewise.
     unscanned: Vec<(Arc<dyn File>, Range<u64>)>,
+    /// Whether there have ever been such parts.
+    has_had_gaps: bool,
+    /// Whether [`Store::watch_gaps`] has found since that they can be read.
+    have_gaps_passed: bool,
     /// The lists with which clients have asked to close streams. The job's state says which of them counts.
     digest_lists: BTreeMap<(SourceId, SourceChecksum), Arc<BatchDigests>>,
     /// For each closed stream, the list that counts.
@@ -167,9 +174,35 @@ impl Store {
             state.note_unsynced(&file);
             state.add_segment(file);
         }
+        state.has_had_gaps = !state.unscanned.is_empty();
         let (syncing, scrubbing, disk_work) = Default::default();
         let writing = Arc::new(Semaphore::new(MOST_WRITES));
         Ok(Self { platform, incarnation, state: Mutex::new(state), syncing, writing, scrubbing, disk_work, activity })
+    }
+
+    /// Whether all segments could be read when the store was opened.
+    pub fn was_read_whole(&self) -> bool {
+        !self.state.lock().has_had_gaps
+    }
+
+    /// Whether parts of segments could not be read then, and have not been seen to recover.
+    pub fn has_gaps(&self) -> bool {
+        let state = self.state.lock();
+        state.has_had_gaps && !state.have_gaps_passed
+    }
+
+    /// Tries those parts until they can be read. Their records are listed only when an epoch begins.
+    pub async fn watch_gaps(self: Arc<Self>) {
+        let gaps = Arc::new(self.state.lock().unscanned.clone());
+        while self.has_gaps() {
+            let gaps = gaps.clone();
+            let can_be_read = |(file, part): &(Arc<dyn File>, Range<u64>)| {
+                segment::scan(&**file, part.clone(), &AtomicU64::default(), |_, _| ()).is_empty()
+            };
+            let have_passed = self.platform.scheduler.offload(move || gaps.iter().all(can_be_read)).await;
+            self.state.lock().have_gaps_passed = have_passed;
+            sleep(GAP_REST).await;
+        }
     }
 
     /// Rises during work that goes through whole files, which is checking them and syncing them.

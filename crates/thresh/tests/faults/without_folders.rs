@@ -1,5 +1,7 @@
 //! A node that goes without its state folder, because its disk is sick, may have an earlier run's state there.
 
+use std::fs;
+
 use thresh_cluster::{Phase, Role, Status};
 
 use crate::harness::{Job, SAMPLE, STREAM, Setup, assert_refused, eventually};
@@ -162,4 +164,76 @@ fn a_folder_that_could_not_be_read_stays_if_it_may_have_reads_that_the_job_has_f
     stream.finish();
     job.succeeds();
     assert!(job.disk(2).exists() && job.has_batches(2));
+}
+
+#[test]
+fn a_node_that_cannot_read_its_batches_is_awaited_if_another_has_lost_its_disk() {
+    let mut job = known_only_to_node_2(&[0], &[]);
+    job.wipe(1);
+    for fault in [DiskFault::FullAndBatchesFail, DiskFault::BatchesFail] {
+        job.change(|script| script.disks = [(2, fault)].into());
+        job.start_all();
+        job.await_pause("nodes 2 cannot use their state folders");
+        job.kill(job.all());
+    }
+    fill_disks(&job, &[]);
+    job.start_all();
+    assert_refused(job.stream().submit(1, &SAMPLE.batches[2]), "other reads");
+    job.stream().finish();
+    job.succeeds();
+}
+
+/// Lets a job succeed that has begun without the batches of node 2.
+fn succeed_without_reading(fault: DiskFault) -> Job {
+    let mut job = known_only_to_node_2(&[0], &[1]);
+    job.change(|script| script.disks = [(2, fault)].into());
+    job.start_all();
+    job.await_status("there is a team", |status| status.epoch > 0);
+    eventually("it has tried to read", || job.node(2).output().contains("cannot read all of").then_some(()));
+    fill_disks(&job, &[]);
+    job.half_saved().finish();
+    job.succeeds();
+    job
+}
+
+#[test]
+fn a_full_disk_keeps_the_batches_that_could_not_be_read_at_the_start() {
+    let job = succeed_without_reading(DiskFault::FullAndBatchesFail);
+    assert!(job.disk(2).exists() && job.has_batches(2));
+}
+
+#[test]
+fn a_folder_whose_batches_could_not_be_read_at_the_start_is_set_aside() {
+    let mut job = succeed_without_reading(DiskFault::BatchesFail);
+    assert!(job.node(2).output().contains("has been moved to") && job.path(&job.state_dir(2)).exists());
+}
+
+#[test]
+fn two_hosts_that_have_swapped_their_ranks_take_no_other_reads() {
+    let mut job = known_only_to_node_2(&[0], &[]);
+    let swap = |job: &Job| {
+        for (from, to) in [(1, 3), (2, 1), (3, 2)] {
+            fs::rename(job.path(&job.state_dir(from)), job.path(&job.state_dir(to))).unwrap();
+        }
+    };
+    swap(&job);
+    job.start_all();
+    job.await_pause("under another rank");
+
+    job.kill(job.all());
+    swap(&job);
+    job.start_all();
+    assert_refused(job.stream().submit(1, &SAMPLE.batches[2]), "other reads");
+    job.stream().finish();
+    job.succeeds();
+}
+
+#[test]
+fn a_folder_of_another_rank_that_the_job_has_not_read_is_set_aside() {
+    let mut job = known_only_to_node_2(&[0], &[1]);
+    fs::rename(job.disk(2), job.disk(0).with_file_name("node-2")).unwrap();
+    job.start_all();
+    job.half_saved().finish();
+    job.succeeds();
+    assert!(job.node(0).output().contains("has been moved to") && job.path(&job.state_dir(0)).exists());
 }

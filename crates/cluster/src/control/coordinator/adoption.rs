@@ -175,7 +175,8 @@ impl Adoption {
             return None;
         }
         let (host, folder) = roster.followers.values().find_map(|Follower { hello, .. }| {
-            let is_stranded = |&(&job, _): &(&u64, _)| !self.has_manifest_of(job) && !self.is_finished(job);
+            let is_stranded =
+                |&(&(job, _), _): &(&(u64, usize), _)| !self.has_manifest_of(job) && !self.is_finished(job);
             Some((&hello.location.host, hello.jobs_beside.iter().find(is_stranded)?.1))
         })?;
         Some(Command::End(Outcome::Refused(format!(

@@ -139,6 +139,8 @@ impl Coordinator {
             if heartbeat.report.epoch > 0 && self.roster.has_relapsed(node) {
                 self.quarantine.begin(now, node, String::new(), None);
             }
+        } else if let Some(hello) = heartbeat.hello.take() {
+            self.roster.followers.entry(node).and_modify(|it| it.hello.past = hello.past);
         }
         self.liveness.hear(node, now);
         if self.adoption.has_rival(&self.roster) {

@@ -25,7 +25,7 @@ use crate::control::majority::Electorate;
 use crate::protocol::job_state::JobManifest;
 use crate::protocol::messages::{Past, Phase};
 use crate::protocol::view::{View, all_but};
-use crate::source::{list_numbers, runs_of};
+use crate::source::{Source, list_numbers, runs_of};
 
 /// The absent nodes of each team that may be the last to have met, by epoch. The first of them is known to have met, or
 /// is that of epoch 0, in which all nodes stand in for a team.
@@ -130,7 +130,7 @@ pub(super) fn may_go_on(roster: &Roster, manifest: &JobManifest, is_member: impl
         it.report.job.map_or(it.hello.past == Past::None, |job| job == manifest.job)
             && !teams.iter().any(has_had_another)
     };
-    let are_all_heard = unaccounted_for(roster).is_empty() && without_folders(roster, manifest).is_none();
+    let are_all_heard = unaccounted_for(roster).is_empty() && unread_folders(roster, manifest).is_none();
     let has_moved_on = |epoch, it: &Follower| epoch < it.report.epoch && it.report.epoch == manifest.view.epoch;
     are_most_by_epoch(roster, manifest, |epoch, node| match roster.followers.get(&node) {
         Some(it) => (is_member(node) || has_moved_on(epoch, it)) && (are_all_heard || is_witness(node, it)),
@@ -162,7 +162,10 @@ pub(super) fn remembers_streams(roster: &Roster, manifest: &JobManifest, is_memb
     if !manifest.has_stream() || roster.followers.iter().any(|(&node, it)| is_member(node) && knows_all(it)) {
         return true;
     }
-    let is_read_only = |it: &Follower| it.hello.past == Past::ReadOnly && it.manifest_job == Some(manifest.job);
+    let is_read_only = |it: &Follower| {
+        matches!(it.hello.past, Past::ReadOnly | Past::PartlyRead { is_read_only: true })
+            && it.manifest_job == Some(manifest.job)
+    };
     let is_any_unread = roster.followers.iter().any(|(&node, it)| is_read_only(it) && !is_member(node));
     last_teams(roster, manifest).iter().all(|(&epoch, absent)| {
         let was_there = |node: usize, it: &Follower| {
@@ -184,14 +187,46 @@ pub(super) fn unaccounted_for(roster: &Roster) -> Vec<usize> {
     roster.unheard_nodes().into_iter().filter(|node| !is_gone(node)).collect()
 }
 
+/// Says which folders may have all that is left of some streamed reads, though no node has read them.
+fn unread_folders(roster: &Roster, manifest: &JobManifest) -> Option<String> {
+    let of_sick_disks = without_folders(roster, manifest).map(|nodes| {
+        format!(
+            "nodes {nodes} cannot use their state folders, which may hold reads of a stream; repair those disks, or give \
+             them another --state-dir if all that is there is lost"
+        )
+    });
+    of_sick_disks.or_else(|| folder_of_other_rank(roster, manifest))
+}
+
+/// Names a folder that a blank node sees beside its own, while the node of that number has come blank too.
+fn folder_of_other_rank(roster: &Roster, manifest: &JobManifest) -> Option<String> {
+    let is_blank = |it: &Follower| it.report.job.is_none() && it.manifest_job != Some(manifest.job);
+    let is_stranded = |&(&(job, node), _): &(&(u64, usize), _)| {
+        job == manifest.job
+            && roster.followers.get(&node).is_some_and(is_blank)
+            && manifest.sources.iter().any(Source::is_open)
+    };
+    roster.followers.values().filter(|it| is_blank(it)).find_map(|Follower { hello, .. }| {
+        let (host, (_, folder)) = (&hello.location.host, hello.jobs_beside.iter().find(is_stranded)?);
+        Some(format!(
+            "{folder} on {host} holds streamed reads of this job, which that host ran under another rank; order --peers \
+             so that each host has the --rank of its folder"
+        ))
+    })
+}
+
 /// Lists the new processes that go without their folders, if those may have all that is left of some streamed reads. Those
 /// were on two nodes, and on two hosts if the job has two. So one of those never has, unless another has lost its state of the job.
 fn without_folders(roster: &Roster, manifest: &JobManifest) -> Option<String> {
     let new = || roster.followers.iter().filter(|(_, it)| it.report.job.is_none());
-    let nodes = Vec::from_iter(new().filter(|(_, it)| it.hello.past == Past::OutOfReach).map(|(&node, _)| node as u64));
+    // Only while a stream is open can other reads take the place of those that a node has failed to read.
+    let is_open = manifest.job == 0 || manifest.sources.iter().any(Source::is_open);
+    let has_gaps = |it: &Follower| is_open && matches!(it.hello.past, Past::PartlyRead { .. });
+    let is_unread = |it: &Follower| it.hello.past == Past::OutOfReach || has_gaps(it);
+    let nodes = Vec::from_iter(new().filter(|(_, it)| is_unread(it)).map(|(&node, _)| node as u64));
     let has_state = |it: &Follower| it.manifest_job == Some(manifest.job);
     let is_resumed = roster.followers.values().any(has_state);
-    let is_blank = |it: &Follower| if is_resumed { !has_state(it) } else { it.hello.past == Past::OutOfReach };
+    let is_blank = |it: &Follower| if is_resumed { !has_state(it) || has_gaps(it) } else { is_unread(it) };
     let has_two_hosts = || roster.followers.values().any(|it| it.hello.location.host != roster.config.location.host);
     let spans_hosts = if manifest.view.epoch > 0 { manifest.view.spans_hosts } else { has_two_hosts() };
     // Nodes that share a host now may have had two.
@@ -218,11 +253,8 @@ pub(super) fn await_absent(roster: &Roster, manifest: &JobManifest) -> Result<()
     if may_go_on(roster, manifest, |_| true) {
         return Ok(());
     }
-    if let Some(nodes) = without_folders(roster, manifest) {
-        return Err(format!(
-            "nodes {nodes} cannot use their state folders, which may hold reads of a stream; repair those disks, or give \
-             them another --state-dir if all that is there is lost"
-        ));
+    if let Some(reason) = unread_folders(roster, manifest) {
+        return Err(reason);
     }
     let absent = list_numbers(unaccounted_for(roster).into_iter().map(|node| node as u64));
     let doubt = if manifest.job == 0 || manifest.has_stream() || roster.config.spec.serve {

@@ -93,6 +93,7 @@ impl File for UnreliableFile {
         if self.name.starts_with("batches-") {
             hang_while(DiskFault::ReadsHang);
             crawl_while(DiskFault::ReadsCrawl);
+            unless(DiskFault::BatchesFail).and_then(|()| unless(DiskFault::FullAndBatchesFail))?;
         }
         unless(DiskFault::ReadsFail).and_then(|()| self.sound.read_at(offset, bytes))
     }

@@ -73,7 +73,9 @@ fn sync(call: c_long, descriptor: c_int) -> c_int {
         && let Some(&fault) = RIG.script().disks.get(&RIG.node)
         && let Some(error) = match fault {
             DiskFault::Unusable(error) => Some(error),
-            DiskFault::FullFromTheStart if is_scratch(descriptor) => Some(Some(libc::ENOSPC)),
+            DiskFault::FullFromTheStart | DiskFault::FullAndBatchesFail if is_scratch(descriptor) => {
+                Some(Some(libc::ENOSPC))
+            }
             _ => None,
         }
         && fs::read_link(format!("/proc/self/fd/{descriptor}")).is_ok_and(|it| it.to_string_lossy().contains("/state"))

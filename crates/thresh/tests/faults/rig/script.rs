@@ -92,6 +92,10 @@ pub enum DiskFault {
     Unusable(Option<i32>),
     /// The command's trial write there finds no room, but what is on the disk can be read.
     FullFromTheStart,
+    /// Reads of saved batches fail, and those of the manifest do not.
+    BatchesFail,
+    /// Both of those two.
+    FullAndBatchesFail,
     /// The spills of what comes from other nodes hang.
     SpillingHangs,
 }
