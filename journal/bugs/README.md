@@ -82,6 +82,7 @@ not in this repository, since the tests have taken their place.
 - [A failure while `--force` swapped two assemblies deleted both](failure-in-the-swap-loses-both-assemblies.md)
 - [FASTA whose lines end in CR alone was one empty read](fasta-with-carriage-returns-is-one-empty-read.md)
 - [A job that had waited for lost reads ended with its latest fault as the reason](fault-hides-what-a-paused-job-lacks.md)
+- [A node that could not read its batches counted as having its state, and its folder was deleted](folder-whose-batches-could-not-be-read-is-still-deleted.md)
 - [`--force` and a `chmod` made a resumed job drop the saved reads of a lost host](force-and-touched-files-drop-a-lost-hosts-reads.md)
 - [`--force` and a touched file cost a stream its copies on the nodes that did not name it](force-deletes-acknowledged-batches-of-a-stream.md)
 - [`--force` deleted the saved reads of a file that was gone, on the nodes of `--peers` that had not named it](force-deletes-other-nodes-copies-of-a-file-that-is-gone.md)
@@ -183,6 +184,7 @@ not in this repository, since the tests have taken their place.
 - [A very deep and noisy molecule in two variants was partly lost](noisy-molecule-in-two-variants-is-still-partly-lost.md)
 - [Standard input that does not block failed the job](non-blocking-standard-input-is-refused.md)
 - [Cleaning removed the true variants of a plastid's copies in the nucleus](nuclear-copies-of-a-deep-molecule-lose-their-variants.md)
+- [With one old disk and one unreadable disk, other reads replace acknowledged ones (open)](old-disk-and-unreadable-disk-let-other-reads-in.md)
 - [One host's disk that turned read-only failed the whole job](one-disk-that-turns-read-only-fails-the-job.md)
 - [A job split, and published two different assemblies with exit 0](one-empty-disk-splits-a-job.md)
 - [One failed listing of the state folder had acknowledged batches deleted](one-failed-listing-discards-acknowledged-batches.md)
@@ -324,6 +326,7 @@ not in this repository, since the tests have taken their place.
 - [A trace of other DNA cut a small, deep genome, or lost part of it](trace-of-other-dna-harms-a-small-deep-genome.md)
 - [Two kinds of bubble that must stay were removed as echoes](true-bubbles-are-taken-for-echoes.md)
 - [BGZF that was cut between two blocks passed for whole](truncated-bgzf-is-taken-as-complete.md)
+- [Two hosts that swapped their ranks lost acknowledged reads, and the success deleted both copies](two-hosts-that-swap-ranks-lose-and-delete-acknowledged-reads.md)
 - [A returning node's bindings, which had never been acknowledged, refused a client that had had acknowledgements](unacknowledged-bindings-of-a-returning-node-refuse-a-running-client.md)
 - [With unequal cores on its hosts, a job was refused memory that it had](uneven-cores-under-srun-refuse-the-allocated-memory.md)
 - [Uneven coverage was set apart as a contaminant](uneven-coverage-is-set-apart-as-a-contaminant.md)
