@@ -116,3 +116,11 @@ the list is fresh when it is used. No limit has changed.
 
 In one of 15 runs of `jobs_under_slurm`, the requeued job of `a_job_that_loses_the_host_of_its_script_is_requeued` completed with the right contigs, but
 `OUT/state` was still there. What it held was not kept. Three of its tasks ended within 2 ms. That is [a race of the product](bugs/tasks-that-end-together-leave-the-state-folder.md), and is mended.
+
+## A held node that was taken for sick, and a folder that had gone already
+
+`nothing_is_answered_before_the_barrier_and_everything_right_after_it` failed once. It holds one node before the barrier, and asks for a lookup with a time-out of 2 s. Since clients have waited
+while a job advances, that took over 4 s, which is just when the leader rightly leaves out a node that stands still. The question again ends after 2 s, as it did when the test was written.
+
+`a_file_that_is_damaged_after_some_of_it_was_saved_ends_the_job_at_once` failed once in the harness. The job had ended within 30 ms of the kill, and had moved the dead node's folder
+aside before the harness could wipe it. A folder that has gone is now accepted there. What the test demands is unchanged.

@@ -49,6 +49,7 @@ not in this repository, since the tests have taken their place.
 - [A node that is cut off until after its job has succeeded asks for one retry that cannot work (open)](cut-off-node-asks-for-a-retry-that-cannot-work.md)
 - [A counted shard whose spill was damaged was never counted again](damaged-spill-is-never-counted-again.md)
 - [The judge forbade a deaf member of a team of two to go on alone](deaf-member-of-two-blames-the-other.md)
+- [A deep genome that was read alone had its lone errors as contigs again](deep-genome-has-its-lone-errors-as-contigs-again.md)
 - [A quarter of a deep molecule in two variants was in no file](deep-molecule-in-two-variants-is-lost.md)
 - [A plastid or a plasmid vanished from about 5,000x on, and its errors became contigs](deep-molecule-is-lost.md)
 - [A very deep molecule was partly lost if the rate of errors depended strongly on the context](deep-molecule-with-uneven-errors-is-lost.md)
@@ -233,6 +234,7 @@ not in this repository, since the tests have taken their place.
 - [A node that was refused for its OUT locked out the clients of its state folder](refused-node-locks-out-the-clients-of-its-folder.md)
 - [A refused command deleted the secret, without which the saved reads were nobody's](refused-resume-deletes-the-secret.md)
 - [One refused `submit` of the wrong file blocked the stream for good](refused-submit-blocks-the-stream.md)
+- [Other spellings of standard input were still opened anew](relative-link-to-standard-input-is-opened-anew.md)
 - [The same pipe on two hosts still counted twice if their `--batch-size` differed](repeated-pipe-with-another-batch-size-counts-twice.md)
 - [The same pipe on two hosts still counted twice if only one said `--interleaved`](repeated-pipe-with-other-pairing-counts-twice.md)
 - [A node that had been replaced, but lived on, split a job with a stream](replaced-node-that-lives-on-splits-the-job.md)

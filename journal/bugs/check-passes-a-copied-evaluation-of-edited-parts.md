@@ -11,3 +11,6 @@
 **Test.** A case of `check_sees_that_a_part_of_an_evaluated_assembly_has_changed`.
 
 **Cost.** The receipt of an evaluation has one more term.
+
+**Independent check.** With every part edited, `check` refused an evaluation that had been copied with `cp -r` and touched, and it passed
+the unedited one.

@@ -9,3 +9,6 @@
 **Fix.** Times of modification are compared too. A copy that keeps neither still hides the edit.
 
 **Test.** `parts_stay_if_their_manifest_cannot_vouch_for_them` now sets the receipt's mode.
+
+**Independent check.** The original case passes. An edited part also stayed when a serving job had to publish again after its manifests were
+removed and `chmod` had touched the receipt, with own and with shared folders.

@@ -21,3 +21,6 @@ A collapsed repeat can still draw the older warning that the figures may be too 
 **Changed tests.** `evaluate_knows_the_errors_of_a_noisy_molecule_and_warns_if_they_are_as_deep_as_the_genome` puts its limit on the corrected amount under its new name, and demands that the plain one is kept.
 
 **Cost.** Beside a very deep molecule, `estimated_kmers` counts its solid errors as missing again. The warning gives the corrected amount.
+
+**Independent check.** The original case now gives 32,817 missing k-mers for 32,815, and no second figure. By reading, the changed test is
+as strict as before: it keeps its limit under the new name, and adds one.

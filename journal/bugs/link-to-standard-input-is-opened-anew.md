@@ -9,3 +9,6 @@
 **Fix.** One function follows them for both. Other spellings, such as `/proc/thread-self/fd/0`, are still taken for files, and fail loudly.
 
 **Test.** `a_link_to_standard_input_is_a_pipe_even_if_that_is_a_file` now gives a file that has been read in part.
+
+**Independent check.** The original case passes, as does a chain of two links. But a relative link to `/dev/stdin`, and `/dev/fd/0`, are
+still opened anew: a file that was read in part is assembled from its start, with exit 0.

@@ -13,3 +13,5 @@
 **Changed tests.** The test of the undone commit is now an expected failure.
 
 **Cost.** Young repeats [get redundant alternates again](young-repeats-are-written-as-pieces-of-a-molecule.md).
+
+**Independent check.** The original case now loses none of the molecule. Only that was run.

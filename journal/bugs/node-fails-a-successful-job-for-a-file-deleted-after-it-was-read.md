@@ -11,3 +11,7 @@
 **Test.** `a_file_that_has_been_compared_may_be_deleted_while_a_stream_is_open`.
 
 **Cost.** A host's own copy must still stay until it has been compared, which takes one more reading after the first.
+
+**Independent check.** The original case passes. Three hosts with their own copies of a file took a stream of 191 batches during the
+comparison, and the contigs were the reference's in all seven runs, in which one or all nodes were killed and their copies touched, a host
+was lost, or the copies were deleted. A copy that differed in one base was refused while the stream was open.

@@ -14,3 +14,5 @@ In 26 circles with very uneven errors, at 900x to 12,000x, the numbers of contig
 of errors with about a hundredth of the depth. Sparing every branch of over k k-mers made another wrong contig, and saved no more. The strands of the reads would tell the two apart, but the table of k-mers does not keep those.
 
 **Test.** `a_plasmid_is_not_taken_for_the_errors_of_a_deeper_relative` fails without the fix. [The script](../../tests/known/figures/plasmid-is-taken-for-the-errors-of-a-deeper-relative.py) has the deeper relative, and is expected to fail.
+
+**Independent check.** The original case now lacks 4.3% of the plasmid. Only that was run.

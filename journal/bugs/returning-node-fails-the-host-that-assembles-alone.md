@@ -11,3 +11,6 @@ the reason against the new team for a reason to pause the present one.
 **Fix.** A sound team that wants nothing goes on as it is, if it may not take in a newcomer. That holds whatever has made the newcomer worth admitting.
 
 **Test.** The simulator's `the_second_of_two_hosts_publishes_alone_though_a_part_of_the_first_returns`. Without the fix the job pauses before it has published.
+
+**Independent check.** The original case now gives its contigs. By reading only beyond that: the team goes on in just the state in which it
+would without a newcomer, and no new team is allowed.

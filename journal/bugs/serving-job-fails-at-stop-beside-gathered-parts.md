@@ -17,3 +17,7 @@ host that sees the results, which need not be that of rank 0.
 
 **Cost.** The attempt that fails takes the time of an assembly, and an epoch. A node's report has one more state in the protocol. If the attempt fails only after
 the first folder has been changed, the job no longer knows its files, and must publish again as if they were lost.
+
+**Independent check.** The original case passes. Serving jobs of a stream on three hosts succeeded with the warning, and kept the joined
+file and their batches, when the file was on the first or the last host and another was restarted. A node that is restarted beside such a
+file still refuses to start.

@@ -10,3 +10,6 @@ had been changed. None had.
 **Fix.** The swap passes over the parts of its own attempt, which it never deletes. Those that they replace are looked at before they are installed.
 
 **Test.** `parts_are_published_again_if_somebody_has_removed_their_manifest`. Without the fix the nodes exit with 75.
+
+**Independent check.** Three hosts that share one OUT published again and exited with 0 after the manifest had been removed. With an edited
+part as well, they refused and kept the edit.

@@ -16,3 +16,6 @@ as it was published, the job must publish again, and so fails with the name of t
 `a_part_of_which_all_copies_are_edited_is_not_published_over`, in which the job then exits with 0.
 
 **Cost.** A publisher reads the old parts in its folder through twice, instead of once, before it replaces them.
+
+**Independent check.** The original case passes. Edits also stayed when the manifests were removed, with own and with shared folders, and
+when the holder of the other copy was killed; those jobs failed with the name of the edited part.

@@ -13,3 +13,6 @@ Any other library is measured as before.
 **Test.** `the_pairs_of_a_tandem_array_do_not_put_the_library_in_doubt` fails without the fix.
 
 **Cost.** Each sample of inserts has a third table of sizes. The fix cannot help a genome whose long anchors have fewer such reads than that.
+
+**Independent check.** The original case passes. Fresh arrays with units of 170, 350 and 900 bases in a genome of 80 kb drew no warning
+about the library, and both flanks were whole.

@@ -6,8 +6,12 @@
 
 **Cause.** Echoes were looked for wherever anything was deep, even where the reads had no errors, or the deep sequence was the genome itself.
 
-**Fix.** There are no echoes without errors, and a rare, lone substitution in the genome is left as cleaning has judged it.
+**Fix.** There are no echoes without errors, and a rare, lone substitution [at an ordinary depth](deep-genome-has-its-lone-errors-as-contigs-again.md) is left as cleaning has judged it.
 
 **Test.** `a_credible_bubble_is_never_popped_however_deep_its_other_side` and `a_bubble_that_errors_in_a_deep_repeat_explain_is_not_written_and_stops_walks_unless_it_is_faint`, which are unchanged.
 
 **Cost.** In reads that have errors, such a variant of a deep molecule is still written as an alternate, and not as a contig.
+
+**Independent check.** The fix brings back wrong contigs for a deep genome that is read alone. Four of eight circles at 1,000x to 10,000x
+with uneven errors got 17 to 209 contigs, with hundreds to thousands of wrong 31-mers, where the commit before gave one contig without any
+for all eight.

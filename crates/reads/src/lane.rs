@@ -5,6 +5,7 @@ use std::fs::File;
 use std::io::{self, BufRead, BufReader};
 use std::ops::RangeInclusive;
 use std::os::fd::AsFd;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -23,11 +24,17 @@ const BUFFER_BYTES: usize = 64 << 10;
 /// Opens a file or a pipe. Standard input is taken as it is: opening it anew would go back to the start of a file, fail
 /// for a socket, and wait for ever for the writer of a named pipe that has finished.
 pub fn open_file(path: &Path) -> io::Result<File> {
-    if links(path).any(|it| it == Path::new(STANDARD_INPUT)) {
-        io::stdin().as_fd().try_clone_to_owned().map(File::from)
-    } else {
-        File::open(path)
-    }
+    if is_standard_input(path) { io::stdin().as_fd().try_clone_to_owned().map(File::from) } else { File::open(path) }
+}
+
+/// Whether this is a pipe that leads to the very file which is standard input, however it is spelled.
+fn is_standard_input(path: &Path) -> bool {
+    let identity = |path: &Path| path.metadata().ok().map(|it| (it.dev(), it.ino()));
+    path == STANDARD_INPUT || links(path).any(is_descriptor) && identity(path) == identity(STANDARD_INPUT.as_ref())
+}
+
+fn is_descriptor(path: PathBuf) -> bool {
+    path.starts_with("/dev/fd") || path.starts_with("/proc/self/fd")
 }
 
 /// A path, and each that it leads to as a link, for as far as the system would follow them.
@@ -37,7 +44,6 @@ fn links(path: &Path) -> impl Iterator<Item = PathBuf> {
 
 /// Whether a path can be read only once, or means something only to this process even if it leads to a regular file.
 pub fn is_pipe(path: &Path) -> io::Result<bool> {
-    let is_descriptor = |it: PathBuf| it.starts_with("/dev/fd") || it.starts_with("/proc/self/fd");
     Ok(path == STANDARD_INPUT
         || !path.metadata()?.is_file()
         || path.starts_with("/proc/self")

@@ -23,6 +23,8 @@ const LEVELS: usize = 64 - WORD_BITS;
 
 /// Below this mean count, few errors recur.
 const LEAST_SOURCE_COUNT: u64 = 64;
+/// Up to this depth in reads, too few errors recur for lone ones to cut a sequence to pieces.
+const MOST_ORDINARY_DEPTH: u64 = 200;
 /// A source has at least so many times the count of a frequent echo. An error that depends on the context is on one strand, so
 /// even two fifths of that strand's reads stay within this.
 const LEAST_RATIO_TO_FREQUENT: u64 = 4;
@@ -200,9 +202,10 @@ impl<'a> Sources<'a> {
             && unitig.kmers > 2 * k
             && !rules.is_too_thin_for_genome(unitig)
             && MOST_RATIO_TO_RELATIVE * tenths >= 10 * source;
-        // Cleaning has already weighed a rare, lone substitution in the genome itself, and has let it stay.
-        let is_in_genome = rules.copy_tenths.is_none_or(|copy| 10 * source < LEAST_COPIES * copy);
-        let is_judged = is_in_genome && unitig.kmers == k && LEAST_RATIO_TO_RARE * tenths <= 10 * source;
+        // Cleaning has already weighed a rare, lone substitution at an ordinary depth, and has let it stay.
+        let depth = source * (rules.kmers_per_read + k - 1) / rules.kmers_per_read.max(1);
+        let is_judged =
+            depth <= MOST_ORDINARY_DEPTH && unitig.kmers == k && LEAST_RATIO_TO_RARE * tenths <= 10 * source;
         (source >= least_source && !is_relative && !is_judged).then_some(Echo { is_minor_variant })
     }
 

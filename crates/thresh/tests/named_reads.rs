@@ -239,7 +239,7 @@ fn standard_input_that_does_not_block_is_waited_for() {
 #[test]
 fn a_link_to_standard_input_is_a_pipe_even_if_that_is_a_file() {
     let sandbox = with_shares();
-    std::os::unix::fs::symlink("/dev/stdin", sandbox.path("link")).unwrap();
+    std::os::unix::fs::symlink("/dev/fd/0", sandbox.path("link")).unwrap();
     let mut command = sandbox.command(&format!("assemble {EXACT} --nodes 2 -t 2 --pause-limit 5 -o out link"));
     sandbox.write("both.fq", sandbox.read("1.fq") + &sandbox.read("0.fq"));
     let mut file = File::open(sandbox.path("both.fq")).unwrap();

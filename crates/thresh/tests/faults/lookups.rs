@@ -52,7 +52,7 @@ fn nothing_is_answered_before_the_barrier_and_everything_right_after_it() {
     let mut job = serving(4);
     let early = look_up(&job);
     job.run_until([2], Spot::COUNT);
-    assert!(!job.answers_lookups());
+    assert!(!job.answers_lookups_at_once());
     job.run_until(job.all(), Spot::new(Phase::LINK, 0));
     early();
     look_up(&job)();

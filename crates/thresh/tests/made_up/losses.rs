@@ -90,6 +90,24 @@ fn assert_whole_beside_pieces(mut sample: Sample, len: usize, depth: usize, piec
 }
 
 #[test]
+fn the_lone_errors_of_a_deep_genome_make_no_contig() {
+    let mut sample = Sample::new(1);
+    let circle = sample.random(3000);
+    // Each place has one error, at a rate of its own that is 1% on average.
+    let (wrong, rng) = (sample.mutated(&circle, 1), &mut sample.rng);
+    let mut normal = || (0..12).map(|_| rng.f64()).sum::<f64>() - 6.0;
+    let rates = Vec::from_iter((0..3000).map(|_| (0.01 * (1.2 * normal() - 0.72).exp()).min(0.055)));
+    for number in 0..60_000 {
+        let places = (rng.usize(..3000)..).take(150).map(|at| at % 3000);
+        let read = String::from_iter(places.map(|at| &[&circle, &wrong][usize::from(rng.f64() < rates[at])][at..=at]));
+        sample.mates[number % 2] += &format!(">{number}\n{read}\n");
+    }
+    sample.assemble("--single");
+    let lengths = Vec::from_iter(sample.sequences("out/contigs.fa").iter().map(String::len));
+    assert!(matches!(lengths[..], [whole] if whole >= 3000), "{lengths:?}");
+}
+
+#[test]
 fn errors_that_lose_touch_with_their_deep_molecule_make_no_contig() {
     assert_whole_beside_pieces(Sample { error_spacing: 160, ..Sample::new(3) }, 12_000, 2500, 2);
 }

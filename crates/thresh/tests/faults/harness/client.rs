@@ -44,6 +44,12 @@ impl Job {
         self.runtime.block_on(self.client(BRIEFLY).k()).is_ok()
     }
 
+    /// The same, but it does not wait on while the job advances. A node that is held for so long may be left out as sick.
+    pub fn answers_lookups_at_once(&self) -> bool {
+        let client = self.client(BRIEFLY);
+        self.runtime.block_on(async { matches!(tokio::time::timeout(BRIEFLY, client.k()).await, Ok(Ok(_))) })
+    }
+
     pub fn stop(&self) {
         self.runtime.block_on(self.client(PATIENCE).stop()).unwrap();
     }

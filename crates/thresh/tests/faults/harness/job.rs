@@ -247,7 +247,10 @@ impl Job {
     /// Kills a node, and loses its disk.
     pub fn destroy(&mut self, node: usize) {
         self.kill([node]);
-        self.wipe(node);
+        // A job that ends at once may have cleared the folder away already.
+        if let Err(error) = fs::remove_dir_all(self.disk(node)) {
+            assert!(error.kind() == std::io::ErrorKind::NotFound && !self.disk(node).exists(), "{error}");
+        }
     }
 
     /// Starts `thresh submit` on a file, or on a pipe if that is `-`.
