@@ -13,3 +13,8 @@ The other two are `long-contig-exceeds-memory` and `loss-of-first-of-two-hosts-f
 
 Reading the code and aiming at it again found far more than the schedules did. The testers of the core, the clients and the operator's tools broke P1, P2, P6, P8, P11, P13, P19, P25 and P29
 in ways that the checker does not see. Testers of the fixes then found gaps and regressions in many of those. [The index](bugs/README.md) has them all, and says which are open.
+
+## Once more, after all fixes but the last
+
+The same checker ran 400 fresh seeds from 410000 on a build of `e0a7b864`, this time started by a developer. One schedule had a breach: in seed 410005 a node died of SIGHUP, at about the time that the
+shell which had started the checker exited. That is the likely cause, and the seed held when it was run again. P10 was not checked.

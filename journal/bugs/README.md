@@ -294,6 +294,7 @@ not in this repository, since the tests have taken their place.
 - [Standard input was opened anew](standard-input-is-opened-again.md)
 - [A serving job replaced a part that the user had edited, and exited with 0](stop-deletes-a-part-that-was-edited-while-serving.md)
 - [`stop` could not end a serving job that waited for a pipe to be compared](stop-fails-while-a-serving-job-awaits-a-pipe.md)
+- [`stop` can fail, and end a serving job, while its team is short (open)](stop-fails-while-a-serving-team-is-short.md)
 - [`stop` gave up on a job with `--serve` that was advancing, and the job then stayed up](stop-gives-up-while-a-serving-job-works.md)
 - [`stop` exited with 0, and the job went on and published](stop-is-acknowledged-and-forgotten.md)
 - [`stop` ended a local job, and then failed for want of an answer](stop-of-a-local-job-goes-unanswered.md)

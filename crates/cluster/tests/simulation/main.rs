@@ -204,6 +204,14 @@ fn a_serving_job_that_has_lost_most_of_its_disks_is_expected_to_refuse_its_own_r
     expect_failure(9_104_406, &Run::Random, "holds a finished assembly");
 }
 
+/// The bug is in `journal/bugs/stop-fails-while-a-serving-team-is-short.md`.
+#[test]
+fn a_stop_while_a_serving_team_is_short_is_expected_to_fail() {
+    for (seed, how) in [(9_312_588, Run::Paired), (9_304_866, Run::MatePairs)] {
+        expect_failure(seed, &how, "may not have heard of that");
+    }
+}
+
 /// The seed of an open bug may fail, but only with these words.
 #[expect(clippy::explicit_write, reason = "the harness would hide `eprintln!` in a test that passes")]
 fn expect_failure(seed: u64, how: &Run, words: &str) {
