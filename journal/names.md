@@ -77,7 +77,7 @@ before then stay as they were, and this table translates them. Some of the thing
 | `Sighting`, `Sightings` | `Occurrence`, `SlotCounts` |
 | `Claim`, `Ends`, `Sorting`, bag, patience (in `exchange`) | `Credit`, `Termination`, `TreeRouter`, bundle, `link_timeout` |
 | `bench/speed SUITE`, `bench/scale/scale.py SUITE` | `bench/run SUITE` |
-| `bench/scale/limits.py`, `bench/plan.py`, `bench/quality/{polyploid.sh,bacteria.sh,rescue.py}` | `bench/run limits`, `plan`, `polyploid`, `bacteria`, `rescue` |
+| `bench/scale/limits.py`, `bench/plan.py`, `bench/quality/{polyploid.sh,bacteria.sh,rescue.py}` | `bench/run limits`, `plan`, `polyploid`, `genomes`, `rescue` |
 | `bench/hosts/host`, `bench/hosts/results` | `bench/run hosts` |
 | `bench/timing/` | `bench/runner/` |
 | simulate's `Dice`, `chance` | `Rng`, `bernoulli` |

@@ -81,10 +81,11 @@ def profiles(bench):
 
 
 def memory(bench):
-    """nodes that have a share of the memory that they would like"""
+    """nodes that have a share of the memory that they would like, but not less than they need"""
     for nodes in bench.args.nodes or [8]:
-        liked = figure("would like", assemble(bench, nodes, memory=1, may_refuse=True).refusal, nodes)
-        for limit in [4 * liked, liked, liked // 2, liked // 4]:
+        refusal = assemble(bench, nodes, memory=1, may_refuse=True).refusal
+        least, liked = figure("needs at least", refusal, nodes), figure("would like", refusal, nodes)
+        for limit in dict.fromkeys(max(least, it) for it in [4 * liked, liked, liked // 2, liked // 4]):
             run = assemble(bench, nodes, memory=limit)
             spilled = sum(run.each("spilled_bytes")) / 1e9
             yield {"nodes": nodes, "limit_MiB": limit, **resident(run), "spilled_GB": spilled, **costs(run)}

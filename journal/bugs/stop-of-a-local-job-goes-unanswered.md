@@ -13,5 +13,5 @@ killed all nodes as soon as one had told it of the end, and a lone node did not 
 
 **Cost.** Such a command ends a second later.
 
-**Independent check.** stop` exited with 0 in all nine runs, for serving jobs of one and two nodes and for jobs of two nodes with an open
+**Independent check.** `stop` exited with 0 in all nine runs, for serving jobs of one and two nodes and for jobs of two nodes with an open
 stream.

@@ -13,6 +13,6 @@
 **Changed tests.** The test that came with that rule now gives the size, and has lost its smaller contaminant, beside which the estimate is within a quarter of that size anyway. And the bug's first script is again expected to fail.
 
 **Independent check.** The original bacterium and four draws of real wheat now keep their size, with no warning of contamination. Two
-gradients of depth and two contaminants gave the same estimates as before this round when no size was given, and a given size lost no
+gradients of depth and two contaminants gave the same estimates as before these changes when no size was given, and a given size lost no
 k-mers. The changed test is weaker than the one that came with the undone rule, but that one was new, no older test in its file has changed,
 and the reopened bug's script fails as expected.
