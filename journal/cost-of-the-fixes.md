@@ -30,6 +30,7 @@ The fixes from 5d8ba6c6 to 12bfc0f7 were timed in the same way. The default asse
 - A state folder that is read-only on all hosts fails the job only at the pause limit.
 - A resumed job of `--peers`, or one with a stream, waits for every node or for `--gone`. So does a job with a stream that restarts half of its team while a node is absent.
 - A stream needs two nodes, and each group of acknowledgements needs a sync on every member.
+- An open stream or pipe waits for a second rack, if the job has two hosts outside the one that is left.
 - A node that has missed the end of its job waits for the whole pause limit.
 - Moving or removing a file while it is being read pauses the job. Hosts that have their own copies of a file each read theirs through.
 - Saved reads that `--force` sets aside take room until the user removes them.

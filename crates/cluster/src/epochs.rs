@@ -166,7 +166,7 @@ impl Epochs {
                 threads,
                 send_budget,
                 link_timeout,
-                spans_hosts: job_update.view.spans_hosts,
+                spans_hosts: job_update.view.spans_hosts(),
                 scheduler,
                 link_readers: self.link_readers.clone(),
                 pool: self.node_context.pool.clone(),

@@ -35,6 +35,7 @@ impl EpochContext {
             epoch: member.view.epoch,
             members: member.nodes.clone(),
             partners: member.partners.clone(),
+            partners_for_clients: member.partners_for_clients(),
             turns: Turns::default(),
             traffic: node.traffic.clone(),
             disk_timeout: member.view.disk_timeout(),

@@ -72,7 +72,7 @@ pub(super) fn check_host_names(
     let (peers, name) = (&config.spec.peers, &config.location.host);
     let mut others: BTreeMap<&str, &String> = peers.iter().map(|peer| (host_part(peer), peer)).collect();
     others.remove(host_part(&peers[config.node]));
-    let Some(other) = others.values().find(|peer| !member.view.spans_hosts && !network.may_be_local(peer)) else {
+    let Some(other) = others.values().find(|peer| !member.view.spans_hosts() && !network.may_be_local(peer)) else {
         return Ok(());
     };
     let complaint = format!(

@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::config::Location;
+
 /// No link is given up after a shorter silence.
 pub(crate) const LEAST_LINK_TIMEOUT: Duration = Duration::from_secs(4);
 /// An epoch's number is its counter times this, plus a number that stands for the leader that started it.
@@ -28,6 +30,16 @@ pub(crate) fn least_link_timeout(members: usize) -> Duration {
     LEAST_LINK_TIMEOUT + LEAST_LINK_TIMEOUT * members as u32 / 200
 }
 
+/// How far apart a job's nodes are, up or down. No batch is acknowledged whose copies are any closer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Spread {
+    #[default]
+    OneHost,
+    Hosts,
+    /// Two racks are left whichever host is lost. No stream waits for a rack of one host, since clients go on without any one.
+    Racks,
+}
+
 /// The team of one epoch.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct View {
@@ -41,13 +53,22 @@ pub(crate) struct View {
     pub suppliers: Vec<usize>,
     /// How long a link between members may be silent.
     pub link_timeout: Duration,
-    /// Whether the job has two hosts, up or down. If so, no batch is acknowledged that is only on one.
-    pub spans_hosts: bool,
+    pub spread: Spread,
     /// Whether another team of this job may be serving lookups, or may have been stopped.
     pub is_in_doubt: bool,
 }
 
 impl View {
+    pub fn spans_hosts(&self) -> bool {
+        self.spread != Spread::OneHost
+    }
+
+    /// Whether a client's batches must be in two racks, and these places are all in one.
+    pub fn lacks_second_rack<'a>(&self, locations: impl IntoIterator<Item = &'a Location>) -> bool {
+        let mut racks = locations.into_iter().map(|it| &it.rack);
+        self.spread == Spread::Racks && racks.next().is_none_or(|first| racks.all(|rack| rack == first))
+    }
+
     /// The epoch and the absent nodes of each predecessor, and then those of this team.
     pub fn teams(&self) -> impl Iterator<Item = (u64, &Vec<usize>)> {
         self.predecessors.iter().map(|(&epoch, absent)| (epoch, absent)).chain([(self.epoch, &self.absent)])

@@ -23,7 +23,7 @@ const MOST_PARTNERS: usize = 16;
 ///
 /// They are in another rack if the team has one, or else on another host if it has one. They are chosen so that every
 /// rank is the partner of about as many others.
-fn partners(rank: usize, locations: &[Location]) -> Vec<usize> {
+pub(crate) fn partners(rank: usize, locations: &[Location]) -> Vec<usize> {
     let others = || (rank + 1..locations.len()).chain(0..rank);
     let distance = |other: usize| locations[rank].distance(&locations[other]);
     let farthest = others().map(distance).max();
@@ -96,6 +96,8 @@ pub(crate) struct Replicator {
     pub members: Vec<usize>,
     /// The ranks of this member's partners. There are none if it is alone.
     pub partners: Vec<usize>,
+    /// Those that hold the second replicas of what clients send it.
+    pub partners_for_clients: Vec<usize>,
     pub turns: Turns,
     pub traffic: Arc<Traffic>,
     /// How long a member that still answers pings may take over a call.
@@ -112,10 +114,25 @@ impl Replicator {
         batch: &Batch,
         durability: Durability,
     ) -> Result<(), Interrupted> {
-        if self.partners.is_empty() {
+        self.send(&self.partners, version, batch, durability).await
+    }
+
+    /// Has the next partner sync a replica of a batch that is to be acknowledged.
+    pub async fn replicate_for_client(&self, version: BatchVersion, batch: &Batch) -> Result<(), Interrupted> {
+        self.send(&self.partners_for_clients, version, batch, Durability::Sync).await
+    }
+
+    async fn send(
+        &self,
+        partners: &[usize],
+        version: BatchVersion,
+        batch: &Batch,
+        durability: Durability,
+    ) -> Result<(), Interrupted> {
+        if partners.is_empty() {
             return Ok(());
         }
-        let peer = self.partners[self.turns.take(version.id.source) % self.partners.len()];
+        let peer = partners[self.turns.take(version.id.source) % partners.len()];
         let request = Request::Replicate { epoch: self.epoch, version, batch: batch.bytes().clone(), durability };
         let _open = self.traffic.calls.open(self.members[peer]);
         let cause = match self.call(self.members[peer], &request).await {

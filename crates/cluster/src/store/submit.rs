@@ -55,7 +55,7 @@ impl SubmitHandler {
             BatchVersion { id: BatchId { source: stream.id, ordinal }, digest, epoch, origin: Default::default() };
         let put = move |store: &Store| store.put(epoch, version, true, &own_copy);
         let here = self.store.write(put, Durability::Sync, replicator.disk_timeout);
-        let (here, there) = tokio::join!(biased; here, replicator.replicate(version, &batch, Durability::Sync));
+        let (here, there) = tokio::join!(biased; here, replicator.replicate_for_client(version, &batch));
         let is_in_time = here.map_err(Interrupted::from).and_then(|is_in_time| there.map(|()| is_in_time));
         if matches!(is_in_time, Ok(true)) {
             (self.on_saved)(stream);

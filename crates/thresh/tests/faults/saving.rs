@@ -2,8 +2,8 @@
 //!
 //! These clients never send an acknowledged batch again, so the contigs are right only if none was lost.
 
-use crate::harness::{Job, SAMPLE, Setup, Stream};
-use crate::rig::Spot;
+use crate::harness::{Job, SAMPLE, Setup, Stream, eventually};
+use crate::rig::{DiskFault, Spot};
 
 #[test]
 fn each_batch_is_synced_on_two_nodes_by_the_time_it_is_acknowledged() {
@@ -115,6 +115,64 @@ fn a_lone_follower_acknowledges_nothing() {
 #[test]
 fn nodes_on_one_host_acknowledge_nothing_if_the_job_has_had_two() {
     nothing_is_acknowledged_without(Setup { hosts: vec![0, 0, 1], ..Setup::nodes(3) }.run(), 2);
+}
+
+fn in_racks(racks: &[usize]) -> Job {
+    Setup { racks: racks.to_vec(), ..Setup::nodes(racks.len()) }.run()
+}
+
+#[test]
+fn one_rack_acknowledges_nothing_until_a_host_of_the_other_is_back() {
+    let mut job = in_racks(&[0, 0, 0, 1, 1]);
+    let (stream, [_, second]) = (job.half_saved(), Stream::halves());
+    job.kill([3, 4]);
+    assert_eq!(stream.try_to_save(second), [0; 0]);
+    job.await_pause("no second rack");
+    job.start_node(4);
+    stream.finish();
+    job.succeeds();
+}
+
+#[test]
+fn one_rack_goes_on_by_itself_on_the_users_word() {
+    let mut job = in_racks(&[0, 0, 0, 1, 1]);
+    let stream = job.half_saved();
+    job.kill([3, 4]);
+    job.await_pause("--gone 3-4");
+    job.kill([2]);
+    job.setup.args.push("--gone=3-4");
+    job.start_node(2);
+    stream.finish();
+    job.succeeds();
+}
+
+#[test]
+fn clients_go_on_without_a_host_that_has_a_rack_to_itself() {
+    let mut job = in_racks(&[0, 0, 1]);
+    let stream = job.half_saved();
+    job.kill([2]);
+    stream.finish();
+    job.survives_losing(&[2]);
+}
+
+/// Nodes that have been left out alive come back to a paused job as suppliers, which are otherwise sent no copies.
+#[test]
+fn a_rack_whose_disks_were_full_holds_every_batch_that_is_acknowledged_afterwards() {
+    let mut job = in_racks(&[0, 0, 0, 1, 1]);
+    let (stream, [_, second]) = (job.half_saved(), Stream::halves());
+    job.change(|script| script.disks = [3, 4].map(|node| (node, DiskFault::Full)).into());
+    eventually("the job has paused", || {
+        assert_eq!(stream.try_to_save([second.start]), [0; 0]);
+        job.running().into_iter().any(|node| job.node(node).output().contains("no second rack")).then_some(())
+    });
+    job.change(|script| script.disks.clear());
+    for ordinal in second {
+        stream.save([ordinal]);
+        let holders = job.holders(SAMPLE.batches[ordinal].bytes());
+        assert!(holders.iter().any(|&it| it < 3) && holders.iter().any(|&it| it >= 3), "{ordinal} is on {holders:?}");
+    }
+    stream.close();
+    job.succeeds();
 }
 
 #[test]

@@ -161,10 +161,14 @@ impl Holdups {
         } else if sick.is_empty() {
             sick.extend(view.suppliers.iter().filter_map(|&node| Some((node, quarantine.sickness(node)?.to_owned()))));
         }
-        let rest = Vec::from_iter(ready.iter().filter(|it| !sick.contains_key(it)).map(|&it| roster.host_of(it)));
-        // Files can be read again, but a stream's batches must stay on two hosts.
-        let needs_two_hosts = view.spans_hosts && roster.manifest().has_stream();
-        if !sick.is_empty() && rest.len() >= 2 && (!needs_two_hosts || rest.iter().any(|&it| it != rest[0])) {
+        let others = || ready.iter().filter(|it| !sick.contains_key(it));
+        let rest = Vec::from_iter(others().map(|&it| roster.host_of(it)));
+        // Files can be read again, but a stream's batches must stay on two hosts, and are acknowledged only in two racks.
+        let needs_two_hosts = view.spans_hosts() && roster.manifest().has_stream();
+        let would_pause = needs_two_hosts && rest.iter().all(|&it| it == rest[0])
+            || view.lacks_second_rack(others().map(|it| &roster.followers[it].hello.location))
+                && !roster.open_streams().is_empty();
+        if !sick.is_empty() && rest.len() >= 2 && !would_pause {
             self.is_evicting = true;
             orders.extend(sick.into_iter().map(|(node, complaint)| Order::Evict(node, complaint, Some(cost))));
         }

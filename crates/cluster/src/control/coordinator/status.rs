@@ -138,7 +138,7 @@ impl Coordinator {
         let hosts: BTreeSet<_> = holders().map(|it| &it.hello.location.host).collect();
         matches!(roster.state.outcome, Some(Outcome::Published(_)))
             || holders().count() >= roster.config.spec.copies()
-                && hosts.len() > usize::from(roster.manifest().view.spans_hosts)
+                && hosts.len() > usize::from(roster.manifest().view.spans_hosts())
                 && succession::are_most(roster, roster.manifest(), |node| {
                     let holder = roster.followers.get(&node).filter(holds);
                     holder.is_some_and(|it| roster.replacement_of(node, it.incarnation, &it.report).is_none())

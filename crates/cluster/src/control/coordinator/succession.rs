@@ -228,7 +228,7 @@ fn without_folders(roster: &Roster, manifest: &JobManifest) -> Option<String> {
     let is_resumed = roster.followers.values().any(has_state);
     let is_blank = |it: &Follower| if is_resumed { !has_state(it) || has_gaps(it) } else { is_unread(it) };
     let has_two_hosts = || roster.followers.values().any(|it| it.hello.location.host != roster.config.location.host);
-    let spans_hosts = if manifest.view.epoch > 0 { manifest.view.spans_hosts } else { has_two_hosts() };
+    let spans_hosts = if manifest.view.epoch > 0 { manifest.view.spans_hosts() } else { has_two_hosts() };
     // Nodes that share a host now may have had two.
     let former_hosts = roster.hosts_in(manifest.job, manifest.view.epoch);
     let place = |node: usize| (roster.host_of(node), former_hosts.get(&node), (!spans_hosts).then_some(node));

@@ -19,7 +19,7 @@ use super::{Coordinator, succession};
 use crate::config::host_part;
 use crate::protocol::job_state::ViewChange;
 use crate::protocol::messages::State;
-use crate::protocol::view::{View, next_epoch};
+use crate::protocol::view::{Spread, View, next_epoch};
 use crate::source::list_numbers;
 
 impl Coordinator {
@@ -132,7 +132,7 @@ impl Coordinator {
             predecessors: succession::last_teams(roster, roster.manifest()),
             suppliers,
             link_timeout: self.links.timeout(timeout_so_far, team.len()),
-            spans_hosts: self.spans_hosts(),
+            spread: self.spread(),
             is_in_doubt,
         };
         let is_restarted = kept == 0 && roster.is_cold_start();
@@ -182,6 +182,32 @@ impl Coordinator {
         format!("nodes {} are missing{details}", list_numbers(missing.iter().map(|&it| it as u64)))
     }
 
+    fn spread(&self) -> Spread {
+        match (self.spans_hosts(), self.spans_racks()) {
+            (false, _) => Spread::OneHost,
+            (true, false) => Spread::Hosts,
+            (true, true) => Spread::Racks,
+        }
+    }
+
+    /// Whether the job has two hosts outside its largest rack, up or down. Those that the user has said are gone do not count.
+    /// Where racks are named, a host that has never been seen may be in any.
+    fn spans_racks(&self) -> bool {
+        let (roster, absent) = (&self.roster, succession::unaccounted_for(&self.roster));
+        let (view, address) = (&roster.manifest().view, |&node: &usize| host_part(&roster.config.spec.peers[node]));
+        let mut racks = BTreeMap::<_, BTreeSet<_>>::new();
+        for location in roster.followers.values().map(|it| &it.hello.location) {
+            racks.entry(&location.rack).or_default().insert(&location.host);
+        }
+        let sizes = || racks.values().map(BTreeSet::len);
+        let mut outside = sizes().sum::<usize>() - sizes().max().unwrap_or(0);
+        if view.epoch == 0 && racks.keys().any(|rack| rack.is_some()) {
+            let seen = BTreeSet::from_iter(roster.followers.keys().map(address));
+            outside += BTreeSet::from_iter(absent.iter().map(address)).difference(&seen).count();
+        }
+        outside >= 2 || !absent.is_empty() && view.spread == Spread::Racks
+    }
+
     /// Whether the job has two hosts, up or down. Only all of its nodes together can show that it has moved to one. Of
     /// nodes that have never been seen, only the addresses are known.
     fn spans_hosts(&self) -> bool {
@@ -192,7 +218,7 @@ impl Coordinator {
         let is_unseen = |peer: &String| roster.followers.keys().all(|&node| host_part(&peers[node]) != host_part(peer));
         hosts.any(|host| Some(host) != first_host)
             || roster.followers.len() < roster.nodes()
-                && (view.spans_hosts || view.epoch == 0 && peers.iter().any(is_unseen))
+                && (view.spans_hosts() || view.epoch == 0 && peers.iter().any(is_unseen))
     }
 
     fn faults(&self, is_restarted: bool) -> Vec<Fault> {

@@ -9,7 +9,7 @@ use crate::config::{Config, Location};
 use crate::protocol::view::View;
 use crate::source::hash_of;
 use crate::store::Store;
-use crate::store::replicator::fit_partners;
+use crate::store::replicator::{fit_partners, partners};
 
 pub(crate) struct Member {
     pub team: Arc<Team>,
@@ -62,14 +62,28 @@ impl Member {
 
     /// Whether the job has two hosts, and this team has one.
     pub fn lacks_second_host(&self) -> bool {
-        self.view.spans_hosts && !Location::span_hosts(&self.locations)
+        self.view.spans_hosts() && !Location::span_hosts(&self.locations)
     }
 
-    /// Whether this member only supplies reads, and the others are enough to keep what must be on two nodes or hosts.
-    pub fn spares_disk(&self) -> bool {
+    /// Where the members run that are not suppliers.
+    fn fit_locations(&self) -> Vec<Location> {
         let fit = self.nodes.iter().zip(&self.locations).filter(|(node, _)| !self.view.suppliers.contains(node));
+        fit.map(|(_, it)| it.clone()).collect()
+    }
+
+    /// The ranks that hold the second copies of what clients send this member. They are suppliers if only those are in a second rack.
+    pub fn partners_for_clients(&self) -> Vec<usize> {
+        match self.view.lacks_second_rack(&self.fit_locations()) {
+            true => partners(self.rank(), &self.locations),
+            false => self.partners.clone(),
+        }
+    }
+
+    /// Whether this member only supplies reads, and the others are enough to keep what must be on two nodes, hosts or racks.
+    pub fn spares_disk(&self) -> bool {
         self.view.only_supplies(self.node(), self.nodes.len())
-            && (!self.view.spans_hosts || Location::span_hosts(&Vec::from_iter(fit.map(|(_, it)| it.clone()))))
+            && (!self.view.spans_hosts() || Location::span_hosts(&self.fit_locations()))
+            && !self.view.lacks_second_rack(&self.fit_locations())
     }
 
     pub fn barrier(&self) -> Result<()> {

@@ -12,7 +12,7 @@ use super::inventory::BatchInventory;
 use crate::binding::Bindings;
 use crate::protocol::Durability;
 use crate::protocol::job_state::Outcome;
-use crate::source::{Source, SourceId};
+use crate::source::{Source, SourceId, runs_of};
 use crate::store::Store;
 use crate::store::submit::SubmitHandler;
 
@@ -119,6 +119,13 @@ impl Ingest<'_> {
     pub(super) fn hindrance_to_streams(&self) -> Option<String> {
         if self.member.lacks_second_host() {
             return Some("no second host is left to hold copies of a stream's batches: start a node on one".to_owned());
+        }
+        if self.member.view.lacks_second_rack(&self.member.locations) {
+            let absent = runs_of(self.member.view.absent.iter().map(|&node| node as u64)).join(",");
+            return Some(format!(
+                "no second rack is left to hold copies of a stream's batches: start a node in one; or to go on in one \
+                 rack, make sure that the absent nodes are not running, and start any other again with --gone {absent}"
+            ));
         }
         let reason = "too few nodes are left to keep two copies of a stream's batches: start another";
         (self.member.team.size() < self.config.spec.copies()).then(|| reason.to_owned())

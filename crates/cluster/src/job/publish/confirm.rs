@@ -94,7 +94,7 @@ pub(super) fn confirm(out: &OutFolder, own: Option<Publication>) -> Result<Optio
     let has_streams = out.updates.sources().iter().any(Source::is_stream);
     // Only under `--peers` may a whole result be in a folder that not all hosts share.
     let is_at_risk = (config.spec.parts || has_streams && config.spec.own_inputs)
-        && member.view.spans_hosts
+        && member.view.spans_hosts()
         && !(spans_hosts && copies_seen == part_copies);
     // A team that has published has made what copies it could. If any is amiss since, that is the user's doing.
     let has_tried = team.all_reduce(epoch == member.view.epoch || out.reporter.has_failed_to_copy(), Ord::max)?;
