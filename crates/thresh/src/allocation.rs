@@ -2,23 +2,23 @@
 
 use std::process::Command;
 use std::str::FromStr;
-use std::sync::{LazyLock, mpsc};
-use std::time::Duration;
+use std::sync::{OnceLock, mpsc};
+use std::time::{Duration, Instant};
 
 /// Slurm numbers its batch, extern and interactive steps from here.
 const FIRST_SPECIAL_STEP: u32 = 0xffff_fff0;
-/// A controller that is slower than this is done without, since the other tasks do not wait for long.
-const PATIENCE: Duration = Duration::from_secs(5);
 
 /// The cores of this machine that are ours, if Slurm says.
 pub fn cores() -> Option<usize> {
     variable("SLURM_CPUS_ON_NODE").filter(|&cores| cores > 0)
 }
 
-/// The bytes of this machine's memory that are ours, if Slurm says. `--mem=0` stands for all of it.
-pub fn memory() -> Option<u64> {
-    static ASKED: LazyLock<Option<u64>> = LazyLock::new(ask_for_mebibytes);
-    mebibytes_in_environment().into_iter().chain(*ASKED).min().map(|mebibytes| mebibytes << 20)
+/// The bytes of this machine's memory that are ours, if Slurm says. `--mem=0` stands for all of it. The first call waits for
+/// the controller, for as long as it has `patience`.
+pub fn memory(patience: Duration) -> Option<u64> {
+    static ASKED: OnceLock<Option<u64>> = OnceLock::new();
+    let asked = *ASKED.get_or_init(|| ask_for_mebibytes(patience));
+    mebibytes_in_environment().into_iter().chain(asked).min().map(|mebibytes| mebibytes << 20)
 }
 
 fn mebibytes_in_environment() -> Option<u64> {
@@ -32,16 +32,23 @@ pub fn step() -> Option<u32> {
 }
 
 /// The environment has only what `sbatch` or `salloc` was given, and not what `srun` was.
-fn ask_for_mebibytes() -> Option<u64> {
-    let (job, step, cores, (sender, answer)) =
-        (variable::<String>("SLURM_JOB_ID")?, step()?, cores()?, mpsc::channel());
-    std::thread::spawn(move || {
-        let of_step = scontrol(&["show", "step", &format!("{job}.{step}")]).and_then(|it| share_of_step(&it, cores));
-        let description = mebibytes_in_environment().is_none().then(|| scontrol(&["show", "job", &job])).flatten();
-        sender.send(of_step.into_iter().chain(description.and_then(|it| share_of_job(&it, cores))).reduce(f64::min))
-    });
+fn ask_for_mebibytes(patience: Duration) -> Option<u64> {
+    let (job, step, cores) = (variable::<String>("SLURM_JOB_ID")?, step()?, cores()?);
+    let ask = |kind: &'static str, id: String, share: fn(&str, usize) -> Option<f64>| {
+        let (sender, answer) = mpsc::channel();
+        std::thread::spawn(move || sender.send(scontrol(&["show", kind, &id]).and_then(|it| share(&it, cores))));
+        answer
+    };
+    let (began, mut answers) = (Instant::now(), vec![ask("step", format!("{job}.{step}"), share_of_step)]);
+    answers.extend(mebibytes_in_environment().is_none().then(|| ask("job", job, share_of_job)));
+    let shares = Vec::from_iter(answers.iter().map(|it| it.recv_timeout(patience.saturating_sub(began.elapsed()))));
+    if shares.iter().any(Result::is_err) {
+        tracing::warn!(
+            "scontrol has not answered in {patience:.0?}, so any --mem of srun itself may be exceeded; keep --memory within it"
+        );
+    }
     // A site that does not manage memory has Slurm count 1M for each host.
-    answer.recv_timeout(PATIENCE).ok()?.map(|mebibytes| mebibytes as u64).filter(|&mebibytes| mebibytes > 1)
+    shares.into_iter().flatten().flatten().map(|mebibytes| mebibytes as u64).min().filter(|&mebibytes| mebibytes > 1)
 }
 
 fn share_of_job(description: &str, cores_here: usize) -> Option<f64> {

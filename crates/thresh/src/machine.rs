@@ -17,13 +17,17 @@ const ADDRESSES_PER_THREAD: u64 = 16 << 20;
 /// A thread that has had nothing to do for so long ends, which frees the memory that the allocator keeps for it.
 const THREAD_KEEP_ALIVE: Duration = Duration::from_millis(200);
 
+/// How long Slurm is waited for by a command that can do without its answer.
+pub const SHORT_PATIENCE: Duration = Duration::from_secs(5);
+
 pub fn cores() -> usize {
     let available = std::thread::available_parallelism().map_or(1, usize::from);
     allocation::cores().map_or(available, |allocated| allocated.min(available))
 }
 
-/// The machine's memory, or the tightest limit of the Slurm allocation and the cgroups that this process is in.
-pub fn memory() -> u64 {
+/// The machine's memory, or the tightest limit of the Slurm allocation and the cgroups that this process is in. Slurm is waited for
+/// with this `patience`.
+pub fn memory(patience: Duration) -> u64 {
     let system = rustix::system::sysinfo();
     let groups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
     let limits = groups.lines().filter_map(|line| line.splitn(3, ":").nth(2)).flat_map(|group| {
@@ -34,7 +38,7 @@ pub fn memory() -> u64 {
         Path::new(group).ancestors().flat_map(limit_files)
     });
     let limits = limits.filter_map(|file| fs::read_to_string(file).ok()?.trim().parse().ok());
-    limits.chain(allocation::memory()).fold(system.totalram * u64::from(system.mem_unit), u64::min)
+    limits.chain(allocation::memory(patience)).fold(system.totalram * u64::from(system.mem_unit), u64::min)
 }
 
 /// The memory that a process with so many threads can count on under `ulimit -v` and `ulimit -d`. Those count addresses

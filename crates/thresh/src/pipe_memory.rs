@@ -4,7 +4,6 @@
 use thresh_cluster::{Declared, SourceKind};
 
 use crate::args::Job;
-use crate::machine;
 
 /// The batches of a lane that are being packed and sent take so many bytes for each byte of text in one, and a few more.
 const BYTES_PER_BATCH_BYTE: u64 = 6;
@@ -26,7 +25,7 @@ impl PipeMemory {
         let lanes = inputs.iter().filter(is_pipe);
         let queues = 2 * lanes.clone().filter(|lane| lane.files().second().is_some()).count() as u64;
         let (least, usual) = thresh_reads::queue_bytes(job.cluster.batch_size).into_inner();
-        let spare = job.cluster.memory.unwrap_or_else(machine::memory) / MEMORY_PER_QUEUED_BYTE;
+        let spare = job.cluster.memory.unwrap_or_else(|| job.available_memory()) / MEMORY_PER_QUEUED_BYTE;
         let queue_bytes = usual.min(least.saturating_add(spare / queues.max(1)));
         let lane_bytes = job.cluster.batch_size.saturating_mul(BYTES_PER_BATCH_BYTE).saturating_add(BYTES_PER_LANE);
         let least_bytes = lane_bytes.saturating_mul(lanes.count() as u64).saturating_add(least.saturating_mul(queues));

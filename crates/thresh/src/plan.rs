@@ -90,7 +90,8 @@ pub fn run(args: &Args) -> Result<()> {
 impl Plan {
     fn new(args: &Args, sizes: &[InputSize], genome: Genome) -> Result<Self> {
         let (bases, options) = (sizes.iter().map(InputSize::bases).sum(), args.assembly.options()?);
-        let (threads, memory) = (usize::from(args.threads.get()), args.memory.unwrap_or_else(machine::memory));
+        let (threads, memory) =
+            (usize::from(args.threads.get()), args.memory.unwrap_or_else(|| machine::memory(machine::SHORT_PATIENCE)));
         let share_sent = 1.0 - share_spared(sizes, &options);
         let peak_bytes_per_base = share_sent * genome.memory_per_base(&options);
         let (inputs, batch_bytes) = (sizes.len(), Workload::USUAL_BATCH_BYTES);

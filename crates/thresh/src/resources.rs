@@ -34,7 +34,7 @@ impl Resources {
     /// Those of a command that is one node. Unless the user says otherwise, it takes `cores` threads, and an equal part of
     /// the memory with the other commands of its job on this machine, of which there are `commands_here` in all.
     pub fn of_one_node(job: &Job, cores: usize, commands_here: usize) -> Result<Self> {
-        let available = machine::memory();
+        let available = job.available_memory();
         let memory = job.cluster.memory.unwrap_or(available / 10 * 9 / commands_here as u64);
         ensure!(
             memory <= available,

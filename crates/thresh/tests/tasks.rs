@@ -257,3 +257,17 @@ fn a_job_that_serves_comes_back_though_two_of_its_tasks_have_no_folder() {
         sandbox.assert_same("out", "expected", force);
     }
 }
+
+#[test]
+fn the_memory_of_a_step_is_kept_though_the_controller_is_slow_to_tell_it() {
+    let sandbox = sandbox();
+    // A script that this process had written could be busy, since another thread may have forked meanwhile.
+    std::os::unix::fs::symlink("/bin/sh", sandbox.path("scontrol")).unwrap();
+    sandbox.write("show", "sleep 6; echo TRES=cpu=2,mem=500M,node=1");
+    let path = format!("{}:{}", sandbox.path("").display(), std::env::var("PATH").unwrap());
+    let mut tasks = sandbox.tasks(0, &[0; 2], &format!("assemble {OPTIONS} --log debug -o out 0.fq 1.fq"));
+    let tasks = tasks.iter_mut().map(|task| sandbox.spawn(task.env("PATH", &path).env("SLURM_CPUS_ON_NODE", "2")));
+    assert_eq!(codes(tasks.collect()), [0; 2]);
+    let logs = sandbox.list("").into_iter().filter(|name| name.starts_with("process-"));
+    assert_eq!(logs.filter(|name| sandbox.read(name).contains("has 1 threads and 225 MiB")).count(), 2);
+}

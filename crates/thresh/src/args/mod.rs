@@ -5,6 +5,7 @@ mod values;
 use std::collections::BTreeSet;
 use std::num::NonZeroU16;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::builder::{NonEmptyStringValueParser, PathBufValueParser, TypedValueParser};
@@ -17,7 +18,7 @@ use self::values::{
     List, MinCount, parse_haplotypes, parse_k, parse_min_count, parse_prefix, parse_ranks, parse_two_files, read_list,
 };
 pub use self::values::{NOWHERE, parse_seconds, parse_size, peer_list};
-use crate::lanes;
+use crate::{lanes, machine};
 
 /// The limit on `--nodes`. It is four times the largest job that has been tested.
 pub const MOST_NODES: usize = 4096;
@@ -346,6 +347,13 @@ impl Job {
     pub fn options(&self) -> Result<Options> {
         let options = self.assembly.options()?;
         Ok(Options { trim: options.trim && !self.cluster.serve, ..options })
+    }
+
+    /// The memory that the machine and Slurm allow. Without `--memory` nothing else tells how much to take, so a slow
+    /// controller gets half of the time for which other nodes wait.
+    pub fn available_memory(&self) -> u64 {
+        let longer = if self.cluster.memory.is_none() { self.cluster.pause_limit / 2 } else { 0 };
+        machine::memory(machine::SHORT_PATIENCE.max(Duration::from_secs(longer)))
     }
 }
 

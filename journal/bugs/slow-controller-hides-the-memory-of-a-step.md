@@ -1,0 +1,14 @@
+# A slow controller made a task ignore `srun --mem`
+
+**Found by.** A developer, while following a tester's lead.
+
+**How it showed.** With an `scontrol` that answered after 6 s, the tasks of a step of 500M each took a share of the whole machine's memory, without a word.
+
+**Cause.** [A task asks the controller](srun-by-itself-ignores-mem.md) once or twice. Both calls together had 5 s, and if the second was late, the answer to the first was dropped too.
+
+**Fix.** The two are asked at once, and each answer counts by itself. Without `--memory`, a task waits for half of `--pause-limit`. If that passes, it says that it goes on without the figure.
+Nothing else knows what `srun` was given, unless Slurm has put it on a cgroup, which is always read.
+
+**Test.** `the_memory_of_a_step_is_kept_though_the_controller_is_slow_to_tell_it`. Without the longer wait, neither task had the step's memory.
+
+**Cost.** A controller that hangs delays a task by a minute, instead of 5 s. An `scontrol` that fails is still done without, since a container may have none that works.
