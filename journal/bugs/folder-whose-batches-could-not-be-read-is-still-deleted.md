@@ -10,7 +10,7 @@ If that disk was also full, the job had paused before the earlier fix, so that c
 
 **Fix.** Such a node says so in its hello. While a stream is open it counts as one without its folder, so the job waits if a node of a second host is so too, or has lost its folder.
 After a success, its folder is deleted only if one process has been in both the job's last team and the one that the folder had at the start. Otherwise it is set aside, or stays
-on a full disk, with a warning. If the other disk is old and not empty, [other reads are still taken](old-disk-and-unreadable-disk-let-other-reads-in.md).
+on a full disk, with a warning. If the other disk is old and not empty, [other reads were still taken](old-disk-and-unreadable-disk-let-other-reads-in.md), until a later fix.
 
 **Test.** `a_node_that_cannot_read_its_batches_is_awaited_if_another_has_lost_its_disk`, in which the job does not pause without the fix.
 `a_full_disk_keeps_the_batches_that_could_not_be_read_at_the_start` and `a_folder_whose_batches_could_not_be_read_at_the_start_is_set_aside` find the folder gone.

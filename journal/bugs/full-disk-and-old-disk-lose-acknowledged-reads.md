@@ -15,8 +15,8 @@ its batches, and supplies them like one whose disk has filled up later. If it ha
 A folder that could not be read at the start is deleted only if its job has no stream, or if one process has been in both its last team and the job's.
 Otherwise it stays, with a warning.
 
-If the disk hangs, or its folder cannot be opened either, the job still takes other reads in this case. That [is open](old-disk-and-unreadable-disk-let-other-reads-in.md), and the folder
-can be deleted if its node is started again with a repaired disk. If all disks that knew of a batch are lost or old, the job sees the very bytes of one that has never had it.
+If the disk hangs, or its folder cannot be opened either, the job [now waits](old-disk-and-unreadable-disk-let-other-reads-in.md).
+ If all disks that knew of a batch are lost or old, the job sees the very bytes of one that has never had it.
 
 This fix [took a folder for read if only its manifest was](folder-whose-batches-could-not-be-read-is-still-deleted.md), which is mended.
 

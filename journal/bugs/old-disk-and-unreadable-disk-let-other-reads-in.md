@@ -1,17 +1,27 @@
-# With one old disk and one unreadable disk, other reads replace acknowledged ones (open)
+# With one old disk and one unreadable disk, other reads replaced acknowledged ones
 
-**Found by.** A tester of [the fix](full-disk-and-old-disk-lose-acknowledged-reads.md).
+**Found by.** A tester of [the fix](full-disk-and-old-disk-lose-acknowledged-reads.md). A tester of the core found that `--gone` for the other holder did the same.
 
-**How it showed.** Node 0 of three was away while the others acknowledged 32 batches. All were started again, node 1 with an earlier copy of its folder, and node 2
-with a disk that gave errors for its files of batches. Other reads were accepted and assembled, and all exited with 0.
+**How it showed.** Node 0 of three was away while the others acknowledged 32 batches. All were started again, node 1 with an earlier copy of its folder or not at all, and node 2
+with a disk that gave errors for its files of batches. Other reads were accepted and assembled, and all exited with 0. So it went if the folder of node 2 lay beside that of another rank.
 
-The unread folder [now stays](folder-whose-batches-could-not-be-read-is-still-deleted.md). But only the process that has failed to read it knows that. If the node is started again
-with a repaired disk before the end, the success deletes the first reads without a warning, which the tester saw once. By the code, so may another node that shares the state folder.
+**Cause.** An old disk looks like a sound one, so the job saw a single sick disk, and went on. Only blank nodes looked beside their folders, and only for nodes that had joined.
+A disk that recovered was tried, but what it held was listed only when a team began, by when it could fail again.
 
-**Cause.** An old disk looks like a sound one, so the job sees a single sick disk, and goes on. It knows that it has not read that disk, and could wait as it does for an absent node.
-By the code, it likewise goes on if the only copy lies under [another rank](two-hosts-that-swap-ranks-lose-and-delete-acknowledged-reads.md), beside the folder of a node that is not blank,
-or if an unreadable disk recovers and fails again before the first team has read it.
+**Fix.** If most of the last team have been restarted while a stream is open, the job waits for a folder that nobody has read, as it does for an absent node.
 
-**Fix.** There is none yet. To wait for every unreadable disk would stop each job with an open stream that starts with one sick disk, which the guide says goes on. That has not been tried.
+- A node that cannot read its folder at all is always awaited.
+- One that can read its manifest shows which team was the last. It is awaited unless two other members of that team have been read whole, or all that it has missed are the bodies of batches.
+- Each node looks beside its own folder. A blank one also counts the folder of a node that is said to be gone.
+- What a recovered disk holds is listed at once.
 
-**Test.** `tests/known/histories/old-disk-and-unreadable-disk-let-other-reads-in.sh`, which is expected to fail.
+If those two others are both old, other reads can still be taken. The job then sees just what it sees with two sound disks and a bad sector, which must not stop it.
+Likewise a job that no readable disk has heard of looks like a new one with one sick disk, which begins.
+
+**Test.** `a_disk_that_cannot_be_read_is_awaited_since_another_may_be_old`, `the_last_holder_is_awaited_if_the_other_is_gone` and
+`a_folder_of_another_rank_is_awaited_though_it_lies_beside_one_that_is_in_use`. Without the fix the job does not pause.
+
+**Changed tests.** `nodes_without_their_folders_do_not_vouch_that_a_stream_has_saved_nothing` ended by demanding that the job go on beside one unreadable disk, which is this bug. It now sees the
+pause, applies its remedy, and asserts the same as before. Four tests that an unread folder is kept used this bug to get there, and now use `--gone`.
+
+**Cost.** A job with an open stream no longer resumes by itself if one disk hangs or cannot be read at all. When it is resumed under `--peers`, each node reads the manifests of all nodes that share its state folder.

@@ -11,7 +11,7 @@ After the success, each node deleted every folder on its host that had the job's
 **Fix.** A job with an open stream waits if a blank node sees a folder of it, and the node of that number has come blank too. The pause names the folder, its host and the remedy.
 
 A success deletes a folder of another rank with a stream's batches only if one process has been in both its last team and the job's, or if its node has seen the success.
-Otherwise the folder is set aside, with a warning. Only blank nodes look beside their folders, so [one case is still open](old-disk-and-unreadable-disk-let-other-reads-in.md).
+Otherwise the folder is set aside, with a warning. At first only blank nodes looked beside their folders, which [left one case](old-disk-and-unreadable-disk-let-other-reads-in.md).
 
 **Test.** `two_hosts_that_have_swapped_their_ranks_take_no_other_reads`, in which the job does not pause without the fix, and
 `a_folder_of_another_rank_that_the_job_has_not_read_is_set_aside`, which finds the folder gone.

@@ -102,6 +102,12 @@ pub(crate) fn other_reads(stream: &Source, ordinal: u64) -> String {
     format!("batch {ordinal} of {stream} was submitted before with other reads; submit those again, or start afresh")
 }
 
+pub(crate) fn cannot_confirm(stream: &Source) -> String {
+    format!(
+        "{stream} is closed, and the job cannot read the list of its batches; submit all of the reads that it was closed with"
+    )
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -155,7 +155,7 @@ pub struct Config {
     /// The ids of earlier jobs of this name that have succeeded, as far as this node has kept a record of them. No
     /// manifest that another node has kept can revive those.
     pub finished_jobs: Vec<u64>,
-    /// The jobs of this name with streamed reads in folders of other nodes, which lie beside this node's blank one: the
+    /// The jobs of this name with streamed reads in folders of other nodes, which lie beside this node's own: the
     /// paths, by job and node. If that node comes without its folder, the ranks have changed, and no other reads may be taken.
     pub jobs_beside: BTreeMap<(u64, usize), String>,
     /// Where it runs.

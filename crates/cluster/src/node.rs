@@ -178,7 +178,7 @@ impl Node {
         self.follower.manifest.latest().map(SavedJob::of)
     }
 
-    /// Whether it could read all of its files of batches when it started.
+    /// Whether it could read all the bindings in its folder when it started.
     pub fn was_read_whole(&self) -> bool {
         self.context.store.was_read_whole()
     }

@@ -95,7 +95,7 @@ pub fn find_folders(job: &Job, state: &StateDir, mark: Mark, nodes: impl Iterato
 
 /// See [`Config::jobs_beside`]. The other nodes may be making or deleting their folders, so one that cannot be read is passed over.
 pub fn jobs_beside(job: &Job, state: &StateDir, mark: Mark, own: usize) -> Result<BTreeMap<(u64, usize), String>> {
-    if state.node(own).saved_job()?.is_some() {
+    if state.node(own).saved_job()?.is_some_and(|it| !it.has_open_stream()) {
         return Ok(BTreeMap::new());
     }
     let (command, others) = (command_digest(job)?, state.node_numbers()?.into_iter().filter(|&node| node != own));

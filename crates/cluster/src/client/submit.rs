@@ -19,7 +19,7 @@ use tokio::sync::mpsc::UnboundedReceiver;
 
 use super::requests::Client;
 use super::retries::{ClientError, Retries};
-use crate::binding::Binding;
+use crate::binding::{Binding, cannot_confirm};
 use crate::protocol::messages::{JobUpdate, heartbeat_interval};
 use crate::protocol::view::View;
 use crate::protocol::{Request, Response, primary};
@@ -45,6 +45,8 @@ pub struct SavedBatch {
     pub reads: u64,
     /// The number of their bases.
     pub bases: u64,
+    /// Whether its stream is closed, and the job cannot tell with which reads. Only the checksum of all batches shows that.
+    pub is_in_doubt: bool,
     digest: u64,
     is_last: bool,
     /// The team that has saved it.
@@ -82,6 +84,15 @@ impl Client {
     /// Finds one of the streams that the job was started with.
     pub async fn stream(&self, name: &str) -> Result<Submission<'_>, ClientError> {
         let job_update = self.job_update(None).await?;
+        // Every node is a member or absent. A client that knew only some would take those for all members.
+        let members = job_update.arguments.iter().flat_map(|it| it.processes.keys());
+        if let Some(last) = members.chain(&job_update.view.absent).max().filter(|&&last| last >= self.nodes) {
+            return Err(ClientError::Refused(format!(
+                "the job has {} nodes, but --peers lists {}; give the list that the job's nodes were given",
+                last + 1,
+                self.nodes
+            )));
+        }
         let streams =
             || job_update.sources.iter().flat_map(|sources| sources.iter()).filter(|source| source.is_stream());
         let source = streams().find(|source| source.declared.name == name).ok_or_else(|| {
@@ -137,9 +148,10 @@ impl Submission<'_> {
             };
             let saved = client.routes.call(LIMITS_WHILE_THERE * limit, node, &request);
             match tokio::select! { biased; answer = saved => answer, answer = is_lost => answer } {
-                Ok(Response::Done) => {
+                Ok(answer @ (Response::Done | Response::SavedInDoubt)) => {
                     let (reads, bases, epoch) = (summary.reads, summary.bases, job_update.view.epoch);
-                    return Ok(SavedBatch { ordinal, reads, bases, digest, is_last, epoch, kept: Some(batch.clone()) });
+                    let (is_in_doubt, kept) = (matches!(answer, Response::SavedInDoubt), Some(batch.clone()));
+                    return Ok(SavedBatch { ordinal, reads, bases, is_in_doubt, digest, is_last, epoch, kept });
                 }
                 answer => retries.after(answer).await?,
             }
@@ -147,20 +159,25 @@ impl Submission<'_> {
         }
     }
 
-    /// Acknowledges the batches that are `saved`, each only after all before it, and reports each. Returns once no more come.
+    /// Acknowledges the batches that are `saved`, each only after all before it, and reports each. Once no more come, it
+    /// gives the rest, which begin with one that is missing or in doubt.
     pub async fn acknowledge_in_order<E: From<ClientError>>(
         &self,
         mut saved: UnboundedReceiver<SavedBatch>,
         mut report: impl FnMut(&SavedBatch) -> Result<(), E>,
-    ) -> Result<(), E> {
-        let (mut waiting, mut next) = (BTreeMap::new(), 0);
+    ) -> Result<Vec<SavedBatch>, E> {
+        let (mut waiting, mut next) = (BTreeMap::<u64, SavedBatch>::new(), 0);
         while let Some(group) = self.gather(&mut saved).await {
             waiting.extend(group.into_iter().map(|batch| (batch.ordinal, batch)));
-            let ready = Vec::from_iter(std::iter::from_fn(|| waiting.remove(&next).inspect(|_| next += 1)));
+            let mut ready = Vec::new();
+            while waiting.get(&next).is_some_and(|it| !it.is_in_doubt) {
+                ready.extend(waiting.remove(&next));
+                next += 1;
+            }
             self.acknowledge(&ready).await?;
             ready.iter().try_for_each(&mut report)?;
         }
-        Ok(())
+        Ok(waiting.into_values().collect())
     }
 
     /// Gives the next group of what is `saved` that is worth acknowledging together, unless no more comes.
@@ -183,6 +200,9 @@ impl Submission<'_> {
             if self.save_again(&mut batches, epoch).await? {
                 (retries, job_update) = (client.retries(), client.job_update(None).await?);
                 continue;
+            }
+            if batches.iter().any(|it| it.is_in_doubt) {
+                return Err(ClientError::Refused(cannot_confirm(&self.source)));
             }
             // A stream that is closed has saved no other reads than its own, and its job may end at any moment.
             if self.source.closed.is_some() {
@@ -208,6 +228,12 @@ impl Submission<'_> {
         }
         let is_any = !saves.is_empty();
         stream::iter(saves).buffer_unordered(BATCHES_IN_FLIGHT).try_collect().await.map(|()| is_any)
+    }
+
+    /// Fails unless these are all the batches with which the stream was closed. That ends any doubt of them.
+    pub fn confirm(&self, digests: &BatchDigests) -> Result<(), ClientError> {
+        let is_same = self.source.closed == Some(digests.checksum());
+        is_same.then_some(()).ok_or_else(|| ClientError::Refused(cannot_confirm(&self.source)))
     }
 
     /// Says that the stream consists of these batches, all of which have been saved.

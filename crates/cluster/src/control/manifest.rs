@@ -265,6 +265,11 @@ impl SavedJob {
     pub fn has_stream(&self) -> bool {
         self.sources.iter().any(Source::is_stream)
     }
+
+    /// Whether it may still take such reads.
+    pub fn has_open_stream(&self) -> bool {
+        self.sources.iter().any(Source::is_open)
+    }
 }
 
 fn incarnations_of_team(manifest: &JobManifest) -> Vec<u64> {

@@ -343,6 +343,10 @@ impl JobManifest {
         self.sources.iter().any(Source::is_stream)
     }
 
+    pub fn has_open_stream(&self) -> bool {
+        self.sources.iter().any(Source::is_open)
+    }
+
     pub fn close(&mut self, id: SourceId, checksum: SourceChecksum) {
         if let Some(index) = self.sources.iter().position(|source| source.id == id && source.is_open()) {
             Arc::make_mut(&mut self.sources)[index].closed = Some(checksum);

@@ -35,7 +35,7 @@ pub(crate) enum Past {
     OutOfReach,
     /// It can write nothing either, but has read bindings of streams that they have left.
     ReadOnly,
-    /// It could not read all of their files of batches. It may be like [`Past::ReadOnly`] too.
+    /// It could not read parts of their files of batches that may hold bindings. It may be like [`Past::ReadOnly`] too.
     PartlyRead { is_read_only: bool },
 }
 

@@ -144,4 +144,6 @@ pub(crate) enum Response {
     /// The leader is seeing to it, and will soon be gone. So ask it again, and no other node.
     Underway,
     Echo(Bytes),
+    /// The batch is saved, but its stream is closed, and this team has lost what would show that the batch belongs to it.
+    SavedInDoubt,
 }

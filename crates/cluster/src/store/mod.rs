@@ -103,6 +103,8 @@ pub(crate) struct Store {
     writing: Arc<Semaphore>,
     /// Held by the one thread that is checking every replica.
     scrubbing: Mutex<()>,
+    /// Held by the one thread that is trying the gaps again. It says whether an epoch has begun.
+    rescanning: Mutex<bool>,
     /// Whatever waits for the disk holds a clone of this, and leaves in it when it began and ended.
     disk_work: Arc<Mutex<Option<Range<Instant>>>>,
     activity: Arc<AtomicU64>,
@@ -123,11 +125,9 @@ struct State {
     /// Replicas that could not be read for a reason that may pass. They are listed again once they can be.
     unreadable: Vec<Replica>,
     /// The parts of segments that could not be read when the store was opened, likewise.
-    unscanned: Vec<(Arc<dyn File>, Range<u64>)>,
-    /// Whether there have ever been such parts.
+    unscanned: Vec<(Arc<dyn File>, segment::Gap)>,
+    /// Whether some of those may have hidden bindings.
     has_had_gaps: bool,
-    /// Whether [`Store::watch_gaps`] has found since that they can be read.
-    have_gaps_passed: bool,
     /// The lists with which clients have asked to close streams. The job's state says which of them counts.
     digest_lists: BTreeMap<(SourceId, SourceChecksum), Arc<BatchDigests>>,
     /// For each closed stream, the list that counts.
@@ -166,43 +166,55 @@ impl Store {
             let file = platform.disk.open(name)?;
             let gaps =
                 segment::scan(&*file, 0..u64::MAX, &activity, |offset, record| state.take_in(&file, offset, record));
-            if let Some((_, error)) = gaps.first() {
-                tracing::warn!("cannot read all of {name}: {error}; other copies of its batches will be used");
+            if let Some(segment::Gap { reason, .. }) = gaps.first() {
+                tracing::warn!("cannot read all of {name}: {reason}; other copies of its batches will be used");
             }
-            state.unscanned.extend(gaps.into_iter().map(|(gap, _)| (file.clone(), gap)));
+            state.unscanned.extend(gaps.into_iter().map(|gap| (file.clone(), gap)));
             // The process that wrote the file may have died before it synced.
             state.note_unsynced(&file);
             state.add_segment(file);
         }
-        state.has_had_gaps = !state.unscanned.is_empty();
-        let (syncing, scrubbing, disk_work) = Default::default();
+        state.has_had_gaps = state.has_gaps();
+        let (syncing, scrubbing, rescanning, disk_work) = Default::default();
         let writing = Arc::new(Semaphore::new(MOST_WRITES));
-        Ok(Self { platform, incarnation, state: Mutex::new(state), syncing, writing, scrubbing, disk_work, activity })
+        let state = Mutex::new(state);
+        Ok(Self { platform, incarnation, state, syncing, writing, scrubbing, rescanning, disk_work, activity })
     }
 
-    /// Whether all segments could be read when the store was opened.
+    /// Whether parts of segments that may hold bindings have yet to be read.
+    pub fn has_gaps(&self) -> bool {
+        self.state.lock().has_gaps()
+    }
+
+    /// Whether there were no such parts when the store was opened.
     pub fn was_read_whole(&self) -> bool {
         !self.state.lock().has_had_gaps
     }
 
-    /// Whether parts of segments could not be read then, and have not been seen to recover.
-    pub fn has_gaps(&self) -> bool {
-        let state = self.state.lock();
-        state.has_had_gaps && !state.have_gaps_passed
-    }
-
-    /// Tries those parts until they can be read. Their records are listed only when an epoch begins.
+    /// Tries those parts until they have been read, or an epoch has begun. From then on, only a new epoch lists their records.
     pub async fn watch_gaps(self: Arc<Self>) {
-        let gaps = Arc::new(self.state.lock().unscanned.clone());
-        while self.has_gaps() {
-            let gaps = gaps.clone();
-            let can_be_read = |(file, part): &(Arc<dyn File>, Range<u64>)| {
-                segment::scan(&**file, part.clone(), &AtomicU64::default(), |_, _| ()).is_empty()
+        loop {
+            let store = self.clone();
+            let try_again = move || {
+                let has_begun = store.rescanning.lock();
+                (!*has_begun).then(|| store.scan_gaps(&AtomicU64::default())).is_some()
             };
-            let have_passed = self.platform.scheduler.offload(move || gaps.iter().all(can_be_read)).await;
-            self.state.lock().have_gaps_passed = have_passed;
+            if !self.platform.scheduler.offload(try_again).await || !self.has_gaps() {
+                return;
+            }
             sleep(GAP_REST).await;
         }
+    }
+
+    fn scan_gaps(&self, activity: &AtomicU64) {
+        let (unscanned, mut left) = (self.state.lock().unscanned.clone(), Vec::new());
+        for (file, gap) in unscanned {
+            let gaps = segment::scan(&*file, gap.part, activity, |offset, record| {
+                self.state.lock().take_in(&file, offset, record)
+            });
+            left.extend(gaps.into_iter().map(|gap| (file.clone(), gap)));
+        }
+        self.state.lock().unscanned = left;
     }
 
     /// Rises during work that goes through whole files, which is checking them and syncing them.
@@ -403,13 +415,10 @@ impl Store {
     /// Tries again to read the replicas that could not be read, and lists those that now can be.
     pub fn retry_unreadable(&self) {
         self.state.lock().has_dropped_replicas = false;
-        let unscanned = std::mem::take(&mut self.state.lock().unscanned);
-        for (file, part) in unscanned {
-            let gaps = segment::scan(&*file, part, &self.activity, |offset, record| {
-                self.state.lock().take_in(&file, offset, record)
-            });
-            self.state.lock().unscanned.extend(gaps.into_iter().map(|(gap, _)| (file.clone(), gap)));
-        }
+        let mut has_begun = self.rescanning.lock();
+        *has_begun = true;
+        self.scan_gaps(&self.activity);
+        drop(has_begun);
         let unreadable = std::mem::take(&mut self.state.lock().unreadable);
         for replica in unreadable {
             match replica.read() {
@@ -518,6 +527,10 @@ impl State {
             self.bindings.entry(source).or_default().merge(bindings);
         }
         is_in_time
+    }
+
+    fn has_gaps(&self) -> bool {
+        self.unscanned.iter().any(|(_, gap)| !gap.is_batch)
     }
 
     fn list(&mut self, replica: Replica) {

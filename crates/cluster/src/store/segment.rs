@@ -44,6 +44,11 @@ impl Header {
         xxh3_64(&bytemuck::bytes_of(self)[..HEADER_BYTES - 8]).to_le_bytes()
     }
 
+    fn is_of_batch(&self) -> bool {
+        let [_, _, _, flags, ..] = self.fields.map(u64::from_le_bytes);
+        flags & (DIGEST_LIST | BINDINGS) == 0
+    }
+
     /// It fails unless the header is sound, and its body has at `most` so many bytes.
     fn body_length(&self, most: u64) -> io::Result<u64> {
         let [.., length, _] = self.fields.map(u64::from_le_bytes);
@@ -119,13 +124,11 @@ pub(super) fn read(file: &dyn File, offset: u64, length: u64) -> io::Result<Reco
     decode(&header, Bytes::from(bytes).slice(HEADER_BYTES..))
 }
 
-fn read_with_length(file: &dyn File, offset: u64) -> io::Result<(Record, u64)> {
+/// Gives the header at `offset`, and the length of its body.
+fn read_header(file: &dyn File, offset: u64) -> io::Result<(Header, u64)> {
     let mut header = Header::zeroed();
     file.read_at(offset, bytemuck::bytes_of_mut(&mut header))?;
-    let length = header.body_length(file.size()?)?;
-    let mut body = vec![0; length as usize];
-    file.read_at(offset + HEADER_BYTES as u64, &mut body)?;
-    Ok((decode(&header, body.into())?, HEADER_BYTES as u64 + length))
+    Ok((header, header.body_length(file.size()?)?))
 }
 
 fn decode(header: &Header, body: Bytes) -> io::Result<Record> {
@@ -150,33 +153,46 @@ pub(super) fn is_damage(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof)
 }
 
-/// Visits every sound record in a part of a file, with its offset. Gives the gaps that could not be read for a reason
-/// that may pass, each with that reason. It adds to `progress` for each record, and while it searches past damage.
+/// A part of a file that could not be read, for a reason that may pass.
+#[derive(Clone)]
+pub(super) struct Gap {
+    pub part: Range<u64>,
+    pub reason: String,
+    /// Whether its header shows that it is one batch, and so hides no bindings.
+    pub is_batch: bool,
+}
+
+/// Visits every sound record in a part of a file, with its offset, and gives the gaps. It adds to `progress` for each
+/// record, and while it searches past damage.
 pub(super) fn scan(
     file: &dyn File,
     part: Range<u64>,
     progress: &AtomicU64,
     mut visit: impl FnMut(u64, Record),
-) -> Vec<(Range<u64>, io::Error)> {
+) -> Vec<Gap> {
+    let gap = |part, error: io::Error, is_batch| Gap { part, reason: error.to_string(), is_batch };
     let end = match file.size() {
         Ok(size) => size.min(part.end),
-        Err(error) => return vec![(part, error)],
+        Err(error) => return vec![gap(part, error, false)],
     };
     let (mut offset, mut gaps) = (part.start, Vec::new());
     while offset < end {
-        match read_with_length(file, offset) {
-            Ok((record, length)) => {
-                visit(offset, record);
-                progress.fetch_add(1, Relaxed);
-                offset += length;
+        let past_record = read_header(file, offset).and_then(|(header, length)| {
+            let (mut body, next) = (vec![0; length as usize], offset + HEADER_BYTES as u64 + length);
+            match file.read_at(offset + HEADER_BYTES as u64, &mut body) {
+                Ok(()) => visit(offset, decode(&header, body.into())?),
+                Err(error) if is_damage(&error) => return Err(error),
+                Err(error) => gaps.push(gap(offset..next, error, header.is_of_batch())),
             }
-            Err(error) => {
-                let (next, error) =
-                    next_header(file, offset + 1, end, progress).map_or_else(|it| (end, it), |next| (next, error));
-                gaps.extend((!is_damage(&error)).then_some((offset..next, error)));
-                offset = next;
-            }
-        }
+            progress.fetch_add(1, Relaxed);
+            Ok(next)
+        });
+        offset = past_record.unwrap_or_else(|error| {
+            let (next, error) =
+                next_header(file, offset + 1, end, progress).map_or_else(|it| (end, it), |next| (next, error));
+            gaps.extend((!is_damage(&error)).then(|| gap(offset..next, error, false)));
+            next
+        });
     }
     gaps
 }

@@ -17,7 +17,7 @@ use thresh_reads::Batch;
 
 use super::Store;
 use super::replicator::Replicator;
-use crate::binding::{Binding, Bindings, other_reads};
+use crate::binding::{Binding, Bindings, cannot_confirm, other_reads};
 use crate::protocol::{Durability, Response};
 use crate::source::{BatchDigests, BatchId, BatchVersion, Source, SourceId};
 
@@ -60,13 +60,25 @@ impl SubmitHandler {
         if matches!(is_in_time, Ok(true)) {
             (self.on_saved)(stream);
         }
-        self.answer(is_in_time)
+        match self.answer(is_in_time) {
+            Response::Done if self.is_in_doubt(stream, ordinal) => Response::SavedInDoubt,
+            answer => answer,
+        }
+    }
+
+    /// Whether the stream is closed, and nothing here says with which reads under this ordinal.
+    fn is_in_doubt(&self, stream: &Source, ordinal: u64) -> bool {
+        let is_bound = || self.bindings.lock().get(&stream.id).is_some_and(|it| it.by_ordinal.contains_key(&ordinal));
+        stream.closed.is_some() && self.store.select_versions(stream).is_none() && !is_bound()
     }
 
     /// Binds all of these batches or none, and answers [`Response::Done`] once that is synced.
     pub async fn bind(&self, stream: &Source, asked: BTreeMap<u64, Binding>) -> Response {
         if let Some(hindrance) = &self.hindrance {
             return Response::Later(hindrance.clone());
+        }
+        if asked.keys().any(|&ordinal| self.is_in_doubt(stream, ordinal)) {
+            return Response::Refused(cannot_confirm(stream));
         }
         let (epoch, source) = (self.replicator.epoch, stream.id);
         let bound = self.bindings.lock().get(&source).map_or(0, Bindings::batches);

@@ -373,7 +373,7 @@ impl Feeder {
         let stream = runtime.block_on(client.stream(&self.pipe.stream))?;
         let digests = match self.spool.take() {
             Some(Spooled { spool, .. }) => {
-                spool.for_each(|ordinal, batch| Ok(runtime.block_on(stream.submit(ordinal, batch))?))?
+                spool.for_each(|ordinal, batch| Ok(runtime.block_on(stream.save(ordinal, batch)).map(drop)?))?
             }
             None if self.has_reads() => submit_all(runtime, &stream, self.open()?, None)?,
             None => return Ok(()),

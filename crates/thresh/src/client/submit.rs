@@ -158,21 +158,28 @@ pub fn submit_all(
             throughput.add(&label, batch);
             report.map_or(Ok(()), |report| report(batch))
         });
-        tokio::select! { biased; result = all => result, () = failure.notified() => Ok(()) }
+        tokio::select! { biased; result = all => result, () = failure.notified() => Ok(Vec::new()) }
     };
-    let digests = std::thread::scope(|scope| {
+    let (in_doubt, digests) = std::thread::scope(|scope| {
         let acknowledging = scope.spawn(|| runtime.block_on(acknowledge).inspect_err(|_| lift_limit()));
         // The channel is closed only if acknowledging has failed, and that error is the one that counts.
         let digests = measure(source.declared.batch_size, reads, move |ordinal, batch| {
             drop(runtime.block_on(limit.subscribe().wait_for(|&limit| ordinal < limit)));
             let saved = runtime.block_on(stream.save(ordinal, batch)).inspect_err(|_| lift_limit())?;
-            Ok(sender.send(if report.is_some() { saved } else { saved.unkept() })?)
+            if saved.is_in_doubt {
+                lift_limit();
+            }
+            Ok(sender.send(if *limit.borrow() < u64::MAX { saved } else { saved.unkept() })?)
         });
         if digests.is_err() {
             failure.notify_one();
         }
-        acknowledging.join().expect("a panic ends the process").and(digests)
+        acknowledging.join().expect("a panic ends the process").and_then(|rest| Ok((rest, digests?)))
     })?;
+    if let Some(report) = report.filter(|_| !in_doubt.is_empty()) {
+        stream.confirm(&digests)?;
+        in_doubt.iter().inspect(|batch| throughput.add(&label, batch)).try_for_each(report)?;
+    }
     throughput.log(&label, "in all");
     Ok(digests)
 }

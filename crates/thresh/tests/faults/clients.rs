@@ -102,8 +102,10 @@ fn a_client_that_has_missed_an_epoch_still_brings_a_closed_stream_its_list() {
     job.start_all();
     job.await_pause("on no live node");
     let stream = job.stream();
-    stream.submit(1, &SAMPLE.batches[0]).unwrap();
-    stream.save(0..SAMPLE.batches.len());
+    // Each is saved, but none can be acknowledged.
+    for (ordinal, batch) in [(1, &SAMPLE.batches[0])].into_iter().chain(SAMPLE.batches.iter().enumerate()) {
+        assert_refused(stream.submit(ordinal, batch), "cannot read the list");
+    }
     job.await_pause("not just those");
 
     let epoch = job.await_whole_raft_group().epoch;
@@ -111,6 +113,38 @@ fn a_client_that_has_missed_an_epoch_still_brings_a_closed_stream_its_list() {
     job.await_status("the next team pauses", |status| status.epoch > epoch && status.pause.is_some());
     stream.close();
     job.ends_well();
+}
+
+#[test]
+fn a_closed_stream_that_has_lost_its_list_acknowledges_only_its_own_reads() {
+    let mut job = Setup { args: vec!["--stream", STREAM], pause_limit: 30, ..Setup::nodes(3) }.start();
+    job.change(|script| script.holds = [(0, Spot::SCATTER)].into());
+    job.half_saved().finish();
+    job.kill(job.all());
+    job.all().for_each(|node| job.delete_batches(node));
+    job.start_all();
+    job.await_pause("on no live node");
+
+    let reads = std::fs::read_to_string(job.path(STREAM)).unwrap();
+    std::fs::write(job.path("other.fq"), reads.replacen("\nA", "\nC", 20)).unwrap();
+    let mut other = job.submitter("other.fq --no-close");
+    other.fails_saying(&["cannot read the list"]);
+    assert!(!other.output().contains("saved 0 "), "{}", other.output());
+
+    let mut same = job.submitter(STREAM);
+    same.succeeds();
+    assert_eq!(same.output().lines().filter(|line| line.starts_with("saved ")).count(), SAMPLE.batches.len());
+    job.ends_well();
+}
+
+/// It would bind its batches on those nodes alone.
+#[test]
+fn a_client_that_lists_only_some_of_the_peers_is_refused() {
+    let mut job = Setup::nodes(3).run();
+    let mut client = job.client_command(&format!("submit {STREAM} --stream {STREAM} --no-close"), &job.peers()[..1]);
+    client.fails_saying(&["the job has 3 nodes, but --peers lists 1"]);
+    job.supply_stream();
+    job.succeeds();
 }
 
 #[test]

@@ -73,6 +73,12 @@ fn nodes_without_their_folders_do_not_vouch_that_a_stream_has_saved_nothing() {
     job.kill([0, 1]);
     fill_disks(&job, &[2]);
     [0, 1].into_iter().for_each(|node| job.start_node(node));
+    job.await_pause("nodes 2 cannot use their state folders");
+
+    job.kill([2]);
+    job.wipe(2);
+    fill_disks(&job, &[]);
+    job.start_node(2);
     assert_refused(job.stream().submit(1, &SAMPLE.batches[2]), "other reads");
     job.stream().finish();
     job.succeeds();
@@ -154,11 +160,79 @@ fn a_full_disk_is_heard_before_two_old_ones_take_other_reads() {
     job.succeeds();
 }
 
+/// An old disk looks like a sound one, so the job sees only one that is sick.
+#[test]
+fn a_disk_that_cannot_be_read_is_awaited_since_another_may_be_old() {
+    let mut job = known_only_to_node_2(&[0], &[1]);
+    for fault in [DiskFault::Unusable(Some(libc::EIO)), DiskFault::FullAndBatchesFail, DiskFault::BatchesFail] {
+        job.kill(job.running());
+        job.change(|script| script.disks = [(2, fault)].into());
+        job.start_all();
+        job.await_pause("nodes 2 cannot use their state folders");
+    }
+    // The disk recovers for long enough to be read once.
+    job.hold(2, Spot::START);
+    fill_disks(&job, &[]);
+    job.await_status("there is a team", |status| status.epoch > 0 && status.pause.is_none());
+    job.change(|script| script.disks = [(2, DiskFault::BatchesFail)].into());
+    job.release_all();
+    assert_refused(job.stream().submit(1, &SAMPLE.batches[2]), "other reads");
+    fill_disks(&job, &[]);
+    job.stream().save(0..SAMPLE.batches.len());
+    job.stream().close();
+    job.succeeds();
+}
+
+/// Two others of the last team have been read whole, or what could not be read is known to hide no binding.
+#[test]
+fn bad_sectors_do_not_stop_a_job_with_an_open_stream() {
+    let mut job = Setup { shares_state_dir: false, ..Setup::nodes(3) }.run();
+    job.half_saved();
+    for disks in [vec![(2, DiskFault::BatchesFail)], vec![(1, DiskFault::BadSector), (2, DiskFault::BadSector)]] {
+        job.kill(job.all());
+        job.change(|script| script.disks = disks.iter().copied().collect());
+        job.start_all();
+        assert_refused(job.stream().submit(1, &SAMPLE.batches[2]), "other reads");
+    }
+    job.stream().save(0..SAMPLE.batches.len());
+    job.stream().close();
+    job.succeeds();
+}
+
+#[test]
+fn the_last_holder_is_awaited_if_the_other_is_gone() {
+    let mut job = known_only_to_node_2(&[0], &[]);
+    job.change(|script| script.disks = [(2, DiskFault::BatchesFail)].into());
+    job.setup.args.push("--gone=1");
+    [0, 2].into_iter().for_each(|node| job.start_node(node));
+    job.await_pause("nodes 2 cannot use their state folders");
+
+    // Its host has moved up to the rank of the one that is gone.
+    job.kill(job.running());
+    fill_disks(&job, &[]);
+    fs::remove_dir_all(job.path(&job.state_dir(1))).unwrap();
+    fs::rename(job.path(&job.state_dir(2)), job.path(&job.state_dir(1))).unwrap();
+    *job.setup.args.last_mut().unwrap() = "--gone=2";
+    [0, 1].into_iter().for_each(|node| job.start_node(node));
+    job.await_pause("under another rank");
+}
+
+/// Starts node 2 with this fault, once the others have been told to begin without it, and so without its batches.
+fn begun_without_reading(fault: DiskFault) -> Job {
+    let mut job = known_only_to_node_2(&[0], &[1]);
+    job.change(|script| script.disks = [(2, fault)].into());
+    job.setup.args.push("--gone=2");
+    [0, 1].into_iter().for_each(|node| job.start_node(node));
+    job.stream().save([0]);
+    job.setup.args.pop();
+    job.start_node(2);
+    job.await_status("it has joined", |status| status.nodes[2].role != Role::Absent);
+    job
+}
+
 #[test]
 fn a_folder_that_could_not_be_read_stays_if_it_may_have_reads_that_the_job_has_forgotten() {
-    let mut job = known_only_to_node_2(&[0], &[1]);
-    fill_disks(&job, &[2]);
-    job.start_all();
+    let mut job = begun_without_reading(DiskFault::Unusable(Some(libc::ENOSPC)));
     let stream = job.half_saved();
     job.change(|script| script.disks = [(2, DiskFault::Full)].into());
     stream.finish();
@@ -185,10 +259,7 @@ fn a_node_that_cannot_read_its_batches_is_awaited_if_another_has_lost_its_disk()
 
 /// Lets a job succeed that has begun without the batches of node 2.
 fn succeed_without_reading(fault: DiskFault) -> Job {
-    let mut job = known_only_to_node_2(&[0], &[1]);
-    job.change(|script| script.disks = [(2, fault)].into());
-    job.start_all();
-    job.await_status("there is a team", |status| status.epoch > 0);
+    let mut job = begun_without_reading(fault);
     eventually("it has tried to read", || job.node(2).output().contains("cannot read all of").then_some(()));
     fill_disks(&job, &[]);
     job.half_saved().finish();
@@ -228,11 +299,33 @@ fn two_hosts_that_have_swapped_their_ranks_take_no_other_reads() {
     job.succeeds();
 }
 
+/// The only folder that knows of those batches lies beside that of node 0.
+fn with_stranded_folder() -> Job {
+    let job = known_only_to_node_2(&[0], &[1]);
+    fs::rename(job.disk(2), job.disk(0).with_file_name("node-2")).unwrap();
+    job
+}
+
+#[test]
+fn a_folder_of_another_rank_is_awaited_though_it_lies_beside_one_that_is_in_use() {
+    let mut job = with_stranded_folder();
+    job.start_all();
+    job.await_pause("under another rank");
+
+    job.kill(job.all());
+    fs::remove_dir_all(job.disk(2)).unwrap();
+    fs::rename(job.disk(0).with_file_name("node-2"), job.disk(2)).unwrap();
+    job.start_all();
+    assert_refused(job.stream().submit(1, &SAMPLE.batches[2]), "other reads");
+    job.stream().finish();
+    job.succeeds();
+}
+
 #[test]
 fn a_folder_of_another_rank_that_the_job_has_not_read_is_set_aside() {
-    let mut job = known_only_to_node_2(&[0], &[1]);
-    fs::rename(job.disk(2), job.disk(0).with_file_name("node-2")).unwrap();
-    job.start_all();
+    let mut job = with_stranded_folder();
+    job.setup.args.push("--gone=2");
+    [0, 1].into_iter().for_each(|node| job.start_node(node));
     job.half_saved().finish();
     job.succeeds();
     assert!(job.node(0).output().contains("has been moved to") && job.path(&job.state_dir(0)).exists());

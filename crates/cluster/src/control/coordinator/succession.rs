@@ -25,7 +25,7 @@ use crate::control::majority::Electorate;
 use crate::protocol::job_state::JobManifest;
 use crate::protocol::messages::{Past, Phase};
 use crate::protocol::view::{View, all_but};
-use crate::source::{Source, list_numbers, runs_of};
+use crate::source::{list_numbers, runs_of};
 
 /// The absent nodes of each team that may be the last to have met, by epoch. The first of them is known to have met, or
 /// is that of epoch 0, in which all nodes stand in for a team.
@@ -198,42 +198,59 @@ fn unread_folders(roster: &Roster, manifest: &JobManifest) -> Option<String> {
     of_sick_disks.or_else(|| folder_of_other_rank(roster, manifest))
 }
 
-/// Names a folder that a blank node sees beside its own, while the node of that number has come blank too.
+/// Names a folder that a new process sees beside its own, while the node of that number has come blank. If that node is gone,
+/// only a blank process may have taken its place, since the others may merely share their state folder with it.
 fn folder_of_other_rank(roster: &Roster, manifest: &JobManifest) -> Option<String> {
     let is_blank = |it: &Follower| it.report.job.is_none() && it.manifest_job != Some(manifest.job);
-    let is_stranded = |&(&(job, node), _): &(&(u64, usize), _)| {
-        job == manifest.job
-            && roster.followers.get(&node).is_some_and(is_blank)
-            && manifest.sources.iter().any(Source::is_open)
-    };
-    roster.followers.values().filter(|it| is_blank(it)).find_map(|Follower { hello, .. }| {
-        let (host, (_, folder)) = (&hello.location.host, hello.jobs_beside.iter().find(is_stranded)?);
+    let mut new = roster.followers.values().filter(|it| it.report.job.is_none() && manifest.has_open_stream());
+    new.find_map(|seer| {
+        let is_stranded = |&(&(job, node), _): &(&(u64, usize), _)| match roster.followers.get(&node) {
+            _ if job != manifest.job => false,
+            Some(it) => is_blank(it),
+            None => is_blank(seer) && !unaccounted_for(roster).contains(&node),
+        };
+        let (host, (_, folder)) = (&seer.hello.location.host, seer.hello.jobs_beside.iter().find(is_stranded)?);
         Some(format!(
             "{folder} on {host} holds streamed reads of this job, which that host ran under another rank; order --peers \
-             so that each host has the --rank of its folder"
+             so that each host has the --rank of its folder, or move the folder to the host that has that rank"
         ))
     })
 }
 
-/// Lists the new processes that go without their folders, if those may have all that is left of some streamed reads. Those
-/// were on two nodes, and on two hosts if the job has two. So one of those never has, unless another has lost its state of the job.
+/// Lists the new processes that have not read their folders, if those may have all that is left of some streamed reads.
 fn without_folders(roster: &Roster, manifest: &JobManifest) -> Option<String> {
     let new = || roster.followers.iter().filter(|(_, it)| it.report.job.is_none());
-    // Only while a stream is open can other reads take the place of those that a node has failed to read.
-    let is_open = manifest.job == 0 || manifest.sources.iter().any(Source::is_open);
-    let has_gaps = |it: &Follower| is_open && matches!(it.hello.past, Past::PartlyRead { .. });
-    let is_unread = |it: &Follower| it.hello.past == Past::OutOfReach || has_gaps(it);
-    let nodes = Vec::from_iter(new().filter(|(_, it)| is_unread(it)).map(|(&node, _)| node as u64));
     let has_state = |it: &Follower| it.manifest_job == Some(manifest.job);
     let is_resumed = roster.followers.values().any(has_state);
-    let is_blank = |it: &Follower| if is_resumed { !has_state(it) || has_gaps(it) } else { is_unread(it) };
+    // Other reads can take the place of acknowledged ones only while a stream is open, and most of a team have forgotten them.
+    let is_new = |node| roster.followers.get(&node).is_none_or(|it| it.report.job.is_none());
+    let is_at_stake = is_resumed && manifest.has_open_stream() && are_most(roster, manifest, is_new);
+    let is_unread = |it: &Follower| match it.hello.past {
+        // Its manifest shows the last team. An old disk looks like a sound one, so it takes two others of that.
+        Past::PartlyRead { .. } => is_at_stake && !are_two_read_whole(roster, manifest),
+        past => past == Past::OutOfReach,
+    };
+    let nodes = Vec::from_iter(new().filter(|(_, it)| is_unread(it)).map(|(&node, _)| node as u64));
+
+    // Otherwise both copies must be missing. They were on two nodes, and on two hosts if the job has two.
+    let is_blank = |it: &Follower| is_unread(it) || is_resumed && !has_state(it);
     let has_two_hosts = || roster.followers.values().any(|it| it.hello.location.host != roster.config.location.host);
     let spans_hosts = if manifest.view.epoch > 0 { manifest.view.spans_hosts() } else { has_two_hosts() };
     // Nodes that share a host now may have had two.
     let former_hosts = roster.hosts_in(manifest.job, manifest.view.epoch);
     let place = |node: usize| (roster.host_of(node), former_hosts.get(&node), (!spans_hosts).then_some(node));
     let blank = BTreeSet::from_iter(new().filter(|(_, it)| is_blank(it)).map(|(&node, _)| place(node)));
-    (!nodes.is_empty() && blank.len() > 1 && (manifest.job == 0 || manifest.has_stream())).then(|| list_numbers(nodes))
+    let lacks_both = blank.len() > 1 && (manifest.job == 0 || manifest.has_stream());
+    (!nodes.is_empty() && (is_at_stake || lacks_both)).then(|| list_numbers(nodes))
+}
+
+/// Whether two members of each team that may be the last have read all the bindings in their folders of this job.
+fn are_two_read_whole(roster: &Roster, manifest: &JobManifest) -> bool {
+    let is_whole =
+        |it: &Follower| it.manifest_job == Some(manifest.job) && !matches!(it.hello.past, Past::PartlyRead { .. });
+    last_teams(roster, manifest).values().all(|absent| {
+        roster.followers.iter().filter(|(node, it)| is_whole(it) && absent.binary_search(node).is_err()).count() >= 2
+    })
 }
 
 /// Says how to get past the want of nodes that [`may_go_on`] has found.

@@ -94,6 +94,9 @@ impl File for UnreliableFile {
             hang_while(DiskFault::ReadsHang);
             crawl_while(DiskFault::ReadsCrawl);
             unless(DiskFault::BatchesFail).and_then(|()| unless(DiskFault::FullAndBatchesFail))?;
+            if (offset..offset + bytes.len() as u64).contains(&2000) {
+                unless(DiskFault::BadSector)?;
+            }
         }
         unless(DiskFault::ReadsFail).and_then(|()| self.sound.read_at(offset, bytes))
     }

@@ -96,6 +96,8 @@ pub enum DiskFault {
     BatchesFail,
     /// Both of those two.
     FullAndBatchesFail,
+    /// Reads fail of one byte in each file of batches, which is in the body of its first batch.
+    BadSector,
     /// The spills of what comes from other nodes hang.
     SpillingHangs,
 }

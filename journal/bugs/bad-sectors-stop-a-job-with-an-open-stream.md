@@ -1,0 +1,11 @@
+# Two bad sectors stopped a job with an open stream for good
+
+**Found by.** A tester of the core. It came with [an earlier fix](folder-whose-batches-could-not-be-read-is-still-deleted.md).
+
+**How it showed.** Five nodes had acknowledged 32 batches, and were all started again. 512 bytes gave errors on two of them, or on one while another had an empty disk. The job paused and exited with 75 each time.
+
+**Cause.** A node that had missed any byte counted as one without its folder, though three sound disks had every binding. And one bad sector hid all the rest of its file, since the search for the next header failed on it too.
+
+**Fix.** A record whose header is sound is stepped over by its length, and hides no binding if it is a batch. [Any other gap](old-disk-and-unreadable-disk-let-other-reads-in.md) is awaited only if fewer than two members of the last team have been read whole.
+
+**Test.** `bad_sectors_do_not_stop_a_job_with_an_open_stream`, which pauses without the fix.
