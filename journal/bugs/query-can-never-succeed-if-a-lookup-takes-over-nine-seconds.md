@@ -20,4 +20,4 @@ A client waits for a slow lookup to its end, even if the job has given those sha
 **Independent check.** Queries of 20,000 k-mers on a slow disk or on links of 64 to 256 kbit/s, directly and through a relay, gave the right
 counts, also when a node was frozen or killed in the middle, and one ended within 12 s once all nodes were frozen. None hung or took a wrong
 answer. But a query still gave up on a sound job in the one run at 40 kbit/s, and in two of five at 128 kbit/s with a time-out of 8 s, and
-on such links it often warns falsely that no node answers.
+on such links it often warns falsely that no node answers. [That has since been mended](query-gives-up-on-a-thin-link-that-it-keeps-full.md).

@@ -2,17 +2,29 @@
 //!
 //! The client fetches the directory, which says which node owns each shard of the table. It sorts its k-mers by owner
 //! and asks all owners at once. For k-mers that get no answer, it fetches the directory again and repeats.
+//!
+//! Each owner gets its k-mers in pieces, which begin small and grow for as long as they are answered quickly. All at once
+//! would fill a thin link for so long that no call on it were answered in time, and each would then be sent again.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
+use bytes::Bytes;
 use futures_util::future::join_all;
 use thresh_dna::Kmer;
+use tokio::time::Instant;
 
 use super::requests::{Client, QUICK_CALL_LIMIT, no_older_than};
 use super::retries::ClientError;
+use super::routes::SMALL_LOOKUP_BYTES;
 use crate::protocol::directory::{Directory, write_key};
 use crate::protocol::{Request, Response};
+use crate::rpc::CALL_LIMIT;
+
+/// A piece is at most this many times as large as the one before it.
+const MOST_GROWTH: f64 = 2.0;
 
 impl Client {
     /// The length of the table's k-mers. It waits for counting to end.
@@ -26,24 +38,18 @@ impl Client {
         let mut counts = vec![0; kmers.len()];
         let mut unanswered: Vec<u32> = (0..kmers.len() as u32).collect();
         loop {
+            let limit = retries.limit(QUICK_CALL_LIMIT);
             let ask = |(owner, (indices, keys)): (u32, (Vec<u32>, Vec<u8>))| {
-                let (request, limit) =
-                    (Request::Lookup { plan: directory.digest, keys: keys.into() }, retries.limit(QUICK_CALL_LIMIT));
-                async move { (indices, self.routes.call(limit, owner as usize, &request).await) }
+                let answer = self.ask_in_pieces(limit, owner as usize, directory.digest, keys.into(), indices.len());
+                async move { (indices, answer.await) }
             };
             let answers = join_all(by_owner(&directory, kmers, &unanswered).into_iter().map(ask)).await;
             let asked = std::mem::take(&mut unanswered).len();
             let mut failure = None;
-            for (indices, answer) in answers {
-                match answer {
-                    Ok(Response::Counts(found)) if found.len() == indices.len() => {
-                        indices.into_iter().zip(found).for_each(|(index, count)| counts[index as usize] = count);
-                    }
-                    other => {
-                        unanswered.extend(indices);
-                        failure = Some(other);
-                    }
-                }
+            for (indices, (found, cause)) in answers {
+                unanswered.extend(&indices[found.len()..]);
+                indices.into_iter().zip(found).for_each(|(index, count)| counts[index as usize] = count);
+                failure = cause.or(failure);
             }
             let Some(failure) = failure else { return Ok(counts) };
             if unanswered.len() < asked {
@@ -56,6 +62,38 @@ impl Client {
             }
             directory = latest;
         }
+    }
+
+    /// Asks an owner for so many `keys`, in pieces that each take about half of the `limit`. Gives the counts of the first
+    /// of them, and why there are no more, unless those are all.
+    async fn ask_in_pieces(
+        &self,
+        limit: Duration,
+        owner: usize,
+        plan: u64,
+        mut keys: Bytes,
+        count: usize,
+    ) -> (Vec<u64>, Option<io::Result<Response>>) {
+        let (key_bytes, mut counts) = (keys.len() / count, Vec::with_capacity(count));
+        let least = SMALL_LOOKUP_BYTES / key_bytes;
+        let (mut piece, mut is_full) = (least, false);
+        while counts.len() < count {
+            let (asked, began) = (piece.min(count - counts.len()), Instant::now());
+            let request = Request::Lookup { plan, keys: keys.split_to(asked * key_bytes) };
+            // A link that is full delivers in bursts, and the search for a relay would only crowd it further.
+            let answer = match is_full {
+                true => self.routes.call_by_known_route(limit.max(CALL_LIMIT), owner, &request).await,
+                false => self.routes.call(limit, owner, &request).await,
+            };
+            match answer {
+                Ok(Response::Counts(found)) if found.len() == asked => counts.extend(found),
+                failure => return (counts, Some(failure)),
+            }
+            let growth = (limit / 2).div_duration_f64(began.elapsed());
+            is_full |= growth < 2.0 * MOST_GROWTH;
+            piece = least.max((asked as f64 * growth.min(MOST_GROWTH)) as usize);
+        }
+        (counts, None)
     }
 
     /// Returns the directory. The last one is used again, unless the caller has found it to be `stale`. A client never

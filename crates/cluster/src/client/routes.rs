@@ -25,6 +25,8 @@ const SLOW_CALL: Duration = Duration::from_millis(500);
 const PING_LIMIT: Duration = Duration::from_secs(1);
 /// The number of other nodes that one search tries as relays.
 const RELAYS_TRIED: usize = 3;
+/// A lookup with no more keys than this fills no packet. If it is lost, that says nothing about large ones.
+pub(super) const SMALL_LOOKUP_BYTES: usize = 1000;
 
 pub(super) struct Routes {
     peers: Vec<String>,
@@ -83,10 +85,12 @@ impl Routes {
             None => rpc.call_unless_still(limit, node, request).await,
         };
         self.heard.lock().extend(answer.is_ok().then(|| (relay.unwrap_or(node), Instant::now())));
+        let is_large =
+            request.is_bulky() && !matches!(request, Request::Lookup { keys, .. } if keys.len() <= SMALL_LOOKUP_BYTES);
         // The trouble may be with the relay, so the next call looks for a route afresh.
         if relay.is_some() && matches!(answer, Err(_) | Ok(Response::Later(_))) {
             self.relays.lock().remove(&node);
-        } else if request.is_bulky() && answer.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::TimedOut) {
+        } else if is_large && answer.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::TimedOut) {
             self.timed_out.lock().insert(node);
         }
         answer.map_err(|error| match Stranger::of(&error) {

@@ -1,6 +1,9 @@
 //! A client that cannot reach one node, though all other nodes can, goes through another node and names that one.
 
-use std::net::TcpListener;
+use std::io::{self, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::thread;
+use std::time::Duration;
 
 use crate::harness::{Assembly, FILE, Job, Process, STREAM, Setup};
 
@@ -92,4 +95,42 @@ fn a_client_skips_a_whole_run_of_dead_nodes() {
     job.await_whole_raft_group();
     let dead = (1..=200).map(|host| format!("127.0.0.{host}:1"));
     job.client_command("status", &Vec::from_iter(dead.chain([job.peers()[job.leader()].clone()]))).succeeds();
+}
+
+/// Gives an address that leads to this one. The first 30 KB that a connection carries towards it take 10 s.
+fn thin_link_to(address: String) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let own = listener.local_addr().unwrap().to_string();
+    thread::spawn(move || -> io::Result<()> {
+        loop {
+            let (mut near, mut far) = (listener.accept()?.0, TcpStream::connect(&address)?);
+            let mut back = (far.try_clone()?, near.try_clone()?);
+            thread::spawn(move || io::copy(&mut back.0, &mut back.1));
+            thread::spawn(move || -> io::Result<u64> {
+                let (mut packet, mut start) = ([0; 300], (&near).take(30_000));
+                while let length @ 1.. = start.read(&mut packet)? {
+                    thread::sleep(Duration::from_millis(length as u64 / 3));
+                    far.write_all(&packet[..length])?;
+                }
+                io::copy(&mut near, &mut far)
+            });
+        }
+    });
+    own
+}
+
+/// A node sees nothing of a large request until a whole record of TLS has come, which takes longer than the time-out here.
+#[test]
+fn a_query_goes_on_over_a_link_that_is_too_thin_for_all_of_its_kmers_at_once() {
+    let mut job = Setup { assembly: Assembly::Unitigs, ..Setup::nodes(2).without_stream() }.with("--serve").run();
+    job.await_status("it has published", |status| status.published);
+    let peers = Vec::from_iter(job.peers().iter().cloned().map(thin_link_to));
+    let mut queries = [(4, &peers[..]), (60, job.peers())]
+        .map(|(timeout, peers)| job.client_command(&format!("query --fasta {FILE} --timeout {timeout}"), peers));
+    queries.iter_mut().for_each(Process::succeeds);
+    let [slow, direct] =
+        queries.map(|it| Vec::from_iter(it.output().lines().filter(|line| line.contains('\t')).map(str::to_owned)));
+    assert!(direct.len() > 10_000 && slow == direct, "the counts differ");
+    job.stop();
+    job.succeeds();
 }
