@@ -14,7 +14,7 @@ molecule for the genome would have lost the other DNA.
 **Test.** `a_deep_molecule_in_two_variants_is_written_beside_a_thin_genome` fails without the fix. In 30 fresh samples, from 200x to 4,000x and 0.3% to 4% apart, the least share that was written of what
 both variants have rose from 76% to 99.6%, and that of either variant from 67% to 95%. What is still lacking there is of [faint variants](some-variants-of-a-molecules-copies-are-still-lost.md). No contig changed, and no new alternate had an error.
 
-**Cost.** The molecule is in short pieces, unless `--genome-size` names it as the genome. Some of the alternates repeat what a contig has. `plant` and `wheat` got none at 300 kb or 2 Mb. [Young repeats get thousands](young-repeats-are-written-as-pieces-of-a-molecule.md). The estimated size still counts each copy of such a molecule, and a warning says that the contigs fall far short of it.
+**Cost.** The molecule is in short pieces, unless `--genome-size` names it as the genome. Some of the alternates repeat what a contig has. `plant` and `wheat` got none at 300 kb or 2 Mb. [Young repeats get thousands](young-repeats-are-written-as-pieces-of-a-molecule.md). The estimated size [can still count each copy of such a molecule](molecule-in-pieces-counts-towards-the-size.md).
 
 **Independent check.** In 15 fresh samples of two variants beside a thin host with few or no repeats, all that the old program lost of the
 molecule was written, with hardly any more false alternates. Since the fix for young repeats, a host with 200 copies of a repeat brings the

@@ -8,7 +8,7 @@
 
 **Fix.** The threshold is lowered only if the assemblies have a tenth of the k-mers that this adds. Otherwise it stays, and a warning gives the `--min-count` that would take them in. The old warning is dropped only where a second figure is given.
 
-**What cannot be fixed.** The reads of a trace are those of a thin nucleus. So an assembly that lacks nearly all of such a nucleus is called complete, with that warning.
+**What cannot be fixed.** The reads of a trace are those of a thin nucleus. So an assembly that lacks nearly all of such a nucleus is called complete, with that warning, [unless the size is given](evaluate-ignored-the-size-of-a-thin-nucleus.md).
 
 **Test.** `evaluate_does_not_lower_its_threshold_to_a_trace_that_the_assembly_lacks` and `evaluate_warns_of_solid_errors_that_its_search_has_missed` fail without the fix.
 

@@ -11,4 +11,40 @@ polyploids had three or four subgenomes from 2% on and were collapsed so. Ten ha
 Asking less crowding of three or four copies mended none of the 400, and wrote 2 more of 150 triploids and autotetraploids several times. Letting any count compete once the estimate is 15% from the given size
 mended 4 with the true size, but spoilt over 20 with sizes that were a fifth off.
 
-**Test.** [Its script](../../tests/known/figures/some-polyploids-are-still-miscounted.py) is expected to fail.
+**What the fifth attempt fixed.** Its rules were made on the profiles of about a thousand samples, and these figures are of others, though one rule was narrowed after they had been seen. They had up to 60% repeats, 10x to 40x for each subgenome, and a depth that varies by up to 30% within a few kilobases.
+
+- Beside a contaminant that reached their lowest peak, only the pairs were believed about how far three or four copies differ. Now their k-mers count too, and the doubt is stated. The hexaploid above has 99% of its k-mers in the contigs, for 75%, as with its true size.
+- With uneven coverage, a genome can be a mere shoulder of the peak that its alleles or a contaminant make, and its true size then "fit no peak". Now it is looked for at the depth that the size implies.
+
+| Fresh samples | Before | Now |
+|---|---|---|
+| Of 500 polyploids, three or four subgenomes from 2% on are collapsed | 11 | 4 |
+| Their size is wrong, with a doubt | 147 | 137 |
+| It is wrong without one, except for two subgenomes under 1.4% apart | 26 | 26 |
+| The depth is wrong although the true size was given | 12 | 12 |
+| The same of 100 diploids | 2 | 0 |
+| The same of 100 triploids and autotetraploids beside a contaminant | 18 | 10 |
+
+In a last sweep, after which nothing was changed, the first rule mended only 2 of 400 polyploids, and 10 stayed collapsed. The true size gave a wrong depth for 10 of them before and now, for 1 of 150 diploids instead of 3,
+and for 10 of 150 contaminated triploids and autotetraploids instead of 17. No sample was worse with its true size, or with 0.8 times that.
+
+Five of the 500 polyploids had no peak, which a warning says, and which a size does not change. In three whose contigs the first rule changed, the inexact ones fell from 709 kb to 29 kb.
+The real pairs, 24 draws from them and six samples of the rice hybrid have the same contigs as before.
+
+**What else it tried.**
+
+| Change | What it gave |
+|---|---|
+| Keeping the given peak whenever the fit has slid to two thirds of it | Of 300 polyploids, the true size gave a wrong depth for 3 instead of 5, but for 7 and 7 of 300 others. Without a size it spoilt 4 of those and mended as many |
+| Letting the depth that the size implies compete with any estimate that is a third from it | With 0.8 times their size, 4 more of 300 polyploids were collapsed |
+| Holding the fit of four copies to 1.12 times its guess; allowing three times the k-mers for each pair | The true size settled no more polyploids |
+| Taking in the deeper part of a contaminant as the subgenomes' own | 28 of 500 were collapsed, for 30, which the first rule betters |
+
+**What is left.** Where the true size leaves a polyploid's depth wrong, that is mostly by a quarter to a third, with 10x to 15x or very uneven coverage. The estimate is then about as near to the size as a rough size is allowed to be, so it is kept.
+A size could always settle it only if it were taken as exact, which would spoil every sample whose size is rough or whose organelles are many. No further rule for the spectrum is known.
+One fix is left to try, and was not built: to profile again from the depths of a first round's unitigs, which [show two peaks that the spectrum runs together](contaminant-near-half-depth-counts-as-genome.md).
+
+**Cost.** Of 400 triploids and autotetraploids beside a contaminant, 4 more have all of their haplotypes written, with the warning of doubt. That loses no sequence, which collapsing subgenomes does. Half of a polyploid's true size is believed for 249 of 300, against 230.
+
+**Test.** `three_subgenomes_stay_apart_beside_a_contaminant_that_reaches_their_lowest_peak` and `the_true_size_finds_a_genome_that_is_a_mere_shoulder_of_the_peak_of_its_alleles` fail without these fixes.
+[The script](../../tests/known/figures/some-polyploids-are-still-miscounted.py) now has a hexaploid whose size is wrong without a doubt, and is expected to fail.

@@ -52,6 +52,17 @@ Sparing solid pieces too gave 85% from pairs, but wrote errors as contigs in thr
 | Only that sparing | 1 more | It would spare errors beside alleles too |
 | Letting short thin anchors cross dips, or bridges end at any k-mer | 1 more, each | Too little for a rule |
 
+**The third attempt** asked whether the pieces under `--min-contig-len` could be written as alternates, and whether a smaller k should come first. In three fresh hexaploids, 95% to 97% of the thin 31-mers were read twice.
+
+| Change | Written, % | Inexact contigs |
+|---|---|---|
+| None | 82, 77, 82 | 13, 11, 14 |
+| Writing pieces of any length, which makes 18 times as many contigs | 85, 79, 85 | 13, 11, 14 |
+| Rounds at 31, 57 and 103 | 82, 75, 79 | 19, 20, 18 |
+| Single reads, as they are and with pieces of any length | 68, 65, 70 and 75, 70, 74 | 14, 11, 13 and 15, 12, 13 |
+
+Neither was kept. Every way that is known to reach nine tenths makes more false joins, which is worse than a loss that the completeness shows. No fix is left to try, though it is not shown that there is none.
+
 **Test.** [Its script](../../tests/known/figures/thin-stretches-are-still-partly-lost.py) is expected to fail. Without the fixes,
 `most_of_the_thin_stretches_of_a_hexaploid_is_written` found 29%, `thin_stretches_are_written_from_single_reads` 79%, and
 `the_completeness_shows_thin_kmers_whose_homoeologues_are_in_the_contigs` was given 88.8% for 85.3%.

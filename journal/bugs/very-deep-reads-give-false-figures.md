@@ -32,5 +32,5 @@ The completeness of `assemble` is then that of the genome without the molecule. 
 genome's coincide, `evaluate` [could not part them](evaluate-counts-errors-that-are-as-deep-as-the-genome.md).
 
 **Independent check.** In eight other samples, with reads of 100 to 250 bases, uneven errors, two molecules or a heterozygous nucleus, the coverage was within 5%. So was the
-size, except for a circle of 6 kb with an inverted repeat. Its contigs are too short to be taken for an organelle's, so 120 kb were given as 2 Mb, with a warning that the contigs add up to too little.
+size, except for a circle of 6 kb with an inverted repeat. Its contigs are too short to be taken for an organelle's, so 120 kb were given as 2 Mb, with a warning that the contigs add up to too little. That has [an entry of its own](molecule-in-pieces-counts-towards-the-size.md).
 `evaluate` failed where errors are uneven, or at 50,000x with 1% errors, [which has since been mended](evaluate-counts-errors-that-are-as-deep-as-the-genome.md).

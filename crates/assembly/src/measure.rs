@@ -34,8 +34,13 @@ pub fn lengths(team: &Team, sequences: &Contigs) -> Result<Lengths> {
     team.all_reduce(parts.into_iter().fold(Lengths::new(), merge), merge)
 }
 
-/// Measures the contigs of all nodes. The whole team must call this.
-pub fn measure(team: &Team, contigs: &Contigs, statistics: &Statistics) -> Result<(Lengths, Measurements)> {
+/// Measures the contigs and the alternates of all nodes. The whole team must call this.
+pub fn measure(
+    team: &Team,
+    contigs: &Contigs,
+    alternates: Option<&Contigs>,
+    statistics: &Statistics,
+) -> Result<(Lengths, Measurements)> {
     let sample = statistics.sample.as_ref();
     let (sampled, relatives) =
         (sample.map_or(0, |it| it.sketch.counts().len()), sample.map(|it| it.sketch.relatives()));
@@ -52,8 +57,16 @@ pub fn measure(team: &Team, contigs: &Contigs, statistics: &Statistics) -> Resul
         tally.lengths.extend((0..).zip(common).filter(|&(_, contigs)| contigs > 0));
         tally
     });
-    let Tally { lengths, depths, copies, relative_depths } =
-        team.all_reduce(own.fold(empty(), Tally::merge), Tally::merge)?;
+    let mut own = own.fold(empty(), Tally::merge);
+    for sequences in [Some(contigs), alternates].into_iter().flatten() {
+        let parts = team.for_each(sequences.chunks(), ContigDepths::default, |depths, chunk| {
+            sequences.for_each(chunk, |_, it| {
+                depths.add_kmers((it.sequence.len() + 1 - sequences.k()) as u64, it.total_count)
+            })
+        })?;
+        parts.into_iter().for_each(|part| own.depths.merge(part));
+    }
+    let Tally { lengths, depths, copies, relative_depths } = team.all_reduce(own, Tally::merge)?;
     let counts = sample.into_iter().flat_map(|it| it.sketch.counts());
     let measurements = Measurements {
         spectrum: statistics.tally.spectrum.clone(),

@@ -1,16 +1,17 @@
 //! Judges a finished assembly: makes the estimates, and warns of what is poor about it, with what to try.
 
-use thresh_rules::GenomeProfile;
+use thresh_rules::{GenomeProfile, Haplotypes};
 
 use crate::estimate::GREATEST_GOOD_ERROR_RATE;
 use crate::measurements::DeepShare;
+use crate::sample_warnings::LEAST_FOREIGN_SHARE;
 use crate::text::{self, exact, percent, rounded};
 use crate::{Estimate, Measurements, Run};
 
 /// With less coverage than this, gaps between reads break contigs more often than repeats do.
 const LEAST_GOOD_COVERAGE: f64 = 15.0;
 /// The sizes of a sound assembly, as shares of the genome. Short reads always miss some satellites and young repeats.
-const GOOD_SIZES: std::ops::RangeInclusive<f64> = 0.8..=1.25;
+pub(crate) const GOOD_SIZES: std::ops::RangeInclusive<f64> = 0.8..=1.25;
 /// No short-read sequencer gives longer reads, even with overlapping mates merged.
 const LONGEST_SHORT_READ: f64 = 600.0;
 /// A few long sequences among the reads are not worth a warning.
@@ -34,7 +35,13 @@ impl Run {
     pub fn assess(&mut self, measurements: &Measurements) {
         let of_whole_spectrum = || GenomeProfile::of_spectrum(self.rounds.first()?.k, &measurements.spectrum, None);
         let profile = if self.options.needs_sample() { measurements.profile } else { of_whole_spectrum() };
-        self.estimate = profile.and_then(|profile| self.estimate_from(&profile, measurements));
+        let (profile, rival) = match profile.and_then(|it| self.without_thinner_genome(&it, measurements)) {
+            Some((without, true)) => (Some(without), None),
+            doubtful => (profile, doubtful.map(|(without, _)| without)),
+        };
+        let pieces = profile.and_then(|it| measurements.depths.least_depth_of_pieces(self.copy_depth(&it)?));
+        let pieces = pieces.filter(|_| !self.options.unitigs);
+        self.estimate = profile.and_then(|profile| self.estimate_from(&profile, measurements, pieces));
         self.kmer_completeness = measurements.completeness();
         // Exact unitigs are not meant to be an assembly of the genome.
         if self.options.unitigs {
@@ -47,7 +54,14 @@ impl Run {
         }
         if let Some(profile) = profile {
             self.warnings.extend(self.sample_warnings(&profile, measurements));
+            self.warnings
+                .extend(self.estimate_from(&profile, measurements, None).and_then(|it| self.doubt_of_pieces(it)));
         }
+        self.warnings.extend(
+            rival.and_then(|it| {
+                self.doubt_of_contaminant(it.contaminant?, self.estimate_from(&it, measurements, pieces)?)
+            }),
+        );
         if let (Some(estimate), Some(size)) = (&mut self.estimate, self.options.genome_size) {
             estimate.genome_size = size;
         }
@@ -65,11 +79,35 @@ impl Run {
         self.warnings.extend(self.no_pairs(measurements.may_have_overlooked_mates).into_iter().chain(effect));
     }
 
-    fn estimate_from(&self, profile: &GenomeProfile, measurements: &Measurements) -> Option<Estimate> {
+    /// The mean count to expect of a single-copy k-mer in the contigs.
+    fn copy_depth(&self, profile: &GenomeProfile) -> Option<f64> {
+        Some(Estimate::of(profile, self.trimmed_bases()).depth(self.rounds.last()?.k, self.read_length()))
+    }
+
+    /// The profile without a contaminant that only the contigs show, and whether that is sure. Haplotypes that are written apart
+    /// are thinner too.
+    fn without_thinner_genome(
+        &self,
+        profile: &GenomeProfile,
+        measurements: &Measurements,
+    ) -> Option<(GenomeProfile, bool)> {
+        let is_named = profile.contaminant.is_some_and(|it| it.share >= LEAST_FOREIGN_SHARE);
+        if is_named || self.options.unitigs || self.options.haplotypes == Haplotypes::Keep {
+            return None;
+        }
+        let (without, is_sure) = measurements.depths.without_thinner_genome(profile, self.copy_depth(profile)?)?;
+        Some((without, is_sure && !profile.copies.is_some_and(|it| it.are_haplotypes && it.is_doubtful)))
+    }
+
+    fn estimate_from(
+        &self,
+        profile: &GenomeProfile,
+        measurements: &Measurements,
+        pieces: Option<u64>,
+    ) -> Option<Estimate> {
         let estimate = Estimate::of(profile, self.trimmed_bases());
-        let copy_depth = estimate.depth(self.rounds.last()?.k, self.read_length());
         let DeepShare { deep_bases, deep_copies, other_copies } =
-            measurements.depths.deep_share(copy_depth, profile.size);
+            measurements.depths.deep_share(self.copy_depth(profile)?, profile.size, pieces);
         Some(if deep_copies < profile.size / 2.0 {
             Estimate { genome_size: (profile.size - deep_copies) as u64, ..estimate }
         } else if other_copies >= deep_bases / 10.0 {

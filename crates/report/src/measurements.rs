@@ -1,6 +1,7 @@
 //! What is measured of the reads and the finished contigs, beyond the totals in `run.json`.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use thresh_dna::Spectrum;
@@ -22,6 +23,19 @@ const LEAST_DEEP_COPIES: f64 = 2.5;
 const LEAST_DEEP_GENOME: u64 = 1_000_000;
 /// A smaller one must have contigs of this length, which few transposons reach.
 const LEAST_VERY_LONG_CONTIG: u64 = 10_000;
+/// Sequences that have too many copies for a dispersed repeat are of a molecule if they have so many k-mers together. That is the
+/// length from which one contig can be flagged as an organelle's. The unit of a satellite is shorter.
+const LEAST_MOLECULE_IN_PIECES: u64 = 2000;
+/// The long contigs of one genome that runs into the peak of another have at most this share of the other's depth.
+const GREATEST_THINNER_DEPTH: f64 = 0.62;
+/// With a smaller share of the reads, they could well be a few thin stretches or a sex chromosome.
+const LEAST_THINNER_SHARE: f64 = 0.05;
+/// The long contigs between and below the two genomes have less than this share of the bases of either.
+const MOST_STRAY_SHARE: f64 = 0.2;
+/// From this share of the depth on, they could be sequence that only one haplotype has, as a third of a hybrid of rice can be.
+const LEAST_HAPLOTYPE_DEPTH: f64 = 0.46;
+/// Fewer long contigs can miss the depths between by chance, as in a bacterium that is deeper at its origin.
+const LEAST_THINNER_CONTIGS: u64 = 5;
 /// From this share of foreign reads on, a sample is called a mixture, however small the other genome is.
 pub(crate) const MIXTURE_SHARE: f64 = 0.25;
 
@@ -95,7 +109,8 @@ impl Measurements {
         let occurrences = |is_error: bool| -> u64 {
             thin().filter(|it| it.is_error_of_deep_contig() == is_error).map(|it| u64::from(it.count)).sum()
         };
-        profile.contaminant.filter(|_| occurrences(true) <= occurrences(false))
+        let is_from_spectrum = self.profile.is_some_and(|it| it.contaminant == profile.contaminant);
+        profile.contaminant.filter(|_| !is_from_spectrum || occurrences(true) <= occurrences(false))
     }
 
     /// The share of the genome's distinct k-mers that are in the contigs.
@@ -145,12 +160,18 @@ impl Measurements {
 pub struct ContigDepths {
     /// The bases in contigs, for each percentage of G and C and each bin of depth.
     pub(crate) by_gc: BTreeMap<(u8, u8), u64>,
-    /// The bases in long contigs that are no circles, for each whole depth.
+    /// The number of contigs for each whole depth.
+    contigs: Spectrum,
+    /// The bases in long contigs that are no circles, for each tenth of depth.
     long: Spectrum,
-    /// Those of them that are in very long contigs.
+    /// The number of those contigs.
+    long_contigs: Spectrum,
+    /// The bases in those of them that are very long.
     very_long: Spectrum,
     /// The bases in all contigs, by whole depth, by [`least_organelle_depth`], and by whether they are long.
     by_kind: BTreeMap<(u64, Option<u64>, bool), u64>,
+    /// The k-mers in all contigs and alternates, however short, for each whole depth.
+    kmers: Spectrum,
 }
 
 /// The contigs, divided into those of the main genome and the deeper ones.
@@ -164,24 +185,41 @@ pub(crate) struct DeepShare {
     pub other_copies: f64,
 }
 
+/// The bases and the mean depth of the contigs from so many tenths of depth up to half as many again.
+fn group(contigs: &Spectrum, first: u64) -> (u64, f64) {
+    let rows = contigs.rows_in(first..=first * 3 / 2);
+    let (bases, tenths) = rows.fold((0, 0), |sums, (tenths, bases)| (sums.0 + bases, sums.1 + tenths * bases));
+    (bases, tenths as f64 / 10.0 / bases as f64)
+}
+
 impl ContigDepths {
     /// Adds a contig, of whose bases `gc` are G or C.
     pub fn add(&mut self, length: u64, gc: u64, depth: f64, is_circular: bool) {
         let bin = ((100 * gc / length) as u8, (DEPTH_BINS_PER_DOUBLING * depth.log2()) as u8);
         *self.by_gc.entry(bin).or_default() += length;
         let is_long = length >= LEAST_LONG_CONTIG;
-        self.long.add(depth.round() as u64, if is_long && !is_circular { length } else { 0 });
-        self.very_long
-            .add(depth.round() as u64, if length >= LEAST_VERY_LONG_CONTIG && !is_circular { length } else { 0 });
+        let tenths = (10.0 * depth).round() as u64;
+        self.contigs.add(depth.round() as u64, 1);
+        self.long.add(tenths, if is_long && !is_circular { length } else { 0 });
+        self.long_contigs.add(tenths, u64::from(is_long && !is_circular));
+        self.very_long.add(tenths, if length >= LEAST_VERY_LONG_CONTIG && !is_circular { length } else { 0 });
         let kind = (depth.round() as u64, least_organelle_depth(length, 1000 * gc / length, is_circular), is_long);
         *self.by_kind.entry(kind).or_default() += length;
+    }
+
+    /// Adds the k-mers of a contig or an alternate, given the sum of their counts.
+    pub fn add_kmers(&mut self, kmers: u64, total_count: u64) {
+        self.kmers.add((total_count + kmers / 2) / kmers, kmers);
     }
 
     /// Adds other contigs.
     pub fn merge(&mut self, other: Self) {
         other.by_gc.into_iter().for_each(|(bin, bases)| *self.by_gc.entry(bin).or_default() += bases);
+        self.contigs.merge(&other.contigs);
         self.long.merge(&other.long);
+        self.long_contigs.merge(&other.long_contigs);
         self.very_long.merge(&other.very_long);
+        self.kmers.merge(&other.kmers);
         other.by_kind.into_iter().for_each(|(kind, bases)| *self.by_kind.entry(kind).or_default() += bases);
     }
 
@@ -189,24 +227,63 @@ impl ContigDepths {
     /// `size` is the profile's, which counts each copy of everything.
     pub(crate) fn deeper_genome(&self, copy_depth: f64, size: f64) -> Option<(u64, f64)> {
         let fullest_window = |contigs: &Spectrum| {
-            let window = |(first, _)| {
-                let rows = contigs.rows_in(first..=first * 3 / 2);
-                let (bases, depths) =
-                    rows.fold((0, 0), |sums, (depth, bases)| (sums.0 + bases, sums.1 + depth * bases));
-                (bases, depths as f64 / bases as f64 / copy_depth)
-            };
-            contigs.rows_in((LEAST_DEEP_COPIES * copy_depth) as u64..).map(window).max_by_key(|window| window.0)
+            let rows = contigs.rows_in((10.0 * LEAST_DEEP_COPIES * copy_depth) as u64..);
+            rows.map(|(first, _)| group(contigs, first)).max_by_key(|it| it.0).map(|it| (it.0, it.1 / copy_depth))
         };
         let small =
             || fullest_window(&self.very_long).filter(|&(bases, copies)| bases as f64 * copies >= MIXTURE_SHARE * size);
         fullest_window(&self.long).filter(|window| window.0 >= LEAST_DEEP_GENOME).or_else(small)
     }
 
-    /// Sets organelles and a deeper genome apart, since they inflate an estimate of the genome's size.
-    pub(crate) fn deep_share(&self, copy_depth: f64, size: f64) -> DeepShare {
+    /// The profile without a thinner genome that it has counted, if the long contigs show one. The flag says that they
+    /// leave no doubt.
+    ///
+    /// In the spectrum, a peak near half of the depth looks like uneven coverage. But that evens out along a contig, or else
+    /// gives contigs of every depth, whereas two genomes give two narrow groups with next to nothing between.
+    pub(crate) fn without_thinner_genome(
+        &self,
+        profile: &GenomeProfile,
+        copy_depth: f64,
+    ) -> Option<(GenomeProfile, bool)> {
+        let fullest = |depths: Range<f64>| {
+            let groups =
+                self.long.rows_in(..(10.0 * depths.end) as u64).map(|(first, _)| (group(&self.long, first), first));
+            let fullest = groups.filter(|(it, _)| depths.contains(&it.1)).max_by_key(|(it, _)| it.0);
+            fullest.map(|((bases, depth), first)| (bases as f64, depth, first))
+        };
+        let (bases, depth, first) = fullest(0.85 * copy_depth..1.6 * copy_depth)?;
+        let (thin_bases, thin_depth, thin_first) = fullest(0.0..GREATEST_THINNER_DEPTH * depth)?;
+        let stray = (self.long.at_least(1) - self.long.at_least(first)) as f64 - thin_bases;
+        let thin = self.kmers.rows_in(thin_first / 10..=(thin_first * 3 / 2).div_ceil(10));
+        let share = thin.map(|(depth, kmers)| (depth * kmers) as f64).sum::<f64>() / (profile.size * copy_depth);
+        let is_shown = stray < MOST_STRAY_SHARE * thin_bases.min(bases) && thin_bases * thin_depth < bases * depth;
+        let contigs = self.long_contigs.at_least(1) - self.long_contigs.at_least(first);
+        let is_sure = thin_depth < LEAST_HAPLOTYPE_DEPTH * depth && contigs >= LEAST_THINNER_CONTIGS;
+        (is_shown && (LEAST_THINNER_SHARE..0.5).contains(&share))
+            .then(|| (profile.beside(share, thin_depth / depth, depth / copy_depth), is_sure))
+    }
+
+    /// The least depth of the pieces of a molecule, if there is one.
+    ///
+    /// Each copy of a dispersed repeat that is left as a contig ends two others. So it cannot have far more copies than there are
+    /// contigs of a few copies.
+    pub(crate) fn least_depth_of_pieces(&self, copy_depth: f64) -> Option<u64> {
+        let contigs = self.contigs.at_least(1) - self.contigs.at_least((MANY_COPIES * copy_depth) as u64 + 1);
+        let least = (MANY_COPIES.max(2.0 * contigs as f64) * copy_depth) as u64;
+        (self.kmers.at_least(least) >= LEAST_MOLECULE_IN_PIECES).then_some(least)
+    }
+
+    /// Sets organelles and a deeper genome apart, since they inflate an estimate of the genome's size. So do the `pieces` of a
+    /// molecule, which have at least that depth.
+    pub(crate) fn deep_share(&self, copy_depth: f64, size: f64, pieces: Option<u64>) -> DeepShare {
         let least_if_long = self.deeper_genome(copy_depth, size).map_or(MANY_COPIES, |it| MANY_COPIES.min(0.7 * it.1));
         let mut share = DeepShare::default();
-        for (&(depth, least_percent, is_long), &bases) in &self.by_kind {
+        let least_of_pieces = pieces.unwrap_or(u64::MAX);
+        for (depth, kmers) in self.kmers.rows_in(least_of_pieces..) {
+            share.deep_bases += kmers as f64;
+            share.deep_copies += (depth * kmers) as f64 / copy_depth;
+        }
+        for (&(depth, least_percent, is_long), &bases) in self.by_kind.range(..(least_of_pieces, None, false)) {
             let (copies, bases) = (depth as f64 / copy_depth, bases as f64);
             let is_organelle = least_percent.is_some_and(|it| copies >= LEAST_DEEP_COPIES.max(it as f64 / 100.0));
             if is_organelle || is_long && copies >= least_if_long {

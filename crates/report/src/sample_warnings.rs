@@ -3,13 +3,14 @@
 
 use thresh_rules::{Contaminant, GenomeProfile, Haplotypes, SimilarCopies};
 
+use crate::assess::GOOD_SIZES;
 use crate::estimate::GREATEST_GOOD_ERROR_RATE;
 use crate::measurements::MIXTURE_SHARE;
 use crate::text::{self, percent, rounded};
 use crate::{Estimate, Measurements, Run};
 
 /// A smaller share of foreign reads is not worth a warning.
-const LEAST_FOREIGN_SHARE: f64 = 0.03;
+pub(crate) const LEAST_FOREIGN_SHARE: f64 = 0.03;
 /// Below this coverage, a contaminant's k-mers make no peak from which its depth could be told.
 const LEAST_MEASURED_COVERAGE: f64 = 5.0;
 
@@ -32,6 +33,34 @@ impl Run {
             ploidy.map(|it| doubtful_ploidy(it, estimate, self.options.haplotypes)),
         ];
         warnings.into_iter().flatten().collect()
+    }
+
+    /// Warns if the estimate would be far greater with the short, deep sequences that were taken for the pieces of a molecule.
+    pub(crate) fn doubt_of_pieces(&self, with_pieces: Estimate) -> Option<String> {
+        let (size, greater) = (self.estimate?.genome_size as f64, with_pieces.genome_size as f64);
+        (self.options.genome_size.is_none() && greater > GOOD_SIZES.end() * size).then(|| {
+            format!(
+                "short and very deep sequences were taken for the pieces of an organelle, a plasmid or a virus, and left out \
+                 of the genome's size of {}; k-mers cannot tell those from a tandem array, with which it would be {}",
+                text::bases(size),
+                text::bases(greater),
+            )
+        })
+    }
+
+    /// Warns of thinner contigs that were counted as genome, given the estimate without them.
+    pub(crate) fn doubt_of_contaminant(&self, contaminant: Contaminant, without: Estimate) -> Option<String> {
+        let size = self.estimate.filter(|_| self.options.genome_size.is_none())?.genome_size;
+        Some(format!(
+            "about {} of the reads are of long contigs at {}x, beside others at {}x; k-mers cannot tell a contaminant from \
+             sequence that only one haplotype has or that is read thinly, so they count towards the genome of {}; if they are \
+             foreign, give {}",
+            percent(contaminant.share),
+            rounded(contaminant.relative_depth * without.coverage),
+            rounded(without.coverage),
+            text::bases(size as f64),
+            size_option(without.genome_size as f64),
+        ))
     }
 
     fn deep_contaminant(

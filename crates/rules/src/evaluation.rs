@@ -262,14 +262,16 @@ impl Comparison {
             MisreadSearch::new(k, &reads).is_some_and(|it| !it.has_found_variants(&reads, &misread.spectrum(|_| true)))
         });
         let mut min_count = options.min_count.unwrap_or_else(|| choose_min_count(k, &reads, genome_size));
-        // A genome may lie among the errors that this skips. Only the assemblies tell it from a trace of other DNA.
+        // A genome may lie among the errors that this skips. Only the assemblies or a given size tell it from a trace of other DNA.
         let thin = misread.as_ref().filter(|_| options.min_count.is_none()).and_then(|misread| {
             let rest = copies.without(misread);
             let [all, found] = [rest.spectrum(|_| true), rest.spectrum(|it| it != [0; _])];
             let lower = 1 + GenomeProfile::beyond_errors(k, &all, genome_size, Some(0))?.lowest_point(&all)?;
+            let solid = all.at_least(min_count);
             let [all, found] = [all, found].map(|it| it.at_least(lower).saturating_sub(it.at_least(min_count)));
             let is_much = MOST_ERRORS_PER_KMER_OF_GENOME * all > misread.spectrum(|_| true).at_least(1);
-            is_much.then_some((lower, MOST_KMERS_PER_ASSEMBLED_KMER * found > all))
+            let is_needed = genome_size.is_some_and(|size| size > solid + all / 2);
+            is_much.then_some((lower, is_needed || MOST_KMERS_PER_ASSEMBLED_KMER * found > all))
         });
         let mut min_count_of_trace = None;
         match thin {

@@ -227,6 +227,14 @@ fn what_each_of_three_copies_has_alone_is_no_contaminant() {
 }
 
 #[test]
+fn three_subgenomes_stay_apart_beside_a_contaminant_that_reaches_their_lowest_peak() {
+    let shared = Sample::default().with_kmers(1e6, 0.02).with_kmers(1e4, 30.0);
+    let genome = shared.with_sites(110.0, [10.0, 20.0]).with_kmers(8000.0, 10.0);
+    let profile = genome.with_kmers(16_000.0, 4.0).profile(None);
+    assert!(profile.has_subgenomes && is_doubtful(profile) && profile.contaminant.is_some(), "{profile:?}");
+}
+
+#[test]
 fn copies_that_have_alleles_of_their_own_are_subgenomes() {
     let tetraploid = Sample::default().with_kmers(1e6, 0.02).with_kmers(1e4, 60.0).with_sites(150.0, [30.0; 2]);
     let outbred = tetraploid.with_sites(45.0, [15.0; 2]).with_sites(90.0, [15.0, 45.0]);
@@ -267,6 +275,12 @@ fn the_alleles_of_close_subgenomes_do_not_pass_for_one_copy() {
 #[test]
 fn a_few_pairs_do_not_overrule_the_true_size() {
     Polyploid { depth: 9.0, unevenness: 0.4, ..CLOSE_HEXAPLOID }.assert_settled_by(&[1.0]);
+}
+
+#[test]
+fn the_true_size_finds_a_genome_that_is_a_mere_shoulder_of_the_peak_of_its_alleles() {
+    Polyploid { subgenomes: 1, apart: 0.0, heterozygosity: 0.014, depth: 13.0, unevenness: 0.8 }
+        .assert_settled_by(&[1.0]);
 }
 
 #[test]

@@ -189,10 +189,15 @@ fn skipped_genome(comparison: &Comparison) -> Option<String> {
 
 /// Warns if thin sequence that the assembly lacks was taken for a trace of other DNA.
 fn skipped_trace(comparison: &Comparison) -> Option<String> {
+    let min_count = comparison.min_count_of_trace?;
+    let mut lowered = comparison.without_misreads()?;
+    lowered.min_count = min_count;
+    let [found, all] = [1, 0].map(|least| lowered.solid_kmers(|it| most_copies(it) >= least) as f64);
     Some(format!(
         "beside a very deep molecule, the reads have many k-mers that are too rare to be solid, and that the assembly lacks; \
-         they were taken for other DNA or errors that recur, but if they are of the genome, give --min-count {}",
-        comparison.min_count_of_trace?,
+         they were taken for other DNA or errors that recur, but if they are of the genome, the completeness is only about \
+         {}; give --genome-size or --min-count {min_count} to settle it",
+        percent(found / all),
     ))
 }
 

@@ -215,8 +215,9 @@ impl Sample<'_> {
         let [own, shared] = own_and_shared(apart, count);
         let by_peak = heterozygosity(own, shared, self.k);
         let by_pairs = self.divergence_by_pairs(apart, count).unwrap_or(by_peak).min(by_peak);
-        // A contaminant that reaches the lowest peak swells it.
-        let by_peak = if least_count as f64 > 0.7 * apart.depth { by_pairs } else { by_peak };
+        // A contaminant that reaches the lowest peak swells it. That only casts doubt on more than two copies, which are mostly subgenomes.
+        let is_swollen = least_count as f64 > 0.7 * apart.depth;
+        let by_peak = if is_swollen && count == 2 { by_pairs } else { by_peak };
         let divergence = by_peak * by_peak / by_pairs.max(by_peak / MOST_CROWDING).max(f64::MIN_POSITIVE);
         let [least_uneven, mean_uneven] = UNEVEN_SUBGENOME_DIVERGENCES;
         let [least_crowding, least_crowded] = CROWDED_DIFFERENCES;
@@ -234,6 +235,7 @@ impl Sample<'_> {
                     || self.pairs.is_some() && self.could_share(2.0 * apart.depth, 3)
             }
             // A triploid is seldom so heterozygous, but without pairs the lowest peak could be a contaminant's.
+            (3, true) if is_swollen && by_pairs < SUBGENOME_DIVERGENCE => true,
             (3, true) => self.pairs.is_none() || is_crowded && divergence < SUBGENOME_DIVERGENCE,
             _ => true,
         };

@@ -11,7 +11,8 @@
 //!    that peak may only be as large as the [pairs of k-mers](VariantPairs) that differ in one base allow.
 //!
 //! A given genome size chooses among the peaks in steps 2 and 3. If none fits, the size alone says how many subgenomes share
-//! the main peak, unless the pairs refute that. If a rough size fits two such numbers, the pairs' [shares] of the reads decide.
+//! the main peak, unless the pairs refute that, or at what depth to look for a peak that a thinner one hides. If a rough size fits
+//! two numbers of subgenomes, the pairs' [shares] of the reads decide.
 //!
 //! The contigs depend on the result, so it must be the same on every machine. Floating-point arithmetic is, but the
 //! system's logarithms and powers are not, so those of the `libm` crate are used. `journal/right-peak.md` compares the
@@ -150,6 +151,21 @@ impl GenomeProfile {
         1.0 - self.contaminant.map_or(0.0, |it| it.share)
     }
 
+    /// The same if a share of the genome's reads turns out to be of a contaminant, and one copy to be so many times as deep.
+    pub fn beside(&self, share: f64, relative_depth: f64, deeper: f64) -> Self {
+        let relative_end = (1.0 + relative_depth) / 2.0;
+        Self {
+            size: self.size * (1.0 - share) / deeper,
+            contaminant: Some(Contaminant {
+                share: 1.0 - self.share_of_reads() * (1.0 - share),
+                relative_depth,
+                relative_end,
+            }),
+            depth_per_repeated_kmer: self.depth_per_repeated_kmer * deeper,
+            ..*self
+        }
+    }
+
     /// Whether a sampled k-mer is more likely to be the genome's than an error or foreign. `variant_count` is the count of the
     /// most frequent k-mer that differs from it in one base, since the same error recurs in the reads of a repeat.
     pub fn is_true_kmer(&self, count: u32, variant_count: u32) -> bool {
@@ -265,6 +281,7 @@ impl<'a> Sample<'a> {
         let allowed = || peaks().filter(|it| 2 * it.weight() >= heaviest).flat_map(|it| self.unlikely_profiles(it));
         let chosen = if is_good { suggested } else { nearest(allowed().chain(suggested).collect()) };
         let chosen = chosen.filter(is_near).or_else(|| nearest(self.possibly_beside(first).chain(chosen).collect()));
+        let chosen = chosen.or_else(|| nearest(self.hidden_above(first, plain, size)));
         let rivals = || peaks().flat_map(|it| self.profiles(it)).chain(allowed());
         chosen.map_or(likeliest, |it| {
             self.recounted(it, size, || rivals().filter(|it| GenomeProfile::sizes_agree(it.size, size)))

@@ -15,12 +15,34 @@ use crate::peak::Window;
 const DEPTHS: [f64; 6] = [0.46, 0.28, 0.34, 0.4, 0.52, 0.58];
 /// With a smaller share of the true occurrences, it moves no estimate far.
 const LEAST_SHARE: f64 = 0.05;
+/// A fit that is not so many times as deep as another has found the same peak.
+const LEAST_RATIO_OF_PEAKS: f64 = 1.6;
+/// A smaller share of the true occurrences at a greater depth is that of repeats.
+const LEAST_HIDDEN_SHARE: f64 = 0.2;
+/// Unrelated sequence that hides a genome's peak leaves it about this share of the reads.
+const USUAL_OWN_SHARE: f64 = 0.85;
 
 impl Sample<'_> {
     /// The profiles in which a peak's genome has unrelated sequence beside it. It takes a given size to choose one.
     pub(super) fn possibly_beside(&self, peak: Window) -> impl Iterator<Item = GenomeProfile> {
         let fits = self.tops(peak).into_iter().filter_map(|top| self.fit_beside(top));
         fits.flat_map(|fit| self.profiles_beside(fit))
+    }
+
+    /// The profiles at the depth that a given size implies, if that is well above the `plain` profile's. Where coverage is uneven, the
+    /// genome is a mere shoulder of the peak that its alleles or a contaminant make.
+    pub(super) fn hidden_above(&self, peak: Window, plain: GenomeProfile, size: f64) -> Vec<GenomeProfile> {
+        let (depth, foreign) = (self.depth_of(plain), self.foreign_below(peak));
+        if self.pairs.is_none() || plain.size < size {
+            return Vec::new();
+        }
+        let implied = depth * plain.size / size;
+        let is_there = |fit: &Mixture| fit.depth > LEAST_RATIO_OF_PEAKS * depth && fit.single() > LEAST_HIDDEN_SHARE;
+        let least_count = foreign.map_or(self.end_of_errors, |it| it.end);
+        let alone = Some(Mixture::fit(&self.spectrum, implied, least_count, self.even_pairs())).filter(is_there);
+        let beside = self.fit_beside(USUAL_OWN_SHARE * implied).filter(is_there);
+        let alone = alone.map(|fit| self.profile(Reading { fit, copies: None }, foreign));
+        alone.into_iter().chain(beside.into_iter().flat_map(|fit| self.profiles_beside(fit))).collect()
     }
 
     /// Where the genome's peak could be, given one that may be of its alleles and the unrelated sequence together.

@@ -42,6 +42,44 @@ fn a_small_deep_contaminant_with_a_third_of_the_reads_is_named_and_left_out_of_t
 }
 
 #[test]
+fn a_contaminant_whose_peak_runs_into_the_genomes_is_known_by_its_contigs() {
+    for (coverage, is_sure) in [(8, true), (10, false)] {
+        let mut sample = Sample::new(14);
+        let genome = sample.random(150_000);
+        for haplotype in [sample.mutated(&genome, 500), genome] {
+            sample.read(&haplotype, 10);
+        }
+        for _ in 0..6 {
+            let piece = sample.random(12_000);
+            sample.read(&piece, coverage);
+        }
+        let run = sample.assemble("");
+        let warnings = run["warnings"].to_string();
+        // At half of the depth, these are also the reads of a diploid of which one haplotype has the pieces.
+        assert_eq!(warnings.contains("the reads show contamination"), is_sure, "{warnings}");
+        assert_eq!(warnings.contains("if they are foreign, give --genome-size 1"), !is_sure, "{warnings}");
+        if is_sure {
+            assert_size(&run, 150_000);
+        }
+    }
+}
+
+#[test]
+fn a_deep_molecule_is_left_out_of_the_size_though_it_is_in_pieces() {
+    let mut sample = Sample::new(15);
+    let (genome, circle) = (sample.random(30_000), sample.random(3000));
+    sample.read(&genome, 15);
+    for variant in [sample.mutated(&circle, 100), circle] {
+        sample.read_circle(&variant, 500);
+    }
+    for options in ["", "--single"] {
+        let run = sample.assemble(options);
+        assert_size(&run, genome.len());
+        assert!(run["warnings"].to_string().contains("cannot tell those from a tandem array"), "{}", run["warnings"]);
+    }
+}
+
+#[test]
 fn an_organelle_of_a_few_copies_is_left_out_of_the_size() {
     let mut sample = plant();
     let organelle = sample.random(15_000);
@@ -135,6 +173,16 @@ fn evaluate_does_not_lower_its_threshold_to_a_trace_that_the_assembly_lacks() {
     let run = evaluate(&sample, &[circle.clone() + &circle[..100]]);
     assert!(run["kmer_completeness"].as_f64().unwrap() > 0.99, "{}", run["kmer_completeness"]);
     assert!(run["warnings"].to_string().contains("taken for other DNA"), "{}", run["warnings"]);
+
+    // The same bytes are those of a thin nucleus that the assembly lacks, which is then 7% complete.
+    assert!(run["warnings"].to_string().contains("the completeness is only about 6."), "{}", run["warnings"]);
+    for (size, completeness) in [(30_000, 0.06..0.075), (2000, 0.99..1.01)] {
+        let options = format!("--force --genome-size {size} --assembly truth.fa -o judged");
+        sample.sandbox.run(&format!("evaluate -t 3 {options} reads_1.fa reads_2.fa"));
+        let run = sample.sandbox.json("judged/run.json");
+        let given = run["kmer_completeness_without_errors"].as_f64().or(run["kmer_completeness"].as_f64());
+        assert!(completeness.contains(&given.unwrap()), "{given:?} with {size}");
+    }
 }
 
 #[test]

@@ -26,7 +26,8 @@ pub(super) struct Measured {
 
 /// The whole team must call this.
 pub(super) fn measure(team: &Team, Finished { sequences, statistics, .. }: &Finished) -> Result<Measured> {
-    let (lengths, measurements) = thresh_assembly::measure(team, &sequences.contigs, statistics)?;
+    let (lengths, measurements) =
+        thresh_assembly::measure(team, &sequences.contigs, sequences.alternates.as_ref(), statistics)?;
     let scaffolds = sequences.scaffolds.as_ref().map(|it| thresh_assembly::lengths(team, it)).transpose()?;
     Ok(Measured { lengths, scaffolds, measurements })
 }
