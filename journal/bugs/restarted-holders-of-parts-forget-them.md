@@ -1,14 +1,20 @@
-# A serving job fails beside a file of the user's, once both holders of a part have been restarted (open)
+# A serving job failed beside a file of the user's, once both holders of a part had been restarted
 
 **Found by.** A developer, while mending [a failure of the same kind](serving-job-fails-at-stop-beside-gathered-parts.md).
 
 **How it showed.** A job with `--serve --parts` had published, and the user put `contigs.fa` into OUT. Two nodes were restarted in turn. The job published again, found
-that file in its way, and exited with 75, though every part was whole. So it does if one copy of a part is edited and the holder of the other is restarted. The error
-names the file, and nothing is lost. The same command goes on once that file has been moved.
+that file in its way, and exited with 75, though every part was whole. So it did if one copy of a part was edited and the holder of the other was restarted.
 
-**Cause.** A node remembers only in memory which files it has published. A part whose holders have all been restarted therefore counts as missing, and a missing
+**Cause.** A node remembered only in memory which files it had published. A part whose holders had all been restarted therefore counted as missing, and a missing
 result must be made again.
 
-**Fix.** None has been tried. A restarted node would have to learn from the team which files are its own, and compare them with the manifest.
+**Fix.** The team's memory of a publication includes a digest of its manifest, and a restarted node learns that from the others. Before a part is taken for missing, the members on the hosts of its copies read those
+through, and compare them with that manifest. A copy that is found in this way does not count as a second one, so the job still tries to make fresh copies at its end, and warns if it cannot.
 
-**Test.** `tests/known/histories/restarted-holders-of-parts-forget-them.sh` is expected to fail.
+A job also fails at `stop` if the user has made its parts writable by the group. That stays, since no file that others can change is trusted, and a success deletes the saved reads.
+The error gives the `chmod` that undoes it, after which the same command goes on. The guide now says so.
+
+**Test.** `parts_whose_holders_have_all_been_restarted_fail_no_job_beside_a_file_of_the_users` fails without the fix. `a_part_that_is_edited_after_its_holders_have_been_restarted_is_not_taken_for_sound`
+and `parts_that_the_group_may_write_to_are_not_trusted_until_that_is_undone` show what is still refused.
+
+**Cost.** Such parts are read once in each epoch and at `stop`, by each member on their hosts. Before, they were assembled again. One message of each epoch has a digest more.

@@ -9,8 +9,9 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use serde::Deserialize;
 
+use crate::drafts::Drafts;
 use crate::folder::Folder;
-use crate::receipt::{crc32_of, holds};
+use crate::receipt::{REMEDY, crc32_of, holds};
 use crate::results::MANIFEST;
 
 #[derive(Deserialize)]
@@ -28,6 +29,8 @@ struct Part {
 
 #[derive(Deserialize)]
 struct Replica {
+    #[serde(default)]
+    host: String,
     file: String,
 }
 
@@ -86,6 +89,31 @@ pub fn are_sound(whole: &Path, read: SystemTime) -> io::Result<bool> {
 pub fn is_sound(path: &Path) -> io::Result<bool> {
     let (manifest, crc32) = (manifest_beside(path)?, crc32_of(File::open(path)?, || ())?);
     Ok(copies(&manifest).any(|(name, part)| part.crc32 == crc32 && path.ends_with(name)))
+}
+
+impl Drafts {
+    /// Numbers the manifest in this folder as 0, and its parts from 1. If `is_listing` accepts its text, this gives its number, and
+    /// those of the wanted parts that have a sound copy here which was made for `host`. What cannot be read counts as missing.
+    pub fn sound_parts(
+        &self,
+        is_listing: impl Fn(&[u8]) -> bool,
+        host: &str,
+        is_wanted: impl Fn(usize) -> bool,
+    ) -> Vec<usize> {
+        let find = || {
+            let folder = self.folder().ok()?;
+            let text = folder.read(MANIFEST, REMEDY).ok().filter(|text| is_listing(text))?;
+            let manifest: Manifest = serde_json::from_slice(&text).ok()?;
+            let has_sound_copy = |part: &Part| {
+                let mut copies = part.copies.iter().filter(|copy| copy.host == host);
+                copies.any(|copy| holds(folder, &copy.file, part.bytes, part.crc32).unwrap_or(false))
+            };
+            let parts = (1..).zip(manifest.values().flat_map(|document| &document.parts));
+            let sound = parts.filter(|&(number, part)| is_wanted(number) && has_sound_copy(part));
+            Some([0].into_iter().chain(sound.map(|(number, _)| number)).collect())
+        };
+        find().unwrap_or_default()
+    }
 }
 
 /// Names a part that is missing or changed, among those that `is_chosen` accepts by their name and their listed length.

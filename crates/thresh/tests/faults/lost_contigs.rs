@@ -1,6 +1,7 @@
 //! Promise 6: a job succeeds, and deletes its saved reads, only if its contigs exist at that moment.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 
 use rustix::process::Signal;
@@ -272,6 +273,48 @@ fn a_file_of_the_users_that_is_in_the_way_of_further_copies_fails_no_job() {
     assert_eq!(fs::read(job.out(0).join(CONTIGS)).unwrap(), b"joined");
     assert!(job.node(0).output().contains("may have only one copy"));
     job.all().for_each(|host| _ = thresh_files::out::verify(&job.out(host)).unwrap());
+}
+
+#[test]
+fn parts_whose_holders_have_all_been_restarted_fail_no_job_beside_a_file_of_the_users() {
+    let mut job = serving(Setup::nodes(3).without_stream().with("--parts"));
+    restart(&mut job, 0);
+    fs::write(job.out(0).join(CONTIGS), "joined").unwrap();
+    restart(&mut job, 1);
+    restart(&mut job, 2);
+    job.stop();
+    job.ends_well();
+    assert_eq!(fs::read(job.out(0).join(CONTIGS)).unwrap(), b"joined");
+    job.all().for_each(|host| _ = thresh_files::out::verify(&job.out(host)).unwrap());
+}
+
+/// Only reading shows that, since the holders have forgotten the times of their files.
+#[test]
+fn a_part_that_is_edited_after_its_holders_have_been_restarted_is_not_taken_for_sound() {
+    let mut job = serving(Setup::nodes(3).without_stream().with("--parts"));
+    job.all().for_each(|node| restart(&mut job, node));
+    for (_, copy) in first_part(&job) {
+        fs::write(&copy, fs::read(&copy).unwrap().to_ascii_lowercase()).unwrap();
+    }
+    job.stop();
+    job.all().for_each(|node| assert_eq!(eventually("it ends", || job.node(node).exit()).code(), Some(75)));
+}
+
+#[test]
+fn parts_that_the_group_may_write_to_are_not_trusted_until_that_is_undone() {
+    let mut job = serving(Setup::nodes(2).without_stream().with("--parts"));
+    let copies = first_part(&job);
+    let chmod = |path: &PathBuf, mode| fs::set_permissions(path, fs::Permissions::from_mode(mode)).unwrap();
+    job.all().for_each(|host| chmod(&job.out(host), 0o755));
+    copies.iter().for_each(|(_, copy)| chmod(copy, 0o664));
+    job.stop();
+    job.all().for_each(|node| job.node(node).gives_up_saying(&["chmod -R go-w"]));
+    job.take_exits();
+    copies.iter().for_each(|(_, copy)| chmod(copy, 0o644));
+    job.start_all();
+    job.await_status("it serves again", |status| status.published);
+    job.stop();
+    job.ends_well();
 }
 
 /// The host that returns is the first, so the team's rank 0 is not the one that has the results.

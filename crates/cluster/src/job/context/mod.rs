@@ -14,6 +14,6 @@ pub(crate) use self::job_updates::JobUpdates;
 pub(crate) use self::member::Member;
 pub(crate) use self::node::NodeContext;
 pub(crate) use self::phases::Phases;
-pub(crate) use self::publication::{FileVersion, OutState, Publication, PublishedFile};
+pub(crate) use self::publication::{FileVersion, OutState, Outline, Publication, PublishedFile};
 pub(crate) use self::query_index::QueryIndex;
 pub(crate) use self::run_stats::{RunStats, resources_used};

@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
+use serde::{Deserialize, Serialize};
 use thresh_files::out;
 
 use crate::provenance::LaneDigest;
@@ -10,6 +11,14 @@ use crate::provenance::LaneDigest;
 /// What one member remembers of the last time that its team published.
 #[derive(Clone)]
 pub(crate) struct Publication {
+    pub outline: Outline,
+    /// The files that this member may be able to see.
+    pub files: Vec<PublishedFile>,
+}
+
+/// What all members know of a publication. The greatest is the latest.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Outline {
     pub epoch: u64,
     /// The digest of the reads that the result was made of.
     pub reads: u64,
@@ -21,8 +30,8 @@ pub(crate) struct Publication {
     pub part_copies: usize,
     /// Whether every file was put on two hosts, or where two hosts see it.
     pub spans_hosts: bool,
-    /// The files that this member may be able to see.
-    pub files: Vec<PublishedFile>,
+    /// A digest of the text of the manifest, under `--parts`.
+    pub manifest: Option<u64>,
 }
 
 #[derive(Clone)]

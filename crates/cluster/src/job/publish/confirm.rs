@@ -3,25 +3,26 @@
 //! When a job succeeds, its nodes delete their saved reads. Having published once is not enough for that: the host
 //! that holds the contigs may have been lost since, or somebody may have removed them while the job served lookups.
 //! So each member remembers the files that were published, and the team looks at them again before it reports success.
-//! If any is missing, the team publishes again.
+//! If any is missing, the team publishes again. But a part whose holders have been restarted is first looked for by its checksum.
 //!
 //! Parts, and the results of a stream, must also outlast any one host. If they would not, and the team that is about to end
 //! the job is a later one with two hosts, it tries to publish again too. If it has one, or that fails, the job succeeds all the
 //! same, and each host that lacks the whole results keeps its batches of the streams.
 
 use fixedbitset::FixedBitSet;
+use parking_lot::Mutex;
 use thresh_exchange::Result;
 use thresh_files::out::MANIFEST;
 
 use super::folder::OutFolder;
 use super::folders::Folders;
-use super::manifest::Manifest;
+use super::manifest::{Manifest, text_of};
 use crate::config::Location;
-use crate::job::context::{FileVersion, Publication, PublishedFile};
+use crate::job::context::{FileVersion, Outline, Publication, PublishedFile};
 use crate::job::ingest::Reads;
 use crate::out;
 use crate::protocol::job_state::Success;
-use crate::source::Source;
+use crate::source::{Source, hash_of};
 
 /// The team has just found the whole result.
 pub(in crate::job) struct Confirmed {
@@ -63,27 +64,41 @@ pub(super) fn list_published(out: &OutFolder, folders: &Folders, manifest: &Mani
     let spans_hosts =
         if config.spec.parts { Location::span_hosts(&member.locations) } else { folders.span_hosts(&member.locations) };
     let (reads, lanes) = (reads.manifest, reads.provenance.digests());
-    Publication { epoch: member.view.epoch, reads, lanes, file_count, part_copies, spans_hosts, files }
+    let manifest = config.spec.parts.then(|| hash_of(&text_of(manifest).as_slice()));
+    let outline = Outline { epoch: member.view.epoch, reads, lanes, file_count, part_copies, spans_hosts, manifest };
+    Publication { outline, files }
 }
 
 /// Looks whether every file of the latest publication can be seen by some member now. The whole team must call this,
 /// each member with the publication that it remembers.
-pub(super) fn confirm(out: &OutFolder, own: Option<Publication>) -> Result<Option<Confirmed>> {
+pub(super) fn confirm(out: &OutFolder, own: &Mutex<Option<Publication>>) -> Result<Option<Confirmed>> {
     let (member, team, config) = (out.member, &out.member.team, out.config);
-    let outline =
-        own.as_ref().map(|it| (it.epoch, it.reads, it.lanes.clone(), it.file_count, it.part_copies, it.spans_hosts));
-    let latest = team.all_reduce(outline, Ord::max)?;
-    let Some((epoch, reads, files, file_count, part_copies, spans_hosts)) = latest else { return Ok(None) };
+    let remembered = own.lock().clone();
+    let latest = team.all_reduce(remembered.as_ref().map(|it| it.outline.clone()), Ord::max)?;
+    let Some(outline) = latest else { return Ok(None) };
+    let mut seen = remembered.filter(|it| it.outline == outline).map_or_else(Vec::new, |it| it.files);
+    // The outline thus outlasts the restart of all nodes in turn.
+    own.lock().get_or_insert_with(|| Publication { outline: outline.clone(), files: Vec::new() });
+    let Outline { epoch, reads, lanes: files, file_count, part_copies, spans_hosts, manifest } = outline;
 
-    let mut seen = own.filter(|own| own.epoch == epoch).map_or_else(Vec::new, |own| own.files);
     seen.retain(|file| FileVersion::of(&file.path) == Some(file.version));
-    let describe = |file: &PublishedFile| (out::describe_place(config, &file.path), config.location.host.clone());
-    let own_place = seen.iter().find(|file| file.number == 0).map(describe);
-    let is_here = own_place.is_some();
-
     let own_parts = seen.iter().filter(|file| config.spec.parts && file.number > 0).count();
-    let own_sightings = (FixedBitSet::from_iter(seen.iter().map(|file| file.number)), own_place, own_parts);
-    let (seen, place, copies_seen) = team.all_reduce(own_sightings, |a, b| (&a.0 | &b.0, a.1.or(b.1), a.2 + b.2))?;
+    let describe = || {
+        let name = if config.spec.parts { MANIFEST } else { config.spec.last_file() };
+        (out::describe_place(config, &config.out.join(name)), config.location.host.clone())
+    };
+    let share = |own: &FixedBitSet| {
+        let own_sightings = (own.clone(), own.contains(0).then(describe), own_parts);
+        team.all_reduce(own_sightings, |a, b| (&a.0 | &b.0, a.1.or(b.1), a.2 + b.2))
+    };
+    let mut own_seen = FixedBitSet::from_iter(seen.iter().map(|file| file.number));
+    let (mut seen, mut place, copies_seen) = share(&own_seen)?;
+    if let Some(manifest) = manifest.filter(|_| seen.count_ones(..) < file_count) {
+        let is_listing = |text: &[u8]| hash_of(&text) == manifest;
+        own_seen.extend(out.drafts().sound_parts(is_listing, &config.location.host, |number| !seen.contains(number)));
+        (seen, place, _) = share(&own_seen)?;
+    }
+    let is_here = own_seen.contains(0);
     let Some((place, host)) = place.filter(|_| seen.count_ones(..) == file_count) else {
         if team.rank() == 0 {
             tracing::warn!("no live node sees the contigs that were published, so they are made and published again");

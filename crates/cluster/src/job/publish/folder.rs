@@ -7,7 +7,7 @@ use thresh_files::out::MANIFEST;
 use thresh_files::{Drafts, Entry};
 
 use super::folders::Folders;
-use super::manifest::Manifest;
+use super::manifest::{Manifest, text_of};
 use crate::config::{Config, Location};
 use crate::control::progress::Reporter;
 use crate::job::context::{JobUpdates, Member, OutState};
@@ -176,7 +176,7 @@ fn draft_small_files(
         .map(|(name, text)| drafts.write(name, text.as_bytes()));
     let (mut files, last) = (written.collect::<io::Result<Vec<_>>>()?, config.spec.last_file());
     if config.spec.parts {
-        files.push(drafts.write(MANIFEST, &serde_json::to_vec_pretty(manifest)?)?);
+        files.push(drafts.write(MANIFEST, &text_of(manifest))?);
     } else {
         for (name, document) in manifest.iter().filter(|(name, _)| **name != last).chain(manifest.get_key_value(last)) {
             files.push(drafts.entry(name, document.crc32)?);

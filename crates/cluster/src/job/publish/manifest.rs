@@ -7,6 +7,10 @@ use serde::Serialize;
 /// Describes each large result, such as `contigs.fa`, by its name. It is written to disk only under `--parts`.
 pub(super) type Manifest = BTreeMap<&'static str, Document>;
 
+pub(super) fn text_of(manifest: &Manifest) -> Vec<u8> {
+    serde_json::to_vec_pretty(manifest).expect("a manifest can be encoded")
+}
+
 #[derive(Serialize)]
 pub(super) struct Document {
     pub bytes: u64,

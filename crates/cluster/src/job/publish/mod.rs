@@ -56,7 +56,7 @@ pub(super) struct Publisher<'a> {
     pub scheduler: &'a Arc<dyn Scheduler>,
     /// The saved reads are synced before any result appears.
     pub store: &'a Arc<Store>,
-    /// What this node has last helped to publish, in this epoch or an earlier one.
+    /// What this node knows of the last publication, in this epoch or an earlier one.
     pub publication: &'a Mutex<Option<Publication>>,
 }
 
@@ -111,8 +111,7 @@ impl Publisher<'_> {
 
     /// Looks whether the result that was last published still exists.
     pub fn confirm(&self) -> Result<Option<Confirmed>> {
-        let own = self.publication.lock().clone();
-        confirm::confirm(&self.out, own)
+        confirm::confirm(&self.out, self.publication)
     }
 
     fn begin(&self, k: usize, reads: &Reads) -> Drafts {
