@@ -1,12 +1,29 @@
-# `stop` can fail, and end a serving job, while its team is short (open)
+# `stop` failed at one side of a serving job, though it could have reached the other
 
 **Found by.** A developer, while running fresh seeds of the simulator.
 
-**How it showed.** In seed 9312588, a job with `--serve` on three nodes published with two, one of which then went mute for good. `stop` ended the job where it was heard, and failed, saying that the mute node may be going on.
-Seed 9304866 fails with the same words.
+**How it showed.** `stop` said that the job had ended where it was heard, and that other nodes may be going on. That had three causes.
 
-**Cause.** It has not been traced. `stop` is meant to fail unless most of the last team has heard it, so the judge may be the one that is wrong.
+1. In seed 9304866, the two hosts of a job each had a leader after a partition. The first was stopped and succeeded, and the second had just failed at its pause limit. A repeated `stop` failed.
+2. A `stop` on the second of two hosts failed if a partition healed meanwhile, though the client could by then reach the first.
+3. In seed 9312588, a job on three nodes had a team of two, whose first member went mute for good.
 
-**What was tried.** Nothing yet, and the judge is unchanged.
+**Cause.** In the first case, the leader that had succeeded gave way to the later Raft group, which knew nothing of the stop. In the second, the client took the word of
+the first leader that it met, while two groups can take over ten seconds to become one.
 
-**Test.** `a_stop_while_a_serving_team_is_short_is_expected_to_fail` runs both seeds, and expects this failure.
+The third is no fault of the job's. The first member of a team of two may serve on alone, and the rest see the same silence whether it does or is mute. So `stop` must fail, as the guide says.
+The simulator's judge did not know that answer.
+
+**Fix.** A leader whose job has succeeded gives way to no other group. And a client whose stop is not final at once asks every node too, over new connections. It succeeds if any leader acknowledges the stop,
+which a leader does only by the same rule as before.
+
+A partition that heals only after the client's side has given up and ended can still leave `stop` with exit 1 and the same words, even if the other side then hears of the end. Nothing has
+shown the client that it did. That happened in 3 of 200 simulated runs that healed two to six seconds after `stop` had begun.
+
+**Test.** `seeds_in_which_a_stop_once_failed_pass`, and `a_stop_reaches_both_sides_as_a_partition_heals`, of whose 16 seeds 7 fail without the fix.
+`a_stop_fails_while_the_first_of_a_team_of_two_serves_on` shows that the failure in the third case is needed.
+
+**Changed tests.** The judge accepts that failure, and the end of the nodes that have heard of the stop, only while its own reckoning says that they lack the witnesses to go on.
+It also lets such nodes fail for want of the first member if that has been stopped, and has succeeded, beyond a partition that never heals. Seed 10001799 does that, with or without the fix.
+
+**Cost.** A `stop` that fails can take up to eight seconds more if nodes are silent. One that is not final within a second makes a connection to every node.

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use futures_util::future::join_all;
+use futures_util::StreamExt;
+use futures_util::future::{join_all, ready};
+use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -86,7 +88,39 @@ impl Client {
 
     /// Ends the job. It succeeds if it has published its contigs, and fails if not.
     pub async fn stop(&self) -> Result<(), ClientError> {
-        self.tell(&Request::Stop).await
+        let is_final = |answer: &Response| match answer {
+            Response::Done => Some(true),
+            Response::Underway => Some(false),
+            _ => None,
+        };
+        let first = self.ask(&Request::Stop, is_final).await;
+        if let Ok(true) | Err(ClientError::Unanswered(..)) = first {
+            return first.map(drop);
+        }
+        // The nodes that have not heard of it may have a leader of their own, as they do for a while after a partition has healed.
+        let mut failure = None;
+        let here = async {
+            let verdict = if first.is_ok() { self.tell(&Request::Stop).await } else { first.map(drop) };
+            failure = verdict.err();
+            failure.is_none()
+        };
+        let anywhere = FuturesUnordered::from_iter((0..self.nodes).map(|node| self.stop_at(node))).any(ready);
+        let is_stopped = tokio::select! { biased; true = here => true, true = anywhere => true, else => false };
+        failure.filter(|_| !is_stopped).map_or(Ok(()), Err)
+    }
+
+    /// Gives whether this node leads, and acknowledges a stop.
+    async fn stop_at(&self, node: usize) -> bool {
+        let mut retries = self.retries();
+        loop {
+            let answer = self.routes.call_anew(self.timeout.min(2 * LEAST_LINK_TIMEOUT), node, &Request::Stop).await;
+            let is_undecided = matches!(answer, Ok(Response::Underway | Response::Later(_) | Response::Advancing(_)));
+            if !is_undecided {
+                return matches!(answer, Ok(Response::Done));
+            } else if retries.after(answer).await.is_err() {
+                return false;
+            }
+        }
     }
 
     /// Tells a node that a command with `--force` and this OUT names other reads for it, and gives whether its job will

@@ -99,6 +99,11 @@ impl Routes {
         })
     }
 
+    /// Calls a node over a new connection. The usual one may still wait for TCP to retry after a fault that is over.
+    pub async fn call_anew(&self, limit: Duration, node: usize, request: &Request) -> io::Result<Response> {
+        self.small.unconnected().call_within(limit, node, request).await
+    }
+
     /// Whether a slow, bulky call to a node has lately shown progress. Pings may then be lost only because it fills the link.
     pub fn is_advancing(&self, node: usize) -> bool {
         self.bulk.is_advancing(self.relays.lock().get(&node).copied().unwrap_or(node))

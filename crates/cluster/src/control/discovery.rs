@@ -23,8 +23,8 @@
 //! Raft replaces a silent leader once its lease has run out, and founding waits for that. But if the leader's process is
 //! known to have ended, a voter founds a group at once, which is ten times as quick. The team runs on in either case.
 //!
-//! If two groups exist all the same, the earlier one gives way when they meet. For that, a leader keeps polling the nodes
-//! that it does not hear from.
+//! If two groups exist all the same, the earlier one gives way when they meet, unless its job has succeeded. For that, a leader
+//! keeps polling the nodes that it does not hear from.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
@@ -44,7 +44,7 @@ use super::poll::{Answer, Poll, are_convincing, are_many_gone, is_any_led, may_h
 use super::progress::Progress;
 use super::raft::{RaftNode, failover_time, voters};
 use crate::config::Config;
-use crate::protocol::job_state::hosts_in;
+use crate::protocol::job_state::{Outcome, hosts_in};
 use crate::protocol::messages::{GATHERING, heartbeat_interval};
 use crate::protocol::raft::{GroupId, LastTeam, Presence};
 use crate::protocol::{Request, Response};
@@ -214,7 +214,11 @@ impl Discovery {
 
     async fn give_way_to_later_group(&self, own: GroupId) {
         let answers = join_all(self.leader.unheard_nodes().into_iter().map(|node| self.poll(node, POLL_LIMIT))).await;
-        if answers.iter().any(|it| matches!(it, Answer::Present(other, _) if other.has_leader && other.group > own)) {
+        let is_later = |it: &Answer| matches!(it, Answer::Present(other, _) if other.has_leader && other.group > own);
+        // A success is final, and only its leader can tell a client that the job has been stopped.
+        let has_succeeded = || matches!(self.leader.status(), Response::Status(it) if matches!(it.outcome, Some(Outcome::Published(_))));
+        if answers.iter().any(is_later) && !has_succeeded() {
+            tracing::debug!("node {} gives way to a later Raft group", self.config.node);
             self.raft.leave(own);
         }
         sleep(POLL_LIMIT).await;

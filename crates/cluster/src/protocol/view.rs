@@ -1,6 +1,6 @@
 //! The team of an epoch, and how epochs are numbered.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -47,15 +47,17 @@ pub(crate) struct View {
     pub epoch: u64,
     /// The nodes that are not members, in ascending order. They are usually far fewer than those that are.
     pub absent: Vec<usize>,
-    /// The absent nodes of the earlier teams that its leader knew of, by epoch, from the latest that was known to have met.
+    /// The absent nodes of the earlier teams that its leader knew of, by epoch, from the latest that was known to have met
+    /// without a doubt.
     pub predecessors: BTreeMap<u64, Vec<usize>>,
     /// Members that are unfit, and are there only for reads that no other node has. They are given no other work.
     pub suppliers: Vec<usize>,
     /// How long a link between members may be silent.
     pub link_timeout: Duration,
     pub spread: Spread,
-    /// Whether another team of this job may be serving lookups, or may have been stopped.
-    pub is_in_doubt: bool,
+    /// The epochs of those of its [teams](Self::teams) that were formed in doubt, while another may have been serving lookups, or
+    /// may have been stopped.
+    pub doubted: BTreeSet<u64>,
 }
 
 impl View {

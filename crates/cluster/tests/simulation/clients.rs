@@ -215,6 +215,7 @@ pub async fn query(client: Arc<Client>, judge: Arc<Judge>, is_calm: Arc<AtomicBo
         judge.looked_up(&asked, &answers);
         if was_calm && client.status().await?.published {
             client.stop().await?;
+            tracing::info!("the stop is acknowledged");
         }
         sleep(Duration::from_millis(20) + millis(0..=500)).await;
     }

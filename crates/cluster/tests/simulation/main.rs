@@ -198,18 +198,10 @@ fn a_lossy_host_that_moves_the_most_data_is_expected_to_stay_too_long() {
     }
 }
 
-/// The bug is in `journal/bugs/serving-job-refuses-its-own-result-after-many-losses.md`.
 #[test]
-fn a_serving_job_that_has_lost_most_of_its_disks_is_expected_to_refuse_its_own_result() {
-    expect_failure(9_104_406, &Run::Random, "holds a finished assembly");
-}
-
-/// The bug is in `journal/bugs/stop-fails-while-a-serving-team-is-short.md`.
-#[test]
-fn a_stop_while_a_serving_team_is_short_is_expected_to_fail() {
-    for (seed, how) in [(9_312_588, Run::Paired), (9_304_866, Run::MatePairs)] {
-        expect_failure(seed, &how, "may not have heard of that");
-    }
+fn seeds_in_which_a_stop_once_failed_pass() {
+    campaign::run_all(vec![9_312_588], &Run::Paired);
+    campaign::run_all(vec![9_304_866], &Run::MatePairs);
 }
 
 /// The seed of an open bug may fail, but only with these words.
@@ -237,15 +229,19 @@ fn a_node_that_misses_the_crash_of_most_voters_is_expected_to_ask_for_no_retry()
     expect_failure(9_020_060, &Run::Random, "while it was out of touch");
 }
 
-/// The bug is in `journal/bugs/team-in-doubt-waits-for-a-node-that-was-left-out-before.md`.
 #[test]
-fn a_team_in_doubt_is_expected_to_wait_for_a_node_that_was_left_out_before() {
-    expect_failure(9_201_941, &Run::Series, "most of the team may be going on elsewhere");
+fn a_seed_in_which_a_node_is_stopped_beyond_a_lasting_partition_passes() {
+    campaign::run_all(vec![10_001_799], &Run::AimedAtPairs);
+}
+
+#[test]
+fn a_seed_that_once_stayed_in_doubt_passes() {
+    campaign::run_all(vec![9_201_941], &Run::Series);
 }
 
 #[test]
 fn seeds_that_once_drew_a_second_job_pass() {
-    campaign::run_all(vec![895_613, 908_342], &Run::Random);
+    campaign::run_all(vec![895_613, 908_342, 9_104_406], &Run::Random);
 }
 
 #[test]

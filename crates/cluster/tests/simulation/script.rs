@@ -288,6 +288,12 @@ impl Script {
         self.ask_at(nodes, |client| async move { client.stop().await })
     }
 
+    pub fn start_to_stop(&mut self) -> Port {
+        let port = self.nodes().end;
+        self.cluster.start_client(port, |client, _| async move { client.stop().await });
+        port
+    }
+
     pub fn start_lookup(&mut self, kmers: usize) -> Port {
         let port = self.nodes().end;
         self.cluster.start_client(port, move |client, judge| clients::query_in_bulk(client, judge, kmers));

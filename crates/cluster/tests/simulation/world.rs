@@ -60,6 +60,8 @@ pub struct World {
     saved_batches: usize,
     /// The need for which a node has failed. The rest can then only follow it.
     failed_for: Option<Need>,
+    /// Whether `stop` has ended the job where it was heard, and has rightly said that other nodes may be going on.
+    is_stopped_in_part: bool,
     backups: Vec<Image>,
     next_backup: Duration,
     last_disturbed: Duration,
@@ -94,6 +96,7 @@ impl World {
             last_review: Duration::ZERO,
             saved_batches: 0,
             failed_for: None,
+            is_stopped_in_part: false,
             backups: vec![Image::new(); judge.workload.nodes()],
             next_backup: Duration::ZERO,
             last_disturbed: judge.now(),
@@ -349,7 +352,8 @@ impl World {
     fn need_behind(&self, reason: &str) -> Option<Need> {
         let recent = self.needs.iter().filter(|&(_, &last)| last + AGE_OF_NEED >= self.judge.now());
         let named = recent.map(|(&need, _)| need).find(|need| need.is_named_in(reason));
-        named.or(self.failed_for.filter(|need| need.is_named_in(reason) || reason.contains(NO_LEADER)))
+        let is_stopped = self.is_stopped_in_part && reason.contains("stopped by a client");
+        named.or(self.failed_for.filter(|need| need.is_named_in(reason) || reason.contains(NO_LEADER) || is_stopped))
     }
 
     /// What fails is run again, as long as there is hope.
@@ -361,7 +365,11 @@ impl World {
             return;
         };
         self.exited.insert(port);
-        if !is_node {
+        // The nodes that no leader hears may be serving on only if the rest lack the witnesses to do so.
+        if reason.contains("may not have heard of that") && self.present_needs().any(|need| need == Need::Witnesses) {
+            self.failed_for.get_or_insert(Need::Witnesses);
+            self.is_stopped_in_part = true;
+        } else if !is_node {
             self.judge_client(port, &reason);
         }
         if reason.starts_with(CANNOT_START) {
@@ -490,7 +498,12 @@ impl World {
         // Contigs that are marked as being served do not show that the job has been stopped.
         let has_result = finished(&out).unwrap().is_some_and(|id| !is_serving(&out, id));
         let could_see = has_result && self.judge.has_manifest(node) && !reason.starts_with(CANNOT_START);
-        let was_away = self.judge.is_struck(node) || self.exited.contains(&node);
+        // The first member of a serving team may win a tie, and be stopped, beyond a partition that never heals.
+        let is_left_behind = workload.spec.serve
+            && self.cluster.succeeded.is_subset(&self.forsaken)
+            && self.lasting_fault.as_ref().is_some_and(|it| it.kind == Kind::Partition)
+            && Need::Witnesses.is_named_in(reason);
+        let was_away = self.judge.is_struck(node) || self.exited.contains(&node) || is_left_behind;
         assert!(was_away && !could_see, "promise 5: the job has succeeded, but node {node} fails: {reason}");
         self.judge.count("nodes that could not learn of the end", 1);
     }

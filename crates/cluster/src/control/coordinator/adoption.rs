@@ -368,7 +368,12 @@ fn new_job(roster: &Roster) -> Result<JobManifest, String> {
         let inputs = named().map(|(&node, it)| {
             (roster.naming_node(node), it.hello.inputs.iter().map(|input| roster.inputs.as_first_named(input)))
         });
-        Ok(JobManifest::new(job, inputs))
+        let new = JobManifest::new(job, inputs);
+        // Its first team would have to wait for the same nodes, and one of those may bring the job that has published.
+        if spec.serve {
+            succession::await_absent(roster, &new)?;
+        }
+        Ok(new)
     }
 }
 

@@ -16,7 +16,8 @@
 //! The rule ends once a whole team has had all reads. Every later team then knows how the streams were closed, so two would
 //! give the same bytes, as those of a job with only files do. But it holds for the whole life of a job that serves lookups,
 //! since one of two teams would answer on after the other had been stopped. If such a job has only two hosts, the one that
-//! lacks the majority still assembles and publishes. But its teams are *in doubt*, and answer nothing until every node is heard.
+//! lacks the majority still assembles and publishes. But its teams are *in doubt*, and answer nothing until every node is heard,
+//! or the rule lets another follow them. They are never taken to have met, so that one needs a majority of the team before them too.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -36,9 +37,17 @@ pub(super) fn last_teams(roster: &Roster, manifest: &JobManifest) -> BTreeMap<u6
     // Two jobs may have been drawn at the start. A team of the other is a rival, but says nothing about this job's past.
     let own_views = followers().filter(|it| it.manifest_job == Some(manifest.job)).map(|it| &it.hello.view);
     let have_met = own_views.chain([&manifest.view]).filter_map(|view| Some(view.teams().next()?.0));
+    let doubted = doubted_epochs(roster, manifest);
     let at_work = followers().filter(|it| it.report.phase != Phase::START).map(|it| it.report.epoch);
+    let at_work = at_work.filter(|epoch| !doubted.contains(epoch));
     let latest = have_met.chain(at_work).filter(|epoch| teams.contains_key(epoch)).max().unwrap_or(0);
     teams.range(latest..).map(|(&epoch, &absent)| (epoch, absent.clone())).collect()
+}
+
+/// The epochs of the teams that are known to have been formed in doubt.
+pub(super) fn doubted_epochs(roster: &Roster, manifest: &JobManifest) -> BTreeSet<u64> {
+    let views = followers_of(roster, manifest).map(|it| &it.hello.view).chain([&manifest.view]);
+    views.flat_map(|it| &it.doubted).copied().collect()
 }
 
 /// Whether every follower would take the present view for the successor of the one that it has come with.
@@ -72,11 +81,10 @@ pub(super) fn may_go_on_in_doubt(roster: &Roster, manifest: &JobManifest) -> boo
         && all().is_one_of_two_hosts(|node| roster.followers.contains_key(&node))
 }
 
-/// Whether a team that may be the last was formed in doubt, and some node that could resolve it is still not heard.
+/// Whether the present team, or one that may be the last, was formed in doubt, and some node that could resolve it is still not heard.
 pub(super) fn is_in_doubt(roster: &Roster, manifest: &JobManifest) -> bool {
-    let mut views = followers_of(roster, manifest).map(|it| &it.hello.view).chain([&manifest.view]);
-    views.any(|it| it.is_in_doubt && last_teams(roster, manifest).contains_key(&it.epoch))
-        && !unaccounted_for(roster).is_empty()
+    let may_be_last = |epoch: &u64| *epoch == manifest.view.epoch || last_teams(roster, manifest).contains_key(epoch);
+    doubted_epochs(roster, manifest).iter().any(may_be_last) && !unaccounted_for(roster).is_empty()
 }
 
 /// Whether these nodes are most of each team that may be the last.
@@ -136,7 +144,6 @@ pub(super) fn may_go_on(roster: &Roster, manifest: &JobManifest, is_member: impl
         Some(it) => (is_member(node) || has_moved_on(epoch, it)) && (are_all_heard || is_witness(node, it)),
         None => are_all_heard,
     }) && remembers_streams(roster, manifest, is_member)
-        && !is_in_doubt(roster, manifest)
 }
 
 /// Whether so many processes know of a client's stop that the others cannot go on as a team that takes reads or serves lookups.

@@ -192,6 +192,22 @@ fn the_first_team_has_all_who_came_however_long_their_inputs_took_to_commit() {
 }
 
 #[test]
+fn most_nodes_with_empty_folders_draw_no_job_that_serves_while_another_may_bring_one() {
+    let mut config = config();
+    (config.spec.serve, config.spec.own_inputs) = (true, false);
+    let coordinator = Coordinator::new(Duration::ZERO, Arc::new(config), Arc::default(), None, None, None);
+    let mut leader = Leader { coordinator, ..Leader::new() };
+    while leader.now < 2 * GATHERING {
+        leader.now += Duration::from_millis(250);
+        (0..NODES - 1).for_each(|node| leader.hear(node, Report::default()));
+        leader.on(Event::Tick);
+    }
+    let effects = leader.heartbeat(NODES - 1, Report::default(), Some(JobManifest::new(7, [(0, [])])));
+    leader.carry_out(effects);
+    assert_eq!((leader.coordinator.state().manifest.job, leader.team()), (7, (1, vec![0, 1, 2, 3])));
+}
+
+#[test]
 fn the_first_team_waits_for_no_tick() {
     assert_eq!(Leader::in_first_epoch().team(), (1, vec![0, 1, 2, 3]));
 }

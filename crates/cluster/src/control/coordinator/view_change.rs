@@ -126,14 +126,19 @@ impl Coordinator {
                 (false, true) => old.link_timeout,
                 (false, false) => Duration::ZERO,
             };
+        let epoch = next_epoch(latest, roster.config.incarnation);
+        let predecessors = succession::last_teams(roster, roster.manifest());
+        let mut doubted = succession::doubted_epochs(roster, roster.manifest());
+        doubted.retain(|epoch| predecessors.contains_key(epoch));
+        doubted.extend(is_in_doubt.then_some(epoch));
         let view = View {
-            epoch: next_epoch(latest, roster.config.incarnation),
+            epoch,
             absent: (0..roster.nodes()).filter(|node| !team.contains_key(node)).collect(),
-            predecessors: succession::last_teams(roster, roster.manifest()),
+            predecessors,
             suppliers,
             link_timeout: self.links.timeout(timeout_so_far, team.len()),
             spread: self.spread(),
-            is_in_doubt,
+            doubted,
         };
         let is_restarted = kept == 0 && roster.is_cold_start();
         let mut outs = if is_restarted { BTreeMap::new() } else { roster.manifest().arguments.outs.clone() };

@@ -307,6 +307,92 @@ pub fn the_second_of_two_hosts_publishes_alone_though_a_part_of_the_first_return
     job
 }
 
+/// Gives a job that serves lookups, and has published with all of its nodes.
+fn serving(hosts: &[usize]) -> Script {
+    let mut workload = Workload::streamed(hosts);
+    workload.spec.own_inputs = true;
+    workload.serve();
+    let mut job = Script::of(workload);
+    job.start_all();
+    job.await_whole_team();
+    job.save_rest();
+    job.close_and_end_ingest();
+    await_published(&mut job, &Vec::from_iter(0..hosts.len()));
+    job
+}
+
+#[track_caller]
+fn await_published(job: &mut Script, team: &[Port]) {
+    let has_published = |status: Status| status.published && Script::members_of(&status) == team;
+    job.wait_until(&format!("nodes {team:?} have published"), |job| job.status_at(team).is_some_and(has_published));
+}
+
+/// No other team can have been formed without the node that was paused.
+pub fn a_doubt_ends_once_most_of_the_last_undoubted_team_is_heard() -> Script {
+    let mut job = serving(&[0, 0, 1, 1]);
+    job.cut_power([0]);
+    await_published(&mut job, &[1, 2, 3]);
+    job.pause(1, true);
+    await_published(&mut job, &[2, 3]);
+    assert!(!job.answers_lookups_at(&[2, 3]));
+    job.pause(1, false);
+    await_published(&mut job, &[1, 2, 3]);
+    assert!(job.answers_lookups_at(&[1, 2, 3]));
+    job.stop_at(&[1, 2, 3]).unwrap();
+    job
+}
+
+/// The node that changes sides makes a majority of the first team, but not of the one that it has been in since.
+pub fn a_node_that_changes_sides_ends_no_doubt_while_its_last_team_may_go_on() -> Script {
+    let mut job = serving(&[0, 0, 0, 1, 1]);
+    job.partition(&[0, 1, 2]);
+    await_published(&mut job, &[0, 1, 2]);
+    await_published(&mut job, &[3, 4]);
+    job.partition(&[0, 1]);
+    await_published(&mut job, &[0, 1]);
+    job.wait(seconds(pick(&[0, 10])));
+    job.stop_at(&[0, 1]).unwrap();
+    (0..2).for_each(|node| job.await_exit(node).unwrap());
+    assert!(!job.answers_lookups_at(&[2, 3, 4]));
+    job.abandon()
+}
+
+/// The other member sees the same silence as if the first had died, so it may never say that the job has been stopped.
+pub fn a_stop_fails_while_the_first_of_a_team_of_two_serves_on() -> Script {
+    let mut job = serving(&[0, 1, 2]);
+    job.kill([2]);
+    await_published(&mut job, &[0, 1]);
+    job.partition(&[0]);
+    await_published(&mut job, &[0]);
+    job.wait_until("the other member leads too", |job| job.status_at(&[1]).is_some());
+    assert!(job.stop_at(&[1]).unwrap_err().contains("may be going on"));
+    job.await_exit(1).unwrap_err();
+    assert!(job.answers_lookups_at(&[0]));
+    job.stop_at(&[0]).unwrap();
+    job
+}
+
+/// The client is on the side of the second host. Either all links heal while that side still waits to end, or only the client's do.
+pub fn a_stop_reaches_both_sides_as_a_partition_heals() -> Script {
+    let hosts = pick(&[&[0, 1][..], &[0, 0, 1], &[0, 1, 1], &[0, 0, 1, 1]]);
+    let mut job = serving(hosts);
+    let [first, second] = [0, 1].map(|host| Vec::from_iter((0..hosts.len()).filter(|&node| hosts[node] == host)));
+    job.cut_links(&first, &[&second[..], &[hosts.len()]].concat());
+    await_published(&mut job, &first);
+    await_published(&mut job, &second);
+    let client = job.start_to_stop();
+    if one_in(2) {
+        job.wait(millis(0..=4000));
+        job.heal();
+    } else {
+        job.wait(millis(2000..=6000));
+        job.partition(&first);
+    }
+    job.await_exit(client).unwrap();
+    assert!(!job.answers_lookups_at(&job.others(&[])));
+    job
+}
+
 /// The second host cannot follow a team without the first host's only node, though that has the most broken links. They are
 /// found one after another, so that both ends have been left out, and are taken back together.
 pub fn a_job_that_serves_keeps_the_end_of_broken_links_that_it_needs() -> Script {
