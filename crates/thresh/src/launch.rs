@@ -14,7 +14,7 @@ use std::process::{Child, Command};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use rayon::prelude::*;
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 use serde::{Deserialize, Serialize};
@@ -31,6 +31,7 @@ use crate::exit::{PANICKED, Panicked, TRY_AGAIN, Transient};
 use crate::node::{self, PlatformHook};
 use crate::resources::Resources;
 use crate::resume::{self, Attempt};
+use crate::slurm::namesakes;
 use crate::state::{FirstAttempt, LAUNCH, PEERS, StateDir, read_json, unless_hung};
 use crate::{machine, memory, output, setup};
 
@@ -138,6 +139,11 @@ fn run_nodes(
     let listeners: Vec<_> = peers.iter().map(thresh_transport::listen).collect::<Result<_, _>>()?;
     let config = setup::configure(job, peers.clone(), attempt.inputs.clone(), mark.job, &resources)?;
     let mut config = Config { forfeited, published, is_first_process: !attempt.is_resuming(), ..config };
+    if !attempt.is_resuming()
+        && let Some(refusal) = namesakes::of_srun(job)?
+    {
+        bail!(refusal);
+    }
     attempt.doubt_streams_of_other_command(job, &mut config);
     let endpoint = Arc::new(Endpoint::new(&Secret::load(&secret_file)?));
     let client = Arc::new(Client::new(endpoint, Some(&config.spec.name()), &peers, config.pause_limit));

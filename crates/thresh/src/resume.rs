@@ -18,7 +18,7 @@
 use std::collections::BTreeMap;
 use std::fs::{File, TryLockError};
 use std::ops::Range;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
 use thresh_cluster::{BEFORE_READER, Config, Declared, SavedJob, SourceKind, VERSION};
@@ -47,10 +47,14 @@ pub fn local_identity(job: &Job) -> Result<Mark> {
 
 /// A digest of the names of a command's reads.
 pub fn reads_digest(job: &Job) -> Result<u64> {
-    let (mut paths, mut streams) = (job.assembly.paths()?, job.cluster.stream.clone());
+    Ok(digest_of_names(job.assembly.paths()?, job.cluster.stream.clone()))
+}
+
+/// The same, given those names.
+pub fn digest_of_names(mut paths: Vec<PathBuf>, mut streams: Vec<String>) -> u64 {
     paths.sort();
     streams.sort();
-    Ok(xxh3_64(format!("{:?}", (paths, streams)).as_bytes()))
+    xxh3_64(format!("{:?}", (paths, streams)).as_bytes())
 }
 
 /// See [`FirstAttempt::command`].
@@ -190,15 +194,16 @@ impl Attempt {
     /// Examines the inputs and the folders of the nodes `own`, in a job of `nodes`. It changes nothing on disk.
     pub fn check(job: &Job, state: &StateDir, mark: Mark, own: Range<usize>, nodes: usize, host: &str) -> Result<Self> {
         let found = find_folders(job, state, mark, own.clone())?;
-        Self::check_with(job, state, mark, (own, found), nodes, host)
+        Self::check_with(job, state, mark, (own, found), &[], nodes, host)
     }
 
-    /// The same, given the folders that the job has had here.
+    /// The same, given the folders that the job has had here, and the inputs that it is known to have had if none of those says.
     pub fn check_with(
         job: &Job,
         state: &StateDir,
         mark: Mark,
         (own, found): (Range<usize>, Vec<Found>),
+        known: &[Declared],
         nodes: usize,
         host: &str,
     ) -> Result<Self> {
@@ -212,7 +217,7 @@ impl Attempt {
         let reader = if is_peer { format!("{BEFORE_READER}{}", own.start) } else { String::new() };
         let is_saved = |stream: &str| folders.iter().any(|it| it.path().join(note_of(stream)).exists());
         let (inputs, pipes) =
-            inputs::declare(job, earlier.as_ref().map_or(&[], |it| &it.inputs), is_saved, &reader, host)?;
+            inputs::declare(job, earlier.as_ref().map_or(known, |it| &it.inputs), is_saved, &reader, host)?;
         ensure_none_in_state(&inputs)?;
         if !is_peer {
             inputs::ensure_any(&inputs)?;

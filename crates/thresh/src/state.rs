@@ -45,6 +45,7 @@ pub const LINEAGE_PREFIX: &str = "lineage-";
 
 const FIRST_ATTEMPT: &str = "inputs.json";
 const NODE_PREFIX: &str = "node-";
+const WAITING: &str = ".of-";
 const BATCHES: &str = "batches-";
 
 /// Two copies of a file's batches are smaller than this many times the file, unless it is compressed unusually well.
@@ -106,7 +107,7 @@ impl StateDir {
 
     /// Where a node's folder waits while another job uses its name: for any command with its mark, or for only one.
     pub fn waiting(&self, node_id: usize, mark: Mark, command: Option<u64>) -> NodeDir {
-        self.folder(node_id, &format!(".of-{:016x}", mark.job ^ mark.build ^ command.unwrap_or(0)))
+        self.folder(node_id, &format!("{WAITING}{:016x}", mark.job ^ mark.build ^ command.unwrap_or(0)))
     }
 
     /// Where a node's folder is kept that no command will look for.
@@ -128,6 +129,12 @@ impl StateDir {
     pub fn node_numbers(&self) -> Result<BTreeSet<usize>> {
         let number = |name: &String| name.strip_prefix(NODE_PREFIX)?.split('.').next()?.parse().ok();
         Ok(self.names()?.iter().filter_map(number).collect())
+    }
+
+    /// The folders of all nodes that have been set aside until their jobs are resumed.
+    pub fn all_waiting(&self) -> Result<Vec<NodeDir>> {
+        let names = self.names()?.into_iter().filter(|name| name.starts_with(NODE_PREFIX) && name.contains(WAITING));
+        Ok(names.map(|name| NodeDir(MarkedFolder::at(self.path().join(name)))).collect())
     }
 
     /// The numbers of the nodes whose folders are in place and have this mark.

@@ -3,8 +3,10 @@
 mod common;
 
 use std::fs;
+use std::process::Command;
 
 use common::{Running, Sandbox, until};
+use thresh_files::{Mark, MarkedFolder};
 
 const OPTIONS: &str = "-k 31 --min-count 1 --unitigs -t 1";
 const STREAMS: &str = "--job-name sample --stream early --stream late --batch-size 1K --pause-limit 20 -o out";
@@ -55,7 +57,14 @@ fn assert_resumes(sandbox: &Sandbox, step: usize, hosts: &[usize]) {
 #[track_caller]
 fn assert_refused(sandbox: &Sandbox, step: usize, hosts: &[usize], args: &str, words: &str) {
     let tasks = start_step(sandbox, step, hosts, &format!("assemble {OPTIONS} {STREAMS} {args}"));
-    assert_eq!(codes(tasks), vec![1; hosts.len()]);
+    assert_all_refuse(sandbox, tasks, words);
+}
+
+/// A job that is not refused waits for a client, so this does not wait for it to end.
+#[track_caller]
+fn assert_all_refuse(sandbox: &Sandbox, mut tasks: Vec<Running>, words: &str) {
+    until("the refusal", || tasks.iter_mut().all(|task| task.0.try_wait().unwrap().is_some()));
+    assert!(codes(tasks).iter().all(|&code| code == 1));
     let last = sandbox.list("").into_iter().filter(|name| name.starts_with("process-")).max().unwrap();
     assert!(sandbox.read(&last).contains(words), "{}", sandbox.read(&last));
 }
@@ -130,6 +139,161 @@ fn a_command_with_another_out_uses_the_kept_reads_and_only_if_it_names_them() {
     assert_eq!(evaluate(1, "-o fewer 0.fq"), [1; 3]);
     assert_eq!(evaluate(2, "-o judged 0.fq 1.fq"), [0; 3]);
     assert!(sandbox.path("judged/errors.bed").exists() && !sandbox.path("kept").exists());
+}
+
+/// The same with a `--state-dir` on each host's own disk. The last task comes after the others, and so draws up the list.
+fn start_with_own_disks(sandbox: &Sandbox, step: usize, hosts: [usize; 3], args: &str) -> Vec<Running> {
+    let out = args.split(" -o ").nth(1).unwrap().split(' ').next().unwrap();
+    let folder = sandbox.path(&format!("{out}/state/rendezvous-1.0.{step}"));
+    let names = || fs::read_dir(&folder).into_iter().flatten().flatten().map(|it| it.file_name());
+    let start = |(task, mut command): (usize, Command)| {
+        let mut started = sandbox.spawn(command.args(["--state-dir", &format!("host-{}/kept", hosts[task])]));
+        let has_come = || names().any(|name| name.to_string_lossy().starts_with(&format!("{task}@")));
+        until("it has registered", || task == 2 || has_come() || started.0.try_wait().unwrap().is_some());
+        started
+    };
+    sandbox.tasks(step, &hosts, &format!("{args} --pause-limit 20")).into_iter().enumerate().map(start).collect()
+}
+
+fn run_with_own_disks(sandbox: &Sandbox, step: usize, hosts: [usize; 3], args: &str) -> Vec<i32> {
+    codes(start_with_own_disks(sandbox, step, hosts, args))
+}
+
+/// Has the reads of two genomes in `a.fq` and `b.fq`.
+fn two_samples() -> Sandbox {
+    let sandbox = Sandbox::new();
+    for (name, seed) in [("a", 1), ("b", 2)] {
+        let rng = &mut fastrand::Rng::with_seed(seed);
+        let genome = String::from_iter((0..600).map(|_| ['A', 'C', 'G', 'T'][rng.usize(..4)]));
+        let read = |at: usize| format!("@r{at}\n{}\n+\n{}\n", &genome[at..at + 100], "I".repeat(100));
+        sandbox.write(&format!("{name}.fq"), String::from_iter((0..=500).step_by(5).map(read)));
+    }
+    sandbox
+}
+
+/// Assembles a sample from the path that all samples are staged at, and deletes it there.
+fn assemble_staged(sandbox: &Sandbox, step: usize, hosts: [usize; 3], sample: &str, more: &str) {
+    sandbox.write("reads.fq", sandbox.read(&format!("{sample}.fq")));
+    let command = format!("assemble {OPTIONS} --force -o {sample} reads.fq {more}");
+    assert_eq!(run_with_own_disks(sandbox, step, hosts, &command), [0; 3]);
+    fs::remove_file(sandbox.path("reads.fq")).unwrap();
+}
+
+fn evaluation(sample: &str) -> String {
+    format!("evaluate -t 1 -k 21 --min-count 1 --assembly {sample}/contigs.fa -o {sample}-judged")
+}
+
+#[test]
+fn each_sample_that_was_staged_at_one_path_is_judged_by_its_own_kept_reads() {
+    let sandbox = two_samples();
+    assemble_staged(&sandbox, 0, [2, 3, 4], "a", "--keep-state");
+    assemble_staged(&sandbox, 1, [1, 2, 3], "b", "--keep-state");
+    // A copy says nothing of its job, and these hosts have two.
+    sandbox.write("copy.fa", sandbox.read("b/contigs.fa"));
+    let tasks = start_with_own_disks(&sandbox, 2, [1, 2, 4], "evaluate -t 1 --assembly copy.fa -o judged reads.fq");
+    assert_all_refuse(&sandbox, tasks, "several jobs have kept reads");
+    // One host has only the other sample's folder, and the first sample's have been set aside on the others.
+    for (step, hosts, sample) in [(3, [1, 2, 4], "b"), (4, [2, 3, 4], "a")] {
+        assert_eq!(run_with_own_disks(&sandbox, step, hosts, &format!("{} reads.fq", evaluation(sample))), [0; 3]);
+        assert_eq!(sandbox.read(&format!("{sample}-judged/errors.bed")), "");
+    }
+}
+
+#[test]
+fn an_earlier_samples_kept_reads_do_not_stand_in_for_those_of_one_that_has_kept_none() {
+    let sandbox = two_samples();
+    assemble_staged(&sandbox, 0, [2, 3, 4], "a", "--keep-state");
+    assemble_staged(&sandbox, 1, [1, 2, 3], "b", "");
+    for (step, hosts, command) in
+        [(2, [2, 3, 4], evaluation("b")), (3, [1, 2, 3], format!("assemble {OPTIONS} --force -o b"))]
+    {
+        let tasks = start_with_own_disks(&sandbox, step, hosts, &format!("{command} reads.fq"));
+        assert_all_refuse(&sandbox, tasks, "reads.fq: No such file");
+    }
+}
+
+#[test]
+fn a_kept_stream_is_evaluated_with_one_new_host_and_not_on_the_hosts_of_another_sample() {
+    let sandbox = two_samples();
+    for (step, hosts, sample) in [(0, [1, 2, 3], "a"), (1, [4, 5, 6], "b")] {
+        let command = format!("assemble {OPTIONS} --keep-state --stream s -o {sample}");
+        let tasks = start_with_own_disks(&sandbox, step, hosts, &command);
+        sandbox.wait_for_members(&format!("-o {sample}"), 3);
+        sandbox.run(&format!("submit -o {sample} --stream s {sample}.fq"));
+        assert_eq!(codes(tasks), [0; 3]);
+    }
+    let command = |sample| format!("{} --stream s --use-saved-pipes", evaluation(sample));
+    assert_all_refuse(&sandbox, start_with_own_disks(&sandbox, 2, [1, 2, 3], &command("b")), "run this on n4,n5,n6");
+    for (step, hosts, sample) in [(3, [4, 5, 7], "b"), (4, [1, 2, 3], "a")] {
+        assert_eq!(run_with_own_disks(&sandbox, step, hosts, &command(sample)), [0; 3]);
+        assert_eq!(sandbox.read(&format!("{sample}-judged/errors.bed")), "");
+    }
+}
+
+#[test]
+fn a_new_host_joins_a_job_whose_saved_files_are_gone() {
+    let sandbox = sandbox();
+    let command = format!("assemble {OPTIONS} --job-name sample --stream s --keep-state --use-saved-pipes -o out 0.fq");
+    let tasks = start_step(&sandbox, 0, &[1, 2, 3], &command);
+    sandbox.wait_for_members("-o out", 3);
+    sandbox.run("submit -o out --stream s 1.fq");
+    assert_eq!(codes(tasks), [0; 3]);
+    fs::remove_file(sandbox.path("0.fq")).unwrap();
+    let command = format!("{command} --force --pause-limit 20");
+    assert_eq!(codes(start_step(&sandbox, 1, &[2, 3, 4], &command)), [0; 3]);
+    sandbox.assert_same("out", "expected", "with a new host");
+}
+
+#[test]
+fn no_new_job_begins_beside_a_job_of_srun_with_its_name_and_a_stream() {
+    let sandbox = sandbox();
+    interrupt(&sandbox, 0, &[1, 2, 3], "0.fq");
+    let command = format!("assemble {OPTIONS} {STREAMS}");
+    let remedy = format!("with 3 tasks and `-o {}`", sandbox.path("out").canonicalize().unwrap().display());
+    assert_all_refuse(&sandbox, vec![sandbox.start(&format!("{command} --nodes 2").replace("-t 1", "-t 2"))], &remedy);
+    let respelt = command.replace("-o out", "--force -o expected/../out");
+    assert_all_refuse(&sandbox, start_step(&sandbox, 1, &[1, 2, 3], &respelt), &remedy);
+    assert_resumes(&sandbox, 2, &[1, 2, 3]);
+}
+
+#[test]
+fn only_force_begins_a_new_job_beside_the_record_of_another_build() {
+    let sandbox = sandbox();
+    interrupt(&sandbox, 0, &[1, 2, 3], "2.fq");
+    // Earlier builds have written no note there.
+    let record = sandbox.list("out/state").into_iter().find(|name| name.starts_with("lineage-")).unwrap();
+    let [record, old] = [&*record, "lineage-0"].map(|name| MarkedFolder::at(sandbox.path("out/state").join(name)));
+    old.create(Mark { build: 1, ..record.mark().unwrap().unwrap() }).unwrap();
+    record.list().unwrap().iter().filter(|name| name.contains('@')).for_each(|name| old.touch(name).unwrap());
+    fs::remove_dir_all(record.path()).unwrap();
+    assert_refused(&sandbox, 1, &[4, 5, 6], "", "another build");
+    let _tasks = start_step(&sandbox, 2, &[4, 5, 6], &format!("assemble {OPTIONS} {STREAMS} --force"));
+    sandbox.wait_for_members("-o out", 3);
+}
+
+#[test]
+fn srun_begins_no_new_job_beside_a_local_one_with_its_name_and_a_stream() {
+    let sandbox = sandbox();
+    let local = sandbox.start(&format!("assemble {OPTIONS} {STREAMS} --nodes 2").replace("-t 1", "-t 2"));
+    sandbox.wait_for_members("-o out", 2);
+    sandbox.run("submit -o out --stream early 0.fq");
+    drop(local);
+    until("its nodes to die", || sandbox.processes().is_empty());
+    assert_refused(&sandbox, 0, &[1, 2, 3], "", "began on one machine");
+}
+
+#[test]
+fn a_job_whose_tasks_are_spread_otherwise_is_refused_unless_only_one_host_has_too_few() {
+    let sandbox = sandbox();
+    interrupt(&sandbox, 0, &[1, 1, 2, 2], "0.fq");
+    assert_refused(&sandbox, 1, &[1, 2, 3, 4], "", "no task is left to read");
+    assert_refused(&sandbox, 2, &[1, 3, 3, 4], "", "no task is left to read");
+    // The folder that this leaves unread is not missed later either.
+    drop(start_streams(&sandbox, 3, &[1, 1, 2, 3]));
+    let tasks = start_streams(&sandbox, 4, &[1, 1, 2, 3]);
+    sandbox.run("submit -o out --stream late 1.fq");
+    assert_eq!(codes(tasks), [0; 4]);
+    sandbox.assert_same("out", "expected", "with other tasks");
 }
 
 #[test]

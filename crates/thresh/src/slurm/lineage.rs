@@ -6,31 +6,44 @@
 //! no task replaces what another has written.
 //!
 //! A job is known by the folder that has its record, its *home*. A command with another OUT takes up only a job that has
-//! succeeded and kept its state, and only if it names the same reads.
+//! succeeded and kept its state, and only if it names the same reads. Names can be used again for the next sample, so an
+//! assembly of reads with those names is judged only by the job that has made it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
-use thresh_files::{Mark, MarkedFolder};
+use thresh_cluster::{Declared, JobSpec, Provenance};
+use thresh_files::{Mark, MarkedFolder, out};
 
-use super::peer_list::{Claim, Current, Lineage};
+use super::peer_list::{Claim, Current, Folder, Lineage};
 use crate::args::Job;
-use crate::inputs;
+use crate::discard::{Reason, clear_away};
 use crate::resume::{self, Found};
+use crate::setup;
 use crate::slurm_step::Step;
-use crate::state::{LINEAGE_PREFIX, StateDir};
+use crate::state::{LINEAGE_PREFIX, NodeDir, STATE, StateDir, read_json};
 
 const NOTE: &str = "lineage.json";
 
-/// What a node's folder notes.
+/// What a node's folder notes, and the record too.
 #[derive(Serialize, Deserialize)]
 struct Note {
     lineage: Lineage,
     /// It is `None` if the path is not UTF-8.
     home: Option<String>,
     /// The [`resume::reads_digest`] of the command.
+    reads: u64,
+    inputs: Vec<Declared>,
+}
+
+/// The part of a [`Note`] by which any build knows whose a record is.
+#[derive(Deserialize)]
+struct Heading {
+    home: PathBuf,
     reads: u64,
 }
 
@@ -45,26 +58,74 @@ pub struct Lineages<'a> {
 }
 
 impl<'a> Lineages<'a> {
-    /// Those of the command's own job or, if that has not begun, of a job that has kept the same reads in `state`.
-    pub fn find(job: &Job, shared: &StateDir, state: &'a StateDir) -> Result<Self> {
-        let mut own = Self::open(job, shared.path(), state)?;
-        if own.current.is_none() && job.assembly.paths()?.iter().any(|path| inputs::is_gone(path)) {
-            own.current = own.set_aside()?;
+    /// The jobs whose folders in `state` this command may mean, if its own has no record.
+    pub fn kept(&self, job: &Job, lacks_files: bool) -> Result<Vec<Current>> {
+        if lacks_files && let Some(current) = self.set_aside()? {
+            return Ok(vec![current]);
         }
-        if own.current.is_some() || job.cluster.state_dir.is_none() {
-            return Ok(own);
+        if job.cluster.state_dir.is_none() {
+            return Ok(Vec::new());
         }
-        for folder in state.node_numbers()?.into_iter().map(|node| state.node(node)) {
-            // The folder may be anybody's. If it is this job's and cannot be read, the reads are taken from their files.
-            let Ok(Some(Note { lineage, home: Some(home), reads })) = folder.read_json(NOTE) else { continue };
-            if reads == own.reads && folder.first_attempt()?.is_some_and(|first| first.has_succeeded) {
-                let kept = Self::open(job, Path::new(&home), state)?;
-                if kept.current().is_some_and(|current| current.lineage == lineage) {
-                    return Ok(kept);
-                }
+        let results = Vec::from_iter(job.evaluated.iter().filter_map(|path| result_beside(job, path, self.reads)));
+        let in_place = Vec::from_iter(self.state.node_numbers()?.into_iter().map(|node| self.state.node(node)));
+        let kept = self.kept_in(job, &in_place, &results)?;
+        // A job may have been set aside by the next sample at the same paths, so only its result speaks for it then.
+        let may_wait = kept.is_empty() && !results.is_empty();
+        if may_wait { self.kept_in(job, &self.state.all_waiting()?, &results) } else { Ok(kept) }
+    }
+
+    /// Sets aside this host's folders of kept jobs, under whatever numbers, since their names now mean a new job's reads.
+    pub fn supersede(&self, kept: &[Current]) -> Result<()> {
+        for node in self.state.node_numbers()? {
+            let folder = self.state.node(node);
+            let is_kept = || matches!(folder.read_json::<Note>(NOTE), Ok(Some(note)) if kept.iter().any(|it| it.lineage == note.lineage));
+            // Whoever holds the lock uses the folder, or is about to move it too.
+            if is_kept()
+                && let Ok(_lock) = self.state.lock_node(node, Duration::ZERO)
+                && is_kept()
+            {
+                clear_away(self.state, node, &folder, Reason::Unwanted(self.mark, self.command))?;
             }
         }
-        Ok(own)
+        Ok(())
+    }
+
+    fn kept_in(&self, job: &Job, folders: &[NodeDir], results: &[(JobSpec, u64)]) -> Result<Vec<Current>> {
+        let mut kept = BTreeMap::new();
+        for folder in folders {
+            // The folder may be anybody's. If it is this job's and cannot be read, the reads are taken from their files.
+            let Ok(Some(Note { lineage, home: Some(home), reads, .. })) = folder.read_json(NOTE) else { continue };
+            if kept.contains_key(&lineage) || reads != self.reads {
+                continue;
+            }
+            let has_made = |(spec, id): &(JobSpec, u64)| {
+                folder.saved_job().is_ok_and(|it| it.is_some_and(|it| it.may_have_published(spec, *id)))
+            };
+            if folder.first_attempt()?.is_some_and(|first| first.has_succeeded)
+                && (results.is_empty() || results.iter().any(has_made))
+            {
+                let current = Self::open(job, Path::new(&home), self.state)?.current;
+                kept.insert(lineage, current.filter(|it| it.lineage == lineage));
+            }
+        }
+        Ok(kept.into_values().flatten().collect())
+    }
+
+    /// Says where the reads are, if the OUT of an evaluated assembly has the record of a job with the same.
+    pub fn kept_elsewhere(&self, job: &Job) -> Option<String> {
+        for shared in job.evaluated.iter().filter_map(|path| Some(path.parent()?.join(STATE))) {
+            // The assembly may be anybody's.
+            let mut records = records_of_name(job, &shared).unwrap_or_default().into_iter();
+            if let Some(record) = records.find(|it| it.reads == Some(self.reads)) {
+                return Some(format!(
+                    "no task finds the reads that the job of {} has kept; run this on {} with the --state-dir and the \
+                     build of thresh that it had, or remove that folder to use other reads",
+                    shared.display(),
+                    record.current.hosts(|_| true)
+                ));
+            }
+        }
+        None
     }
 
     /// The lineage of a job of this very command that another has set aside, and whose record went with that one's. It
@@ -73,8 +134,8 @@ impl<'a> Lineages<'a> {
         for node in self.state.node_numbers()? {
             let folder = self.state.waiting(node, self.mark, Some(self.command));
             let note = if folder.has_mark(self.mark)? { folder.read_json::<Note>(NOTE)? } else { None };
-            if let Some(Note { lineage, .. }) = note.filter(|it| !it.lineage.has_streams) {
-                return Ok(Some(Current { lineage, disks: BTreeSet::new(), home: self.home.clone() }));
+            if let Some(Note { lineage, inputs, .. }) = note.filter(|it| !it.lineage.has_streams) {
+                return Ok(Some(Current { lineage, disks: BTreeSet::new(), home: self.home.clone().into(), inputs }));
             }
         }
         Ok(None)
@@ -82,15 +143,21 @@ impl<'a> Lineages<'a> {
 
     /// Reads the record in `home`, for the folders in `state`.
     pub fn open(job: &Job, home: &Path, state: &'a StateDir) -> Result<Self> {
-        let mark = resume::identity(job, &[b"slurm", home.as_os_str().as_encoded_bytes()]);
+        let mark = identity(job, home);
         let record = MarkedFolder::at(home.join(format!("{LINEAGE_PREFIX}{:016x}", mark.job ^ mark.build)));
         let entries = read(&record).with_context(|| format!("cannot read {}", record.path().display()))?;
-        let current = entries.iter().map(|(lineage, _)| *lineage).max().map(|lineage| {
-            let disks = entries.into_iter().filter(|(of, _)| *of == lineage).map(|(_, disk)| disk).collect();
-            Current { lineage, disks, home: home.to_owned() }
-        });
         let (command, reads) = (resume::command_digest(job)?, resume::reads_digest(job)?);
+        let current = latest(entries, home).map(|current| {
+            let note = read_json::<Note>(record.path(), NOTE).filter(|it| it.lineage == current.lineage);
+            Current { inputs: note.filter(|it| it.reads == reads).map(|it| it.inputs).unwrap_or_default(), ..current }
+        });
         Ok(Self { record, current, state, home: home.to_owned(), mark, command, reads })
+    }
+
+    /// Those of a job that a task has found, or of a new one in `shared`.
+    pub fn of(job: &Job, current: Option<Current>, shared: &StateDir, state: &'a StateDir) -> Result<Self> {
+        let opened = Self::open(job, current.as_ref().map_or(shared.path(), |it| Path::new(&it.home)), state)?;
+        Ok(Self { current, ..opened })
     }
 
     pub fn current(&self) -> Option<&Current> {
@@ -107,27 +174,52 @@ impl<'a> Lineages<'a> {
         Ok(None)
     }
 
+    /// This host's folders of the current lineage, up to a limit.
+    fn folders(&self, most: usize) -> Result<Vec<Found>> {
+        let Some(Current { lineage, .. }) = self.current else { return Ok(Vec::new()) };
+        let all = self.state.node_numbers()?.into_iter().filter_map(|node| self.folder_of(lineage, node).transpose());
+        all.take(most).collect()
+    }
+
+    /// Gives all of those folders if there are more than tasks. Only a host's first task looks.
+    pub fn crowded(&self, step: &Step) -> Result<Vec<Folder>> {
+        let all = if step.local_task == 0 { self.folders(usize::MAX)? } else { Vec::new() };
+        let describe = |Found { node, folder, .. }: &Found| {
+            Ok(Folder {
+                node: *node,
+                path: folder.path().display().to_string(),
+                has_saved_reads: folder.has_saved_reads()?,
+            })
+        };
+        all.iter().filter(|_| all.len() > step.tasks_here).map(describe).collect()
+    }
+
     /// Chooses a folder of the current lineage, so that the tasks of a host between them choose all that it has.
     pub fn choose_folder(&self, step: &Step) -> Result<Option<Found>> {
         let Some(Current { lineage, .. }) = self.current else { return Ok(None) };
-        let all = self.state.node_numbers()?.into_iter().filter_map(|node| self.folder_of(lineage, node).transpose());
-        let seen = all.take(step.tasks_here + 1).collect::<Result<Vec<_>>>()?;
+        let seen = self.folders(step.tasks_here + 1)?;
         // With more folders than tasks, the hosts probably share them.
         let own = if seen.len() > step.tasks_here { self.folder_of(lineage, step.task)? } else { None };
         Ok(own.or_else(|| seen.get(step.local_task.checked_rem(seen.len())?).cloned()))
     }
 
     /// Makes a node's folder part of a lineage, and that the current one. Both are synced.
-    pub fn join(&self, lineage: Lineage, node: usize, disk: &str) -> Result<()> {
+    pub fn join(&self, lineage: Lineage, node: usize, disk: &str, inputs: Vec<Declared>) -> Result<()> {
         let folder = self.state.node(node);
+        let note = Note { lineage, home: self.home.to_str().map(str::to_owned), reads: self.reads, inputs };
         if folder.read_json::<Note>(NOTE)?.is_none() {
-            let home = self.home.to_str().map(str::to_owned);
-            folder.write_json(NOTE, &Note { lineage, home, reads: self.reads })?;
+            folder.write_json(NOTE, &note)?;
         }
         let Lineage { generation, id, tasks, has_streams } = lineage;
         let name = format!("{generation}@{id}@{tasks}@{has_streams}@{disk}");
-        let noted = self.record.create(self.mark).and_then(|()| self.record.touch(&name));
-        noted.with_context(|| {
+        let add = || {
+            self.record.create(self.mark)?;
+            if read_json::<Note>(self.record.path(), NOTE).is_none_or(|it| it.lineage < lineage) {
+                self.record.write(NOTE, &serde_json::to_vec(&note)?)?;
+            }
+            self.record.touch(&name)
+        };
+        add().with_context(|| {
             format!("cannot write in {}; make room, or choose another OUT", self.record.path().display())
         })
     }
@@ -139,9 +231,62 @@ impl<'a> Lineages<'a> {
             let is_earlier = |name: &str| parse(name).is_some_and(|(other, _)| other < lineage);
             let removed = self.record.remove_files(is_earlier);
             let removed = removed.and_then(|()| self.record.remove_files(|name| parse(name).is_some()));
-            let _ = removed.and_then(|()| self.record.remove(|_| false));
+            let _ = removed.and_then(|()| self.record.remove(|name| name == NOTE));
         }
     }
+}
+
+fn identity(job: &Job, home: &Path) -> Mark {
+    resume::identity(job, &[b"slurm", home.as_os_str().as_encoded_bytes()])
+}
+
+/// If an assembly lies in the OUT of a job with this command's name and these names of reads, gives what that job was
+/// asked for, and the id of its result.
+fn result_beside(job: &Job, assembly: &Path, reads: u64) -> Option<(JobSpec, u64)> {
+    let assembly = assembly.canonicalize().unwrap_or(assembly.to_owned());
+    let id = out::finished(assembly.parent()?).ok()??;
+    let request = out::request_of(assembly.parent()?, id)?;
+    let Provenance { files, streams, .. } = Deserialize::deserialize(&request["reads"]).ok()?;
+    let paths = files.into_iter().flat_map(|lane| lane.paths.into_files()).map(PathBuf::from).collect();
+    let is_alike = resume::digest_of_names(paths, streams) == reads
+        && request["job_name"].as_str() == job.cluster.job_name.as_deref();
+    let (options, parts) = (Deserialize::deserialize(&request["options"]).ok()?, request["parts"] == true);
+    is_alike.then_some((JobSpec { options, parts, evaluation: None, ..setup::spec(job, Vec::new()).ok()? }, id))
+}
+
+/// The record of a job, as any build can read it.
+pub struct Record {
+    pub mark: Mark,
+    pub current: Current,
+    reads: Option<u64>,
+}
+
+/// The records in `shared` of jobs with this command's name, whichever build has made them, and by whatever path.
+pub fn records_of_name(job: &Job, shared: &Path) -> io::Result<Vec<Record>> {
+    let mut records = Vec::new();
+    let entries = match std::fs::read_dir(shared) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(records),
+        entries => entries?.collect::<io::Result<Vec<_>>>()?,
+    };
+    for entry in entries.iter().filter(|it| it.file_name().to_string_lossy().starts_with(LINEAGE_PREFIX)) {
+        let record = MarkedFolder::at(entry.path());
+        let (mark, entries) = match record.mark().and_then(|mark| Ok((mark, read(&record)?))) {
+            // It is a user's, or has just been removed.
+            Err(error) if matches!(error.kind(), ErrorKind::AlreadyExists | ErrorKind::NotFound) => continue,
+            found => found?,
+        };
+        let heading = read_json::<Heading>(record.path(), NOTE);
+        let (home, reads) = heading.map_or((shared.to_owned(), None), |it| (it.home, Some(it.reads)));
+        let mark = mark.filter(|it| it.job == identity(job, &home).job);
+        records.extend(mark.zip(latest(entries, &home)).map(|(mark, current)| Record { mark, current, reads }));
+    }
+    Ok(records)
+}
+
+fn latest(entries: Vec<(Lineage, String)>, home: &Path) -> Option<Current> {
+    let lineage = entries.iter().map(|(lineage, _)| *lineage).max()?;
+    let disks = entries.into_iter().filter(|(of, _)| *of == lineage).map(|(_, disk)| disk).collect();
+    Some(Current { lineage, disks, home: home.into(), inputs: Vec::new() })
 }
 
 pub fn claim(found: &Found) -> Result<Claim> {
@@ -149,7 +294,7 @@ pub fn claim(found: &Found) -> Result<Claim> {
     Ok(Claim { node: found.node, folder, has_manifest: found.folder.saved_job()?.is_some() })
 }
 
-fn read(record: &MarkedFolder) -> std::io::Result<Vec<(Lineage, String)>> {
+fn read(record: &MarkedFolder) -> io::Result<Vec<(Lineage, String)>> {
     let names = if record.mark()?.is_some() { record.list()? } else { Vec::new() };
     Ok(names.iter().filter_map(|name| parse(name)).collect())
 }

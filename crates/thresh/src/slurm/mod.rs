@@ -7,6 +7,7 @@
 
 mod flags;
 mod lineage;
+pub mod namesakes;
 mod peer_list;
 mod rendezvous;
 
@@ -15,11 +16,10 @@ use std::path::{Path, PathBuf};
 use std::thread::JoinHandle;
 
 use anyhow::{Context, Result, bail, ensure};
-use thresh_cluster::SourceKind;
 use thresh_files::Access;
 
 use self::lineage::Lineages;
-use self::peer_list::{Needs, PeerList, Registration};
+use self::peer_list::{Findings, Needs, PeerList, Registration};
 use self::rendezvous::Rendezvous;
 use crate::args::Job;
 use crate::discard::Cleanup;
@@ -30,7 +30,7 @@ use crate::resources::Resources;
 use crate::resume::{self, Attempt};
 use crate::slurm_step::Step;
 use crate::state::{PEERS, STATE, StateDir, unless_hung};
-use crate::{machine, output, setup};
+use crate::{inputs, machine, output, setup};
 
 /// Runs this task's node until the job ends.
 pub fn run(job: &Job, step: &Step, hook: PlatformHook) -> Result<()> {
@@ -44,42 +44,46 @@ pub fn run(job: &Job, step: &Step, hook: PlatformHook) -> Result<()> {
     let examine = |lineages: &Lineages| -> Result<_> {
         let found = lineages.choose_folder(step)?;
         let own = (step.task..step.task + 1, Vec::from_iter(found.clone()));
-        let attempt = Attempt::check_with(job, &state, lineages.mark, own, step.tasks, &host_name)?;
+        let known = lineages.current().map_or(&[][..], |it| &it.inputs);
+        let attempt = Attempt::check_with(job, &state, lineages.mark, own, known, step.tasks, &host_name)?;
+        ensure!(
+            !attempt.has_pipes(),
+            "the tasks of srun cannot share a pipe; use --stream NAME, and `thresh submit` the reads"
+        );
         Ok((found.filter(|_| attempt.is_resuming()), attempt))
     };
-    let mut lineages = Lineages::find(job, &shared, &state)?;
-    let (mut found, mut attempt) = examine(&lineages)?;
-    ensure!(
-        !attempt.has_pipes(),
-        "the tasks of srun cannot share a pipe; use --stream NAME, and `thresh submit` the reads"
-    );
+    let has_streams = !job.cluster.stream.is_empty();
+    let lacks_files = job.assembly.paths()?.iter().any(|path| inputs::is_gone(path));
+    let was_serving = job.cluster.serve && forfeited.is_some_and(|id| thresh_files::out::is_serving(out, id));
+    let needs = Needs {
+        tasks: step.tasks,
+        has_streams,
+        lacks_files,
+        wants_saved_reads: lacks_files || has_streams && job.cluster.use_saved_pipes,
+        may_have_published: published.is_some() || was_serving,
+    };
+    let (mut lineages, findings) = look_around(job, step, needs, &shared, &state)?;
+    // Only the other tasks can tell whether a file that is gone has been saved.
+    let examined = (lineages.current().is_some() || !lacks_files).then(|| examine(&lineages)).transpose()?;
     if published.is_some() && lineages.current().is_none() {
         // A finished result has been let pass for the sake of state that has turned out to be another job's.
         output::check_for_job(job)?;
     }
-    state.ensure_room(&attempt.inputs, step.tasks_here, step.tasks)?;
-    let has = |kind| attempt.inputs.iter().any(|input| input.kind == kind);
-    let was_serving = job.cluster.serve && forfeited.is_some_and(|id| thresh_files::out::is_serving(out, id));
-    let needs = Needs {
-        tasks: step.tasks,
-        has_streams: has(SourceKind::Stream),
-        lacks_files: has(SourceKind::AbsentFile),
-        may_have_published: published.is_some() || was_serving,
-    };
+    examined.iter().try_for_each(|(_, it)| state.ensure_room(&it.inputs, step.tasks_here, step.tasks))?;
     // An earlier attempt has left its lineage in OUT, whatever has become of this host's disk. This one has yet to write it.
-    let is_first_attempt = !attempt.is_resuming() && lineages.current().is_none();
+    let knows_no_job = lineages.current().is_none();
 
     let host = job.cluster.address.clone().unwrap_or_else(|| step.address());
     let listener = node::listen(&host, 0).with_context(|| format!("cannot listen on {host}; check --address"))?;
     let address = format!("{host}:{}", listener.local_addr()?.port());
     let disk = disk_name(job, step, &state);
-    let claim = found.as_ref().map(lineage::claim).transpose()?;
-    let registration = Registration { address, disk: disk.clone(), claim };
+    let claim = examined.as_ref().and_then(|(found, _)| found.as_ref()).map(lineage::claim).transpose()?;
+    let registration = Registration { address, disk: disk.clone(), claim, findings };
     let secret_file = shared.secret_file(job)?;
     let rendezvous = Rendezvous::new(&shared, resume::identity(job, &[b"rendezvous"]), step, job.cluster.pause_limit)?;
     let list = rendezvous.join(&registration, |all| PeerList::of(all, lineages.current(), needs))?;
     if let Some(refusal) = &list.refusal {
-        bail!("{refusal}, or remove {} to start afresh", lineages.home.display());
+        bail!("{refusal}");
     }
     // Whoever judges the job by the exit codes of its tasks must not hear of a success from one that knows of none.
     let place = list.tasks.get(&step.task).filter(|it| list.peers[it.node] == registration.address);
@@ -91,15 +95,18 @@ pub fn run(job: &Job, step: &Step, hook: PlatformHook) -> Result<()> {
         ))
     })?;
 
-    if published.is_some() && list.resumed_from.is_none() {
+    if published.is_some() && list.resumed.is_none() {
         output::check_for_job(job)?;
     }
 
-    let home = list.resumed_from.as_deref().map_or(shared.path(), Path::new);
-    if home != lineages.home {
-        lineages = Lineages::open(job, home, &state)?;
-        (found, attempt) = (None, examine(&lineages)?.1);
-    }
+    let home = list.resumed.as_ref().map_or(shared.path(), |it| Path::new(&it.home));
+    let (found, mut attempt) = match examined {
+        Some(examined) if home == lineages.home && (list.resumed.is_some() || !lacks_files) => examined,
+        _ => {
+            lineages = Lineages::of(job, list.resumed.clone(), &shared, &state)?;
+            (None, examine(&lineages)?.1)
+        }
+    };
 
     let (node_id, mark) = (place.node, lineages.mark);
     resume::ensure_movable(&state.node(node_id), mark, job.assembly.force)?;
@@ -108,12 +115,15 @@ pub fn run(job: &Job, step: &Step, hook: PlatformHook) -> Result<()> {
     let resources = Resources::of_one_node(job, step.cores.min(machine::cores()), step.tasks_here)?;
     let mut config = setup::configure(job, list.peers.clone(), attempt.inputs.clone(), mark.job, &resources)?;
     (config.location.host, config.forfeited, config.published) = (host_name, forfeited, published);
-    config.is_first_process = is_first_attempt;
+    config.is_first_process = knows_no_job && list.resumed.is_none();
     tracing::debug!("task {} has {} threads and {} MiB", step.task, config.threads, config.memory >> 20);
 
-    let cleanup = Cleanup { is_resuming: list.resumed_from.is_some(), ..attempt.cleanup() };
+    let cleanup = Cleanup { is_resuming: list.resumed.is_some(), ..attempt.cleanup() };
     let (_, no_pipes) = attempt.begin(&state)?;
-    lineages.join(list.lineage, node_id, &disk)?;
+    if list.resumed.is_none() && !registration.findings.kept.is_empty() {
+        lineages.supersede(&registration.findings.kept)?;
+    }
+    lineages.join(list.lineage, node_id, &disk, config.inputs.clone())?;
     let shows_progress = list.tasks.keys().next() == Some(&step.task);
     let warning = shows_progress.then(|| flags::warn_if_missing(step));
     // Each task writes the list, since any other may have died by now.
@@ -139,6 +149,30 @@ pub fn run(job: &Job, step: &Step, hook: PlatformHook) -> Result<()> {
     // A short job, such as a first trial of a script, can end before a busy controller has answered.
     drop(warning.map(JoinHandle::join));
     end.into_result(job)
+}
+
+/// Finds the command's own job or, if that has not begun, the one job that has kept the same reads on this host.
+fn look_around<'a>(
+    job: &Job,
+    step: &Step,
+    needs: Needs,
+    shared: &StateDir,
+    state: &'a StateDir,
+) -> Result<(Lineages<'a>, Findings)> {
+    let (mut lineages, mut findings) = (Lineages::open(job, shared.path(), state)?, Findings::default());
+    if lineages.current().is_none() {
+        findings.kept = lineages.kept(job, needs.lacks_files)?;
+        let namesakes = [namesakes::of_srun(job)?, namesakes::local(job, shared)?, namesakes::local(job, state)?];
+        let kept_elsewhere = || lineages.kept_elsewhere(job).filter(|_| needs.wants_saved_reads);
+        findings.objection = namesakes.into_iter().flatten().next().or_else(kept_elsewhere);
+    }
+    if let [kept] = &findings.kept[..] {
+        lineages = Lineages::of(job, Some(kept.clone()), shared, state)?;
+    }
+    if needs.has_streams || needs.lacks_files {
+        findings.crowded = lineages.crowded(step)?;
+    }
+    Ok((lineages, findings))
 }
 
 /// See [`resume::own_result`]. A host that is new to the job has nothing to go by, and leaves it to the others.

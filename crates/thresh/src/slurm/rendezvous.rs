@@ -6,7 +6,7 @@
 //! The folder is named for the Slurm job, the number of times that it has been requeued, and the step. So the addresses
 //! of an earlier attempt are never taken for current. A registration is an empty file whose name holds all of its data,
 //! and a waiting task only lists the folder. That is one request to the file server, and unlike a test for one name, NFS
-//! does not answer it from its cache of missing files.
+//! does not answer it from its cache of missing files. A task that has [`Findings`], which is rare, writes those first.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -15,13 +15,14 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use thresh_files::{Mark, MarkedFolder, NodeFiles};
 
-use super::peer_list::{PeerList, Registration};
+use super::peer_list::{Findings, PeerList, Registration};
 use crate::exit::Transient;
 use crate::slurm_step::Step;
 use crate::state::{StateDir, read_json};
 
 const FOLDER_PREFIX: &str = "rendezvous-";
 const PEER_LIST: &str = "peer-list";
+const FINDINGS_PREFIX: &str = "findings-";
 const PROPOSAL_PREFIX: &str = "proposal-";
 /// The job starts without the rest once no task has come for this long, or for half the pause limit if that is less.
 const LONGEST_GAP: Duration = Duration::from_secs(20);
@@ -51,21 +52,28 @@ impl Rendezvous {
         draw_up: impl Fn(&BTreeMap<usize, Registration>) -> PeerList,
     ) -> Result<PeerList> {
         let place = self.folder.path().display();
-        let left = self.folder.write_unsynced(&registration.file_name(self.task), b"");
-        left.with_context(|| format!("cannot write in {place}; make room, or choose another OUT"))?;
+        let leave = |name: String, content: &[u8]| {
+            let left = self.folder.write_unsynced(&name, content);
+            left.with_context(|| format!("cannot write in {place}; make room, or choose another OUT"))
+        };
+        if registration.findings != Findings::default() {
+            leave(format!("{FINDINGS_PREFIX}{}", self.task), &serde_json::to_vec(&registration.findings)?)?;
+        }
+        leave(registration.file_name(self.task), b"")?;
         let (began, mut last_arrival, mut present) = (Instant::now(), Instant::now(), 0);
         loop {
             let names = self.folder.list().with_context(|| format!("cannot list {place}"))?;
             if names.iter().any(|name| name == PEER_LIST) {
                 return read_json(self.folder.path(), PEER_LIST).with_context(|| format!("cannot read {place}"));
             }
-            let registrations: BTreeMap<_, _> =
+            let mut registrations: BTreeMap<_, _> =
                 names.iter().filter_map(|name| Registration::from_file_name(name)).collect();
             if registrations.len() > present {
                 (present, last_arrival) = (registrations.len(), Instant::now());
             }
             let have_stopped_coming = last_arrival.elapsed() > LONGEST_GAP.min(self.limit / 2);
             if present == self.tasks || 2 * present > self.tasks && have_stopped_coming {
+                self.read_findings(&mut registrations).with_context(|| format!("cannot read {place}"))?;
                 self.propose(&draw_up(&registrations))?;
                 continue;
             }
@@ -79,6 +87,17 @@ impl Rendezvous {
             );
             std::thread::sleep((began.elapsed() / 4).clamp(SHORTEST_PAUSE, LONGEST_PAUSE));
         }
+    }
+
+    /// It lists the folder anew, since a listing that shows a registration may have missed a file made just before that.
+    fn read_findings(&self, registrations: &mut BTreeMap<usize, Registration>) -> Result<()> {
+        for name in self.folder.list()? {
+            let task = name.strip_prefix(FINDINGS_PREFIX).and_then(|task| task.parse().ok());
+            if let Some(registration) = task.and_then(|task| registrations.get_mut(&task)) {
+                registration.findings = serde_json::from_slice(&thresh_files::read_own(self.folder.path(), &name)?)?;
+            }
+        }
+        Ok(())
     }
 
     fn propose(&self, list: &PeerList) -> Result<()> {
@@ -102,7 +121,9 @@ impl Rendezvous {
         let folders = entries.filter(|entry| entry.file_name().to_string_lossy().starts_with(FOLDER_PREFIX));
         // Another user may have given such a name to a node's folder, whose saved reads must then stay.
         let is_ours = |name: &str| {
-            name == PEER_LIST || name.starts_with(PROPOSAL_PREFIX) || Registration::from_file_name(name).is_some()
+            name == PEER_LIST
+                || [FINDINGS_PREFIX, PROPOSAL_PREFIX].iter().any(|prefix| name.starts_with(prefix))
+                || Registration::from_file_name(name).is_some()
         };
         for folder in folders.map(|entry| MarkedFolder::at(entry.path())) {
             if folder.list().is_ok_and(|names| !names.iter().any(|name| NodeFiles::is_ours(name))) {
