@@ -39,10 +39,11 @@ The real pairs, 24 draws from them and six samples of the rice hybrid have the s
 | Letting the depth that the size implies compete with any estimate that is a third from it | With 0.8 times their size, 4 more of 300 polyploids were collapsed |
 | Holding the fit of four copies to 1.12 times its guess; allowing three times the k-mers for each pair | The true size settled no more polyploids |
 | Taking in the deeper part of a contaminant as the subgenomes' own | 28 of 500 were collapsed, for 30, which the first rule betters |
+| Stating a doubt if long contigs lie between the depths of two and three copies | Nothing for the script's hexaploid. Its haplotypes are written apart, so no long contig has the depth of a subgenome |
 
 **What is left.** Where the true size leaves a polyploid's depth wrong, that is mostly by a quarter to a third, with 10x to 15x or very uneven coverage. The estimate is then about as near to the size as a rough size is allowed to be, so it is kept.
 A size could always settle it only if it were taken as exact, which would spoil every sample whose size is rough or whose organelles are many. No further rule for the spectrum is known.
-One fix is left to try, and was not built: to profile again from the depths of a first round's unitigs, which [show two peaks that the spectrum runs together](contaminant-near-half-depth-counts-as-genome.md).
+One fix is left to try, and was not built: to profile again from the depths of a first round's unitigs, which [show two peaks that the spectrum runs together](contaminant-near-half-depth-counts-as-genome.md). By the last row, it would not mend all.
 
 **Cost.** Of 400 triploids and autotetraploids beside a contaminant, 4 more have all of their haplotypes written, with the warning of doubt. That loses no sequence, which collapsing subgenomes does. Half of a polyploid's true size is believed for 249 of 300, against 230.
 

@@ -65,7 +65,7 @@ impl Evaluation {
             })
             .into_iter()
             .chain(self.doubt_of_completeness())
-            .chain(skipped_genome(comparison).or_else(|| skipped_trace(comparison)))
+            .chain(skipped_trace(comparison).or_else(|| skipped_genome(comparison)))
             .chain(self.unlikely_size())
             .chain(self.assemblies.iter().filter_map(of_assembly))
             .collect()

@@ -183,6 +183,8 @@ fn evaluate_does_not_lower_its_threshold_to_a_trace_that_the_assembly_lacks() {
         let given = run["kmer_completeness_without_errors"].as_f64().or(run["kmer_completeness"].as_f64());
         assert!(completeness.contains(&given.unwrap()), "{given:?} with {size}");
     }
+    let run = evaluate(&sample, &[circle.clone() + &circle[..100], trace[..1800].to_owned()]);
+    assert!(run["warnings"].to_string().contains("the completeness is only about 1"), "{}", run["warnings"]);
 }
 
 #[test]
