@@ -104,6 +104,7 @@ impl Node {
             observer: platform.observer.clone(),
             stamper: platform.stamper,
             compared_files: Mutex::default(),
+            has_compared_assemblies: Default::default(),
             submit_handler: watch::Sender::new(None),
             backlog: watch::Sender::new(None),
             query_index: Mutex::default(),
@@ -194,6 +195,11 @@ impl Node {
     pub fn doubted_files(&self, outcome: &Outcome) -> Vec<ReadLane> {
         let Outcome::Published(success) = outcome else { return Vec::new() };
         self.context.compared_files.lock().doubted(&self.context.config.inputs, &success.files)
+    }
+
+    /// Whether the assemblies that this node sees have been compared with those that its job evaluates.
+    pub fn has_compared_assemblies(&self) -> bool {
+        self.context.has_compared_assemblies.load(Relaxed)
     }
 
     /// Works until the job ends. `on_end` hears how at once; the node may then stay a moment to tell others. If it has

@@ -117,8 +117,9 @@ pub(crate) fn success_unless(config: &Config, job: JobKey, excepted: Option<u64>
     let last_file = config.out.join(if config.spec.parts { out::MANIFEST } else { config.spec.last_file() });
     let (_, reads) = out::held_with_reads(&config.out).ok()?.filter(|&(held, _)| held == found)?;
     let request = out::request_of(&config.out, found)?;
-    let files = Provenance::deserialize(&request["reads"]).ok()?.digests();
-    let success = Success { files, ..Success::found(describe_place(config, &last_file), reads) };
+    let provenance = Provenance::deserialize(&request["reads"]).ok()?;
+    let (files, assemblies) = (provenance.digests(), provenance.assemblies);
+    let success = Success { files, assemblies, ..Success::found(describe_place(config, &last_file), reads) };
     (out::looks_whole(&config.out) && !out::is_serving(&config.out, found)).then_some(success)
 }
 

@@ -1,13 +1,15 @@
 //! Records which reads a result was made of, on all nodes, so that `thresh check` can compare them with the files.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
 use std::fs::File;
-use std::io::{self, ErrorKind};
+use std::io::{self, BufRead, BufReader, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use thresh_reads::{InputError, Lane, Stamp, Stamper};
+use xxhash_rust::xxh3::Xxh3;
 
 use crate::source::{Declared, FileFacts, SourceChecksum, SourceKind, hash_of};
 
@@ -38,6 +40,8 @@ pub enum AssemblyVersion {
     File(Stamp),
     /// It is in parts, and their manifest has this checksum.
     Parts(u32),
+    /// It is one file with this digest. That is worked out only if some node is away, and may have to compare its copy later.
+    Content(u64),
 }
 
 impl AssemblyVersion {
@@ -51,6 +55,33 @@ impl AssemblyVersion {
             // The file may well be there, and the parts beside it may be those of another assembly.
             Err(error) => Err(error),
         }
+    }
+
+    /// Reads a file through, and calls `on_block` as it advances.
+    pub(crate) fn content_of<E>(
+        path: &Path,
+        mut on_block: impl FnMut() -> Result<(), E>,
+    ) -> io::Result<Result<Self, E>> {
+        let (mut file, mut digest) = (BufReader::with_capacity(4 << 20, File::open(path)?), Xxh3::new());
+        while let block @ [_, ..] = file.fill_buf()? {
+            digest.update(block);
+            let bytes = block.len();
+            file.consume(bytes);
+            if let Err(cause) = on_block() {
+                return Ok(Err(cause));
+            }
+        }
+        Ok(Ok(Self::Content(digest.digest())))
+    }
+
+    /// Whether this, the version at `path`, is known to equal those that were `evaluated`. It may read the file through.
+    pub fn is_among(self, evaluated: &BTreeSet<Self>, path: &Path, on_block: impl Fn()) -> io::Result<bool> {
+        let has_digest = matches!((self, evaluated.last()), (Self::File(_), Some(Self::Content(_))));
+        if evaluated.contains(&self) || !has_digest {
+            return Ok(evaluated.contains(&self));
+        }
+        let Ok(content) = Self::content_of(path, || Ok::<_, Infallible>(on_block()))?;
+        Ok(evaluated.contains(&content))
     }
 }
 

@@ -6,8 +6,9 @@
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
-use thresh_cluster::{Node, Outcome, ReadLane, SavedJob};
+use anyhow::{Result, bail};
+use thresh_cluster::{AssemblyVersion, Node, Outcome, ReadLane, SavedJob, Success};
+use thresh_reads::Stamp;
 
 use crate::args::Job;
 use crate::node;
@@ -25,13 +26,16 @@ pub struct End {
     pub was_read_whole: bool,
     /// See [`Node::doubted_files`].
     doubted_files: Vec<ReadLane>,
+    /// See [`Node::has_compared_assemblies`].
+    has_compared_assemblies: bool,
     threads: usize,
 }
 
 impl End {
     pub fn of(node: &Node, threads: usize, outcome: Outcome) -> Self {
         let (job_id, saved_job, was_read_whole) = (node.job(), node.saved_job(), node.was_read_whole());
-        Self { job_id, saved_job, was_read_whole, doubted_files: node.doubted_files(&outcome), outcome, threads }
+        let (doubted_files, has_compared_assemblies) = (node.doubted_files(&outcome), node.has_compared_assemblies());
+        Self { job_id, saved_job, was_read_whole, doubted_files, has_compared_assemblies, outcome, threads }
     }
 
     /// Whether a folder with this manifest, if the job has not read it, may hold acknowledged batches that the job has forgotten.
@@ -39,37 +43,50 @@ impl End {
         self.saved_job.as_ref().is_some_and(|last| unread.may_know_more_than(last))
     }
 
-    /// Fails unless the job has succeeded with the reads that this node has named.
+    /// Fails unless the job has succeeded with the reads that this node has named, and with the assemblies that it sees.
     pub fn into_result(self, job: &Job) -> Result<()> {
         let Outcome::Published(success) = &self.outcome else { return node::into_result(job, self.outcome) };
         for lane in self.doubted_files {
-            let news = format!("the job has put its results in {}, without this host's {}", success.place, lane.paths);
-            tracing::info!("comparing {} with the reads that the job has used", lane.paths);
-            let is_same = match compare(lane, self.threads, job) {
-                Ok(is_same) => is_same,
-                Err(error) => {
-                    bail!("{news}, and that cannot be compared: {error:#}; restore it, and run `thresh check`")
-                }
-            };
-            ensure!(
-                is_same,
-                "{news}, which has changed or differs from another host's copy; make the copies equal, or give them \
-                 different paths, and start afresh with --force on every host"
-            );
+            let (name, threads) = (lane.paths.to_string(), self.threads);
+            ensure_used(&name, success, job, move |advance| Ok(lane.is_unchanged(threads, advance)?))?;
+        }
+        let assemblies = job.evaluated.iter().cloned().zip(success.assemblies.clone());
+        for (path, evaluated) in assemblies.filter(|_| !self.has_compared_assemblies) {
+            ensure_used(&path.display().to_string(), success, job, move |advance| {
+                let Some((own, _)) = AssemblyVersion::find(&path, Stamp::of)? else { return Ok(true) };
+                Ok(own.is_among(&evaluated, &path, advance)?)
+            })?;
         }
         node::into_result(job, self.outcome)
     }
 }
 
+/// Says whether this host's copy of a file is the one that the job has used. It calls its argument as it advances.
+trait Comparison: FnOnce(&(dyn Fn() + Sync)) -> Result<bool> + Send + 'static {}
+impl<T: FnOnce(&(dyn Fn() + Sync)) -> Result<bool> + Send + 'static> Comparison for T {}
+
+fn ensure_used(name: &str, success: &Success, job: &Job, is_same: impl Comparison) -> Result<()> {
+    let news = format!("the job has put its results in {}, without this host's {name}", success.place);
+    tracing::info!("comparing {name} with what the job has used");
+    match compare(is_same, job) {
+        Ok(true) => Ok(()),
+        Ok(false) => bail!(
+            "{news}, which has changed or differs from another host's copy; make the copies equal, or give them \
+             different paths, and start afresh with --force on every host"
+        ),
+        Err(error) => bail!("{news}, and that cannot be compared: {error:#}; restore it, and run `thresh check`"),
+    }
+}
+
 /// The node may have been left out because its file hangs, so this waits only as long as the reading advances.
-fn compare(lane: ReadLane, threads: usize, job: &Job) -> Result<bool> {
+fn compare(is_same: impl Comparison, job: &Job) -> Result<bool> {
     let (limit, (sender, news)) = (job.cluster.pause_limit.max(LEAST_SECONDS_FOR_A_BATCH), mpsc::channel());
-    std::thread::spawn(move || sender.send(Some(lane.is_unchanged(threads, || drop(sender.send(None))))));
+    std::thread::spawn(move || sender.send(Some(is_same(&|| drop(sender.send(None))))));
     // Seconds are counted one by one, so that a stop of this process does not count.
     let mut seconds = 0;
     while seconds < limit {
         match news.recv_timeout(Duration::from_secs(1)) {
-            Ok(Some(verdict)) => return Ok(verdict?),
+            Ok(Some(verdict)) => return verdict,
             Ok(None) => seconds = 0,
             Err(RecvTimeoutError::Timeout) => seconds += 1,
             Err(RecvTimeoutError::Disconnected) => bail!("its reader has panicked"),

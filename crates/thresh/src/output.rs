@@ -198,7 +198,7 @@ fn compare_assemblies(
         let found = AssemblyVersion::find(path, Stamp::of).with_context(unreadable)?;
         if let Some((version, _)) = &found {
             // The version of parts is only that of their manifest.
-            let is_same = versions.contains(version)
+            let is_same = version.is_among(versions, path, || ()).with_context(unreadable)?
                 && (matches!(version, AssemblyVersion::File(_))
                     || thresh_files::parts::are_sound(path, evaluated).with_context(unreadable)?);
             ensure!(is_same, "{name} has been changed, touched or replaced since it was evaluated; evaluate it again");

@@ -49,7 +49,7 @@ pub fn run(job: &Job, hook: PlatformHook) -> Result<()> {
     state.lock_node(node_id, TIME_TO_DIE)?;
     state.ensure_replaceable(&[PEERS])?;
     let secret_file = state.secret_file(job)?;
-    let mark = identity(job, &secret_file, &peers)?;
+    let mark = identity(job, &peers);
 
     let mut attempt = Attempt::check(job, &state, mark, node_id..node_id + 1, peers.len(), &setup::host(job))?;
     if published.is_some() && !attempt.is_resuming() {
@@ -108,7 +108,7 @@ fn run_without_folder(
     tracing::warn!("{}; this node only supplies its reads, and leaves the work to the others", disk.trouble);
     let _lock = FolderLock::take(&[&job.assembly.out], Access::Shared)?;
     let endpoint = Endpoint::new(&Secret::load_or_create(secret_file)?);
-    let (mark, listener) = (identity(job, secret_file, &peers)?, listen_as_peer(&peers[node_id])?);
+    let (mark, listener) = (identity(job, &peers), listen_as_peer(&peers[node_id])?);
     let saved =
         if disk.hangs() { None } else { unless_hung(job, || find_saved_state(job, mark, node_id, peers.len())) };
     let inputs = saved.as_ref().map_or(inputs, |(attempt, ..)| attempt.inputs.clone());
@@ -171,9 +171,9 @@ fn clear_full_disk(job: &Job, mark: Mark, end: &End, node_id: usize, is_read: bo
     Ok(())
 }
 
-/// The addresses are left out, so that a job can be resumed after a host has been replaced.
-fn identity(job: &Job, secret_file: &Path, peers: &[String]) -> Result<Mark> {
-    Ok(resume::identity(job, &[b"peers", &thresh_files::read_secret(secret_file)?, &peers.len().to_le_bytes()]))
+/// The addresses and the secret are left out, so that a job can be resumed after a host has been replaced, or the secret lost.
+fn identity(job: &Job, peers: &[String]) -> Mark {
+    resume::identity(job, &[b"peers", &peers.len().to_le_bytes()])
 }
 
 fn configure(job: &Job, (peers, node_id): (Vec<String>, usize), inputs: Vec<Declared>, mark: Mark) -> Result<Config> {

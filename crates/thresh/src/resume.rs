@@ -1,6 +1,6 @@
 //! Decides whether a command resumes the job in its state folder, starts afresh there, or is refused.
 //!
-//! A job's identity is a digest of how it was started, its `--job-name` and any secret that the user gave it. Each node's
+//! A job's identity is a digest of how it was started, its `--job-name` and any secret that the user gave a local one. Each node's
 //! folder is marked with that and with the build of thresh, and notes the inputs that the job began with.
 //!
 //! | The folder holds | Without `--force` | With `--force` |

@@ -5,15 +5,13 @@
 //! of that checkpoint, so a command that is started again reads the file again, and never judges an older version of it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::File;
-use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use thresh_assembly::{Checkpoint, Context, Role, Tables};
 use thresh_evaluate::FastaFile;
 use thresh_exchange::{Interrupted, Result};
 use thresh_reads::{InputError, Stamper};
-use xxhash_rust::xxh3::Xxh3;
 
 use super::context::Member;
 use super::ingest::Reads;
@@ -29,6 +27,8 @@ pub(super) struct Evaluator<'a> {
     pub reporter: &'a Reporter,
     pub spec: &'a EvaluationSpec,
     pub stamper: Stamper,
+    /// It is set once this process has found its assemblies to be those of the others.
+    pub has_compared: &'a AtomicBool,
 }
 
 /// The keys under which a team has begun to save the assemblies, each with the versions of them that its members saw.
@@ -111,7 +111,12 @@ impl Evaluator<'_> {
                 let complaint = format!("{} differs on {first} and on {other}; remove the wrong one", path.display());
                 return Err(self.reporter.fail(Outcome::Refused(complaint)));
             }
-            all_versions.push(versions.iter().map(|&(_, version)| version).collect());
+            let mut known = BTreeSet::from_iter(versions.iter().map(|&(_, version)| version));
+            if !self.member.view.absent.is_empty() && matches!(versions[0].1, Version::File(_)) {
+                let digest = (*first == team.rank()).then(|| self.digest_of(path)).transpose()?;
+                known.extend(team.all_reduce(digest, Option::or)?);
+            }
+            all_versions.push(known);
             for part in 0..parts.len() {
                 let readers = seen.iter().filter(|(_, (_, sees))| sees[part]).map(|&(rank, _)| rank);
                 let Some(reader) = readers.min_by_key(|&rank| loads[rank]) else {
@@ -122,6 +127,7 @@ impl Evaluator<'_> {
                 files.push(FastaFile { assembly, path });
             }
         }
+        self.has_compared.store(true, Relaxed);
         Ok(Ok((files, all_versions)))
     }
 
@@ -139,18 +145,13 @@ impl Evaluator<'_> {
         Ok(digests.iter().position(|digest| digest.is_some() && *digest != digests[versions[0].0]))
     }
 
-    fn digest_of(&self, path: &Path) -> Result<u64> {
-        let unreadable = |error| Interrupted::Local(InputError::unreadable(path, error).to_string());
-        let (mut file, mut digest) =
-            (BufReader::with_capacity(4 << 20, File::open(path).map_err(unreadable)?), Xxh3::new());
-        while let block @ [_, ..] = file.fill_buf().map_err(unreadable)? {
-            digest.update(block);
-            let bytes = block.len();
-            file.consume(bytes);
+    fn digest_of(&self, path: &Path) -> Result<Version> {
+        let advance = || {
             self.reporter.expect(1);
             self.reporter.advance();
-            self.member.team.check()?;
-        }
-        Ok(digest.digest())
+            self.member.team.check()
+        };
+        Version::content_of(path, advance)
+            .map_err(|error| Interrupted::Local(InputError::unreadable(path, error).to_string()))?
     }
 }

@@ -71,7 +71,8 @@ fn run_steps(context: &EpochContext, bindings: StreamBindings, cache: &mut Cache
     let (saved_reads, checkpoints) = (context.saved_reads(&reads), DiskCheckpoints::open(member, &*node.disk)?);
     let untrimmed = context.for_stages(&saved_reads, &checkpoints, &phases);
     if let Some(spec) = &spec.evaluation {
-        let evaluator = Evaluator { member, reporter, spec, stamper: node.stamper };
+        let evaluator =
+            Evaluator { member, reporter, spec, stamper: node.stamper, has_compared: &node.has_compared_assemblies };
         return finish(&publisher, || {
             evaluator.run(&publisher, &reads, &untrimmed, &cache.tables, &mut cache.assemblies)
         });

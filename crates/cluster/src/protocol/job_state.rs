@@ -12,7 +12,7 @@ use thresh_reads::Stamp;
 use thresh_report::Fault;
 
 use super::view::View;
-use crate::provenance::LaneDigest;
+use crate::provenance::{AssemblyVersion, LaneDigest};
 use crate::source::{Declared, Source, SourceChecksum, SourceId, hash_of};
 
 /// Older faults are forgotten, which bounds the manifest and the job updates.
@@ -189,6 +189,8 @@ pub struct Success {
     pub reads: Option<u64>,
     /// The files among those reads.
     pub files: Vec<LaneDigest>,
+    /// See [`crate::Provenance::assemblies`].
+    pub assemblies: Vec<BTreeSet<AssemblyVersion>>,
     /// The one host that is known to have the results of a stream, if the job has another. In a node's own outcome it is
     /// set only if the results are in parts or are not on that node's host, whose saved reads are then the second copy.
     pub only_host: Option<String>,
@@ -197,7 +199,7 @@ pub struct Success {
 impl Success {
     /// That of a result which has been found in OUT.
     pub fn found(place: String, reads: Option<u64>) -> Self {
-        Self { place, reads, files: Vec::new(), only_host: None }
+        Self { place, reads, files: Vec::new(), assemblies: Vec::new(), only_host: None }
     }
 }
 

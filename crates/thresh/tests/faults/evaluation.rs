@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use rustix::process::Signal;
 use thresh_cluster::Phase;
 use thresh_report::Evaluation;
 
@@ -101,6 +102,28 @@ fn a_saved_assembly_outlives_its_file_and_node_after_node() {
         job.destroy(victim);
     }
     assert_survives(&mut job, &victims[2..]);
+}
+
+/// Node 2 is paused while the others evaluate. The path then leads to a copy of its own, with this end.
+fn finished_without_the_copy(end: &str) -> Job {
+    let mut job = setup(3).start();
+    job.node(2).signal(Signal::STOP);
+    eventually("it has stopped", || job.node(2).is_stopped().then_some(()));
+    job.release_all();
+    (0..2).for_each(|node| job.node(node).succeeds());
+    let path = job.path(ASSEMBLIES[0]);
+    fs::write(job.path("own"), [fs::read(&path).unwrap(), end.into()].concat()).unwrap();
+    fs::rename(job.path("own"), path).unwrap();
+    job.node(2).signal(Signal::CONT);
+    job
+}
+
+#[test]
+fn a_host_that_was_paused_succeeds_only_if_its_copy_of_the_assembly_is_the_one_that_was_evaluated() {
+    finished_without_the_copy(">more\nACGT\n")
+        .node(2)
+        .fails_saying(&[ASSEMBLIES[0], "differs from another host's copy"]);
+    finished_without_the_copy("").node(2).succeeds();
 }
 
 #[test]

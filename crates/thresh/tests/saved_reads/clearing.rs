@@ -311,6 +311,21 @@ fn force_does_not_cost_a_stream_its_copies_on_nodes_that_do_not_name_it() {
     sandbox.assert_same("out", "expected", "after the touch");
 }
 
+#[test]
+fn a_job_of_peers_resumes_with_a_new_secret() {
+    let sandbox = sandbox();
+    let nodes = ["a", "b", "c"].map(|host| (host, "-o out --stream early --stream late"));
+    let (job, contact) = start_peers(&sandbox, nodes);
+    sandbox.run(&format!("submit {contact} --stream early 0.fq"));
+    drop(job);
+
+    std::fs::remove_file(sandbox.path("secret")).unwrap();
+    let (job, contact) = start_peers(&sandbox, nodes);
+    sandbox.run(&format!("submit {contact} --timeout 20 --stream late 1.fq"));
+    job.into_iter().for_each(|mut node| assert!(node.0.wait().unwrap().success()));
+    sandbox.assert_same("out", "expected", "with the new secret");
+}
+
 /// Host `c` takes the place of `f` in the second job. The first job is then resumed with only `a` and what `c` had.
 #[test]
 fn success_does_not_delete_another_jobs_batches_from_a_folder_that_has_joined_it() {

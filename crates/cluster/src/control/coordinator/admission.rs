@@ -4,7 +4,7 @@ use super::adoption::Adoption;
 use super::events::Rejection;
 use super::roster::Roster;
 use super::succession;
-use crate::protocol::job_state::Outcome;
+use crate::protocol::job_state::{Command, Outcome};
 use crate::protocol::messages::{Heartbeat, Hello};
 use crate::source::list_numbers;
 
@@ -61,8 +61,17 @@ pub(super) fn refusal(roster: &Roster, adoption: &Adoption, node: usize) -> Opti
             || doubt_under_force(roster, node).filter(|_| matches!(roster.state.outcome, Some(Outcome::Published(_))));
         let remedy = "if yours differ, start afresh with --force on every host";
         let too_late = |doubt| format!("the job has finished with the reads that it began with, and {doubt}; {remedy}");
-        follower.misfit.clone().or_else(|| doubt().map(too_late))
+        // Otherwise it ends the job: see [`discord`].
+        let is_its_own_matter = roster.config.spec.own_inputs || roster.state.outcome.is_some();
+        follower.misfit.clone().filter(|_| is_its_own_matter).or_else(|| doubt().map(too_late))
     }
+}
+
+/// Ends a job whose nodes have one command, if one of them sees other inputs. Nothing says which of them are meant.
+pub(super) fn discord(roster: &Roster) -> Option<Command> {
+    let mut followers = roster.followers.values().filter(|_| !roster.config.spec.own_inputs);
+    let (host, misfit) = followers.find_map(|it| Some((&it.hello.location.host, it.misfit.as_ref()?)))?;
+    Some(Command::End(Outcome::Refused(format!("on {host}, {misfit}; all hosts must see the same files"))))
 }
 
 /// Why a new process with `--force` must keep out of a run that is alive, if it must.

@@ -296,7 +296,7 @@ impl Coordinator {
         if self.is_proposing || roster.state.outcome.is_some() {
             return;
         }
-        if let Some(command) = adoption::news_of_damage(roster) {
+        if let Some(command) = adoption::news_of_damage(roster).or_else(|| admission::discord(roster)) {
             self.is_proposing = true;
             return self.effects.push(Effect::Propose(command));
         }

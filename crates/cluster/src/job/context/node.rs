@@ -1,6 +1,6 @@
 //! What a node shares with the program of each epoch.
 
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
@@ -39,6 +39,7 @@ pub(crate) struct NodeContext {
     pub observer: Arc<dyn Observer>,
     pub stamper: Stamper,
     pub compared_files: Mutex<ComparedFiles>,
+    pub has_compared_assemblies: AtomicBool,
     /// Takes batches from clients, once the present team is ready for them.
     pub submit_handler: watch::Sender<Option<Arc<SubmitHandler>>>,
     /// The batches that this node is to read in the present pass, which others may ask to take over.

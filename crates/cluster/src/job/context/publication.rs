@@ -1,12 +1,13 @@
 //! The result files that a node has helped to publish, which later teams look at again.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 use thresh_files::out;
 
-use crate::provenance::LaneDigest;
+use crate::provenance::{AssemblyVersion, LaneDigest};
 
 /// What one member remembers of the last time that its team published.
 #[derive(Clone)]
@@ -22,8 +23,8 @@ pub(crate) struct Outline {
     pub epoch: u64,
     /// The digest of the reads that the result was made of.
     pub reads: u64,
-    /// The files among those.
-    pub lanes: Vec<LaneDigest>,
+    /// The files among those, and the assemblies that were evaluated.
+    pub inputs: (Vec<LaneDigest>, Vec<BTreeSet<AssemblyVersion>>),
     /// The number of files that make up the result. File 0 is `contigs.fa`, or the manifest of the parts.
     pub file_count: usize,
     /// The number of all copies of all parts, which is 0 without `--parts`.

@@ -19,9 +19,9 @@ use super::folders::Folders;
 use super::manifest::{Manifest, text_of};
 use crate::config::Location;
 use crate::job::context::{FileVersion, Outline, Publication, PublishedFile};
-use crate::job::ingest::Reads;
 use crate::out;
 use crate::protocol::job_state::Success;
+use crate::provenance::Provenance;
 use crate::source::{Source, hash_of};
 
 /// The team has just found the whole result.
@@ -36,7 +36,12 @@ pub(in crate::job) struct Confirmed {
 }
 
 /// Looks at the files that have just been given their final names.
-pub(super) fn list_published(out: &OutFolder, folders: &Folders, manifest: &Manifest, reads: &Reads) -> Publication {
+pub(super) fn list_published(
+    out: &OutFolder,
+    folders: &Folders,
+    manifest: &Manifest,
+    (reads, provenance): (u64, &Provenance),
+) -> Publication {
     let (member, config, job) = (out.member, out.config, out.updates.key());
     let look_at = |number: usize, name: &str| {
         let path = config.out.join(name);
@@ -63,9 +68,9 @@ pub(super) fn list_published(out: &OutFolder, folders: &Folders, manifest: &Mani
     let part_copies = parts.iter().map(|part| part.copies.len()).sum();
     let spans_hosts =
         if config.spec.parts { Location::span_hosts(&member.locations) } else { folders.span_hosts(&member.locations) };
-    let (reads, lanes) = (reads.manifest, reads.provenance.digests());
+    let inputs = (provenance.digests(), provenance.assemblies.clone());
     let manifest = config.spec.parts.then(|| hash_of(&text_of(manifest).as_slice()));
-    let outline = Outline { epoch: member.view.epoch, reads, lanes, file_count, part_copies, spans_hosts, manifest };
+    let outline = Outline { epoch: member.view.epoch, reads, inputs, file_count, part_copies, spans_hosts, manifest };
     Publication { outline, files }
 }
 
@@ -79,7 +84,7 @@ pub(super) fn confirm(out: &OutFolder, own: &Mutex<Option<Publication>>) -> Resu
     let mut seen = remembered.filter(|it| it.outline == outline).map_or_else(Vec::new, |it| it.files);
     // The outline thus outlasts the restart of all nodes in turn.
     own.lock().get_or_insert_with(|| Publication { outline: outline.clone(), files: Vec::new() });
-    let Outline { epoch, reads, lanes: files, file_count, part_copies, spans_hosts, manifest } = outline;
+    let Outline { epoch, reads, inputs: (files, assemblies), file_count, part_copies, spans_hosts, manifest } = outline;
 
     seen.retain(|file| FileVersion::of(&file.path) == Some(file.version));
     let own_parts = seen.iter().filter(|file| config.spec.parts && file.number > 0).count();
@@ -115,6 +120,6 @@ pub(super) fn confirm(out: &OutFolder, own: &Mutex<Option<Publication>>) -> Resu
     let has_tried = team.all_reduce(epoch == member.view.epoch || out.reporter.has_failed_to_copy(), Ord::max)?;
     let may_get_copies = is_at_risk && !has_tried && Location::span_hosts(&member.locations);
     let only_host = (is_at_risk && has_streams && config.spec.own_inputs).then_some(host);
-    let success = Success { place, reads: Some(reads), files, only_host };
+    let success = Success { place, reads: Some(reads), files, assemblies, only_host };
     Ok(Some(Confirmed { success, is_here, is_at_risk, may_get_copies }))
 }

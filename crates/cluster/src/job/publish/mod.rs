@@ -142,7 +142,7 @@ impl Publisher<'_> {
         reads: &Reads,
     ) -> Result<()> {
         place.1.describe(self.out).put_in_place(place, manifest, small)?;
-        let published = confirm::list_published(&self.out, place.1, manifest, reads);
+        let published = confirm::list_published(&self.out, place.1, manifest, (reads.manifest, small.provenance));
         *self.publication.lock() = Some(published);
         Ok(())
     }

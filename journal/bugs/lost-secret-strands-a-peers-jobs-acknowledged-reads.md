@@ -1,0 +1,13 @@
+# Under `--peers`, a lost or renewed secret stranded the acknowledged reads
+
+**Found by.** A tester of the operator's tools.
+
+**How it showed.** Three peers had closed a stream, and were started again with a new secret. They set their folders aside as another job's, took other reads for that stream, and exited with 0.
+
+**Cause.** The secret was part of the job's identity, as it [had been](refused-resume-deletes-the-secret.md) of other jobs'.
+
+**Fix.** It no longer is. `--job-name`, which `--peers` demands, tells jobs apart.
+
+**Test.** `a_job_of_peers_resumes_with_a_new_secret`, whose job waits for the first stream again without the fix.
+
+**Cost.** Two samples with one name and one command are no longer told apart by their secrets.

@@ -1,0 +1,13 @@
+# A host that was away exited with 0 for the evaluation of another host's copy of the assembly
+
+**Found by.** A tester of the operator's tools.
+
+**How it showed.** One host had a polished assembly, and another still had the draft at that path. The first was paused until the job had ended. All exited with 0, and the result was the draft's.
+
+**Cause.** Only members compare their copies. [What makes up for that](paused-host-succeeds-with-the-contigs-of-another-hosts-copy.md) at the end covered only reads.
+
+**Fix.** The news of a success carries the versions of each assembly that were evaluated, and its digest if a node was away. A node that has not been compared succeeds only if its copy is one of those. `check` uses the digest too.
+
+**Test.** `a_host_that_was_paused_succeeds_only_if_its_copy_of_the_assembly_is_the_one_that_was_evaluated`, in which the node succeeds without the fix.
+
+**Cost.** If a node is away, one member reads each assembly once more. The news of a success and the receipt have another form.
