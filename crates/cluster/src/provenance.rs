@@ -80,7 +80,11 @@ impl AssemblyVersion {
         if evaluated.contains(&self) || !has_digest {
             return Ok(evaluated.contains(&self));
         }
-        let Ok(content) = Self::content_of(path, || Ok::<_, Infallible>(on_block()))?;
+        let advance = || {
+            on_block();
+            Ok::<_, Infallible>(())
+        };
+        let Ok(content) = Self::content_of(path, advance)?;
         Ok(evaluated.contains(&content))
     }
 }

@@ -5,7 +5,6 @@ use std::fs::File;
 use std::io::{self, BufRead, BufReader};
 use std::ops::RangeInclusive;
 use std::os::fd::AsFd;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -27,10 +26,9 @@ pub fn open_file(path: &Path) -> io::Result<File> {
     if is_standard_input(path) { io::stdin().as_fd().try_clone_to_owned().map(File::from) } else { File::open(path) }
 }
 
-/// Whether this is a pipe that leads to the very file which is standard input, however it is spelled.
+/// Whether this leads to descriptor 0. Another descriptor of the same file has its own place in that.
 fn is_standard_input(path: &Path) -> bool {
-    let identity = |path: &Path| path.metadata().ok().map(|it| (it.dev(), it.ino()));
-    path == STANDARD_INPUT || links(path).any(is_descriptor) && identity(path) == identity(STANDARD_INPUT.as_ref())
+    path == STANDARD_INPUT || links(path).any(|it| it.ends_with("fd/0") && is_descriptor(it))
 }
 
 fn is_descriptor(path: PathBuf) -> bool {

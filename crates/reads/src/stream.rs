@@ -8,6 +8,7 @@
 use std::io::{BufReader, ErrorKind, Read};
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::Xxh3Default;
@@ -92,13 +93,12 @@ impl Lane<Stream<'_>> {
         threads: usize,
         deliver: impl Fn(u64, Batch) -> Result<(), E> + Sync,
     ) -> Result<u64, E> {
-        let texts = self.try_map(|Stream { name, mut reader, must_have_bytes }| {
-            let text = match reader.fill_buf().map(<[u8]>::is_empty) {
-                Ok(true) if must_have_bytes => Err(Cause::EmptyPipe),
-                Ok(true) => ensure_may_be_empty(&name).and_then(|()| Decompressed::of_buffered(reader)),
-                Err(error) if error.kind() != ErrorKind::Interrupted => Err(error.into()),
-                _ => Decompressed::within(reader, crate::limits::pipe_window_bytes()),
-            };
+        let texts = self.try_map(|mut stream| {
+            let (is_empty, Stream { name, reader, .. }) = (stream.check_start(), stream);
+            let text = is_empty.and_then(|is_empty| match is_empty {
+                true => Decompressed::of_buffered(reader),
+                false => Decompressed::within(reader, crate::limits::pipe_window_bytes()),
+            });
             let text = text.map_err(|cause| cause.in_file(&name))?;
             Ok((name, Box::new(text) as Box<dyn Text + Send>))
         })?;
@@ -173,13 +173,26 @@ fn cut_texts<E: From<InputError> + Send>(
     })
 }
 
+impl Stream<'_> {
+    /// Waits for the first byte, and gives whether there is none. It fails if there must be one.
+    fn check_start(&mut self) -> Result<bool, Cause> {
+        match self.reader.fill_buf().map(<[u8]>::is_empty) {
+            Ok(true) if self.must_have_bytes => Err(Cause::EmptyPipe),
+            Ok(true) => ensure_may_be_empty(&self.name).map(|()| true),
+            Err(error) if error.kind() != ErrorKind::Interrupted => Err(error.into()),
+            _ => Ok(false),
+        }
+    }
+}
+
 /// Calls `visit` with the name (the header's first word) and the letters of each record of a file, in order.
 pub fn for_each_record<E: From<InputError>>(
     path: impl AsRef<Path>,
     visit: impl FnMut(&str, &[u8]) -> Result<(), E>,
 ) -> Result<(), E> {
-    let name = path.as_ref().display().to_string();
-    for_each_record_of(&name, open_file(path.as_ref()).map_err(|error| Cause::from(error).in_file(&name))?, visit)
+    let Lane::Single(mut stream) = Lane::Single(path).open_with_queues(0, Duration::ZERO)? else { unreachable!() };
+    stream.check_start().map_err(|cause| cause.in_file(&stream.name))?;
+    for_each_record_of(&stream.name, stream.reader, visit)
 }
 
 /// Does the same as [`for_each_record`] for a stream, which errors will call `name`.

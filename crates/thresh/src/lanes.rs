@@ -5,7 +5,9 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
-use thresh_reads::{Lane, ReadFiles, STANDARD_INPUT, first_template_names, mate_file_names, may_be_mates};
+use thresh_reads::{
+    Lane, ReadFiles, STANDARD_INPUT, first_template_names, is_regular_file, mate_file_names, may_be_mates,
+};
 
 /// Makes the given paths absolute, with `-` for standard input, and refuses a file that comes twice.
 pub fn distinct_paths<'a>(given: impl IntoIterator<Item = &'a Path>) -> Result<Vec<PathBuf>> {
@@ -46,7 +48,7 @@ pub fn pair_by_name(paths: &[PathBuf]) -> Result<PairedByName> {
         }
         // The names inside a pipe, or inside a file that only other hosts have, cannot be looked at beforehand.
         // They are still checked when the lane is read.
-        if !(first.is_file() && second.is_file()) || may_be_mates(&first, &second)? {
+        if !(is_regular_file(&first) && is_regular_file(&second)) || may_be_mates(&first, &second)? {
             unpaired.remove(&first);
             unpaired.remove(&second);
             result.lanes.push(Lane::Paired(first, second));

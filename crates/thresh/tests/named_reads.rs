@@ -237,6 +237,25 @@ fn standard_input_that_does_not_block_is_waited_for() {
 }
 
 #[test]
+fn standard_input_is_not_read_before_its_turn_nor_taken_for_another_descriptor() {
+    let sandbox = with_mates();
+    sandbox.run(&format!("reference {EXACT} -t 1 -o expected {MATES}"));
+    let first = || File::open(sandbox.path("reads/L1_R1.fq")).unwrap();
+    std::os::unix::fs::symlink("/dev/fd/0", sandbox.path("linked_R1.fq")).unwrap();
+    fs::copy(sandbox.path("reads/L1_R2.fq"), sandbox.path("linked_R2.fq")).unwrap();
+    let mut command = sandbox.command(&format!("reference {EXACT} -t 1 -o linked linked_R1.fq linked_R2.fq"));
+    assert!(command.stdin(first()).status().unwrap().success());
+    sandbox.assert_same("linked", "expected", "with a link that is named like a mate");
+
+    // Standard output stands for the other descriptor.
+    let mut begun = first();
+    begun.seek(SeekFrom::End(0)).unwrap();
+    let mut command = sandbox.command(&format!("reference {EXACT} -t 1 -o other /dev/fd/1 reads/L1_R2.fq"));
+    assert!(command.stdin(begun).stdout(first()).status().unwrap().success());
+    sandbox.assert_same("other", "expected", "with another descriptor");
+}
+
+#[test]
 fn a_link_to_standard_input_is_a_pipe_even_if_that_is_a_file() {
     let sandbox = with_shares();
     std::os::unix::fs::symlink("/dev/fd/0", sandbox.path("link")).unwrap();

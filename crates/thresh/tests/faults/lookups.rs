@@ -119,6 +119,15 @@ fn a_stop_waits_for_as_long_as_the_job_advances() {
     job.succeeds();
 }
 
+#[test]
+fn a_query_does_not_take_a_file_that_was_never_written_for_no_kmers() {
+    let job = Setup { assembly: Assembly::Unitigs, ..Setup::nodes(3).without_stream() }.with("--serve").run();
+    std::fs::write(job.path("probes.fa.gz"), "").unwrap();
+    job.client_command("query --fasta probes.fa.gz", job.peers()).fails_saying(&["probes.fa.gz"]);
+    job.await_status("it has published", |status| status.published);
+    finish(job);
+}
+
 /// The reads come slowly, so counting ends long after the time-out.
 #[test]
 fn a_query_waits_for_as_long_as_the_job_advances() {
