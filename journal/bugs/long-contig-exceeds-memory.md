@@ -16,6 +16,18 @@ into place, and sorting and spelling let go of a copy sooner. The contigs are th
 hop of a shuffle holds a record whole: in its bucket, in the outbox, in the message, in the frame that is received and in the next bucket. With twice the least memory, which is 116M for each node,
 the same job stayed within it even before these changes.
 
+**A third attempt** had the pool make room for the contig. A node with under twice its least memory does not watch its resident size. It was made to, so that near its limit it returned free memory
+before each large allocation, and spilled a quarter of its pool. In one or two runs each, at the same CPU time, that gave these peaks for the worst of three nodes:
+
+| Limit of a node | As it is | With the attempt |
+|---|---|---|
+| 58M, the least | 80M to 86M | 75M |
+| 75M | 86M | 80M |
+| 90M | 97M and 98M | 87M |
+
+It was kept out. It changes how every job near its least memory spills, and still does not keep the limit, since the pool is then about 6M. Joining, cleaning and spelling are each over it, and
+about 25M of the peak is the program's code. Nor can the least memory allow for the contig: all that is known at the start is that it is no longer than the reads together.
+
 Two other ways were considered and not built. Refusing the job once such a contig appears would break the promise that a job which has started never stops for lack of memory, and would fail jobs that succeed today.
 Mapping large blocks to files would let the system page them out, but what it read back would pass no checksum, so a bad disk could change a contig.
 
