@@ -11,5 +11,6 @@
 **Test.** `a_closed_stream_that_has_lost_its_list_acknowledges_only_its_own_reads`, in which the first client succeeds without the fix.
 
 **Changed tests.** `a_client_that_has_missed_an_epoch_still_brings_a_closed_stream_its_list` demanded such a false acknowledgement on its way. It sends the same batches, and now demands that none is acknowledged.
+The simulator's client likewise asks for no acknowledgement of a batch in doubt, and goes on to close the stream. Seed 10008266 failed until it did.
 
 **Cost.** The protocol has one more answer, and the library's `SavedBatch` one more field.

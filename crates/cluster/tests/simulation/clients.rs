@@ -111,7 +111,9 @@ async fn submit_batches<F: Future<Output = ()>>(
         std::future::ready(Ok(()))
     });
     let acknowledge = async {
-        while let Some(group) = stream.gather(&mut saved).await {
+        while let Some(mut group) = stream.gather(&mut saved).await {
+            // These only restore a closed stream. No client is told that they are saved before it has closed that again.
+            group.retain(|(batch, _)| !batch.is_in_doubt);
             // The batches of a closed stream are not bound, so the job is asked only once.
             let to_bind = stream.source().closed.is_none().then(|| judge.now());
             let asked = |to_save| Asked { to_save, to_bind: to_bind.unwrap_or(to_save) };

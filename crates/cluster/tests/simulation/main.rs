@@ -124,6 +124,7 @@ fn successive_jobs_leftovers_and_strangers_keep_every_promise() {
 #[test]
 fn seeds_that_once_failed_pass() {
     let by_cause: [(&str, &[u64]); _] = [
+        ("a client restored a closed stream that had lost its list", &[10_008_266]),
         ("a failed sync left a batch in memory only", &[341, 1476, 1897, 2486]),
         ("a batch sent again met a damaged copy", &[1734, 4710, 5874]),
         ("a restart forgot the second host", &[1307, 1709, 2067, 2294]),
