@@ -9,6 +9,6 @@ contigs of a quarter of the reads, `check` passed on the first host, and the exa
 
 **Fix.** In such a job, a node that sees other inputs ends the job, since nothing says which are meant. The error names the host and the file.
 
-**Test.** `a_short_copy_on_the_first_host_fails_the_whole_job`, in which two tasks succeed without the fix.
+**Test.** `a_host_that_sees_other_reads_than_the_first_fails_the_whole_job`, in which two tasks succeed without the fix.
 
 **Cost.** A job of `srun` that is resumed no longer goes on without a host whose copy is stale.

@@ -106,25 +106,16 @@ fn a_local_command_that_is_refused_leaves_a_job_of_srun_resumable() {
     assert_resumes(&sandbox, 1, &[1, 2, 3]);
 }
 
-/// The path leads to each task's own folder, as one on a host's own disk would.
+/// On one machine, two hosts can see other reads only under other paths.
 #[test]
-fn a_short_copy_on_the_first_host_fails_the_whole_job() {
+fn a_host_that_sees_other_reads_than_the_first_fails_the_whole_job() {
     let sandbox = sandbox();
-    let reads = sandbox.read("0.fq");
-    let args = format!("assemble {OPTIONS} -o {} /proc/self/cwd/reads.fq", sandbox.path("out").display());
-    let start = |(task, mut command): (usize, std::process::Command)| {
-        let lines = if task < 2 { reads.lines().count() / 8 * 4 } else { usize::MAX };
-        if task % 2 == 0 {
-            sandbox.write(
-                &format!("host-{}/reads.fq", task / 2),
-                String::from_iter(reads.split_inclusive('\n').take(lines)),
-            );
-        }
-        sandbox.spawn(command.current_dir(sandbox.path(&format!("host-{}", task / 2))))
-    };
-    let tasks = sandbox.tasks(0, &[0, 0, 1, 1], &args).into_iter().enumerate().map(start).collect();
-    assert_eq!(codes(tasks), [1; 4]);
+    let tasks = sandbox.tasks(0, &[0, 0, 1, 1], &format!("assemble {OPTIONS} -o out")).into_iter().zip([0, 0, 1, 1]);
+    let tasks = tasks.map(|(mut task, host)| sandbox.spawn(task.arg(format!("{host}.fq"))));
+    assert_eq!(codes(tasks.collect()), [1; 4]);
     assert!(!sandbox.path("out/contigs.fa").exists());
+    let first = sandbox.list("").into_iter().find(|name| name.starts_with("process-")).unwrap();
+    assert!(sandbox.read(&first).contains("all hosts must see the same files"), "{}", sandbox.read(&first));
 }
 
 #[test]
