@@ -117,7 +117,8 @@ pub struct Assembly {
     // It saves clearing OUT by hand, and the old assembly stays until the new one is whole; there is no gain to
     // measure. It is off so that a mistaken command costs no result. Turn it on when the new assembly is meant to take
     // the old one's place. See journal/users-files.md.
-    /// Replace a finished assembly once the new one is complete, and discard this job's state if it had other inputs
+    /// Replace a finished assembly once the new one is complete, and start afresh if this job's state had other inputs.
+    /// Saved reads that cannot be read again are set aside, not deleted
     #[arg(long)]
     pub force: bool,
 }
@@ -268,7 +269,8 @@ pub struct Evaluate {
 
     // As for an assembly, it saves clearing OUT by hand, and there is no gain to measure. It is off so that a mistaken
     // command costs no result. Turn it on to evaluate again into the same OUT. See journal/users-files.md.
-    /// Replace a finished evaluation (not under --peers), and discard this job's state if it had other reads
+    /// Replace a finished evaluation (not under --peers), and start afresh if this job's state had other reads.
+    /// Saved reads that cannot be read again are set aside, not deleted
     #[arg(long)]
     force: bool,
 
