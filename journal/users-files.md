@@ -21,6 +21,7 @@ was filled in from the state.
 | **A receipt with sizes and checksums** | Survives a copy, and notices an edit. A file is read only if its time has changed |
 
 Drafts, parts and marks come into being before any receipt can list them, so their names hold a checksum of themselves.
+Users copy and edit parts, so for those the name [is not enough](bugs/parts-without-a-manifest-are-deleted.md), and a hidden slip lists their checksums.
 
 A node's folder is marked with its job and build. Inside it, only the very names that nodes use are deleted. That list missed a
 name on its first run, and the leftover made the next job refuse the folder, so debug builds now assert that every file

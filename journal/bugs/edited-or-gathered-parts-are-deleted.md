@@ -7,7 +7,7 @@
 **Cause.** Every file with the name of a part was taken for the old assembly's, or for an unfinished job's leftover.
 
 **Fix.** A part that the folder's manifest lists may go only if the receipt covers that manifest, and the part has its checksum. Otherwise the command is refused, as it is
-for an edited `contigs.fa`. Parts that no manifest beside them lists are still taken for leftovers.
+for an edited `contigs.fa`. Parts that no manifest beside them lists were still taken for leftovers, until [a later fix](parts-without-a-manifest-are-deleted.md).
 
 **Test.** `parts_that_the_user_has_edited_or_gathered_are_never_deleted`. Without the fix the first command succeeds.
 

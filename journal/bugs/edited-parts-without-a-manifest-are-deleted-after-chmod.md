@@ -6,7 +6,7 @@
 
 **Cause.** Only times of change were compared, and those commands renew the receipt's.
 
-**Fix.** Times of modification are compared too. A copy that keeps neither still hides the edit.
+**Fix.** Times of modification are compared too. A copy that keeps neither still hid the edit, until [checksums took the place of times](parts-without-a-manifest-are-deleted.md).
 
 **Test.** `parts_stay_if_their_manifest_cannot_vouch_for_them` now sets the receipt's mode.
 

@@ -56,9 +56,7 @@ pub fn is_foreign(out: &Path, name: &str) -> io::Result<bool> {
 pub fn ensure_no_clash<'a>(out: &Path, names: impl IntoIterator<Item = &'a str>) -> io::Result<()> {
     let Some(out) = &open(out)? else { return Ok(()) };
     ensure_no_clash_in(out, names.into_iter().filter(|name| !is_untouched(out, name)))?;
-    let written = out.own_file(RECEIPT)?;
-    let is_older = |part: &Metadata| written.as_ref().is_some_and(|it| time_of_change(part) <= time_of_change(it));
-    ensure_no_foreign_parts(out, |_| false, |part, bytes| part.len() == bytes && is_older(part))
+    ensure_no_foreign_parts(out, Look::AtStart, |_| false)
 }
 
 /// Makes `out` if need be, and tries whether a file can be made in it.
@@ -210,31 +208,44 @@ fn time_of_change(file: &Metadata) -> (i64, i64) {
     (file.ctime(), file.ctime_nsec())
 }
 
-/// Any assembly deletes the parts that it finds. So this fails if the manifest lists one that the user has edited, or if the user has
-/// brought both here. It reads each part through, unless `is_untouched` accepts that, given its listed length. It passes over
-/// those whose names `is_new` accepts.
-pub(crate) fn ensure_no_foreign_parts(
-    out: &Folder,
-    is_new: impl Fn(&str) -> bool,
-    is_untouched: impl Fn(&Metadata, u64) -> bool,
-) -> io::Result<()> {
+/// When the parts in OUT are looked at.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Look {
+    /// Every node takes this look, so it reads only parts that show signs of an edit.
+    AtStart,
+    /// A swap that another writer has begun may have set the manifest aside.
+    BeforeSwap,
+    /// All other swaps have been undone.
+    InSwap,
+}
+
+/// Any assembly deletes the parts that it finds. So this fails unless each has the checksum that OUT's own manifest gives, or
+/// else a slip. The user has edited any other, or has brought it here. It passes over those whose names `is_new` accepts.
+pub(crate) fn ensure_no_foreign_parts(out: &Folder, look: Look, is_new: impl Fn(&str) -> bool) -> io::Result<()> {
     let find = || {
-        let here = BTreeSet::from_iter(out.own_names(|name| id_of_part(name).is_some() && !is_new(name))?);
+        let mut here = BTreeSet::from_iter(out.own_names(|name| id_of_part(name).is_some() && !is_new(name))?);
         let manifest = match (!here.is_empty()).then(|| out.read(MANIFEST, REMEDY)) {
             None => return Ok(None),
-            Some(Err(error)) if is_gone(&error) => return first_touched_part(out, &here),
+            Some(Err(error)) if is_gone(&error) && look != Look::InSwap && is_in_swap(out)? => return Ok(None),
+            Some(Err(error)) if is_gone(&error) => Vec::new(),
             Some(read) => read?,
         };
-        let Some(first) = parts::listed(&manifest).and_then(|it| it.intersection(&here).next().cloned()) else {
-            return first_touched_part(out, &here);
-        };
-        if is_foreign_in(out, MANIFEST)? {
-            return Ok(Some(first));
+        let listed = parts::listed(&manifest).unwrap_or_default();
+        if let Some(first) = listed.intersection(&here).next() {
+            if is_foreign_in(out, MANIFEST)? {
+                return Ok(Some(first.clone()));
+            }
+            let written = out.own_file(RECEIPT)?.filter(|_| look == Look::AtStart).map(|it| time_of_change(&it));
+            let is_untouched = |part: &Metadata, bytes| part.len() == bytes && Some(time_of_change(part)) <= written;
+            let is_in_doubt = |name: &str, bytes| {
+                here.contains(name) && !matches!(out.own_file(name), Ok(Some(part)) if is_untouched(&part, bytes))
+            };
+            if let Some(damaged) = parts::first_damaged(out, &manifest, is_in_doubt)? {
+                return Ok(Some(damaged));
+            }
         }
-        let is_in_doubt = |name: &str, bytes| {
-            here.contains(name) && !matches!(out.own_file(name), Ok(Some(part)) if is_untouched(&part, bytes))
-        };
-        parts::first_damaged(out, &manifest, is_in_doubt)
+        here.retain(|name| !listed.contains(name));
+        first_without_slip(out, look, here)
     };
     // Another node may be in the middle of a swap, so a part is foreign only if it looks so twice.
     match find()? {
@@ -243,15 +254,31 @@ pub(crate) fn ensure_no_foreign_parts(
     }
 }
 
-/// Without their manifest, only their times show that the parts of a receipt are as they were. `chmod` renews the receipt's time of change.
-fn first_touched_part(out: &Folder, here: &BTreeSet<String>) -> io::Result<Option<String>> {
-    let (Some(receipt), Some(written)) = (Receipt::read(out, RECEIPT)?, out.own_file(RECEIPT)?) else {
-        return Ok(None);
-    };
-    let modified = |it: &Metadata| (it.mtime(), it.mtime_nsec());
-    let is_newer = |it: &Metadata| time_of_change(it) > time_of_change(&written) || modified(it) > modified(&written);
-    let is_touched = |name: &String| here.contains(name) && matches!(out.own_file(name), Ok(Some(it)) if is_newer(&it));
-    Ok(receipt.parts.into_iter().find(is_touched))
+/// Names one of these parts that no slip lists as it is.
+fn first_without_slip(out: &Folder, look: Look, mut parts: BTreeSet<String>) -> io::Result<Option<String>> {
+    for name in out.own_names(|name| !parts.is_empty() && id_of_slip(name).is_some())? {
+        let slip = match Receipt::read(out, &name) {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => None,
+            read => read?,
+        };
+        let written = out.own_file(&name)?.filter(|_| look == Look::AtStart).and_then(|it| it.modified().ok());
+        for part in slip.iter().flat_map(|slip| &slip.files) {
+            let is_untouched =
+                |it: Metadata| it.len() == part.bytes && it.modified().is_ok_and(|it| Some(it) < written);
+            if parts.contains(&part.name)
+                && (out.own_file(&part.name)?.is_some_and(is_untouched) || part.matches(out, &part.name)?)
+            {
+                parts.remove(&part.name);
+            }
+        }
+    }
+    Ok(parts.pop_first())
+}
+
+/// Whether a writer has begun a swap that is neither over nor undone.
+fn is_in_swap(out: &Folder) -> io::Result<bool> {
+    let has_begun = |writer| Private::open(out, writer).and_then(|it| it.names()).is_ok_and(|it| !it.is_empty());
+    Ok(private::writers(out)?.into_iter().any(has_begun))
 }
 
 fn is_foreign_in(out: &Folder, name: &str) -> io::Result<bool> {

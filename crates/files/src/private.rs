@@ -13,7 +13,7 @@ use std::io::{self, ErrorKind};
 
 use crate::folder::Folder;
 use crate::receipt::{REMEDY, Receipt};
-use crate::results::{RECEIPT, given_up_mark, id_of_part, is_last, serving_mark};
+use crate::results::{RECEIPT, given_up_mark, id_of_part, id_of_slip, is_last, serving_mark};
 use crate::{destructive, name};
 
 /// What the name of every draft begins with.
@@ -164,9 +164,9 @@ impl<'a> Private<'a> {
     /// Puts back the files of the assembly that has this receipt, and its last file last.
     fn put_back_listed(&self, receipt: &Receipt, names: &[String]) -> io::Result<()> {
         let mut aside: Vec<_> = names.iter().filter_map(|hidden| Some((hidden, former_name(hidden)?))).collect();
-        aside.sort_by_key(|&(_, name)| is_last(name));
+        aside.sort_by_key(|&(_, name)| (is_last(name), id_of_slip(name).is_none()));
         for (hidden, name) in aside {
-            let is_named_for_it = id_of_part(name) == Some(receipt.id)
+            let is_named_for_it = id_of_part(name).or(id_of_slip(name)) == Some(receipt.id)
                 || [serving_mark, given_up_mark].iter().any(|mark| name == mark(receipt.id));
             let belongs = is_named_for_it || receipt.covers_as(&self.folder, hidden, name)?;
             // The file that has the name may be an equal one.

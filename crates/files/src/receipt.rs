@@ -107,7 +107,7 @@ impl Entry {
     }
 
     /// It reads the file through, since an edit may keep both its size and its time of modification.
-    fn matches(&self, folder: &Folder, name: &str) -> io::Result<bool> {
+    pub(crate) fn matches(&self, folder: &Folder, name: &str) -> io::Result<bool> {
         holds(folder, name, self.bytes, self.crc32)
     }
 }

@@ -28,6 +28,9 @@ pub const COPIES: &str = "copies.tsv";
 pub const RECEIPT: &str = "thresh-assembly.json";
 
 pub(crate) const PART_PREFIX: &str = "part-";
+/// Begins the name of a *slip*: the receipt for the parts that one writer has put into this very folder. It is there before
+/// those parts and goes after them, so it vouches for them while no manifest does.
+pub(crate) const SLIP_PREFIX: &str = ".parts-";
 const SERVING_PREFIX: &str = ".serving-";
 pub(crate) const GIVEN_UP_PREFIX: &str = ".given-up-";
 
@@ -50,6 +53,11 @@ pub(crate) fn is_repeatable(name: &str) -> bool {
 /// The id of the assembly that a file of this name is a part of.
 pub(crate) fn id_of_part(name: &str) -> Option<u64> {
     name::parse(PART_PREFIX, name).map(|[_, id, _]| id)
+}
+
+/// The id of the assembly whose parts a slip of this name lists.
+pub(crate) fn id_of_slip(name: &str) -> Option<u64> {
+    name::parse(SLIP_PREFIX, name).map(|[_, id, _]| id)
 }
 
 pub(crate) fn id_of_serving_mark(name: &str) -> Option<u64> {

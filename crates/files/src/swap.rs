@@ -18,10 +18,13 @@ use serde_json::Value;
 
 use crate::drafts::Drafts;
 use crate::folder::Folder;
-use crate::out::{ensure_no_clash_in, ensure_no_foreign_parts, ensure_replaceable_in, open};
+use crate::out::{Look, ensure_no_clash_in, ensure_no_foreign_parts, ensure_replaceable_in, open};
 use crate::private::{self, FINAL_RECEIPT, FIRST_RECEIPT, Private, SWAP, Writer, draft_name, is_gone, remove_drafts};
 use crate::receipt::{Entry, REMEDY, Receipt};
-use crate::results::{GIVEN_UP_PREFIX, PART_PREFIX, RECEIPT, id_of_part, id_of_serving_mark, is_last, serving_mark};
+use crate::results::{
+    GIVEN_UP_PREFIX, PART_PREFIX, RECEIPT, SLIP_PREFIX, id_of_part, id_of_serving_mark, id_of_slip, is_last,
+    serving_mark,
+};
 use crate::{destructive, name};
 
 /// The draft that a writer keeps locked from the start of its swap, to show that it is alive.
@@ -68,7 +71,7 @@ impl Drafts {
         let names = BTreeSet::from_iter(files.iter().map(Entry::name).chain(results.iter().copied()));
         ensure_no_clash_in(self.folder()?, names)?;
         // A team that publishes twice gives its parts the same names, and installs them before the swap.
-        ensure_no_foreign_parts(self.folder()?, |_| false, |_, _| false)?;
+        ensure_no_foreign_parts(self.folder()?, Look::BeforeSwap, |_| false)?;
         self.ensure_replaceable(forfeited)
     }
 
@@ -152,15 +155,16 @@ impl Drafts {
         let out = self.folder()?;
         let is_new =
             |it: &str| name::parse(PART_PREFIX, it).is_some_and(|[epoch, id, _]| [epoch, id] == [self.epoch, self.id]);
-        ensure_no_foreign_parts(out, is_new, |_, _| false)?;
+        ensure_no_foreign_parts(out, Look::InSwap, is_new)?;
         let listed = old.iter().flat_map(|(_, files)| files).map(|it| it.name.clone());
         let (last, mut others): (Vec<_>, Vec<_>) = listed.partition(|it| is_last(it));
         let keeps_mark = old.as_ref().is_none_or(|&(id, _)| id != self.id);
         let is_old_mark = |it: &str| id_of_serving_mark(it).is_some_and(|id| id != self.id || !keeps_mark);
         let is_old = |it: &str| id_of_part(it).is_some_and(|id| id != self.id) || is_old_mark(it);
         others.extend(out.own_names(|it| is_old(it) || name::parse::<1>(GIVEN_UP_PREFIX, it).is_some())?);
+        let slips = out.own_names(|it| id_of_slip(it).is_some_and(|id| id != self.id))?;
         private.sync()?;
-        for names in [last, others, Vec::from_iter(old.map(|_| RECEIPT.to_owned()))] {
+        for names in [last, others, slips, Vec::from_iter(old.map(|_| RECEIPT.to_owned()))] {
             if !names.is_empty() {
                 names.iter().try_for_each(|name| private.set_aside(name)).and_then(|()| private.sync())?;
             }
@@ -178,18 +182,27 @@ impl Drafts {
         name::checked(PART_PREFIX, [self.epoch, self.id, rank as u64], whole)
     }
 
-    /// Renames drafts of parts into place. Until a manifest lists them, they are not yet a result.
-    pub fn install_parts(&self, names: &[&str]) -> io::Result<()> {
-        names.iter().try_for_each(|name| self.rename_into_place(name))?;
-        self.folder()?.sync()
+    /// Renames drafts of parts into place, after their slip. Until a manifest lists them, they are not yet a result.
+    pub fn install_parts(&self, parts: &[Entry]) -> io::Result<()> {
+        let (out, slip) = (self.folder()?, name::checked(SLIP_PREFIX, self.writer(), "list"));
+        self.write(&slip, &serde_json::to_vec(&Receipt::new(self.id, Value::Null, parts.to_vec()))?)?;
+        self.rename_into_place(&slip)?;
+        out.sync()?;
+        parts.iter().try_for_each(|part| self.rename_into_place(&part.name))?;
+        out.sync()
     }
 
-    /// Deletes the parts that earlier attempts at this assembly have left.
+    /// Deletes the parts that earlier attempts at this assembly have left, and then their slips.
     pub fn remove_earlier_parts(&self) -> io::Result<()> {
         let is_earlier = |[epoch, id, _]: [u64; 3]| id == self.id && epoch < self.epoch;
         let out = self.folder()?;
-        let parts = out.own_names(|it| name::parse(PART_PREFIX, it).is_some_and(is_earlier))?;
-        // No later attempt needs them either, so this is harmless even if the writer has been fenced off.
-        parts.iter().try_for_each(|name| destructive::remove_file(out, name))
+        for prefix in [PART_PREFIX, SLIP_PREFIX] {
+            let names = out.own_names(|it| name::parse(prefix, it).is_some_and(is_earlier))?;
+            // No later attempt needs them either, so this is harmless even if the writer has been fenced off.
+            if !names.is_empty() {
+                names.iter().try_for_each(|name| destructive::remove_file(out, name)).and_then(|()| out.sync())?;
+            }
+        }
+        Ok(())
     }
 }

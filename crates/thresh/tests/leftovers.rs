@@ -375,6 +375,31 @@ fn the_mark_of_a_serving_job_goes_with_the_next_assembly_even_if_its_result_has_
 }
 
 #[test]
+fn parts_without_a_manifest_go_only_if_thresh_has_put_those_very_bytes_into_that_folder() {
+    let sandbox = sandbox();
+    let assemble = |options: &str| format!("assemble {OPTIONS} --nodes 2 {options} 0.fq");
+    sandbox.run(&assemble("--parts -o out"));
+    let is_part = |name: &String| name.starts_with("part-") && !sandbox.read(&format!("out/{name}")).is_empty();
+    let part = sandbox.list("out").into_iter().find(is_part).unwrap();
+    let text = sandbox.read(&format!("out/{part}"));
+    let edited = format!("#{}", &text[1..]);
+    std::fs::remove_file(sandbox.path("out/manifest.json")).unwrap();
+    let receipt = sandbox.read("out/thresh-assembly.json");
+    for (out, content) in [("gathered", &text), ("copy", &edited), ("out", &edited)] {
+        std::fs::create_dir_all(sandbox.path(out)).unwrap();
+        sandbox.write(&format!("{out}/{part}"), content);
+        if out != "gathered" {
+            sandbox.write(&format!("{out}/thresh-assembly.json"), &receipt);
+        }
+        assert!(sandbox.fail(&assemble(&format!("--force -o {out}"))).contains(&format!("{out}/{part}")));
+        assert_eq!(&sandbox.read(&format!("{out}/{part}")), content);
+    }
+    sandbox.write(&format!("out/{part}"), &text);
+    sandbox.run(&assemble("--force -o out"));
+    assert!(sandbox.list("out").iter().all(|name| !name.contains("part")));
+}
+
+#[test]
 fn parts_stay_if_their_manifest_cannot_vouch_for_them() {
     let sandbox = sandbox();
     let assemble = |options: &str| format!("assemble {OPTIONS} --nodes 2 {options} 0.fq");

@@ -44,7 +44,7 @@ impl Assembly {
         let parts = Vec::from_iter(self.1.contains(&MANIFEST).then_some(part.as_str()));
         parts
             .iter()
-            .try_for_each(|part| drafts.write(part, text.as_bytes()).and_then(|_| drafts.install_parts(&[part])))?;
+            .try_for_each(|part| drafts.write(part, text.as_bytes()).and_then(|it| drafts.install_parts(&[it])))?;
         drafts.publish(&files, &parts, self.0.into(), forfeited.map(|it| it.0))
     }
 }
@@ -69,7 +69,7 @@ fn finished(out: &Path) -> Option<Assembly> {
     }
     let id = out::verify(out).unwrap_or_else(|error| panic!("{error}, among {names:?}"));
     let found = [OLD, OLD_PARTS, NEW, NEW_PARTS, THIRD].into_iter().find(|it| id == it.0).unwrap();
-    names.retain(|name| !name.starts_with(DRAFT_PREFIX) && !name.starts_with("part-") && name != RECEIPT);
+    names.retain(|name| ![DRAFT_PREFIX, "part-", ".parts-"].iter().any(|it| name.starts_with(it)) && name != RECEIPT);
     assert_eq!(names, found.1.iter().map(|it| it.to_string()).collect());
     Some(found)
 }

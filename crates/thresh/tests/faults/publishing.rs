@@ -159,9 +159,8 @@ fn one_node_publishes_the_parts_of_all_hosts_that_share_a_folder() {
 fn a_publisher_that_has_many_old_parts_to_move_is_not_left_out() {
     let mut job = Setup { shares_parts: true, ..Setup::nodes(3).without_stream().with("--parts") }.start();
     let old = thresh_files::Drafts::of_lone_writer(&job.out(0));
-    for part in (0..28).map(|rank| old.part_name(rank, CONTIGS)) {
-        old.write(&part, b"").and_then(|_| old.install_parts(&[&part])).unwrap();
-    }
+    old.install_parts(&Vec::from_iter((0..28).map(|rank| old.write(&old.part_name(rank, CONTIGS), b"").unwrap())))
+        .unwrap();
     job.change(|script| _ = script.outs.insert(0, OutFault::MovesCrawl));
     job.release_all();
     job.ends_well();

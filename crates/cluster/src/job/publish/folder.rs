@@ -90,21 +90,26 @@ impl OutFolder<'_> {
             if publishes { draft_small_files(config, drafts, manifest, small, &reports) } else { Ok(Vec::new()) };
         let files = files.map_err(|error| self.cannot_write(error))?;
         let parts_of = |is_holder: &dyn Fn(usize) -> bool| {
-            let copies = manifest.values().flat_map(|document| &document.parts).flat_map(|part| &part.copies);
-            Vec::from_iter(copies.filter(|copy| is_holder(copy.holder)).map(|copy| copy.file.as_str()))
+            let parts = manifest.values().flat_map(|document| &document.parts);
+            let copies = parts.flat_map(|part| part.copies.iter().map(|copy| (copy, part.crc32)));
+            Vec::from_iter(copies.filter(|it| is_holder(it.0.holder)).map(|(copy, crc32)| (copy.file.as_str(), crc32)))
         };
         let publish = || {
             if must_mark {
                 drafts.begin_serving()?;
             }
             let parts_here = parts_of(&|holder| folders.publisher_of(holder) == Some(rank));
+            let parts_here = Vec::from_iter(parts_here.into_iter().map(|(name, _)| name));
             drafts.publish(&files, &parts_here, small.request(config), forfeited)
         };
 
         // The swap looks at this again, but by then parts or the results of rank 0 have their names.
         step(changes_folder && (parts || rank != 0), &|| drafts.ensure_publishable(&files, &results, forfeited))?;
         if parts {
-            step(true, &|| drafts.install_parts(&parts_of(&|holder| holder == rank)))?;
+            step(true, &|| {
+                let own = parts_of(&|holder| holder == rank).into_iter().map(|(name, crc32)| drafts.entry(name, crc32));
+                drafts.install_parts(&own.collect::<io::Result<Vec<_>>>()?)
+            })?;
         }
         step(rank == 0, &|| {
             publish()?;
