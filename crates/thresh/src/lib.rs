@@ -54,6 +54,7 @@ use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use tracing::Level;
 
 pub use crate::allocator::Allocator;
+pub use crate::memory::postpone_huge_pages;
 pub use crate::node::PlatformHook;
 
 const FIRST_STEPS: &str = "\
@@ -170,6 +171,10 @@ pub fn main(args: impl IntoIterator<Item = OsString>, hook: PlatformHook) -> ! {
 fn run(command: Command, log: Level, hook: PlatformHook) -> Result<()> {
     if matches!(command, Command::Assemble(_) | Command::Node(_) | Command::Evaluate(_) | Command::Reference(_)) {
         tracing::info!("thresh {}", thresh_cluster::VERSION);
+    }
+    // A job's command may be a node itself, and decides once it knows its memory.
+    if !matches!(command, Command::Assemble(_) | Command::Node(_) | Command::Evaluate(_)) {
+        memory::resume_huge_pages();
     }
     match command {
         Command::Assemble(job) | Command::Node(job) => run_job(&job, log, hook),

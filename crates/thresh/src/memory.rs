@@ -8,6 +8,7 @@
 //! frees, so that the graph and the pairs use the table's pages again. It also [touches the table's pages](Reserve)
 //! ahead of time.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 
 use parking_lot::Mutex;
@@ -37,6 +38,9 @@ const MEMORY_PER_RESERVED_BYTE: u64 = 8;
 /// more than this can spare that much.
 const READING_SLACK: u64 = 16;
 
+/// Whether huge pages are off only because of [`postpone_huge_pages`].
+static ARE_HUGE_PAGES_POSTPONED: AtomicBool = AtomicBool::new(false);
+
 /// Watches a node, and tunes the allocator to the room that the node finds it has.
 pub struct AllocatorTuning {
     /// The resident size up to which it keeps freed memory if it is short.
@@ -54,6 +58,7 @@ impl AllocatorTuning {
         if is_short(config) {
             tuning.note_room(Room::Short);
         } else {
+            resume_huge_pages();
             *tuning.reserve.lock() = Some(Reserve::start((config.memory / MEMORY_PER_RESERVED_BYTE) as usize));
         }
         tuning
@@ -178,6 +183,24 @@ pub fn limit_reading(config: &Config) {
 pub fn prepare_children(config: &Config) {
     if is_short(config) || config.spec.peers.len() > machine::cores() {
         disable_huge_pages();
+    } else {
+        resume_huge_pages();
+    }
+}
+
+/// Turns huge pages off until the command knows that it has room for them, since those that it has taken by then stay
+/// resident. It must be called before the first allocation, and makes none.
+pub extern "C" fn postpone_huge_pages() {
+    if rustix::thread::transparent_huge_pages_are_disabled() == Ok(false) {
+        disable_huge_pages();
+        ARE_HUGE_PAGES_POSTPONED.store(true, Relaxed);
+    }
+}
+
+/// Undoes [`postpone_huge_pages`], unless huge pages were off already when this process began.
+pub fn resume_huge_pages() {
+    if ARE_HUGE_PAGES_POSTPONED.swap(false, Relaxed) {
+        let _ = rustix::thread::disable_transparent_huge_pages(false);
     }
 }
 

@@ -213,6 +213,30 @@ fn the_leader_keeps_the_limit_though_many_nodes_name_many_files() {
     assert!(peaks.iter().all(|&peak| peak <= mebibytes << 20), "{peaks:?} of {mebibytes}M");
 }
 
+/// Those that it took would cost it a fifth of the least memory.
+#[test]
+fn a_peer_has_huge_pages_only_if_it_has_room_for_them() {
+    // A system that gives them unasked may do so before any code of the program has run.
+    if !fs::read_to_string("/sys/kernel/mm/transparent_hugepage/enabled").is_ok_and(|it| it.contains("[madvise]")) {
+        return;
+    }
+    let are_off = |pid: &str| fs::read_to_string(format!("/proc/{pid}/status")).unwrap().contains("THP_enabled:\t0");
+    for (memory, is_short) in [("100M", true), ("1000M", false)] {
+        let (sandbox, peers) = (Sandbox::new(), common::peer_addresses(2));
+        sandbox.write_shares_of_reads(1);
+        let args = format!("--stream s --memory {memory} 0.fq");
+        let nodes = [0, 1].map(|rank| start_peer(&sandbox, &peers, rank, &args));
+        let contact = format!("--peers {} --job-name job --secret-file secret", peers.join(","));
+        common::until("the team", || sandbox.status(&contact).is_some_and(|it| it["phase"] == "ingest"));
+        for pid in nodes.iter().map(|node| node.0.id().to_string()) {
+            assert_eq!(are_off(&pid), is_short || are_off("self"));
+            let usage = fs::read_to_string(format!("/proc/{pid}/smaps_rollup")).unwrap();
+            let mut huge = usage.split_whitespace().skip_while(|&word| word != "AnonHugePages:").skip(1);
+            assert!(!is_short || huge.next() == Some("0"), "{usage}");
+        }
+    }
+}
+
 #[test]
 fn a_node_refuses_the_large_batches_of_another_if_it_has_no_room_for_them() {
     let (sandbox, peers) = (Sandbox::new(), common::peer_addresses(2));
