@@ -21,3 +21,5 @@ joined. One more field in the protocol.
 **Independent check.** Three hosts with their own plain or compressed reads, which need 10M on each, were refused at once with disks of 6M
 or 9M, and succeeded with 12M; `plan` named 13M. One tiny disk of three was accepted and two were refused. Kept state on nearly full disks
 was not refused.
+
+**What is left.** Nodes that share a disk are [an open bug](peers-that-share-a-disk-each-count-its-room.md).

@@ -25,3 +25,5 @@ Once any node has deleted its state, the job has finished, and the same commands
 the success, and the same commands succeeded in 89. The other eight had both `--force` and `--stream`, and waited for a new client until
 they exited with 75, leaving the result in OUT. Three evaluations that were killed after publishing were made again, rightly, for an
 assembly that had changed; `srun` was not tried.
+
+**What is left.** Those eight are [an open bug](forced-stream-job-that-was-killed-after-publishing-waits.md).

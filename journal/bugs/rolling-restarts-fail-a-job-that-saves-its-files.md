@@ -19,3 +19,6 @@ that leave no time to finish it still fail the job at the pause limit.
 
 **Independent check.** Four jobs of two to four nodes were each given twelve restarts, 2 s apart, while a stream came in, and all gave the
 reference's contigs. The slow saving of files was checked only by reading, which found no fault.
+
+**What is left.** The failure in later phases breaks no promise. It takes the loss of node after node, and a job that then keeps nothing of its work for the whole pause limit is
+promised to fail loudly, and to be resumed by the same command. One node that keeps crashing is held back.

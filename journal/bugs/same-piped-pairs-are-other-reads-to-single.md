@@ -13,3 +13,5 @@ So single reads were compared with batches of pairs.
 
 **Independent check.** With `--single --interleaved`, the same piped pairs gave the contigs of `reference`, and other, fewer or more reads
 were refused. The same bytes are still called other reads if `--interleaved` is left out.
+
+**What is left.** That breaks no promise. Without `--interleaved` it is another command, which declares other input than the saved pairs. It is refused aloud, and the saved reads stay.

@@ -19,3 +19,5 @@ list of peers for clients, and [clears its state away](node-that-restarts-on-a-f
 
 **Independent check.** It had brought two wrong answers, since the folder that such a node goes without may hold an earlier run's state. One [revived a finished job](diskless-node-leaves-the-manifest-of-a-finished-job.md),
 and one [replaced acknowledged reads](nodes-without-their-folders-vouch-for-a-stream.md). Both are fixed.
+
+**What is left.** The cases that still fail are [an open bug](sick-disk-fails-a-peers-job-whose-host-has-a-pipe.md).

@@ -15,3 +15,5 @@ and the same command with more memory goes on.
 
 **Independent check.** The first case passes. A job of two nodes was refused in the middle of its second stream, kept the closed first one,
 and gave the reference's contigs with more memory. The client did not hear the reason, and waited for its timeout.
+
+**What is left.** That a job which has started can still end for lack of memory is [an open bug](started-job-with-a-pipe-stops-for-memory.md).
