@@ -8,18 +8,19 @@ use std::time::Duration;
 
 use anyhow::Result;
 use rayon::prelude::*;
-use thresh_cluster::{Declared, Outcome, SavedJob, SourceKind};
+use thresh_cluster::{Declared, Outcome, SourceKind};
 use thresh_files::Mark;
 use thresh_reads::{Input, Stamp};
 
-use crate::state::{FirstAttempt, NodeDir, StateDir};
+use crate::end::End;
+use crate::state::{NodeDir, StateDir};
 
 /// Why a folder has to go.
 #[derive(Clone, Copy)]
 pub enum Reason {
     /// Its job has published, or has found that there are no reads, under the command with this digest.
     Spent(u64),
-    /// The command with this mark and this [`FirstAttempt::command`] has no use for it.
+    /// The command with this mark and this [`crate::state::FirstAttempt::command`] has no use for it.
     Unwanted(Mark, u64),
 }
 
@@ -32,7 +33,7 @@ pub fn clear_away(state: &StateDir, node: usize, folder: &NodeDir, reason: Reaso
         Reason::Spent(command) => {
             // Once the manifests have gone, only this shows that the batches may go too. A full disk is no reason to keep
             // them. The job may have begun with another OUT, and it is this command that will be run again.
-            let _ = amend_note(folder, |first| (first.is_spent, first.command) = (true, command));
+            let _ = folder.amend_note(|first| (first.is_spent, first.command) = (true, command));
             return folder.remove();
         }
     };
@@ -106,15 +107,12 @@ fn can_be_read_again(declared: &Declared) -> bool {
     then.are_current(&files, Stamp::of) && files.files().all(|path| Input::open(path).is_ok())
 }
 
-/// Says something of a folder, given its node's number and its manifest.
-type FolderTest<'a> = &'a (dyn Fn(usize, &SavedJob) -> bool + Sync);
-
 /// Deals with the state of a job once it has ended.
 #[derive(Clone, Copy)]
 pub struct Cleanup {
     pub mark: Mark,
     pub command: u64,
-    /// The [`FirstAttempt::id`] of the folders that this command has used, if any.
+    /// The [`crate::state::FirstAttempt::id`] of the folders that this command has used, if any.
     pub id: Option<u64>,
     pub keep_state: bool,
     pub is_resuming: bool,
@@ -132,31 +130,21 @@ impl Cleanup {
     }
 
     /// Removes the job's folders unless they are of further use. That includes those of nodes that have died here, but
-    /// not those of nodes that are still running. `job` is the job's id, if this process has been one of its nodes.
-    pub fn run(self, state: &StateDir, outcome: &Outcome, job: Option<u64>) {
-        self.run_sparing(state, outcome, job, &|_, _| false);
-    }
-
-    /// The same, but sets aside the folders that may hold acknowledged batches which the job has forgotten.
-    pub fn run_sparing(self, state: &StateDir, outcome: &Outcome, job: Option<u64>, may_know_more: FolderTest) {
+    /// not those of nodes that are still running. It sets aside those that may hold acknowledged batches which the job has
+    /// forgotten. `end` is given if this process has been one of the job's nodes.
+    pub fn run(self, state: &StateDir, outcome: &Outcome, end: Option<&End>) {
         if self.removes_state(outcome) || matches!(outcome, Outcome::Published(_)) {
-            self.try_to_run(state, outcome, job, may_know_more).unwrap_or_else(|error| tracing::warn!("{error:#}"));
+            self.try_to_run(state, outcome, end).unwrap_or_else(|error| tracing::warn!("{error:#}"));
         }
     }
 
-    fn try_to_run(
-        self,
-        state: &StateDir,
-        outcome: &Outcome,
-        job: Option<u64>,
-        may_know_more: FolderTest,
-    ) -> Result<()> {
+    fn try_to_run(self, state: &StateDir, outcome: &Outcome, end: Option<&End>) -> Result<()> {
         let nodes = state.nodes_marked(self.mark)?;
         // Other nodes that share the state folder are deleting their own folders, which may go at any moment.
         let is_own =
             |folder: &NodeDir| folder.first_attempt().is_ok_and(|it| it.is_some_and(|it| Some(it.id) == self.id));
         let mut own = nodes.iter().map(|&node| state.node(node)).filter(is_own);
-        let job = job.or_else(|| Some(own.find_map(|folder| folder.saved_job().ok()?)?.id));
+        let job = end.and_then(|it| it.job_id).or_else(|| Some(own.find_map(|folder| folder.saved_job().ok()?)?.id));
         let tidy = |node: usize| {
             let (folder, unwanted) = (state.node(node), Reason::Unwanted(self.mark, self.command));
             let Ok(_lock) = state.lock_node(node, Duration::ZERO) else { return Ok(()) };
@@ -167,8 +155,11 @@ impl Cleanup {
             // Only the manifest says whose the batches are.
             let saved = folder.saved_job()?.filter(|it| Some(it.id) == job);
             let is_of_job = is_own(&folder) || saved.is_some();
+            // The job may have read no folder of another rank. A node notes for itself whether it could read its own.
+            let is_stranded = |it| end.is_some_and(|end| end.node != node && end.may_have_forgotten(it));
+            let was_unread = is_of_job && folder.first_attempt()?.is_some_and(|it| it.was_unread);
             if !self.keep_state
-                && saved.as_ref().is_some_and(|it| may_know_more(node, it))
+                && (was_unread || saved.as_ref().is_some_and(is_stranded))
                 && folder.has_saved_reads()?
             {
                 return keep_apart(state, node, &folder);
@@ -179,7 +170,7 @@ impl Cleanup {
                 _ => it.has_stream(),
             });
             match (self.keep_state, is_of_job) {
-                (true, true) => amend_note(&folder, |first| (first.has_succeeded, first.later_command) = (true, None)),
+                (true, true) => folder.amend_note(|first| (first.has_succeeded, first.later_command) = (true, None)),
                 (false, true) => {
                     clear_away(state, node, &folder, if is_spent { Reason::Spent(self.command) } else { unwanted })
                 }
@@ -192,12 +183,4 @@ impl Cleanup {
         nodes.par_iter().for_each(|&node| tidy(node).unwrap_or_else(|error| tracing::warn!("{error:#}")));
         Ok(())
     }
-}
-
-/// Changes a folder's note, if it has one.
-fn amend_note(folder: &NodeDir, amend: impl FnOnce(&mut FirstAttempt)) -> Result<()> {
-    let Some(old) = folder.first_attempt()? else { return Ok(()) };
-    let mut new = old.clone();
-    amend(&mut new);
-    if new == old { Ok(()) } else { folder.note_first_attempt(&new) }
 }

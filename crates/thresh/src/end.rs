@@ -18,6 +18,7 @@ const LEAST_SECONDS_FOR_A_BATCH: u64 = 10;
 
 /// What a node knows once its job has ended.
 pub struct End {
+    pub node: usize,
     pub outcome: Outcome,
     /// The job's id, if it has heard of one.
     pub job_id: Option<u64>,
@@ -32,10 +33,19 @@ pub struct End {
 }
 
 impl End {
-    pub fn of(node: &Node, threads: usize, outcome: Outcome) -> Self {
+    pub fn of(node: &Node, (node_id, threads): (usize, usize), outcome: Outcome) -> Self {
         let (job_id, saved_job, was_read_whole) = (node.job(), node.saved_job(), node.was_read_whole());
         let (doubted_files, has_compared_assemblies) = (node.doubted_files(&outcome), node.has_compared_assemblies());
-        Self { job_id, saved_job, was_read_whole, doubted_files, has_compared_assemblies, outcome, threads }
+        Self {
+            node: node_id,
+            job_id,
+            saved_job,
+            was_read_whole,
+            doubted_files,
+            has_compared_assemblies,
+            outcome,
+            threads,
+        }
     }
 
     /// Whether a folder with this manifest, if the job has not read it, may hold acknowledged batches that the job has forgotten.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use parking_lot::Mutex;
-use thresh_cluster::{Client, Config, Disk, Node, Outcome, Platform, Startup, Success};
+use thresh_cluster::{Client, Config, Disk, Node, Outcome, Platform, SavedJob, Startup, Success};
 use thresh_exchange::Threads;
 use thresh_transport::{Endpoint, Secret};
 use tokio::runtime::Runtime;
@@ -71,7 +71,7 @@ impl StandaloneNode<'_> {
                 never = progress::show(&client, |_| ()), if shows_progress => match never {},
             }
         })?;
-        Ok(End::of(&ended.expect("only the node gives an outcome"), threads, outcome))
+        Ok(End::of(&ended.expect("only the node gives an outcome"), (node_id, threads), outcome))
     }
 }
 
@@ -97,7 +97,18 @@ pub async fn run(
     let files = Arc::new(own.open()?);
     own.note_process()?;
     let config = Config { node, spill_dir: own.path().to_owned(), ..config };
-    let ended = run_on(files.clone(), config, listener, endpoint, hook, on_end).await;
+    // The folder gets a new manifest, whatever could be read there, and another process may be the one to clear it away.
+    let at_start = own.saved_job()?.filter(SavedJob::has_stream);
+    let was_unread = own.first_attempt()?.is_some_and(|it| it.was_unread);
+    let note_if_unread = |node: &Node, last: Option<SavedJob>| {
+        if let Some(unread) = at_start.as_ref().filter(|_| !was_unread && !node.was_read_whole()) {
+            let noted = own.amend_note(|it| it.was_unread = last.is_none_or(|last| unread.may_know_more_than(&last)));
+            noted.unwrap_or_else(|error| tracing::warn!("{error:#}"));
+        }
+    };
+    let ended =
+        run_on(files.clone(), config, listener, endpoint, hook, |node| note_if_unread(node, None), on_end).await;
+    ended.iter().for_each(|(node, _)| note_if_unread(node, node.saved_job()));
     files.close();
     ended
 }
@@ -109,6 +120,7 @@ pub async fn run_on(
     listener: TcpListener,
     endpoint: Arc<Endpoint>,
     hook: PlatformHook,
+    on_start: impl FnOnce(&Node),
     on_end: impl Fn(&Node, &Outcome) -> bool,
 ) -> Result<(Arc<Node>, Outcome)> {
     let (folder, config) = (config.spill_dir.clone(), Config { incarnation: fastrand::u64(..), ..config });
@@ -119,6 +131,7 @@ pub async fn run_on(
     let startup = Startup::new(config);
     let work = async {
         let node = startup.run(platform).await.map_err(|error| cannot_start(&folder, error))?;
+        on_start(&node);
         let outcome = node.run(|outcome| on_end(&node, outcome)).await;
         Ok((node, outcome))
     };

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use thresh_cluster::{BEFORE_READER, Client, Config, Declared, DiskRoom, Outcome, SavedJob};
+use thresh_cluster::{BEFORE_READER, Client, Config, Declared, DiskRoom, Outcome};
 use thresh_files::{Access, Mark, NodeFiles};
 use thresh_transport::{Endpoint, Secret};
 
@@ -76,14 +76,8 @@ pub fn run(job: &Job, hook: PlatformHook) -> Result<()> {
     // State that is kept is meant to be used again.
     let (shows_progress, finished_jobs) = (node_id == 0, (!job.cluster.keep_state).then_some(&finished_jobs));
     let node = StandaloneNode { config, node_id, state: &state, listener, secret_file, shows_progress, finished_jobs };
-    let at_start = state.node(node_id).saved_job()?;
     let end = node.run(pipes, hook)?;
-    // The job may have read no folder of another rank. This node's own has got a new manifest, whatever it could read there.
-    let may_know_more = |node: usize, saved: &SavedJob| {
-        let unread = if node == node_id { at_start.as_ref().filter(|_| !end.was_read_whole) } else { Some(saved) };
-        unread.is_some_and(|it| end.may_have_forgotten(it))
-    };
-    cleanup.run_sparing(&state, &end.outcome, end.job_id, &may_know_more);
+    cleanup.run(&state, &end.outcome, Some(&end));
     finished_jobs.inspect(|it| it.tidy(&state));
     drop(lock);
     if cleanup.removes_state(&end.outcome) {
@@ -125,8 +119,8 @@ fn run_without_folder(
     let (runtime, endpoint) = (node::runtime_for(&config)?, Arc::new(endpoint.for_links(config.workload(0).links)));
     let threads = config.threads;
     let (node, outcome) =
-        runtime.block_on(node::run_on(Arc::new(disk), config, listener, endpoint, hook, |_, _| false))?;
-    let end = End::of(&node, threads, outcome);
+        runtime.block_on(node::run_on(Arc::new(disk), config, listener, endpoint, hook, |_| (), |_, _| false))?;
+    let end = End::of(&node, (node_id, threads), outcome);
     if matches!(end.outcome, Outcome::Published(_)) && !job.cluster.keep_state {
         let cleared = if is_full {
             clear_full_disk(job, mark, &end, node_id, is_read && end.was_read_whole)
@@ -164,8 +158,7 @@ fn clear_full_disk(job: &Job, mark: Mark, end: &End, node_id: usize, is_read: bo
     }
     let (command, lock) = (resume::command_digest(job)?, state.lock(&job.assembly.out, Access::Shared)?);
     let cleanup = Cleanup { mark, command, id: None, keep_state: false, is_resuming: true, replaces_others: false };
-    let may_know_more = |node: usize, saved: &SavedJob| node != node_id && end.may_have_forgotten(saved);
-    cleanup.run_sparing(&state, &end.outcome, end.job_id, &may_know_more);
+    cleanup.run(&state, &end.outcome, Some(end));
     drop(lock);
     state.remove_if_unused();
     Ok(())

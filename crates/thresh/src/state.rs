@@ -251,12 +251,24 @@ pub struct FirstAttempt {
     pub later_command: Option<u64>,
     /// Whether the job has no more use for its reads, and has begun to delete this folder.
     pub is_spent: bool,
+    /// Whether the job has begun anew without reading this folder whole, and may have forgotten acknowledged batches.
+    pub was_unread: bool,
 }
 
 impl FirstAttempt {
     pub fn new(command: u64, nodes: usize, inputs: &[Declared], has_all_inputs: bool) -> Self {
         let (id, inputs) = (fastrand::u64(..), inputs.to_vec());
-        Self { id, command, nodes, inputs, has_all_inputs, has_succeeded: false, later_command: None, is_spent: false }
+        Self {
+            id,
+            command,
+            nodes,
+            inputs,
+            has_all_inputs,
+            has_succeeded: false,
+            later_command: None,
+            is_spent: false,
+            was_unread: false,
+        }
     }
 
     /// Makes a node's folder if it is not there, and notes this in it.
@@ -266,7 +278,12 @@ impl FirstAttempt {
         match folder.first_attempt()?.filter(|first| !first.is_spent) {
             None => {
                 let has_all_inputs = self.has_all_inputs && !folder.has_saved_reads()?;
-                folder.note_first_attempt(&Self { has_all_inputs, is_spent: false, ..self.clone() })?;
+                folder.note_first_attempt(&Self {
+                    has_all_inputs,
+                    is_spent: false,
+                    was_unread: false,
+                    ..self.clone()
+                })?;
             }
             // The job can run without this, so a full disk is no reason to fail.
             Some(first) if first.has_succeeded && first.later_command != self.later_command => {
@@ -330,6 +347,14 @@ impl NodeDir {
 
     pub fn note_first_attempt(&self, first: &FirstAttempt) -> Result<()> {
         self.write_json(FIRST_ATTEMPT, first)
+    }
+
+    /// Changes that note, if the folder has one.
+    pub fn amend_note(&self, amend: impl FnOnce(&mut FirstAttempt)) -> Result<()> {
+        let Some(old) = self.first_attempt()? else { return Ok(()) };
+        let mut new = old.clone();
+        amend(&mut new);
+        if new == old { Ok(()) } else { self.note_first_attempt(&new) }
     }
 
     /// Whether it is what a success has left, whose deleting was cut short after the manifests had gone.

@@ -308,6 +308,40 @@ fn a_job_whose_tasks_are_spread_otherwise_is_refused_unless_only_one_host_has_to
     sandbox.assert_same("out", "expected", "with other tasks");
 }
 
+/// The other two folders might both have been old. A second restart, at which the folder can be read, changes nothing.
+#[test]
+fn a_folder_that_could_not_be_read_outlasts_the_success_of_srun_and_of_a_local_job() {
+    for (is_local, is_restarted) in [(false, false), (true, false), (false, true)] {
+        let (sandbox, command) = (sandbox(), format!("assemble {OPTIONS} {STREAMS} --state-dir kept"));
+        let contact = if is_local { "--state-dir kept" } else { "-o out" };
+        let start = |step, unreadable: &str| {
+            let local = || vec![sandbox.command(&format!("{command} --nodes 3").replace("-t 1", "-t 3"))];
+            let commands = if is_local { local() } else { sandbox.tasks(step, &[1, 2, 3], &command) };
+            let start = |mut it| sandbox.spawn(sandbox.watch_syncs(&mut it).env("UNREADABLE", unreadable));
+            let started = Vec::from_iter(commands.into_iter().map(start));
+            sandbox.wait_for_members(contact, 3);
+            sandbox.run(&format!("submit {contact} --stream early 0.fq"));
+            started
+        };
+        let kill = |started| {
+            drop(started);
+            until("all have died", || sandbox.processes().is_empty());
+        };
+        kill(start(0, ""));
+        let batches = sandbox.list("kept/node-2").into_iter().find(|name| name.starts_with("batches-")).unwrap();
+        let mut started = start(1, &format!("kept/node-2/{batches}"));
+        if is_restarted {
+            kill(started);
+            started = start(2, "");
+        }
+        sandbox.run(&format!("submit {contact} --stream late 1.fq"));
+        assert!(codes(started).iter().all(|&code| code == 0));
+        sandbox.assert_same("out", "expected", "without one folder");
+        let left = Vec::from_iter(sandbox.list("kept").into_iter().filter(|name| name.starts_with("node-")));
+        assert!(left.len() == 1 && sandbox.path(&format!("kept/{}/{batches}", left[0])).exists(), "{left:?}");
+    }
+}
+
 #[test]
 fn the_reads_of_a_file_that_is_gone_come_back_with_their_command_after_force_has_set_them_aside() {
     let sandbox = sandbox();

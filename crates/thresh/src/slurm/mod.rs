@@ -139,7 +139,7 @@ pub fn run(job: &Job, step: &Step, hook: PlatformHook) -> Result<()> {
     if cleanup.removes_state(&end.outcome) {
         lineages.end(list.lineage);
     }
-    cleanup.run(&state, &end.outcome, end.job_id);
+    cleanup.run(&state, &end.outcome, Some(&end));
     rendezvous.clear();
     drop(locks);
     if cleanup.removes_state(&end.outcome) {

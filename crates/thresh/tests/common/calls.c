@@ -9,6 +9,7 @@
 //   DISK_FULL   if this is set, no write at an offset succeeds, as those of manifests and batches are
 //   EXIT_CODE   the process exits with this code at its first write at an offset
 //   LAST_UNLINK the process is killed once it has deleted a file whose path contains this
+//   UNREADABLE  no read at an offset succeeds in the file with this path
 //   HUNG        no folder whose path contains this is ever listed
 
 #define _GNU_SOURCE
@@ -77,6 +78,15 @@ int rmdir(const char *path) { return fails() ? -1 : REAL(rmdir)(path); }
 DIR *opendir(const char *path) {
     while (getenv("HUNG") && strstr(path, getenv("HUNG"))) pause();
     return fails() ? NULL : REAL(opendir)(path);
+}
+
+ssize_t pread64(int file, void *bytes, size_t count, off64_t offset) {
+    struct stat named, found;
+    const char *path = getenv("UNREADABLE");
+    int is_named = path && stat(path, &named) == 0 && fstat(file, &found) == 0 && named.st_ino == found.st_ino;
+    if (!is_named) return REAL(pread64)(file, bytes, count, offset);
+    errno = EIO;
+    return -1;
 }
 
 ssize_t pwrite64(int file, const void *bytes, size_t count, off64_t offset) {
