@@ -30,15 +30,34 @@ spells such a molecule, and has at most a quarter of its count, leaves the graph
 Four circles of 60 kb at 600x and 1,500x had 65 wrong contigs, and their longest had 3% to 20% of them. Now each is whole, with none. Twelve samples with a young repeat and its subfamily, six diploids and
 polyploids with repeats, and two simulated hexaploids of 6 Mb have as many contigs, and as many wrong ones, as before.
 
-**What is left.** A molecule of under 100 to 200 copies with pieces in the nucleus is as it was, and so is one that is no deeper than a young repeat of the same sample. That covers most plastids. Without the limit of 100 copies,
-tandem arrays, whose outflow is that of one piece, lost their variants to the alternates: five of twelve were collapsed, four of them with a new warning, and one got a wrong contig. Still to try are an outflow for each connected
-part of the deep sequence, and strands in the table of k-mers.
+**Two more fixes.** Errors that lie close together spoil over half of their words, and so counted as outflow. Then even a molecule with no piece in the nucleus was cut. A third of the words now suffices.
+
+And the pairs do know the strands, since each read has its mate ahead of it. A short anchor that has at least twelve mates at one end, and next to none at the other, is stepped over and becomes an alternate.
+It must have 60% of one copy's depth. Without that limit, hexaploids lost up to 130 31-mers at an end of a chromosome.
+
+| Ten fresh circles beside 40x, with σ = 2.5 | Whole, before and now | Wrong contigs, before and now |
+|---|---|---|
+| At 4,000x with 0.5% errors, and no piece in the nucleus | 5, 10 | 0, 0 |
+| At 1,200x with 0.2% errors, and two pieces | **5, 5** | **10, 8** |
+
+**What is left.** A molecule of under 100 to 200 copies with pieces in the nucleus can still be cut, and so can one that is no deeper than a young repeat of the same sample. That covers most plastids.
+Its errors leave pieces that are too short to be anchors, which are alternates. Errors that are on both strands, or thinner than that limit, can still make a wrong contig.
+Without the limit of 100 copies,
+tandem arrays, whose outflow is that of one piece, lost their variants to the alternates: five of twelve were collapsed, four of them with a new warning, and one got a wrong contig.
+
+Two fixes are left, and neither was tried. One is to take the anchors that are on one strand out of the graph, and to compact and join it again. The other is an outflow for each connected part of the deep sequence,
+which can help beside a young repeat, but not with pieces in the nucleus.
 
 **Test.** Without the fix, `a_molecule_is_whole_though_over_a_sixteenth_of_its_reads_share_some_errors` finds four pieces of its first circle, and an error in its second.
 `the_variants_of_a_tandem_array_are_not_taken_for_the_errors_of_a_molecule` guards the other side.
+`errors_that_lie_close_together_are_not_taken_for_the_flanks_of_a_repeat` finds five pieces without the third of the words, and `a_chain_of_frequent_errors_is_known_by_its_strand` a wrong contig without the strands.
 [The script](../../tests/known/figures/errors-in-over-a-sixteenth-of-the-reads-cut-a-molecule.py), whose first case passes now, has a circle at 1,500x with a piece in the nucleus, and is expected to fail.
 
-**Cost.** From 100 to 200 copies on, the variants of a tandem array and of a molecule's pieces in the nucleus are alternates instead of short contigs. The arrays of 400 copies that were tried had no more wrong contigs for it. The ends of
+**Changed tests.** The first test now also has the case of the former script, a circle of 2 kb at 30,000x. Without pieces in the nucleus it judges every contig that the script did, and not only those of which a fifth is the circle's.
+
+**Cost.** A saved extension has two more bytes. With uneven errors, four genomes with a young repeat have 418 false alternates for 365, and 18 wrong contigs for 24.
+A true anchor near an end of a chromosome can be on one strand too. Eight hexaploids together have 159 31-mers fewer in their contigs, of which 18 are in no file.
+From 100 to 200 copies on, the variants of a tandem array and of a molecule's pieces in the nucleus are alternates instead of short contigs. The arrays of 400 copies that were tried had no more wrong contigs for it. The ends of
 every unitig are looked up once.
 A tester found that young tandem arrays of 250 to 400 copies become one consensus, which is often inexact, with alternates. The fix also harmed
 [a plasmid beside a deeper relative](plasmid-is-taken-for-the-errors-of-a-deeper-relative.md), and [the pairs of a small genome with such an array](tandem-array-makes-good-pairs-unusable.md).

@@ -10,9 +10,25 @@ They were in short alternates, and there was no warning.
 **Fix, in part.** A branch of over 2k k-mers is no frequent echo if it has the depth of a genome and at least a thirty-second of its source's count. The six samples now lack at most 4.3%.
 In 26 circles with very uneven errors, at 900x to 12,000x, the numbers of contigs are as before, and none is wrong.
 
-**What is left.** Beside a relative of 50 times its depth, 24% to 45% of the plasmid is still in no contig. Without the limit of a thirty-second, 2 of 24 circles with very uneven errors got a wrong contig, from a chain
-of errors with about a hundredth of the depth. Sparing every branch of over k k-mers made another wrong contig, and saved no more. The strands of the reads would tell the two apart, but the table of k-mers does not keep those.
+Beside a relative of 50 times its depth, 24% to 45% of the plasmid was still in no contig.
 
-**Test.** `a_plasmid_is_not_taken_for_the_errors_of_a_deeper_relative` fails without the fix. [The script](../../tests/known/figures/plasmid-is-taken-for-the-errors-of-a-deeper-relative.py) has the deeper relative, and is expected to fail.
+**Fix for pairs.** Such a branch now stays at any ratio, and the pairs [know a chain of errors by its strand](errors-in-over-a-sixteenth-of-the-reads-cut-a-molecule.md). Each row has four fresh samples, beside a chromosome at 40x.
+
+| Plasmid, relative, distance | Share of the plasmid in no contig, before and now |
+|---|---|
+| 80x, 4,000x, 2% | 40%, 1.2% |
+| 40x, 2,000x, 3% | 20%, 0% |
+| 40x, 4,000x, 1% | 27%, 7% |
+
+What the last row lacks is in the alternates. Those are lone differences, which are as faint as errors.
+
+**What is left.** Without pairs nothing tells the strands, so the limit of a thirty-second stays. Eleven chains of errors had 2 to 3.1 times k k-mers, a thirty-second to a hundredth of the depth, and as many
+words of their source as the plasmid's branches, so none of those tells the two apart. The limit also stays for a plasmid of one copy beside a genome of over about 70x, where a chain could pass for the end of a chromosome.
+Only strands in the table of k-mers could mend that, which would change its format. That was not tried.
+
+**Why the old bug was worse.** The plasmid's sequence is in the alternates, and none is lost or wrong. Without the limit and without the strands, 24 noisy circles got 13 wrong contigs instead of 1. Without db68c71c's rule altogether, four circles
+of 60 kb had 65 wrong contigs.
+
+**Test.** `a_plasmid_is_not_taken_for_the_errors_of_a_deeper_relative` fails without either fix. Without the second, 66% of its plasmid is in the contigs. [The script](../../tests/known/figures/plasmid-is-taken-for-the-errors-of-a-deeper-relative.py) has single reads, and is expected to fail.
 
 **Independent check.** The original case now lacks 4.3% of the plasmid. Only that was run.

@@ -18,10 +18,18 @@ it holds an indel to the limit for a substitution, although reads have far fewer
 had 20 false ones for 5. That was not kept.
 
 Indels are kept at 4,000x, by [the limit of chance](variants-among-the-usual-errors-of-a-molecule-are-lost.md). At 15,000x beside 30x, 7 of 12 are still lost. Keeping every faint bubble that has not exactly k k-mers saved 2 of those, and was not kept.
-The outer k-mers of an indel are also those of a substitution, so cleaning meets its middle as an island, like the middle of an error. To align such an island with the molecule is still to try.
+The outer k-mers of an indel are also those of a substitution, so cleaning meets its middle as an island, like the middle of an error.
+
+Eight more samples at 15,000x lost 36 of 80 indels, and what cleaning removed from them was listed. Keeping every island of about k k-mers with half of one copy's count would have saved 20, and made 13 false alternates
+where there are 2. Keeping all other branches of that length and count would have saved 14 more, for 7,700 false ones. So shape and count do not decide it, and neither rule was taken.
+
+One fix is left, and was not built: to keep those branches until the end, and to align each with the molecule. The words that the nodes share have no positions and are only a sample, so it needs more than echoes do.
+Strands cannot help the variants with mates on neither side, since the even errors of a large repeat are on both strands too.
 
 **Test.** Without the fix, `a_variant_whose_mates_agree_on_one_side_only_is_written` finds 17 of its 20 variants. With it, it finds 19, and so does another seed.
 [The script](../../tests/known/figures/some-variants-of-a-molecules-copies-are-still-lost.py), whose first case passes now, has the indels, and is expected to fail.
+
+**Changed tests.** That test now also has the case of the former script, at 4,000x, and there demands all twenty variants.
 
 **Cost.** A genome of young repeats has alternates though it is inbred. A molecule with uneven errors has a few more false ones.
 With uneven errors, a tester counted up to five times as many false alternates after db68c71c, which holds this fix and three others.

@@ -30,7 +30,8 @@ Nine fresh samples with ten variants each, at 20,000x to 50,000x beside 40x, gav
 Twelve circles without variants, at 3,000x to 20,000x, have 13 false alternates for 11. No lower limit is left to try that makes none.
 
 Not all can be mended. One of the script's five bases is in 40 reads, while a mere error at another place is in 38, and no pair reaches from it to the nucleus. A sample without
-that variant can give the very same reads.
+that variant can give the very same reads. The [strands that the pairs now look at](errors-in-over-a-sixteenth-of-the-reads-cut-a-molecule.md) do not change that, since the variant and such an error are both on two.
+So no fix is left to try.
 
 **Test.** `a_faint_branch_is_a_minor_variant_if_chance_cannot_make_an_error_so_frequent` pins the limit, and fails without it. [Its script](../../tests/known/figures/variants-among-the-usual-errors-of-a-molecule-are-lost.py) is expected to fail.
 

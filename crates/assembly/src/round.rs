@@ -88,8 +88,8 @@ fn build_graph<const W: usize>(
         context.enter(rules.k, Phase::CLEAN);
         let filter = match used {
             Use::NextRound => None,
-            Use::Contigs => Some(Filter { min_len: context.options.min_contig_len }),
-            Use::Pairs(_) => Some(Filter { min_len: 0 }),
+            Use::Contigs => Some(Filter { min_len: context.options.min_contig_len, has_pairs: false }),
+            Use::Pairs(_) => Some(Filter { min_len: 0, has_pairs: true }),
         };
         let mut graph = thresh_graph::clean::<W>(team, unitigs, rules, filter)?;
         let survey = matches!(used, Use::Pairs(_)).then(|| merge_alleles(context, &mut graph, rules)).transpose()?;

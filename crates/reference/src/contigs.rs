@@ -73,8 +73,8 @@ impl Sequences {
         let Self { k, contigs, alternates, scaffolds } = self;
         with_width!(k, W => {
             let [contigs, alternates] = [contigs, alternates].map(|all| sorted::<W>(all, k));
-            let alternates = not_held::<W>(&alternates, &contigs, k);
-            Self { k, contigs: not_held::<W>(&contigs, &contigs, k), alternates, scaffolds }
+            let alternates = not_held::<W>(&alternates, 1, &contigs, k);
+            Self { k, contigs: not_held::<W>(&contigs, LEAST_HELD_KMERS, &contigs, k), alternates, scaffolds }
         })
     }
 
@@ -168,10 +168,10 @@ fn sorted<const W: usize>(contigs: Vec<Contig>, k: usize) -> Vec<Contig> {
     contigs.into_iter().map(unkeyed).collect()
 }
 
-/// Those sequences that are part of no longer one among `holders`, on either strand.
-fn not_held<const W: usize>(sequences: &[Contig], holders: &[Contig], k: usize) -> Vec<Contig> {
+/// Those sequences that are part of no longer one among `holders`, on either strand, or that have too few k-mers to be looked for.
+fn not_held<const W: usize>(sequences: &[Contig], least_kmers: usize, holders: &[Contig], k: usize) -> Vec<Contig> {
     let mut by_first_kmer = HashMap::<Kmer<W>, Vec<_>>::new();
-    for (index, sequence) in sequences.iter().enumerate().filter(|(_, it)| it.bases.len() + 1 - k >= LEAST_HELD_KMERS) {
+    for (index, sequence) in sequences.iter().enumerate().filter(|(_, it)| it.bases.len() + 1 - k >= least_kmers) {
         for bases in [sequence.bases.clone(), sequence.reversed().bases] {
             by_first_kmer.entry(first_kmer(&bases, k)).or_default().push((index, bases));
         }

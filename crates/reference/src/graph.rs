@@ -59,8 +59,8 @@ impl UnitigGraph {
     }
 
     /// Removes the echoes, and then leaves out the unitigs that have a flag. The others are not compacted again.
-    pub fn without_flagged(self, rules: &Rules) -> Self {
-        let mut graph = rules.echo_kinds().fold(self, |graph, kind| graph.without_echoes(rules, kind));
+    pub fn without_flagged(self, rules: &Rules, has_pairs: bool) -> Self {
+        let mut graph = rules.echo_kinds().fold(self, |graph, kind| graph.without_echoes(rules, kind, has_pairs));
         let flags = graph.flags(rules);
         let sound = graph.unitigs.iter().zip(&flags).filter(|(_, flags)| !flags.is_likely_error).map(|(it, _)| it);
         graph.variants.extend(sound.filter(|it| rules.is_piece_of_molecule(it.coverage(graph.k))).cloned());
@@ -68,13 +68,13 @@ impl UnitigGraph {
     }
 
     /// Removes the echoes of one kind, and compacts what is left.
-    fn without_echoes(mut self, rules: &Rules, kind: EchoKind) -> Self {
+    fn without_echoes(mut self, rules: &Rules, kind: EchoKind, has_pairs: bool) -> Self {
         let (k, mut words, mut outflow, mut left) = (self.k, SourceWords::default(), Outflow::default(), Vec::new());
         self.unitigs.iter().for_each(|it| words.add(rules, kind, it.coverage(k), |at| it.bases[at]));
         let sources = Sources::new(rules, kind, words);
         self.unitigs.iter().for_each(|it| sources.add_outflow(&mut outflow, it.coverage(k), |at| it.bases[at]));
         for unitig in self.unitigs {
-            match sources.echo(&outflow, unitig.coverage(k), |at| unitig.bases[at]) {
+            match sources.echo(&outflow, has_pairs, unitig.coverage(k), |at| unitig.bases[at]) {
                 None => left.push(unitig),
                 Some(echo) if echo.is_minor_variant => self.variants.push(unitig),
                 Some(_) => (),

@@ -59,8 +59,7 @@ pub fn assemble(reads: &Reads, options: &Options) -> Assembly {
     let series = series(reads, options);
     let (mut unusable_pairs, mut mate_pair_percent) = (None, None);
     let with_pairs = series.with_pairs.and_then(|specs| {
-        // Short unitigs can be anchors, so the length filter waits for the contigs.
-        let mut built = build_graph(reads, &Options { min_contig_len: 0, ..options.clone() }, &specs);
+        let mut built = build_graph(reads, options, &specs, true);
         let contigs = pairs::contigs(&mut built.graph, reads, options, Some(&built.rules))
             .map_err(|reason| unusable_pairs = Some(reason));
         let (contigs, percent) = contigs.ok()?;
@@ -68,7 +67,7 @@ pub fn assemble(reads: &Reads, options: &Options) -> Assembly {
         Some((contigs, built))
     });
     let ((sequences, mate_libraries), Built { graph, rules, spectrum, rounds }) = with_pairs.unwrap_or_else(|| {
-        let built = build_graph(reads, options, &series.without_pairs);
+        let built = build_graph(reads, options, &series.without_pairs, false);
         let (k, unitigs) = (built.graph.k, built.graph.unitigs.iter().enumerate());
         let contigs = unitigs.map(|(id, unitig)| Contig::of_unitig(id, unitig, k)).collect();
         let sequences = Sequences { k, contigs, alternates: built.graph.alternates(), scaffolds: None };
@@ -100,7 +99,9 @@ struct Built {
     rounds: Vec<Round>,
 }
 
-fn build_graph(reads: &Reads, options: &Options, specs: &[RoundSpec]) -> Built {
+fn build_graph(reads: &Reads, options: &Options, specs: &[RoundSpec], has_pairs: bool) -> Built {
+    // Short unitigs can be anchors, so with pairs the length filter waits for the contigs.
+    let options = &Options { min_contig_len: if has_pairs { 0 } else { options.min_contig_len }, ..options.clone() };
     let run =
         |spec: RoundSpec, previous: &[_]| with_width!(spec.k, W => round::run::<W>(reads, options, spec, previous));
     let mut outcome = run(specs[0], &[]);
@@ -111,7 +112,7 @@ fn build_graph(reads: &Reads, options: &Options, specs: &[RoundSpec]) -> Built {
         outcome = run(spec, &outcome.graph.unitigs);
     }
     if !options.unitigs {
-        outcome.graph = outcome.graph.without_flagged(&outcome.rules);
+        outcome.graph = outcome.graph.without_flagged(&outcome.rules, has_pairs);
     }
     rounds.push(figures(&outcome));
     Built { graph: outcome.graph, rules: outcome.rules, spectrum, rounds }

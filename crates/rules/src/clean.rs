@@ -41,7 +41,7 @@ const MOST_SINGLE_COPY_TENTHS: u64 = 16;
 const MOST_UNEVENNESS: u64 = 14;
 
 /// Below this mean count, in tenths, the errors of a molecule seldom recur.
-const LEAST_DEEP_TENTHS: u64 = 2000;
+pub(crate) const LEAST_DEEP_TENTHS: u64 = 2000;
 
 /// A deep branch of so many k-mers makes a faint one [lone](EndKind::LoneFaintBranch).
 const LEAST_UNBRANCHED_KMERS: u64 = 4;
@@ -261,7 +261,7 @@ impl Rules {
     }
 
     /// Whether a unitig is deeper than one copy.
-    fn is_repeat(&self, unitig: Coverage) -> bool {
+    pub(crate) fn is_repeat(&self, unitig: Coverage) -> bool {
         self.copy_tenths.is_some_and(|copy| !unitig.mean_is_at_most(copy * MOST_SINGLE_COPY_TENTHS / 10))
     }
 
@@ -319,7 +319,7 @@ impl Rules {
     }
 
     /// Whether a unitig that is too short for a contig is written as an alternate, because it is a piece of a deep molecule.
-    /// Two variants of one cut each other into such pieces, and no contig of the genome runs through those.
+    /// Its errors or a second variant cut it into such pieces, and no contig of the genome runs through those.
     pub fn is_piece_of_molecule(&self, unitig: Coverage) -> bool {
         !self.is_long_enough(unitig) && self.molecule_tenths.is_some_and(|least| unitig.mean_tenths() >= least)
     }

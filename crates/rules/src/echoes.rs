@@ -1,13 +1,14 @@
 //! Finds the errors of a deep molecule that the shape of the graph does not give away, by their likeness to it.
 //!
 //! An *echo* is a short unitig that spells far deeper sequence, its *source*, but for a few bases. The two are compared by
-//! short *words*, most of which lie between two errors. There are two [kinds](EchoKind), which are removed one after the other.
+//! short *words*, many of which lie between two errors. There are two [kinds](EchoKind), which are removed one after the other.
 
 use std::collections::HashMap;
 
 use serde::{Deserialize, Serialize};
 use thresh_dna::{Kmer, mix};
 
+use crate::clean::LEAST_DEEP_TENTHS;
 use crate::{Coverage, Rules};
 
 /// The length of a word. Next to none are alike by chance.
@@ -16,13 +17,15 @@ const WORD_BASES: usize = 19;
 const WORD_BITS: usize = 2 * WORD_BASES;
 /// One in so many words is compared.
 const WORD_SPACING: u64 = 4;
+/// A unitig spells a source if that has more than one in so many of its words. Errors that lie close together spoil over half.
+const WORDS_PER_ALIKE: usize = 3;
 /// Only so many of the deepest words are kept, since every node holds them. They are enough for two plastids.
 const MOST_WORDS: usize = 1 << 16;
 /// Counts are compared up to 2 to this power.
 const LEVELS: usize = 64 - WORD_BITS;
 
 /// Below this mean count, few errors recur.
-const LEAST_SOURCE_COUNT: u64 = 64;
+const LEAST_SOURCE_COUNT: u64 = 32;
 /// Up to this depth in reads, too few errors recur for lone ones to cut a sequence to pieces.
 const MOST_ORDINARY_DEPTH: u64 = 200;
 /// A source has at least so many times the count of a frequent echo. An error that depends on the context is on one strand, so
@@ -30,9 +33,13 @@ const MOST_ORDINARY_DEPTH: u64 = 200;
 const LEAST_RATIO_TO_FREQUENT: u64 = 4;
 /// A source has at least so many times the greatest count of a rare echo.
 const LEAST_RATIO_TO_RARE: u64 = 16;
+/// Beside a very deep source a chain of errors reaches this mean count, in tenths, however thin the genome is.
+const MOST_RARE_TENTHS: u64 = 30;
 /// What is longer than two errors make it, and has the depth of a genome, is no echo but a relative of its source, unless that
-/// has more than so many times its count. Chains of frequent errors reach about a hundredth.
+/// has more than so many times its count. Chains of frequent errors reach about that.
 const MOST_RATIO_TO_RELATIVE: u64 = 32;
+/// Such a chain has at least this mean count, since each two of its errors must recur together.
+const LEAST_CHAIN_COUNT: u64 = 20;
 /// An echo has at most so many times k k-mers.
 const LONGEST_ECHO: u64 = 8;
 /// Sequence that has an [outflow](Outflow) is a molecule only if its count is more than so many times that,
@@ -40,7 +47,7 @@ const LEAST_RATIO_TO_OUTFLOW: u64 = 4;
 /// and so many times that of one copy. It could be a tandem array, but cleaning leaves few variants in so deep a one anyway.
 const LEAST_COPIES_WITH_OUTFLOW: u64 = 100;
 /// A molecule beside a genome has at least so many times the count of one copy.
-const LEAST_COPIES: u64 = 4;
+const LEAST_COPIES: u64 = 2;
 
 /// Why cleaning has left an echo in the graph.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -174,8 +181,14 @@ impl<'a> Sources<'a> {
         }
     }
 
-    /// Says whether a unitig is an echo, given the outflow of the whole graph.
-    pub fn echo(&self, outflow: &Outflow, unitig: Coverage, base: impl Fn(usize) -> u8) -> Option<Echo> {
+    /// Says whether a unitig is an echo, given the outflow of the whole graph, and whether pairs will join its unitigs.
+    pub fn echo(
+        &self,
+        outflow: &Outflow,
+        has_pairs: bool,
+        unitig: Coverage,
+        base: impl Fn(usize) -> u8,
+    ) -> Option<Echo> {
         let (rules, k, tenths) = (self.rules, self.rules.k as u64, unitig.mean_tenths());
         let least_source = match self.kind {
             _ if unitig.kmers > LONGEST_ECHO * k => return None,
@@ -191,21 +204,28 @@ impl<'a> Sources<'a> {
                 molecule.max(LEAST_RATIO_TO_FREQUENT * tenths / 10)
             }
             EchoKind::Rare if tenths <= rules.error_tenths => 1,
+            EchoKind::Rare if tenths <= MOST_RARE_TENTHS => LEAST_DEEP_TENTHS / 10,
             _ => return None,
         };
         let source = match self.kind {
             EchoKind::Frequent => self.likeness(unitig, base)[0],
-            EchoKind::Rare => self.count_of((0..(unitig.kmers + k - 1) as usize).map(base), 2),
+            EchoKind::Rare => self.count_of((0..(unitig.kmers + k - 1) as usize).map(base), WORDS_PER_ALIKE),
         };
-        let is_minor_variant = unitig.kmers > 2 * k || rules.stands_out(unitig, Coverage::new(1, source));
+        let stands_out = rules.stands_out(unitig, Coverage::new(1, source));
+        let is_minor_variant = unitig.kmers > 2 * k || stands_out;
+        // The pairs know a chain of unusually frequent errors by its strand, but surely so only if it is deeper than one copy.
+        let is_left_to_pairs = stands_out && (rules.is_repeat(unitig) || tenths < 10 * LEAST_CHAIN_COUNT);
         let is_relative = self.kind == EchoKind::Frequent
             && unitig.kmers > 2 * k
             && !rules.is_too_thin_for_genome(unitig)
-            && MOST_RATIO_TO_RELATIVE * tenths >= 10 * source;
-        // Cleaning has already weighed a rare, lone substitution at an ordinary depth, and has let it stay.
+            && (MOST_RATIO_TO_RELATIVE * tenths >= 10 * source || has_pairs && is_left_to_pairs);
+        // Cleaning has already weighed a rare, lone substitution in a genome of ordinary depth, and has let it stay.
         let depth = source * (rules.kmers_per_read + k - 1) / rules.kmers_per_read.max(1);
-        let is_judged =
-            depth <= MOST_ORDINARY_DEPTH && unitig.kmers == k && LEAST_RATIO_TO_RARE * tenths <= 10 * source;
+        let is_in_genome = rules.copy_tenths.is_none_or(|copy| 10 * source < LEAST_COPIES * copy);
+        let is_judged = is_in_genome
+            && depth <= MOST_ORDINARY_DEPTH
+            && unitig.kmers == k
+            && LEAST_RATIO_TO_RARE * tenths <= 10 * source;
         (source >= least_source && !is_relative && !is_judged).then_some(Echo { is_minor_variant })
     }
 
@@ -213,7 +233,8 @@ impl<'a> Sources<'a> {
     fn likeness(&self, unitig: Coverage, base: impl Fn(usize) -> u8) -> [u64; 2] {
         let (kmers, overlap) = (unitig.kmers as usize, self.rules.k - 1);
         let [first, last] = [0, kmers].map(|start| self.count_of((start..start + overlap).map(&base), 4));
-        let whole = if first.min(last) > 0 { self.count_of((0..kmers + overlap).map(base), 2) } else { 0 };
+        let whole =
+            if first.min(last) > 0 { self.count_of((0..kmers + overlap).map(base), WORDS_PER_ALIKE) } else { 0 };
         [whole.min(first).min(last), first.max(last)]
     }
 

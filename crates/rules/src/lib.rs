@@ -19,8 +19,8 @@
 //! - Contigs are sorted longest first, then by that key, and then alphabetically. So are the alternates and the scaffolds.
 //!   Each is [named](format::Names) by its position in that order.
 //! - Of contigs that are equal, only the one with the greatest total count is written, and likewise of alternates. A contig
-//!   or an alternate that a longer contig holds letter for letter, on either strand, is not written, unless it has fewer
-//!   than [`LEAST_HELD_KMERS`] k-mers.
+//!   or an alternate that a longer contig holds letter for letter, on either strand, is not written, unless it is a contig
+//!   of fewer than [`LEAST_HELD_KMERS`] k-mers.
 //!
 //! No k-mer is in two unitigs or twice in one, so the ties above can only occur among sequences that are longer paths.
 //! The sort key begins with a hash, so equal ranges of keys hold equal shares of any graph, and nodes can sort
@@ -125,7 +125,7 @@ pub use crate::sampler::{Sampled, Sampler};
 pub use crate::series::Series;
 pub use crate::thresholds::{RoundSpec, Rules};
 
-/// Shorter sequences are not looked for in longer contigs, because that would take an index of nearly every k-mer. At the
+/// Shorter contigs are not looked for in longer ones, because that would take an index of nearly every k-mer. At the
 /// default least length of a contig there are none.
 pub const LEAST_HELD_KMERS: usize = 64;
 

@@ -8,7 +8,6 @@ use serde::{Deserialize, Serialize};
 use thresh_dna::Spectrum;
 
 use crate::Options;
-use crate::deep_reads::MOST_READS_PER_DEEP_READ;
 use crate::peak::{LEAST_MIN_COUNT, SpectrumPeak, Totals};
 use crate::table::DepthScale;
 
@@ -16,8 +15,9 @@ use crate::table::DepthScale;
 pub(crate) const DEEP_COUNT: u64 = 1000;
 /// Fewer k-mers than this make no molecule, but may be those of an adapter.
 const DEEPEST_KMERS: u64 = 500;
-/// A variant of a deep molecule has at least so many times the depth of one copy of the genome.
-const LEAST_MOLECULE_COPIES: u64 = 8;
+/// A variant of a deep molecule has at least so many times the depth of one copy of the genome. The second number holds if
+/// too much sequence reaches the first.
+const LEAST_MOLECULE_COPIES: [u64; 2] = [4, 8];
 /// The deepest sequence has at most so many times its depth. Fainter variants are left to cleaning.
 const MOST_RATIO_TO_VARIANT: u64 = 16;
 /// Deep sequence with more k-mers than this is taken for the genome's repeats.
@@ -76,7 +76,7 @@ pub struct Rules {
     pub kmers_per_read: u64,
     /// The count of the deepest sequence, which some hundred k-mers reach.
     pub deepest_count: u64,
-    /// If small, deep molecules have much of the reads, the least mean count, in tenths, of their unitigs.
+    /// If there is so little deep sequence that it may be that of small molecules, the least mean count, in tenths, of their unitigs.
     pub molecule_tenths: Option<u64>,
     /// The least length of a contig that is written.
     pub min_contig_len: usize,
@@ -141,8 +141,7 @@ fn deepest_count(spectrum: &Spectrum) -> u64 {
 
 /// See [`Rules::molecule_tenths`].
 fn molecule_tenths(spectrum: &Spectrum, copy_tenths: u64) -> Option<u64> {
-    let least = (deepest_count(spectrum) / MOST_RATIO_TO_VARIANT).max(LEAST_MOLECULE_COPIES * copy_tenths / 10);
-    let [deep, all] = [least, LEAST_MIN_COUNT].map(|least| Totals::of(spectrum, least..).occurrences);
-    (spectrum.at_least(least) <= MOST_MOLECULE_KMERS && u128::from(MOST_READS_PER_DEEP_READ) * deep >= all)
-        .then_some(10 * least)
+    let faintest = deepest_count(spectrum) / MOST_RATIO_TO_VARIANT;
+    let counts = LEAST_MOLECULE_COPIES.map(|copies| faintest.max(copies * copy_tenths / 10));
+    counts.into_iter().find(|&least| spectrum.at_least(least) <= MOST_MOLECULE_KMERS).map(|least| 10 * least)
 }

@@ -72,6 +72,8 @@ impl Add for Changes {
 pub struct Filter {
     /// The least length of a unitig that stays.
     pub min_len: usize,
+    /// Whether pairs will join the unitigs.
+    pub has_pairs: bool,
 }
 
 /// Returns the cleaned graph. Without a filter, its unitigs are maximal again. With one, it keeps its minor variants.
@@ -166,14 +168,14 @@ impl<'a, const W: usize> EditableGraph<'a, W> {
     }
 
     /// Removes the echoes of one kind, and compacts what is left.
-    fn remove_echoes(&mut self, rules: &Rules, kind: EchoKind) -> Result<()> {
+    fn remove_echoes(&mut self, rules: &Rules, kind: EchoKind, has_pairs: bool) -> Result<()> {
         let k = self.k;
         let add =
             |words: &mut SourceWords, it: Piece| words.add(rules, kind, it.coverage(k), |at| it.sequence.base(at));
         let sources = Sources::new(rules, kind, self.gather(add, SourceWords::merge)?);
         let add = |sum: &mut Outflow, it: Piece| sources.add_outflow(sum, it.coverage(k), |at| it.sequence.base(at));
         let outflow = self.gather(add, Outflow::merge)?;
-        let echo = |it: Piece| sources.echo(&outflow, it.coverage(k), |at| it.sequence.base(at));
+        let echo = |it: Piece| sources.echo(&outflow, has_pairs, it.coverage(k), |at| it.sequence.base(at));
         self.remove(|store| {
             let echoes = store.positions().filter_map(|at| Some((at, echo(store.piece(at))?.is_minor_variant)));
             store.remove::<W>(echoes.collect(), k)
@@ -218,8 +220,8 @@ impl<'a, const W: usize> EditableGraph<'a, W> {
     }
 
     fn filtered(mut self, rules: &Rules, filter: Option<Filter>) -> Result<Self> {
-        if let Some(Filter { min_len }) = filter {
-            rules.echo_kinds().try_for_each(|kind| self.remove_echoes(rules, kind))?;
+        if let Some(Filter { min_len, has_pairs }) = filter {
+            rules.echo_kinds().try_for_each(|kind| self.remove_echoes(rules, kind, has_pairs))?;
             self.leave_out(&Rules { min_contig_len: min_len, ..*rules })?;
         }
         Ok(self)

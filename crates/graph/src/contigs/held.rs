@@ -10,9 +10,12 @@
 //!
 //! A sequence asks about the seed in the middle of its longest unitig. No k-mer is in two unitigs, so hardly any seed is
 //! asked about twice, and a repeat of many copies costs no more than its length in the contigs.
+//!
+//! An alternate may be shorter than a window. Its first k-mer is then [wanted](Wanted), which makes that a seed in every contig.
 
 use std::ops::Range;
 
+use parking_lot::Mutex;
 use thresh_dna::{Instructions, Kmer, mix};
 use thresh_exchange::{Result, Team};
 use thresh_rules::LEAST_HELD_KMERS;
@@ -29,6 +32,39 @@ const WINDOW: usize = 200;
 const RANKED_BASES: usize = 31;
 /// A rank takes sixteen times the room of a base, so a long contig is ranked in pieces.
 const WINDOWS_AT_ONCE: usize = if cfg!(test) { 150 } else { 1 << 16 };
+/// The ranks of the wanted k-mers are noted in so many words. A chance match costs one more seed.
+const WANTED_WORDS: usize = 1 << 16;
+
+/// A bit for the rank of the first k-mer of each alternate that is shorter than a window.
+struct Wanted(Vec<u64>);
+
+impl Wanted {
+    /// Notes the alternates of all nodes.
+    fn of_team(team: &Team, k: usize, window: usize, alternates: &[StoredContigs]) -> Result<Self> {
+        let bits = Mutex::new(vec![0; WANTED_WORDS]);
+        team.map(alternates.iter().filter(|list| list.shortest < window).collect(), |list| {
+            for alternate in Contig::read_all(&list.records.read()?).filter(|it| it.sequence.len() < window) {
+                let (word, bit) = Self::place(ranks_of(alternate.sequence, k, 0..1)[0]);
+                bits.lock()[word] |= bit;
+            }
+            Ok(())
+        })?;
+        let unite = |one: Vec<u64>, other: Vec<u64>| one.iter().zip(other).map(|(a, b)| a | b).collect();
+        team.all_reduce(bits.into_inner(), unite).map(Self)
+    }
+
+    fn place(rank: u32) -> (usize, u64) {
+        (rank as usize / 64 % WANTED_WORDS, 1 << (rank % 64))
+    }
+
+    /// Where the k-mers of a contig start that may be wanted.
+    fn among(&self, contig: Sequence, k: usize) -> impl Iterator<Item = usize> {
+        let kmers = contig.len() + 1 - k;
+        let piece = move |first: usize| ranks_of(contig, k, first..kmers.min(first + WINDOWS_AT_ONCE));
+        let places = (0..kmers).step_by(WINDOWS_AT_ONCE).flat_map(piece).map(Self::place);
+        places.enumerate().filter(|&(_, (word, bit))| self.0[word] & bit != 0).map(|(at, _)| at)
+    }
+}
 
 /// Some bits of a seed's fingerprint, with the list that has it or asks about it. A chance match costs one comparison.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -95,26 +131,26 @@ pub(super) fn find<const W: usize>(
     let own = (lists.len(), own_shortest, lists.iter().map(|(_, list)| list.records.words() as u64).sum::<u64>());
     let (most_lists, shortest, words) = team.all_reduce(own, |a, b| (a.0.max(b.0), a.1.min(b.1), a.2 + b.2))?;
     let window = shortest.max(LEAST_HELD_KMERS + k - 1);
+    let wanted = (shortest < window).then(|| Wanted::of_team(team, k, window, alternates)).transpose()?;
     let (by_list, seeds) = (BucketLayout::with_buckets(team, most_lists), 64 * words / (window + 2 - k) as u64);
 
     let (tables, mentions) =
         all_to_all(team, BucketLayout::for_words(team, seeds), lists, |(number, list), outbox| {
             let (list_id, mut table) = (by_list.bucket_id(team.rank(), number), Vec::new());
             for (index, contig) in (0..).zip(Contig::read_all(&list.records.read()?)) {
-                if contig.sequence.len() < window {
-                    continue;
+                let (is_contig, is_short) = (number < contigs.len(), contig.sequence.len() < window);
+                let starts = if is_short { Vec::new() } else { seeds_of(contig.sequence, k, window) };
+                if !(is_contig && is_short) {
+                    let (key, sequence, offset) = oriented::<W>(contig.sequence, k, most_central(&contig, &starts, k));
+                    let seed = Mention::new(key, Mention::IS_QUESTION, list_id);
+                    outbox.send_by_hash(
+                        key,
+                        &Question { seed, index, len: sequence.len(), offset, checksum: sequence.checksum() },
+                    )?;
                 }
-                let starts = seeds_of(contig.sequence, k, window);
-                let (key, sequence, offset) = oriented::<W>(contig.sequence, k, most_central(&contig, &starts, k));
-                let seed = Mention::new(key, Mention::IS_QUESTION, list_id);
-                outbox.send_by_hash(
-                    key,
-                    &Question { seed, index, len: sequence.len(), offset, checksum: sequence.checksum() },
-                )?;
-                if number < contigs.len() {
-                    table.extend(
-                        starts.iter().map(|&at| [oriented::<W>(contig.sequence, k, at).0, index << 32 | at as u64]),
-                    );
+                if is_contig {
+                    let starts = starts.into_iter().chain(wanted.iter().flat_map(|it| it.among(contig.sequence, k)));
+                    table.extend(starts.map(|at| [oriented::<W>(contig.sequence, k, at).0, index << 32 | at as u64]));
                 }
             }
             table.sort_unstable_by_key(|&[key, _]| key);
@@ -185,11 +221,11 @@ fn oriented<const W: usize>(sequence: Sequence<'_>, k: usize, at: usize) -> (u64
     if is_lesser { (digest & Mention::KEY, sequence, at) } else { (digest & Mention::KEY, other, other_at) }
 }
 
-/// The seed that is nearest to the middle of a contig's longest unitig.
+/// The seed that is nearest to the middle of a contig's longest unitig. Without any, it is the first k-mer.
 fn most_central(contig: &Contig, seeds: &[usize], k: usize) -> usize {
     let longest = contig.visits().max_by_key(|visit| visit.len);
     let middle = longest.map_or(contig.sequence.len() / 2, |visit| visit.start + visit.len / 2);
-    seeds.iter().copied().min_by_key(|at| (at + k / 2).abs_diff(middle)).expect("a sequence has a whole window")
+    seeds.iter().copied().min_by_key(|at| (at + k / 2).abs_diff(middle)).unwrap_or(0)
 }
 
 /// Where the seeds of a sequence start. If several k-mers of a window have the least rank, all are seeds, so that both

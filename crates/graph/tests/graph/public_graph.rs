@@ -54,9 +54,9 @@ fn check<const W: usize>(reads: &[Vec<u8>], k: usize, layout: Layout) -> usize {
     // Without a least length, the filter leaves out just the likely errors.
     for min_len in [0, rules.min_contig_len] {
         let whole = thresh_reference::UnitigGraph { k, unitigs: expected.unitigs.clone(), variants: Vec::new() };
-        let filtered = whole.without_flagged(&Rules { min_contig_len: min_len, ..expected_rules });
+        let filtered = whole.without_flagged(&Rules { min_contig_len: min_len, ..expected_rules }, false);
         let inspect = |team: &Team, graph| assert_same_unitigs(team, &graph, &filtered);
-        toy::with_cleaned_graph(&table, &rules, Some(Filter { min_len }), layout, inspect);
+        toy::with_cleaned_graph(&table, &rules, Some(Filter { min_len, has_pairs: false }), layout, inspect);
     }
     expected_flags.iter().filter(|flags| flags.is_likely_error).count()
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use fastrand::Rng;
 use thresh_dna::base_of;
 use thresh_exchange::Team;
-use thresh_graph::{ContigList, SequenceBuf, Sequences, Text};
+use thresh_graph::{ContigList, SequenceBuf, Sequences, StoredContigs, Text};
 use thresh_reference::Contig;
 use thresh_rules::{LEAST_HELD_KMERS, Options};
 
@@ -18,8 +18,8 @@ fn contig(rng: &mut Rng, letters: &[u8]) -> Contig {
     Contig { bases, total_count: rng.u64(..1000), ..Contig::default() }
 }
 
-/// Deals the contigs out to two lists on each node, and sorts them.
-fn sort(team: &Team, k: usize, contigs: &[Contig]) -> Sequences {
+/// Deals the contigs out to two lists on each node.
+fn lists(team: &Team, k: usize, contigs: &[Contig]) -> Vec<StoredContigs> {
     let lists = [0, 1].map(|number| {
         let mut list = ContigList::new(k);
         for contig in contigs.iter().skip(2 * team.rank() + number).step_by(2 * team.size()) {
@@ -27,7 +27,7 @@ fn sort(team: &Team, k: usize, contigs: &[Contig]) -> Sequences {
         }
         list.store(team).unwrap()
     });
-    Sequences::of_lists(team, k, lists.into(), Vec::new()).unwrap()
+    lists.into()
 }
 
 /// Checks that teams write what the reference writes. Gives those sequences, and the bytes of each of eight nodes.
@@ -37,7 +37,7 @@ fn check(k: usize, contigs: &[Contig]) -> (Vec<String>, Vec<usize>) {
     let (expected, mut shares) = (String::from_utf8(expected.contigs_fasta(&Options::DEFAULT)).unwrap(), Vec::new());
     for (nodes, pool_bytes) in [(1, u64::MAX), (3, 64 << 10), (8, u64::MAX)] {
         let texts = Team::run_with_pools(nodes, 2, pool_bytes, |team| {
-            let sorted = sort(team, k, contigs);
+            let sorted = Sequences::of_lists(team, k, lists(team, k, contigs), Vec::new()).unwrap();
             assert_eq!(sorted.accounted_for, sorted.listed);
             Text::of_contigs(team, &sorted.contigs, &Options::DEFAULT).unwrap().to_vec().unwrap()
         });
@@ -101,6 +101,38 @@ fn a_contig_is_left_out_only_if_a_longer_one_holds_every_letter() {
         };
         let given = Vec::from_iter((0..150).map(&mut letters));
         assert_writes_the_maximal(rng, k, &given);
+    }
+}
+
+#[test]
+fn an_alternate_that_a_contig_holds_is_left_out_however_short_it_is() {
+    for (seed, k) in (0..).zip(KS) {
+        let rng = &mut Rng::with_seed(seed);
+        let genome = random_letters(rng, 3000);
+        let mut parts = |count: usize, spread: usize| {
+            Vec::from_iter((0..count).map(|_| {
+                let len = k + rng.usize(..spread);
+                let mut letters = genome[rng.usize(..=genome.len() - len)..][..len].to_vec();
+                letters[[0, len - 1][rng.usize(..2)]] = b"ACGT"[rng.usize(..4)];
+                contig(rng, &letters)
+            }))
+        };
+        let (contigs, alternates) = (parts(20, 500), parts(300, 100));
+        let (all, options) = (alternates.len(), &Options::DEFAULT);
+        let expected = thresh_reference::Sequences {
+            k,
+            contigs: contigs.clone(),
+            alternates: alternates.clone(),
+            scaffolds: None,
+        }
+        .sorted();
+        let left = Team::run_with_pools(3, 2, 64 << 10, |team| {
+            let sorted = Sequences::of_lists(team, k, lists(team, k, &contigs), lists(team, k, &alternates)).unwrap();
+            assert_eq!(sorted.accounted_for, sorted.listed);
+            Text::of_contigs(team, &sorted.alternates.unwrap(), options).unwrap().to_vec().unwrap()
+        });
+        let expected = thresh_reference::Sequences { contigs: expected.alternates.clone(), ..expected };
+        assert!(left.concat() == expected.contigs_fasta(options) && 10 * expected.contigs.len() < 9 * all, "k = {k}");
     }
 }
 

@@ -93,7 +93,7 @@ pub fn assemble<const W: usize>(kmers: &[(Kmer<W>, u64)], k: usize, layout: Layo
 
 /// Cleans the graph of one round. If it is the `last`, it is also filtered, and what that drops counts as removed.
 pub fn assemble_clean<const W: usize>(table: &Table<W>, rules: &Rules, last: bool, layout: Layout) -> Assembly {
-    let filter = last.then_some(Filter { min_len: rules.min_contig_len });
+    let filter = last.then_some(Filter { min_len: rules.min_contig_len, has_pairs: false });
     run(&graph_kmers(table, rules), rules.k, layout, Some((table, rules)), |team, unitigs| {
         clean::<W>(team, unitigs, rules, filter).unwrap().finish().unwrap()
     })

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use thresh_graph::{SequenceBuf, UnitigBucket, UnitigEnd, UnitigId};
 use thresh_pool::Spill;
 use thresh_rules::Coverage;
-use thresh_rules::pairs::Hit;
-use thresh_rules::pairs::consensus::Stop;
+use thresh_rules::pairs::consensus::{ReadCounts, Stop};
+use thresh_rules::pairs::{Connection, Hit, PairRules, Verdict};
 
 use super::read::{END_BITS, Header};
 use crate::setting::Setting;
@@ -47,6 +47,8 @@ pub(crate) struct Extension {
     /// The number of bases before the first that is unconfirmed, or on which several reads disagreed with the rest.
     pub uncontested: usize,
     pub stop: Stop,
+    /// The reads that the first extension of its end had.
+    pub counts: ReadCounts,
 }
 
 impl Extension {
@@ -105,6 +107,18 @@ impl AnchorBucket {
 
     pub fn is_anchor(&self, id: UnitigId) -> bool {
         self.unitig(id).ends.is_some()
+    }
+
+    /// See [`PairRules::is_on_one_strand`]. Only an anchor can be.
+    pub fn is_on_one_strand(&self, rules: &PairRules, id: UnitigId) -> bool {
+        let Extended { coverage, ends } = self.unitig(id);
+        ends.as_ref()
+            .is_some_and(|ends| rules.is_on_one_strand(*coverage, ends.each_ref().map(|it| it.extension.counts)))
+    }
+
+    /// See [`PairRules::judge`].
+    pub fn judge(&self, rules: &PairRules, end: UnitigEnd, connections: &[Connection]) -> Verdict {
+        rules.judge(self.coverage(end.unitig()), self.is_on_one_strand(rules, end.unitig()), connections)
     }
 
     pub fn end(&self, end: UnitigEnd) -> &End {

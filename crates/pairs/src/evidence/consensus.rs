@@ -12,7 +12,7 @@ use thresh_dna::Instructions;
 use thresh_graph::Sequence;
 use thresh_graph::shuffle::Word;
 use thresh_rules::pairs::consensus::{
-    CONTEXT, Call, Caller, Consensus, MOST_MISMATCHES, MOST_READS, SEED, Stop, is_periodic, may_place,
+    CONTEXT, Call, Caller, Consensus, MOST_MISMATCHES, MOST_READS, ReadCounts, SEED, Stop, is_periodic, may_place,
 };
 use thresh_rules::pairs::{LONGEST_READ, Library};
 
@@ -127,7 +127,11 @@ impl<'a> Extender<'a> {
         }
         self.mates.clear();
         let by_overhangs = self.vote(anchor, caller);
-        if by_overhangs.len() > by_all.len() { Extension { stop: Stop::Repeat, ..by_overhangs } } else { by_all }
+        if by_overhangs.len() > by_all.len() {
+            Extension { stop: Stop::Repeat, counts: by_all.counts, ..by_overhangs }
+        } else {
+            by_all
+        }
     }
 
     /// Keeps the first read of each signature. They are put in order only where that can matter.
@@ -226,7 +230,8 @@ impl<'a> Extender<'a> {
         }
         let (kept, stop) = reach.kept(stop);
         let uncontested = first_contested.unwrap_or(kept) - end;
-        Extension { bases: self.consensus.part(end..kept), uncontested, stop }
+        let counts = ReadCounts { overhangs: self.overhangs.len() as u8, mates: self.mates.len() as u8 };
+        Extension { bases: self.consensus.part(end..kept), uncontested, stop, counts }
     }
 
     /// Starts the consensus with the end of the anchor, places the overhangs, and lists the seeds of the mates.

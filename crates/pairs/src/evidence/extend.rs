@@ -194,6 +194,9 @@ fn adopt(
     let (mut extended, mut earlier_paths, mut changed) = (Vec::new(), Vec::new(), Vec::new());
     for (end, new) in extensions {
         let End { extension: earlier, path, pass: made_in } = anchors.end_mut(end);
+        if pass == 0 {
+            earlier.counts = new.counts;
+        }
         if !new.stop.replaces(new.len(), earlier.len()) {
             continue;
         }
@@ -203,7 +206,7 @@ fn adopt(
         } else if (new.uncontested, new.stop) == (earlier.uncontested, earlier.stop) {
             continue;
         }
-        (*earlier, *made_in) = (new, pass as u8);
+        (*earlier, *made_in) = (Extension { counts: earlier.counts, ..new }, pass as u8);
         changed.extend((pass > 0).then_some(end));
     }
     (anchors.earlier_paths, anchors.changed) = (earlier_paths, changed);

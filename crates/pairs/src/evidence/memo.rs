@@ -7,7 +7,7 @@ use thresh_exchange::{Result, Team};
 use thresh_graph::shuffle::{Inbox, Record, RecordList, Word, all_to_all};
 use thresh_graph::{Sequence, UnitigEnd, UnitigGraph};
 use thresh_pool::Priority;
-use thresh_rules::pairs::consensus::Stop;
+use thresh_rules::pairs::consensus::{ReadCounts, Stop};
 
 use super::anchors::Extension;
 use super::wanted::WantedEnds;
@@ -24,18 +24,23 @@ struct Remembered<'a> {
     end: UnitigEnd,
     uncontested: usize,
     stop: Stop,
+    counts: ReadCounts,
     bases: Sequence<'a>,
 }
 
 impl<'a> Record<'a> for Remembered<'a> {
     fn write(&self, out: &mut Vec<Word>) {
         let stop = STOPS.iter().position(|&other| other == self.stop).expect("every reason is listed");
-        (self.end, (self.uncontested * STOPS.len() + stop) as u64, self.bases).write(out);
+        let both = (self.uncontested * STOPS.len() + stop) as u64;
+        let counts = u16::from_le_bytes([self.counts.overhangs, self.counts.mates]);
+        (self.end, both << u16::BITS | u64::from(counts), self.bases).write(out);
     }
 
     fn take(words: &mut &'a [Word]) -> Self {
-        let (end, both, bases): (_, u64, _) = Record::take(words);
-        Self { end, uncontested: both as usize / STOPS.len(), stop: STOPS[both as usize % STOPS.len()], bases }
+        let (end, all, bases): (_, u64, _) = Record::take(words);
+        let (both, counts) =
+            ((all >> u16::BITS) as usize, ReadCounts { overhangs: all as u8, mates: (all >> u8::BITS) as u8 });
+        Self { end, uncontested: both / STOPS.len(), stop: STOPS[both % STOPS.len()], counts, bases }
     }
 }
 
@@ -43,8 +48,8 @@ impl ExtensionMemo {
     /// Remembers some extensions, each with its end.
     pub(super) fn remember(&self, team: &Team, extensions: &[(UnitigEnd, Extension)]) -> Result<()> {
         let mut records = Vec::<Word>::new();
-        for &(end, Extension { ref bases, uncontested, stop }) in extensions {
-            Remembered { end, uncontested, stop, bases: bases.sequence() }.write(&mut records);
+        for &(end, Extension { ref bases, uncontested, stop, counts }) in extensions {
+            Remembered { end, uncontested, stop, counts, bases: bases.sequence() }.write(&mut records);
         }
         let list = RecordList::with_priority(records, Priority::Low, team.pool())?;
         self.0.lock().push(Arc::new(list));
@@ -91,8 +96,8 @@ impl Recalled {
     /// Takes out those of one bucket, in the order of their ends.
     pub fn take(&self, bucket: usize) -> Result<Vec<(UnitigEnd, Extension)>> {
         let Some(inbox) = &self.0 else { return Ok(Vec::new()) };
-        let extension = |Remembered { end, uncontested, stop, bases }| {
-            (end, Extension { bases: bases.part(0..bases.len()), uncontested, stop })
+        let extension = |Remembered { end, uncontested, stop, counts, bases }| {
+            (end, Extension { bases: bases.part(0..bases.len()), uncontested, stop, counts })
         };
         let mut extensions: Vec<_> = inbox.take(bucket)?.records().map(extension).collect();
         // A node that was left out for a while may remember an end that another has extended since.

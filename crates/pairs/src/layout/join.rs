@@ -115,8 +115,7 @@ impl<'a> Layout<'a> {
             }
             let anchors = anchors.read()?;
             lists.for_each_end(&ends, round, |end, found| {
-                match found.has_changed.then(|| setting.rules.judge(anchors.coverage(end.unitig()), &found.connections))
-                {
+                match found.has_changed.then(|| anchors.judge(setting.rules, end, &found.connections)) {
                     Some(Verdict::Repeat) => repeats.push(end),
                     Some(Verdict::Alleles(ids)) => alleles.extend(origins(end, &found.connections, &ids)),
                     _ => (),
@@ -199,7 +198,7 @@ impl<'a> Layout<'a> {
             }
             lists.for_each_end(&ends, rounds, |end, found @ InRound { connections, .. }| {
                 let (own, anchor) = (&anchors.end(end).extension, anchors.coverage(end.unitig()));
-                if let Verdict::Unique(first) = setting.rules.judge(anchor, connections)
+                if let Verdict::Unique(first) = anchors.judge(setting.rules, end, connections)
                     && setting.rules.offers_join(end, anchor, &connections[first], own.len(), own.stop)
                 {
                     let Connection { neighbour, gap, .. } = connections[first];

@@ -96,7 +96,8 @@ impl Layout<'_> {
             let (laid, mut list) = (laid.read()?, ContigList::new(rules.k));
             let anchors = self.evidence.buckets[bucket].read()?;
             for unitig in graph.bucket(bucket)?.iter() {
-                let (id, role, is_joined) = (unitig.id, laid.role(unitig.id), laid.joined_ends(unitig.id) > 0);
+                let (id, is_joined) = (unitig.id, laid.joined_ends(unitig.id) > 0);
+                let role = laid.role(id).as_written(anchors.is_on_one_strand(rules, id));
                 if rules.is_alternate(unitig.coverage(rules.k), role, is_joined)
                     || !is_joined
                         && rules.is_unconfirmed_variant(anchors.coverage(id), role, extensions(&anchors, id, role))
@@ -129,8 +130,8 @@ impl Layout<'_> {
                 let (anchors, laid, labels) = (anchors.into_inner()?, laid.into_inner()?, labels.read()?);
                 let (mut labels, mut figures) = (Labelled::read_all(&labels).peekable(), Figures::default());
                 for unitig in graph.bucket(bucket)?.iter() {
-                    let (ends, role, is_joined) =
-                        (UnitigEnd::both(unitig.id), laid.role(unitig.id), laid.joined_ends(unitig.id) > 0);
+                    let (ends, is_joined) = (UnitigEnd::both(unitig.id), laid.joined_ends(unitig.id) > 0);
+                    let role = laid.role(unitig.id).as_written(anchors.is_on_one_strand(rules, unitig.id));
                     figures = figures + figures_of(unitig, &laid);
                     let label = merged.of(labels.next_if(|it| it.id == unitig.id).map_or(unitig.id, |it| it.label));
                     // The extensions of a circle would only go round it again.

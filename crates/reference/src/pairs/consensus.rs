@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use thresh_rules::pairs::consensus::{Call, Caller, MOST_MISMATCHES, MOST_READS, SEED, Stop, is_periodic, may_place};
+use thresh_rules::pairs::consensus::{
+    Call, Caller, MOST_MISMATCHES, MOST_READS, ReadCounts, SEED, Stop, is_periodic, may_place,
+};
 use thresh_rules::pairs::{Hit, Library};
 
 use super::bases::pack;
@@ -28,6 +30,8 @@ pub(super) struct Extension {
 pub(super) struct Extended {
     pub extension: Extension,
     pub path: Vec<Hit>,
+    /// The reads that its first extension had.
+    pub counts: ReadCounts,
 }
 
 /// A read whose place is known.
@@ -44,11 +48,16 @@ impl Voter<'_> {
     }
 }
 
-pub(super) fn extend(context: &[u8], mut reads: Vec<Read>, library: &Library, caller: Caller) -> Extension {
+/// The reads that an end is extended with.
+pub(super) fn chosen(mut reads: Vec<Read>) -> Vec<Read> {
     let words = |read: &Read| read.bases.chunks(32).map(pack).collect::<Vec<_>>();
     reads.sort_by_cached_key(|read| (read.signature, read.insert_start, read.bases.len(), words(read)));
     reads.dedup_by_key(|read| read.signature);
     reads.truncate(MOST_READS);
+    reads
+}
+
+pub(super) fn extend(context: &[u8], mut reads: Vec<Read>, library: &Library, caller: Caller) -> Extension {
     let by_all = vote(context, &reads, library, caller);
     if by_all.stop != Stop::Repeat {
         return by_all;

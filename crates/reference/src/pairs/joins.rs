@@ -42,7 +42,7 @@ impl Layout {
             ids.map(|id| if anchors.is_anchor(id) { Role::Anchor } else { Role::NoAnchor }).collect();
         let judge = |end: usize, connections: &[Oriented]| {
             let connections: Vec<_> = connections.iter().map(|&(connection, _)| connection).collect();
-            anchors.rules.judge(anchors.coverage(end / 2), &connections)
+            anchors.rules.judge(anchors.coverage(end / 2), is_on_one_strand(anchors, ends, end / 2), &connections)
         };
         let mut origins = BTreeMap::<_, Origin>::new();
         let anchors_left = |roles: &[Role]| roles.iter().filter(|&&role| role == Role::Anchor).count() as u64;
@@ -94,8 +94,9 @@ impl Layout {
         let alternates = unitigs.filter(|&(id, unitig)| {
             let is_joined = self.joins[2 * id..][..2].iter().any(Option::is_some);
             let extensions = [2 * id, 2 * id + 1].map(|end| ends[end].extension.bases.len());
-            anchors.rules.is_alternate(unitig.coverage(anchors.rules.k), self.roles[id], is_joined)
-                || !is_joined && anchors.rules.is_unconfirmed_variant(anchors.coverage(id), self.roles[id], extensions)
+            let role = self.roles[id].as_written(is_on_one_strand(anchors, ends, id));
+            anchors.rules.is_alternate(unitig.coverage(anchors.rules.k), role, is_joined)
+                || !is_joined && anchors.rules.is_unconfirmed_variant(anchors.coverage(id), role, extensions)
         });
         let with_origins = |(id, unitig)| Contig {
             origins: UnitigEnd::both(id as u64).map(|end| self.origins.get(&end).copied()),
@@ -160,6 +161,7 @@ impl Layout {
             }
             let coverage = members.iter().map(|&id| anchors.graph.unitigs[id].coverage(rules.k)).sum();
             let extensions = [before.bases.len(), after.bases.len()];
+            let role = role.as_written(is_on_one_strand(anchors, ends, entry / 2));
             let is_written = members.len() > 1 || rules.is_written_alone(anchors.coverage(entry / 2), role, extensions);
             if is_written && bases.len() >= rules.min_contig_len {
                 let total_count = rules.total_count(coverage, bases.len());
@@ -168,6 +170,10 @@ impl Layout {
         }
         contigs
     }
+}
+
+fn is_on_one_strand(anchors: &Anchors, ends: &[Extended], id: usize) -> bool {
+    anchors.rules.is_on_one_strand(anchors.coverage(id), [2 * id, 2 * id + 1].map(|end| ends[end].counts))
 }
 
 /// The connections of each end, in order.

@@ -13,7 +13,7 @@ mod scaffolds;
 use rayon::prelude::*;
 use thresh_dna::with_width;
 use thresh_reads::Batch;
-use thresh_rules::pairs::consensus::{CONTEXT, Stop};
+use thresh_rules::pairs::consensus::{CONTEXT, ReadCounts, Stop};
 use thresh_rules::pairs::scaffolds::ScaffoldRules;
 use thresh_rules::pairs::{
     DepthSurvey, Library, MOST_ANCHORS_BEHIND, MOST_LATER_EXTENSIONS, PairRules, Unusable, is_worth_extending_again,
@@ -123,14 +123,17 @@ impl<const W: usize> Extender<'_, W> {
         });
         let caller = rules.caller(ends.iter().map(|&(other, _)| anchors.coverage(other / 2)).sum());
         let caller = if is_later { caller.for_later_extension() } else { caller };
-        let extension = consensus::extend(&anchors.tail(end, CONTEXT), reads.collect(), self.library, caller);
+        let reads = consensus::chosen(reads.collect());
+        let mates = reads.iter().filter(|read| read.insert_start.is_some()).count() as u8;
+        let counts = ReadCounts { overhangs: reads.len() as u8 - mates, mates };
+        let extension = consensus::extend(&anchors.tail(end, CONTEXT), reads, self.library, caller);
 
         let with_tail = [anchors.tail(end, rules.k - 1), extension.bases.clone()].concat();
         let kmer_at = |at: i32| &with_tail[(at + rules.k as i32 - 1) as usize..][..rules.k];
         let starts = (0..extension.bases.len() as i32).map(|last_base| last_base + 1 - rules.k as i32);
         let probes = rules.probes(starts.filter(|&at| has_indexed_kmer(kmer_at(at), rules.k)));
         let found: Vec<_> = probes.map(|at| (at, self.index.find(kmer_at(at)))).collect();
-        Extended { path: rules.path(&found), extension }
+        Extended { path: rules.path(&found), extension, counts }
     }
 
     /// Extends an open end again, with the help of the anchors behind it, if there are any.
@@ -151,7 +154,7 @@ impl<const W: usize> Extender<'_, W> {
             let new = self.extend(&ends, true);
 
             if new.extension.stop.replaces(new.extension.bases.len(), earlier.extension.bases.len()) {
-                *earlier = new;
+                *earlier = Extended { counts: earlier.counts, ..new };
             }
         }
     }

@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::consensus::Stop;
+use super::consensus::{ReadCounts, Stop};
 use super::paths::LONGEST_SMALL_INDEL;
 use super::{Depth, Hit, PairRules};
 use crate::{Coverage, UnitigEnd, UnitigId};
@@ -31,6 +31,12 @@ const LONGEST_BRIDGE_KMERS: u64 = 1000;
 const MOST_KMERS_TOLD: i32 = 1500;
 /// A neighbour is faint if both the anchor and another neighbour have more than this many times its depth.
 const FAINT_RATIO: i64 = 3;
+/// An anchor is on one strand if one end has so many mates, and [`MATES_PER_STRAY`] more for each that the other has. Chance
+/// does that to fewer than one in two thousand.
+const LEAST_MATES_OF_ONE_STRAND: u64 = 12;
+const MATES_PER_STRAY: u64 = 6;
+/// No chain of errors has more than so many times k k-mers.
+const LONGEST_CHAIN_OF_ERRORS: u64 = 4;
 /// The least odds of one copy, in tenths, at which an anchor may have its neighbour at any two distances.
 const LEAST_ODDS_OF_LARGE_INDEL: i64 = 100;
 /// The least odds of one copy, in tenths, at which a short anchor is joined by its own extension alone.
@@ -93,6 +99,14 @@ pub enum Role {
     Allele,
 }
 
+impl Role {
+    /// The role by which a unitig is written. An anchor that is [on one strand](PairRules::is_on_one_strand)
+    /// is most likely an error. So it is no contig but, like an allele, an alternate.
+    pub fn as_written(self, is_on_one_strand: bool) -> Self {
+        if is_on_one_strand { Self::Allele } else { self }
+    }
+}
+
 impl PairRules {
     /// The connections that the path of the end `source` makes, once the hits on anchors that are set aside have been
     /// left out. If the source itself has been set aside as an allele, the rest of its path still counts.
@@ -132,13 +146,32 @@ impl PairRules {
         [(exit, towards(entry, to)), (entry, towards(exit, from))]
     }
 
+    /// Whether an anchor is short and has its reads on one strand, as an error does that depends on the context. A read has its
+    /// mate ahead of it, so the mates of the two ends count the reads of the two strands.
+    ///
+    /// Near the end of a chromosome the reads are on one strand too. But an anchor there has half of the depth, or hardly any
+    /// reads hang over its outer end.
+    pub fn is_on_one_strand(&self, anchor: Coverage, mut ends: [ReadCounts; 2]) -> bool {
+        ends.sort_unstable_by_key(|end| end.mates);
+        let [fewer, more] = ends.map(|end| u64::from(end.mates));
+        let (depth, runs_on) = (self.depth(anchor), 20 * u64::from(ends[0].overhangs) >= anchor.mean_tenths());
+        anchor.kmers <= LONGEST_CHAIN_OF_ERRORS * self.k as u64
+            && more >= LEAST_MATES_OF_ONE_STRAND + MATES_PER_STRAY * fewer
+            && (depth.is_deep() || depth >= Depth::percent(60) && runs_on)
+    }
+
     /// Judges one end of an anchor by all of its connections, which are in order.
     ///
     /// Pieces of a plastid also lie in the mitochondrion and the nucleus, at a fraction of its depth. An end does not
     /// count the connections to such faint relatives, if it has a neighbour as deep as itself. But if a short anchor has
     /// at most a few copies, a neighbour may be faint by chance, and it is safer to step over the anchor.
-    pub fn judge(&self, anchor: Coverage, connections: &[Connection]) -> Verdict {
+    ///
+    /// An anchor that is [on one strand](Self::is_on_one_strand) is stepped over like a repeat.
+    pub fn judge(&self, anchor: Coverage, is_on_one_strand: bool, connections: &[Connection]) -> Verdict {
         let Some(deepest) = connections.iter().map(|it| it.depth).max() else { return Verdict::Open };
+        if is_on_one_strand {
+            return Verdict::Repeat;
+        }
         let may_be_few_copies = anchor.kmers <= LONGEST_REPEAT_KMERS && self.depth(anchor) < Depth::percent(400);
         let usual = if may_be_few_copies { 0 } else { deepest.min(self.depth(anchor)).parts() };
         let counts = |it: &&Connection| FAINT_RATIO * it.depth.parts() >= usual;

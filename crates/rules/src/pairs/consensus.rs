@@ -68,6 +68,15 @@ pub fn may_place(mismatches: usize, bases: usize) -> bool {
     mismatches <= 1 + bases / 60
 }
 
+/// The numbers of reads that an end is extended with. Together they are at most [`MOST_READS`].
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct ReadCounts {
+    /// The reads that begin exactly at the end.
+    pub overhangs: u8,
+    /// The others.
+    pub mates: u8,
+}
+
 /// What to do at one position of an extension.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Call {

@@ -23,7 +23,8 @@
 //!    through, in order.
 //! 6. **Join.** Each two anchors that follow one another on a path make a [`Connection`]. An end with connections to
 //!    two different neighbours shows that its anchor is a repeat, or that the neighbours are alleles
-//!    ([`PairRules::judge`]). Those anchors are set aside, all at once, and the connections are made again from paths
+//!    ([`PairRules::judge`]). Those anchors are set aside, all at once, with any that is
+//!    [on one strand](PairRules::is_on_one_strand), and the connections are made again from paths
 //!    that step over them, or that [bridge](PairRules::bridge) them. This is repeated
 //!    [while it sets many aside](is_worth_threading_again), at most [`THREADING_ROUNDS`] times. Then two ends are
 //!    joined if each has the other as its only neighbour and [offers the join](PairRules::offers_join), and if the

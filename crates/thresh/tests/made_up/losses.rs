@@ -1,5 +1,7 @@
 //! Sequence is written however deeply or thinly it is read, and whichever haplotype has it.
 
+use std::collections::HashSet;
+
 use super::{Sample, both_strands, kmers, share_found};
 use crate::common::reverse_complement;
 
@@ -81,8 +83,16 @@ fn assert_whole_beside_pieces(mut sample: Sample, len: usize, depth: usize, piec
 
     let (turns, genome) = (both_strands(&[circle.repeat(3)]), both_strands(&[genome]));
     let (of_circle, mut contigs) = (kmers(&turns), sample.sequences("out/contigs.fa"));
-    let shared = |contig: &String| contig.as_bytes().windows(31).filter(|kmer| of_circle.contains(kmer)).count();
-    contigs.retain(|it| 5 * shared(it) > it.len() && !genome.iter().any(|strand| strand.contains(it)));
+    let words: HashSet<_> = turns.iter().flat_map(|it| it.as_bytes().windows(16)).collect();
+    let is_like = |contig: &[u8]| {
+        let shared = contig.windows(31).filter(|kmer| of_circle.contains(kmer)).count();
+        // A contig of the nucleus that runs through a piece is not judged here.
+        match pieces {
+            0 => shared > 0 || 10 * contig.windows(16).filter(|word| words.contains(word)).count() > contig.len(),
+            _ => 5 * shared > contig.len(),
+        }
+    };
+    contigs.retain(|it| is_like(it.as_bytes()) && !genome.iter().any(|strand| strand.contains(it)));
     let lengths = Vec::from_iter(contigs.iter().map(String::len));
     assert!(matches!(lengths[..], [whole] if whole >= len), "{depth}x gives contigs of {lengths:?}");
     assert!(turns.iter().any(|it| it.contains(&contigs[0])), "{depth}x gives a contig with errors");
@@ -107,18 +117,75 @@ fn the_lone_errors_of_a_deep_genome_make_no_contig() {
     assert!(matches!(lengths[..], [whole] if whole >= 3000), "{lengths:?}");
 }
 
+/// Reads a genome at 30x and a circle of 6 kb, with 1% of uneven errors. Gives the circle, and the sample once it is assembled.
+fn with_noisy_plasmid(genome: impl FnOnce(&mut Sample) -> String, depth: usize) -> ([String; 1], Sample) {
+    let mut sample = Sample { error_spacing: 100, ..Sample::new(1) };
+    sample.make_errors_uneven(1.5);
+    let (genome, circle) = (genome(&mut sample), sample.random(6000));
+    sample.read(&genome, 30);
+    sample.read_circle(&circle, depth);
+    sample.assemble("");
+    sample.assert_same_as_reference("");
+    ([circle], sample)
+}
+
+#[test]
+fn a_plasmid_of_a_few_copies_is_not_cut_by_its_errors() {
+    for depth in [330, 200] {
+        let (circle, sample) = with_noisy_plasmid(|sample| sample.random(100_000), depth);
+        assert_eq!(share_found(&circle, &sample.sequences("out/contigs.fa")), 1.0, "{depth}x");
+    }
+}
+
+#[test]
+fn a_plasmid_of_a_few_copies_is_written_beside_repeats_that_are_as_deep() {
+    let (circle, sample) = with_noisy_plasmid(|sample| sample.blocks_of_repeats(10).concat(), 220);
+    let found = share_found(&circle, &sample.written());
+    assert!(found > 0.99, "{found}");
+}
+
 #[test]
 fn errors_that_lose_touch_with_their_deep_molecule_make_no_contig() {
-    assert_whole_beside_pieces(Sample { error_spacing: 160, ..Sample::new(3) }, 12_000, 2500, 2);
+    for pieces in [0, 2] {
+        assert_whole_beside_pieces(Sample { error_spacing: 160, ..Sample::new(3) }, 12_000, 2500, pieces);
+    }
 }
 
 #[test]
 fn a_molecule_is_whole_though_over_a_sixteenth_of_its_reads_share_some_errors() {
-    for (seed, len, depth, pieces) in [(1, 8000, 800, 0), (7, 3000, 8000, 2)] {
+    for (seed, len, depth, pieces) in [(1, 8000, 800, 0), (7, 3000, 8000, 2), (1, 2000, 30_000, 0)] {
         let mut sample = Sample { error_spacing: 250, ..Sample::new(seed) };
         sample.make_errors_uneven(2.5);
         assert_whole_beside_pieces(sample, len, depth, pieces);
     }
+}
+
+#[test]
+fn a_chain_of_frequent_errors_is_known_by_its_strand() {
+    let mut sample = Sample::new(1);
+    let (genome, circle) = (sample.random(120_000), sample.random(3000));
+    sample.read(&genome, 40);
+    sample.read_circle(&circle, 1600);
+    // A tenth of the reads of one strand have three errors, which are less than k apart.
+    let mut misread = circle.clone();
+    [1000, 1080, 1160].into_iter().for_each(|at| misread.replace_range(at..=at, &reverse_complement(&circle[at..=at])));
+    for number in 0..400 {
+        let (start, insert) = (sample.rng.usize(700..1400), sample.rng.usize(320..=480));
+        sample.mates[0] += &format!(">e{number}\n{}\n", &misread[start..][..150]);
+        sample.mates[1] += &format!(">e{number}\n{}\n", reverse_complement(&circle[start + insert - 150..][..150]));
+    }
+    sample.assemble("");
+    let (truth, contigs) = (both_strands(&[genome, circle.repeat(3)]), sample.sequences("out/contigs.fa"));
+    let wrong = contigs.iter().filter(|&contig| !truth.iter().any(|it| it.contains(contig))).count();
+    assert_eq!((wrong, share_found(&[circle], &contigs)), (0, 1.0));
+    sample.assert_same_as_reference("");
+}
+
+#[test]
+fn errors_that_lie_close_together_are_not_taken_for_the_flanks_of_a_repeat() {
+    let mut sample = Sample { error_spacing: 125, ..Sample::new(2) };
+    sample.make_errors_uneven(2.0);
+    assert_whole_beside_pieces(sample, 4000, 2000, 0);
 }
 
 #[test]
@@ -136,16 +203,18 @@ fn the_variants_of_a_tandem_array_are_not_taken_for_the_errors_of_a_molecule() {
 
 #[test]
 fn a_plasmid_is_not_taken_for_the_errors_of_a_deeper_relative() {
-    let mut sample = Sample::new(1);
-    let (genome, plasmid) = (sample.random(120_000), sample.random(5000));
-    let relative = sample.mutated(&plasmid, 50);
-    sample.read(&genome, 40);
-    sample.read_circle(&plasmid, 80);
-    sample.read_circle(&relative, 1600);
-    sample.assemble("");
-    let found = share_found(&[plasmid], &sample.sequences("out/contigs.fa"));
-    assert!(found > 0.95, "{found}");
-    sample.assert_same_as_reference("");
+    for (own, depth) in [(80, 1600), (80, 4000), (40, 2000)] {
+        let mut sample = Sample::new(1);
+        let (genome, plasmid) = (sample.random(120_000), sample.random(5000));
+        let relative = sample.mutated(&plasmid, 50);
+        sample.read(&genome, 40);
+        sample.read_circle(&plasmid, own);
+        sample.read_circle(&relative, depth);
+        sample.assemble("");
+        let found = share_found(&[plasmid], &sample.sequences("out/contigs.fa"));
+        assert!(found > 0.95, "{found} beside {depth}x");
+        sample.assert_same_as_reference("");
+    }
 }
 
 #[test]
@@ -160,8 +229,8 @@ fn the_pairs_of_a_tandem_array_do_not_put_the_library_in_doubt() {
     sample.assert_same_as_reference("");
 }
 
-#[test]
-fn a_variant_whose_mates_agree_on_one_side_only_is_written() {
+/// The share that is written of twenty variants, each in a piece of a circle that lies in the nucleus.
+fn share_of_variants_beside(depth: usize) -> f64 {
     let mut sample = Sample::new(1);
     let (circle, mut genome, mut variants) = (sample.random(3000), sample.random(3000), Vec::new());
     for place in 0..20 {
@@ -171,12 +240,18 @@ fn a_variant_whose_mates_agree_on_one_side_only_is_written() {
         genome += &(piece + &sample.random(5000));
     }
     sample.read(&genome, 40);
-    sample.read_circle(&circle, 2000);
+    sample.read_circle(&circle, depth);
     sample.assemble("");
-    // One of the twenty is still lost, which is an open bug.
-    let found = share_found(&variants, &sample.written());
-    assert!(found >= 0.95, "{found}");
     sample.assert_same_as_reference("");
+    share_found(&variants, &sample.written())
+}
+
+#[test]
+fn a_variant_whose_mates_agree_on_one_side_only_is_written() {
+    assert_eq!(share_of_variants_beside(4000), 1.0);
+    // Here one of the twenty is still lost, which is an open bug.
+    let found = share_of_variants_beside(2000);
+    assert!(found >= 0.95, "{found}");
 }
 
 #[test]
@@ -191,9 +266,7 @@ fn a_genome_is_written_though_the_errors_of_a_deep_molecule_hide_its_peak() {
     assert!(found > 0.95, "{found}");
 }
 
-#[test]
-fn a_trace_of_other_dna_does_not_cut_a_small_deep_genome() {
-    let mut sample = Sample { error_spacing: 200, ..Sample::new(1) };
+fn assert_whole_beside_a_trace(mut sample: Sample) {
     let (circle, other) = (sample.random(15_000), sample.random(60_000));
     sample.read_circle(&circle, 2000);
     sample.read(&other, 12);
@@ -204,6 +277,32 @@ fn a_trace_of_other_dna_does_not_cut_a_small_deep_genome() {
     contigs.retain(|contig| contig.as_bytes().windows(31).any(|kmer| of_circle.contains(kmer)));
     let lengths = Vec::from_iter(contigs.iter().map(String::len));
     assert!(matches!(lengths[..], [len] if len >= 15_000), "{lengths:?}");
+}
+
+#[test]
+fn a_trace_of_other_dna_does_not_cut_a_small_deep_genome() {
+    assert_whole_beside_a_trace(Sample { error_spacing: 200, ..Sample::new(1) });
+}
+
+#[test]
+fn a_chain_of_errors_that_spoils_half_of_its_words_is_still_an_echo() {
+    for seed in [2, 3] {
+        assert_whole_beside_a_trace(Sample { error_spacing: 125, ..Sample::new(seed) });
+    }
+}
+
+#[test]
+fn the_pieces_of_a_young_repeat_are_no_alternates_if_a_contig_has_them() {
+    let mut sample = Sample::new(1);
+    let family = sample.random(1500);
+    let genome = String::from_iter((0..60).map(|_| sample.random(600) + &sample.mutated(&family, 500)));
+    sample.read(&genome, 30);
+    sample.assemble("");
+    let (contigs, alternates) =
+        (both_strands(&sample.sequences("out/contigs.fa")), sample.sequences("out/alternates.fa"));
+    let held = alternates.iter().filter(|&alternate| contigs.iter().any(|it| it.contains(alternate))).count();
+    assert!(held == 0 && alternates.len() <= 50, "contigs have {held} of {} alternates", alternates.len());
+    sample.assert_same_as_reference("");
 }
 
 #[test]
