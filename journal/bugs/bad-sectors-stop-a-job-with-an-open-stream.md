@@ -6,6 +6,6 @@
 
 **Cause.** A node that had missed any byte counted as one without its folder, though three sound disks had every binding. And one bad sector hid all the rest of its file, since the search for the next header failed on it too.
 
-**Fix.** A record whose header is sound is stepped over by its length, and hides no binding if it is a batch. [Any other gap](old-disk-and-unreadable-disk-let-other-reads-in.md) is awaited only if fewer than two members of the last team have been read whole.
+**Fix.** A record whose header is sound is stepped over by its length, and hides no binding if it is a batch. [Any other gap](old-disk-and-unreadable-disk-let-other-reads-in.md) is still awaited, and the pause says how to give that folder up. Headers and bindings are a small part of a file.
 
 **Test.** `bad_sectors_do_not_stop_a_job_with_an_open_stream`, which pauses without the fix.

@@ -10,4 +10,6 @@
 
 **Test.** `a_job_of_peers_resumes_with_a_new_secret`, whose job waits for the first stream again without the fix.
 
+A tester of this fix found the same of a local job with `--secret-file`, whose identity now leaves the secret out too: `a_local_job_resumes_with_a_new_secret`.
+
 **Cost.** Two samples with one name and one command are no longer told apart by their secrets.

@@ -10,18 +10,17 @@ A disk that recovered was tried, but what it held was listed only when a team be
 
 **Fix.** If most of the last team have been restarted while a stream is open, the job waits for a folder that nobody has read, as it does for an absent node.
 
-- A node that cannot read its folder at all is always awaited.
-- One that can read its manifest shows which team was the last. It is awaited unless two other members of that team have been read whole, or all that it has missed are the bodies of batches.
+- A node is awaited unless all that it has missed are the bodies of batches, which hide no binding.
 - Each node looks beside its own folder. A blank one also counts the folder of a node that is said to be gone.
 - What a recovered disk holds is listed at once.
 
-If those two others are both old, other reads can still be taken. The job then sees just what it sees with two sound disks and a bad sector, which must not stop it.
-Likewise a job that no readable disk has heard of looks like a new one with one sick disk, which begins.
+The first form of this fix let two other members of the last team make up for such a node, [which was wrong](later-epoch-of-a-minority-hides-an-unread-folder.md).
+If no disk shows any trace of the job, and one cannot even be listed, the job looks just like a new one with one sick disk, which begins.
 
 **Test.** `a_disk_that_cannot_be_read_is_awaited_since_another_may_be_old`, `the_last_holder_is_awaited_if_the_other_is_gone` and
 `a_folder_of_another_rank_is_awaited_though_it_lies_beside_one_that_is_in_use`. Without the fix the job does not pause.
 
-**Changed tests.** `nodes_without_their_folders_do_not_vouch_that_a_stream_has_saved_nothing` ended by demanding that the job go on beside one unreadable disk, which is this bug. It now sees the
+**Changed tests.** `nodes_without_their_folders_do_not_vouch_that_a_stream_has_saved_nothing` ended by demanding that the job go on beside one unreadable disk. That is the cost below, since the job cannot tell that case from this bug. It now sees the
 pause, applies its remedy, and asserts the same as before. Four tests that an unread folder is kept used this bug to get there, and now use `--gone`.
 
-**Cost.** A job with an open stream no longer resumes by itself if one disk hangs or cannot be read at all. When it is resumed under `--peers`, each node reads the manifests of all nodes that share its state folder.
+**Cost.** A job with an open stream no longer resumes by itself if one disk hangs, cannot be read at all, or has a bad sector outside the bodies of its batches. When it is resumed under `--peers`, each node reads the manifests of all nodes that share its state folder.

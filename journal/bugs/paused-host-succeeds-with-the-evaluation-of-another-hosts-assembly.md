@@ -11,3 +11,4 @@
 **Test.** `a_host_that_was_paused_succeeds_only_if_its_copy_of_the_assembly_is_the_one_that_was_evaluated`, in which the node succeeds without the fix.
 
 **Cost.** If a node is away, one member reads each assembly once more. The news of a success and the receipt have another form.
+By reading, a host that replaces another after the assemblies were saved by a whole team fails even with an equal copy, since there is then no digest. `check` fails there too.

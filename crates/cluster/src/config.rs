@@ -146,6 +146,8 @@ pub struct Config {
     /// Whether the node's disk is sick, so that it cannot write in its state folder. That may hold an earlier run's state,
     /// which the node may be unable to read too.
     pub lacks_folder: bool,
+    /// Whether it also cannot tell what is in that folder.
+    pub is_folder_unread: bool,
     /// If all nodes give this, the leader refuses a new job that cannot fit.
     pub disk_room: Option<DiskRoom>,
     /// The nodes that are gone for good, by the user's word.

@@ -119,7 +119,7 @@ fn run_nodes(
 ) -> Result<()> {
     state.ensure_replaceable(&[PEERS, LAUNCH])?;
     let secret_file = state.secret_file(job)?;
-    let mark = resume::local_identity(job)?;
+    let mark = resume::local_identity(job);
     let resources = Resources::of_local_job(job, resume::earlier_nodes(job, state, mark)?)?;
     let nodes = resources.nodes();
     let mut attempt = Attempt::check(job, state, mark, 0..nodes, nodes, &setup::host(job))?;

@@ -98,11 +98,13 @@ pub async fn run(
     own.note_process()?;
     let config = Config { node, spill_dir: own.path().to_owned(), ..config };
     // The folder gets a new manifest, whatever could be read there, and another process may be the one to clear it away.
-    let at_start = own.saved_job()?.filter(SavedJob::has_stream);
+    let at_start = own.saved_job()?;
     let was_unread = own.first_attempt()?.is_some_and(|it| it.was_unread);
     let note_if_unread = |node: &Node, last: Option<SavedJob>| {
-        if let Some(unread) = at_start.as_ref().filter(|_| !was_unread && !node.was_read_whole()) {
-            let noted = own.amend_note(|it| it.was_unread = last.is_none_or(|last| unread.may_know_more_than(&last)));
+        if !was_unread && !node.was_read_whole() && at_start.as_ref().is_none_or(SavedJob::has_stream) {
+            let may_know_more =
+                at_start.as_ref().zip(last).is_none_or(|(unread, last)| unread.may_know_more_than(&last));
+            let noted = own.amend_note(|it| it.was_unread = may_know_more);
             noted.unwrap_or_else(|error| tracing::warn!("{error:#}"));
         }
     };

@@ -108,6 +108,7 @@ fn run_without_folder(
     let inputs = saved.as_ref().map_or(inputs, |(attempt, ..)| attempt.inputs.clone());
     let mut config = configure(job, (peers, node_id), inputs, mark)?;
     let (is_full, is_read) = (disk.is_full(), saved.is_some());
+    let is_folder_unread = !(is_read || is_full && unless_hung(job, || has_no_folder(job, mark, node_id)));
     if let Some((attempt, files, finished_jobs)) = saved {
         (config.published, config.finished_jobs) = (published, finished_jobs);
         attempt.doubt_streams_of_other_command(job, &mut config);
@@ -115,7 +116,8 @@ fn run_without_folder(
     }
     let disk_room = is_full.then(|| room_for(&config, 0));
     let spill_dir = StateDir::path_of(job);
-    let config = Config { node: node_id, spill_dir, forfeited, lacks_folder: true, disk_room, ..config };
+    let config =
+        Config { node: node_id, spill_dir, forfeited, lacks_folder: true, is_folder_unread, disk_room, ..config };
     let (runtime, endpoint) = (node::runtime_for(&config)?, Arc::new(endpoint.for_links(config.workload(0).links)));
     let threads = config.threads;
     let (node, outcome) =
@@ -144,6 +146,14 @@ fn find_saved_state(job: &Job, mark: Mark, node_id: usize, nodes: usize) -> Opti
     can_be_opened.then_some((attempt, files, finished_jobs))
 }
 
+/// Whether it is certain that this node has left no folder of the job here.
+fn has_no_folder(job: &Job, mark: Mark, node_id: usize) -> bool {
+    let Some(state) = StateDir::existing(job) else { return matches!(StateDir::path_of(job).try_exists(), Ok(false)) };
+    resume::command_digest(job)
+        .and_then(|it| resume::candidates(&state, node_id, mark, it))
+        .is_ok_and(|it| it.is_empty())
+}
+
 /// Deleting takes no room. Only the manifests say which folders are of the job that has succeeded. A folder that the job
 /// has not read may hold acknowledged reads that it has forgotten.
 fn clear_full_disk(job: &Job, mark: Mark, end: &End, node_id: usize, is_read: bool) -> Result<()> {
@@ -164,7 +174,7 @@ fn clear_full_disk(job: &Job, mark: Mark, end: &End, node_id: usize, is_read: bo
     Ok(())
 }
 
-/// The addresses and the secret are left out, so that a job can be resumed after a host has been replaced, or the secret lost.
+/// The addresses are left out, so that a job can be resumed after a host has been replaced.
 fn identity(job: &Job, peers: &[String]) -> Mark {
     resume::identity(job, &[b"peers", &peers.len().to_le_bytes()])
 }

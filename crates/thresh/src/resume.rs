@@ -1,6 +1,6 @@
 //! Decides whether a command resumes the job in its state folder, starts afresh there, or is refused.
 //!
-//! A job's identity is a digest of how it was started, its `--job-name` and any secret that the user gave a local one. Each node's
+//! A job's identity is a digest of how it was started, and of its `--job-name`. The secret is left out, since it may be lost. Each node's
 //! folder is marked with that and with the build of thresh, and notes the inputs that the job began with.
 //!
 //! | The folder holds | Without `--force` | With `--force` |
@@ -39,10 +39,9 @@ pub fn identity(job: &Job, origin: &[&[u8]]) -> Mark {
     Mark { build: xxh3_64(VERSION.as_bytes()), job: xxh3_64(&digests) }
 }
 
-/// The mark of a local job. A secret that thresh has made says nothing about it, and its loss must not strand the saved reads.
-pub fn local_identity(job: &Job) -> Result<Mark> {
-    let given_secret = job.cluster.secret_file.as_deref().map(thresh_files::read_secret).transpose()?;
-    Ok(identity(job, &[b"local", &given_secret.unwrap_or_default()]))
+/// The mark of a local job.
+pub fn local_identity(job: &Job) -> Mark {
+    identity(job, &[b"local"])
 }
 
 /// A digest of the names of a command's reads.
@@ -149,7 +148,7 @@ pub fn has_published(job: &Job, state: &StateDir, result: u64) -> Option<bool> {
 
 /// If this local command has succeeded before, and was killed while it cleared its state away, gives how to finish that.
 pub fn unfinished_cleanup(job: &Job, state: &StateDir) -> Result<Option<Cleanup>> {
-    let (mark, command) = (local_identity(job)?, command_digest(job)?);
+    let (mark, command) = (local_identity(job), command_digest(job)?);
     for node in state.nodes_marked(mark)? {
         if let Some(first) = state.node(node).first_attempt()?.filter(|it| it.is_spent && it.command == command) {
             let id = Some(first.id);

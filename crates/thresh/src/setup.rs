@@ -61,6 +61,7 @@ pub fn configure(
         incarnation: 0,
         is_first_process: false,
         lacks_folder: false,
+        is_folder_unread: false,
         disk_room: None,
         gone,
         location: Location { host: host(job), rack: cluster.rack.clone() },

@@ -329,10 +329,11 @@ impl Follower {
                 (lacks_folder, _) if self.store.has_gaps() => {
                     Past::PartlyRead { is_read_only: lacks_folder && !self.store.bindings().is_empty() }
                 }
-                (true, _) if self.store.bindings().is_empty() => Past::OutOfReach,
-                (true, _) => Past::ReadOnly,
+                _ if self.config.is_folder_unread => Past::OutOfReach,
+                (true, _) if !self.store.bindings().is_empty() => Past::ReadOnly,
                 (false, true) => Past::None,
-                (false, false) => Past::OnDisk,
+                _ if self.store.is_empty() => Past::NoBatches,
+                _ => Past::OnDisk,
             },
             has_all_lists: self.has_all_lists(),
             disk_room: self.config.disk_room,

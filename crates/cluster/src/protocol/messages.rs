@@ -31,12 +31,14 @@ pub(crate) enum Past {
     OnDisk,
     /// See [`crate::Config::is_first_process`].
     None,
-    /// See [`crate::Config::lacks_folder`].
+    /// See [`crate::Config::is_folder_unread`].
     OutOfReach,
     /// It can write nothing either, but has read bindings of streams that they have left.
     ReadOnly,
     /// It could not read parts of their files of batches that may hold bindings. It may be like [`Past::ReadOnly`] too.
     PartlyRead { is_read_only: bool },
+    /// Its folder has no file of batches.
+    NoBatches,
 }
 
 /// What a process says of itself to each leader that it meets.

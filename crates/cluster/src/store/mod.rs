@@ -181,6 +181,10 @@ impl Store {
         Ok(Self { platform, incarnation, state, syncing, writing, scrubbing, rescanning, disk_work, activity })
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.state.lock().segments.is_empty()
+    }
+
     /// Whether parts of segments that may hold bindings have yet to be read.
     pub fn has_gaps(&self) -> bool {
         self.state.lock().has_gaps()

@@ -195,6 +195,12 @@ impl Judge {
             let unnoticed =
                 record.harms.iter().filter(|harm| harm.is_hidden && self.holds(&harm.before, input, ordinal));
             holders.extend(unnoticed.filter(|_| !has_patrolled).map(|harm| harm.node));
+            // No patrol can restore a batch whose copies have all rotted since it was assembled.
+            let has_rotted =
+                |harm: &Harm| harm.is_hidden && harm.when > team_formed && self.holds(&harm.before, input, ordinal);
+            if holders.is_empty() {
+                holders.extend(record.harms.iter().filter(|it| has_rotted(it)).map(|harm| harm.node));
+            }
             assert!(holders.len() >= 2, "promise 1: batch {ordinal} of input {input} is left on nodes {holders:?}");
         }
     }

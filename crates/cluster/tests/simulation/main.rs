@@ -124,7 +124,6 @@ fn successive_jobs_leftovers_and_strangers_keep_every_promise() {
 #[test]
 fn seeds_that_once_failed_pass() {
     let by_cause: [(&str, &[u64]); _] = [
-        ("a client restored a closed stream that had lost its list", &[10_008_266]),
         ("a failed sync left a batch in memory only", &[341, 1476, 1897, 2486]),
         ("a batch sent again met a damaged copy", &[1734, 4710, 5874]),
         ("a restart forgot the second host", &[1307, 1709, 2067, 2294]),
@@ -228,6 +227,18 @@ fn seeds_that_once_met_trouble_after_a_full_disk_pass() {
 #[test]
 fn a_node_that_misses_the_crash_of_most_voters_is_expected_to_ask_for_no_retry() {
     expect_failure(9_020_060, &Run::Random, "while it was out of touch");
+}
+
+/// In the first, a client restores a closed stream that has lost its list. In the second, both copies of a batch rot at the end.
+#[test]
+fn seeds_with_batches_that_are_lost_for_good_pass() {
+    campaign::run_all(vec![10_008_266, 12_002_304], &Run::Random);
+}
+
+/// See journal/bugs/restart-waits-for-a-crawling-disk.md.
+#[test]
+fn a_restart_that_needs_a_crawling_disk_is_expected_to_take_too_long() {
+    expect_failure(11_007_852, &Run::MatePairs, "no progress: stuck at Some((0, 0, start))");
 }
 
 #[test]

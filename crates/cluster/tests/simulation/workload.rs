@@ -201,6 +201,7 @@ impl Workload {
             incarnation,
             is_first_process: false,
             lacks_folder: false,
+            is_folder_unread: false,
             disk_room: None,
             gone: Default::default(),
             job_id: 1,

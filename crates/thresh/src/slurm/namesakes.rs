@@ -44,7 +44,7 @@ pub fn local(job: &Job, state: &StateDir) -> Result<Option<String>> {
     if job.cluster.stream.is_empty() {
         return Ok(None);
     }
-    let own = resume::local_identity(job)?;
+    let own = resume::local_identity(job);
     let waiting = [Some(resume::command_digest(job)?), None];
     for node in state.node_numbers()? {
         for folder in waiting.map(|command| state.waiting(node, own, command)).into_iter().chain([state.node(node)]) {

@@ -183,19 +183,51 @@ fn a_disk_that_cannot_be_read_is_awaited_since_another_may_be_old() {
     job.succeeds();
 }
 
-/// Two others of the last team have been read whole, or what could not be read is known to hide no binding.
+/// What could not be read is known to hide no binding.
 #[test]
 fn bad_sectors_do_not_stop_a_job_with_an_open_stream() {
     let mut job = Setup { shares_state_dir: false, ..Setup::nodes(3) }.run();
     job.half_saved();
-    for disks in [vec![(2, DiskFault::BatchesFail)], vec![(1, DiskFault::BadSector), (2, DiskFault::BadSector)]] {
-        job.kill(job.all());
-        job.change(|script| script.disks = disks.iter().copied().collect());
-        job.start_all();
-        assert_refused(job.stream().submit(1, &SAMPLE.batches[2]), "other reads");
-    }
+    job.kill(job.all());
+    job.change(|script| script.disks = [(1, DiskFault::BadSector), (2, DiskFault::BadSector)].into());
+    job.start_all();
+    assert_refused(job.stream().submit(1, &SAMPLE.batches[2]), "other reads");
     job.stream().save(0..SAMPLE.batches.len());
     job.stream().close();
+    job.succeeds();
+}
+
+fn manifests(job: &Job, node: usize) -> impl Iterator<Item = fs::DirEntry> {
+    fs::read_dir(job.disk(node))
+        .unwrap()
+        .flatten()
+        .filter(|it| it.file_name().to_string_lossy().starts_with("manifest"))
+}
+
+#[test]
+fn unread_batches_are_awaited_beside_two_old_disks_and_without_any_manifest() {
+    let mut job = known_only_to_node_2(&[], &[0, 1]);
+    job.change(|script| script.disks = [(2, DiskFault::BatchesFail)].into());
+    job.start_all();
+    job.await_pause("nodes 2 cannot use their state folders");
+
+    job.kill(job.all());
+    [0, 1].into_iter().for_each(|node| job.wipe(node));
+    manifests(&job, 2).for_each(|it| fs::remove_file(it.path()).unwrap());
+    job.start_all();
+    job.await_pause("nodes 2 cannot use their state folders");
+}
+
+#[test]
+fn a_disk_that_has_always_been_full_is_not_awaited() {
+    let mut job = Setup { shares_state_dir: false, ..Setup::nodes(3) }.prepare();
+    job.change(|script| script.disks = [(2, DiskFault::FullFromTheStart)].into());
+    job.release_all();
+    job.start_all();
+    job.half_saved();
+    job.kill(job.all());
+    job.start_all();
+    job.stream().finish();
     job.succeeds();
 }
 
@@ -309,6 +341,14 @@ fn with_stranded_folder() -> Job {
 #[test]
 fn a_folder_of_another_rank_is_awaited_though_it_lies_beside_one_that_is_in_use() {
     let mut job = with_stranded_folder();
+    job.start_all();
+    job.await_pause("under another rank");
+
+    // A leader that had run on would have given the blank node its manifest.
+    job.kill(job.all());
+    for file in manifests(&job, 1) {
+        fs::copy(file.path(), job.disk(2).join(file.file_name())).unwrap();
+    }
     job.start_all();
     job.await_pause("under another rank");
 

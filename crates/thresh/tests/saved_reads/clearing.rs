@@ -312,6 +312,24 @@ fn force_does_not_cost_a_stream_its_copies_on_nodes_that_do_not_name_it() {
 }
 
 #[test]
+fn a_local_job_resumes_with_a_new_secret() {
+    let sandbox = sandbox();
+    let args = format!(
+        "assemble {OPTIONS} --min-count 2 --nodes 2 -t 2 --pause-limit 20 --job-name a -o out --stream early --stream late"
+    );
+    let job = sandbox.start(&format!("{args} --secret-file one"));
+    sandbox.wait_for_members("-o out --secret-file one", 2);
+    sandbox.run("submit -o out --secret-file one --stream early 0.fq");
+    drop(job);
+
+    let mut job = sandbox.start(&format!("{args} --secret-file other"));
+    sandbox.wait_for_members("-o out --secret-file other", 2);
+    sandbox.run("submit -o out --secret-file other --stream late 1.fq");
+    assert!(job.0.wait().unwrap().success());
+    sandbox.assert_same("out", "expected", "with the new secret");
+}
+
+#[test]
 fn a_job_of_peers_resumes_with_a_new_secret() {
     let sandbox = sandbox();
     let nodes = ["a", "b", "c"].map(|host| (host, "-o out --stream early --stream late"));

@@ -198,8 +198,8 @@ pub(super) fn unaccounted_for(roster: &Roster) -> Vec<usize> {
 fn unread_folders(roster: &Roster, manifest: &JobManifest) -> Option<String> {
     let of_sick_disks = without_folders(roster, manifest).map(|nodes| {
         format!(
-            "nodes {nodes} cannot use their state folders, which may hold reads of a stream; repair those disks, or give \
-             them another --state-dir if all that is there is lost"
+            "nodes {nodes} cannot use their state folders, which may hold reads of a stream; repair those disks, or if all \
+             that is there is lost, remove those folders or give those nodes another --state-dir"
         )
     });
     of_sick_disks.or_else(|| folder_of_other_rank(roster, manifest))
@@ -208,7 +208,10 @@ fn unread_folders(roster: &Roster, manifest: &JobManifest) -> Option<String> {
 /// Names a folder that a new process sees beside its own, while the node of that number has come blank. If that node is gone,
 /// only a blank process may have taken its place, since the others may merely share their state folder with it.
 fn folder_of_other_rank(roster: &Roster, manifest: &JobManifest) -> Option<String> {
-    let is_blank = |it: &Follower| it.report.job.is_none() && it.manifest_job != Some(manifest.job);
+    // A leader gives its manifest even to a node that it never takes into a team.
+    let is_blank = |it: &Follower| {
+        it.report.job.is_none() && (it.manifest_job != Some(manifest.job) || it.hello.past == Past::NoBatches)
+    };
     let mut new = roster.followers.values().filter(|it| it.report.job.is_none() && manifest.has_open_stream());
     new.find_map(|seer| {
         let is_stranded = |&(&(job, node), _): &(&(u64, usize), _)| match roster.followers.get(&node) {
@@ -219,7 +222,7 @@ fn folder_of_other_rank(roster: &Roster, manifest: &JobManifest) -> Option<Strin
         let (host, (_, folder)) = (&seer.hello.location.host, seer.hello.jobs_beside.iter().find(is_stranded)?);
         Some(format!(
             "{folder} on {host} holds streamed reads of this job, which that host ran under another rank; order --peers \
-             so that each host has the --rank of its folder, or move the folder to the host that has that rank"
+             so that each host has the --rank of its folder, or move the folder to the host that has that rank, or remove it"
         ))
     })
 }
@@ -229,14 +232,14 @@ fn without_folders(roster: &Roster, manifest: &JobManifest) -> Option<String> {
     let new = || roster.followers.iter().filter(|(_, it)| it.report.job.is_none());
     let has_state = |it: &Follower| it.manifest_job == Some(manifest.job);
     let is_resumed = roster.followers.values().any(has_state);
-    // Other reads can take the place of acknowledged ones only while a stream is open, and most of a team have forgotten them.
-    let is_new = |node| roster.followers.get(&node).is_none_or(|it| it.report.job.is_none());
-    let is_at_stake = is_resumed && manifest.has_open_stream() && are_most(roster, manifest, is_new);
-    let is_unread = |it: &Follower| match it.hello.past {
-        // Its manifest shows the last team. An old disk looks like a sound one, so it takes two others of that.
-        Past::PartlyRead { .. } => is_at_stake && !are_two_read_whole(roster, manifest),
-        past => past == Past::OutOfReach,
-    };
+    // Other reads can take the place of acknowledged ones while a stream is open, unless most of the team have run on. An old
+    // disk looks like a sound one, so no other makes up for one that is unread.
+    let has_run_on = |node| roster.followers.get(&node).is_some_and(|it| it.report.job.is_some());
+    let may_forget = manifest.job == 0 || manifest.has_open_stream() && !are_most(roster, manifest, has_run_on);
+    let has_gaps = |it: &Follower| may_forget && matches!(it.hello.past, Past::PartlyRead { .. });
+    let is_unread = |it: &Follower| it.hello.past == Past::OutOfReach || has_gaps(it);
+    // A job of which no disk has a trace is new.
+    let is_at_stake = may_forget && (is_resumed || new().any(|(_, it)| has_gaps(it)));
     let nodes = Vec::from_iter(new().filter(|(_, it)| is_unread(it)).map(|(&node, _)| node as u64));
 
     // Otherwise both copies must be missing. They were on two nodes, and on two hosts if the job has two.
@@ -249,15 +252,6 @@ fn without_folders(roster: &Roster, manifest: &JobManifest) -> Option<String> {
     let blank = BTreeSet::from_iter(new().filter(|(_, it)| is_blank(it)).map(|(&node, _)| place(node)));
     let lacks_both = blank.len() > 1 && (manifest.job == 0 || manifest.has_stream());
     (!nodes.is_empty() && (is_at_stake || lacks_both)).then(|| list_numbers(nodes))
-}
-
-/// Whether two members of each team that may be the last have read all the bindings in their folders of this job.
-fn are_two_read_whole(roster: &Roster, manifest: &JobManifest) -> bool {
-    let is_whole =
-        |it: &Follower| it.manifest_job == Some(manifest.job) && !matches!(it.hello.past, Past::PartlyRead { .. });
-    last_teams(roster, manifest).values().all(|absent| {
-        roster.followers.iter().filter(|(node, it)| is_whole(it) && absent.binary_search(node).is_err()).count() >= 2
-    })
 }
 
 /// Says how to get past the want of nodes that [`may_go_on`] has found.

@@ -40,6 +40,7 @@ fn config() -> Config {
         incarnation: 0,
         is_first_process: false,
         lacks_folder: false,
+        is_folder_unread: false,
         disk_room: None,
         gone: Default::default(),
         job_id: 0,

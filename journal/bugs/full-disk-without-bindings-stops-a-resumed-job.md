@@ -1,0 +1,11 @@
+# One full disk without bindings stopped a resumed job with an open stream
+
+**Found by.** A tester of [the fix](old-disk-and-unreadable-disk-let-other-reads-in.md), which had caused it.
+
+**How it showed.** One of three state disks had been full from the first start. The resumed job waited for it, as if it could not be read.
+
+**Cause.** A node that could not write, and had no bindings, told the leader that its folder was out of reach. That had been harmless while it took two such nodes to stop a job.
+
+**Fix.** It says so only if it has neither read its folder nor seen that there is none.
+
+**Test.** `a_disk_that_has_always_been_full_is_not_awaited`, which pauses without the fix.
