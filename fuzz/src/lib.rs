@@ -140,6 +140,7 @@ pub fn configure(folder: &Path) -> Config {
         incarnation: 1,
         is_first_process: true,
         lacks_folder: false,
+        is_folder_unread: false,
         disk_room: None,
         gone: Default::default(),
         job_id: 1,

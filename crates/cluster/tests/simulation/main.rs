@@ -235,6 +235,14 @@ fn seeds_with_batches_that_are_lost_for_good_pass() {
     campaign::run_all(vec![10_008_266, 12_002_304], &Run::Random);
 }
 
+/// See journal/bugs/rare-seeds-of-the-simulator-still-fail.md.
+#[test]
+fn rare_seeds_are_expected_to_fail() {
+    expect_failure(12_010_009, &Run::Random, "node 0 fails: Refused(\"stopped by a client\")");
+    expect_failure(12_011_829, &Run::MatePairs, "a host that was given no fault is left out");
+    expect_failure(12_015_586, &Run::Paired, "no progress");
+}
+
 /// See journal/bugs/restart-waits-for-a-crawling-disk.md.
 #[test]
 fn a_restart_that_needs_a_crawling_disk_is_expected_to_take_too_long() {

@@ -502,7 +502,8 @@ impl World {
         let is_left_behind = workload.spec.serve
             && self.cluster.succeeded.is_subset(&self.forsaken)
             && self.lasting_fault.as_ref().is_some_and(|it| it.kind == Kind::Partition)
-            && Need::Witnesses.is_named_in(reason);
+            && Need::Witnesses.is_named_in(reason)
+            && self.needs.contains_key(&Need::Witnesses);
         let was_away = self.judge.is_struck(node) || self.exited.contains(&node) || is_left_behind;
         assert!(was_away && !could_see, "promise 5: the job has succeeded, but node {node} fails: {reason}");
         self.judge.count("nodes that could not learn of the end", 1);

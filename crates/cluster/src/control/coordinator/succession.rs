@@ -26,7 +26,7 @@ use crate::control::majority::Electorate;
 use crate::protocol::job_state::JobManifest;
 use crate::protocol::messages::{Past, Phase};
 use crate::protocol::view::{View, all_but};
-use crate::source::{list_numbers, runs_of};
+use crate::source::{SourceKind, list_numbers, runs_of};
 
 /// The absent nodes of each team that may be the last to have met, by epoch. The first of them is known to have met, or
 /// is that of epoch 0, in which all nodes stand in for a team.
@@ -152,7 +152,12 @@ pub(super) fn is_stop_final(roster: &Roster) -> bool {
     if unaccounted_for(roster).is_empty() && roster.followers.values().all(|it| it.knows_of_stop) {
         true
     } else if manifest.job == 0 {
-        roster.followers.values().all(|it| it.manifest_job.is_none()) && may_begin(roster, knows)
+        // Nodes that have lost their disks cannot know whether the others run the job already.
+        let has_stream = |it: &Follower| it.hello.inputs.iter().any(|input| input.kind == SourceKind::Stream);
+        let could_run_on = roster.config.spec.serve || roster.followers.values().any(has_stream);
+        roster.followers.values().all(|it| it.manifest_job.is_none())
+            && may_begin(roster, knows)
+            && (!could_run_on || may_go_on(roster, manifest, knows))
     } else {
         !could_split(roster, manifest) || may_go_on(roster, manifest, knows)
     }

@@ -121,6 +121,7 @@ scenarios! {
     splits::a_doubt_ends_once_most_of_the_last_undoubted_team_is_heard: 6,
     splits::a_node_that_changes_sides_ends_no_doubt_while_its_last_team_may_go_on: 12,
     splits::a_stop_fails_while_the_first_of_a_team_of_two_serves_on: 3,
+    splits::a_stop_fails_on_a_host_that_has_come_back_blank_and_cut_off: 3,
     splits::a_stop_reaches_both_sides_as_a_partition_heals: 16,
     splits::a_job_that_serves_keeps_the_end_of_broken_links_that_it_needs: 12,
     splits::nodes_soon_find_a_new_leader_after_all_voters_have_died: 1,

@@ -242,7 +242,10 @@ pub fn a_stop_that_reaches_most_voters_but_not_most_of_the_team_fails() -> Scrip
 
 /// Gives the job once it has published without that host, the nodes that are lost, and those that are left.
 fn serving_job_that_loses_a_host(lost: usize) -> (Script, Vec<Port>, Vec<Port>) {
-    let hosts = pick(&[&[0, 1][..], &[0, 0, 1], &[0, 1, 1], &[0, 0, 1, 1], &[0, 1, 1, 1, 1]]);
+    serving_job_that_loses(pick(&[&[0, 1][..], &[0, 0, 1], &[0, 1, 1], &[0, 0, 1, 1], &[0, 1, 1, 1, 1]]), lost)
+}
+
+fn serving_job_that_loses(hosts: &[usize], lost: usize) -> (Script, Vec<Port>, Vec<Port>) {
     let mut workload = Workload::streamed(hosts);
     workload.spec.own_inputs = true;
     workload.serve();
@@ -369,6 +372,20 @@ pub fn a_stop_fails_while_the_first_of_a_team_of_two_serves_on() -> Script {
     job.await_exit(1).unwrap_err();
     assert!(job.answers_lookups_at(&[0]));
     job.stop_at(&[0]).unwrap();
+    job
+}
+
+/// The second host has most nodes, and sees no trace of a job.
+pub fn a_stop_fails_on_a_host_that_has_come_back_blank_and_cut_off() -> Script {
+    let (mut job, lost, left) = serving_job_that_loses(&[0, 1, 1], 1);
+    job.partition(&left);
+    job.destroy(lost.clone());
+    job.start(lost.clone());
+    job.wait_until("that host leads too", |job| job.status_at(&lost).is_some());
+    assert!(job.stop_at(&lost).unwrap_err().contains("may be going on"));
+    lost.iter().for_each(|&node| drop(job.await_exit(node).unwrap_err()));
+    assert!(job.answers_lookups_at(&left));
+    job.stop_at(&left).unwrap();
     job
 }
 

@@ -1,0 +1,15 @@
+# About one seed of the simulator in five thousand still fails (open)
+
+**Found by.** Sweeps of fresh seeds.
+
+**How it showed.** None of these gave a wrong result or lost a read.
+
+| Seed | What happens |
+|---|---|
+| 12010009 | The first member of a serving team of two goes deaf for good, serves alone and is stopped. A node that knows of no result then fails with "stopped by a client", though the job has succeeded. |
+| 12011829 | A host that has no fault is left out as slow. |
+| 12015586 | One of two serving nodes is mute and comes back with an old disk, so that three Raft groups are founded. The job publishes, and then makes no progress. |
+
+**Cause.** None has been traced, and no fix has been tried.
+
+**Test.** `rare_seeds_are_expected_to_fail`.
