@@ -9,3 +9,9 @@
 **Fix.** A record whose header is sound is stepped over by its length, and hides no binding if it is a batch. [Any other gap](old-disk-and-unreadable-disk-let-other-reads-in.md) is still awaited, and the pause says how to give that folder up. Headers and bindings are a small part of a file.
 
 **Test.** `bad_sectors_do_not_stop_a_job_with_an_open_stream`, which pauses without the fix.
+
+**Independent check.** The original case of two bad sectors among five nodes now finishes with the right contigs. But the rule that excuses
+a partly read disk goes by the latest manifest, and not by that disk's own. After a partition it let other reads replace 13 acknowledged
+batches, where the job had waited before.
+
+That rule [is gone](later-epoch-of-a-minority-hides-an-unread-folder.md).

@@ -19,3 +19,8 @@ Without the fix, the first and the last had their batches acknowledged, and the 
 
 **Cost.** A job with an open stream or a pipe pauses while it has only one of its racks, and fails at `--pause-limit` unless a host of another returns or `--gone` is given. Before, it went on.
 Jobs without `--rack`, or with only files, are not affected.
+
+**Independent check.** Five hosts in two or three racks acknowledged nothing while one rack was left, also after a change of leader, and
+when the last host of the other rack had a full disk. They went on when a host returned or `--gone` was given, and paused again if the
+returned rack was lost once more. With one host of a second rack back, the acknowledged batches kept other reads out after all disks of the
+first rack were emptied.

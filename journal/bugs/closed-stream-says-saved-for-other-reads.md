@@ -14,3 +14,6 @@
 The simulator's client likewise asks for no acknowledgement of a batch in doubt, and goes on to close the stream. Seed 10008266 failed until it did.
 
 **Cost.** The protocol has one more answer, and the library's `SavedBatch` one more field.
+
+**Independent check.** In the original case the client now fails, and says that the list cannot be read. The old test did demand that a
+wrong batch be acknowledged, and the new one sends the same batches and is stricter.

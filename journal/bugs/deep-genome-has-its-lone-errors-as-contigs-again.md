@@ -9,3 +9,8 @@
 **Fix.** They are spared only up to 200x.
 
 **Test.** `the_lone_errors_of_a_deep_genome_make_no_contig`.
+
+**Independent check.** Fresh circles that were read alone at 400x to 3,000x with uneven errors were each one contig, and none from 100x on
+had a wrong 31-mer. But the fix also spares the lone errors of a molecule beside a genome, which were removed before. A circle at 280x
+beside 30x was whole in the commit before, and now has a tenth of it in no contig and wrong bases, without a warning, in three of three
+seeds.

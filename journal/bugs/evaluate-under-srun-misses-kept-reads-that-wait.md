@@ -11,3 +11,7 @@
 **Test.** `each_sample_that_was_staged_at_one_path_is_judged_by_its_own_kept_reads`, whose last step evaluates a sample that waits on two of its three hosts. It fails without the fix.
 
 **Cost.** None.
+
+**Independent check.** Under a real Slurm the first case passed, and each of three samples whose folders had displaced each other was judged
+by its own reads. Reads that were kept by an evaluation, and not by the assembly, no longer serve a second evaluation into another OUT once
+their file is gone, though they did before.

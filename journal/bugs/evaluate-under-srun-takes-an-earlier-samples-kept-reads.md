@@ -17,3 +17,8 @@ A copy of the contigs says nothing of its job. If its hosts have just one kept j
 `a_kept_stream_is_evaluated_with_one_new_host_and_not_on_the_hosts_of_another_sample`. Each fails without the fix.
 
 **Cost.** An assembly in its OUT is no longer judged by the kept reads of a separate job of the same files. Those are read again, and if they are gone, a copy of the contigs has to be named.
+
+**Independent check.** With links, an empty file, parts, unitigs, a stream beside a file, and three samples on overlapping hosts, each
+assembly was judged by its own reads or refused. But `evaluate --force` into an OUT whose earlier evaluation had kept its state still took
+the earlier sample's reads, also without `srun`, and `check` passed. And `assemble --force` with its file gone, on the hosts of an earlier
+sample, still replaced a finished assembly with that sample's contigs.

@@ -17,3 +17,8 @@ on a full disk, with a warning. If the other disk is old and not empty, [other r
 
 **Cost.** Such a node's hello has another form. The node tries those parts once a second, and repeats its hello when they can be read, so that the job goes on.
 One whose disk is also full must be started again for that.
+
+**Independent check.** With an empty or a second unreadable disk the job waited, also across a restart, refused other reads, and went on by
+itself once the disk recovered. It still took other reads if the lost holder was named with `--gone`, a closed stream still printed `saved`
+for other reads, and under `srun` the unread folder was still deleted. The fix also made a job with an open stream wait for good for two bad
+sectors, or for one beside a replaced disk, where it used to finish.

@@ -11,3 +11,6 @@
 **Test.** `a_kept_stream_is_evaluated_with_one_new_host_and_not_on_the_hosts_of_another_sample` and `each_sample_that_was_staged_at_one_path_is_judged_by_its_own_kept_reads`, in which the last task is the one without a folder. Both fail without the fix.
 
 **Cost.** One small file in `OUT/state` for each task that has found something, until the job ends.
+
+**Independent check.** Under a real Slurm the case with a killed task passed. Kept files and a kept stream were also found when one of three
+hosts was new or held only another sample's folder.

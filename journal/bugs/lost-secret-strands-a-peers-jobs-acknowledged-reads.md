@@ -13,3 +13,6 @@
 A tester of this fix found the same of a local job with `--secret-file`, whose identity now leaves the secret out too: `a_local_job_resumes_with_a_new_secret`.
 
 **Cost.** Two samples with one name and one command are no longer told apart by their secrets.
+
+**Independent check.** Peers with a new secret now resume, and refuse other reads. A local job whose `--secret-file` was renewed still set
+its folders aside, took other reads and exited with 0.

@@ -11,3 +11,6 @@
 **Test.** `a_new_host_joins_a_job_whose_saved_files_are_gone`. Without the fix the new host exits with 1.
 
 **Cost.** One more synced file in the record. A mistyped path is reported only once the tasks have met.
+
+**Independent check.** Under a real Slurm the first case resumed, and a new host also joined evaluations whose file was gone. Twelve jobs of
+24 tasks, which all write the new note in the record, succeeded and left nothing in `OUT/state`.

@@ -24,3 +24,12 @@ If no disk shows any trace of the job, and one cannot even be listed, the job lo
 pause, applies its remedy, and asserts the same as before. Four tests that an unread folder is kept used this bug to get there, and now use `--gone`.
 
 **Cost.** A job with an open stream no longer resumes by itself if one disk hangs, cannot be read at all, or has a bad sector outside the bodies of its batches. When it is resumed under `--peers`, each node reads the manifests of all nodes that share its state folder.
+
+**Independent check.** With the other holder old or gone, the job waited for an unreadable disk, a hung one and a folder of another rank,
+and the changed tests keep their assertions. But it took other reads if the unreadable folder had no manifest, or if the losing side of a
+partition had reached a later epoch, where it used to wait, and a retry got past the wait for other ranks if a Raft group had survived. It
+also now waits for a full disk that can be read and holds no bindings, and the case of two old disks is a choice of availability, since
+waiting would mend it.
+
+Those are mended: [the later epoch and two old disks](later-epoch-of-a-minority-hides-an-unread-folder.md), [the missing manifest](unread-folder-without-a-manifest-is-deleted.md),
+[the retry](waiting-job-gives-blank-nodes-a-manifest.md) and [the full disk](full-disk-without-bindings-stops-a-resumed-job.md).

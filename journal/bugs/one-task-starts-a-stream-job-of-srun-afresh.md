@@ -11,3 +11,6 @@
 **Test.** `no_new_job_begins_beside_a_job_of_srun_with_its_name_and_a_stream` and `srun_begins_no_new_job_beside_a_local_one_with_its_name_and_a_stream`. Without the fix a new job begins.
 
 **Cost.** To change between the two, the state has to be removed, even if it was only kept.
+
+**Independent check.** Under a real Slurm, one task was refused beside the record of a job of three, and no other reads were acknowledged.
+The other direction was only read, and nothing wrong was found.

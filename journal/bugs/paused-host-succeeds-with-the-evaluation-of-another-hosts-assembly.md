@@ -12,3 +12,6 @@
 
 **Cost.** If a node is away, one member reads each assembly once more. The news of a success and the receipt have another form.
 By reading, a host that replaces another after the assemblies were saved by a whole team fails even with an equal copy, since there is then no digest. `check` fails there too.
+
+**Independent check.** The paused host now fails if its copy differs, even if that has the same size and time and differs in one line in the
+middle. With an equal copy of another time it succeeds.

@@ -15,3 +15,7 @@ piece that fills no packet calls for no large pings. Now five of five queries su
 
 **Cost.** Up to eleven round trips for each 131,072 k-mers on a quick link, instead of one. On one crowded machine 400,000 k-mers took 0.5 to 1.5 s, and 0.7 to 1.6 s before. If a round trip takes
 over 0.75 s, the pieces stay at their smallest. A node that falls silent after a slow piece is given up only after 10 s.
+
+**Independent check.** Ten queries of 15,000 to 520,000 k-mers, at k of 21 to 127 and on links of 40 kbit/s to 3 Mbit/s, all gave the counts
+of an independent counter. In nine of them an owner was killed, frozen, restarted or cut off from the client midway, and none gave up or
+warned falsely.

@@ -10,6 +10,7 @@
 | 12011829 | A host that has no fault is left out as slow. |
 | 12015586 | One of two serving nodes is mute and comes back with an old disk, so that three Raft groups are founded. The job publishes, and then makes no progress. |
 
-**Cause.** None has been traced, and no fix has been tried.
+**Cause.** By the log of the last, one node leads a later group that nobody follows, while it follows the other's earlier one. A leader gives way only to nodes that it does not hear.
+The others have not been traced, and no fix has been tried.
 
 **Test.** `rare_seeds_are_expected_to_fail`.

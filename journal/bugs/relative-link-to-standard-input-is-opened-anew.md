@@ -9,3 +9,8 @@
 **Fix.** A descriptor is standard input if it leads to the same file.
 
 **Test.** `a_link_to_standard_input_is_a_pipe_even_if_that_is_a_file` now links to `/dev/fd/0`.
+
+**Independent check.** The original cases pass: `/dev/fd/0`, `/proc/self/fd/0`, a relative link to `/dev/stdin` and a socket are read from
+where they stand, and a relative link to `/dev/fd/0` fails loudly. But another descriptor of the same file is now read from the offset of
+standard input, which lost 1,000 of 4,000 reads with exit 0. A link to `/dev/fd/0` that is named like a mate now loses the start of its file
+to the look at its read names.

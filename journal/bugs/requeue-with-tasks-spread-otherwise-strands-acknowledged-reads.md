@@ -12,3 +12,6 @@ one host and two are unread. The refusal names the folders, and asks for as many
 **Test.** `a_job_whose_tasks_are_spread_otherwise_is_refused_unless_only_one_host_has_too_few`. Without the fix the job begins.
 
 **Cost.** The job is refused, and not resumed, since no node can read a second folder. With a shared `--state-dir`, the first task of each host reads the notes of all folders when such a job is resumed.
+
+**Independent check.** Under a real Slurm, four tasks that were moved from two hosts to four were refused with the names of both unread
+folders. The first layout then resumed the job, and waited for its open stream.

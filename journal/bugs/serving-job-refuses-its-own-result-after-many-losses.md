@@ -13,3 +13,6 @@ A result of another job is never replaced unasked.
 **Test.** `most_nodes_with_empty_folders_draw_no_job_that_serves_while_another_may_bring_one`, and the seed in `seeds_that_once_drew_a_second_job_pass`. Both fail without the fix.
 
 **Cost.** None is known. The job waits for the same nodes as before, one step earlier.
+
+**Independent check.** Under `srun`, a serving job of four tasks came back and was stopped after two and after three of its disks had been
+wiped, and a new one began with a task absent. The late arrival of the only node with a manifest was not reproduced with real processes.

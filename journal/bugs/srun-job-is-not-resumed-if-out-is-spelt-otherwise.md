@@ -11,3 +11,6 @@
 **Test.** `no_new_job_begins_beside_a_job_of_srun_with_its_name_and_a_stream`. Without the fix a new job begins.
 
 **Cost.** Such a job is refused, and not resumed. A job of only files still begins anew under the other spelling, and deletes nothing of the first.
+
+**Independent check.** Under a real Slurm, the path through a link was refused with the first spelling and the number of tasks, and no other
+reads were acknowledged.

@@ -12,3 +12,6 @@ contigs of a quarter of the reads, `check` passed on the first host, and the exa
 **Test.** `a_host_that_sees_other_reads_than_the_first_fails_the_whole_job`, in which two tasks succeed without the fix.
 
 **Cost.** A job of `srun` that is resumed no longer goes on without a host whose copy is stale.
+
+**Independent check.** Under a real Slurm the job failed and published nothing if the short copy was on the first host or on the last of
+three, or if one read in the middle differed. With equal copies it gave the right contigs.

@@ -9,3 +9,7 @@
 **Fix.** That look goes by the same test of a pipe as all else. A path is standard input if it leads to descriptor 0.
 
 **Test.** `standard_input_is_not_read_before_its_turn_nor_taken_for_another_descriptor`, which fails without the fix.
+
+**Independent check.** No case lost reads: true mates and a second descriptor gave all of them, and other files that are named like mates
+are refused. But `/dev/fd/3` is now read from the start of its file even if it is a duplicate of standard input, so it gave 4,000 reads
+where 3,000 were left.

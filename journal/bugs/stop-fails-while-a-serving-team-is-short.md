@@ -27,3 +27,9 @@ shown the client that it did. That happened in 3 of 200 simulated runs that heal
 It also lets such nodes fail for want of the first member if that has been stopped, and has succeeded, beyond a partition that never heals. Seed 10001799 does that, with or without the fix.
 
 **Cost.** A `stop` that fails can take up to eight seconds more if nodes are silent. One that is not final within a second makes a connection to every node.
+
+**Independent check.** A `stop` on the second of two hosts succeeded in all three runs in which the partition healed meanwhile, and in 90
+runs with random partitions, pauses and restarts no lookup was answered after any of the 51 stops that succeeded. But a host that came back
+with an empty disk, cut off from the one that served, acknowledged a `stop` while the job served on, as it did before the fix. The old judge
+was wrong and its first change is as strict as the guide, but the second goes by a node's own words, and does not check that the side which
+was stopped had the first member or won a tie.

@@ -12,3 +12,7 @@ over 10 s long, every call was given up before its turn, and its sender joined t
 **Test.** `nodes_that_have_stopped_get_few_invitations_and_keep_no_later_one_waiting_until_it_gives_up`. Without the fix, a node waited for 99 s.
 
 **Cost.** Nodes that wait longer send more heartbeats, and lose their places in the queue.
+
+**Independent check.** Jobs of 40 nodes that named 1,000 files gave the reference's contigs in all six runs in which most nodes were stopped
+for 11 s near the start, and reading found no way in which the limit starves a node. The program before the fix passed such runs too, so
+they show no harm, but not the cure.

@@ -11,3 +11,6 @@ was thus no longer among them, though it ran on.
 **Fix.** A leader is in doubt too if its present team was formed so.
 
 **Test.** `a_node_that_changes_sides_ends_no_doubt_while_its_last_team_may_go_on`. Without the fix the second host answers in 9 of its 12 seeds.
+
+**Independent check.** With real processes, the second host answered nothing after a node had changed sides and the first host had been
+stopped, in three runs. The program before the fix passed the same three, so only the simulator shows the difference.

@@ -19,3 +19,7 @@ doubt, and the argument repeats with it. Nor can the process take either view wi
 
 **Cost.** A view lists the epochs that are in doubt in place of one flag, which takes no more room while there are none. The team that follows needs most of the last undoubted one even if every node is heard. So it may have to
 take back an unfit node of the first host for one epoch, as it would have without the doubt.
+
+**Independent check.** With real processes, the team in doubt refused lookups, answered once the paused node was back, and could then be
+stopped; before the fix it did neither of the last two. In 90 runs with random partitions, pauses and restarts, all 643 answered queries
+were right, and none followed a successful `stop`.

@@ -18,3 +18,7 @@ Otherwise the folder is set aside, with a warning. At first only blank nodes loo
 
 **Cost.** A blank node's hello lists each such folder, and not one for each job. If nodes share a state folder, and a job is resumed and finished without one of them,
 that node's folder may be left for the user to remove.
+
+**Independent check.** Two hosts that swapped their ranks, three that rotated them, and one that moved beside an empty replacement all made
+the job wait and name the folder, and it finished with the first reads once the order was restored. If one holder moved up a rank and the
+other was named with `--gone`, other reads were accepted and assembled. The folder of the first reads was then set aside, and not deleted.

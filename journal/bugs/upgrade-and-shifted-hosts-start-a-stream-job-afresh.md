@@ -11,3 +11,6 @@
 **Test.** `only_force_begins_a_new_job_beside_the_record_of_another_build`. Without the fix a new job begins.
 
 **Cost.** None.
+
+**Independent check.** Under a real Slurm and with two real builds, the new one was refused on shifted hosts, and no other reads were
+acknowledged.
