@@ -12,24 +12,26 @@ times too great, both haplotypes were written, and the true size then "fit no pe
 **A fix that was undone.** Without a given size, that peak was set apart if it had a tenth of the reads and fitted far better. Wrong sizes without any doubt fell from 45 to 9 of 200.
 But [clean genomes with uneven coverage lost up to half of their size](uneven-coverage-is-set-apart-as-a-contaminant.md), and real reads among them.
 
-**What the contigs have mended.** The spectrum cannot tell the two apart, but the finished contigs often can. If the long ones fall into two narrow groups of depth, and the thinner has 5% of the reads, a warning names it.
-It is left out of the size if it has five long contigs and under 46% of the depth. Otherwise the warning states the doubt, and gives the size without it. The contigs do not change.
+**What the contigs show.** If the long ones fall into two narrow groups of depth, and the thinner has 5% of the reads, a warning states the doubt, and gives the size without that group. Neither the estimate nor the contigs change.
 
-Of 40 fresh diploids with a contaminant at 30% to 55% of their depth, 18 had no warning of it or of any doubt. Six of those now have their size to within a tenth, and 11 draw the doubt. One is as it was, with 2.8 times its size. Of 13 that had only a doubt of their ploidy, 9 now have this one too.
+Of 40 fresh diploids with a contaminant at 30% to 55% of their depth, 18 had no warning of it or of any doubt. The contigs show it in 17 of those. One is as it was, with 2.8 times its size. Of 13 that had only a doubt of their ploidy, 9 now have this one too.
 The real pairs, 24 draws from them and 30 clean diploids have their old warnings, and their sizes to within 1%. So have 29 of 30 polyploids, and the other, which was collapsed in silence, draws the doubt.
 
 **What the reads cannot decide.** A contaminant at half of the depth has the very reads of sequence that only one haplotype has. Setting every such group apart took a third off the size of 500 kb of the rice hybrid,
-and over a third off that of two bacteria that are three times as deep at the origin and had few contigs. Hence the two limits.
+and over a third off that of two bacteria that are three times as deep at the origin and had few contigs.
 
-**What is left to try.** A contaminant of fewer than five long contigs stays in the size, though the counts along those could tell it from a gradient. And where it and the alleles are taken for one copy, both haplotypes are still written, mostly with
+**A second fix that was undone.** The group was left out of the size if it had five long contigs and under 46% of the depth. That gave six of those 18 their size to within a tenth, but it
+[took a third off clean genomes of which a part is read thinly, and overruled their true size](true-size-is-overruled-by-thin-contigs.md).
+
+**What is left to try.** The counts along the contigs could tell a contaminant from a gradient, though not from a replicon that is read thinly. And where a contaminant and the alleles are taken for one copy, both haplotypes are still written, mostly with
 a warning that doubts the ploidy instead. That would take a second profile after the first round. Neither was built.
 
 **Cost.** The doubt is also drawn by two of six samples of the rice hybrid, and by 5 of 18 bacteria that are three or four times as deep at the origin. Their sizes do not change.
 
 **Test.** [Its script](../../tests/known/figures/contaminant-near-half-depth-counts-as-genome.py) is expected to fail. It now demands the right size, where a warning was enough. `the_true_size_sets_apart_a_contaminant_whose_peak_runs_into_the_genomes` and
-`a_contaminant_whose_peak_runs_into_the_genomes_is_known_by_its_contigs` cover what is fixed.
+`thin_contigs_draw_a_doubt_and_overrule_no_size` cover what is fixed.
 
-**Independent check** of the fix that was undone. Of 10 fresh diploids with a contaminant at 35% to 50% of their depth, 3 were mended and none was worse, and one,
+**Independent check** of the first fix that was undone. Of 10 fresh diploids with a contaminant at 35% to 50% of their depth, 3 were mended and none was worse, and one,
 three and five nodes gave the same bytes. But clean genomes with uneven coverage are now called contaminated: 11 of 13 subsamples of the
 real wheat pairs at 10x got 37% to 76% of their size, and 7 of 8 bacteria that are three or four times as deep at the origin got about half.
 The old program had those right, so as it stands the fix does more harm than good.

@@ -35,13 +35,7 @@ impl Run {
     pub fn assess(&mut self, measurements: &Measurements) {
         let of_whole_spectrum = || GenomeProfile::of_spectrum(self.rounds.first()?.k, &measurements.spectrum, None);
         let profile = if self.options.needs_sample() { measurements.profile } else { of_whole_spectrum() };
-        let (profile, rival) = match profile.and_then(|it| self.without_thinner_genome(&it, measurements)) {
-            Some((without, true)) => (Some(without), None),
-            doubtful => (profile, doubtful.map(|(without, _)| without)),
-        };
-        let pieces = profile.and_then(|it| measurements.depths.least_depth_of_pieces(self.copy_depth(&it)?));
-        let pieces = pieces.filter(|_| !self.options.unitigs);
-        self.estimate = profile.and_then(|profile| self.estimate_from(&profile, measurements, pieces));
+        self.estimate = profile.and_then(|profile| self.estimate_from(&profile, measurements, None));
         self.kmer_completeness = measurements.completeness();
         // Exact unitigs are not meant to be an assembly of the genome.
         if self.options.unitigs {
@@ -54,14 +48,13 @@ impl Run {
         }
         if let Some(profile) = profile {
             self.warnings.extend(self.sample_warnings(&profile, measurements));
-            self.warnings
-                .extend(self.estimate_from(&profile, measurements, None).and_then(|it| self.doubt_of_pieces(it)));
+            let pieces = self.copy_depth(&profile).and_then(|it| measurements.depths.least_depth_of_pieces(it));
+            let without_pieces = self.estimate_from(&profile, measurements, pieces);
+            self.warnings.extend(without_pieces.and_then(|it| self.doubt_of_pieces(it)));
+            self.warnings.extend(self.without_thinner_genome(&profile, measurements).and_then(|it| {
+                self.doubt_of_contaminant(it.contaminant?, self.estimate_from(&it, measurements, None)?)
+            }));
         }
-        self.warnings.extend(
-            rival.and_then(|it| {
-                self.doubt_of_contaminant(it.contaminant?, self.estimate_from(&it, measurements, pieces)?)
-            }),
-        );
         if let (Some(estimate), Some(size)) = (&mut self.estimate, self.options.genome_size) {
             estimate.genome_size = size;
         }
@@ -84,19 +77,13 @@ impl Run {
         Some(Estimate::of(profile, self.trimmed_bases()).depth(self.rounds.last()?.k, self.read_length()))
     }
 
-    /// The profile without a contaminant that only the contigs show, and whether that is sure. Haplotypes that are written apart
-    /// are thinner too.
-    fn without_thinner_genome(
-        &self,
-        profile: &GenomeProfile,
-        measurements: &Measurements,
-    ) -> Option<(GenomeProfile, bool)> {
+    /// The profile without what the contigs suggest is a contaminant. Haplotypes that are written apart are thinner too.
+    fn without_thinner_genome(&self, profile: &GenomeProfile, measurements: &Measurements) -> Option<GenomeProfile> {
         let is_named = profile.contaminant.is_some_and(|it| it.share >= LEAST_FOREIGN_SHARE);
-        if is_named || self.options.unitigs || self.options.haplotypes == Haplotypes::Keep {
+        if is_named || self.options.haplotypes == Haplotypes::Keep {
             return None;
         }
-        let (without, is_sure) = measurements.depths.without_thinner_genome(profile, self.copy_depth(profile)?)?;
-        Some((without, is_sure && !profile.copies.is_some_and(|it| it.are_haplotypes && it.is_doubtful)))
+        measurements.depths.without_thinner_genome(profile, self.copy_depth(profile)?)
     }
 
     fn estimate_from(

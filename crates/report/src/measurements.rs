@@ -32,10 +32,6 @@ const GREATEST_THINNER_DEPTH: f64 = 0.62;
 const LEAST_THINNER_SHARE: f64 = 0.05;
 /// The long contigs between and below the two genomes have less than this share of the bases of either.
 const MOST_STRAY_SHARE: f64 = 0.2;
-/// From this share of the depth on, they could be sequence that only one haplotype has, as a third of a hybrid of rice can be.
-const LEAST_HAPLOTYPE_DEPTH: f64 = 0.46;
-/// Fewer long contigs can miss the depths between by chance, as in a bacterium that is deeper at its origin.
-const LEAST_THINNER_CONTIGS: u64 = 5;
 /// From this share of foreign reads on, a sample is called a mixture, however small the other genome is.
 pub(crate) const MIXTURE_SHARE: f64 = 0.25;
 
@@ -109,8 +105,7 @@ impl Measurements {
         let occurrences = |is_error: bool| -> u64 {
             thin().filter(|it| it.is_error_of_deep_contig() == is_error).map(|it| u64::from(it.count)).sum()
         };
-        let is_from_spectrum = self.profile.is_some_and(|it| it.contaminant == profile.contaminant);
-        profile.contaminant.filter(|_| !is_from_spectrum || occurrences(true) <= occurrences(false))
+        profile.contaminant.filter(|_| occurrences(true) <= occurrences(false))
     }
 
     /// The share of the genome's distinct k-mers that are in the contigs.
@@ -164,8 +159,6 @@ pub struct ContigDepths {
     contigs: Spectrum,
     /// The bases in long contigs that are no circles, for each tenth of depth.
     long: Spectrum,
-    /// The number of those contigs.
-    long_contigs: Spectrum,
     /// The bases in those of them that are very long.
     very_long: Spectrum,
     /// The bases in all contigs, by whole depth, by [`least_organelle_depth`], and by whether they are long.
@@ -201,7 +194,6 @@ impl ContigDepths {
         let tenths = (10.0 * depth).round() as u64;
         self.contigs.add(depth.round() as u64, 1);
         self.long.add(tenths, if is_long && !is_circular { length } else { 0 });
-        self.long_contigs.add(tenths, u64::from(is_long && !is_circular));
         self.very_long.add(tenths, if length >= LEAST_VERY_LONG_CONTIG && !is_circular { length } else { 0 });
         let kind = (depth.round() as u64, least_organelle_depth(length, 1000 * gc / length, is_circular), is_long);
         *self.by_kind.entry(kind).or_default() += length;
@@ -217,7 +209,6 @@ impl ContigDepths {
         other.by_gc.into_iter().for_each(|(bin, bases)| *self.by_gc.entry(bin).or_default() += bases);
         self.contigs.merge(&other.contigs);
         self.long.merge(&other.long);
-        self.long_contigs.merge(&other.long_contigs);
         self.very_long.merge(&other.very_long);
         self.kmers.merge(&other.kmers);
         other.by_kind.into_iter().for_each(|(kind, bases)| *self.by_kind.entry(kind).or_default() += bases);
@@ -235,16 +226,12 @@ impl ContigDepths {
         fullest_window(&self.long).filter(|window| window.0 >= LEAST_DEEP_GENOME).or_else(small)
     }
 
-    /// The profile without a thinner genome that it has counted, if the long contigs show one. The flag says that they
-    /// leave no doubt.
+    /// The profile without a thinner genome that it has counted, if the long contigs show one.
     ///
     /// In the spectrum, a peak near half of the depth looks like uneven coverage. But that evens out along a contig, or else
-    /// gives contigs of every depth, whereas two genomes give two narrow groups with next to nothing between.
-    pub(crate) fn without_thinner_genome(
-        &self,
-        profile: &GenomeProfile,
-        copy_depth: f64,
-    ) -> Option<(GenomeProfile, bool)> {
+    /// gives contigs of every depth, whereas two genomes give two narrow groups with next to nothing between. So
+    /// does a genome of which a part is read thinly, so this is only ever a doubt.
+    pub(crate) fn without_thinner_genome(&self, profile: &GenomeProfile, copy_depth: f64) -> Option<GenomeProfile> {
         let fullest = |depths: Range<f64>| {
             let groups =
                 self.long.rows_in(..(10.0 * depths.end) as u64).map(|(first, _)| (group(&self.long, first), first));
@@ -257,13 +244,11 @@ impl ContigDepths {
         let thin = self.kmers.rows_in(thin_first / 10..=(thin_first * 3 / 2).div_ceil(10));
         let share = thin.map(|(depth, kmers)| (depth * kmers) as f64).sum::<f64>() / (profile.size * copy_depth);
         let is_shown = stray < MOST_STRAY_SHARE * thin_bases.min(bases) && thin_bases * thin_depth < bases * depth;
-        let contigs = self.long_contigs.at_least(1) - self.long_contigs.at_least(first);
-        let is_sure = thin_depth < LEAST_HAPLOTYPE_DEPTH * depth && contigs >= LEAST_THINNER_CONTIGS;
         (is_shown && (LEAST_THINNER_SHARE..0.5).contains(&share))
-            .then(|| (profile.beside(share, thin_depth / depth, depth / copy_depth), is_sure))
+            .then(|| profile.beside(share, thin_depth / depth, depth / copy_depth))
     }
 
-    /// The least depth of the pieces of a molecule, if there is one.
+    /// The least depth of the pieces of a molecule, if there may be one. Tandem arrays look the same.
     ///
     /// Each copy of a dispersed repeat that is left as a contig ends two others. So it cannot have far more copies than there are
     /// contigs of a few copies.

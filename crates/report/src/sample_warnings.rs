@@ -35,15 +35,15 @@ impl Run {
         warnings.into_iter().flatten().collect()
     }
 
-    /// Warns if the estimate would be far greater with the short, deep sequences that were taken for the pieces of a molecule.
-    pub(crate) fn doubt_of_pieces(&self, with_pieces: Estimate) -> Option<String> {
-        let (size, greater) = (self.estimate?.genome_size as f64, with_pieces.genome_size as f64);
-        (self.options.genome_size.is_none() && greater > GOOD_SIZES.end() * size).then(|| {
+    /// Warns if the estimate would be far smaller without the short, deep sequences that could be the pieces of a molecule.
+    pub(crate) fn doubt_of_pieces(&self, without: Estimate) -> Option<String> {
+        let (size, smaller) = (self.estimate?.genome_size as f64, without.genome_size as f64);
+        (self.options.genome_size.is_none() && size > GOOD_SIZES.end() * smaller).then(|| {
             format!(
-                "short and very deep sequences were taken for the pieces of an organelle, a plasmid or a virus, and left out \
-                 of the genome's size of {}; k-mers cannot tell those from a tandem array, with which it would be {}",
+                "each copy of some short and very deep sequences counts towards the genome of {}; k-mers cannot tell tandem \
+                 arrays from the pieces of an organelle, a plasmid or a virus; if they are such pieces, give {}",
                 text::bases(size),
-                text::bases(greater),
+                size_option(smaller),
             )
         })
     }

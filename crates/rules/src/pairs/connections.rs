@@ -157,7 +157,8 @@ impl PairRules {
         let (depth, runs_on) = (self.depth(anchor), 20 * u64::from(ends[0].overhangs) >= anchor.mean_tenths());
         anchor.kmers <= LONGEST_CHAIN_OF_ERRORS * self.k as u64
             && more >= LEAST_MATES_OF_ONE_STRAND + MATES_PER_STRAY * fewer
-            && (depth.is_deep() || depth >= Depth::percent(60) && runs_on)
+            && depth >= Depth::percent(60)
+            && runs_on
     }
 
     /// Judges one end of an anchor by all of its connections, which are in order.

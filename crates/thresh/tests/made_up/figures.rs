@@ -42,30 +42,28 @@ fn a_small_deep_contaminant_with_a_third_of_the_reads_is_named_and_left_out_of_t
 }
 
 #[test]
-fn a_contaminant_whose_peak_runs_into_the_genomes_is_known_by_its_contigs() {
-    for (coverage, is_sure) in [(8, true), (10, false)] {
+fn thin_contigs_draw_a_doubt_and_overrule_no_size() {
+    for coverage in [8, 10] {
         let mut sample = Sample::new(14);
         let genome = sample.random(150_000);
         for haplotype in [sample.mutated(&genome, 500), genome] {
             sample.read(&haplotype, 10);
         }
+        // These are the reads of a contaminant, and also those of a part of the genome that is read thinly.
         for _ in 0..6 {
             let piece = sample.random(12_000);
             sample.read(&piece, coverage);
         }
-        let run = sample.assemble("");
-        let warnings = run["warnings"].to_string();
-        // At half of the depth, these are also the reads of a diploid of which one haplotype has the pieces.
-        assert_eq!(warnings.contains("the reads show contamination"), is_sure, "{warnings}");
-        assert_eq!(warnings.contains("if they are foreign, give --genome-size 1"), !is_sure, "{warnings}");
-        if is_sure {
-            assert_size(&run, 150_000);
-        }
+        let warnings = sample.assemble("--genome-size 222k")["warnings"].to_string();
+        assert!(!warnings.contains("fits no peak") && !warnings.contains("contamination"), "{warnings}");
+        let warnings = sample.assemble("")["warnings"].to_string();
+        assert!(!warnings.contains("the reads show contamination"), "{warnings}");
+        assert!(warnings.contains("if they are foreign, give --genome-size 1"), "{warnings}");
     }
 }
 
 #[test]
-fn a_deep_molecule_is_left_out_of_the_size_though_it_is_in_pieces() {
+fn a_deep_molecule_in_pieces_draws_a_doubt_with_the_size_without_it() {
     let mut sample = Sample::new(15);
     let (genome, circle) = (sample.random(30_000), sample.random(3000));
     sample.read(&genome, 15);
@@ -73,10 +71,22 @@ fn a_deep_molecule_is_left_out_of_the_size_though_it_is_in_pieces() {
         sample.read_circle(&variant, 500);
     }
     for options in ["", "--single"] {
-        let run = sample.assemble(options);
-        assert_size(&run, genome.len());
-        assert!(run["warnings"].to_string().contains("cannot tell those from a tandem array"), "{}", run["warnings"]);
+        let warnings = sample.assemble(options)["warnings"].to_string();
+        let (_, size) = warnings.split_once("if they are such pieces, give --genome-size ").expect(&warnings);
+        let kilobases: f64 = size.split_once('k').unwrap().0.parse().unwrap();
+        assert!((27.0..33.0).contains(&kilobases), "{warnings}");
     }
+}
+
+#[test]
+fn tandem_arrays_count_towards_the_size() {
+    let mut sample = Sample::new(16);
+    let mut genome = sample.random(25_000);
+    for unit in [500, 900, 1200, 1500] {
+        genome += &(sample.random(unit).repeat(30) + &sample.random(25_000));
+    }
+    sample.read(&genome, 25);
+    assert_size(&sample.assemble(""), genome.len());
 }
 
 #[test]

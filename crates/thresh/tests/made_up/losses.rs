@@ -182,6 +182,19 @@ fn a_chain_of_frequent_errors_is_known_by_its_strand() {
 }
 
 #[test]
+fn the_ends_of_a_linear_plasmid_are_not_taken_for_errors() {
+    let mut sample = Sample::new(1);
+    let (element, ends) = (sample.random(1300), [sample.random(350), sample.random(350)]);
+    let genome = Vec::from_iter((0..5).map(|_| sample.random(16_000))).join(&element);
+    let plasmid = [ends[0].clone(), sample.random(12_000), ends[1].clone()].join(&element);
+    sample.read(&genome, 50);
+    sample.read(&plasmid, 250);
+    sample.assemble("");
+    let found = share_found(&ends.map(|it| it[100..250].to_owned()), &sample.sequences("out/contigs.fa"));
+    assert_eq!(found, 1.0);
+}
+
+#[test]
 fn errors_that_lie_close_together_are_not_taken_for_the_flanks_of_a_repeat() {
     let mut sample = Sample { error_spacing: 125, ..Sample::new(2) };
     sample.make_errors_uneven(2.0);
