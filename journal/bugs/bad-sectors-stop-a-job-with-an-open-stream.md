@@ -15,3 +15,7 @@ a partly read disk goes by the latest manifest, and not by that disk's own. Afte
 batches, where the job had waited before.
 
 That rule [is gone](later-epoch-of-a-minority-hides-an-unread-folder.md).
+
+**A later check.** The original case finishes with the right contigs, and so does one with a bad sector in the body of a batch. A single bad
+sector in a header pauses a resumed job of two, three or five nodes, which used to finish. It goes on once the sector can be read or the
+folder is removed.

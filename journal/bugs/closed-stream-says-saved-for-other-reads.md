@@ -17,3 +17,7 @@ The simulator's client likewise asks for no acknowledgement of a batch in doubt,
 
 **Independent check.** In the original case the client now fails, and says that the list cannot be read. The old test did demand that a
 wrong batch be acknowledged, and the new one sends the same batches and is stricter.
+
+**A later check.** By reading, the simulator's old client was wrong, since it asked for acknowledgements of batches in doubt, which `submit`
+never does. Every acknowledgement that it does get is judged as before. Unlike `submit`, it does not confirm those batches afterwards, so
+the simulator does not judge that later report.

@@ -14,3 +14,7 @@ Other reads were assembled, with exit 0. So they were with two old disks beside 
 **Changed tests.** `bad_sectors_do_not_stop_a_job_with_an_open_stream` came with that exception, and had a case for it, which is removed. The new test demands the opposite.
 
 **Cost.** See the first fix.
+
+**Independent check.** The original case on seven nodes now waits, also after a second start. The removed test case demanded the exception
+that had let other reads in, and the new test demands the wait. The cost is real: one bad sector in a header now stops a resumed job with an
+open stream, even a job of two nodes of which the sound one has run on.

@@ -16,3 +16,6 @@ A tester of this fix found the same of a local job with `--secret-file`, whose i
 
 **Independent check.** Peers with a new secret now resume, and refuse other reads. A local job whose `--secret-file` was renewed still set
 its folders aside, took other reads and exited with 0.
+
+**A later check.** A local job with a renewed secret now resumes, and refuses other reads in place of its acknowledged ones. The state of an
+earlier build is still refused rather than passed over.

@@ -33,3 +33,7 @@ waiting would mend it.
 
 Those are mended: [the later epoch and two old disks](later-epoch-of-a-minority-hides-an-unread-folder.md), [the missing manifest](unread-folder-without-a-manifest-is-deleted.md),
 [the retry](waiting-job-gives-blank-nodes-a-manifest.md) and [the full disk](full-disk-without-bindings-stops-a-resumed-job.md).
+
+**A later check.** The job waits for the unreadable folder under `--peers` and `srun`, and goes on by itself when the disk recovers. A sick
+node that restarts while two others run on stops nothing. A new job with a stream beside a disk that cannot be listed could wait too, so
+that remainder is a choice for availability.

@@ -19,3 +19,7 @@ The tests of the swap, which kill a writer at each call, show that true leftover
 
 **Cost.** Under `--parts`, one more hidden file and two more syncs for each node. Leftovers are read through before they are deleted, and one that is damaged, or was left by an earlier
 version, has to be removed by hand. So have the parts in a copy of OUT that has neither the manifest nor the hidden files.
+
+**Independent check.** Gathered parts, and an edited one with an old time, were refused and kept, while copies of OUT with or without the
+hidden files were replaced as asked. In 224 rounds with one or all nodes killed around publishing, the next command always succeeded. The
+changed tests are as strict, except that the swap's would not notice a slip that is left behind.

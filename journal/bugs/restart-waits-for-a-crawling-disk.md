@@ -10,3 +10,6 @@ The others cannot go on without it, and the judge finds no progress.
 **What was tried.** With that part, the others waited, but the judge still found no progress, since it does not count the check. So the judge may be wrong. It is unchanged.
 
 **Test.** `a_restart_that_needs_a_crawling_disk_is_expected_to_take_too_long`.
+
+**Independent check.** The bug is open, and its seed was not run again. The judge's limit is unchanged, and the test expects the very
+failure that the entry describes.

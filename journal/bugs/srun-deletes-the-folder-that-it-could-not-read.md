@@ -13,3 +13,6 @@ sets a folder with that note aside. There is one way to clear it away now, for a
 **Test.** `a_folder_that_could_not_be_read_outlasts_the_success_of_srun_and_of_a_local_job`, which also restarts the node. Without the fix the folder is gone.
 
 **Cost.** One synced write when a node meets such a folder. If the node is killed before the end, as those of a local job are, the folder is set aside even where it could have been deleted.
+
+**Independent check.** The original case now pauses before it can take other reads. Under `--peers`, a folder that was unreadable for a
+while was set aside after the success, also when its node had been restarted in between. Jobs with sound disks left no folder behind.

@@ -25,6 +25,7 @@ shown the client that it did. That happened in 3 of 200 simulated runs that heal
 
 **Changed tests.** The judge accepts that failure, and the end of the nodes that have heard of the stop, only while its own reckoning says that they lack the witnesses to go on.
 It also lets such nodes fail for want of the first member if that has been stopped, and has succeeded, beyond a partition that never heals. Seed 10001799 does that, with or without the fix.
+After the check below, that too needs the judge to have found a want of witnesses itself.
 
 **Cost.** A `stop` that fails can take up to eight seconds more if nodes are silent. One that is not final within a second makes a connection to every node.
 

@@ -9,3 +9,6 @@
 **Fix.** Unread files of batches show that the job is not new, so a job with a stream waits for them. If it goes on all the same, as under `--gone`, the folder is set aside.
 
 **Test.** `unread_batches_are_awaited_beside_two_old_disks_and_without_any_manifest`, for the wait.
+
+**Independent check.** The original case now pauses and names the node, and takes no other reads. Setting such a folder aside under `--gone`
+was read but not run.

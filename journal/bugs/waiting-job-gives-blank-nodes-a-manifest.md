@@ -11,3 +11,6 @@
 **Test.** `a_folder_of_another_rank_is_awaited_though_it_lies_beside_one_that_is_in_use`, whose second start does not pause without the fix.
 
 **Cost.** A node's hello has one more case.
+
+**Independent check.** The original case on seven nodes now waits at the second start too, and names the folder. Six nodes that shared three
+state folders resumed without a pause when they had no batches, a single batch, or one folder lost.

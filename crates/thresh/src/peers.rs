@@ -1,5 +1,6 @@
 //! Starts one node of a job whose addresses the user has listed with `--peers`.
 
+use std::collections::BTreeMap;
 use std::net::TcpListener;
 use std::path::Path;
 use std::sync::Arc;
@@ -108,7 +109,9 @@ fn run_without_folder(
     let inputs = saved.as_ref().map_or(inputs, |(attempt, ..)| attempt.inputs.clone());
     let mut config = configure(job, (peers, node_id), inputs, mark)?;
     let (is_full, is_read) = (disk.is_full(), saved.is_some());
-    let is_folder_unread = !(is_read || is_full && unless_hung(job, || has_no_folder(job, mark, node_id)));
+    let listing = if disk.hangs() { None } else { unless_hung(job, || list_folders(job, mark, node_id)) };
+    let is_folder_unread = !is_read && listing.as_ref().is_none_or(|it| it.has_own);
+    config.jobs_beside = listing.map(|it| it.beside).unwrap_or_default();
     if let Some((attempt, files, finished_jobs)) = saved {
         (config.published, config.finished_jobs) = (published, finished_jobs);
         attempt.doubt_streams_of_other_command(job, &mut config);
@@ -146,12 +149,21 @@ fn find_saved_state(job: &Job, mark: Mark, node_id: usize, nodes: usize) -> Opti
     can_be_opened.then_some((attempt, files, finished_jobs))
 }
 
-/// Whether it is certain that this node has left no folder of the job here.
-fn has_no_folder(job: &Job, mark: Mark, node_id: usize) -> bool {
-    let Some(state) = StateDir::existing(job) else { return matches!(StateDir::path_of(job).try_exists(), Ok(false)) };
-    resume::command_digest(job)
-        .and_then(|it| resume::candidates(&state, node_id, mark, it))
-        .is_ok_and(|it| it.is_empty())
+/// Which folders of the job a sick disk has.
+#[derive(Default)]
+struct Listing {
+    has_own: bool,
+    /// See [`Config::jobs_beside`].
+    beside: BTreeMap<(u64, usize), String>,
+}
+
+/// It gives `None` if the disk cannot even be listed.
+fn list_folders(job: &Job, mark: Mark, node_id: usize) -> Option<Listing> {
+    let Some(state) = StateDir::existing(job) else {
+        return matches!(StateDir::path_of(job).try_exists(), Ok(false)).then(Listing::default);
+    };
+    let has_own = !resume::candidates(&state, node_id, mark, resume::command_digest(job).ok()?).ok()?.is_empty();
+    Some(Listing { has_own, beside: resume::jobs_beside(job, &state, mark, node_id).ok()? })
 }
 
 /// Deleting takes no room. Only the manifests say which folders are of the job that has succeeded. A folder that the job

@@ -195,11 +195,13 @@ impl Judge {
             let unnoticed =
                 record.harms.iter().filter(|harm| harm.is_hidden && self.holds(&harm.before, input, ordinal));
             holders.extend(unnoticed.filter(|_| !has_patrolled).map(|harm| harm.node));
-            // No patrol can restore a batch whose copies have all rotted since it was assembled.
-            let has_rotted =
-                |harm: &Harm| harm.is_hidden && harm.when > team_formed && self.holds(&harm.before, input, ordinal);
-            if holders.is_empty() {
-                holders.extend(record.harms.iter().filter(|it| has_rotted(it)).map(|harm| harm.node));
+            // No patrol can restore a batch whose copies have all rotted since it was assembled, at about one time.
+            if holders.is_empty() && record.has_lost_batch {
+                let has_hit =
+                    |it: &&Harm| it.is_hidden && it.when > team_formed && self.holds(&it.before, input, ordinal);
+                let last = record.harms.iter().filter(has_hit).map(|it| it.when).max().unwrap_or_default();
+                let lately = record.harms.iter().filter(has_hit).filter(|it| it.when + PATROL_LIMIT > last);
+                holders.extend(lately.map(|it| it.node));
             }
             assert!(holders.len() >= 2, "promise 1: batch {ordinal} of input {input} is left on nodes {holders:?}");
         }

@@ -219,14 +219,39 @@ fn unread_batches_are_awaited_beside_two_old_disks_and_without_any_manifest() {
 }
 
 #[test]
-fn a_disk_that_has_always_been_full_is_not_awaited() {
-    let mut job = Setup { shares_state_dir: false, ..Setup::nodes(3) }.prepare();
-    job.change(|script| script.disks = [(2, DiskFault::FullFromTheStart)].into());
-    job.release_all();
+fn a_disk_that_has_always_been_full_or_read_only_is_not_awaited() {
+    for fault in [DiskFault::FullFromTheStart, DiskFault::Unusable(Some(libc::EROFS))] {
+        let mut job = Setup { shares_state_dir: false, ..Setup::nodes(3) }.prepare();
+        job.change(|script| script.disks = [(2, fault)].into());
+        job.release_all();
+        job.start_all();
+        job.half_saved();
+        job.kill(job.all());
+        job.start_all();
+        job.stream().finish();
+        job.succeeds();
+    }
+}
+
+#[test]
+fn a_folder_of_another_rank_is_awaited_on_a_full_disk_too() {
+    let mut job = known_only_to_node_2(&[0], &[]);
+    fs::remove_dir_all(job.path(&job.state_dir(1))).unwrap();
+    fs::rename(job.path(&job.state_dir(2)), job.path(&job.state_dir(1))).unwrap();
+    job.change(|script| script.disks = [(1, DiskFault::FullFromTheStart)].into());
     job.start_all();
+    job.await_pause("under another rank");
+}
+
+#[test]
+fn one_of_two_nodes_that_cannot_read_its_batches_is_not_awaited_if_the_other_has_run_on() {
+    let mut job = Setup { shares_state_dir: false, ..Setup::nodes(2) }.run();
     job.half_saved();
-    job.kill(job.all());
-    job.start_all();
+    job.kill([0]);
+    job.change(|script| script.disks = [(0, DiskFault::BatchesFail)].into());
+    job.start_node(0);
+    assert_refused(job.stream().submit(1, &SAMPLE.batches[2]), "other reads");
+    fill_disks(&job, &[]);
     job.stream().finish();
     job.succeeds();
 }

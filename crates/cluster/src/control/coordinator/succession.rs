@@ -237,10 +237,13 @@ fn without_folders(roster: &Roster, manifest: &JobManifest) -> Option<String> {
     let new = || roster.followers.iter().filter(|(_, it)| it.report.job.is_none());
     let has_state = |it: &Follower| it.manifest_job == Some(manifest.job);
     let is_resumed = roster.followers.values().any(has_state);
-    // Other reads can take the place of acknowledged ones while a stream is open, unless most of the team have run on. An old
-    // disk looks like a sound one, so no other makes up for one that is unread.
+    // Other reads can take the place of acknowledged ones while a stream is open, unless most of the team have run on, or all
+    // but one. An old disk looks like a sound one, so no other makes up for one that is unread.
     let has_run_on = |node| roster.followers.get(&node).is_some_and(|it| it.report.job.is_some());
-    let may_forget = manifest.job == 0 || manifest.has_open_stream() && !are_most(roster, manifest, has_run_on);
+    let could_acknowledge =
+        (0..roster.nodes()).filter(|&node| !has_run_on(node)).count() >= roster.config.spec.copies();
+    let may_forget =
+        manifest.job == 0 || manifest.has_open_stream() && could_acknowledge && !are_most(roster, manifest, has_run_on);
     let has_gaps = |it: &Follower| may_forget && matches!(it.hello.past, Past::PartlyRead { .. });
     let is_unread = |it: &Follower| it.hello.past == Past::OutOfReach || has_gaps(it);
     // A job of which no disk has a trace is new.

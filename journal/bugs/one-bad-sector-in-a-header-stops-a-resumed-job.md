@@ -1,0 +1,14 @@
+# One bad sector in a header stopped a job of two nodes, though the other had run on
+
+**Found by.** A tester of [the fix](later-epoch-of-a-minority-hides-an-unread-folder.md), which had caused it.
+
+**How it showed.** The first of two nodes was restarted with a bad sector while a stream was open. The job waited for that disk.
+
+**Cause.** The node that had run on was not most of the team. But it knew all that had been acknowledged, since no node acknowledges alone.
+
+**Fix.** Nobody waits if all nodes but one have run on.
+
+If most nodes have been restarted, the job still waits, as the tester also saw. That is the cost of the earlier fix: the sector may hide the only binding of an acknowledged batch, and it cannot be known
+whether the other disks are old. The pause says how to give the folder up.
+
+**Test.** `one_of_two_nodes_that_cannot_read_its_batches_is_not_awaited_if_the_other_has_run_on`, which pauses without the fix.
