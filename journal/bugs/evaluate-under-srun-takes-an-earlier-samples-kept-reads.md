@@ -16,7 +16,7 @@ A copy of the contigs says nothing of its job. If its hosts have just one kept j
 **Test.** `each_sample_that_was_staged_at_one_path_is_judged_by_its_own_kept_reads`, `an_earlier_samples_kept_reads_do_not_stand_in_for_those_of_one_that_has_kept_none` and
 `a_kept_stream_is_evaluated_with_one_new_host_and_not_on_the_hosts_of_another_sample`. Each fails without the fix.
 
-**Cost.** An assembly in its OUT is no longer judged by the kept reads of a separate job of the same files. Those are read again, and if they are gone, a copy of the contigs has to be named.
+**Cost.** An assembly in its OUT is no longer judged by the kept reads of a separate job, unless that [has read the very same files](reads-kept-by-an-evaluation-serve-no-second-one.md). Those are read again, and if they are gone, a copy of the contigs has to be named.
 
 **Independent check.** With links, an empty file, parts, unitigs, a stream beside a file, and three samples on overlapping hosts, each
 assembly was judged by its own reads or refused. But `evaluate --force` into an OUT whose earlier evaluation had kept its state still took

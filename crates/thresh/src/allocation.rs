@@ -36,15 +36,17 @@ fn ask_for_mebibytes(patience: Duration) -> Option<u64> {
     let (job, step, cores) = (variable::<String>("SLURM_JOB_ID")?, step()?, cores()?);
     let ask = |kind: &'static str, id: String, share: fn(&str, usize) -> Option<f64>| {
         let (sender, answer) = mpsc::channel();
-        std::thread::spawn(move || sender.send(scontrol(&["show", kind, &id]).and_then(|it| share(&it, cores))));
+        std::thread::spawn(move || sender.send(scontrol(&["show", kind, &id]).map(|it| share(&it, cores))));
         answer
     };
     let (began, mut answers) = (Instant::now(), vec![ask("step", format!("{job}.{step}"), share_of_step)]);
     answers.extend(mebibytes_in_environment().is_none().then(|| ask("job", job, share_of_job)));
-    let shares = Vec::from_iter(answers.iter().map(|it| it.recv_timeout(patience.saturating_sub(began.elapsed()))));
-    if shares.iter().any(Result::is_err) {
+    let wait = |answer: &mpsc::Receiver<_>| answer.recv_timeout(patience.saturating_sub(began.elapsed())).ok()?;
+    let shares: Vec<Option<Option<f64>>> = answers.iter().map(wait).collect();
+    if shares.contains(&None) {
         tracing::warn!(
-            "scontrol has not answered in {patience:.0?}, so any --mem of srun itself may be exceeded; keep --memory within it"
+            "scontrol has failed or has not answered in {patience:.0?}, so any --mem of srun itself may be exceeded; keep \
+             --memory within it"
         );
     }
     // A site that does not manage memory has Slurm count 1M for each host.

@@ -7,7 +7,7 @@
 //! | `args`, `lanes`, `inputs`, `setup` | From the command line to a node's configuration |
 //! | `state`, `output`, `lock` | The two folders of a job, and the locks on them |
 //! | `listing` | The file by which clients find a job |
-//! | `resume`, `discard` | Whether the state folder holds this job, and whether what it holds may be deleted |
+//! | `resume`, `samples`, `discard` | Whether the state folder holds this job, and whether what it holds may be deleted |
 //! | `machine`, `allocation`, `slurm_step` | What this machine has, and what Slurm has given to this process |
 //! | `input_size`, `demand`, `resources` | The size and needs of the input, and the share of each node |
 //! | `memory`, `allocator` | Keeping a process within its memory |
@@ -40,6 +40,7 @@ mod pipe_memory;
 mod plan;
 mod resources;
 mod resume;
+mod samples;
 mod setup;
 mod sick_disk;
 mod slurm;

@@ -18,7 +18,7 @@
 use std::collections::BTreeMap;
 use std::fs::{File, TryLockError};
 use std::ops::Range;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use anyhow::{Result, bail, ensure};
 use thresh_cluster::{BEFORE_READER, Config, Declared, SavedJob, SourceKind, VERSION};
@@ -30,7 +30,7 @@ use crate::client::pipes::{Pipes, note_of};
 use crate::discard::{Cleanup, Reason, clear_away};
 use crate::lock::TIME_TO_DIE;
 use crate::state::{FirstAttempt, NodeDir, STATE, StateDir, unless_hung};
-use crate::{inputs, setup};
+use crate::{inputs, samples, setup};
 
 /// The mark of a job. `origin` must differ between jobs that the user has not given different names.
 pub fn identity(job: &Job, origin: &[&[u8]]) -> Mark {
@@ -46,14 +46,10 @@ pub fn local_identity(job: &Job) -> Mark {
 
 /// A digest of the names of a command's reads.
 pub fn reads_digest(job: &Job) -> Result<u64> {
-    Ok(digest_of_names(job.assembly.paths()?, job.cluster.stream.clone()))
-}
-
-/// The same, given those names.
-pub fn digest_of_names(mut paths: Vec<PathBuf>, mut streams: Vec<String>) -> u64 {
+    let (mut paths, mut streams) = (job.assembly.paths()?, job.cluster.stream.clone());
     paths.sort();
     streams.sort();
-    xxh3_64(format!("{:?}", (paths, streams)).as_bytes())
+    Ok(xxh3_64(format!("{:?}", (paths, streams)).as_bytes()))
 }
 
 /// See [`FirstAttempt::command`].
@@ -289,6 +285,11 @@ impl Attempt {
                     "the job in {place} has finished, and its streams are closed; add --use-saved-pipes to assemble \
                      those reads again, or remove the state folder to submit others"
                 );
+                // A node of --peers may never have had a file, which the others then compare.
+                let never_had = is_peer && earlier.inputs.iter().any(|input| input.kind == SourceKind::AbsentFile);
+                if earlier.has_succeeded && (has_streams || !absent.is_empty() && !never_had) {
+                    ensure_same_sample(job, state, &folders)?;
+                }
                 if let Some((name, others)) = absent.split_first() {
                     let more = if others.is_empty() { String::new() } else { format!(" and {} more", others.len()) };
                     tracing::warn!("cannot find {name}{more}; going on with the reads that the job has saved");
@@ -380,6 +381,22 @@ impl Attempt {
         first.create_folder(state, self.own.start, self.mark)?;
         Ok((first, self.pipes))
     }
+}
+
+/// Fails if a result shows that the command may mean other reads than those which the folders have kept.
+fn ensure_same_sample(job: &Job, state: &StateDir, folders: &[NodeDir]) -> Result<()> {
+    let (results, saved) = (samples::witnesses(job), folders.iter().filter_map(|it| it.saved_job().ok()?));
+    let saved = Vec::from_iter(saved);
+    let Some(result) = results.first().filter(|_| !saved.is_empty()) else { return Ok(()) };
+    let remedy = if job.evaluated.is_empty() { "choose another OUT" } else { "name a copy of the assembly" };
+    ensure!(
+        results.iter().any(|result| saved.iter().any(|it| result.speaks_for(it))),
+        "{} was not made of the reads that this command finds kept in {}, which may be another sample's; if its own \
+         were kept, give their --state-dir and a new OUT, or to use these all the same, {remedy}",
+        result.out.display(),
+        state.path().display()
+    );
+    Ok(())
 }
 
 /// Whether the folders hold a job with a stream, which has taken these inputs in place of damaged ones, or will do so.

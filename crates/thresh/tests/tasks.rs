@@ -225,6 +225,58 @@ fn an_earlier_samples_kept_reads_do_not_stand_in_for_those_of_one_that_has_kept_
 }
 
 #[test]
+fn a_finished_assembly_is_not_replaced_by_that_of_an_earlier_samples_kept_reads() {
+    let sandbox = two_samples();
+    assemble_staged(&sandbox, 0, [1, 2, 3], "a", "--keep-state");
+    assemble_staged(&sandbox, 1, [3, 4, 5], "b", "");
+    let tasks = start_with_own_disks(&sandbox, 2, [1, 2, 3], &format!("assemble {OPTIONS} --force -o b reads.fq"));
+    assert_all_refuse(&sandbox, tasks, "reads.fq: No such file");
+    assert_ne!(sandbox.read("a/contigs.fa"), sandbox.read("b/contigs.fa"));
+}
+
+/// Starts a command with one `--state-dir`, as three tasks or as a local job.
+fn start_either(sandbox: &Sandbox, is_local: bool, step: usize, args: &str) -> Vec<Running> {
+    let args = format!("{args} --state-dir kept reads.fq");
+    if is_local { vec![sandbox.start(&args)] } else { start_step(sandbox, step, &[0; 3], &args) }
+}
+
+/// Leaves `a.fq` staged and assembled, and its reads kept by an evaluation into `a-judged`.
+fn kept_by_an_evaluation(is_local: bool) -> Sandbox {
+    let sandbox = two_samples();
+    sandbox.write("reads.fq", sandbox.read("a.fq"));
+    for (step, args) in [(0, format!("assemble {OPTIONS} -o a")), (1, format!("{} --keep-state", evaluation("a")))] {
+        assert!(codes(start_either(&sandbox, is_local, step, &args)).iter().all(|&code| code == 0));
+    }
+    sandbox
+}
+
+#[test]
+fn an_evaluation_into_a_used_out_does_not_take_the_last_samples_kept_reads() {
+    for is_local in [false, true] {
+        let sandbox = kept_by_an_evaluation(is_local);
+        let start = |step, args: &str| start_either(&sandbox, is_local, step, args);
+        sandbox.write("reads.fq", sandbox.read("b.fq"));
+        assert!(codes(start(2, &format!("assemble {OPTIONS} --force --keep-state -o b"))).iter().all(|&it| it == 0));
+        fs::remove_file(sandbox.path("reads.fq")).unwrap();
+        let into_used_out = evaluation("b").replace("b-judged", "a-judged --force");
+        assert_all_refuse(&sandbox, start(3, &into_used_out), "may be another sample's");
+        assert!(codes(start(4, &evaluation("b"))).iter().all(|&code| code == 0));
+        assert_eq!(sandbox.read("b-judged/errors.bed"), "");
+    }
+}
+
+#[test]
+fn reads_that_an_evaluation_has_kept_serve_another_once_their_file_is_gone() {
+    for is_local in [false, true] {
+        let sandbox = kept_by_an_evaluation(is_local);
+        fs::remove_file(sandbox.path("reads.fq")).unwrap();
+        let tasks = start_either(&sandbox, is_local, 2, &evaluation("a").replace("a-judged", "again"));
+        assert!(codes(tasks).iter().all(|&code| code == 0));
+        assert_eq!(sandbox.read("again/errors.bed"), "");
+    }
+}
+
+#[test]
 fn a_kept_stream_is_evaluated_with_one_new_host_and_not_on_the_hosts_of_another_sample() {
     let sandbox = two_samples();
     for (step, hosts, sample) in [(0, [1, 2, 3], "a"), (1, [4, 5, 6], "b")] {
@@ -480,4 +532,16 @@ fn the_memory_of_a_step_is_kept_though_the_controller_is_slow_to_tell_it() {
     assert_eq!(codes(tasks.collect()), [0; 2]);
     let logs = sandbox.list("").into_iter().filter(|name| name.starts_with("process-"));
     assert_eq!(logs.filter(|name| sandbox.read(name).contains("has 1 threads and 225 MiB")).count(), 2);
+}
+
+#[test]
+fn a_task_warns_if_the_controller_fails_to_tell_the_memory_of_its_step() {
+    let sandbox = sandbox();
+    std::os::unix::fs::symlink("/bin/false", sandbox.path("scontrol")).unwrap();
+    let path = format!("{}:{}", sandbox.path("").display(), std::env::var("PATH").unwrap());
+    let mut tasks = sandbox.tasks(0, &[0; 2], &format!("assemble {OPTIONS} -o out 0.fq 1.fq"));
+    let tasks = tasks.iter_mut().map(|task| sandbox.spawn(task.env("PATH", &path).env("SLURM_CPUS_ON_NODE", "2")));
+    assert_eq!(codes(tasks.collect()), [0; 2]);
+    let logs = sandbox.list("").into_iter().filter(|name| name.starts_with("process-"));
+    assert_eq!(logs.filter(|name| sandbox.read(name).contains("--mem of srun itself may be exceeded")).count(), 2);
 }

@@ -6,8 +6,8 @@
 //! no task replaces what another has written.
 //!
 //! A job is known by the folder that has its record, its *home*. A command with another OUT takes up only a job that has
-//! succeeded and kept its state, and only if it names the same reads. Names can be used again for the next sample, so an
-//! assembly of reads with those names is judged only by the job that has made it.
+//! succeeded and kept its state, and only if it names the same reads. Names can be used again for the next sample, so
+//! [`samples`] decides which of them are meant.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
@@ -16,14 +16,14 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
-use thresh_cluster::{Declared, JobSpec, Provenance};
-use thresh_files::{Mark, MarkedFolder, out};
+use thresh_cluster::Declared;
+use thresh_files::{Mark, MarkedFolder};
 
-use super::peer_list::{Claim, Current, Folder, Lineage};
+use super::peer_list::{Claim, Current, Folder, Lineage, Needs};
 use crate::args::Job;
 use crate::discard::{Reason, clear_away};
 use crate::resume::{self, Found};
-use crate::setup;
+use crate::samples::{self, Witness};
 use crate::slurm_step::Step;
 use crate::state::{LINEAGE_PREFIX, NodeDir, STATE, StateDir, read_json};
 
@@ -59,14 +59,18 @@ pub struct Lineages<'a> {
 
 impl<'a> Lineages<'a> {
     /// The jobs whose folders in `state` this command may mean, if its own has no record.
-    pub fn kept(&self, job: &Job, lacks_files: bool) -> Result<Vec<Current>> {
-        if lacks_files && let Some(current) = self.set_aside()? {
+    pub fn kept(&self, job: &Job, needs: Needs) -> Result<Vec<Current>> {
+        if needs.lacks_files
+            && let Some(current) = self.set_aside()?
+        {
             return Ok(vec![current]);
         }
         if job.cluster.state_dir.is_none() {
             return Ok(Vec::new());
         }
-        let results = Vec::from_iter(job.evaluated.iter().filter_map(|path| result_beside(job, path, self.reads)));
+        // An assembly of reads that are at hand means those, whatever it replaces.
+        let is_in_doubt = needs.wants_saved_reads || !job.evaluated.is_empty();
+        let results = if is_in_doubt { samples::witnesses(job) } else { Vec::new() };
         let in_place = Vec::from_iter(self.state.node_numbers()?.into_iter().map(|node| self.state.node(node)));
         let kept = self.kept_in(job, &in_place, &results)?;
         // A job may have been set aside by the next sample at the same paths, so only its result speaks for it then.
@@ -90,7 +94,7 @@ impl<'a> Lineages<'a> {
         Ok(())
     }
 
-    fn kept_in(&self, job: &Job, folders: &[NodeDir], results: &[(JobSpec, u64)]) -> Result<Vec<Current>> {
+    fn kept_in(&self, job: &Job, folders: &[NodeDir], results: &[Witness]) -> Result<Vec<Current>> {
         let mut kept = BTreeMap::new();
         for folder in folders {
             // The folder may be anybody's. If it is this job's and cannot be read, the reads are taken from their files.
@@ -98,11 +102,10 @@ impl<'a> Lineages<'a> {
             if kept.contains_key(&lineage) || reads != self.reads {
                 continue;
             }
-            let has_made = |(spec, id): &(JobSpec, u64)| {
-                folder.saved_job().is_ok_and(|it| it.is_some_and(|it| it.may_have_published(spec, *id)))
-            };
+            let speaks_for_it =
+                |result: &Witness| folder.saved_job().is_ok_and(|it| it.is_some_and(|it| result.speaks_for(&it)));
             if folder.first_attempt()?.is_some_and(|first| first.has_succeeded)
-                && (results.is_empty() || results.iter().any(has_made))
+                && (results.is_empty() || results.iter().any(speaks_for_it))
             {
                 let current = Self::open(job, Path::new(&home), self.state)?.current;
                 kept.insert(lineage, current.filter(|it| it.lineage == lineage));
@@ -238,20 +241,6 @@ impl<'a> Lineages<'a> {
 
 fn identity(job: &Job, home: &Path) -> Mark {
     resume::identity(job, &[b"slurm", home.as_os_str().as_encoded_bytes()])
-}
-
-/// If an assembly lies in the OUT of a job with this command's name and these names of reads, gives what that job was
-/// asked for, and the id of its result.
-fn result_beside(job: &Job, assembly: &Path, reads: u64) -> Option<(JobSpec, u64)> {
-    let assembly = assembly.canonicalize().unwrap_or(assembly.to_owned());
-    let id = out::finished(assembly.parent()?).ok()??;
-    let request = out::request_of(assembly.parent()?, id)?;
-    let Provenance { files, streams, .. } = Deserialize::deserialize(&request["reads"]).ok()?;
-    let paths = files.into_iter().flat_map(|lane| lane.paths.into_files()).map(PathBuf::from).collect();
-    let is_alike = resume::digest_of_names(paths, streams) == reads
-        && request["job_name"].as_str() == job.cluster.job_name.as_deref();
-    let (options, parts) = (Deserialize::deserialize(&request["options"]).ok()?, request["parts"] == true);
-    is_alike.then_some((JobSpec { options, parts, evaluation: None, ..setup::spec(job, Vec::new()).ok()? }, id))
 }
 
 /// The record of a job, as any build can read it.

@@ -161,7 +161,7 @@ fn look_around<'a>(
 ) -> Result<(Lineages<'a>, Findings)> {
     let (mut lineages, mut findings) = (Lineages::open(job, shared.path(), state)?, Findings::default());
     if lineages.current().is_none() {
-        findings.kept = lineages.kept(job, needs.lacks_files)?;
+        findings.kept = lineages.kept(job, needs)?;
         let namesakes = [namesakes::of_srun(job)?, namesakes::local(job, shared)?, namesakes::local(job, state)?];
         let kept_elsewhere = || lineages.kept_elsewhere(job).filter(|_| needs.wants_saved_reads);
         findings.objection = namesakes.into_iter().flatten().next().or_else(kept_elsewhere);

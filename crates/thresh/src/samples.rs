@@ -1,0 +1,72 @@
+//! Tells kept reads from those of another sample, whose reads had the same names.
+//!
+//! Once a file is gone or a stream is closed, only a finished result shows which reads a command means by that name.
+
+use std::path::{Path, PathBuf};
+
+use serde::Deserialize;
+use thresh_cluster::{JobSpec, SavedJob, SourceKind};
+use thresh_files::out;
+use thresh_reads::{Lane, Stamp};
+
+use crate::args::Job;
+use crate::setup;
+
+/// A finished result of a job with this command's name and these names of reads.
+pub struct Witness {
+    pub out: PathBuf,
+    id: u64,
+    spec: JobSpec,
+    reads: Reads,
+}
+
+/// The part of a [`thresh_cluster::Provenance`] that tells samples apart.
+#[derive(Deserialize)]
+struct Reads {
+    files: Vec<ReadFiles>,
+    streams: Vec<String>,
+}
+
+#[derive(Deserialize)]
+struct ReadFiles {
+    paths: Lane<String>,
+    stamps: Vec<Stamp>,
+}
+
+/// The results that hold the assemblies which a command evaluates or, if it assembles, the one that it would replace.
+pub fn witnesses(job: &Job) -> Vec<Witness> {
+    if job.evaluated.is_empty() {
+        return Vec::from_iter(Witness::find(job, &job.assembly.out));
+    }
+    let beside = |path: &PathBuf| Witness::find(job, path.canonicalize().unwrap_or(path.clone()).parent()?);
+    job.evaluated.iter().filter_map(beside).collect()
+}
+
+impl Witness {
+    fn find(job: &Job, out: &Path) -> Option<Self> {
+        let id = out::finished(out).ok()??;
+        let request = out::request_of(out, id)?;
+        let reads = Reads::deserialize(&request["reads"]).ok()?;
+        let paths = reads.files.iter().flat_map(|lane| lane.paths.clone().into_files()).map(PathBuf::from).collect();
+        let is_alike = sorted(paths) == sorted(job.assembly.paths().ok()?)
+            && sorted(reads.streams.clone()) == sorted(job.cluster.stream.clone())
+            && request["job_name"].as_str() == job.cluster.job_name.as_deref();
+        let (options, parts) = (Deserialize::deserialize(&request["options"]).ok()?, request["parts"] == true);
+        let spec = JobSpec { options, parts, evaluation: None, ..setup::spec(job, Vec::new()).ok()? };
+        is_alike.then(|| Self { out: out.to_owned(), id, spec, reads })
+    }
+
+    /// Whether that job has made this result, or has read the very files that it was made of.
+    pub fn speaks_for(&self, saved: &SavedJob) -> bool {
+        let was_read = |kind: &SourceKind| matches!(kind, SourceKind::File(facts) if self.reads.files.iter().any(|it| it.stamps.contains(&facts.stamp)));
+        saved.may_have_published(&self.spec, self.id)
+            || self.reads.streams.is_empty()
+                && saved.sources.len() == self.reads.files.len()
+                && saved.sources.iter().all(|source| was_read(&source.declared.kind))
+    }
+}
+
+fn sorted<T: Ord>(mut names: Vec<T>) -> Vec<T> {
+    names.sort();
+    names
+}
