@@ -35,3 +35,10 @@ a warning that doubts the ploidy instead. That would take a second profile after
 three and five nodes gave the same bytes. But clean genomes with uneven coverage are now called contaminated: 11 of 13 subsamples of the
 real wheat pairs at 10x got 37% to 76% of their size, and 7 of 8 bacteria that are three or four times as deep at the origin got about half.
 The old program had those right, so as it stands the fix does more harm than good.
+
+**Independent check.** Real reads and simulated profiles kept their sizes and warnings, and small contaminants beside polyploids were named
+more often. But clean genomes with a part at about two fifths of the depth, as under GC bias, are now said to be contaminated, and six of
+ten such fell from about 93% of their size to between 59% and 70%. Their exact size then "fit no peak", so stating the doubt does good,
+while leaving the thin contigs out of the size does more harm than good.
+
+That rule has since been [undone](true-size-is-overruled-by-thin-contigs.md).

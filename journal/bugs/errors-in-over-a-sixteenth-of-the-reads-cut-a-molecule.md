@@ -66,3 +66,14 @@ With uneven errors, the tester counted up to five times as many false alternates
 **Independent check.** In nine fresh circles with very uneven errors, wrong contigs fell from 11 to 1, and the reference and several nodes
 agreed, also in the least memory and with a node killed. But a plasmid beside a relative of 20 times its depth now moves from the contigs to
 the alternates, and a collapsed tandem array can get good pairs called unusable in a genome with few repeats.
+
+**A later check.** In fresh samples with errors that depend on the strand, false 31-mers in the contigs fell far more often than they rose,
+and the cluster gave the reference's bytes. But the true end of a linear molecule is on one strand too. In 7 of 12 samples with three copies
+or more and a repeat near the end, 250 to 450 bases of such ends left the contigs for the alternates, without a warning.
+
+**A later check.** Of four fresh circles at 1,500x with very uneven errors, the two without a piece in the nucleus were whole before and
+now, and the two with one are still mostly in the alternates, with 2 wrong contigs for 4. In two hexaploids with reads of 100 bases and many
+gaps in coverage, about 450 more true 31-mers of 400,000 are in no contig, probably by the rule of the strands, but fewer are in no file.
+The cluster wrote the same files as the reference on 1, 3 and 7 nodes, with little memory, and with a node killed.
+
+The ends of linear molecules have since been [mended](ends-of-a-linear-plasmid-are-taken-for-errors.md).

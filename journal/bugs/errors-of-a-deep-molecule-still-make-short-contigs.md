@@ -25,3 +25,7 @@ But a tester found that stretches at 7x to 8x which hold pieces of the molecule 
 **Independent check.** The former script passes, and about 150 fresh samples showed no new kind of wrong contig but the inexact consensus of
 a collapsed tandem array. Stretches at 7x or 8x that hold pieces of the molecule lost 17 to 163 more 31-mers in six of 21 samples, and fewer
 in five.
+
+**A later check.** Four fresh circles at 2,000x with 0.8% errors made no false contig, before or now. The looser test of an echo costs thin
+DNA that resembles a plasmid: six samples at 12x, with stretches 4% from a plasmid at 300x, have 1,756 of their 144,000 31-mers in no file,
+for 1,028 before.

@@ -13,3 +13,7 @@ The estimated size counts each copy of the molecule, so the true one still draws
 **What the reads cannot decide.** The same reads and the same assembly are those of a whole virus beside a trace of its host, which is rightly complete. So no default is right for both, and the promises now say so.
 
 **Test.** `evaluate_does_not_lower_its_threshold_to_a_trace_that_the_assembly_lacks` now also demands the second figure in the warning, and judges the same bytes with each of the two sizes. It fails without the fix.
+
+**Independent check.** With a nucleus of six times the molecule's length or more, the true size gave the true completeness, and so did the
+warning without a size, also if the assembly had a little of the nucleus. But 11 of 20 fresh assemblies of a molecule alone were still
+called complete with the true size, and drew no warning without it. All of those had a nucleus of under four times the molecule's length.

@@ -12,6 +12,8 @@
 
 A tester of this fix found the same of a local job with `--secret-file`, whose identity now leaves the secret out too: `a_local_job_resumes_with_a_new_secret`.
 
+**Changed tests.** `a_new_job_does_not_take_the_batches_that_an_old_one_saved_of_a_file_since_changed` made its second job a new one by another secret. It now does so by another name.
+
 **Cost.** Two samples with one name and one command are no longer told apart by their secrets.
 
 **Independent check.** Peers with a new secret now resume, and refuse other reads. A local job whose `--secret-file` was renewed still set

@@ -18,3 +18,9 @@ The other five genomes had about 40 contigs, so their molecules could be repeats
 **Cost.** A small genome with large tandem arrays draws the doubt too. Measuring takes one more pass over the lists of contigs and alternates.
 
 **Test.** [The script](../../tests/known/figures/molecule-in-pieces-counts-towards-the-size.py) is expected to fail. `a_deep_molecule_in_pieces_draws_a_doubt_with_the_size_without_it` covers the warning.
+
+**Independent check.** Of 35 fresh genomes beside a molecule in pieces, 13 had a better size and none a worse, though one was now a fifth
+too small. But six of ten small genomes with several tandem arrays fell to between 28% and 55% of their size, with the warning, and four of
+those had been right. Real reads and simulated profiles were unchanged.
+
+That rule has since been [undone](tandem-arrays-now-halve-a-right-size.md).

@@ -12,3 +12,10 @@ And beside so thin a genome, only a mean count of up to 2 was rare enough for an
 **Test.** `a_chain_of_errors_that_spoils_half_of_its_words_is_still_an_echo` finds a false contig in its first sample without the fix, and a cut and a false contig in its second.
 
 **Cost.** In 24 samples, 192 stretches at 7x each held a piece of a molecule at 2,500x. Of their 250,000 31-mers, 71 more are in no file, and 390 more are in the alternates instead of the contigs.
+
+**Independent check.** Sixteen fresh circles at 4,000x with 0.8% errors, beside other DNA at 7x, were each one exact contig, with no false
+contig of their own. They were so before the fix too, so this shows only that it does no harm there.
+
+**A later check.** Four fresh genomes of 12 kb at 2,000x with 0.8% errors, beside 60 kb at 12x, lacked nothing and had no false contig, but
+that was so before too. The cost is greater than stated where thin DNA is 4% from a plasmid at 300x: six samples at 12x lost 728 more of
+their 144,000 31-mers, and six of seven at 8x lost 36 to 432 more of 17,000.

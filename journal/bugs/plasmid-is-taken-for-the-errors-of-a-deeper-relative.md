@@ -32,3 +32,10 @@ of 60 kb had 65 wrong contigs.
 **Test.** `a_plasmid_is_not_taken_for_the_errors_of_a_deeper_relative` fails without either fix. Without the second, 66% of its plasmid is in the contigs. [The script](../../tests/known/figures/plasmid-is-taken-for-the-errors-of-a-deeper-relative.py) has single reads, and is expected to fail.
 
 **Independent check.** The original case now lacks 4.3% of the plasmid. Only that was run.
+
+**A later check.** Beside a relative of 40 times its depth, a fresh sample lacked 153 31-mers in the contigs instead of 3,021, and had no
+more false ones there. Of eleven samples with a shallower relative, three had far more in the contigs, and one had 300 more of its 31-mers
+in the alternates instead.
+
+**A later check.** Four fresh plasmids at 50x, 2.5% from a relative at 2,500x, lacked 14% to 20% in the contigs, and now lack at most 0.6%.
+No contig is wrong, and nothing is in no file. Single reads were not tried at this ratio.

@@ -17,3 +17,11 @@ As before, no pieces are written if over a million k-mers are so deep, or if som
 
 **Cost.** A small genome with unresolved repeats has more short alternates. Of a plasmid in one copy beside a variant in four, more is in the alternates instead of the contigs, and less in no file.
 The four sets of real reads have the same contigs as before, and five simulated profiles of 1 Mb have as many contigs and bases.
+
+**Independent check.** Three fresh noisy circles at 160x to 240x had 2,000 to 5,000 31-mers in no file, and now have under 140. They get
+thousands more false 31-mers in the alternates, and fewer in the contigs. The real reads had the same figures as before.
+
+**A later check.** Four fresh noisy plasmids had half to three quarters of their 31-mers in no file and now have none, and three sets of
+real reads have the same counts of contigs and of missing and false 31-mers as before. The chromosome beside such a plasmid can now be cut
+where it was whole, but in both samples that were examined it is cut without the plasmid too, before and now. A strain at 20x beside a
+relative at 120x is in more pieces (88 contigs for 62 in seven samples), and once lost 38 31-mers.

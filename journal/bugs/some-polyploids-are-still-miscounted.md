@@ -49,3 +49,8 @@ One fix is left to try, and was not built: to profile again from the depths of a
 
 **Test.** `three_subgenomes_stay_apart_beside_a_contaminant_that_reaches_their_lowest_peak` and `the_true_size_finds_a_genome_that_is_a_mere_shoulder_of_the_peak_of_its_alleles` fail without these fixes.
 [The script](../../tests/known/figures/some-polyploids-are-still-miscounted.py) now has a hexaploid whose size is wrong without a doubt, and is expected to fail.
+
+**Independent check.** In 70 fresh samples of one to four copies, with and without a contaminant, no contig changed unless a wrong size was
+given, and no polyploid was mended either. With a half or three fifths of their true size, three hexaploids that used to stay apart were
+collapsed, and no longer drew the warning that the size fits no peak. From two thirds of the true size on nothing changed, and one, three
+and five nodes gave the reference's bytes.

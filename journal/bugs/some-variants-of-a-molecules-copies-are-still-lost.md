@@ -36,3 +36,6 @@ With uneven errors, a tester counted up to five times as many false alternates a
 
 **Independent check.** The former case of twenty variants passes. In nine fresh haploids at 25x or 40x with pieces of a plastid no more true
 k-mers were lost than before, and in three fewer; with uneven errors the false alternates rose up to threefold.
+
+**A later check.** Only the text of this entry changed. Four fresh circles at 2,500x with a variant at 100x had every 31-mer of it in some
+file, before and now. Indels were not tried.

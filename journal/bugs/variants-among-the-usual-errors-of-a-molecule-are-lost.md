@@ -37,3 +37,6 @@ So no fix is left to try.
 
 **Cost.** Where errors are uneven, a few more of them are alternates. The rules of a round have two more numbers.
 With uneven errors, a tester counted up to five times as many false alternates after db68c71c, which holds this fix and three others.
+
+**Independent check.** Only the text of this entry changed. Variants at a twenty-fifth of a molecule's depth are all written, before and
+now, but fainter ones were not tried.

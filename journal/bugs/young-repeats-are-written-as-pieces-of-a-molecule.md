@@ -23,3 +23,10 @@ short alternates, which have sequence that no contig has.
 
 **Independent check.** With the undone fix, a fresh hexaploid of 3 Mb fell from 8,498 alternates to 201, and two haploids from over 800 to 15 or fewer, with the
 same contigs. But the flanks of a host's repeats also vetoed a true molecule in two variants, which was partly lost again.
+
+**A later check.** Three fresh genomes with 70 young copies had one or two alternates instead of about 200, and no more 31-mers in no file.
+In six other samples no contig held any of the 1,146 alternates, and one and four nodes gave the reference's bytes.
+
+**A later check.** A fresh hexaploid with young transposons has 31 alternates for 1,435, with as many contigs and as many 31-mers in no
+file. The alternates were the same as the reference's on 1, 3 and 7 nodes, with little memory, and with a node killed. Single reads of a
+bacterium with repeats now give 100 short alternates for none.

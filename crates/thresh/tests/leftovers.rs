@@ -63,7 +63,7 @@ fn a_new_job_does_not_take_the_batches_that_an_old_one_saved_of_a_file_since_cha
     let (ends, middle) = (sandbox.read("0.fq").repeat(200), sandbox.read("1.fq"));
     for (job, middle) in [("old", middle.clone()), ("new", middle.replace('A', "C"))] {
         sandbox.write("reads.fq", [&*ends, &middle, &ends].concat());
-        let state = format!("--keep-state --state-dir kept --secret-file {job}.secret");
+        let state = format!("--keep-state --state-dir kept --job-name {job}");
         sandbox.run(&format!("assemble {OPTIONS} --nodes 3 {state} -o {job} reads.fq"));
     }
     sandbox.run(&format!("reference {OPTIONS} --force -o expected reads.fq"));
