@@ -7,11 +7,14 @@ not in this repository, since the tests have taken their place.
 
 - [A million pairs of one amplicon did not finish in the least memory, and exceeded it](amplicon-never-finishes-in-the-least-memory.md)
 - [After `gzip contigs.fa`, the rest of an assembly was replaced without `--force`](assembly-without-contigs-fa-is-replaced-without-force.md)
+- [A bacterium that is four times as deep at its origin gets half of its size, and is called a mixture (open)](bacterium-that-is-deep-at-its-origin-gets-half-its-size.md)
+- [Two bad sectors stopped a job with an open stream for good](bad-sectors-stop-a-job-with-an-open-stream.md)
 - [The example for Slurm was not requeued if its batch host was marked as down, or was lost with the next two](batch-host-that-is-marked-down-is-not-requeued.md)
 - [`submit` acknowledged batches that one node held, or none](batch-is-acknowledged-after-its-holders-have-died.md)
-- [While one of two racks is away, batches are acknowledged in the other (open)](batches-are-acknowledged-in-one-rack.md)
+- [While one of two racks was away, batches were acknowledged in the other](batches-are-acknowledged-in-one-rack.md)
 - [Batches were acknowledged into files that had been deleted](batches-are-acknowledged-into-deleted-files.md)
 - [The whole files of Illumina's `bcl2fastq` were refused as cut short](bgzf-from-bcl2fastq-is-refused.md)
+- [A host that had come back blank and cut off acknowledged `stop`, and the job served on](blank-nodes-acknowledge-a-stop-while-the-job-serves-on.md)
 - [A log that nobody read failed the job](blocked-log-fails-the-job.md)
 - [Errors of a deep molecule that follow each other made false contigs](chains-of-errors-of-a-deep-molecule-make-contigs.md)
 - [A file that changed while it was read ended the job with 75, and another `--batch-size` was called a changed file](changed-file-asks-for-a-retry-that-cannot-work.md)
@@ -38,9 +41,11 @@ not in this repository, since the tests have taken their place.
 - [The client of a local job ignored the OUT that it was given beside `--state-dir`](client-of-a-local-job-ignores-its-out.md)
 - [If a name was used again, the next sample's client filled the last job, though it was given another OUT](client-of-another-out-fills-the-last-job-of-its-name.md)
 - [A client that reached only one node found it as a relay too slowly](client-seeks-its-relay-too-slowly.md)
+- [A client that listed only some of the peers acknowledged batches that other reads could displace](client-with-a-short-list-of-peers-acknowledges-unbound-batches.md)
 - [If a name was used again, a client with only a `--state-dir` still filled the last job](client-with-a-state-dir-fills-the-last-job-of-its-name.md)
 - [Close subgenomes got half or twice their size, with no warning of doubt](close-subgenomes-get-a-wrong-size-in-silence.md)
 - [A closed stream acknowledged other reads while the only node that knew it was left out](closed-stream-acknowledges-other-reads.md)
+- [A closed stream acknowledged other reads while its list could not be read](closed-stream-says-saved-for-other-reads.md)
 - [Collapsing alleles lost sequence that only one haplotype has](collapsing-loses-sequence.md)
 - [A contaminant at nearly half of the genome's depth is counted as genome (open)](contaminant-near-half-depth-counts-as-genome.md)
 - [After a rack's short absence, both copies of a batch stayed in the other](copies-stay-in-one-rack.md)
@@ -63,6 +68,7 @@ not in this repository, since the tests have taken their place.
 - [A folder that a cleaner had emptied got its batches back, but no job resumed from it](emptied-folder-gets-its-batches-back-but-not-its-job.md)
 - [An empty file beside its mates, or an empty pipe beside other reads, was accepted](empty-file-of-mates-is-accepted.md)
 - [An empty environment variable made every command fail](empty-variable-is-refused.md)
+- [The true ends of a linear plasmid were taken for errors, and left the contigs](ends-of-a-linear-plasmid-are-taken-for-errors.md)
 - [Frequent errors can still cut a deep molecule that has copies in the nucleus (open)](errors-in-over-a-sixteenth-of-the-reads-cut-a-molecule.md)
 - [Errors of a deep and noisy molecule could still make short contigs](errors-of-a-deep-molecule-still-make-short-contigs.md)
 - [Escapes in a file's name reached the terminal](escapes-reach-the-terminal.md)
@@ -72,15 +78,23 @@ not in this repository, since the tests have taken their place.
 - [`evaluate` exceeded `--memory` by the window of an assembly in `zstd --long`](evaluate-exceeds-memory-with-a-long-zstd-window.md)
 - [`evaluate` did not flag an unpurged diploid, and had no way to settle its doubt](evaluate-has-no-way-to-settle-the-ploidy.md)
 - [`evaluate` took the true variants of a young repeat for errors, and no longer counted them as missing](evaluate-hid-the-missing-variants-of-a-young-repeat.md)
+- [`evaluate` called an assembly complete that lacked a thin nucleus, even if the size was given](evaluate-ignored-the-size-of-a-thin-nucleus.md)
+- [`evaluate --force` into a used OUT judged by the last sample's kept reads](evaluate-into-a-used-out-takes-the-last-samples-reads.md)
 - [`evaluate` lowered its threshold to a trace of other DNA or into uneven errors, and lost a true warning](evaluate-lowered-its-threshold-to-a-trace.md)
+- [`evaluate` under `--peers` exceeded the least `--memory` by a tenth](evaluate-on-peers-exceeds-the-least-memory.md)
+- [`evaluate` still calls a molecule complete that lacks a small thin nucleus, even with the true size (open)](evaluate-still-calls-a-molecule-complete-with-the-true-size.md)
 - [Under srun, `evaluate` never used the reads that an assembly had kept](evaluate-under-srun-ignores-the-kept-reads.md)
+- [Under srun, `evaluate` did not find kept reads that another sample had set aside](evaluate-under-srun-misses-kept-reads-that-wait.md)
+- [Under srun, `evaluate` judged an assembly by an earlier sample's kept reads](evaluate-under-srun-takes-an-earlier-samples-kept-reads.md)
 - [Every node read a large assembly through, where it had no time for that](every-node-reads-a-large-assembly-through.md)
 - [The example for Slurm failed after its job had succeeded, under `sbatch --export`](example-script-fails-a-stream-job-under-export-none.md)
 - [The shipped Slurm script ended FAILED after a job with a stream had succeeded](example-script-fails-a-stream-job-without-a-name.md)
 - [The example script failed a sound job beside an earlier job's mark](example-script-fails-beside-an-old-serving-mark.md)
 - [A failed `stat` left an old sample's scaffolds beside new contigs](failed-stat-leaves-old-scaffolds-beside-new-contigs.md)
 - [A node exited with 75 though its job had just put the contigs in its OUT](failing-node-misses-a-success-while-it-stays.md)
+- [An `scontrol` that failed made a task ignore `srun --mem` without a word](failing-scontrol-hides-the-memory-of-a-step-without-a-word.md)
 - [A failure while `--force` swapped two assemblies deleted both](failure-in-the-swap-loses-both-assemblies.md)
+- [With reads in FASTA and a small k, peers now and then exceed the least `--memory` (open)](fasta-reads-at-a-small-k-exceed-the-least-memory.md)
 - [FASTA whose lines end in CR alone was one empty read](fasta-with-carriage-returns-is-one-empty-read.md)
 - [A job that had waited for lost reads ended with its latest fault as the reason](fault-hides-what-a-paused-job-lacks.md)
 - [A node that could not read its batches counted as having its state, and its folder was deleted](folder-whose-batches-could-not-be-read-is-still-deleted.md)
@@ -91,10 +105,15 @@ not in this repository, since the tests have taken their place.
 - [`--force` deletes the saved reads of a file that has been edited in its middle](force-deletes-the-batches-of-an-edited-file.md)
 - [`--force` deleted the acknowledged batches of another command](force-discards-another-jobs-acknowledged-reads.md)
 - [Under srun, the reads that `--force` had set aside were never found again](force-under-srun-strands-the-reads-of-a-file-that-is-gone.md)
+- [`assemble --force` replaced a finished assembly with an earlier sample's](forced-assembly-is-replaced-by-an-earlier-samples.md)
 - [A forced command with a pipe did not end the run that it was meant to replace](forced-command-with-a-pipe-gets-old-contigs.md)
 - [A forced node exited with 0 and the contigs of the old reads](forced-node-takes-the-old-contigs-for-its-success.md)
+- [A job of `--peers` with `--force` and a stream waits for a new client if it was killed just after its success (open)](forced-stream-job-that-was-killed-after-publishing-waits.md)
 - [With one full disk and one old disk, other reads replaced acknowledged ones, whose intact copy was then deleted](full-disk-and-old-disk-lose-acknowledged-reads.md)
 - [A node with a full disk deleted the acknowledged batches of the job that it had before](full-disk-costs-another-job-its-batches.md)
+- [A full disk under another rank let other reads in](full-disk-under-another-rank-lets-other-reads-in.md)
+- [One full disk without bindings stopped a resumed job with an open stream](full-disk-without-bindings-stops-a-resumed-job.md)
+- [A job of two nodes fails if the OUT of the first is full, though the second has room (open)](full-out-fails-a-job-of-two-nodes.md)
 - [A job failed because the OUT of rank 0, or of one holder of parts, was full, though other hosts had room](full-out-of-one-host-fails-the-job.md)
 - [A job failed because the host of the second copy of its results had no room, though a third had](full-out-of-the-second-copy-fails-the-job.md)
 - [Nine tenths of a genome were lost when the errors of a deep molecule hid its peak](genome-is-lost-under-the-errors-of-a-deep-molecule.md)
@@ -103,11 +122,13 @@ not in this repository, since the tests have taken their place.
 - [Once a forced job had lost a node for good, no other could be restarted, even with `--gone`](gone-does-not-let-a-forced-node-rejoin.md)
 - [A job was not resumed without one of two files that were only named like mates](gone-file-named-like-a-mate-is-not-resumed.md)
 - [`--gone` did not resume a job whose stream only the absent node had named](gone-node-takes-its-stream-along.md)
+- [`--gone` on one node does not end the wait for a lost node that was comparing its pipe (open)](gone-on-one-node-does-not-end-the-wait-for-a-pipe.md)
 - [Heterozygous polyploids were miscounted, some although their true size was given](heterozygous-polyploids-are-miscounted-despite-their-size.md)
 - [A host kept the contigs that its job had made of other reads](host-keeps-its-jobs-contigs-of-other-reads.md)
 - [Restarting most nodes after a stream was closed failed the whole job](host-restart-after-closing-fails-the-job.md)
 - [A host that lost only large packets failed the job, and clients did not go round it](host-that-loses-large-packets-is-not-got-past.md)
 - [One of two hosts that had missed `stop` went on answering lookups](host-that-missed-the-stop-serves-on-alone.md)
+- [A host with most of a step's cores can take more than `srun --mem` gives it (open)](host-with-most-cores-exceeds-the-memory-of-its-step.md)
 - [Machines with the same name kept both copies of a batch on one of them](hosts-with-one-name-keep-both-copies-on-one.md)
 - [A command waited for ever if its state folder hung before any node had started](hung-state-folder-hangs-the-start.md)
 - [A job asked for the rest of a closed stream when the node of a pipe stayed away](job-asks-for-reads-when-the-node-of-a-pipe-is-away.md)
@@ -115,11 +136,13 @@ not in this repository, since the tests have taken their place.
 - [A job waited for ever for an unfit node that had been half of a small team](job-waits-for-ever-for-an-unfit-node-of-a-small-team.md)
 - [Beside a pipe, a joined file of `zstd --long` was refused whatever the memory](joined-zstd-is-refused-beside-a-pipe-whatever-the-memory.md)
 - [Joined files of `zstd --long` still exceeded `--memory`](joined-zstd-long-files-exceed-memory.md)
+- [The simulator's judge wanted a batch restored whose copies had both rotted](judge-wants-a-batch-restored-whose-copies-have-both-rotted.md)
 - [The simulator excused failures that it should have caught](judges-excuse-too-much.md)
 - [The judges of the fault tests excused breaches of the promise to keep acknowledged reads](judges-excused-other-reads.md)
 - [Two junctions with one 64-bit hash were taken for one](junction-fingerprint-collision.md)
 - [Kept state with mate pairs served neither `evaluate` nor `--unitigs`](kept-mate-pairs-cannot-be-evaluated.md)
 - [Kept pairs from a pipe served neither `evaluate` nor `--unitigs` nor `--single`](kept-pairs-of-a-pipe-cannot-be-evaluated.md)
+- [Under srun, one killed task or one new host hid the kept reads](kept-reads-under-srun-are-lost-to-one-killed-task.md)
 - [Kept state gave the contigs of single reads for files of mates that were gone](kept-state-drops-the-pairs.md)
 - [Kept state kept the k that was chosen for another `--haplotypes`](kept-state-ignores-haplotypes.md)
 - [A fault in the second join of the pairs gave other contigs](kill-in-the-second-join-gives-other-contigs.md)
@@ -130,8 +153,9 @@ not in this repository, since the tests have taken their place.
 - [Large, edited contigs of an old assembly stayed in another host's OUT](large-edited-contigs-stay-on-another-host.md)
 - [A late publisher brought back the mark of a result that had been given up](late-publisher-brings-back-the-mark-of-a-given-up-result.md)
 - [A later client replaced acknowledged reads while their holders were away](later-client-displaces-acknowledged-reads.md)
+- [A later epoch on the losing side of a partition ended the wait for an unread folder](later-epoch-of-a-minority-hides-an-unread-folder.md)
 - [The leader exceeded `--memory` with many nodes and files](leader-exceeds-memory-with-many-nodes-and-files.md)
-- [One of 200 nodes that name 1,000 files still exceeds `--memory` now and then (open)](leader-still-exceeds-memory-now-and-then.md)
+- [One of 200 nodes that named 1,000 files still exceeded `--memory` now and then](leader-still-exceeds-memory-now-and-then.md)
 - [A leader whose pipe had brought other reads exited before it had told all nodes](leader-with-a-refused-pipe-exits-before-it-tells-all.md)
 - [A leader that had lacked a quorum for a while took every node for silent](leader-without-a-quorum-loses-every-node.md)
 - [Under `ulimit -v` the nodes aborted, and the job asked for a retry](limit-on-addresses-is-not-seen.md)
@@ -144,11 +168,13 @@ not in this repository, since the tests have taken their place.
 - [A job of one node acknowledged batches as saved](lone-node-acknowledges-batches-as-saved.md)
 - [A node waited up to 38 s for silent hosts, and not 30](lone-node-overstays-its-wait-for-silent-hosts.md)
 - [A long contig takes a node over `--memory` (open)](long-contig-exceeds-memory.md)
+- [Long dispersed repeats of ten copies are left out of the size (open)](long-dispersed-repeats-are-left-out-of-the-size.md)
 - [If the pairs proved unusable, no report had the k of lookups](lookups-are-at-another-k-if-the-pairs-are-unusable.md)
 - [The loss of the first of two hosts failed a job that had only files](loss-of-first-of-two-hosts-fails-job.md)
 - [The loss of the batch script's host was not requeued](loss-of-the-batch-host-is-not-requeued.md)
 - [A lossy host stays for as long as no other has been seen to be quicker (open)](lossy-host-that-moves-most-data-stays-long.md)
 - [If a closing was lost, a client could close the stream with other reads](lost-closing-lets-another-in-unchecked.md)
+- [Under `--peers`, a lost or renewed secret stranded the acknowledged reads](lost-secret-strands-a-peers-jobs-acknowledged-reads.md)
 - [A machine that may bind any address took all peers of its name for its own](machine-that-may-bind-any-address-takes-all-peers-for-its-own.md)
 - [`evaluate` exceeded its memory for many errors in a sequence with a long name](many-errors-under-a-long-name-exceed-memory.md)
 - [Mates in pipes, or on different nodes, were taken as single reads without a warning](mates-in-pipes-or-on-other-nodes-draw-no-warning.md)
@@ -159,9 +185,11 @@ not in this repository, since the tests have taken their place.
 - [A job with a stream could not go on once a file that was cut short had been mended](mended-file-strands-a-streams-reads.md)
 - [Batches that were misread from a gzip file were assembled if their holder joined a later reading](misread-batches-return-with-a-late-holder.md)
 - [A node that may have missed the end gave up too soon, and asked for a retry that could not work](missed-end-asks-for-a-retry-that-cannot-work.md)
+- [Each copy of a deep molecule that is in short pieces can count towards the genome's size (open)](molecule-in-pieces-counts-towards-the-size.md)
 - [A molecule in two variants was partly lost again beside a genome with repeats](molecule-in-two-variants-is-lost-beside-repeats.md)
 - [A job with more files than a node may have descriptors failed](more-files-than-descriptors-fail-the-job.md)
 - [`--force` cleared away the state of a running job of an older build](new-build-deletes-the-state-of-a-running-9a3407d-job.md)
+- [Under srun, a new host could not join a job once a saved file was gone](new-host-of-srun-cannot-join-once-a-file-is-gone.md)
 - [The next sample's node was refused by a job of its name that had already succeeded](next-command-is-refused-while-the-last-job-ends.md)
 - [A node that was meant for the next sample joined the running job, and exited with 0](next-jobs-node-joins-the-running-job.md)
 - [One leftover folder revived a job that had finished](next-sample-exits-0-with-the-last-samples-contigs.md)
@@ -181,11 +209,12 @@ not in this repository, since the tests have taken their place.
 - [Nodes failed after their job had succeeded, though they could have known](nodes-fail-after-the-job-has-succeeded.md)
 - [Nodes that cleared one state folder at the same time could leave a folder behind](nodes-that-share-a-state-folder-leave-one-behind.md)
 - [Nodes that had joined without their state folders let other reads replace a batch that was acknowledged](nodes-without-their-folders-vouch-for-a-stream.md)
-- [A noisy, deep genome can still be cut beside a trace of other DNA, or get a false contig (open)](noisy-deep-genome-is-still-cut-beside-other-dna.md)
+- [A noisy, deep genome could still be cut beside a trace of other DNA, or get a false contig](noisy-deep-genome-is-still-cut-beside-other-dna.md)
 - [A very deep and noisy molecule in two variants was partly lost](noisy-molecule-in-two-variants-is-still-partly-lost.md)
 - [Standard input that does not block failed the job](non-blocking-standard-input-is-refused.md)
 - [Cleaning removed the true variants of a plastid's copies in the nucleus](nuclear-copies-of-a-deep-molecule-lose-their-variants.md)
-- [With one old disk and one unreadable disk, other reads replace acknowledged ones (open)](old-disk-and-unreadable-disk-let-other-reads-in.md)
+- [With one old disk and one unreadable disk, other reads replaced acknowledged ones](old-disk-and-unreadable-disk-let-other-reads-in.md)
+- [One bad sector in a header stopped a job of two nodes, though the other had run on](one-bad-sector-in-a-header-stops-a-resumed-job.md)
 - [One host's disk that turned read-only failed the whole job](one-disk-that-turns-read-only-fails-the-job.md)
 - [A job split, and published two different assemblies with exit 0](one-empty-disk-splits-a-job.md)
 - [One failed listing of the state folder had acknowledged batches deleted](one-failed-listing-discards-acknowledged-batches.md)
@@ -200,6 +229,7 @@ not in this repository, since the tests have taken their place.
 - [Copies at one path counted twice if they differed by a byte](one-path-on-two-hosts-counts-twice.md)
 - [One failed open let a file count twice](one-read-error-lets-a-file-count-twice.md)
 - [One failed read made single reads of two files of mates](one-read-error-unpairs-the-mates.md)
+- [One task began a stream job of srun afresh, and several tasks a local one](one-task-starts-a-stream-job-of-srun-afresh.md)
 - [One writer of two named pipes could hang the job](one-writer-of-two-pipes-hangs.md)
 - [Old contigs that were open in a viewer on NFS failed every later command in that OUT](open-old-contigs-on-nfs-fail-later-commands.md)
 - [Other reads with the same size and time passed for the file that had been read](other-reads-of-the-same-size-and-time-are-not-read.md)
@@ -208,26 +238,35 @@ not in this repository, since the tests have taken their place.
 - [Parts were still deleted if their manifest could not be read](parts-beside-an-unread-manifest-are-still-deleted.md)
 - [`--force --parts` leaves a large, edited `contigs.fa` of the old assembly beside the new parts](parts-leave-large-edited-contigs-beside-them.md)
 - [`--parts` on NFS failed with "Stale file handle", attempt after attempt](parts-on-nfs-fail-with-stale-file-handles.md)
+- [Parts that the user had copied and edited were deleted if no manifest was beside them](parts-without-a-manifest-are-deleted.md)
 - [A few seconds of full disks kept a sound node out for minutes](pause-lengthens-later-quarantines.md)
 - [A paused host exited with 0 beside the contigs of another host's differing copy](paused-host-succeeds-with-the-contigs-of-another-hosts-copy.md)
+- [A host that was away exited with 0 for the evaluation of another host's copy of the assembly](paused-host-succeeds-with-the-evaluation-of-another-hosts-assembly.md)
 - [A job of `--peers` whose pipe took longer than the pause limit was never resumed](peers-cannot-resume-with-a-slow-pipe.md)
 - [`--peers` with the hosts in another order drew a new job beside the saved one](peers-in-another-order-draw-a-new-job-without-a-word.md)
 - [A job of `--peers` or `srun`, or an evaluation, that was killed just after publishing did not resume](peers-killed-after-publishing-do-not-resume.md)
+- [Peers that share a disk are not refused at once if their copies cannot fit on it (open)](peers-that-share-a-disk-each-count-its-room.md)
 - [A pipe could not restore its lost batches if its own node had lost its disk](pipe-cannot-restore-once-its-own-node-has-lost-its-disk.md)
 - [A node with a pipe could give up after a firewall had forgotten all connections](pipe-gives-up-after-a-firewall-forgets-all-connections.md)
 - [A node with a pipe gave up while the nodes gathered](pipe-gives-up-while-the-nodes-gather.md)
 - [A pipe could not supply its lost batches again](pipe-with-lost-batches-cannot-be-supplied-again.md)
+- [A plasmid at about 280x was cut by its lone errors again](plasmid-at-280x-is-cut-by-its-lone-errors-again.md)
 - [A plasmid is taken for the errors of a deeper relative (open)](plasmid-is-taken-for-the-errors-of-a-deeper-relative.md)
+- [Half of a noisy plasmid of a few copies was in no file](plasmid-of-a-few-copies-is-in-no-file.md)
 - [A power cut soon after a success brought its saved reads back](power-cut-brings-back-the-state-of-a-success.md)
 - [A power cut could bring back the manifests of a finished job without its batches](power-cut-revives-a-job-that-is-being-cleared-away.md)
 - [Notes that were never synced came back empty, and stranded the acknowledged batches](power-cut-under-srun-loses-acknowledged-reads.md)
 - [A publisher exited with 75, though its OUT held the job's result and other nodes had exited with 0](publisher-fails-though-its-result-is-in-out.md)
 - [`query` could never succeed if one request took a node over 9 s](query-can-never-succeed-if-a-lookup-takes-over-nine-seconds.md)
 - [A running client did not follow a job whose last run had lacked two tasks](query-follows-two-absent-tasks-to-one-address.md)
+- [`query` gave up on a thin link that it kept full](query-gives-up-on-a-thin-link-that-it-keeps-full.md)
 - [`query` gave up while a lost node's shards were being counted again](query-gives-up-while-a-lost-nodes-shards-are-counted-again.md)
 - [`query` gave up at `--timeout` though the job was counting](query-gives-up-while-the-job-counts.md)
+- [`query --fasta` succeeded for a pipe whose writer had failed](query-takes-a-dead-pipe-for-no-kmers.md)
+- [About one seed of the simulator in five thousand still fails (open)](rare-seeds-of-the-simulator-still-fail.md)
 - [A node that read its manifest while a neighbour deleted it left a folder that blocked the next job](reading-a-manifest-leaves-a-folder-that-blocks-the-next-job.md)
 - [Reads in `zstd --long` exceeded `--memory` by their window](reads-in-zstd-long-exceed-memory.md)
+- [Under srun, reads that an evaluation had kept served no second one](reads-kept-by-an-evaluation-serve-no-second-one.md)
 - [The batches of a gzip file that had failed its checksum were assembled once the file was mended](reads-of-a-corrupt-gzip-are-kept.md)
 - [A node that was killed as it tidied up revived its finished job](record-of-the-end-is-deleted-before-the-manifest.md)
 - [A panic that recurs asked for a retry](recurring-panic-asks-for-a-retry.md)
@@ -241,10 +280,13 @@ not in this repository, since the tests have taken their place.
 - [A node that had been replaced failed the job when it woke up](replaced-node-that-wakes-up-fails-the-job.md)
 - [A job that Slurm requeued on shifted hosts found none of its acknowledged batches](requeue-on-shifted-hosts-loses-acknowledged-reads.md)
 - [A requeued job finished with the reads of one that had been cancelled](requeue-returns-to-the-reads-of-a-cancelled-job.md)
+- [With its tasks spread otherwise, a job of srun stranded its acknowledged reads](requeue-with-tasks-spread-otherwise-strands-acknowledged-reads.md)
+- [The example's batch script leaves the saved reads behind if it is requeued just after its job has published (open)](requeued-script-leaves-the-state-of-its-finished-job.md)
 - [A serving job that the example script had requeued completed, and never served again](requeued-serving-job-completes-without-serving.md)
 - [A reader could not be interrupted while the serial gzip decoder caught up](rereading-cannot-be-interrupted.md)
 - [A command that was run again straight after exit 75 could meet the failing job, and exit with 75 again](rerun-meets-the-failure-of-its-last-run.md)
-- [A serving job fails beside a file of the user's, once both holders of a part have been restarted (open)](restarted-holders-of-parts-forget-them.md)
+- [A simulated job that is restarted waits for a crawling disk for longer than the judge allows (open)](restart-waits-for-a-crawling-disk.md)
+- [A serving job failed beside a file of the user's, once both holders of a part had been restarted](restarted-holders-of-parts-forget-them.md)
 - [A job gave up while a client was restoring its lost batches](restoring-a-stream-is-cut-off-at-the-pause-limit.md)
 - [A resume failed if nodes took longer than the pause limit to check their batches](resume-fails-while-nodes-check-their-batches.md)
 - [A resume waited for ever if reading the saved batches hung on all nodes](resume-waits-for-ever-on-a-hung-disk.md)
@@ -266,14 +308,16 @@ not in this repository, since the tests have taken their place.
 - [A job with `--serve` on two hosts could fail when the second was lost](serving-job-does-not-outlive-its-second-host.md)
 - [A job whose result was whole failed, because it could not make further copies of it](serving-job-fails-at-stop-beside-gathered-parts.md)
 - [A serving job failed if its first host's only member lost its links to the second host](serving-job-fails-for-a-half-cut-first-member.md)
-- [A serving job that has lost most of its disks can refuse its own result (open)](serving-job-refuses-its-own-result-after-many-losses.md)
+- [A serving job that had lost most of its disks could refuse its own result](serving-job-refuses-its-own-result-after-many-losses.md)
 - [A serving job whose manifest had been removed took its own new parts for the user's](serving-job-takes-its-own-new-parts-for-the-users.md)
 - [A serving job of `srun` that had lacked two tasks could not be restarted](serving-srun-job-that-lacked-two-tasks-cannot-be-restarted.md)
 - [A shortened file passed for a mended one when another had been damaged](shortened-file-passes-when-another-was-damaged.md)
 - [Under `--peers`, one host's state disk that was sick from the start failed the job](sick-disk-at-the-start-fails-a-peers-job.md)
+- [A state disk that is sick from the start still fails a job of `--peers` if that host has a pipe (open)](sick-disk-fails-a-peers-job-whose-host-has-a-pipe.md)
 - [A sick host was sometimes left out late, or cost an epoch between sound ones](sick-host-is-left-out-late.md)
 - [`simulate` left the shards of an earlier genome among its reads](simulate-mixes-shards-of-two-genomes.md)
 - [`--single` was no part of the job](single-is-ignored-for-streams.md)
+- [A slow controller made a task ignore `srun --mem`](slow-controller-hides-the-memory-of-a-step.md)
 - [A node with a slow disk of its own stayed, if its host had another node](slow-disk-of-one-node-hides-behind-its-host.md)
 - [A job failed at its pause limit while a slow pipe was bringing the batches that it lacked](slow-pipe-outlasts-the-pause-of-its-job.md)
 - [If OUT took over 48 s to sync, the job could never finish](slow-sync-of-out-never-finishes.md)
@@ -287,19 +331,25 @@ not in this repository, since the tests have taken their place.
 - [A sound node was left out for two others that came back during the check of its links](sound-node-is-blamed-for-nodes-that-return-during-a-check.md)
 - [The sound partner of a sick node was left out](sound-partner-of-a-sick-node-is-left-out.md)
 - [`srun --mem` was ignored](srun-by-itself-ignores-mem.md)
+- [Under srun, a success deleted the folder that the job could not read](srun-deletes-the-folder-that-it-could-not-read.md)
+- [Under srun, another spelling of OUT began a new job, whose closed stream took other reads](srun-job-is-not-resumed-if-out-is-spelt-otherwise.md)
 - [Under `srun`, no client could reach a job that had lost its first task at the start](srun-job-without-its-first-task-cannot-be-reached.md)
+- [Under `srun`, the first host's short copy of a file won against those of all other hosts](srun-succeeds-with-the-first-hosts-short-copy.md)
 - [A task of srun that was run again in its step exited with 0 at once](srun-task-that-is-run-again-exits-0-without-contigs.md)
 - [One attempt with another number of tasks lost the acknowledged reads of a job of srun](srun-with-other-task-count-loses-acknowledged-reads.md)
 - [A spill that stalled made its node fall silent](stalled-spills-silence-a-node.md)
 - [Standard input was opened anew](standard-input-is-opened-again.md)
+- [A file on standard input lost reads if it was reached by a link, or was also open as another descriptor](standard-input-loses-reads-to-a-look-at-its-names.md)
+- [A job whose `--memory` was accepted fails later if a pipe or a stream has very many batches (open)](started-job-with-a-pipe-stops-for-memory.md)
 - [A serving job replaced a part that the user had edited, and exited with 0](stop-deletes-a-part-that-was-edited-while-serving.md)
 - [`stop` could not end a serving job that waited for a pipe to be compared](stop-fails-while-a-serving-job-awaits-a-pipe.md)
-- [`stop` can fail, and end a serving job, while its team is short (open)](stop-fails-while-a-serving-team-is-short.md)
+- [`stop` failed at one side of a serving job, though it could have reached the other](stop-fails-while-a-serving-team-is-short.md)
 - [`stop` gave up on a job with `--serve` that was advancing, and the job then stayed up](stop-gives-up-while-a-serving-job-works.md)
 - [`stop` exited with 0, and the job went on and published](stop-is-acknowledged-and-forgotten.md)
 - [`stop` ended a local job, and then failed for want of an answer](stop-of-a-local-job-goes-unanswered.md)
 - [`stop` exited with 0 on the side of most voters, and most of the team went on](stop-on-the-side-of-most-voters-is-forgotten.md)
 - [A node that had missed `stop` answered the next job's lookups](stopped-job-answers-the-next-query-of-its-name.md)
+- [After a pause, the nodes of a job with many files never rejoined](stopped-nodes-never-get-their-invitations-again.md)
 - [One stranger's handshakes made a job fail](stranger-stalls-a-job-with-handshakes.md)
 - [A job of srun gave up its stream while a task was absent that might have had it](stream-is-given-up-while-a-task-is-absent.md)
 - [A job with a stream failed on losing the first of two hosts, even when all of its reads were in](stream-job-pauses-without-the-first-of-two-hosts.md)
@@ -318,16 +368,20 @@ not in this repository, since the tests have taken their place.
 - [A job that read a pipe failed when it woke from a suspension](suspended-job-with-a-pipe-fails.md)
 - [A swap that stopped could mix two assemblies with one id](swap-mixes-two-assemblies-with-one-id.md)
 - [A deep tandem array made good pairs unusable in a small genome](tandem-array-makes-good-pairs-unusable.md)
+- [Tandem arrays were left out of a size that had been right](tandem-arrays-now-halve-a-right-size.md)
 - [A task that computed for ever was never timed out](task-that-spins-is-never-timed-out.md)
 - [Tasks that ended together could leave an empty state folder](tasks-that-end-together-leave-the-state-folder.md)
-- [A team in doubt waits for a node that had been left out before the doubt arose (open)](team-in-doubt-waits-for-a-node-that-was-left-out-before.md)
+- [A team in doubt answered lookups once it had heard of a later team, even after `stop`](team-in-doubt-serves-once-it-hears-of-a-later-team.md)
+- [A team in doubt waited for a node that had been left out before the doubt arose](team-in-doubt-waits-for-a-node-that-was-left-out-before.md)
 - [A damaged byte, or zeros, were published in `contigs.fa`](text-from-other-hosts-is-not-read-back.md)
 - [A host with a thin link held up the reading of gzip files without limit](thin-link-holds-up-ingest.md)
+- [Thin DNA that resembles a deep plasmid is partly lost (open)](thin-relative-of-a-plasmid-loses-more.md)
 - [Part of a stretch at 6x is lost in a polyploid (open)](thin-stretches-are-still-partly-lost.md)
 - [Thinly read stretches were dropped, and the completeness did not show it](thin-stretches-dropped-yet-completeness-is-100.md)
 - [The times of the faults in `run.json` could go backwards](times-of-faults-go-backwards.md)
 - [A trace of other DNA cut a small, deep genome, or lost part of it](trace-of-other-dna-harms-a-small-deep-genome.md)
 - [Two kinds of bubble that must stay were removed as echoes](true-bubbles-are-taken-for-echoes.md)
+- [Thin contigs were called contamination, and overruled the true size](true-size-is-overruled-by-thin-contigs.md)
 - [BGZF that was cut between two blocks passed for whole](truncated-bgzf-is-taken-as-complete.md)
 - [Two hosts that swapped their ranks lost acknowledged reads, and the success deleted both copies](two-hosts-that-swap-ranks-lose-and-delete-acknowledged-reads.md)
 - [A returning node's bindings, which had never been acknowledged, refused a client that had had acknowledgements](unacknowledged-bindings-of-a-returning-node-refuse-a-running-client.md)
@@ -335,13 +389,16 @@ not in this repository, since the tests have taken their place.
 - [Uneven coverage was set apart as a contaminant](uneven-coverage-is-set-apart-as-a-contaminant.md)
 - [A tetraploid lost a subgenome with no warning, and its true size did not bring it back](uneven-subgenomes-collapsed-silently.md)
 - [A diploid that is unevenly 2% heterozygous is written twice unless its size is given, which no rule can mend](unevenly-heterozygous-diploid-is-written-twice.md)
+- [A folder with unreadable batches and no manifest was not awaited, and was deleted](unread-folder-without-a-manifest-is-deleted.md)
 - [An input that could not be looked at counted as gone, and got the last sample's contigs](unreadable-input-gets-the-old-samples-contigs.md)
+- [After an upgrade, a stream job of srun on shifted hosts began afresh](upgrade-and-shifted-hosts-start-a-stream-job-afresh.md)
 - [A local job could not restart its nodes once thresh had been installed anew](upgrade-during-a-local-job-makes-a-restart-fail.md)
 - [`--use-saved-pipes` took a shortened file for a mended one](use-saved-pipes-takes-a-shortened-file-for-mended.md)
 - [A variant that is no more frequent than a deep molecule's usual errors is lost (open)](variants-among-the-usual-errors-of-a-molecule-are-lost.md)
 - [Where a molecule at 10,000x or more had most of the reads, the completeness and the estimates were false](very-deep-reads-give-false-figures.md)
 - [Subgenomes whose differences crowd together were collapsed with no warning of doubt, or with a false one](very-uneven-subgenomes-are-collapsed.md)
+- [A job that waited for folders of other ranks gave the blank nodes a manifest, and a retry then took other reads](waiting-job-gives-blank-nodes-a-manifest.md)
 - [In a job array, the example's watcher requeued the other samples too](watcher-requeues-a-whole-job-array.md)
 - [The example script requeued the task of an array that had submitted it](watcher-requeues-the-array-task-that-submitted-it.md)
 - [Other reads blocked the restoring of a closed stream that had lost every batch](wrong-pipe-blocks-the-restoring-of-a-closed-stream.md)
-- [Young repeats are written as the pieces of a deep molecule (open)](young-repeats-are-written-as-pieces-of-a-molecule.md)
+- [Young repeats were written as the pieces of a deep molecule](young-repeats-are-written-as-pieces-of-a-molecule.md)

@@ -12,6 +12,8 @@ sets a folder with that note aside. There is one way to clear it away now, for a
 
 **Test.** `a_folder_that_could_not_be_read_outlasts_the_success_of_srun_and_of_a_local_job`, which also restarts the node. Without the fix the folder is gone.
 
+**Changed tests.** That test first had a stream open, for which a job [now waits](later-epoch-of-a-minority-hides-an-unread-folder.md). It now closes both, and the job serves until it is stopped. Its cases and assertions are the same.
+
 **Cost.** One synced write when a node meets such a folder. If the node is killed before the end, as those of a local job are, the folder is set aside even where it could have been deleted.
 
 **Independent check.** The original case now pauses before it can take other reads. Under `--peers`, a folder that was unreadable for a

@@ -360,11 +360,11 @@ fn a_job_whose_tasks_are_spread_otherwise_is_refused_unless_only_one_host_has_to
     sandbox.assert_same("out", "expected", "with other tasks");
 }
 
-/// The other two folders might both have been old. A second restart, at which the folder can be read, changes nothing.
+/// The job does not wait for that folder, since its streams are closed. A second restart, at which the folder can be read, changes nothing.
 #[test]
 fn a_folder_that_could_not_be_read_outlasts_the_success_of_srun_and_of_a_local_job() {
     for (is_local, is_restarted) in [(false, false), (true, false), (false, true)] {
-        let (sandbox, command) = (sandbox(), format!("assemble {OPTIONS} {STREAMS} --state-dir kept"));
+        let (sandbox, command) = (sandbox(), format!("assemble {OPTIONS} {STREAMS} --state-dir kept --serve"));
         let contact = if is_local { "--state-dir kept" } else { "-o out" };
         let start = |step, unreadable: &str| {
             let local = || vec![sandbox.command(&format!("{command} --nodes 3").replace("-t 1", "-t 3"))];
@@ -373,6 +373,7 @@ fn a_folder_that_could_not_be_read_outlasts_the_success_of_srun_and_of_a_local_j
             let started = Vec::from_iter(commands.into_iter().map(start));
             sandbox.wait_for_members(contact, 3);
             sandbox.run(&format!("submit {contact} --stream early 0.fq"));
+            sandbox.run(&format!("submit {contact} --stream late 1.fq"));
             started
         };
         let kill = |started| {
@@ -386,7 +387,7 @@ fn a_folder_that_could_not_be_read_outlasts_the_success_of_srun_and_of_a_local_j
             kill(started);
             started = start(2, "");
         }
-        sandbox.run(&format!("submit {contact} --stream late 1.fq"));
+        sandbox.run(&format!("stop {contact}"));
         assert!(codes(started).iter().all(|&code| code == 0));
         sandbox.assert_same("out", "expected", "without one folder");
         let left = Vec::from_iter(sandbox.list("kept").into_iter().filter(|name| name.starts_with("node-")));
