@@ -11,3 +11,7 @@
 **Test.** `a_stop_fails_on_a_host_that_has_come_back_blank_and_cut_off`, in which `stop` succeeds without the fix.
 
 **Cost.** `stop` exits with 1 for such a job of `--peers` that has not begun, while a node is absent. It still ends the nodes that it reaches.
+
+**Independent check.** In the original case `stop` now exits with 1 and names the absent node. It still succeeds if all nodes are there, if
+the absent one is `--gone`, or if the job has only files. But blank nodes that do not themselves name the job's stream still acknowledge a
+stop, after which the others took reads and published.

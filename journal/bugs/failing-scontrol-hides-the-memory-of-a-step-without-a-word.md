@@ -11,3 +11,5 @@
 **Test.** `a_task_warns_if_the_controller_fails_to_tell_the_memory_of_its_step`. Without the fix there is no warning.
 
 **Cost.** Each task in such a container warns once.
+
+**Independent check.** By reading, a failure now draws the warning, and an answer that names no memory still draws none. It was not run.

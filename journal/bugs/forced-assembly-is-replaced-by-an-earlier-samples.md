@@ -12,3 +12,6 @@ It replaced the second's contigs with the first's, and deleted the first's reads
 **Test.** `a_finished_assembly_is_not_replaced_by_that_of_an_earlier_samples_kept_reads`. Without the fix the command succeeds.
 
 **Cost.** Kept reads whose file is gone cannot be assembled over the result of other reads with the same names. They need another OUT.
+
+**Independent check.** The original case is now refused under `srun`. A sample's own kept reads were still assembled again over its result,
+with files that had been touched or deleted, with streams, with parts and under `--peers`.

@@ -9,3 +9,6 @@
 **Fix.** It looks there as any other node does.
 
 **Test.** `a_folder_of_another_rank_is_awaited_on_a_full_disk_too`, in which the job does not pause without the fix.
+
+**Independent check.** The original case now pauses and names the folder, and takes no other reads. With the ranks unchanged, other reads
+are refused.

@@ -13,3 +13,5 @@
 **Independent check.** The original case now finishes with the right contigs, but a disk that is read-only and empty from the start still
 stops the resumed job. The fix also lets a full disk pass for blank if its folder is of another rank. With the other holder's disk lost,
 other reads were then assembled in place of acknowledged ones, with exit 0.
+
+**A later check.** A disk that is read-only and empty from the start no longer stops the resumed job, which finishes with the right contigs.

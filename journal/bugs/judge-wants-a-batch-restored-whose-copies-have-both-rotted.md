@@ -14,3 +14,6 @@ After the check below, a fault must also be seen to have taken a batch's last co
 **Independent check.** By reading, the old judge was wrong, since nothing can restore a batch whose copies rot together. The new one is a
 little looser than it need be. It excuses a lost batch if bits flipped anywhere on two of its holders, without asking whether they hit that
 batch or how far apart in time.
+
+**A later check.** By reading, the two new conditions only narrow the excuse, so the judge is stricter than it was. Its note of a lost batch
+holds for the whole run and not for that very batch, so a little slack is left.

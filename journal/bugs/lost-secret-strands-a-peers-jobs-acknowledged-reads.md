@@ -21,3 +21,6 @@ its folders aside, took other reads and exited with 0.
 
 **A later check.** A local job with a renewed secret now resumes, and refuses other reads in place of its acknowledged ones. The state of an
 earlier build is still refused rather than passed over.
+
+**A later check.** The old test of the changed file was wrong once a new secret no longer made a new job. By reading, the new one makes a
+new job by its name, and has the same reads and the same demand.

@@ -12,3 +12,6 @@ If most nodes have been restarted, the job still waits, as the tester also saw. 
 whether the other disks are old. The pause says how to give the folder up.
 
 **Test.** `one_of_two_nodes_that_cannot_read_its_batches_is_not_awaited_if_the_other_has_run_on`, which pauses without the fix.
+
+**Independent check.** The job of two nodes now finishes with the right contigs. One of three that were all restarted finishes too once the
+sector can be read. A second node that had itself only just come back blank was not tried.

@@ -11,3 +11,6 @@
 **Test.** `reads_that_an_evaluation_has_kept_serve_another_once_their_file_is_gone`. Without the fix the second evaluation fails.
 
 **Cost.** None.
+
+**Independent check.** This was checked only by reading. The stamps that it compares include the time of change, so another sample at the
+same path cannot pass for the same file.

@@ -18,3 +18,7 @@ sets a folder with that note aside. There is one way to clear it away now, for a
 
 **Independent check.** The original case now pauses before it can take other reads. Under `--peers`, a folder that was unreadable for a
 while was set aside after the success, also when its node had been restarted in between. Jobs with sound disks left no folder behind.
+
+**A later check.** The old test was wrong, since it wanted a job with an open stream to go on without an unread folder, for which it must
+now wait. The new one closes the streams first, and has the same demands in the same three cases. Its `stop` does not race with publishing,
+since a serving job publishes first, as it did in 49 of 49 runs by hand.

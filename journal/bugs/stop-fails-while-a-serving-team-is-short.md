@@ -34,3 +34,6 @@ runs with random partitions, pauses and restarts no lookup was answered after an
 with an empty disk, cut off from the one that served, acknowledged a `stop` while the job served on, as it did before the fix. The old judge
 was wrong and its first change is as strict as the guide, but the second goes by a node's own words, and does not check that the side which
 was stopped had the first member or won a tie.
+
+**A later check.** By reading, the judge's added condition only narrows its excuse, so it is stricter. It asks whether witnesses were
+wanting at any time of the run, and not whether they still are.

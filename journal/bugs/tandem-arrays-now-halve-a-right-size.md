@@ -13,3 +13,7 @@
 **Changed tests.** The test of the rule that is undone now demands the right size of the warning, instead of the estimate. It is `a_deep_molecule_in_pieces_draws_a_doubt_with_the_size_without_it`.
 
 **Cost.** Each copy of a molecule in pieces counts towards the size again. That bug had stayed open.
+
+**Independent check.** The original genome of 248 kb is estimated at 245 kb again, and six fresh samples with arrays or a molecule in pieces
+have the sizes that they had before the rule. The old test was not wrong about its sample, but demanded the rule that is undone. The new one
+holds the warning's size to the same tenth, and the script that is expected to fail still demands the estimate.

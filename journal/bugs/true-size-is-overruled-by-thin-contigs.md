@@ -14,3 +14,7 @@ Six of ten such genomes fell from about 93% of their size to between 59% and 70%
 **Changed tests.** It replaces the test of the rule that is undone, and has the same reads.
 
 **Cost.** A true contaminant of that kind is in the size again, with the warning. That bug had stayed open.
+
+**Independent check.** The original case now accepts its true size without a warning. Three fresh genomes with a part at 8x beside 22x are
+still called contaminated, as they were before that rule, and their true size fits no peak. The old test demanded the rule that is undone,
+and the new one is stricter about a given size, but checks no estimate and accepts any suggested size that begins with a 1.

@@ -287,7 +287,9 @@ impl Attempt {
                 );
                 // A node of --peers may never have had a file, which the others then compare.
                 let never_had = is_peer && earlier.inputs.iter().any(|input| input.kind == SourceKind::AbsentFile);
-                if earlier.has_succeeded && (has_streams || !absent.is_empty() && !never_had) {
+                let (is_file_gone, is_evaluation) = (!absent.is_empty() && !never_had, !job.evaluated.is_empty());
+                // An evaluation that was interrupted may have been of another assembly.
+                if earlier.has_succeeded && (has_streams || is_file_gone) || is_evaluation && is_file_gone {
                     ensure_same_sample(job, state, &folders)?;
                 }
                 if let Some((name, others)) = absent.split_first() {

@@ -12,7 +12,7 @@ use thresh_reads::{Lane, Stamp};
 use crate::args::Job;
 use crate::setup;
 
-/// A finished result of a job with this command's name and these names of reads.
+/// A finished result of a job with this command's names of reads, and with its name unless the result is to be evaluated.
 pub struct Witness {
     pub out: PathBuf,
     id: u64,
@@ -50,7 +50,7 @@ impl Witness {
         let paths = reads.files.iter().flat_map(|lane| lane.paths.clone().into_files()).map(PathBuf::from).collect();
         let is_alike = sorted(paths) == sorted(job.assembly.paths().ok()?)
             && sorted(reads.streams.clone()) == sorted(job.cluster.stream.clone())
-            && request["job_name"].as_str() == job.cluster.job_name.as_deref();
+            && (!job.evaluated.is_empty() || request["job_name"].as_str() == job.cluster.job_name.as_deref());
         let (options, parts) = (Deserialize::deserialize(&request["options"]).ok()?, request["parts"] == true);
         let spec = JobSpec { options, parts, evaluation: None, ..setup::spec(job, Vec::new()).ok()? };
         is_alike.then(|| Self { out: out.to_owned(), id, spec, reads })

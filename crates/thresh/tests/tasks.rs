@@ -266,6 +266,38 @@ fn an_evaluation_into_a_used_out_does_not_take_the_last_samples_kept_reads() {
 }
 
 #[test]
+fn nor_does_it_if_the_assembly_was_made_under_a_job_name() {
+    let sandbox = kept_by_an_evaluation(true);
+    sandbox.write("reads.fq", sandbox.read("b.fq"));
+    sandbox.run(&format!("assemble {OPTIONS} --job-name b -o b reads.fq"));
+    fs::remove_file(sandbox.path("reads.fq")).unwrap();
+    let into_used_out = evaluation("b").replace("b-judged", "a-judged --force");
+    assert_all_refuse(&sandbox, start_either(&sandbox, true, 2, &into_used_out), "may be another sample's");
+}
+
+/// The long assembly leaves time for the kill. If that comes too late, the reads are kept all the same.
+#[test]
+fn nor_does_it_if_the_last_evaluation_was_interrupted() {
+    let sandbox = two_samples();
+    sandbox.write("reads.fq", sandbox.read("a.fq"));
+    sandbox
+        .write("long.fa", format!(">long\n{}\n", common::random_letters(&mut fastrand::Rng::with_seed(1), 3_000_000)));
+    let first = start_either(&sandbox, true, 0, "evaluate --assembly long.fa -t 1 --keep-state -o b-judged");
+    let has_saved = || sandbox.list("kept/node-0").iter().any(|name| name.starts_with("checkpoint-"));
+    until("it has saved its reads", || {
+        sandbox.path("b-judged/run.json").exists() || sandbox.path("kept/node-0").exists() && has_saved()
+    });
+    drop(first);
+    until("its node to die", || sandbox.processes().is_empty());
+
+    sandbox.write("reads.fq", sandbox.read("b.fq"));
+    sandbox.run(&format!("assemble {OPTIONS} -o b reads.fq"));
+    fs::remove_file(sandbox.path("reads.fq")).unwrap();
+    let second = start_either(&sandbox, true, 1, &format!("{} --force", evaluation("b")));
+    assert_all_refuse(&sandbox, second, "may be another sample's");
+}
+
+#[test]
 fn reads_that_an_evaluation_has_kept_serve_another_once_their_file_is_gone() {
     for is_local in [false, true] {
         let sandbox = kept_by_an_evaluation(is_local);

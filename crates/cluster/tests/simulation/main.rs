@@ -226,7 +226,9 @@ fn seeds_that_once_met_trouble_after_a_full_disk_pass() {
 /// The node exits with 1, which is part of `journal/bugs/cut-off-node-asks-for-a-retry-that-cannot-work.md`.
 #[test]
 fn a_node_that_misses_the_crash_of_most_voters_is_expected_to_ask_for_no_retry() {
-    expect_failure(9_020_060, &Run::Random, "while it was out of touch");
+    [9_020_060, 13_013_252]
+        .into_iter()
+        .for_each(|seed| expect_failure(seed, &Run::Random, "while it was out of touch"));
 }
 
 /// In the first, a client restores a closed stream that has lost its list. In the second, both copies of a batch rot at the end.

@@ -58,7 +58,9 @@ fn thin_contigs_draw_a_doubt_and_overrule_no_size() {
         assert!(!warnings.contains("fits no peak") && !warnings.contains("contamination"), "{warnings}");
         let warnings = sample.assemble("")["warnings"].to_string();
         assert!(!warnings.contains("the reads show contamination"), "{warnings}");
-        assert!(warnings.contains("if they are foreign, give --genome-size 1"), "{warnings}");
+        let (_, size) = warnings.split_once("if they are foreign, give --genome-size ").expect(&warnings);
+        let kilobases: f64 = size.split_once('k').unwrap().0.parse().unwrap();
+        assert!((135.0..165.0).contains(&kilobases), "{warnings}");
     }
 }
 

@@ -1,0 +1,13 @@
+# An interrupted evaluation lent its reads to the next sample
+
+**Found by.** A tester of [the fix](evaluate-into-a-used-out-takes-the-last-samples-reads.md), which had left this case out.
+
+**How it showed.** One sample's evaluation was killed. The next was staged at the same path, assembled and deleted. Its evaluation into the same OUT exited with 0, and gave a QV of 6 in place of 99.
+
+**Cause.** Only the state of a job that had succeeded was held against the assembly.
+
+**Fix.** An evaluation whose file is gone holds any state against it.
+
+**Test.** `nor_does_it_if_the_last_evaluation_was_interrupted`, in which the evaluation succeeds without the fix.
+
+**Cost.** An interrupted evaluation is not resumed if its file is gone, and had been touched or copied since the assembly was made. The error says how to go on.
