@@ -1,11 +1,13 @@
-# Blank nodes that name no stream acknowledge `stop`, while the job takes reads elsewhere (open)
+# Blank nodes that name no stream acknowledged `stop`, while the job took reads elsewhere
 
-**Found by.** A tester of [the fix](blank-nodes-acknowledge-a-stop-while-the-job-serves-on.md), which has left this case out.
+**Found by.** A tester of [the fix](blank-nodes-acknowledge-a-stop-while-the-job-serves-on.md), which had left this case out.
 
 **How it showed.** Only node 0 of a job of `--peers` named the stream. Most other nodes were lost one after another, and came back with empty disks while the rest were out of reach. `stop` on those exited with 0. The rest then took reads, and published the right contigs.
 
-**Cause.** Nodes that know of no job look only at the commands of those that they hear, and none of those names a stream.
+**Cause.** Nodes that know of no job looked only at the commands of those that they heard, and none of those named a stream.
 
-**What is left to try.** They could demand witnesses in any job of `--peers`. `stop` would then exit with 1 whenever such a job still waits for a node to start, even if it has only files. That was not tried.
+**Fix.** They demand witnesses in any job of `--peers`.
 
-**Test.** [The script](../../tests/known/histories/blank-nodes-that-name-no-stream-acknowledge-a-stop.sh) is expected to fail.
+**Test.** `stop_fails_on_peers_that_know_of_no_job_while_one_is_absent`, in which `stop` succeeds without the fix.
+
+**Cost.** `stop` exits with 1 for any job of `--peers` that still waits for a node in order to begin. It still ends the nodes that it reaches.

@@ -137,6 +137,15 @@ fn a_closed_stream_that_has_lost_its_list_acknowledges_only_its_own_reads() {
     job.ends_well();
 }
 
+/// The absent node may have named a stream, and be going on with it.
+#[test]
+fn stop_fails_on_peers_that_know_of_no_job_while_one_is_absent() {
+    let mut job = Setup::nodes(3).without_stream().prepare();
+    [1, 2].into_iter().for_each(|node| job.start_node(node));
+    job.await_pause("have not joined");
+    job.client_command("stop", job.peers()).fails_saying(&["may be going on"]);
+}
+
 /// It would bind its batches on those nodes alone.
 #[test]
 fn a_client_that_lists_only_some_of_the_peers_is_refused() {

@@ -152,9 +152,10 @@ pub(super) fn is_stop_final(roster: &Roster) -> bool {
     if unaccounted_for(roster).is_empty() && roster.followers.values().all(|it| it.knows_of_stop) {
         true
     } else if manifest.job == 0 {
-        // Nodes that have lost their disks cannot know whether the others run the job already.
+        // Nodes that have lost their disks cannot know whether the others run the job already, nor which streams those name.
         let has_stream = |it: &Follower| it.hello.inputs.iter().any(|input| input.kind == SourceKind::Stream);
-        let could_run_on = roster.config.spec.serve || roster.followers.values().any(has_stream);
+        let could_run_on =
+            roster.config.spec.serve || roster.config.spec.own_inputs || roster.followers.values().any(has_stream);
         roster.followers.values().all(|it| it.manifest_job.is_none())
             && may_begin(roster, knows)
             && (!could_run_on || may_go_on(roster, manifest, knows))
