@@ -6,6 +6,7 @@ aimed at it. A name such as `inputs/list-from-a-pipe-is-dropped` is that of a re
 not in this repository, since the tests have taken their place.
 
 - [A million pairs of one amplicon did not finish in the least memory, and exceeded it](amplicon-never-finishes-in-the-least-memory.md)
+- [The assembly of a named job was judged by the last sample's kept reads](assembly-of-a-named-job-is-judged-by-the-last-samples-reads.md)
 - [After `gzip contigs.fa`, the rest of an assembly was replaced without `--force`](assembly-without-contigs-fa-is-replaced-without-force.md)
 - [A bacterium that is four times as deep at its origin gets half of its size, and is called a mixture (open)](bacterium-that-is-deep-at-its-origin-gets-half-its-size.md)
 - [Two bad sectors stopped a job with an open stream for good](bad-sectors-stop-a-job-with-an-open-stream.md)
@@ -15,6 +16,7 @@ not in this repository, since the tests have taken their place.
 - [Batches were acknowledged into files that had been deleted](batches-are-acknowledged-into-deleted-files.md)
 - [The whole files of Illumina's `bcl2fastq` were refused as cut short](bgzf-from-bcl2fastq-is-refused.md)
 - [A host that had come back blank and cut off acknowledged `stop`, and the job served on](blank-nodes-acknowledge-a-stop-while-the-job-serves-on.md)
+- [Blank nodes that name no stream acknowledged `stop`, while the job took reads elsewhere](blank-nodes-that-name-no-stream-acknowledge-a-stop.md)
 - [A log that nobody read failed the job](blocked-log-fails-the-job.md)
 - [Errors of a deep molecule that follow each other made false contigs](chains-of-errors-of-a-deep-molecule-make-contigs.md)
 - [A file that changed while it was read ended the job with 75, and another `--batch-size` was called a changed file](changed-file-asks-for-a-retry-that-cannot-work.md)
@@ -125,12 +127,15 @@ not in this repository, since the tests have taken their place.
 - [`--gone` on one node does not end the wait for a lost node that was comparing its pipe (open)](gone-on-one-node-does-not-end-the-wait-for-a-pipe.md)
 - [Heterozygous polyploids were miscounted, some although their true size was given](heterozygous-polyploids-are-miscounted-despite-their-size.md)
 - [A host kept the contigs that its job had made of other reads](host-keeps-its-jobs-contigs-of-other-reads.md)
+- [A host with several nodes that loses large packets can still fail the job (open)](host-of-two-nodes-that-loses-large-packets-fails-the-job.md)
 - [Restarting most nodes after a stream was closed failed the whole job](host-restart-after-closing-fails-the-job.md)
 - [A host that lost only large packets failed the job, and clients did not go round it](host-that-loses-large-packets-is-not-got-past.md)
 - [One of two hosts that had missed `stop` went on answering lookups](host-that-missed-the-stop-serves-on-alone.md)
 - [A host with most of a step's cores can take more than `srun --mem` gives it (open)](host-with-most-cores-exceeds-the-memory-of-its-step.md)
 - [Machines with the same name kept both copies of a batch on one of them](hosts-with-one-name-keep-both-copies-on-one.md)
 - [A command waited for ever if its state folder hung before any node had started](hung-state-folder-hangs-the-start.md)
+- [An interrupted evaluation lent its reads to the next sample](interrupted-evaluation-lends-its-reads-to-the-next-sample.md)
+- [An interrupted evaluation of paired files was not resumed once they were gone](interrupted-evaluation-of-paired-files-is-not-resumed.md)
 - [A job asked for the rest of a closed stream when the node of a pipe stayed away](job-asks-for-reads-when-the-node-of-a-pipe-is-away.md)
 - [A job with a stream that was killed before it met the damage in a file refused the mended file](job-killed-before-the-damage-refuses-the-mended-file.md)
 - [A job waited for ever for an unfit node that had been half of a small team](job-waits-for-ever-for-an-unfit-node-of-a-small-team.md)
@@ -214,7 +219,7 @@ not in this repository, since the tests have taken their place.
 - [Standard input that does not block failed the job](non-blocking-standard-input-is-refused.md)
 - [Cleaning removed the true variants of a plastid's copies in the nucleus](nuclear-copies-of-a-deep-molecule-lose-their-variants.md)
 - [With one old disk and one unreadable disk, other reads replaced acknowledged ones](old-disk-and-unreadable-disk-let-other-reads-in.md)
-- [One bad sector in a header stopped a job of two nodes, though the other had run on](one-bad-sector-in-a-header-stops-a-resumed-job.md)
+- [One bad sector in a header stops a job that is resumed with an open stream (open)](one-bad-sector-in-a-header-stops-a-resumed-job.md)
 - [One host's disk that turned read-only failed the whole job](one-disk-that-turns-read-only-fails-the-job.md)
 - [A job split, and published two different assemblies with exit 0](one-empty-disk-splits-a-job.md)
 - [One failed listing of the state folder had acknowledged batches deleted](one-failed-listing-discards-acknowledged-batches.md)
@@ -263,7 +268,7 @@ not in this repository, since the tests have taken their place.
 - [`query` gave up while a lost node's shards were being counted again](query-gives-up-while-a-lost-nodes-shards-are-counted-again.md)
 - [`query` gave up at `--timeout` though the job was counting](query-gives-up-while-the-job-counts.md)
 - [`query --fasta` succeeded for a pipe whose writer had failed](query-takes-a-dead-pipe-for-no-kmers.md)
-- [About one seed of the simulator in five thousand still fails (open)](rare-seeds-of-the-simulator-still-fail.md)
+- [About one seed of the simulator in ten thousand still fails (open)](rare-seeds-of-the-simulator-still-fail.md)
 - [A node that read its manifest while a neighbour deleted it left a folder that blocked the next job](reading-a-manifest-leaves-a-folder-that-blocks-the-next-job.md)
 - [Reads in `zstd --long` exceeded `--memory` by their window](reads-in-zstd-long-exceed-memory.md)
 - [Under srun, reads that an evaluation had kept served no second one](reads-kept-by-an-evaluation-serve-no-second-one.md)

@@ -12,3 +12,7 @@
 
 **What is left.** A result whose reads had other paths than the command names says nothing about those, just as a copy of the contigs does not. So it is under `--peers` if each node names its own file.
 The command then uses the reads that it has kept under its paths, and warns that it does.
+
+**Independent check.** The case that showed the bug is now refused. The guide's recipe with --keep-state still works with the files gone,
+for a single file under a --job-name and for paired files without one. One right command is newly refused: a second evaluation of a named
+job's assembly by the kept reads of untouched -1 and -2 files, as it already was for a job without a name.

@@ -11,3 +11,6 @@
 **Test.** `stop_fails_on_peers_that_know_of_no_job_while_one_is_absent`, in which `stop` succeeds without the fix.
 
 **Cost.** `stop` exits with 1 for any job of `--peers` that still waits for a node in order to begin. It still ends the nodes that it reaches.
+
+**Independent check.** The fix holds: in the case that showed the bug, stop now exits with 1 and names the nodes that may be going on. It
+exits with 0 on a whole serving job. With one of three peers yet to start it exits with 1 and still ends the other two, as the entry says.

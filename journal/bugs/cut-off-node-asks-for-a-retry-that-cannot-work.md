@@ -35,3 +35,5 @@ test passes with either code.
 
 **A later check.** By reading only: the judge's demand for 75 is back just as it was, and the seed's test accepts only a failure that says
 that the node was out of touch.
+
+Seed 9020060 has since begun to pass, by a change of timing. Seed 13013252 shows the same, and is expected to fail beside it.

@@ -1,4 +1,4 @@
-# One bad sector in a header stopped a job of two nodes, though the other had run on
+# One bad sector in a header stops a job that is resumed with an open stream (open)
 
 **Found by.** A tester of [the fix](later-epoch-of-a-minority-hides-an-unread-folder.md), which had caused it.
 
@@ -6,12 +6,13 @@
 
 **Cause.** The node that had run on was not most of the team. But it knew all that had been acknowledged, since no node acknowledges alone.
 
-**Fix.** Nobody waits if all nodes but one have run on.
+**Fix, in part.** Nobody waits if all nodes but one have run on.
 
 If most nodes have been restarted, the job still waits, as the tester also saw. That is the cost of the earlier fix: the sector may hide the only binding of an acknowledged batch, and it cannot be known
-whether the other disks are old. The pause says how to give the folder up.
+whether the other disks are old. The pause says how to give the folder up. Going on in that case [was tried](later-epoch-of-a-minority-hides-an-unread-folder.md), and lost acknowledged reads.
 
 **Test.** `one_of_two_nodes_that_cannot_read_its_batches_is_not_awaited_if_the_other_has_run_on`, which pauses without the fix.
+`unread_batches_are_awaited_beside_two_old_disks_and_without_any_manifest` shows the wait that is left. It must pass, since the job cannot tell its old disks from sound ones.
 
 **Independent check.** The job of two nodes now finishes with the right contigs. One of three that were all restarted finishes too once the
 sector can be read. A second node that had itself only just come back blank was not tried.

@@ -1,4 +1,4 @@
-# About one seed of the simulator in five thousand still fails (open)
+# About one seed of the simulator in ten thousand still fails (open)
 
 **Found by.** Sweeps of fresh seeds.
 
@@ -9,8 +9,11 @@
 | 12010009 | The first member of a serving team of two goes deaf for good, serves alone and is stopped. A node that knows of no result then fails with "stopped by a client", though the job has succeeded. |
 | 12011829 | A host that has no fault is left out as slow. |
 | 12015586 | One of two serving nodes is mute and comes back with an old disk, so that three Raft groups are founded. The job publishes, and then makes no progress. |
+| 13005999 | One of four nodes has a full disk for good, and another a slow one. The job takes each back in turn, and forms teams that make no progress. |
+| 13023633 | Four nodes are lost for good as the job publishes. One of the rest learns of no success, and fails. |
+| 13025370 | A serving job is paused for a failing disk when it is stopped. The stop is acknowledged, but a node fails with "stopped by a client". |
 
-**Cause.** By the log of the last, one node leads a later group that nobody follows, while it follows the other's earlier one. A leader gives way only to nodes that it does not hear.
+**Cause.** By the log of 12015586, one node leads a later group that nobody follows, while it follows the other's earlier one. A leader gives way only to nodes that it does not hear.
 The others have not been traced, and no fix has been tried.
 
 **Test.** `rare_seeds_are_expected_to_fail`.

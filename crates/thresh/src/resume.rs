@@ -288,8 +288,10 @@ impl Attempt {
                 // A node of --peers may never have had a file, which the others then compare.
                 let never_had = is_peer && earlier.inputs.iter().any(|input| input.kind == SourceKind::AbsentFile);
                 let (is_file_gone, is_evaluation) = (!absent.is_empty() && !never_had, !job.evaluated.is_empty());
-                // An evaluation that was interrupted may have been of another assembly.
-                if earlier.has_succeeded && (has_streams || is_file_gone) || is_evaluation && is_file_gone {
+                // An evaluation that was interrupted may have been of another assembly. No stamp would vouch for its stream.
+                if earlier.has_succeeded && (has_streams || is_file_gone)
+                    || is_evaluation && is_file_gone && !has_streams
+                {
                     ensure_same_sample(job, state, &folders)?;
                 }
                 if let Some((name, others)) = absent.split_first() {

@@ -58,11 +58,22 @@ impl Witness {
 
     /// Whether that job has made this result, or has read the very files that it was made of.
     pub fn speaks_for(&self, saved: &SavedJob) -> bool {
-        let was_read = |kind: &SourceKind| matches!(kind, SourceKind::File(facts) if self.reads.files.iter().any(|it| it.stamps.contains(&facts.stamp)));
+        let stamp_of = |path: &str| match saved.sources.iter().find(|it| it.declared.name == path)?.declared.kind {
+            SourceKind::File(facts) => Some(facts.stamp),
+            _ => None,
+        };
+        // An evaluation saves two files of mates as two sources.
+        let was_read = |lane: &ReadFiles| {
+            let first = stamp_of(lane.paths.first());
+            let both =
+                first.zip(lane.paths.second().and_then(|it| stamp_of(it))).map(|(first, second)| first.with(second));
+            both.or(first).is_some_and(|stamp| lane.stamps.contains(&stamp))
+        };
+        let saved_files: usize = saved.sources.iter().map(|it| it.declared.files().files().count()).sum();
         saved.may_have_published(&self.spec, self.id)
             || self.reads.streams.is_empty()
-                && saved.sources.len() == self.reads.files.len()
-                && saved.sources.iter().all(|source| was_read(&source.declared.kind))
+                && saved_files == self.reads.files.iter().map(|it| it.paths.files().count()).sum::<usize>()
+                && self.reads.files.iter().all(was_read)
     }
 }
 

@@ -298,6 +298,17 @@ fn nor_does_it_if_the_last_evaluation_was_interrupted() {
 }
 
 #[test]
+fn mates_that_an_evaluation_has_saved_apart_are_known_for_those_of_the_assembly() {
+    let sandbox = two_samples();
+    sandbox.write("b.fq", sandbox.read("a.fq").replace('I', "H"));
+    let mates = "--state-dir kept -1 a.fq -2 b.fq";
+    sandbox.run(&format!("assemble -k 21 --min-count 1 -t 1 -o a {mates}"));
+    sandbox.run(&format!("{} --keep-state {mates}", evaluation("a")));
+    ["a.fq", "b.fq"].iter().for_each(|name| fs::remove_file(sandbox.path(name)).unwrap());
+    sandbox.run(&format!("{} --force {mates}", evaluation("a")));
+}
+
+#[test]
 fn reads_that_an_evaluation_has_kept_serve_another_once_their_file_is_gone() {
     for is_local in [false, true] {
         let sandbox = kept_by_an_evaluation(is_local);

@@ -243,6 +243,9 @@ fn rare_seeds_are_expected_to_fail() {
     expect_failure(12_010_009, &Run::Random, "node 0 fails: Refused(\"stopped by a client\")");
     expect_failure(12_011_829, &Run::MatePairs, "a host that was given no fault is left out");
     expect_failure(12_015_586, &Run::Paired, "no progress");
+    expect_failure(13_005_999, &Run::GroupedShards, "no progress");
+    expect_failure(13_023_633, &Run::Paired, "the job has succeeded, but node 3 fails");
+    expect_failure(13_025_370, &Run::Random, "Refused(\"stopped by a client\")");
 }
 
 /// See journal/bugs/restart-waits-for-a-crawling-disk.md.
