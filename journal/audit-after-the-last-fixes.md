@@ -11,12 +11,13 @@ An independent tester ran the checker on a build of `be595aab` with overflow che
 Eighty more schedules with `--parts` held, and a count above 2^32 was exact. The checker reaches P10, P18, P25, P33 to P37, P39 and P40 only in part, and racks not at all.
 It compares the contigs with the reference's, so it does not see the errors that both share.
 
-Three small fixes followed, to the choice of kept reads for `evaluate` and to `stop` before a job has begun.
+Small fixes followed, to the choice of kept reads for `evaluate` and to `stop` before a job has begun. Another independent tester then ran 450 seeds from 700000 on `2f2bd7fa`, and one had a breach, the open one of P19.
+Only `samples.rs` and its caller have changed since.
 
 ## Other checks of that build
 
 - **The simulator** ran 50,000 fresh seeds from 13000000, and four failed. One is the bug of P27, and [the others](bugs/rare-seeds-of-the-simulator-still-fail.md) are open too. None gave a wrong result.
-- **The reviewers' scripts.** Of the 119 that do not test scale, nine were adapted to job names or to new refusals, and 115 held. The others are
+- **The reviewers' scripts.** Of the 124, nine were adapted to job names or to new refusals, and 120 held. The five on scale ran on `2f2bd7fa`. The others are
   [the long contig](bugs/long-contig-exceeds-memory.md), lookups without the first of two hosts, and two sentences that the guide has corrected. In the fourth, a resumed local job exited with 1 although its client had succeeded.
   That was under heavy load, its log was not kept, and 99 more runs did not repeat it.
 - **The README's tables of quality** gave the same figures as before.

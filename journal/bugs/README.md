@@ -147,6 +147,7 @@ not in this repository, since the tests have taken their place.
 - [Two junctions with one 64-bit hash were taken for one](junction-fingerprint-collision.md)
 - [Kept state with mate pairs served neither `evaluate` nor `--unitigs`](kept-mate-pairs-cannot-be-evaluated.md)
 - [Kept pairs from a pipe served neither `evaluate` nor `--unitigs` nor `--single`](kept-pairs-of-a-pipe-cannot-be-evaluated.md)
+- [`evaluate` can use the last sample's kept reads if it names other paths than the assembly did (open)](kept-reads-are-not-held-against-an-assembly-of-other-paths.md)
 - [Under srun, one killed task or one new host hid the kept reads](kept-reads-under-srun-are-lost-to-one-killed-task.md)
 - [Kept state gave the contigs of single reads for files of mates that were gone](kept-state-drops-the-pairs.md)
 - [Kept state kept the k that was chosen for another `--haplotypes`](kept-state-ignores-haplotypes.md)

@@ -10,8 +10,7 @@
 
 **Test.** `nor_does_it_if_the_assembly_was_made_under_a_job_name`, in which the evaluation succeeds without the fix.
 
-**What is left.** A result whose reads had other paths than the command names says nothing about those, just as a copy of the contigs does not. So it is under `--peers` if each node names its own file.
-The command then uses the reads that it has kept under its paths, and warns that it does.
+A result whose reads had other paths than the command names [is still not asked](kept-reads-are-not-held-against-an-assembly-of-other-paths.md).
 
 **Independent check.** The case that showed the bug is now refused. The guide's recipe with --keep-state still works with the files gone,
 for a single file under a --job-name and for paired files without one. One right command is newly refused: a second evaluation of a named

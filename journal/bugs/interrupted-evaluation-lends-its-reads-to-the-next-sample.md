@@ -6,7 +6,7 @@
 
 **Cause.** Only the state of a job that had succeeded was held against the assembly.
 
-**Fix.** An evaluation whose file is gone holds any state against it, unless it also has a stream.
+**Fix.** An evaluation whose file is gone holds any state against it.
 
 **Test.** `nor_does_it_if_the_last_evaluation_was_interrupted`, in which the evaluation succeeds without the fix.
 

@@ -29,6 +29,7 @@ use crate::args::Job;
 use crate::client::pipes::{Pipes, note_of};
 use crate::discard::{Cleanup, Reason, clear_away};
 use crate::lock::TIME_TO_DIE;
+use crate::samples::Witness;
 use crate::state::{FirstAttempt, NodeDir, STATE, StateDir, unless_hung};
 use crate::{inputs, samples, setup};
 
@@ -288,11 +289,9 @@ impl Attempt {
                 // A node of --peers may never have had a file, which the others then compare.
                 let never_had = is_peer && earlier.inputs.iter().any(|input| input.kind == SourceKind::AbsentFile);
                 let (is_file_gone, is_evaluation) = (!absent.is_empty() && !never_had, !job.evaluated.is_empty());
-                // An evaluation that was interrupted may have been of another assembly. No stamp would vouch for its stream.
-                if earlier.has_succeeded && (has_streams || is_file_gone)
-                    || is_evaluation && is_file_gone && !has_streams
-                {
-                    ensure_same_sample(job, state, &folders)?;
+                // An evaluation that was interrupted may have been of another assembly.
+                if earlier.has_succeeded && (has_streams || is_file_gone) || is_evaluation && is_file_gone {
+                    ensure_same_sample(job, state, &folders, earlier.has_succeeded)?;
                 }
                 if let Some((name, others)) = absent.split_first() {
                     let more = if others.is_empty() { String::new() } else { format!(" and {} more", others.len()) };
@@ -388,13 +387,15 @@ impl Attempt {
 }
 
 /// Fails if a result shows that the command may mean other reads than those which the folders have kept.
-fn ensure_same_sample(job: &Job, state: &StateDir, folders: &[NodeDir]) -> Result<()> {
+fn ensure_same_sample(job: &Job, state: &StateDir, folders: &[NodeDir], has_succeeded: bool) -> Result<()> {
     let (results, saved) = (samples::witnesses(job), folders.iter().filter_map(|it| it.saved_job().ok()?));
     let saved = Vec::from_iter(saved);
     let Some(result) = results.first().filter(|_| !saved.is_empty()) else { return Ok(()) };
     let remedy = if job.evaluated.is_empty() { "choose another OUT" } else { "name a copy of the assembly" };
+    // The streams of an interrupted job are its command's, as at any resume.
+    let fits = |result: &Witness, it| result.speaks_for(it) || !has_succeeded && result.has_files_of(it);
     ensure!(
-        results.iter().any(|result| saved.iter().any(|it| result.speaks_for(it))),
+        results.iter().any(|result| saved.iter().any(|it| fits(result, it))),
         "{} was not made of the reads that this command finds kept in {}, which may be another sample's; if its own \
          were kept, give their --state-dir and a new OUT, or to use these all the same, {remedy}",
         result.out.display(),

@@ -58,6 +58,11 @@ impl Witness {
 
     /// Whether that job has made this result, or has read the very files that it was made of.
     pub fn speaks_for(&self, saved: &SavedJob) -> bool {
+        saved.may_have_published(&self.spec, self.id) || self.reads.streams.is_empty() && self.has_files_of(saved)
+    }
+
+    /// Whether that job has read the very files that this result was made of, whatever streams they had.
+    pub fn has_files_of(&self, saved: &SavedJob) -> bool {
         let stamp_of = |path: &str| match saved.sources.iter().find(|it| it.declared.name == path)?.declared.kind {
             SourceKind::File(facts) => Some(facts.stamp),
             _ => None,
@@ -69,11 +74,10 @@ impl Witness {
                 first.zip(lane.paths.second().and_then(|it| stamp_of(it))).map(|(first, second)| first.with(second));
             both.or(first).is_some_and(|stamp| lane.stamps.contains(&stamp))
         };
-        let saved_files: usize = saved.sources.iter().map(|it| it.declared.files().files().count()).sum();
-        saved.may_have_published(&self.spec, self.id)
-            || self.reads.streams.is_empty()
-                && saved_files == self.reads.files.iter().map(|it| it.paths.files().count()).sum::<usize>()
-                && self.reads.files.iter().all(was_read)
+        let lanes = saved.sources.iter().filter(|it| it.declared.kind != SourceKind::Stream);
+        let saved_files: usize = lanes.map(|it| it.declared.files().files().count()).sum();
+        saved_files == self.reads.files.iter().map(|it| it.paths.files().count()).sum::<usize>()
+            && self.reads.files.iter().all(was_read)
     }
 }
 

@@ -298,6 +298,38 @@ fn nor_does_it_if_the_last_evaluation_was_interrupted() {
 }
 
 #[test]
+fn an_interrupted_evaluation_with_a_stream_starts_without_its_file_only_for_its_own_assembly() {
+    let sandbox = two_samples();
+    let start = |command: &str| {
+        let job =
+            sandbox.start(&format!("{command} --nodes 2 --pause-limit 20 --stream s reads.fq").replace("-t 1", "-t 2"));
+        sandbox.wait_for_members(&format!("-o {}", command.rsplit(' ').next().unwrap()), 2);
+        job
+    };
+    let finish = |mut job: Running, out: &str| {
+        sandbox.run(&format!("submit -o {out} --stream s a.fq"));
+        assert!(job.0.wait().unwrap().success());
+    };
+    for sample in ["b", "a"] {
+        sandbox.write("reads.fq", sandbox.read(&format!("{sample}.fq")));
+        finish(start(&format!("assemble {OPTIONS} -o {sample}")), sample);
+    }
+    let first = start(&evaluation("a"));
+    sandbox.run("submit -o a-judged --stream s --no-close a.fq");
+    drop(first);
+    until("its nodes to die", || sandbox.processes().is_empty());
+    fs::rename(sandbox.path("reads.fq"), sandbox.path("away.fq")).unwrap();
+
+    let of_other = evaluation("b").replace("b-judged", "a-judged");
+    assert!(
+        sandbox
+            .fail(&format!("{of_other} --nodes 2 --pause-limit 3 --stream s reads.fq"))
+            .contains("may be another sample's")
+    );
+    drop(start(&evaluation("a")));
+}
+
+#[test]
 fn mates_that_an_evaluation_has_saved_apart_are_known_for_those_of_the_assembly() {
     let sandbox = two_samples();
     sandbox.write("b.fq", sandbox.read("a.fq").replace('I', "H"));
