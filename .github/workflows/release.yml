@@ -16,7 +16,7 @@ jobs:
       - uses: actions/checkout@v5
       - name: Install the oldest supported Rust
         run: rustup default "$(sed -n 's/^rust-version = "\(.*\)"/\1/p' Cargo.toml)"
-      - run: scripts/test
+      - run: scripts/test all
       - run: scripts/release
       - name: Run it on a real glibc 2.17
         run: |

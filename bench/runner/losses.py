@@ -36,7 +36,8 @@ class Loss:
         with contextlib.suppress(ProcessLookupError):
             os.kill(process, signal.SIGSTOP if self.silent else signal.SIGKILL)
             if not self.silent:
-                shutil.rmtree(job.state / f"node-{node}", ignore_errors=True)
+                for folder in folders_of(job, node):
+                    shutil.rmtree(folder, ignore_errors=True)
 
 
 def kill_in_turn(job, victims, gap):
@@ -50,9 +51,14 @@ def kill_in_turn(job, victims, gap):
                 os.kill(process, signal.SIGKILL)
 
 
+def folders_of(job, node):
+    """The first release, which can be measured too, has no folder for the job."""
+    return [*job.state.glob(f"job-*/node-{node}"), *job.state.glob(f"node-{node}")]
+
+
 def pid_of(job, node):
-    with contextlib.suppress(FileNotFoundError, ValueError):
-        return int((job.state / f"node-{node}/pid").read_text())
+    with contextlib.suppress(FileNotFoundError, IndexError, ValueError):
+        return int((folders_of(job, node)[0] / "pid").read_text())
 
 
 def await_phase(job, phase):

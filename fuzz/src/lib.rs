@@ -117,6 +117,7 @@ pub fn configure(folder: &Path) -> Config {
     let kind = SourceKind::File(FileFacts::of(&thresh_reads::Lane::Single(&path), batch_size, thresh_reads::Stamp::of).unwrap());
     Config {
         spec: JobSpec {
+            most_copies: 2,
             evaluation: None,
             job_name: None,
             options: Options {
@@ -137,6 +138,7 @@ pub fn configure(folder: &Path) -> Config {
             work_stealing_from: 64,
         },
         node: 0,
+        late_address: None,
         incarnation: 1,
         is_first_process: true,
         lacks_folder: false,
@@ -164,6 +166,7 @@ pub fn configure(folder: &Path) -> Config {
         unconfirmed_streams: Vec::new(),
         means_saved_streams: true,
         spill_dir: folder.into(),
+        cram_reference: None,
         threads: 1,
         memory: 256 << 20,
         send_budget: 1 << 20,

@@ -1,42 +1,86 @@
-//! Carries the unitigs of one round into the next.
+//! Carries the unitigs of one round into the next, or what the piles spell into the only one.
 //!
-//! They are packed into batches like reads, and those batches are the parts of the round's checkpoint. The next round
-//! scatters them along with the reads.
+//! They are packed into batches like reads, which the next round scatters along with the reads. Those that are not
+//! carried stay as they are, with all that was set aside, until their k-mers are [written](thresh_rules::alternates). A part of
+//! the round's checkpoint has a batch, a list of kept unitigs, and the length of the batch.
+
+use std::sync::Arc;
 
 use thresh_exchange::{Result, Team};
-use thresh_graph::Chunk;
+use thresh_graph::{KeptList, KmerChecksum, Sequence};
 use thresh_reads::{Batch, BatchBuilder};
+use thresh_rules::Carrying;
 
 use crate::checkpoint::{Checkpoint, Slot};
+use crate::context::Context;
 use crate::contigs::{Assembly, Statistics};
+use crate::piles::Piles;
 
 /// What a round takes from the rounds before it. The default is what the first round takes.
 #[derive(Default)]
 pub(crate) struct Carried {
     pub statistics: Statistics,
-    /// The contigs of the round before. Each part is a [`Batch`].
+    /// The contigs of the round before. Each part is a batch.
     pub contigs: Option<Checkpoint>,
+    /// The checksum of the k-mers that are kept of all rounds so far.
+    pub kmers: KmerChecksum,
+    /// The checkpoint with its whole parts.
+    saved: Option<Arc<Checkpoint>>,
+}
+
+impl Carried {
+    fn of(saved: Checkpoint) -> Self {
+        let ((statistics, kmers), saved) = (saved.summary(), Arc::new(saved));
+        let whole = saved.clone();
+        let read = Box::new(move |part| Ok(split(&(whole.read)(part)?)[0].to_vec()));
+        let contigs = Checkpoint { summary: Vec::new(), share: saved.share.clone(), read, ..*saved };
+        Self { statistics, contigs: Some(contigs), kmers, saved: Some(saved) }
+    }
+
+    /// Reads this node's share of the unitigs that are kept of all rounds so far.
+    pub fn kept(&self, team: &Team) -> Result<Vec<KeptList>> {
+        let Some(saved) = self.saved.as_ref().filter(|_| !self.statistics.rounds.is_empty()) else {
+            return Ok(Vec::new());
+        };
+        team.map(saved.share.clone(), |part| KeptList::of_part(team, split(&(saved.read)(part)?)[1]))
+    }
 }
 
 /// Saves the contigs of a round for the next one, whose k is `next_k`. The whole team must call this.
-pub(crate) fn save(assembly: Assembly, next_k: usize, slot: Slot) -> Result<Carried> {
+pub(crate) fn save(context: &Context, assembly: Assembly, next_k: usize, slot: Slot) -> Result<Carried> {
     let Assembly { graph, statistics, .. } = assembly;
-    let chunks = graph.chunks();
-    let saved =
-        slot.save(&statistics, chunks.len(), |index| Ok(pack(&*chunks[index].read()?, next_k).bytes().to_vec()))?;
-    Ok(Carried { statistics, contigs: Some(saved) })
+    let (team, carrying) = (context.team, Carrying { k: graph.k(), next_k, cleans: !context.options.unitigs });
+    let left_behind = graph.left_behind(team, carrying)?;
+    let kept = Vec::from_iter(left_behind.iter().chain(&graph.kept));
+    let own: KmerChecksum = team.map(kept.clone(), KeptList::checksum)?.into_iter().sum();
+    let part = |index: usize| {
+        let mut builder = BatchBuilder::default();
+        if let Some(chunk) = graph.chunks().get(index) {
+            let push = |contig: Sequence| builder.push_packed(contig.packed(), 0..contig.len());
+            chunk.read()?.carried_on(carrying).for_each(push);
+        }
+        Ok(part_of(&builder.finish(false), &kept[index].to_part()?))
+    };
+    slot.save(&(statistics, team.all_reduce(own, |a, b| a + b)?), kept.len(), part).map(Carried::of)
 }
 
-/// Takes up what [`save`] saved.
+/// Saves what the piles spell. The whole team must call this.
+pub(crate) fn save_piles(piles: Piles, slot: Slot) -> Result<Carried> {
+    let part = |bucket| Ok(part_of(&piles.spell(bucket)?, &[]));
+    slot.save(&<(Statistics, KmerChecksum)>::default(), piles.buckets(), part).map(Carried::of)
+}
+
+/// Takes up what [`save`] or [`save_piles`] saved.
 pub(crate) fn load(_: &Team, checkpoint: Checkpoint) -> Result<Option<Carried>> {
-    Ok(Some(Carried { statistics: checkpoint.summary(), contigs: Some(checkpoint) }))
+    Ok(Some(Carried::of(checkpoint)))
 }
 
-/// Leaves out the contigs that are too short to hold a k-mer of the next round.
-fn pack(chunk: &Chunk, next_k: usize) -> Batch {
-    let mut builder = BatchBuilder::default();
-    for contig in chunk.sequences().filter(|contig| contig.len() >= next_k) {
-        builder.push_packed(contig.packed(), 0..contig.len());
-    }
-    builder.finish(false)
+fn part_of(batch: &Batch, kept: &[u8]) -> Vec<u8> {
+    [batch.bytes(), kept, &(batch.bytes().len() as u64).to_le_bytes()].concat()
+}
+
+/// The batch and the kept unitigs that a saved part has.
+fn split(part: &[u8]) -> [&[u8]; 2] {
+    let (both, len) = part.split_last_chunk().expect("a part ends with a length");
+    both.split_at(u64::from_le_bytes(*len) as usize).into()
 }

@@ -8,6 +8,7 @@ use thresh_reads::Batch;
 use thresh_rules::Options;
 
 use crate::checkpoint::Checkpoints;
+use crate::long_reads::SplitReads;
 use crate::memory::Workload;
 use crate::progress::{Phase, Progress};
 use crate::reads::Reads;
@@ -20,6 +21,8 @@ pub struct Context<'a> {
     pub options: &'a Options,
     /// The saved reads. For the stages of [`assemble`](crate::assemble) they are already trimmed.
     pub reads: Reads<'a>,
+    /// The long reads, if any have been taken out of those.
+    pub long_reads: Option<&'a SplitReads<'a>>,
     /// Where the outputs of stages are saved.
     pub checkpoints: &'a dyn Checkpoints,
     /// Where progress is reported.

@@ -1,10 +1,12 @@
 //! The graph that one stage passes to the next, and how it is saved in a checkpoint.
 
 use serde::{Deserialize, Serialize};
+use thresh_dna::Spectrum;
 use thresh_exchange::{Result, Team};
 use thresh_graph::{KmerChecksum, Sequences, UnitigGraph};
-use thresh_report::{MatePairs, Pairing, Round};
+use thresh_report::{Library, LongReadUse, Pairing, Round};
 use thresh_rules::Rules;
+use thresh_rules::measure::EarlierGraph;
 use thresh_rules::pairs::PairRules;
 use thresh_rules::table::DepthScale;
 use thresh_table::Tally;
@@ -19,7 +21,7 @@ pub(crate) struct Assembly {
     pub graph: UnitigGraph,
     /// The thresholds of the round that built the graph.
     pub rules: Rules,
-    /// The checksum of the k-mers in the whole graph, against which a stage that changes it checks its result.
+    /// The checksum of the k-mers in the whole graph and its kept unitigs, against which a stage that changes it checks its result.
     pub kmers: KmerChecksum,
     /// What the graph has shown, if it was built for pairs.
     pub surveyed: Option<Surveyed>,
@@ -49,9 +51,12 @@ pub struct Finished {
 }
 
 impl Assembly {
-    /// Takes the sequences that were made of the graph, unless sorting has lost or changed any.
+    /// Takes the sequences that were made of the graph, unless they lack a kept k-mer, or sorting has lost or changed any.
     pub(crate) fn finish(self, context: &Context, sequences: Sequences) -> Result<Finished> {
         context.verify("the sorted contigs, with those left out,", sequences.accounted_for, sequences.listed)?;
+        if !context.options.unitigs {
+            context.verify("the k-mers in the contigs and the alternates", sequences.kmers, self.kmers)?;
+        }
         let scale = self.rules.depth_scale(context.reads.summary.bases);
         Ok(Finished { sequences, graph: self.graph, scale, statistics: self.statistics })
     }
@@ -62,12 +67,20 @@ impl Assembly {
 pub struct Statistics {
     /// The spectrum and the most frequent k-mers of the first round.
     pub tally: Tally,
+    /// What its graph has shown, unless it is the last.
+    pub(crate) first_graph: Option<EarlierGraph>,
+    /// The spectrum of the last round.
+    pub last_spectrum: Spectrum,
+    /// The k-mers of the alleles that were merged in it.
+    pub merged_kmers: u64,
     /// One entry for each round.
     pub rounds: Vec<Round>,
     /// What the pairs have shown and done, if they were used.
     pub pairing: Option<Pairing>,
-    /// The libraries of mate pairs that were used.
-    pub mate_pairs: Vec<MatePairs>,
+    /// The same of the long reads, if there are any.
+    pub long_reads: Option<LongReadUse>,
+    /// The libraries of reads.
+    pub libraries: Vec<Library>,
     /// What the user should know about the input.
     pub warnings: Vec<String>,
     /// The sample of the k-mers. It is added after the last stage, so that checkpoints need not hold it.

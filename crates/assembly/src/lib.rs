@@ -23,7 +23,7 @@
 //!    crate. The tests compare the two byte for byte.
 //!
 //! Trimming comes before all stages, and is not in their chain: [`TrimmedReads`] wraps the saved reads before the
-//! [`Context`] is made, so that no stage has to know of it.
+//! [`Context`] is made, so that no stage has to know of it. Beneath that, [`SplitReads`] hides the long reads in the same way.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
@@ -32,12 +32,16 @@ mod checkpoint;
 mod context;
 mod contigs;
 mod count;
+mod libraries;
+mod long_reads;
 mod measure;
 mod memory;
 mod pairs;
+mod piles;
 mod progress;
 mod reads;
 mod round;
+mod sample_memo;
 mod series;
 mod sketch;
 mod stage;
@@ -53,13 +57,16 @@ pub use crate::context::{Context, Node, Tuning};
 use crate::contigs::Assembly;
 pub use crate::contigs::{Finished, Statistics};
 pub use crate::count::{CountedReads, ServedShards, Tables};
+pub use crate::long_reads::SplitReads;
 pub use crate::measure::{Lengths, lengths, measure};
-pub use crate::memory::{Room, Workload, mebibytes};
+pub use crate::memory::{Workload, mebibytes};
 pub use crate::pairs::PairsMemo;
 pub use crate::progress::{Course, Phase, Progress};
-pub use crate::reads::{BatchStore, Lane, MateLibrary, Reads, WorkStealing};
+pub use crate::reads::{BatchStore, Lane, Reads, WorkStealing};
 use crate::round::Use;
+pub use crate::sample_memo::SampleMemo;
 pub use crate::series::LocalSample;
+use crate::series::Sample;
 use crate::stage::Stage;
 pub use crate::trim::{TailCache, TrimmedReads};
 
@@ -68,23 +75,23 @@ pub use crate::trim::{TailCache, TrimmedReads};
 ///
 /// Pairs join the unitigs of the graph into contigs, and order those into scaffolds. Without pairs, or if they turn out
 /// not to be of a short-insert library, the unitigs themselves are the contigs. Mate pairs order the contigs in either case.
-pub fn assemble(context: &Context, tables: &Tables, memo: &PairsMemo) -> Result<Finished> {
-    let ((series, sample), mut warnings) = (series::choose(context)?, Vec::new());
+pub fn assemble(context: &Context, sampled: &SampleMemo, tables: &Tables, memo: &PairsMemo) -> Result<Finished> {
+    let ((series, sample), mut warnings) = (series::choose(context, sampled)?, Vec::new());
     let lookup_k = tables.served_round().map(|round| round.k);
     if let Some(rounds) = &series.with_pairs {
         context.progress.set_course(course(context.options, rounds, true));
-        let graph = build_graph(context, tables, rounds, Use::Pairs(context.options.haplotypes));
+        let graph = build_graph(context, tables, rounds, sample.as_ref(), Use::Pairs(context.options.haplotypes));
         let join = |graph, key| pairs::run(context, memo, graph, key);
         match graph.then_with_key("pairs", pairs::options(context.options), join).run()? {
             Ok(mut finished) => {
                 (finished.statistics.sample, finished.statistics.lookup_k) = (sample, lookup_k);
                 return Ok(finished);
             }
-            Err(unusable) => warnings.push(unusable.to_string()),
+            Err(unusable) => warnings.extend((context.reads.ordinary().pairs > 0).then(|| unusable.to_string())),
         }
     }
     context.progress.set_course(course(context.options, &series.without_pairs, false));
-    let mut assembly = build_graph(context, tables, &series.without_pairs, Use::Contigs).run()?;
+    let mut assembly = build_graph(context, tables, &series.without_pairs, sample.as_ref(), Use::Contigs).run()?;
     assembly.statistics.warnings.extend(warnings);
     (assembly.statistics.sample, assembly.statistics.lookup_k) = (sample, lookup_k);
     let sequences = match context.options.unitigs {
@@ -98,40 +105,75 @@ fn course(options: &Options, rounds: &[RoundSpec], uses_pairs: bool) -> Course {
     Course { ks: rounds.iter().map(|round| round.k).collect(), cleans: !options.unitigs, uses_pairs, compares: false }
 }
 
-/// The stages that build the graph for one use.
+/// The stages that build the graph for one use, from the rounds that the `sample` has chosen.
 ///
-/// There is one round for each k. A round counts the k-mers, builds the graph of unitigs and cleans it, and its unitigs
-/// are carried into the next round to bridge the gaps that a greater k would otherwise leave.
+/// If the graph refutes the guess behind them, it is built once more before it is saved. That is a part of the same stage, so it
+/// needs no record of its own. The rounds that stay as they were are found in their checkpoint, and the reads are counted again
+/// only for another k or threshold.
 fn build_graph<'a>(
     context: &'a Context,
     tables: &'a Tables,
-    rounds: &'a [RoundSpec],
+    guessed: &'a [RoundSpec],
+    sample: Option<&'a Sample>,
     used: Use,
 ) -> Stage<'a, Assembly> {
-    let options = round::options(context.options);
-    let mut carried = Stage::first(context, Carried::default());
-    for (&spec, next) in rounds.iter().zip(&rounds[1..]) {
-        carried = carried
-            .then("round", (spec, next.k, options), move |carried| {
-                round::run(context, tables, carried, spec, Use::NextRound)
-            })
-            .checkpoint(move |assembly, slot| carry::save(assembly, next.k, slot), carry::load);
-    }
-    let last = *rounds.last().expect("there is at least one round");
-    let run = move |carried| round::run(context, tables, carried, last, used);
-    let graph = carried.then("last round", (last, options, used), run);
-    if context.options.unitigs {
-        return graph;
-    }
+    let graph = run_rounds(context, tables, guessed, used);
+    let Some(sample) = sample else { return graph };
+    let check = move |assembly: Assembly| {
+        let (k, has_pairs, copy_tenths) = (assembly.rules.k, used != Use::Contigs, copy_tenths(context, &assembly)?);
+        let Some(rounds) = sample.corrected(context, guessed, has_pairs, copy_tenths) else { return Ok(assembly) };
+        drop(assembly);
+        if context.team.rank() == 0 {
+            let depth = copy_tenths as f64 / 10.0;
+            tracing::info!(
+                "one copy has a depth of {depth:.1} at k={k}, unlike the early guess, so the graph is built again"
+            );
+        }
+        context.progress.set_course(course(context.options, &rounds, has_pairs));
+        run_rounds(context, tables, &rounds, used).run()
+    };
     graph
+        .then("check the guess", series::key_options(context.options), check)
         .checkpoint(contigs::save, contigs::load)
         .then("free the table", (), |assembly| tables.free().map(|()| assembly))
 }
 
+/// There is one round for each k. A round counts the k-mers, builds the graph of unitigs and cleans it, and its unitigs
+/// are carried into the next round to bridge the gaps that a greater k would otherwise leave.
+fn run_rounds<'a>(context: &'a Context, tables: &'a Tables, rounds: &[RoundSpec], used: Use) -> Stage<'a, Assembly> {
+    let options = round::options(context.options);
+    let mut carried = Stage::first(context, Carried::default());
+    if let RoundSpec { k, piling: Some(piling), .. } = rounds[0] {
+        carried = carried
+            .then("piles", (piling, k), move |_| piles::gather(context, piling, k))
+            .checkpoint(carry::save_piles, carry::load);
+    }
+    for (&spec, &next) in rounds.iter().zip(&rounds[1..]) {
+        carried = carried
+            .then_with_key("round", (spec, next.k, options), move |carried, key| {
+                round::run(context, tables, carried, spec, Use::NextRound, key)
+            })
+            .checkpoint(move |assembly, slot| carry::save(context, assembly, next.k, slot), carry::load);
+    }
+    let last = *rounds.last().expect("there is at least one round");
+    carried.then_with_key("last round", (last, options, used), move |carried, key| {
+        round::run(context, tables, carried, last, used, key)
+    })
+}
+
+/// The depth of one copy that the last graph has shown, in tenths. The whole team must call this.
+fn copy_tenths(context: &Context, Assembly { graph, rules, surveyed, .. }: &Assembly) -> Result<u64> {
+    let occurrences = |k| context.reads.summary.kmers(k);
+    Ok(match surveyed {
+        Some(surveyed) => surveyed.rules.copy_tenths,
+        None => graph.survey(context.team, rules.copy_tenths)?.rules(context.options, rules.k, occurrences).copy_tenths,
+    })
+}
+
 /// Counts the reads at the first k, and gives the shards from which this node answers lookups. The whole team must
 /// call this, each time that the team has changed. Only the shards that no member holds are counted again.
-pub fn count_for_lookups(context: &Context, tables: &Tables) -> Result<ServedShards> {
-    tables.serve(context, series::choose(context)?.0.first_round())
+pub fn count_for_lookups(context: &Context, sampled: &SampleMemo, tables: &Tables) -> Result<ServedShards> {
+    tables.serve(context, series::choose(context, sampled)?.0.first_round())
 }
 
 /// Counts the reads at one k, so that about `kmers` other k-mers can be looked up. The whole team must call this, each time

@@ -1,16 +1,19 @@
-//! Measures the finished contigs for the report, in one pass: their lengths, their depth and GC content, and which of the
-//! reads' k-mers they hold.
+//! Measures the finished assembly for the report, in two steps: the genome from the graph, and of the contigs their
+//! lengths, their depth and GC content, and which of the reads' k-mers they hold.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use thresh_dna::Stretches;
 use thresh_exchange::{Result, Team};
-use thresh_graph::{Contig, Contigs};
+use thresh_graph::{Contig, Contigs, UnitigGraph};
 use thresh_report::{ContigDepths, Measurements, SampledKmer};
+use thresh_rules::measure::{EarlierGraph, Genome, Merged, Round, Survey};
+use thresh_rules::{Guess, Rules};
 use thresh_table::Window;
 
-use crate::contigs::Statistics;
+use crate::context::Context;
+use crate::contigs::Finished;
 use crate::series::Sample;
 use crate::sketch::Relatives;
 
@@ -34,18 +37,13 @@ pub fn lengths(team: &Team, sequences: &Contigs) -> Result<Lengths> {
     team.all_reduce(parts.into_iter().fold(Lengths::new(), merge), merge)
 }
 
-/// Measures the contigs and the alternates of all nodes. The whole team must call this.
-pub fn measure(
-    team: &Team,
-    contigs: &Contigs,
-    alternates: Option<&Contigs>,
-    statistics: &Statistics,
-) -> Result<(Lengths, Measurements)> {
+/// Measures the assembly of all nodes, whose reads are so many. The whole team must call this, but only rank 0 gets the
+/// depths of the contigs and what they hold of the sample.
+pub fn measure(team: &Team, finished: &Finished, reads: u64) -> Result<(Lengths, Measurements)> {
+    let (contigs, statistics) = (&finished.sequences.contigs, &finished.statistics);
     let sample = statistics.sample.as_ref();
-    let (sampled, relatives) =
-        (sample.map_or(0, |it| it.sketch.counts().len()), sample.map(|it| it.sketch.relatives()));
-    let empty = || Tally { copies: vec![0; sampled], relative_depths: vec![0; sampled], ..Tally::default() };
-    let start = || (empty(), vec![0; COMMON_LENGTHS]);
+    let relatives = sample.map(|it| it.sketch.relatives());
+    let start = || (Tally::default(), vec![0; COMMON_LENGTHS]);
     let parts = team.for_each(contigs.chunks(), start, |(tally, common), chunk| {
         contigs.for_each(chunk, |_, contig| {
             tally.add_length_and_depth(contig, contigs.k(), common);
@@ -57,27 +55,28 @@ pub fn measure(
         tally.lengths.extend((0..).zip(common).filter(|&(_, contigs)| contigs > 0));
         tally
     });
-    let mut own = own.fold(empty(), Tally::merge);
-    for sequences in [Some(contigs), alternates].into_iter().flatten() {
-        let parts = team.for_each(sequences.chunks(), ContigDepths::default, |depths, chunk| {
-            sequences.for_each(chunk, |_, it| {
-                depths.add_kmers((it.sequence.len() + 1 - sequences.k()) as u64, it.total_count)
-            })
-        })?;
-        parts.into_iter().for_each(|part| own.depths.merge(part));
-    }
-    let Tally { lengths, depths, copies, relative_depths } = team.all_reduce(own, Tally::merge)?;
+    let with_kept = statistics.pairing.is_none() && sample.is_some();
+    let survey = finished.graph.genome_survey(team, statistics.last_spectrum.occurrences(), with_kept)?;
+    let own = (own.fold(Tally::default(), Tally::merge), survey);
+    // Only the first node writes the report, so the root of the reduction sends the sampled k-mers to that one alone.
+    let mut to_first = Vec::new();
+    let finish = |(Tally { lengths, depths, found }, survey)| {
+        to_first.push((0, postcard::to_stdvec(&(depths, found)).expect("a tally can be encoded")));
+        (lengths, genome(survey, finished, reads))
+    };
+    let (lengths, genome) = team.reduce_and_finish(own, |a, b| (a.0.merge(b.0), a.1.merge(b.1)), finish)?;
+    let received = team.exchange_light(to_first)?.0.pop();
+    let (depths, found): (_, Found) =
+        received.map(|it| postcard::from_bytes(&it.bytes).expect("a member encoded it")).unwrap_or_default();
     let counts = sample.into_iter().flat_map(|it| it.sketch.counts());
     let measurements = Measurements {
         spectrum: statistics.tally.spectrum.clone(),
-        profile: sample.and_then(|it| it.profile),
+        genome,
         sampled_kmers: counts
-            .zip(copies.into_iter().zip(relative_depths))
-            .map(|((count, variant_count), (copies, relative_depth))| SampledKmer {
-                count,
-                variant_count,
-                relative_depth,
-                copies,
+            .enumerate()
+            .map(|(kmer, (count, variant_count))| {
+                let (copies, relative_depth) = found.get(&kmer).copied().unwrap_or_default();
+                SampledKmer { count, variant_count, relative_depth, copies }
             })
             .collect(),
         rare_kmers: sample.map(|it| it.sketch.rare_kmers).unwrap_or_default(),
@@ -87,14 +86,37 @@ pub fn measure(
     Ok((lengths, measurements))
 }
 
+/// Measures the graph of a round that is not the last, if a depth of one copy was guessed. The whole team must call this.
+pub(crate) fn earlier_graph(context: &Context, graph: &UnitigGraph, rules: &Rules) -> Result<Option<EarlierGraph>> {
+    let (team, summary) = (context.team, context.reads.summary);
+    let kmers_per_read = summary.kmers(rules.k) as f64 / summary.reads as f64;
+    let Some(copy_tenths) = rules.copy_tenths.filter(|&it| it > 0) else { return Ok(None) };
+    let measure = |survey| Some(EarlierGraph::of(survey, copy_tenths as f64 / 10.0, kmers_per_read));
+    team.reduce_and_finish(graph.genome_survey(team, u64::MAX, false)?, Survey::merge, measure)
+}
+
+/// Plain unitigs are made without a depth of one copy, so for them it is guessed here.
+fn genome(survey: Survey, Finished { scale, statistics, .. }: &Finished, reads: u64) -> Option<Genome> {
+    let spectrum = &statistics.last_spectrum;
+    let copy_depth = match statistics.sample {
+        Some(_) => Some(scale.copy_tenths as f64 / 10.0).filter(|&depth| depth > 0.0)?,
+        None => Guess::depth_in(spectrum, statistics.rounds.last()?.k)?,
+    };
+    let bubbles = statistics.pairing.as_ref().map_or(0, |it| it.merged_bubbles);
+    let merged = Merged { bubbles, kmers: statistics.merged_kmers };
+    let kmers_per_read = spectrum.occurrences() as f64 / reads as f64;
+    let genome = Genome::of(survey, Round { spectrum, kmers_per_read, copy_depth, merged })?;
+    Some(statistics.first_graph.map_or(genome, |first| genome.with_earlier_graph(first)))
+}
+
+/// By their positions in the sketch, how often the contigs hold its k-mers, and their [`SampledKmer::relative_depth`].
+type Found = BTreeMap<usize, (u8, u32)>;
+
 #[derive(Default, Serialize, Deserialize)]
 struct Tally {
     lengths: Lengths,
     depths: ContigDepths,
-    /// How often the contigs hold each k-mer of the sketch.
-    copies: Vec<u8>,
-    /// The [`SampledKmer::relative_depth`] of each.
-    relative_depths: Vec<u32>,
+    found: Found,
 }
 
 impl Tally {
@@ -103,14 +125,14 @@ impl Tally {
         *common_lengths.get_mut(length).unwrap_or_else(|| self.lengths.entry(length as u64).or_default()) += 1;
         if length >= LEAST_PLOTTED_LENGTH {
             let depth = contig.total_count as f64 / (length + 1 - k) as f64;
-            self.depths.add(length as u64, contig.sequence.gc_bases(), depth, contig.is_circular);
+            self.depths.add(length as u64, contig.sequence.gc_bases(), depth);
         }
     }
 
     fn add_relatives(&mut self, contig: Contig, k: usize, relatives: &Relatives) {
         let depth = (contig.total_count / (contig.sequence.len() + 1 - k) as u64).clamp(1, u32::MAX.into()) as u32;
-        relatives.find_all(contig.sequence.bases(), |kmer| {
-            self.relative_depths[kmer] = self.relative_depths[kmer].max(depth);
+        relatives.find_all(contig.sequence, |kmer| {
+            self.add_found(kmer, (0, depth));
         });
     }
 
@@ -125,18 +147,22 @@ impl Tally {
         packed.resize(packed.len() + Stretches::PADDING, 0);
         let Ok(()) = Window::find_all(Stretches { packed: &packed, spans: &spans }, sample.sampling, |window| {
             if let Some(kmer) = sample.sketch.find(&window) {
-                self.copies[kmer] = self.copies[kmer].saturating_add(1);
+                self.add_found(kmer, (1, 0));
             }
             Ok::<_, std::convert::Infallible>(())
         });
         Ok(())
     }
 
+    fn add_found(&mut self, kmer: usize, (copies, relative_depth): (u8, u32)) {
+        let own = self.found.entry(kmer).or_default();
+        *own = (own.0.saturating_add(copies), own.1.max(relative_depth));
+    }
+
     fn merge(mut self, other: Self) -> Self {
         other.lengths.into_iter().for_each(|(length, contigs)| *self.lengths.entry(length).or_default() += contigs);
         self.depths.merge(other.depths);
-        self.copies.iter_mut().zip(other.copies).for_each(|(own, more)| *own = own.saturating_add(more));
-        self.relative_depths.iter_mut().zip(other.relative_depths).for_each(|(own, more)| *own = more.max(*own));
+        other.found.into_iter().for_each(|(kmer, found)| self.add_found(kmer, found));
         self
     }
 }

@@ -52,6 +52,10 @@ const LEAST_POOL_BYTES: u64 = 4 * MIB;
 const BASES_PER_LEAST_BYTE: u64 = 128;
 /// The same for its share of an assembly that is evaluated, whose k-mers fill a bucket for every 10,000 or 20,000.
 const LETTERS_PER_LEAST_BYTE: u64 = 2;
+/// A thread holds a contig whole, in about a byte for each base. Long reads can make one of a whole chromosome, so a job that has
+/// them must have so much for each thread, or a byte for so many of their bases if that is less.
+const LONG_CONTIG_BYTES: u64 = 48 * MIB;
+const LONG_BASES_PER_LEAST_BYTE: u64 = 4;
 
 const SEND_BYTES_PER_THREAD: usize = 2 << 20;
 const SEND_BYTES_PER_LINK: usize = 128 << 10;
@@ -62,6 +66,8 @@ const MOST_SEND_BYTES_FOR_THREADS: usize = 16 << 20;
 pub struct Workload {
     /// The bases in the reads of the whole job.
     pub bases: u64,
+    /// About those that were given as long reads.
+    pub long_read_bases: u64,
     /// About the most that the table and the graph hold at one time, for each of those bases.
     pub peak_bytes_per_base: f64,
     /// The files, pairs of files and streams of the whole job.
@@ -80,17 +86,6 @@ pub struct Workload {
     pub threads: usize,
     /// The bytes that may wait to be sent from each node.
     pub send_budget: usize,
-}
-
-/// How much more memory a node has than its input needs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Room {
-    /// None may be wasted.
-    Short,
-    /// Memory that has been freed may stay with the process for a moment.
-    Enough,
-    /// It may stay until it is used again.
-    Ample,
 }
 
 impl Workload {
@@ -114,7 +109,9 @@ impl Workload {
 
     /// The least memory with which a node can assemble this input.
     pub fn minimum(&self) -> u64 {
-        self.overhead() + LEAST_POOL_BYTES + self.own_bases() / BASES_PER_LEAST_BYTE
+        let long_contigs =
+            (self.long_read_bases / LONG_BASES_PER_LEAST_BYTE).min(self.threads as u64 * LONG_CONTIG_BYTES);
+        self.overhead() + LEAST_POOL_BYTES + long_contigs + self.own_bases() / BASES_PER_LEAST_BYTE
     }
 
     /// The least memory with which a node can compare this input with assemblies of so many letters.
@@ -131,15 +128,6 @@ impl Workload {
     pub fn liked(&self) -> u64 {
         let peak = self.own_bases() as f64 * self.peak_bytes_per_base;
         self.minimum().max(self.overhead() + self.with_slack(peak as u64))
-    }
-
-    /// The room that a node has with this much memory.
-    pub fn room(&self, memory: u64) -> Room {
-        match memory / self.liked() {
-            ..2 => Room::Short,
-            2..4 => Room::Enough,
-            4.. => Room::Ample,
-        }
     }
 
     /// About the most that a node has on disk besides its batches, if it has this much memory.

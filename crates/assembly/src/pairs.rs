@@ -2,20 +2,22 @@
 //!
 //! [`thresh_rules::pairs`] describes the steps, and [`thresh_pairs`] carries them out.
 
-use std::cell::{RefCell, RefMut};
+use std::cell::{Cell, RefCell, RefMut};
 
 use serde::Serialize;
 use thresh_dna::with_width;
 use thresh_exchange::Result;
-use thresh_graph::{Sequences, UnitigGraph};
-use thresh_pairs::{Batches, Figures, Joined, MateLibraries, Memo, PassStore, SavedPass, Step};
-use thresh_report::{MatePairs, Pairing};
-use thresh_rules::pairs::{PairRules, Unusable, distant, warning_of_lanes};
+use thresh_graph::{Sequences, StoredContigs, UnitigGraph};
+use thresh_pairs::{Batches, Figures, Hooks, Joined, LaneShare, Memo, PassStore, Passes, SavedPasses, Step};
+use thresh_report::Pairing;
+use thresh_rules::library::{GivenAs, end_lengths};
+use thresh_rules::pairs::{PairRules, Unusable};
 use thresh_rules::{Haplotypes, Options};
 
 use crate::checkpoint::{Role, Slot};
 use crate::context::Context;
-use crate::contigs::{Assembly, Finished, Statistics, Surveyed};
+use crate::contigs::{Assembly, Finished, Surveyed};
+use crate::libraries::Libraries;
 use crate::progress::Phase;
 use crate::stage::digest;
 
@@ -47,7 +49,7 @@ impl PairsMemo {
     }
 }
 
-/// Keeps each pass of extension as a supplement to the checkpoint of the graph.
+/// Keeps the passes of extension as supplements to the checkpoint of the graph.
 struct PassCheckpoints<'a> {
     context: &'a Context<'a>,
     /// Stands for the stage, and for one of its two joins.
@@ -55,25 +57,18 @@ struct PassCheckpoints<'a> {
 }
 
 impl PassCheckpoints<'_> {
-    fn slot(&self, pass: usize) -> Slot<'_> {
-        Slot { checkpoints: self.context.checkpoints, key: digest(&(self.key, pass)), role: Role::Supplement }
+    fn slot(&self, passes: Passes) -> Slot<'_> {
+        Slot { checkpoints: self.context.checkpoints, key: digest(&(self.key, passes as u8)), role: Role::Supplement }
     }
 }
 
 impl PassStore for PassCheckpoints<'_> {
-    fn save(
-        &self,
-        pass: usize,
-        open_before: Option<u64>,
-        parts: usize,
-        part: &(dyn Fn(usize) -> Result<Vec<u8>> + Sync),
-    ) -> Result<()> {
-        self.slot(pass).save(&open_before, parts, part).map(drop)
+    fn save(&self, passes: Passes, parts: usize, part: &(dyn Fn(usize) -> Result<Vec<u8>> + Sync)) -> Result<()> {
+        self.slot(passes).save(&(), parts, part).map(drop)
     }
 
-    fn find(&self, pass: usize) -> Result<Option<SavedPass>> {
-        Ok(self.slot(pass).find()?.map(|found| SavedPass {
-            open_before: found.summary(),
+    fn find(&self, passes: Passes) -> Result<Option<SavedPasses>> {
+        Ok(self.slot(passes).find()?.map(|found| SavedPasses {
             parts: found.share.len(),
             read: Box::new(move |index| (found.read)(found.share[index])),
         }))
@@ -106,26 +101,35 @@ pub(crate) fn run(
 ) -> Result<Result<Finished, Unusable>> {
     let Surveyed { rules, substitutions, merged_bubbles } = assembly.surveyed.expect("the graph was built for pairs");
     context.enter(rules.k, ANCHOR);
-    let joined = join(context, &assembly.graph, &rules, &memo.for_reads(context.reads.digest), key);
+    let long_reads = Cell::new(None);
+    let finish = |contigs, alternates| {
+        let Some(reads) = context.long_reads else {
+            return Sequences::of_lists(context.team, &assembly.graph, contigs, alternates);
+        };
+        let (sequences, outcome) = reads.join(&assembly.graph, &rules, [contigs, alternates])?;
+        long_reads.set(Some((reads, outcome)));
+        Ok(sequences)
+    };
+    let joined = join(context, &assembly.graph, &rules, &memo.for_reads(context.reads.digest), key, &finish);
     if matches!(joined, Ok(Err(_))) {
         memo.clear();
     }
-    let Joined { sequences, library, mate_libraries, mate_pair_percent, lanes_of_mate_pairs, figures, totals } =
-        match joined? {
-            Ok(joined) => joined,
-            Err(unusable) => return Ok(Err(unusable)),
-        };
+    let Joined { sequences, inserts, mate_libraries, distant, lanes, figures, totals } = match joined? {
+        Ok(joined) => joined,
+        Err(unusable) => return Ok(Err(unusable)),
+    };
     totals.iter().try_for_each(|total| context.verify(total.what, total.found, total.expected))?;
     let Figures { anchors, repeats, alleles, joined_ends, in_graph, accounted_for } = figures;
     context.verify("the k-mers in the contigs, with those left out,", accounted_for, in_graph)?;
 
     let [half_depth_substitutions, full_depth_substitutions] = substitutions;
     let pairing = Pairing {
-        shortest_insert: library.shortest as u64,
-        median_insert: library.median as u64,
-        longest_insert: library.longest as u64,
-        inward_percent: library.inward_percent,
-        insert_sizes: library.sizes.rows().collect(),
+        shortest_insert: *inserts.ranges[0].start() as u64,
+        median_insert: inserts.quartiles()[1],
+        longest_insert: inserts.longest as u64,
+        insert_ranges: inserts.ranges.iter().map(|range| [*range.start() as u64, *range.end() as u64]).collect(),
+        inward_percent: inserts.inward_percent,
+        insert_sizes: inserts.sizes.rows().collect(),
         single_copy_depth: rules.copy_tenths as f64 / 10.0,
         half_depth_substitutions,
         full_depth_substitutions,
@@ -137,39 +141,55 @@ pub(crate) fn run(
         joins: joined_ends / 2,
     };
     assembly.statistics.pairing = Some(pairing);
-    let names: Vec<_> = lanes_of_mate_pairs.iter().map(|&lane| context.reads.lanes[lane].name.clone()).collect();
-    assembly
-        .statistics
-        .warnings
-        .extend(mate_pair_percent.map(distant::warning).into_iter().chain(warning_of_lanes(&names)));
-    record_mate_pairs(context, mate_libraries, &mut assembly.statistics);
+    assembly.statistics.warnings.extend(distant.map(|pairs| pairs.to_string()));
+    let mut libraries = Libraries::new(&context.reads, Some(lanes));
+    libraries.add(&context.reads.lanes_given_as(GivenAs::MatePairs), mate_libraries);
+    settle_doubts(context, &rules, &sequences, &mut libraries)?;
+    libraries.record(&mut assembly.statistics);
+    long_reads.get().inspect(|(reads, outcome)| reads.record(*outcome, &mut assembly.statistics));
     assembly.finish(context, sequences).map(Ok)
 }
 
 /// Takes the unitigs as the contigs, and orders them into scaffolds if there are mate pairs. The whole team must call this.
 pub(crate) fn scaffold_unitigs(context: &Context, assembly: &mut Assembly) -> Result<Sequences> {
     let (team, k, summary) = (context.team, assembly.graph.k(), context.reads.summary);
-    let mut sequences = Sequences::of_unitigs(team, &assembly.graph)?;
-    if context.reads.mate_libraries.is_empty() {
-        return Ok(sequences);
+    let graph = &assembly.graph;
+    let rules =
+        || graph.survey(team, assembly.rules.copy_tenths).map(|it| it.rules(context.options, k, |k| summary.kmers(k)));
+    let (mut sequences, long_reads) = match context.long_reads {
+        Some(reads) => {
+            let (sequences, outcome) =
+                reads.join(graph, &rules()?, [Sequences::list_unitigs(team, graph)?, Vec::new()])?;
+            (sequences, Some((reads, outcome)))
+        }
+        None => (Sequences::of_unitigs(team, graph)?, None),
+    };
+    let (mut libraries, mate_lanes) =
+        (Libraries::new(&context.reads, None), context.reads.lanes_given_as(GivenAs::MatePairs));
+    if !mate_lanes.is_empty() || !libraries.in_doubt().is_empty() {
+        context.enter(k, SPELL);
+        let rules = rules()?;
+        if !mate_lanes.is_empty() {
+            let scaffold =
+                |batches: &Batches| thresh_pairs::scaffold_by_mate_pairs(team, &rules, batches, &mut sequences);
+            let (measured, totals) = with_batches(context, k, &mate_lanes, scaffold)?;
+            totals.iter().try_for_each(|total| context.verify(total.what, total.found, total.expected))?;
+            libraries.add(&mate_lanes, measured);
+        }
+        settle_doubts(context, &rules, &sequences, &mut libraries)?;
     }
-    context.enter(k, SPELL);
-    let survey = assembly.graph.survey(team, assembly.rules.copy_tenths)?;
-    let rules = survey.rules(context.options, k, summary.reads, summary.kmers(k));
-    let scaffold = |batches: &Batches| thresh_pairs::scaffold_by_mate_pairs(team, &rules, batches, &mut sequences);
-    let (libraries, totals) = with_batches(context, scaffold)?;
-    totals.iter().try_for_each(|total| context.verify(total.what, total.found, total.expected))?;
-    record_mate_pairs(context, libraries, &mut assembly.statistics);
+    libraries.record(&mut assembly.statistics);
+    long_reads.inspect(|(reads, outcome)| reads.record(*outcome, &mut assembly.statistics));
     Ok(sequences)
 }
 
-fn record_mate_pairs(context: &Context, measured: MateLibraries, statistics: &mut Statistics) {
-    for (given, measured) in context.reads.mate_libraries.iter().zip(measured) {
-        match measured {
-            Ok(library) => statistics.mate_pairs.push(MatePairs::of(&given.name, &library)),
-            Err(reason) => statistics.warnings.push(reason.warning(&given.name)),
-        }
-    }
+/// Measures the lanes in the contigs of which the anchors have not shown what they are.
+fn settle_doubts(context: &Context, rules: &PairRules, sequences: &Sequences, libraries: &mut Libraries) -> Result<()> {
+    let lanes = libraries.in_doubt();
+    let measure =
+        |batches: &Batches| thresh_pairs::measure_in_contigs(context.team, rules, batches, &sequences.contigs);
+    libraries.add(&lanes, with_batches(context, rules.k, &lanes, measure)?);
+    Ok(())
 }
 
 fn join(
@@ -178,8 +198,10 @@ fn join(
     rules: &PairRules,
     memo: &Memo,
     key: u64,
+    finish: &dyn Fn(Vec<StoredContigs>, Vec<StoredContigs>) -> Result<Sequences>,
 ) -> Result<Result<Joined, Unusable>> {
-    let ordinary_batches = context.reads.share.iter().filter(|&&it| !context.reads.has_mate_pairs(it)).count();
+    let ordinary_batches =
+        context.reads.share.iter().filter(|&&it| context.reads.given_as(it) == GivenAs::Ordinary).count();
     context.progress.expect(ordinary_batches);
     let [first, second] = [0, 1].map(|join| PassCheckpoints { context, key: digest(&(key, join)) });
     let enter = |step| match step {
@@ -190,25 +212,37 @@ fn join(
         Step::Extend => context.enter(rules.k, EXTEND),
         Step::Spell => context.enter(rules.k, SPELL),
     };
+    let hooks = Hooks { announce: &enter, finish };
     with_batches(
         context,
-        |batches| with_width!(rules.k, W => thresh_pairs::contigs::<W>(context.team, graph, rules, batches, memo, [&first, &second], enter)),
+        rules.k,
+        &context.reads.lanes_given_as(GivenAs::MatePairs),
+        |batches| with_width!(rules.k, W => thresh_pairs::contigs::<W>(context.team, graph, rules, batches, memo, [&first, &second], &hooks)),
     )
 }
 
-/// Gives `work` this node's batches, divided into the ordinary ones and those of each library of mate pairs.
-fn with_batches<T>(context: &Context, work: impl FnOnce(&Batches) -> T) -> T {
-    let reads = &context.reads;
-    let share =
-        |is_wanted: &dyn Fn(usize) -> bool| Vec::from_iter(reads.share.iter().copied().filter(|&it| is_wanted(it)));
-    let mate_libraries = reads.mate_libraries.iter().map(|library| share(&|number| library.batches.contains(&number)));
+/// Gives `work` this node's ordinary batches as pairs for a graph at this k, and its share of the lanes that are to be placed
+/// in the contigs.
+fn with_batches<T>(context: &Context, k: usize, in_contigs: &[usize], work: impl FnOnce(&Batches) -> T) -> T {
+    let (reads, progress) = (&context.reads, context.progress);
+    let share = |&lane: &usize| LaneShare { numbers: reads.share_of(lane).to_vec(), all: reads.lengths[lane] };
+    let ordinary = reads.lanes.iter().filter(|lane| lane.given_as == GivenAs::Ordinary);
+    let with_two_ends = reads.ordinary().with_two_ends();
+    let get = |number| {
+        let batch = reads.store.get(number)?;
+        progress.advance();
+        Ok(match batch.is_paired() {
+            true => batch,
+            false => batch.ends_as_pairs(|len| with_two_ends.contains(&len), |len| end_lengths(len, k)),
+        })
+    };
     work(&Batches {
-        numbers: &share(&|number| !reads.has_mate_pairs(number)),
-        all_batches: reads.batches - reads.mate_libraries.iter().map(|library| library.batches.len()).sum::<usize>(),
-        all_pairs: reads.ordinary_pairs(),
-        mate_libraries: &mate_libraries.collect::<Vec<_>>(),
-        all_mate_pairs: reads.mate_pairs,
-        lane_starts: &reads.lanes.iter().map(|lane| lane.first_batch).collect::<Vec<_>>(),
-        get: &|number| reads.store.get(number).inspect(|_| context.progress.advance()),
+        numbers: &Vec::from_iter(reads.share.iter().copied().filter(|&it| reads.given_as(it) == GivenAs::Ordinary)),
+        all_batches: ordinary.map(|lane| lane.batches.len()).sum(),
+        looks_ligated: reads.ordinary().looks_ligated(),
+        all_pairs: reads.ordinary_pairs(context.options),
+        mate_libraries: &Vec::from_iter(in_contigs.iter().map(share)),
+        lane_of: &|number| reads.lane_of(number),
+        get: &get,
     })
 }

@@ -4,8 +4,6 @@ use std::fmt;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::memory::Room;
-
 /// Follows the work of one node. The leader of the job also uses these reports to tell a busy node from a stuck one.
 pub trait Progress: Sync {
     /// A stage begins, which has `number` stages before it. The number tells whether a team has got further than an
@@ -21,8 +19,6 @@ pub trait Progress: Sync {
     fn advance(&self);
     /// Ends the whole job with this message. No other team will try again.
     fn fail(&self, message: String);
-    /// Says how much more memory this node has than the input needs.
-    fn note_room(&self, room: Room);
     /// This node has received so many bytes of super-k-mers, and has sent so many frames and bytes.
     fn note_scatter(&self, received_bytes: u64, sent_frames: u64, sent_bytes: u64);
     /// This node has made so many insertions into hash tables in the latest round.

@@ -1,22 +1,27 @@
 //! One round of assembly: count the k-mers, join the solid ones into unitigs, and clean the graph.
 //!
 //! The round ends by checking that it has lost no k-mer and invented none.
+//!
+//! A team of several hosts saves the unitigs before it cleans them, so that a loss repeats either the joining or the cleaning.
+//! Nodes that share one host are seldom lost alone, and there it would only cost time.
 
 use std::io;
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use thresh_dna::{Kmer, with_width};
 use thresh_exchange::Result;
-use thresh_graph::{Changes, EditableGraph, Filter, KmerChecksum, KmerTable, Lookup};
+use thresh_graph::{Changes, EditableGraph, KmerChecksum, KmerTable, Lookup, Unitigs};
 use thresh_report::Round;
 use thresh_rules::pairs::{DepthSurvey, PairRules};
 use thresh_rules::{Haplotypes, Options, RoundSpec, Rules};
-use thresh_table::{Locator, Place, Plan};
+use thresh_table::{Locator, Place, Plan, Tally};
 
 use crate::carry::Carried;
+use crate::checkpoint::{Role, Slot};
 use crate::context::Context;
-use crate::contigs::{Assembly, Statistics, Surveyed};
+use crate::contigs::{Assembly, Surveyed};
 use crate::count::{Counted, Input, Table, Tables};
+use crate::measure::earlier_graph;
 use crate::progress::Phase;
 
 /// The options that the contigs of a round depend on, apart from those in its [`RoundSpec`].
@@ -39,7 +44,7 @@ pub(crate) fn options(options: &Options) -> impl Serialize + Copy {
 /// What the graph of a round is for.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize)]
 pub(crate) enum Use {
-    /// It is carried into the next round, which can make use of short unitigs and likely errors.
+    /// It is carried into the next round, which can make use of short unitigs.
     NextRound,
     /// Its unitigs are the contigs. Likely errors and short ones are left out.
     Contigs,
@@ -55,54 +60,95 @@ pub(crate) fn run(
     carried: Carried,
     spec: RoundSpec,
     used: Use,
+    key: u64,
 ) -> Result<Assembly> {
+    let slot = Slot { checkpoints: context.checkpoints, key, role: Role::Supplement };
+    with_width!(spec.k, W => run_with::<W>(context, tables, &carried, spec, used, slot))
+}
+
+/// What is known of a round once its unitigs are joined.
+#[derive(Serialize, Deserialize)]
+struct Joined {
+    rules: Rules,
+    tally: Tally,
+    join_rounds: u32,
+}
+
+fn run_with<const W: usize>(
+    context: &Context,
+    tables: &Tables,
+    carried: &Carried,
+    spec: RoundSpec,
+    used: Use,
+    slot: Slot,
+) -> Result<Assembly> {
+    let (team, k, cleans) = (context.team, spec.k, !context.options.unitigs);
+    if let Some(saved) = slot.find()? {
+        context.enter(k, Phase::CLEAN);
+        let unitigs = Unitigs::restore(team, k, saved.share.len(), |index| (saved.read)(saved.share[index]))?;
+        let (assembly, [found, expected]) = finish::<W>(context, unitigs, &saved.summary(), used, carried)?;
+        if found == expected {
+            return Ok(assembly);
+        } else if team.rank() == 0 {
+            tracing::warn!(
+                "the restored unitigs fail their checksum, so they are built again; this is a bug or faulty memory"
+            );
+        }
+    }
     let is_served = carried.contigs.is_none() && tables.served_round() == Some(spec);
     let input = Input { context, carried: carried.contigs.as_ref(), least_kmers: 0, is_served };
     let mut table = tables.for_input(&input);
     let counted = table.count(&input, spec)?;
-    let mut statistics = carried.statistics;
-    if statistics.rounds.is_empty() {
-        statistics.tally = counted.tally.clone();
+    let rules = Rules { has_pairs: matches!(used, Use::Pairs(_)), ..counted.rules };
+    context.enter(k, Phase::LINK);
+    let counts = CountedTable { table: &table, plan: table.plan(), counted: &counted };
+    let linked = thresh_graph::link::<W>(team, k, &table.fragments(), cleans.then_some((&rules, &counts)))?;
+    context.enter(k, Phase::JOIN);
+    let (unitigs, join_rounds) = thresh_graph::join::<W>(team, linked)?;
+    let joined = Joined { rules, tally: counted.tally.clone(), join_rounds };
+    if cleans {
+        context.enter(k, Phase::CLEAN);
+        if context.node.spans_hosts {
+            slot.save(&joined, unitigs.parts(), |index| unitigs.part(index))?;
+        }
     }
-    with_width!(spec.k, W => build_graph::<W>(context, &table, &counted, used, statistics))
+    let (assembly, [found, expected]) = finish::<W>(context, unitigs, &joined, used, carried)?;
+    context.verify("the k-mers in the contigs, with those removed,", found, expected).map(|()| assembly)
 }
 
-/// Builds the graph from the counted table, and adds the round's figures to `statistics`.
-fn build_graph<const W: usize>(
+/// Makes the graph of the unitigs, and adds the round's figures to the carried ones. Also gives the k-mers that have come out of
+/// the round, and those that went in.
+fn finish<const W: usize>(
     context: &Context,
-    table: &Table,
-    counted: &Counted,
+    unitigs: Unitigs,
+    &Joined { ref rules, ref tally, join_rounds }: &Joined,
     used: Use,
-    mut statistics: Statistics,
-) -> Result<Assembly> {
-    let (team, Counted { rules, tally, .. }) = (context.team, counted);
-    context.enter(rules.k, Phase::LINK);
-    let counts = CountedTable { table, plan: table.plan(), counted };
-    let rescue = (!context.options.unitigs).then_some((rules, &counts as _));
-    let linked = thresh_graph::link::<W>(team, rules.k, &table.fragments(), rescue)?;
-    context.enter(rules.k, Phase::JOIN);
-    let (unitigs, join_rounds) = thresh_graph::join::<W>(team, linked)?;
-    let ((graph, changes), survey) = if context.options.unitigs {
+    carried: &Carried,
+) -> Result<(Assembly, [KmerChecksum; 2])> {
+    let team = context.team;
+    let ((mut graph, changes), survey) = if context.options.unitigs {
         ((unitigs.into_graph::<W>(team)?, Changes::default()), None)
     } else {
-        context.enter(rules.k, Phase::CLEAN);
-        let filter = match used {
+        let min_len = match used {
             Use::NextRound => None,
-            Use::Contigs => Some(Filter { min_len: context.options.min_contig_len, has_pairs: false }),
-            Use::Pairs(_) => Some(Filter { min_len: 0, has_pairs: true }),
+            Use::Contigs => Some(context.options.min_contig_len),
+            Use::Pairs(_) => Some(0),
         };
-        let mut graph = thresh_graph::clean::<W>(team, unitigs, rules, filter)?;
+        let mut graph = thresh_graph::clean::<W>(team, unitigs, rules, min_len)?;
         let survey = matches!(used, Use::Pairs(_)).then(|| merge_alleles(context, &mut graph, rules)).transpose()?;
         (graph.finish()?, survey)
     };
 
+    graph.kept.extend(carried.kept(team)?);
     let (kmers, changes) = team.all_reduce((graph.kmer_checksum(team)?, changes), |a, b| (a.0 + b.0, a.1 + b.1))?;
     let solid = KmerChecksum { kmers: tally.solid, checksum: tally.solid_checksum };
-    context.verify(
-        "the k-mers in the contigs, with those removed,",
-        kmers + changes.removed + changes.merged,
-        solid + changes.rescued,
-    )?;
+    let balance = [kmers + changes.removed, carried.kmers + solid + changes.rescued];
+    let mut statistics = carried.statistics.clone();
+    if statistics.rounds.is_empty() {
+        statistics.tally = tally.clone();
+        statistics.first_graph = if used == Use::NextRound { earlier_graph(context, &graph, rules)? } else { None };
+    }
+    (statistics.last_spectrum, statistics.merged_kmers) = (tally.spectrum.clone(), changes.merged_kmers);
     statistics.rounds.push(Round {
         k: rules.k,
         min_count: rules.min_count,
@@ -117,17 +163,17 @@ fn build_graph<const W: usize>(
         substitutions: survey.substitutions(rules.copy_tenths),
         merged_bubbles: changes.merged_arms,
     });
-    Ok(Assembly { graph, rules: *rules, kmers, surveyed, statistics })
+    Ok((Assembly { graph, rules: *rules, kmers, surveyed, statistics }, balance))
 }
 
 /// Derives the rules for the pairs from the depths of the unitigs, and merges alleles if those rules collapse them.
 fn merge_alleles<const W: usize>(
     context: &Context,
     graph: &mut EditableGraph<W>,
-    &Rules { k, copy_tenths, molecule_tenths, .. }: &Rules,
+    &Rules { k, copy_tenths, .. }: &Rules,
 ) -> Result<(DepthSurvey, PairRules)> {
     let (survey, summary) = (graph.survey(copy_tenths)?, context.reads.summary);
-    let rules = PairRules { molecule_tenths, ..survey.rules(context.options, k, summary.reads, summary.kmers(k)) };
+    let rules = survey.rules(context.options, k, |k| summary.kmers(k));
     if rules.collapses {
         graph.merge_alleles(&rules)?;
     }

@@ -25,7 +25,8 @@ pub struct JobSpec {
     /// If this is given, the job evaluates assemblies and makes none. Of the options, only k, the threshold and
     /// the size of the genome then count.
     pub evaluation: Option<EvaluationSpec>,
-    /// Every node's `host:port`. A node's number is its place in this list.
+    /// Every node's `host:port`, as this process was given it. A node's number is its place in this list. Nodes that name
+    /// their own inputs need agree only on its length, so that a replacement can have another address.
     pub peers: Vec<String>,
     /// Each node names its own inputs, and the job needs them all. Otherwise all nodes name the same.
     pub own_inputs: bool,
@@ -33,6 +34,8 @@ pub struct JobSpec {
     pub serve: bool,
     /// Leave the contigs in parts, spread over the hosts.
     pub parts: bool,
+    /// The copies of each batch, in a team that has as many nodes.
+    pub most_copies: usize,
     /// How inserts travel.
     pub routing: Routing,
     /// The number of shards whose records travel together. It follows from the size of the job, except in tests that
@@ -89,19 +92,25 @@ impl JobSpec {
         let mut spec = fields(serde_json::to_value(self));
         spec.remove("options");
         spec.extend(fields(serde_json::to_value(&self.options)));
-        spec["peers"] = format!("{} addresses with digest {:x}", self.peers.len(), hash_of(&self.peers)).into();
+        let digest = if self.own_inputs { String::new() } else { format!(" with digest {:x}", hash_of(&self.peers)) };
+        spec["peers"] = format!("{} addresses{digest}", self.peers.len()).into();
+        spec["routing"] = format!("{:?}", self.routing_on_hosts()).into();
         spec.into_iter().map(|(name, value)| (name, value.to_string())).collect()
     }
 
     /// The links of a team of so many of the job's nodes.
     pub(crate) fn grid(&self, members: usize) -> Grid {
+        Grid::new(members, self.routing_on_hosts())
+    }
+
+    fn routing_on_hosts(&self) -> Routing {
         let mut hosts: Vec<&str> = self.peers.iter().map(|peer| host_part(peer)).collect();
         hosts.sort_unstable();
         let nodes_per_host = hosts.chunk_by(|a, b| a == b).map(<[_]>::len).max().unwrap_or(1);
-        Grid::new(members, self.routing.on_hosts(self.peers.len(), nodes_per_host))
+        self.routing.on_hosts(self.peers.len(), nodes_per_host)
     }
 
-    /// The copies kept of each batch.
+    /// The fewest copies with which a batch counts as saved.
     pub(crate) fn copies(&self) -> usize {
         self.peers.len().min(2)
     }
@@ -139,6 +148,8 @@ pub struct Config {
     pub spec: JobSpec,
     /// This node's place in [`JobSpec::peers`].
     pub node: usize,
+    /// Its address, if it has come too late to be in that list.
+    pub late_address: Option<String>,
     /// A random number that tells this process from any earlier or later process of the same node.
     pub incarnation: u64,
     /// Whether it is certain that this node has had no earlier process in this job. An empty folder does not show that.
@@ -184,6 +195,8 @@ pub struct Config {
     pub request: serde_json::Value,
     /// Where data goes that does not fit in memory. Nothing in it outlives the process.
     pub spill_dir: PathBuf,
+    /// The FASTA file by which it decodes CRAM.
+    pub cram_reference: Option<PathBuf>,
     /// The threads that it may keep busy.
     pub threads: usize,
     /// The memory that it may use, in bytes.
@@ -200,6 +213,11 @@ pub fn out_digest(out: &Path) -> u64 {
 }
 
 impl Config {
+    /// Where this node listens.
+    pub fn address(&self) -> &str {
+        self.late_address.as_ref().unwrap_or(&self.spec.peers[self.node])
+    }
+
     /// What this node's need for memory depends on, if the reads of the job have so many bases.
     pub fn workload(&self, bases: u64) -> Workload {
         self.workload_of(&self.inputs, bases)
@@ -215,6 +233,11 @@ impl Config {
         Workload {
             window_bytes: Workload::largest_windows(self.inputs.iter().map(window), self.threads),
             bases,
+            long_read_bases: inputs
+                .iter()
+                .filter(|it| it.pairing == crate::Pairing::LongReads)
+                .map(|it| it.likely_bases())
+                .sum(),
             peak_bytes_per_base: Workload::USUAL_PEAK_BYTES_PER_BASE,
             inputs: inputs.iter().map(|input| 1 + input.name.len() / NAME_BYTES_PER_INPUT).sum(),
             batches: inputs.iter().map(|input| 2 * input.likely_bases() / input.batch_size).sum(),

@@ -17,10 +17,8 @@ use tokio::time::timeout;
 
 use crate::control::manifest::ManifestFile;
 use crate::control::progress::{Progress, Reporter};
-use crate::greeting::Greeting;
 use crate::job::context::NodeContext;
 use crate::job::{self, Cache, EpochContext};
-use crate::platform::Network;
 use crate::protocol::Purpose;
 use crate::protocol::messages::{JobUpdate, State};
 
@@ -63,7 +61,6 @@ impl PendingLinks {
 
 pub(crate) struct Epochs {
     pub node_context: Arc<NodeContext>,
-    pub network: Arc<dyn Network>,
     pub link_readers: Option<Handle>,
     pub pending_links: Arc<PendingLinks>,
     pub progress: Arc<Progress>,
@@ -131,15 +128,12 @@ impl Epochs {
         let (config, epoch, link_timeout) =
             (&self.node_context.config, job_update.view.epoch, job_update.view.link_timeout);
         let rank = members.binary_search(&config.node).expect("this node is admitted");
-        let (grid, greeting) = (config.spec.grid(members.len()), &Greeting::of_node(&config.spec));
+        let grid = config.spec.grid(members.len());
         let link = |node: usize| async move {
             let linked = async {
                 if node > config.node {
                     let purpose = Purpose::Link { job: job_update.job, epoch, from: config.node };
-                    return greeting
-                        .connect(&*self.network, &config.spec.peers[node], purpose)
-                        .await
-                        .map_err(|it| it.to_string());
+                    return self.node_context.rpc.connect(node, purpose).await.map_err(|it| it.to_string());
                 }
                 let (waiter, link) = oneshot::channel();
                 self.pending_links.meet(job_update.job, epoch, node, Pending::Awaited(waiter));

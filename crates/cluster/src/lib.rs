@@ -11,14 +11,16 @@
 //! | `job` | What every member of a team runs: save the reads, call the `assembly` crate, publish |
 //! | `control` | Who is in the team, and whether the job is over |
 //! | `store` | Saved batches, on this node and on a second |
-//! | `rpc`, `greeting`, `platform` | Calls between the processes of one job, and the network, disk and threads beneath them |
+//! | `rpc`, `greeting`, `addresses`, `platform` | Calls between the processes of one job, and the network, disk and threads beneath them |
 //! | `protocol` | What is said, and the job state |
 //! | `out` | The output folder, and whose assembly it holds |
+//! | `version` | Which build this process runs |
 //! | `stopwatch` | How long something has been waited for |
 //! | `config`, `source`, `duplicates` | What a job is, where its reads come from, and whether a file is named twice |
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
+mod addresses;
 mod binding;
 mod client;
 mod config;
@@ -38,11 +40,11 @@ mod source;
 mod startup;
 mod stopwatch;
 mod store;
+mod version;
 
 pub use client::{BATCHES_IN_FLIGHT, Client, ClientError, SavedBatch, Submission};
 pub use config::{Config, DiskRoom, EvaluationSpec, JobSpec, Location, out_digest};
-pub use control::manifest::SavedJob;
-pub use greeting::VERSION;
+pub use control::manifest::{SavedJob, reseed_manifest};
 pub use node::Node;
 pub use platform::{Disk, File, Network, Observer, Platform};
 pub use protocol::job_state::{Outcome, Success};
@@ -53,5 +55,6 @@ pub use source::{
     BatchDigests, Declared, FileFacts, Pairing, Source, SourceChecksum, SourceId, SourceKind, likely_text_bytes,
 };
 pub use startup::Startup;
-pub use thresh_assembly::{Course, LocalSample, Phase, Room, Workload, mebibytes};
+pub use thresh_assembly::{Course, LocalSample, Phase, Workload, mebibytes};
 pub use thresh_files::out::{CONTIGS, MANIFEST};
+pub use version::declare_version;

@@ -1,6 +1,6 @@
 //! A node: its parts put together, and the answers that it gives.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -12,7 +12,7 @@ use thresh_exchange::Interrupted;
 use thresh_reads::Batch;
 use thresh_transport::Stream;
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::config::Config;
 use crate::control::coordinator::Event;
@@ -31,13 +31,14 @@ use crate::out;
 use crate::platform::Platform;
 use crate::protocol::encoding::ResponseEncoder;
 use crate::protocol::job_state::Outcome;
-use crate::protocol::messages::GATHERING;
+use crate::protocol::messages::{GATHERING, heartbeat_interval};
 use crate::protocol::raft::VoterId;
 use crate::protocol::status::{Role, Status};
+use crate::protocol::view::View;
 use crate::protocol::{Durability, Purpose, Request, Response, ScanId};
 use crate::provenance::ReadLane;
 use crate::rpc::{self, CALL_LIMIT, Caller, RpcClient};
-use crate::source::{BatchId, BatchVersion, Source, SourceId};
+use crate::source::{BatchId, BatchVersion, Source, SourceChecksum, SourceId};
 use crate::store::Store;
 use crate::store::submit::SubmitHandler;
 
@@ -46,6 +47,8 @@ const SUBMIT_WAIT: Duration = Duration::from_millis(500);
 /// After the end, voters stay up to this long, so that whoever has yet to hear of it can. Those
 /// that are turned away at the start stay for the whole gathering, or a latecomer would find nobody to tell it why.
 const LINGER: Duration = Duration::from_secs(1);
+/// A node that is leaving waits this long to hand over its reads, and longer only while that advances.
+const TIME_TO_LEAVE: Duration = Duration::from_secs(10);
 /// No stream may have more batches, because the inventory of batches has a bit for each.
 const MOST_BATCHES: u64 = 1 << 26;
 
@@ -82,20 +85,23 @@ impl Node {
         platform: Platform,
         checked: Arc<AtomicU64>,
     ) -> io::Result<Arc<Self>> {
-        let config = Arc::new(config);
+        let (nodes, config) = (config.spec.peers.len(), Arc::new(config));
         let (own, incarnation, job_id) = (platform.clone(), config.incarnation, config.job_id);
-        let open =
-            move || io::Result::Ok((Store::open(own.clone(), incarnation, checked)?, ManifestFile::open(own, job_id)?));
+        let open = move || {
+            io::Result::Ok((Store::open(own.clone(), incarnation, checked)?, ManifestFile::open(own, job_id, nodes)?))
+        };
         let (store, manifest) = platform.scheduler.offload(open).await?;
         let (store, manifest) = (Arc::new(store), Arc::new(manifest));
 
-        let job_update = watch::Sender::default();
+        let (job_update, rpc) =
+            (watch::Sender::default(), Arc::new(RpcClient::of_node(platform.network.clone(), &config)));
         let context = Arc::new(NodeContext {
             config: config.clone(),
             store,
             manifest: manifest.clone(),
             disk: platform.disk.clone(),
             network: platform.network.clone(),
+            rpc: rpc.clone(),
             job_update: job_update.subscribe(),
             gauges: Arc::default(),
             traffic: Arc::default(),
@@ -113,7 +119,6 @@ impl Node {
             run_stats: Mutex::new(RunStats::new()),
             leader_messages: Arc::default(),
         });
-        let rpc = Arc::new(RpcClient::of_node(platform.network.clone(), &config.spec));
         let raft = Arc::new(RaftNode::new(VoterId { node: config.node, incarnation }, rpc.clone()));
         let (contact, messages) = (watch::Sender::default(), context.leader_messages.clone());
         let leader = Arc::new(Leader::new(config.clone(), raft.clone(), rpc.clone(), contact.subscribe(), messages));
@@ -127,6 +132,7 @@ impl Node {
             leader: leader.clone(),
             manifest: manifest.clone(),
             progress: progress.clone(),
+            store: context.store.clone(),
             contact: contact.subscribe(),
         });
         let follower = Follower {
@@ -144,7 +150,7 @@ impl Node {
         };
         let batch_forwarder = follower.rpc.unconnected();
         let ending = Ending::new(context.config.clone(), follower.rpc.clone());
-        let greeting = Greeting::of_node(&context.config.spec);
+        let greeting = Greeting::of_node(&context.config);
         let lookups = Lookups::new(context.clone(), follower.progress.clone());
         Ok(Arc::new(Self {
             context,
@@ -179,6 +185,11 @@ impl Node {
         self.follower.manifest.latest().map(SavedJob::of)
     }
 
+    /// The checksum of each source, once a team with this node has had all reads.
+    pub fn sealed(&self) -> watch::Receiver<Option<BTreeMap<SourceId, SourceChecksum>>> {
+        self.follower.manifest.sealed.subscribe()
+    }
+
     /// Whether it could read all the bindings in its folder when it started.
     pub fn was_read_whole(&self) -> bool {
         self.context.store.was_read_whole()
@@ -209,7 +220,6 @@ impl Node {
     pub async fn run(&self, mut on_end: impl FnMut(&Outcome) -> bool) -> Outcome {
         let epochs = Epochs {
             node_context: self.context.clone(),
-            network: self.platform.network.clone(),
             link_readers: self.platform.link_readers.clone(),
             pending_links: self.pending_links.clone(),
             progress: self.follower.progress.clone(),
@@ -230,6 +240,27 @@ impl Node {
         match self.follower.success_despite(&first).await {
             Some(success) => self.end(Outcome::Published(success), on_end).await,
             None => outcome,
+        }
+    }
+
+    /// Has the team take over whatever only this node has, while [`Node::run`] runs. The process should end once this returns.
+    ///
+    /// The leader makes the node a supplier for one epoch. Then it gives its place and its vote to others if it can,
+    /// since its host may fall silent at any moment.
+    pub async fn leave(&self) {
+        let (Follower { config, progress, contact, job_update, .. }, began) = (&self.follower, Instant::now());
+        progress.ask_to_leave();
+        let (mut done, grace) = (None, 8 * heartbeat_interval(config.spec.peers.len()));
+        let mut is_awaited = || {
+            let (update, contact, report) = (job_update.borrow(), *contact.borrow(), progress.report());
+            let View { epoch, absent, suppliers, .. } = &update.view;
+            let is_done = suppliers.contains(&config.node) && report.epoch == *epoch && report.has_handed_over;
+            let has_heirs = absent.len() + suppliers.len() < config.spec.peers.len();
+            let has_waited = (is_done || !update.admitted) && done.get_or_insert_with(Instant::now).elapsed() > grace;
+            (update.admitted || update.voters.contains(&config.node)) && !contact.has_ended && has_heirs && !has_waited
+        };
+        while is_awaited() && (began.elapsed() < TIME_TO_LEAVE || progress.is_advancing()) {
+            tokio::time::sleep(Duration::from_millis(20)).await;
         }
     }
 
@@ -317,6 +348,7 @@ impl Node {
                  as well as its --state-dir"
             ));
         }
+        self.follower.note_caller(&request);
         match request {
             Request::Ping => Response::Done,
             Request::Echo(bytes) => Response::Echo(bytes),
@@ -328,7 +360,7 @@ impl Node {
                 Response::Done
             }
             Request::Supersede { .. } => Response::Refused("it has no --force, or another OUT".to_owned()),
-            Request::Presence => Response::Presence(Box::new(self.discovery.presence())),
+            Request::Presence { .. } => Response::Presence(Box::new(self.discovery.presence())),
             Request::Raft { group, to, request } => {
                 Response::Raft(Box::new(self.raft.answer(group, to, *request).await))
             }
@@ -367,7 +399,9 @@ impl Node {
             }
             Request::Directory => {
                 let job = context.job_update.borrow().job;
-                self.if_still_serving(job, self.lookups.directory()).await
+                let answer = self.if_still_serving(job, self.lookups.directory()).await;
+                // A client that names an OUT means whichever job has that.
+                if purpose == Purpose::Calls && job != 0 { Response::OfJob(job, Box::new(answer)) } else { answer }
             }
             Request::IsServing { job } => self.leader.is_serving(job),
             Request::Lookup { plan, keys } => {

@@ -28,6 +28,11 @@ pub(crate) fn id_of(job: JobKey, options: &Options, evaluation: Option<&Evaluati
     hash_of(&(job.job, options, assemblies, parts)) & !CLOSINGS | variant & CLOSINGS
 }
 
+/// Whether the assembly with the id `found` was made of these closed streams, by this job and with any options.
+pub(crate) fn has_closings_of(job: JobKey, found: u64) -> bool {
+    job.closings.is_some_and(|it| it & CLOSINGS == found & CLOSINGS)
+}
+
 /// Whether two ids are of one job with the same options.
 pub(crate) fn are_akin(a: u64, b: u64) -> bool {
     a & !CLOSINGS == b & !CLOSINGS

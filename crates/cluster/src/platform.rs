@@ -14,7 +14,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures_util::future::BoxFuture;
-use thresh_assembly::Room;
 use thresh_exchange::Scheduler;
 use thresh_files::NodeFiles;
 use thresh_reads::{Stamp, Stamper};
@@ -60,6 +59,11 @@ pub trait Disk: Send + Sync {
     fn restore_notes(&self) -> io::Result<bool> {
         Ok(false)
     }
+    /// Leaves all files to the job with this id, in a folder of its own, and goes on in an empty one. Files that are open
+    /// stay so. Gives `false` if this disk keeps nothing for other jobs.
+    fn begin_anew(&self, _other_job: u64) -> io::Result<bool> {
+        Ok(false)
+    }
 }
 
 /// A file on a [`Disk`].
@@ -95,8 +99,6 @@ pub trait Observer: Send + Sync {
     fn advance(&self) {}
     /// It has read a batch of so many bytes from a file.
     fn note_batch(&self, _bytes: usize) {}
-    /// It has found out how much of the node's memory the input needs.
-    fn note_room(&self, _room: Room) {}
 }
 
 impl Observer for () {}

@@ -20,6 +20,9 @@ pub struct Provenance {
     pub files: Vec<ReadLane>,
     /// The names of the streams and pipes, which cannot be compared afterwards.
     pub streams: Vec<String>,
+    /// What each of those was closed with. The first release did not record that.
+    #[serde(default)]
+    pub closings: Vec<SourceChecksum>,
     /// The [`digest_of_names`] of each node that has named its own inputs.
     pub names: BTreeMap<usize, u64>,
     /// For each assembly that was evaluated against them, the versions of it that the nodes saw.
@@ -167,7 +170,7 @@ impl ReadLane {
 /// A digest of the names of some inputs and of how they are paired, whatever their order. The pairing does not count for a
 /// job that `pairs_nothing`, since that takes over the pairs which an earlier one has saved.
 pub fn digest_of_names<'a>(inputs: impl IntoIterator<Item = &'a Declared>, pairs_nothing: bool) -> u64 {
-    let digest = |input: &Declared| match pairs_nothing {
+    let digest = |input: &Declared| match pairs_nothing && input.pairing != crate::Pairing::LongReads {
         true => input.paths().files().map(hash_of).fold(0, u64::wrapping_add),
         false => hash_of(&(&input.name, &input.pairing)),
     };

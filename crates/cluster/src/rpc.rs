@@ -22,11 +22,12 @@ use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::config::JobSpec;
+use crate::addresses::Addresses;
+use crate::config::Config;
 use crate::greeting::{Greeting, Stranger};
 use crate::platform::Network;
 use crate::protocol::encoding::{ResponseEncoder, encode};
-use crate::protocol::{Request, Response};
+use crate::protocol::{Purpose, Request, Response};
 
 /// No message may be larger. A batch that holds the longest known chromosome as one read still fits.
 const LARGEST_MESSAGE: usize = 1 << 30;
@@ -109,7 +110,7 @@ impl<R: AsyncRead + Unpin, F: FnMut(usize) + Unpin> AsyncRead for Watched<R, F> 
 pub(crate) struct RpcClient {
     network: Arc<dyn Network>,
     greeting: Arc<Greeting>,
-    peers: Arc<[String]>,
+    pub addresses: Arc<Addresses>,
     connections: Mutex<BTreeMap<usize, Arc<Connection>>>,
     calls: AtomicU64,
     /// Only a [pair](Self::pair) has this: when one of its connections that used to work last fell silent for [`CALL_LIMIT`].
@@ -117,6 +118,7 @@ pub(crate) struct RpcClient {
 }
 
 struct Connection {
+    address: String,
     /// This queue holds one request besides the one that is being written. Further callers wait for room.
     requests: mpsc::Sender<Vec<u8>>,
     state: Arc<Mutex<ConnectionState>>,
@@ -147,17 +149,25 @@ impl ConnectionState {
 impl RpcClient {
     pub fn new(network: Arc<dyn Network>, greeting: Arc<Greeting>, peers: &[String]) -> Self {
         let (connections, calls, doubted_before) = Default::default();
-        Self { network, greeting, peers: peers.into(), connections, calls, doubted_before }
+        Self { network, greeting, addresses: Arc::new(Addresses::new(peers)), connections, calls, doubted_before }
     }
 
     /// The client with which a node calls the others of its job.
-    pub fn of_node(network: Arc<dyn Network>, spec: &JobSpec) -> Self {
-        Self::new(network, Arc::new(Greeting::of_node(spec)), &spec.peers)
+    pub fn of_node(network: Arc<dyn Network>, config: &Config) -> Self {
+        let client = Self::new(network, Arc::new(Greeting::of_node(config)), &config.spec.peers);
+        client.addresses.note(config.node, config.address());
+        client
     }
 
-    /// A client for the same nodes that shares none of this one's connections.
+    /// A client for the same nodes, wherever they move, that shares none of this one's connections.
     pub fn unconnected(&self) -> Self {
-        Self::new(self.network.clone(), self.greeting.clone(), &self.peers)
+        Self { addresses: self.addresses.clone(), ..Self::new(self.network.clone(), self.greeting.clone(), &[]) }
+    }
+
+    /// Opens a new connection to the address that a node has now.
+    pub fn connect(&self, node: usize, purpose: Purpose) -> impl Future<Output = io::Result<Stream>> + use<> {
+        let (network, greeting, list) = (self.network.clone(), self.greeting.clone(), self.addresses.list());
+        async move { greeting.connect(&*network, &list, node, purpose).await }
     }
 
     /// Two clients for a caller that uses one connection after another. A firewall that has forgotten one has often forgotten
@@ -219,12 +229,14 @@ impl RpcClient {
     }
 
     fn connection(&self, node: usize) -> io::Result<Arc<Connection>> {
-        let address = self.peers.get(node).ok_or_else(|| io::Error::other(format!("there is no node {node}")))?;
+        let list = self.addresses.list();
+        let address = list.get(node).ok_or_else(|| io::Error::other(format!("there is no node {node}")))?;
         let mut connections = self.connections.lock();
-        if let Some(connection) = connections.get(&node).filter(|it| self.is_sound(it)) {
+        if let Some(connection) = connections.get(&node).filter(|it| it.address == *address && self.is_sound(it)) {
             return Ok(connection.clone());
         }
-        let connection = Arc::new(Connection::open(self.network.clone(), self.greeting.clone(), address.clone()));
+        let connection =
+            Arc::new(Connection::open(address.clone(), self.connect(node, self.greeting.purpose_of_calls)));
         connections.insert(node, connection.clone());
         Ok(connection)
     }
@@ -242,21 +254,19 @@ impl RpcClient {
 }
 
 impl Connection {
-    fn open(network: Arc<dyn Network>, greeting: Arc<Greeting>, address: String) -> Self {
+    fn open(address: String, stream: impl Future<Output = io::Result<Stream>> + Send + 'static) -> Self {
         let (requests, queue) = mpsc::channel(1);
         let state = Arc::<Mutex<ConnectionState>>::default();
         let mut task = JoinSet::new();
         let shared = state.clone();
         task.spawn(async move {
-            let run = async {
-                Self::run(greeting.connect(&*network, &address, greeting.purpose_of_calls).await?, queue, &shared).await
-            };
+            let run = async { Self::run(stream.await?, queue, &shared).await };
             let Err(error) = run.await else { return };
             let mut state = shared.lock();
             state.failure = Some(error);
             state.awaited.clear();
         });
-        Self { requests, state, opened: Instant::now(), _task: task }
+        Self { address, requests, state, opened: Instant::now(), _task: task }
     }
 
     async fn run(stream: Stream, mut queue: mpsc::Receiver<Vec<u8>>, state: &Mutex<ConnectionState>) -> io::Result<()> {

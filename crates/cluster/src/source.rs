@@ -9,6 +9,7 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 use thresh_reads::{BatchBuilder, Input, InputError, Lane, Stamp, Stamper, for_each_record_digest};
+use thresh_rules::library::GivenAs;
 
 /// FASTQ text is typically this many times the size of its compressed file.
 const TYPICAL_COMPRESSION: u64 = 5;
@@ -119,6 +120,9 @@ pub struct FileFacts {
 
 /// The size of a file's text as a node guesses it, without reading any.
 pub fn likely_text_bytes(input: &Input) -> u64 {
+    if input.has_alignments() {
+        return input.estimated_text_bytes();
+    }
     input.size() * if input.is_compressed() { TYPICAL_COMPRESSION } else { 1 }
 }
 
@@ -164,6 +168,8 @@ pub enum Pairing {
     WithFile(String),
     /// Likewise, and the two files are one library of mate pairs.
     MatePairs(String),
+    /// The reads have no mates, and were given as long reads.
+    LongReads,
 }
 
 impl Pairing {
@@ -176,9 +182,22 @@ impl Pairing {
         }
     }
 
-    /// Whether the source is a library of mate pairs.
-    pub fn has_mate_pairs(&self) -> bool {
-        matches!(self, Self::MatePairs(_))
+    /// The same pairing for a lane that is given under some option.
+    pub fn under(self, given_as: GivenAs) -> Self {
+        match (self, given_as) {
+            (Self::WithFile(second), GivenAs::MatePairs) => Self::MatePairs(second),
+            (Self::Single, GivenAs::LongReads) => Self::LongReads,
+            (pairing, _) => pairing,
+        }
+    }
+
+    /// The option under which the source was given.
+    pub fn given_as(&self) -> GivenAs {
+        match self {
+            Self::Single | Self::Interleaved | Self::WithFile(_) => GivenAs::Ordinary,
+            Self::MatePairs(_) => GivenAs::MatePairs,
+            Self::LongReads => GivenAs::LongReads,
+        }
     }
 }
 
@@ -255,7 +274,7 @@ impl Declared {
     /// Returns the paths of its one or two files.
     pub fn files(&self) -> Lane<&str> {
         match &self.pairing {
-            Pairing::Single => Lane::Single(&self.name),
+            Pairing::Single | Pairing::LongReads => Lane::Single(&self.name),
             Pairing::Interleaved => Lane::Interleaved(&self.name),
             Pairing::WithFile(second) | Pairing::MatePairs(second) => Lane::Paired(&self.name, second),
         }

@@ -13,7 +13,7 @@ use thresh_transport::Stream;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
-use crate::config::{Config, JobSpec};
+use crate::config::Config;
 use crate::greeting::Greeting;
 use crate::node::Node;
 use crate::platform::Platform;
@@ -65,12 +65,12 @@ impl Startup {
         if let Ok(node) = timeout_at(self.began + QUICK_CHECK, self.started()).await {
             return node.accept(stream).await;
         }
-        tokio::select! { () = answer_calls(&self.config.spec, stream, || self.answer()) => {}, _ = self.started() => {} }
+        tokio::select! { () = answer_calls(&self.config, stream, || self.answer()) => {}, _ = self.started() => {} }
     }
 
     /// Serves a connection for a node that has yet to start. Whoever calls goes on waiting, however long this `work` takes.
-    pub async fn ask_to_wait(spec: &JobSpec, stream: Stream, work: &str) {
-        answer_calls(spec, stream, || Response::Advancing(work.to_owned())).await;
+    pub async fn ask_to_wait(config: &Config, stream: Stream, work: &str) {
+        answer_calls(config, stream, || Response::Advancing(work.to_owned())).await;
     }
 
     async fn started(&self) -> Arc<Node> {
@@ -92,8 +92,9 @@ impl Startup {
     }
 }
 
-async fn answer_calls(spec: &JobSpec, mut stream: Stream, answer: impl Fn() -> Response) {
-    if let Ok(Purpose::Calls | Purpose::CallsForOut { .. }) = Greeting::of_node(spec).answer(&mut stream, false).await {
+async fn answer_calls(config: &Config, mut stream: Stream, answer: impl Fn() -> Response) {
+    if let Ok(Purpose::Calls | Purpose::CallsForOut { .. }) = Greeting::of_node(config).answer(&mut stream, false).await
+    {
         rpc::serve(stream, &AtomicU64::default(), &Arc::default(), |_, _| std::future::ready(answer())).await;
     }
 }

@@ -37,6 +37,7 @@ impl Instructions {
 
     /// Whether this is the set with AVX-512.
     #[cfg(target_arch = "x86_64")]
+    #[inline(always)]
     pub fn has_avx512(self) -> bool {
         matches!(self.0, Set::Avx512)
     }

@@ -157,7 +157,7 @@ mod tests {
 
     #[test]
     fn words_agree_with_letters_at_every_k() {
-        (15..=127).step_by(2).for_each(|k| with_width!(k, W => check_against_letters::<W>(k)));
+        crate::all_ks().for_each(|k| with_width!(k, W => check_against_letters::<W>(k)));
     }
 
     #[test]

@@ -4,8 +4,15 @@
 pub const LETTERS: [u8; 4] = *b"ACGT";
 
 /// The base that an upper-case or lower-case letter stands for, or `None` if the letter is not one of ACGT.
-pub fn base_of(letter: u8) -> Option<u8> {
-    LETTERS.iter().position(|&known| known == letter.to_ascii_uppercase()).map(|base| base as u8)
+/// U is read as T.
+pub const fn base_of(letter: u8) -> Option<u8> {
+    match letter.to_ascii_uppercase() {
+        b'A' => Some(0),
+        b'C' => Some(1),
+        b'G' => Some(2),
+        b'T' | b'U' => Some(3),
+        _ => None,
+    }
 }
 
 /// The letters of the 32 bases in a word, in groups of four.

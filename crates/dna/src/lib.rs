@@ -11,6 +11,7 @@ mod instructions;
 mod kmer;
 mod letters;
 mod prefetch;
+mod solid;
 mod spectrum;
 
 use std::ops::Range;
@@ -19,7 +20,19 @@ pub use instructions::Instructions;
 pub use kmer::{Kmer, mix, reverse_complement_word};
 pub use letters::{LETTERS, base_of, spell_word};
 pub use prefetch::prefetch;
+pub use solid::{STRANDED_COUNTS, Solid, SolidStretch, Solids};
 pub use spectrum::Spectrum;
+
+/// The least k of any assembly or count.
+pub const LEAST_K: usize = 15;
+/// The greatest k. Whatever has room for only so long a k-mer is derived from this, or asserts it.
+pub const GREATEST_K: usize = 127;
+const _: () = assert!(GREATEST_K.div_ceil(32) == 4, "with_width! has an arm for each number of words");
+
+/// Every k that can be used. It is odd, so that no k-mer is its own reverse complement.
+pub fn all_ks() -> impl DoubleEndedIterator<Item = usize> {
+    (LEAST_K..GREATEST_K + 1).step_by(2)
+}
 
 /// The stretches of ACGT in one packed sequence. A batch of reads is split into these at the ends of reads and at any
 /// other letter, so that no k-mer spans either.
@@ -43,25 +56,6 @@ impl Stretches<'_> {
     }
 }
 
-/// A solid k-mer, in the form in which one partition of the k-mer table hands it to the graph.
-///
-/// Each *junction*, which is a (k-1)-mer at which k-mers meet, is owned by one partition, and that partition sees every
-/// k-mer that contains it. A k-mer whose two junctions are in different partitions is therefore seen by both. Both see
-/// its full count, and each marks the other's junction as foreign. Exactly one of the two copies is `owned`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Solid<const W: usize> {
-    /// The k-mer in canonical form.
-    pub kmer: Kmer<W>,
-    /// How often it occurs in the reads. This can be below the threshold for solid k-mers only if `carried` is set.
-    pub count: u64,
-    /// For the first and for the last k-1 bases, whether another partition owns that junction. At most one is set.
-    pub foreign: [bool; 2],
-    /// Whether this is the copy of the k-mer that is counted in totals.
-    pub owned: bool,
-    /// Whether the k-mer is in a unitig of the previous round.
-    pub carried: bool,
-}
-
 /// Evaluates `$body` with the constant `$w` set to the number of words in a k-mer of length `$k`.
 #[macro_export]
 macro_rules! with_width {
@@ -74,7 +68,7 @@ macro_rules! with_width {
                 const $w: usize = $words;
                 $body
             })+
-            _ => unreachable!("k is at most 127"),
+            _ => unreachable!("k is at most {}", $crate::GREATEST_K),
         }
     };
 }

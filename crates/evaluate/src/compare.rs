@@ -6,19 +6,19 @@
 
 use std::ops::Range;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use parking_lot::Mutex;
 use thresh_assembly::{Context, CountedReads};
 use thresh_dna::{Kmer, Stretches};
 use thresh_exchange::Result;
 use thresh_graph::Sequence;
 use thresh_graph::shuffle::{self, BucketId, BucketLayout, Compact, Inbox, Outbox, Record, RecordBuckets, Word};
-use thresh_rules::MisreadSearch;
-use thresh_rules::evaluation::{Copies, CopySpectrum, MANY_COPIES, MOST_ASSEMBLIES, depth_of};
+use thresh_rules::LEAST_MIN_COUNT;
+use thresh_rules::evaluation::{Copies, CopySpectrum, MANY_COPIES, MOST_ASSEMBLIES, Verdicts, depth_of};
 use thresh_table::{Locator, Place, Shard};
 
 use crate::batches::{Batches, MOST_LETTERS};
-use crate::misreads::{self, Counted};
+use crate::errors::Judge;
 
 /// A bucket should have about so many k-mers, so that their table stays in the cache.
 const BUCKET_KMERS: u64 = 20_000;
@@ -49,17 +49,14 @@ pub(crate) struct Compared {
     pub kmers: u64,
     /// It lacks the k-mers that are only in the reads.
     pub copies: CopySpectrum,
-    /// The misread k-mers, whether an assembly has them or not, if they were looked for.
-    pub misread: Option<CopySpectrum>,
+    pub verdicts: Verdicts,
     /// It has a bucket of [`Answer`]s for each of this node's batches.
     pub answers: Inbox,
 }
 
 pub(crate) fn compare<const W: usize>(context: &Context, table: &CountedReads, batches: &Batches) -> Result<Compared> {
     let (team, k) = (context.team, table.plan.k());
-    let search = MisreadSearch::new(k, &table.spectrum);
-    let routes = Routes::new(context, table, batches.letters.iter().sum::<u64>() + search.map_or(0, |it| it.lookups));
-    let misread = search.map(|search| misreads::find::<W>(context, table, &routes, search)).transpose()?;
+    let routes = Routes::new(context, table, batches.letters.iter().sum());
     let own_buckets = table.shards.len() * routes.buckets_per_shard;
     context.progress.expect(batches.indices().len() + own_buckets);
     let (sent, runs) = shuffle::all_to_all(team, routes.layout, batches.indices(), |index, outbox| {
@@ -82,33 +79,30 @@ pub(crate) fn compare<const W: usize>(context: &Context, table: &CountedReads, b
     })?;
 
     let shards: Vec<_> = table.shards.iter().collect();
-    let spectra = Mutex::new(<[CopySpectrum; 2]>::default());
+    let (copies, judge) =
+        (Mutex::new(CopySpectrum::default()), Judge::<W>::new(team, k, &table.spectrum, shards.len()));
     let (_, answers) = shuffle::all_to_all(team, batches.layout, (0..own_buckets).collect(), |bucket, outbox| {
         let (&number, shard) = shards[bucket / routes.buckets_per_shard];
-        let (runs, misread) = (runs.buckets(), misread.as_ref().map(Inbox::buckets));
-        let task = Task { context, batches, k, shard, number, runs, misread, bucket };
-        let tallies = task.answer::<W>(outbox)?;
+        let task = Task { context, batches, k, shard, number, routes: &routes, runs: runs.buckets(), bucket };
+        let tally = task.answer(&judge, outbox)?;
         context.progress.advance();
         // Tallies that were kept until the end would take memory that the pool does not count.
-        for (spectrum, tally) in spectra.lock().iter_mut().zip(tallies) {
-            tally.into_iter().for_each(|((count, of_kmer), kmers)| spectrum.add(count, of_kmer, kmers));
-        }
+        let mut copies = copies.lock();
+        tally.into_iter().for_each(|((count, of_kmer), kmers)| copies.add(count, of_kmer, kmers));
         Ok(())
     })?;
-    let own = (sent.iter().sum::<u64>(), spectra.into_inner());
-    let (kmers, [copies, misread]) = team.all_reduce(own, |(kmers, mut spectra), more| {
-        for (spectrum, more) in spectra.iter_mut().zip(more.1) {
-            more.rows().for_each(|(count, of_kmer, kmers)| spectrum.add(count, of_kmer, kmers));
-        }
-        (kmers + more.0, spectra)
-    })?;
-    Ok(Compared { kmers, copies, misread: search.map(|_| misread), answers })
+    let (kmers, copies) =
+        team.all_reduce((sent.iter().sum::<u64>(), copies.into_inner()), |(kmers, mut copies), more| {
+            more.1.rows().for_each(|(count, of_kmer, kmers)| copies.add(count, of_kmer, kmers));
+            (kmers + more.0, copies)
+        })?;
+    Ok(Compared { kmers, copies, verdicts: judge.finish(team)?, answers })
 }
 
 /// Gives each shard some buckets on its owner, which share out its partitions.
-pub(crate) struct Routes {
-    pub layout: BucketLayout,
-    pub buckets_per_shard: usize,
+struct Routes {
+    layout: BucketLayout,
+    buckets_per_shard: usize,
     first_buckets: Vec<BucketId>,
 }
 
@@ -125,8 +119,12 @@ impl Routes {
         Self { layout, buckets_per_shard, first_buckets }
     }
 
-    pub fn bucket_of(&self, place: Place) -> BucketId {
-        self.first_buckets[place.shard as usize] + (place.partition & (self.buckets_per_shard as u32 - 1))
+    fn bucket_of(&self, place: Place) -> BucketId {
+        self.first_buckets[place.shard as usize] + self.bucket_in_shard(place.partition) as BucketId
+    }
+
+    fn bucket_in_shard(&self, partition: u32) -> usize {
+        partition as usize & (self.buckets_per_shard - 1)
     }
 }
 
@@ -201,7 +199,13 @@ impl<'a> Run<'a> {
     }
 
     fn canonical_kmers<const W: usize>(&self, k: usize) -> impl Iterator<Item = Kmer<W>> {
-        (0..=self.bases.len() - k).map(move |at| self.bases.kmer::<W>(at, k).canonical(k))
+        let mut forward = self.bases.kmer::<W>(0, k);
+        let (mut reverse, mut coming) = (forward.reverse_complement(k), self.bases.window(k as isize));
+        (k..=self.bases.len()).map(move |_| {
+            let (kmer, base) = (forward.replaced_if(reverse.is_less_than(forward), reverse), coming as u8 & 3);
+            (forward, reverse, coming) = (forward.successor(base, k), reverse.predecessor(base ^ 3, k), coming >> 2);
+            kmer
+        })
     }
 }
 
@@ -212,17 +216,17 @@ struct Task<'a> {
     k: usize,
     shard: &'a Shard,
     number: u32,
+    routes: &'a Routes,
     runs: &'a RecordBuckets,
-    misread: Option<&'a RecordBuckets>,
     bucket: usize,
 }
 
 impl Task<'_> {
-    /// Answers each run. Gives the number of distinct k-mers that have each count and copies, among those of the runs and
-    /// among the misread ones.
-    fn answer<const W: usize>(&self, outbox: &mut Outbox) -> Result<[HashMap<(u64, Copies), u64>; 2]> {
+    /// Answers each run, and shows the reads' k-mers of the same partitions to the judge. Gives the number of distinct k-mers
+    /// in the runs that have each count and copies.
+    fn answer<const W: usize>(&self, judge: &Judge<W>, outbox: &mut Outbox) -> Result<HashMap<(u64, Copies), u64>> {
         let (mut indices, mut queries) = (HashMap::<Kmer<W>, u32>::default(), Vec::new());
-        let (mut copies, mut counts) = (Vec::<[u64; MOST_ASSEMBLIES]>::new(), Vec::new());
+        let mut copies = Vec::<[u64; MOST_ASSEMBLIES]>::new();
         indices.reserve((3 * self.runs.words_in(self.bucket)).min(2 * BUCKET_KMERS as usize));
         self.runs.scan(self.bucket, |words| {
             for run in Run::read_all(words, self.k) {
@@ -237,21 +241,13 @@ impl Task<'_> {
                 }
             }
         })?;
-        let mut misread = HashSet::<Counted<W>>::default();
-        if let Some(buckets) = self.misread {
-            buckets.scan(self.bucket, |words| misread.extend(Counted::<W>::read_all(words)))?;
-        }
-        let kmers = queries.len() + misread.len();
-        let _room = self.context.team.pool().reserve(kmers * (2 * size_of::<Kmer<W>>() + BYTES_PER_KMER))?;
-        self.shard.lookup(&queries, &mut counts)?;
+        let _room = self.context.team.pool().reserve(queries.len() * (2 * size_of::<Kmer<W>>() + BYTES_PER_KMER))?;
+        let counts = self.count_and_judge(&queries, &indices, judge)?;
 
         let capped = |index: usize| copies[index].map(|it| it.min(MANY_COPIES.into()) as u8);
-        let mut tallies = <[HashMap<_, _>; 2]>::default();
+        let mut tally = HashMap::default();
         for (index, &count) in counts.iter().enumerate() {
-            *tallies[0].entry((count, capped(index))).or_default() += 1;
-        }
-        for (kmer, count) in misread {
-            *tallies[1].entry((count, indices.get(&kmer).map_or([0; _], |&it| capped(it as usize)))).or_default() += 1;
+            *tally.entry((count, capped(index))).or_default() += 1;
         }
         self.runs.drain(self.bucket, |words| {
             Run::read_all(words, self.k).try_for_each(|run| {
@@ -264,6 +260,30 @@ impl Task<'_> {
                 outbox.send(run.batch as BucketId, &Compact(answer))
             })
         })?;
-        Ok(tallies)
+        Ok(tally)
+    }
+
+    /// Gives the count of each query. The judge must see the reads' solid k-mers anyway, so those are looked up among the queries,
+    /// and only the queries that are left are looked up in the table.
+    fn count_and_judge<const W: usize>(
+        &self,
+        queries: &[(Place, Kmer<W>)],
+        indices: &HashMap<Kmer<W>, u32>,
+        judge: &Judge<W>,
+    ) -> Result<Vec<u64>> {
+        let (mut counts, mut are_assembled) = (vec![0; queries.len()], Vec::new());
+        let is_own = |partition| self.routes.bucket_in_shard(partition) == self.bucket % self.routes.buckets_per_shard;
+        self.shard.solids_in(is_own, LEAST_MIN_COUNT, |solids| {
+            are_assembled.clear();
+            for solid in solids {
+                let index = solid.owned.then(|| indices.get(&solid.kmer)).flatten();
+                are_assembled.push(index.inspect(|&&index| counts[index as usize] = solid.count).is_some());
+            }
+            judge.add(self.bucket / self.routes.buckets_per_shard, solids, |position| are_assembled[position])
+        })?;
+        let (rare, mut found) = (Vec::from_iter((0..counts.len()).filter(|&index| counts[index] == 0)), Vec::new());
+        self.shard.lookup_rare(&Vec::from_iter(rare.iter().map(|&index| queries[index])), &mut found)?;
+        rare.into_iter().zip(found).for_each(|(index, count)| counts[index] = count);
+        Ok(counts)
     }
 }

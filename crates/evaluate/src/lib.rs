@@ -4,8 +4,9 @@
 //!
 //! 1. [`save`] reads the FASTA files, and saves their batches in a checkpoint. A batch is a small part of a chromosome.
 //! 2. The batches are dealt out in order, so that each node has one range of them (`batches`).
-//! 3. The reads are counted, and the errors of very deep molecules are found among their k-mers (`misreads`).
+//! 3. The reads are counted.
 //! 4. The k-mers of the batches go to the owners of their counts, in runs, and what the reads say comes back (`compare`).
+//!    The k-mers of the reads are tested for errors along with that (`errors`).
 //! 5. Each node turns the answers into its range of `sequences.tsv` and `errors.bed` (`places`).
 //!
 //! After a fault, [`evaluate`] is called again. It then counts only the shards that were lost, and repeats the other steps.
@@ -14,7 +15,7 @@
 
 mod batches;
 mod compare;
-mod misreads;
+mod errors;
 mod places;
 
 use thresh_assembly::{Checkpoint, Context, Course, Phase, Tables, Workload, mebibytes};
@@ -73,5 +74,5 @@ pub fn evaluate(
     let excess = found.rows().find(|&(count, kmers)| kmers > table.spectrum.at(count));
     context.verify("the k-mers that were found beyond those of the reads", excess, None)?;
     table.spectrum.rows().for_each(|(count, kmers)| copies.add(count, [0; _], kmers - found.at(count)));
-    Ok(Ok((Comparison::new(options, k, copies, compared.misread, assemblies), places)))
+    Ok(Ok((Comparison::new(options, k, copies, compared.verdicts, assemblies), places)))
 }

@@ -11,12 +11,14 @@ pub(crate) const PREFIX: usize = 4;
 /// The size of a frame without its body.
 pub(crate) const OVERHEAD: usize = PREFIX + 17;
 pub(crate) const MESSAGE_OVERHEAD: usize = 16;
+/// A message with at least this tag never waits for a frame to fill.
+pub(crate) const LEAST_URGENT_TAG: u64 = u64::MAX - 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Kind {
     Messages,
     /// The end mark of an exchange step on this link. It also carries the link's last messages, if any are left,
-    /// and after them a number of posted bytes as a `u64`.
+    /// and after them the [`Sums`](crate::Sums) that it passes on.
     End,
     /// A value of a reduction or a light exchange, on its way up or down the tree of nodes.
     Value,

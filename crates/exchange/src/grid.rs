@@ -33,6 +33,9 @@ const LIGHT_BYTES_PER_END_MARK: usize = 64;
 /// The same for each end mark of a single node, which is what counts if every node has cores of its own.
 const LIGHT_BYTES_PER_LINK: usize = 8 << 10;
 
+/// One thread finishes a remainder of so many bytes in about ten milliseconds. The team would need ten to thirty steps.
+const LEAST_GATHERED_BYTES: usize = 1 << 20;
+
 /// A team of more nodes than this relays its small exchanges. It then sends under a quarter as many end marks.
 const ALWAYS_DIRECT_NODES_MAX: usize = 48;
 
@@ -169,6 +172,11 @@ impl Grid {
             (own, other) if own != other => other,
             _ => to,
         }
+    }
+
+    /// The greatest remainder of work in many rounds that one node finishes alone.
+    pub(crate) fn most_gathered_bytes(&self) -> usize {
+        self.light_bytes().clamp(LEAST_GATHERED_BYTES, 2 * LEAST_GATHERED_BYTES)
     }
 
     /// The bytes that one node can handle in the time that a full exchange takes even if it carries no message.

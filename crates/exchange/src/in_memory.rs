@@ -130,9 +130,12 @@ mod tests {
     fn every_node_learns_the_bytes_that_the_team_has_sent() {
         for grid in grids().chain([Grid::new(105, Routing::Direct)]) {
             let totals = Team::run_on_grid(grid, 1, 1 << 20, u64::MAX, |team| {
-                let send = |post: &crate::Post| post.send(team.rank() / 2, 0, &vec![0; 1 + team.rank()]);
-                let total =
-                    team.exchange_counted(false, Arc::new(parking_lot::Mutex::new(Vec::new())), send).unwrap().1;
+                let send = |post: &crate::Post| {
+                    post.add(crate::Sums::of([0, 1 + team.rank() as u64]));
+                    post.send(team.rank() / 2, 0, &vec![0; 1 + team.rank()])
+                };
+                let inbox = Arc::new(parking_lot::Mutex::new(Vec::new()));
+                let total = team.exchange_summing(crate::Volume::Full, inbox, send).unwrap().1.0[1];
                 let light = team.exchange_light(vec![(team.rank() / 2, vec![0; 1 + team.rank()])]).unwrap().1;
                 [total, light, team.all_reduce(1 + team.rank() as u64, |a, b| a + b).unwrap()]
             });
@@ -149,10 +152,13 @@ mod tests {
                     [(1, true, 1), (2, false, 3000), (3, true, 3000), (4, true, 0), (5, false, 1)]
                 {
                     let inbox = Arc::new(parking_lot::Mutex::new(Vec::<crate::Message>::new()));
-                    let send =
-                        |post: &crate::Post| (0..size).try_for_each(|to| post.send(to, step, &vec![to as u8; len]));
+                    let send = |post: &crate::Post| {
+                        post.add(crate::Sums::of([(size * len) as u64]));
+                        (0..size).try_for_each(|to| post.send(to, step, &vec![to as u8; len]))
+                    };
+                    let volume = if is_small { crate::Volume::Small } else { crate::Volume::Full };
                     assert_eq!(
-                        team.exchange_counted(is_small, inbox.clone(), send).unwrap().1,
+                        team.exchange_summing(volume, inbox.clone(), send).unwrap().1.0[0],
                         (size * size * len) as u64
                     );
                     let mut got: Vec<_> = inbox.lock().drain(..).map(|it| (it.from, it.tag, it.bytes)).collect();
@@ -220,6 +226,35 @@ mod tests {
                 team.gauges().sent().0
             });
             assert!(frames.into_iter().sum::<u64>() < 3 * grid.size() as u64);
+        }
+    }
+
+    /// Each node starts a chain whose length grows with its rank, and that forks at every twentieth message.
+    #[test]
+    fn a_conversation_ends_once_every_message_has_been_handled() {
+        fn messages_from(left: u8) -> usize {
+            1 + left.checked_sub(1).map_or(0, |next| messages_from(next) << usize::from(left.is_multiple_of(20)))
+        }
+        for grid in grids() {
+            let first = |rank: usize| (11 * rank % 60) as u8;
+            let handled = Team::run_on_grid(grid, 1, 4096, u64::MAX, |team| {
+                let mut handled = 0;
+                for _ in 0..3 {
+                    let converse = team.converse(|messages, send| {
+                        handled += messages.len();
+                        let mut next = Vec::from_iter(messages.is_empty().then(|| first(team.rank())));
+                        for left in messages.iter().map(|it| it.bytes[0]).filter(|&left| left > 0) {
+                            next.extend(vec![left - 1; 1 << usize::from(left.is_multiple_of(20))]);
+                        }
+                        next.into_iter()
+                            .try_for_each(|left| send((team.rank() + usize::from(left)) % team.size(), &[left]))
+                    });
+                    converse.unwrap();
+                }
+                handled
+            });
+            let expected: usize = (0..grid.size()).map(|rank| 3 * messages_from(first(rank))).sum();
+            assert_eq!(handled.into_iter().sum::<usize>(), expected);
         }
     }
 

@@ -1,12 +1,14 @@
 //! The collective operations by which the nodes of a job move data, in the style of MPI.
 //!
 //! A [`Team`] is a fixed set of nodes that run the same blocking program, like an MPI communicator. Each node has a
-//! *rank* in the team. The program takes one collective *step* after another, and there are three kinds.
+//! *rank* in the team. The program takes one collective *step* after another, and there are four kinds.
 //!
-//! - In an [exchange](Team::exchange), every node sends messages to any others. It ends like a barrier.
+//! - In an [exchange](Team::exchange), every node sends messages to any others. It ends like a barrier, and can add up
+//!   a few [numbers](Sums) on the way.
 //! - In an [all-reduce](Team::all_reduce), one value from each node is merged along a tree, and all get the result.
 //! - A [light exchange](Team::exchange_light) sends a few small messages through a few nodes, which takes fewer
 //!   frames.
+//! - In a [conversation](Team::converse), each message is handled as it comes, and may cause others.
 //!
 //! A team does not outlive a fault. When a link breaks or falls silent, every call returns [`Interrupted`], and the
 //! caller has to form a new team from the nodes that are left.
@@ -16,7 +18,7 @@
 //! - A step that returns has delivered every message for this node exactly once, and delivers none afterwards.
 //! - The messages that wait to be written never take more than [`Setup::send_budget`], however many peers there are.
 //!   Those of a light exchange are bounded by its caller instead.
-//! - Nothing queues at a receiver. It holds one frame for each link, and stops reading a link whose sender has run
+//! - Nothing queues at a receiver, except in a conversation. It holds one frame for each link, and stops reading a link whose sender has run
 //!   ahead to a later step. The connection's own flow control then holds the sender back.
 //! - Back-pressure cannot deadlock. Relaying waits only for room on second hops, which have a budget of their own and
 //!   wait only for a [`Sink`]. On each link, all frames of a step precede those of the next.
@@ -44,6 +46,7 @@ mod setup;
 mod shares;
 mod sink;
 mod steps;
+mod sums;
 mod switch;
 mod team;
 mod termination;
@@ -56,7 +59,8 @@ pub use scheduler::{Scheduler, Threads};
 pub use setup::Setup;
 pub use shares::Shares;
 pub use sink::{Message, Sink};
-pub use team::{Interrupter, Post, Team};
+pub use sums::Sums;
+pub use team::{Interrupter, Post, Team, Volume};
 pub use transit::Inflow;
 
 use tokio::io::{AsyncRead, AsyncWrite};

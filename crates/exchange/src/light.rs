@@ -9,51 +9,47 @@
 //! is a single row, and skips the second hop. All that crosses one link in one hop is sent as one *bundle*:
 //!
 //! ```text
-//! bundle = bytes posted: u64, messages
+//! bundle = sums, messages
 //! ```
 //!
-//! The number of bytes is what the sender knows of: its own in the first hop, its row's in the second, and the whole
+//! The [`Sums`] are those that the sender knows of: its own in the first hop, its row's in the second, and the whole
 //! team's in the third.
 
 use std::collections::BTreeMap;
 
 use crate::frame::Envelope;
-use crate::{Grid, Message};
-
-const COUNT_BYTES: usize = size_of::<u64>();
+use crate::{Grid, Message, Sums};
 
 fn empty_bundle() -> Vec<u8> {
-    vec![0; COUNT_BYTES]
+    vec![0; Sums::BYTES]
 }
 
 /// Sorts the messages that pass through one node by where they go next.
 pub(crate) struct LightRouter {
     grid: Grid,
     rank: usize,
-    /// The bytes that the team has sent, as far as this node has heard.
-    pub posted_bytes: u64,
+    /// The sums of the team, as far as this node has heard.
+    pub sums: Sums,
     pub arrived: Vec<Message>,
-    /// The bundle for each neighbour, with room for its number of bytes.
+    /// The bundle for each neighbour, with room for its sums.
     onward: BTreeMap<usize, Vec<u8>>,
 }
 
 impl LightRouter {
     pub fn new(grid: Grid, rank: usize) -> Self {
-        Self { grid, rank, posted_bytes: 0, arrived: Vec::new(), onward: BTreeMap::new() }
+        Self { grid, rank, sums: Sums::default(), arrived: Vec::new(), onward: BTreeMap::new() }
     }
 
     /// Takes one of this node's own messages.
-    pub fn post(&mut self, to: usize, bytes: &[u8]) {
-        assert!(to < self.grid.size(), "there is no member {to}");
-        self.posted_bytes += bytes.len() as u64;
-        self.sort(Envelope { from: self.rank, to, tag: 0, bytes });
+    pub fn post(&mut self, to: usize, tag: u64, bytes: &[u8]) {
+        self.sort(Envelope { from: self.rank, to, tag, bytes });
     }
 
     /// Takes the bundle from a neighbour. It returns `None` if the bundle is malformed.
     pub fn unpack(&mut self, neighbour: usize, bundle: &[u8]) -> Option<()> {
-        let (posted, mut messages) = bundle.split_first_chunk()?;
-        let known = if self.grid.head(self.rank) == neighbour { 0 } else { self.posted_bytes };
-        self.posted_bytes = known.checked_add(u64::from_le_bytes(*posted))?;
+        let (sums, mut messages) = bundle.split_first_chunk()?;
+        let known = if self.grid.head(self.rank) == neighbour { Sums::default() } else { self.sums };
+        self.sums = known + Sums::from_bytes(sums);
         while !messages.is_empty() {
             self.sort(Envelope::read(&mut messages).filter(|message| message.from.max(message.to) < self.grid.size())?);
         }
@@ -63,7 +59,7 @@ impl LightRouter {
     /// The bundle for a neighbour.
     pub fn pack(&mut self, neighbour: usize) -> Vec<u8> {
         let mut bundle = self.onward.remove(&neighbour).unwrap_or_else(empty_bundle);
-        bundle[..COUNT_BYTES].copy_from_slice(&self.posted_bytes.to_le_bytes());
+        bundle[..Sums::BYTES].copy_from_slice(&self.sums.to_bytes());
         bundle
     }
 

@@ -15,7 +15,7 @@ use crate::sequence::{Arrival, Sequence};
 use crate::switch::Switch;
 use crate::termination::Event;
 use crate::writer::Writer;
-use crate::{Interrupted, Result};
+use crate::{Interrupted, Result, Sums};
 
 /// An idle link is pinged this many times within the time after which its reader would give it up.
 const PINGS_PER_TIMEOUT: u32 = 4;
@@ -150,17 +150,17 @@ impl Link {
         let mut posted = None;
         if kind == Kind::End {
             let (messages, bytes) = body.split_last_chunk().ok_or_else(|| self.broken("a malformed end mark"))?;
-            (body, posted) = (messages, Some(u64::from_le_bytes(*bytes)));
+            (body, posted) = (messages, Some(Sums::from_bytes(bytes)));
         }
         while !body.is_empty() {
             let message =
                 Envelope::read(&mut body).filter(|message| message.from.max(message.to) < self.switch.grid.size());
             self.switch.route(step, message.ok_or_else(|| self.broken("a malformed message"))?).await?;
         }
-        if let Some(bytes) = posted {
+        if let Some(sums) = posted {
             *ended = step;
             let hop = self.switch.hop_of(self.port).ok_or_else(|| self.broken("an end mark on an unused link"))?;
-            self.switch.advance(step, Event::Ended(hop, bytes));
+            self.switch.advance(step, Event::Ended(hop, sums));
         }
         Ok(())
     }
@@ -225,8 +225,8 @@ mod tests {
         let _within = runtime.enter();
         let (near, mut far): (Vec<_>, Vec<_>) = (0..2).map(|_| tokio::io::duplex(1024)).unzip();
         for number in 0..2 {
-            let mut end = vec![0; frame::OVERHEAD + size_of::<u64>()];
-            frame::seal(&mut end, frame::OVERHEAD + size_of::<u64>(), number, 1, Kind::End, Default::default());
+            let mut end = vec![0; frame::OVERHEAD + Sums::BYTES];
+            frame::seal(&mut end, frame::OVERHEAD + Sums::BYTES, number, 1, Kind::End, Default::default());
             runtime.block_on(far[0].write_all(&end)).unwrap();
         }
         let setup = first_of(3, false);

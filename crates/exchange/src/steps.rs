@@ -36,6 +36,11 @@ impl Steps {
         self.begun.fetch_add(1, Relaxed) + 1
     }
 
+    /// The number of the latest step.
+    pub fn begun(&self) -> u32 {
+        self.begun.load(Relaxed)
+    }
+
     pub fn add_time_at_barrier(&self, time: Duration) {
         self.barrier_nanos.fetch_add(time.as_nanos() as u64, Relaxed);
     }
@@ -60,7 +65,7 @@ impl Steps {
         let before = self.after_last.lock().replace(now).unwrap_or(now);
         let place = Location::caller();
         tracing::trace!(
-            step = self.begun.load(Relaxed),
+            step = self.begun(),
             rank,
             kind = %kind,
             place = %format_args!("{}:{}", place.file(), place.line()),

@@ -15,7 +15,7 @@ use crate::outgoing::{Credit, Outgoing};
 use crate::termination::{Effect, Event, Termination};
 use crate::transit::Transit;
 use crate::writer::Writer;
-use crate::{Gauges, Interrupted, Result, Setup, Sink};
+use crate::{Gauges, Interrupted, Result, Setup, Sink, Sums};
 
 /// Larger frames than this save nothing, and fall out of the cache on their way through TLS.
 const LARGEST_FRAME: usize = 256 << 10;
@@ -58,10 +58,7 @@ impl Port {
     /// step, it writes nothing and gives the credit back.
     fn write(&self, step: u32, message: Envelope, credit: Credit) -> Option<Credit> {
         let _turn = self.turn.lock();
-        let writer = self.writer.upgrade().and_then(|writer| writer.try_lock_owned().ok());
-        let Some(mut writer) = writer.filter(|writer| writer.is_flushed() && self.unwritten.load(SeqCst) == 0) else {
-            return Some(credit);
-        };
+        let Some(mut writer) = self.idle_writer() else { return Some(credit) };
         credit.gauges.count_frame(frame::OVERHEAD + message.size());
         writer.begin(step, message, credit, self.transit.stamp());
         if !writer.is_flushed() {
@@ -69,6 +66,21 @@ impl Port {
             self.ping();
         }
         None
+    }
+
+    /// Writes a frame without a credit in the same way, or else queues it.
+    pub fn write_or_send(&self, outgoing: Outgoing, gauges: &Gauges) {
+        let Some(mut writer) = self.idle_writer() else { return self.send(outgoing) };
+        gauges.count_frame(outgoing.frame.len());
+        writer.begin_frame(outgoing, self.transit.stamp());
+        if !writer.is_flushed() {
+            self.ping();
+        }
+    }
+
+    fn idle_writer(&self) -> Option<tokio::sync::OwnedMutexGuard<Writer>> {
+        let writer = self.writer.upgrade()?.try_lock_owned().ok();
+        writer.filter(|writer| writer.is_flushed() && self.unwritten.load(SeqCst) == 0)
     }
 }
 
@@ -250,7 +262,7 @@ impl Switch {
             none => *none = Some(credit),
         }
         // If another message of this size would not fit, the frame need not wait for it.
-        if let Some(full) = staged.take_if(lacks_room) {
+        if let Some(full) = staged.take_if(|outgoing| lacks_room(outgoing) || message.tag >= frame::LEAST_URGENT_TAG) {
             port.send(full);
         }
     }
@@ -274,13 +286,14 @@ impl Switch {
         let (mut termination, paths) = (self.termination.lock(), self.paths());
         for effect in termination.on(event) {
             match effect {
-                Effect::End(hop, bytes) => {
+                Effect::End(hop, sums) => {
                     for (port, _) in self.ports.iter().zip(&paths.hops).filter(|&(_, &served)| served == Some(hop)) {
                         // Beside a short last row, some links carry messages in one direction only.
-                        let bytes = if paths.grid.next(self.rank, port.peer) == port.peer { bytes } else { 0 };
+                        let sums =
+                            if paths.grid.next(self.rank, port.peer) == port.peer { sums } else { Sums::default() };
                         let mut last = port.staged.lock().take().unwrap_or_else(|| Outgoing::new(step, Kind::End, 0));
-                        last.frame.reserve_exact(size_of::<u64>());
-                        last.frame.extend_from_slice(&bytes.to_le_bytes());
+                        last.frame.reserve_exact(Sums::BYTES);
+                        last.frame.extend_from_slice(&sums.to_bytes());
                         port.send(Outgoing { kind: Kind::End, ..last });
                     }
                 }
@@ -289,9 +302,9 @@ impl Switch {
         }
     }
 
-    /// The bytes that the whole team has posted in the exchange step that has just ended.
-    pub fn team_bytes(&self) -> u64 {
-        self.termination.lock().team_bytes()
+    /// The sums of the whole team in the exchange step that has just ended.
+    pub fn team_sums(&self) -> Sums {
+        self.termination.lock().team_sums()
     }
 
     /// Stops the team. The first cause is the one that is kept.

@@ -5,23 +5,24 @@
 //! first-hop links into it have ended, since nothing is then left to relay. When all second-hop links into it have
 //! ended too, every node has sent everything, and every message for this node has arrived.
 //!
-//! The end marks also add up the bytes that were posted, so that no reduction has to follow. Those of a node take the
+//! The end marks also add up the nodes' [`Sums`], so that no reduction has to follow. Those of a node take the
 //! same ways as its messages, and so are counted exactly once by every node.
 
+use crate::Sums;
 use crate::grid::Hop;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Event {
-    /// This node has sent its last message, and so many bytes in all.
-    Posted(u64),
-    /// The end mark has arrived on one link of this kind, with a number of bytes.
-    Ended(Hop, u64),
+    /// This node has sent its last message, and gives these numbers.
+    Posted(Sums),
+    /// The end mark has arrived on one link of this kind, with its sums.
+    Ended(Hop, Sums),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Effect {
-    /// Send the messages that are waiting on the links of this kind, and then their end marks with this number of bytes.
-    End(Hop, u64),
+    /// Send the messages that are waiting on the links of this kind, and then their end marks with these sums.
+    End(Hop, Sums),
     /// The step is over.
     Finish,
 }
@@ -32,9 +33,9 @@ pub(crate) struct Termination {
     posted: bool,
     first_hops: usize,
     second_hops: usize,
-    /// The bytes of this node, and of those whose messages for this column it relays.
-    column_bytes: u64,
-    other_bytes: u64,
+    /// The sums of this node, and of those whose messages for this column it relays.
+    column: Sums,
+    other: Sums,
 }
 
 impl Termination {
@@ -46,22 +47,22 @@ impl Termination {
         let had_relayed = self.has_relayed();
         let mut effects = Vec::new();
         match event {
-            Event::Posted(bytes) => {
+            Event::Posted(sums) => {
                 self.posted = true;
-                self.column_bytes += bytes;
-                effects.push(Effect::End(Hop::First, bytes));
+                self.column += sums;
+                effects.push(Effect::End(Hop::First, sums));
             }
-            Event::Ended(Hop::First, bytes) => {
+            Event::Ended(Hop::First, sums) => {
                 self.first_hops -= 1;
-                self.column_bytes += bytes;
+                self.column += sums;
             }
-            Event::Ended(Hop::Second, bytes) => {
+            Event::Ended(Hop::Second, sums) => {
                 self.second_hops -= 1;
-                self.other_bytes += bytes;
+                self.other += sums;
             }
         }
         if self.has_relayed() && !had_relayed {
-            effects.push(Effect::End(Hop::Second, self.column_bytes));
+            effects.push(Effect::End(Hop::Second, self.column));
         }
         if self.has_relayed() && self.second_hops == 0 {
             effects.push(Effect::Finish);
@@ -69,9 +70,9 @@ impl Termination {
         effects
     }
 
-    /// The bytes that the whole team has posted, once the step is over.
-    pub fn team_bytes(&self) -> u64 {
-        self.column_bytes + self.other_bytes
+    /// The sums of the whole team, once the step is over.
+    pub fn team_sums(&self) -> Sums {
+        self.column + self.other
     }
 
     fn has_relayed(&self) -> bool {
@@ -85,10 +86,13 @@ mod tests {
 
     #[test]
     fn second_hops_stay_open_while_anything_may_need_relaying() {
-        let mut termination = Termination::new(1, 1);
-        assert_eq!(termination.on(Event::Ended(Hop::Second, 4)), []);
-        assert_eq!(termination.on(Event::Posted(1)), [Effect::End(Hop::First, 1)]);
-        assert_eq!(termination.on(Event::Ended(Hop::First, 2)), [Effect::End(Hop::Second, 3), Effect::Finish]);
-        assert_eq!(termination.team_bytes(), 7);
+        let (mut termination, sums) = (Termination::new(1, 1), |number: u64| Sums::of([number, 10 * number]));
+        assert_eq!(termination.on(Event::Ended(Hop::Second, sums(4))), []);
+        assert_eq!(termination.on(Event::Posted(sums(1))), [Effect::End(Hop::First, sums(1))]);
+        assert_eq!(
+            termination.on(Event::Ended(Hop::First, sums(2))),
+            [Effect::End(Hop::Second, sums(3)), Effect::Finish]
+        );
+        assert_eq!(termination.team_sums(), sums(7));
     }
 }

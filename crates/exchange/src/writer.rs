@@ -24,7 +24,7 @@ pub(crate) struct Writer {
 enum Progress {
     Flushed,
     /// These bytes of the frame have yet to be written, and the connection has yet to be flushed.
-    Begun(Vec<u8>, Credit),
+    Begun(Vec<u8>, Option<Credit>),
     /// The frame broke off, so the peer would read anything that is written now as the rest of it.
     Broken(io::Error),
 }
@@ -61,7 +61,18 @@ impl Writer {
         let mut head = frame::begin(frame::MESSAGE_OVERHEAD);
         message.write_head(&mut head);
         frame::seal(&mut head, frame::OVERHEAD + message.size(), self.take_number(), step, Kind::Messages, stamp);
-        let mut unwritten = &mut [IoSlice::new(&head), IoSlice::new(message.bytes)][..];
+        self.write_at_once(&mut [IoSlice::new(&head), IoSlice::new(message.bytes)], Some(credit));
+    }
+
+    /// The same for any frame that holds no credit.
+    pub fn begin_frame(&mut self, Outgoing { mut frame, step, kind, .. }: Outgoing, stamp: Stamp) {
+        assert!(self.is_flushed(), "frames are written one after another");
+        let len = frame.len();
+        frame::seal(&mut frame, len, self.take_number(), step, kind, stamp);
+        self.write_at_once(&mut [IoSlice::new(&frame)], None);
+    }
+
+    fn write_at_once(&mut self, mut unwritten: &mut [IoSlice], credit: Option<Credit>) {
         let written = pin!(self.write_parts(&mut unwritten)).poll(&mut Context::from_waker(Waker::noop()));
         self.progress = match written {
             Poll::Ready(Ok(())) => Progress::Flushed,

@@ -14,6 +14,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use rustix::fs::{Mode, OFlags};
 use rustix::process::geteuid;
@@ -26,6 +27,8 @@ pub(crate) const PRIVATE: u32 = 0o600;
 const OTHERS_WRITE: u32 = 0o022;
 const OTHERS_ENTER: u32 = 0o011;
 pub(crate) const ROOT: u32 = 0;
+/// Every task of a job may replace one file. The pauses between so many tries to use it add up to half a minute.
+const MOST_REPLACEMENTS: u64 = 350;
 
 /// Is called whenever a file is about to be reached, and while a large one is read.
 pub(crate) type Pulse = Arc<dyn Fn() + Send + Sync>;
@@ -142,9 +145,26 @@ impl Folder {
 
     /// Reads the whole of an own file.
     pub fn read(&self, name: &str, remedy: &str) -> io::Result<Vec<u8>> {
-        let mut content = Vec::new();
-        self.open(name, File::options().read(true), remedy)?.read_to_end(&mut content)?;
-        Ok(content)
+        self.again_if_replaced(|| {
+            let mut content = Vec::new();
+            self.open(name, File::options().read(true), remedy)?.read_to_end(&mut content)?;
+            Ok(content)
+        })
+    }
+
+    /// Repeats `work` for as long as NFS says that another host has replaced one of its files in the meantime. It says the
+    /// same if the whole folder is gone, which is an error.
+    pub fn again_if_replaced<T>(&self, work: impl Fn() -> io::Result<T>) -> io::Result<T> {
+        let is_stale = |error: &io::Error| error.kind() == ErrorKind::StaleNetworkFileHandle;
+        for tries in 0..MOST_REPLACEMENTS {
+            match work() {
+                Err(error) if is_stale(&error) && File::open(self.locate(".")).is_ok() => {
+                    std::thread::sleep(Duration::from_millis(fastrand::u64(..=tries)));
+                }
+                result => return result,
+            }
+        }
+        work()
     }
 
     /// Makes an empty own file, unless it is there.
@@ -169,14 +189,6 @@ impl Folder {
     /// Makes a folder that only this user can enter, under a name that must be free.
     pub fn create_folder(&self, name: &str) -> io::Result<()> {
         DirBuilder::new().mode(0o700).create(self.locate(name))
-    }
-
-    /// Gives a file a second name, unless that is taken. Gives whether it was free.
-    pub fn link(&self, from: &str, to: &str) -> io::Result<bool> {
-        match fs::hard_link(self.locate(from), self.locate(to)) {
-            Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(false),
-            linked => linked.map(|()| true),
-        }
     }
 
     /// Makes the names in the folder survive a power cut.

@@ -20,6 +20,7 @@
 mod destructive;
 mod drafts;
 mod failure;
+mod first_writer;
 mod folder;
 mod links;
 mod lock;
@@ -44,5 +45,5 @@ pub use receipt::Entry;
 pub use secret::read_secret;
 pub use shared::{SharedFolder, read_own};
 pub use simulation::SimulatedFiles;
-pub use state::{Mark, MarkedFolder, NodeFiles};
+pub use state::{JobFolder, Mark, MarkedFolder, NodeFiles, RECORD};
 pub use swap::recover;

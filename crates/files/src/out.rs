@@ -41,6 +41,17 @@ pub fn request_of(out: &Path, id: u64) -> Option<Value> {
     finished_receipt(&open(out).ok()??).ok()?.filter(|receipt| receipt.id == id).map(|receipt| receipt.request)
 }
 
+/// The id of the assembly which `out` holds, and what its command asked for, whatever has become of its files.
+pub fn held_request(out: &Path) -> io::Result<Option<(u64, Value)>> {
+    open(out)?.map_or(Ok(None), |out| Ok(held_receipt(&out)?.map(|receipt| (receipt.id, receipt.request))))
+}
+
+/// The names that the files of that assembly were given. There are none if its receipt cannot be read.
+pub fn held_names(out: &Path) -> Vec<String> {
+    let receipt = open(out).ok().flatten().and_then(|out| held_receipt(&out).ok()?);
+    receipt.into_iter().flat_map(|it| it.files.into_iter().map(|file| file.name).chain(it.parts)).collect()
+}
+
 /// Fails if `out` holds an assembly, unless `may_replace` accepts its id.
 pub fn ensure_unfinished(out: &Path, may_replace: impl FnOnce(u64) -> bool) -> io::Result<()> {
     open(out)?.map_or(Ok(()), |out| ensure_replaceable_in(&out, may_replace, "choose another OUT, or add --force"))

@@ -51,14 +51,7 @@ impl Receipt {
 
     /// Gives `None` if there is no such file, and fails if the file is not a receipt of this user's.
     pub fn read(folder: &Folder, name: &str) -> io::Result<Option<Self>> {
-        let mut text = folder.read(name, REMEDY);
-        // NFS says this if another host has replaced the file while it was open.
-        for _ in 0..3 {
-            if text.as_ref().is_err_and(|error| error.kind() == ErrorKind::StaleNetworkFileHandle) {
-                text = folder.read(name, REMEDY);
-            }
-        }
-        let text = match text {
+        let text = match folder.read(name, REMEDY) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             text => text?,
         };

@@ -54,7 +54,8 @@ impl SharedFolder {
     pub fn write(&self, name: &str, content: &[u8]) -> io::Result<()> {
         let folder = &Folder::named(&self.0)?;
         ensure_replaceable(folder, name)?;
-        destructive::rename((folder, &mark_and_draft(folder, name, content)?), (folder, name))
+        let draft = mark_and_draft(folder, name, content)?;
+        folder.again_if_replaced(|| destructive::rename((folder, &draft), (folder, name)))
     }
 
     /// Writes a small file unless the user has one of that name. Of several nodes that try at once, the first succeeds.
@@ -62,25 +63,18 @@ impl SharedFolder {
         let folder = &Folder::named(&self.0)?;
         if !folder.has(name)? {
             let draft = mark_and_draft(folder, name, content)?;
-            let linked = folder.link(&draft, name);
-            destructive::remove_file(folder, &draft).and(linked)?;
+            let named = folder.name_unless_taken(&draft, name);
+            destructive::remove_file(folder, &draft).and(named)?;
             folder.sync()?;
         }
         folder.ensure_free_or_own(name, REMEDY)
     }
 
-    /// The ids of the jobs that a node has recorded as finished, among those with this identity.
+    /// The ids of the jobs that a node of the first release has recorded as finished, among those with this identity.
     pub fn finished_jobs(&self, identity: u64, node: u64) -> io::Result<Vec<u64>> {
         let names = Folder::named(&self.0)?.own_names(|it| name::parse::<3>(FINISHED, it).is_some())?;
         let records = names.iter().filter_map(|it| name::parse(FINISHED, it));
         Ok(records.filter(|&[of, by, _]| (of, by) == (identity, node)).map(|[.., job]| job).collect())
-    }
-
-    /// Adds one to those. The record is an empty file whose name says all.
-    pub fn record_finished_job(&self, identity: u64, node: u64, job: u64) -> io::Result<()> {
-        let folder = Folder::named(&self.0)?;
-        folder.touch(&record_of(identity, node, job), REMEDY)?;
-        folder.sync()
     }
 
     /// Takes one away from those.
@@ -144,7 +138,8 @@ fn sync_names_above(path: &Path) -> io::Result<()> {
 
 fn ensure_replaceable(folder: &Folder, name: &str) -> io::Result<()> {
     // Another node may write or delete the file between two looks.
-    let is_free = is_ours(folder, name)? || !folder.has(name)? || is_ours(folder, name)?;
+    let is_free =
+        folder.again_if_replaced(|| Ok(is_ours(folder, name)? || !folder.has(name)? || is_ours(folder, name)?))?;
     if is_free { Ok(()) } else { Err(folder.refusal(name, REMEDY)) }
 }
 
@@ -160,9 +155,15 @@ fn is_ours(folder: &Folder, name: &str) -> io::Result<bool> {
     if folder.own_file(name)?.is_none_or(|it| it.len() > LARGEST_FILE) {
         return Ok(false);
     }
-    // A file that cannot be read is left alone. Another node may just have replaced it.
-    let Ok(content) = folder.read(name, REMEDY) else { return Ok(false) };
-    Ok(folder.own_file(&mark_of(name, &content))?.is_some())
+    match folder.read(name, REMEDY) {
+        // It has gone or been exchanged since, or the user has closed it even to themselves.
+        Err(error)
+            if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::AlreadyExists | ErrorKind::PermissionDenied) =>
+        {
+            Ok(false)
+        }
+        content => Ok(folder.own_file(&mark_of(name, &content?))?.is_some()),
+    }
 }
 
 fn mark_of(name: &str, content: &[u8]) -> String {

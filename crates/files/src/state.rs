@@ -1,4 +1,4 @@
-//! The folders in which nodes keep their state. Each is inside the state folder, is closed to other users, and is marked
+//! The folders in which nodes keep their state. Each is inside its job's folder, is closed to other users, and is marked
 //! with the job that it belongs to.
 //!
 //! A mark is an empty file whose name says all. So it is made in one step, and cannot be found half written.
@@ -12,7 +12,7 @@ use std::time::Duration;
 use parking_lot::{RwLock, RwLockReadGuard};
 
 use crate::folder::{Folder, PRIVATE, split};
-use crate::private::is_draft;
+use crate::private::{is_draft, is_gone};
 use crate::{DRAFT_PREFIX, destructive, name};
 
 const JOB_MARK: &str = ".thresh-job-";
@@ -20,32 +20,60 @@ const JOB_MARK: &str = ".thresh-job-";
 pub(crate) const REMEDY: &str = "choose another --state-dir";
 /// The names of the files in a node's folder, where `#` stands for 16 hexadecimal digits and `N` for a number. Any other
 /// file there is the user's, and is never deleted.
-const NODE_FILES: &[&str] = &[
-    "batches-#-N",
-    "checkpoint-#-#-#",
-    "disk-probe",
-    "displaced-#",
-    "inputs.json",
-    "lineage.json",
-    "manifest-N",
-    "pid",
-    "pipe-#.json",
-];
+const NODE_FILES: &[&str] = &[BATCHES, CHECKPOINTS, "disk-probe", "manifest-N", "pid", RECORD];
+const BATCHES: &str = "batches-#-N";
+const CHECKPOINTS: &str = "checkpoint-#-#-#";
 
-/// The files by which a later command finds a node's folder. They are written before the node starts.
-const NOTES: [&str; 2] = ["inputs.json", "lineage.json"];
+/// The file by which a later command knows a node's folder. It is written before the node starts.
+pub const RECORD: &str = "record.json";
 
 /// The beginnings of the names that are deleted before the rest, in this order.
-const DELETED_FIRST: [&str; 3] = ["pipe-", MANIFESTS, "batches-"];
+const DELETED_FIRST: [&str; 2] = [MANIFESTS, "batches-"];
 const MANIFESTS: &str = "manifest-";
 
 /// Says whose a folder is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Mark {
-    /// The build of thresh that wrote the files in it. No other build may read them.
+    /// The format of the files in it.
     pub build: u64,
     /// The identity of the job.
     pub job: u64,
+}
+
+/// The folder that holds the marked folders of one job. It has no files, so it goes exactly when the last of those has.
+pub struct JobFolder(pub PathBuf);
+
+impl JobFolder {
+    /// Makes it unless it is there, so that only this user can enter it and no power cut takes it away.
+    pub fn create(&self) -> io::Result<()> {
+        let (parent, name) = split(&self.0)?;
+        let parent = Folder::named(parent)?;
+        parent.create_folder(&name).or_else(|error| if parent.has(&name)? { Ok(()) } else { Err(error) })?;
+        self.list()?.ok_or_else(|| parent.refusal(&name, REMEDY))?;
+        parent.sync()
+    }
+
+    /// The names in it, or `None` if it is not a folder of this user's. Fails if others can change it.
+    pub fn list(&self) -> io::Result<Option<Vec<String>>> {
+        let (parent, name) = split(&self.0)?;
+        let parent = Folder::named(parent)?;
+        let list = |folder: Folder| Ok((parent.protects(&folder)?, folder.list()?));
+        match parent.users_folder(&name, REMEDY).and_then(list) {
+            Ok((true, names)) => Ok(Some(names)),
+            Ok((false, _)) => Err(parent.refusal(&name, REMEDY)),
+            Err(error) if is_gone(&error) || error.kind() == ErrorKind::AlreadyExists => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Removes it if nothing is in it.
+    pub fn remove_if_empty(&self) {
+        if self.list().is_ok_and(|names| names.is_some_and(|it| it.is_empty())) {
+            let remove =
+                |(parent, name): (Folder, String)| destructive::remove_folder(&parent, &name).and(parent.sync());
+            let _ = Folder::above(&self.0).and_then(remove);
+        }
+    }
 }
 
 /// A folder that thresh has made for one job, and that only its owner can enter.
@@ -90,7 +118,7 @@ impl MarkedFolder {
     /// Makes the folder and marks it, unless it has this mark already. Fails if it has another.
     pub fn create(&self, mark: Mark) -> io::Result<()> {
         let (parent, name) = split(&self.0)?;
-        let parent = Folder::named_or_new(parent)?;
+        let parent = Folder::named(parent)?;
         parent.create_folder(&name).or_else(|error| if parent.has(&name)? { Ok(()) } else { Err(error) })?;
         let mut found = self.find()?;
         // The user may have made it empty, with a umask that lets the group write. Others may have done so meanwhile.
@@ -105,11 +133,18 @@ impl MarkedFolder {
         }
     }
 
+    /// Replaces the mark in one step.
+    pub fn change_mark(&self, new: Mark) -> io::Result<()> {
+        let Found { folder, mark, .. } = &self.find_marked()?;
+        mark.iter().try_for_each(|&old| destructive::rename((folder, &job_mark(old)), (folder, &job_mark(new))))?;
+        folder.sync()
+    }
+
     /// Opens the folder for a node, and makes its name survive a power cut, which the files in it depend on.
     pub fn open(&self) -> io::Result<NodeFiles> {
         let Found { parent, folder, mark, .. } = self.find_marked()?;
         let mut notes = Vec::new();
-        for name in folder.own_names(|name| NOTES.contains(&name))? {
+        for name in folder.own_names(|name| name == RECORD)? {
             notes.push((name.clone(), folder.read(&name, REMEDY)?));
         }
         parent.sync().map(|()| NodeFiles { folder, mark, notes, may_write: true, is_closed: false.into() })
@@ -147,9 +182,27 @@ impl MarkedFolder {
         new_parent.sync()
     }
 
+    /// Moves a node's batches and checkpoints to another node's folder, but for those whose names are taken there.
+    pub fn hand_work_to(&self, other: &Self) -> io::Result<()> {
+        let (from, to) = (&self.find_marked()?.folder, &other.find_marked()?.folder);
+        for name in from.own_names(|name| [BATCHES, CHECKPOINTS].iter().any(|pattern| name::fits(name, pattern)))? {
+            if !to.has(&name)? {
+                destructive::rename((from, &name), (to, &name))?;
+            }
+        }
+        to.sync()
+    }
+
     /// Replaces a small file in one step. After a power cut or a full disk, it has its old content or its new.
     pub fn write(&self, name: &str, content: &[u8]) -> io::Result<()> {
-        write_note(&self.find_marked()?.folder, name, content)
+        let Found { parent, name: own_name, folder, mark } = &self.find_marked()?;
+        write_note(folder, name, content)?;
+        // Where locks do not reach other hosts, one of those may have been removing the folder. One of the two sees the other.
+        if !mark.iter().try_fold(true, |_, &mark| folder.has(&job_mark(mark)))? {
+            destructive::remove_file(folder, name)?;
+            let _ = destructive::remove_folder(parent, own_name);
+        }
+        Ok(())
     }
 
     /// The same for a file that is of no use once its writer has ended. It is not synced, so it may be found empty.
@@ -166,9 +219,9 @@ impl MarkedFolder {
         folder.sync().and_then(|()| parent.sync())
     }
 
-    /// Gives a file a second name, unless that is taken. Of several processes that try at once, one is told `true`.
-    pub fn link(&self, from: &str, to: &str) -> io::Result<bool> {
-        self.find_marked()?.folder.link(from, to)
+    /// Gives a draft a name, unless that is taken. Of several processes that try at once, one is told `true`.
+    pub fn name_unless_taken(&self, draft: &str, name: &str) -> io::Result<bool> {
+        self.find_marked()?.folder.name_unless_taken(draft, name)
     }
 
     /// Deletes the files whose names `is_ours` accepts, and then the mark and the folder. If the user has put other
@@ -177,34 +230,22 @@ impl MarkedFolder {
     pub fn remove(&self, is_ours: impl Fn(&str) -> bool) -> io::Result<()> {
         let Ok(Found { parent, name, folder, mark: Some(mark) }) = &self.find() else { return Ok(()) };
         let mark = job_mark(*mark);
-        let mut names = folder.own_names(|name| name != mark && (is_draft(name) || is_ours(name)))?;
-        // If this is cut short, nothing is left that promises batches which have gone.
-        let turn = |name: &String| DELETED_FIRST.iter().position(|it| name.starts_with(it)).unwrap_or(usize::MAX);
-        names.sort_by_key(turn);
-        for names in names.chunk_by(|a, b| turn(a) == turn(b)) {
-            // Deleting saved batches takes a while, since the system has to free all of their pages.
-            std::thread::scope(|scope| {
-                let remove = |names: &[String]| names.iter().try_for_each(|it| destructive::remove_file(folder, it));
-                let shares = names.chunks(names.len().div_ceil(4));
-                let threads: Vec<_> = shares.map(|names| scope.spawn(move || remove(names))).collect();
-                threads.into_iter().try_for_each(|thread| thread.join().expect("deleting does not panic"))
-            })?;
-            // A manifest that came back after a power cut would revive a job that has ended.
-            if names[0].starts_with(MANIFESTS) {
-                folder.sync()?;
-            }
-        }
-        // Files that came back without their mark would be taken for the user's.
-        folder.sync()?;
+        remove_in_order(folder, |name| name != mark && (is_draft(name) || is_ours(name)))?;
         destructive::remove_file(folder, &mark)?;
-        if destructive::remove_folder(parent, name).is_ok() { parent.sync() } else { folder.sync() }
+        let remove_late_files = |_| {
+            remove_in_order(folder, |name| !self.seems_marked() && (is_draft(name) || is_ours(name)))?;
+            destructive::remove_folder(parent, name)
+        };
+        if destructive::remove_folder(parent, name).or_else(remove_late_files).is_ok() {
+            parent.sync()
+        } else {
+            folder.sync()
+        }
     }
 
     /// Deletes the files whose names `is_ours` accepts, so that no power cut brings them back. The folder stays.
     pub fn remove_files(&self, is_ours: impl Fn(&str) -> bool) -> io::Result<()> {
-        let folder = self.find_marked()?.folder;
-        folder.own_names(is_ours)?.iter().try_for_each(|name| destructive::remove_file(&folder, name))?;
-        folder.sync()
+        remove_in_order(&self.find_marked()?.folder, is_ours)
     }
 
     fn find(&self) -> io::Result<Found> {
@@ -253,6 +294,9 @@ pub struct NodeFiles {
 }
 
 impl NodeFiles {
+    /// How long [`NodeFiles::close`] waits for a file that is being made.
+    pub const LONGEST_CLOSING: Duration = Duration::from_secs(5);
+
     /// Whether a node gives its files such names.
     pub fn is_ours(name: &str) -> bool {
         NODE_FILES.iter().any(|pattern| name::fits(name, pattern))
@@ -314,7 +358,7 @@ impl NodeFiles {
     /// Lets no more files be made. A node's threads can outlive its work, and a file that one of them made while the
     /// folder is being removed would stay there without a mark. It does not wait for a disk that hangs.
     pub fn close(&self) {
-        if let Some(mut is_closed) = self.is_closed.try_write_for(Duration::from_secs(5)) {
+        if let Some(mut is_closed) = self.is_closed.try_write_for(Self::LONGEST_CLOSING) {
             *is_closed = true;
         }
     }
@@ -322,6 +366,30 @@ impl NodeFiles {
     fn keep_open(&self) -> io::Result<RwLockReadGuard<'_, bool>> {
         Some(self.is_closed.read()).filter(|it| !**it).ok_or_else(|| io::Error::other("the node has ended"))
     }
+}
+
+fn remove_in_order(folder: &Folder, is_ours: impl Fn(&str) -> bool) -> io::Result<()> {
+    let mut names = folder.own_names(is_ours)?;
+    // If this is cut short, nothing is left that promises batches which have gone.
+    let turn = |name: &String| {
+        (name == RECORD, DELETED_FIRST.iter().position(|it| name.starts_with(it)).unwrap_or(usize::MAX))
+    };
+    names.sort_by_key(turn);
+    for names in names.chunk_by(|a, b| turn(a) == turn(b)) {
+        // Deleting saved batches takes a while, since the system has to free all of their pages.
+        std::thread::scope(|scope| {
+            let remove = |names: &[String]| names.iter().try_for_each(|it| destructive::remove_file(folder, it));
+            let shares = names.chunks(names.len().div_ceil(4));
+            let threads: Vec<_> = shares.map(|names| scope.spawn(move || remove(names))).collect();
+            threads.into_iter().try_for_each(|thread| thread.join().expect("deleting does not panic"))
+        })?;
+        // A manifest that came back after a power cut would revive a job that has ended.
+        if names[0].starts_with(MANIFESTS) {
+            folder.sync()?;
+        }
+    }
+    // Files that came back without their mark would be taken for the user's.
+    folder.sync()
 }
 
 fn write_note(folder: &Folder, name: &str, content: &[u8]) -> io::Result<()> {

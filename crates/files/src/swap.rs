@@ -46,12 +46,13 @@ pub fn recover(out: &Path) -> io::Result<()> {
 }
 
 fn has_died_in_swap(out: &Folder, writer: Writer) -> io::Result<bool> {
-    if Private::open(out, writer)?.names()?.is_empty() {
-        return Ok(false);
-    }
+    Ok(!Private::open(out, writer)?.names()?.is_empty() && !is_alive(out, writer)?)
+}
+
+fn is_alive(out: &Folder, writer: Writer) -> io::Result<bool> {
     match out.open(&draft_name(writer, LOCK), File::options().read(true), REMEDY) {
-        Err(error) if is_gone(&error) => Ok(true),
-        lock => Ok(!matches!(lock?.try_lock_shared(), Err(TryLockError::WouldBlock))),
+        Err(error) if is_gone(&error) => Ok(false),
+        lock => Ok(matches!(lock?.try_lock_shared(), Err(TryLockError::WouldBlock))),
     }
 }
 
@@ -63,6 +64,12 @@ fn not_undone(out: &Folder, writer: Writer, error: &io::Error) -> io::Error {
 }
 
 impl Drafts {
+    /// Whether a writer holds the lock of a swap in `out`, so that [`recover`] would leave that swap alone.
+    pub fn are_being_swapped(out: &Path) -> io::Result<bool> {
+        let Some(out) = &open(out)? else { return Ok(false) };
+        Ok(private::writers(out)?.into_iter().any(|writer| is_alive(out, writer).unwrap_or(false)))
+    }
+
     /// Fails if publishing these files would overwrite one of the user's, or replace another assembly than the one that
     /// is `forfeited`. The user may have put either here while the job was running.
     ///

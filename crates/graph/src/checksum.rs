@@ -24,38 +24,57 @@ impl KmerChecksum {
         pieces.into_iter().map(|piece| Self::of_sequence::<W>(instructions, piece.sequence, k)).sum()
     }
 
-    /// Each k-mer is cut out of the words around it, and not rolled on from the one before. So no k-mer waits for another,
-    /// and the compiler can work on several at once.
-    fn of_sequence<const W: usize>(instructions: Instructions, sequence: Sequence, k: usize) -> Self {
-        let kmers = (sequence.len() + 1).saturating_sub(k);
+    pub(crate) fn of_sequence<const W: usize>(instructions: Instructions, sequence: Sequence, k: usize) -> Self {
         let checksum = instructions.run(
             #[inline(always)]
             || {
                 let mut checksum = 0_u64;
-                for start in (0..kmers).step_by(32) {
-                    // The other strand of the 32nd k-mer from `start` begins first.
-                    let forward = Windows::<W>::at(sequence, start as isize);
-                    let backward = Windows::<W>::at(sequence.reversed_if(true), (kmers - start) as isize - 32);
-                    let count = (kmers - start).min(32) as u64;
-                    for first in (0..count).step_by(LANES as usize) {
-                        for lane in first..first + LANES {
-                            let (one, other) = (forward.kmer(lane, k), backward.kmer(31 - lane, k));
-                            let is_less = (0..W)
-                                .fold(false, |less, at| (other.0[at] < one.0[at]) | (other.0[at] == one.0[at]) & less);
-                            let digest = one.replaced_if(is_less, other).digest();
-                            checksum = checksum.wrapping_add(if lane < count { digest } else { 0 });
-                        }
-                    }
-                }
+                for_each_digest::<W>(
+                    sequence,
+                    k,
+                    #[inline(always)]
+                    |digests, _| checksum = digests.into_iter().fold(checksum, u64::wrapping_add),
+                );
                 checksum
             },
         );
-        Self { kmers: kmers as u64, checksum }
+        Self { kmers: (sequence.len() + 1).saturating_sub(k) as u64, checksum }
+    }
+}
+
+/// Visits the digests of a sequence's canonical k-mers in order, in blocks. Each comes with the number of its digests, and
+/// is filled up with zeros.
+///
+/// Each k-mer is cut out of the words around it, and not rolled on from the one before. So no k-mer waits for another,
+/// and the compiler can work on several at once.
+#[inline(always)]
+pub(crate) fn for_each_digest<const W: usize>(
+    sequence: Sequence,
+    k: usize,
+    mut visit: impl FnMut([u64; LANES], usize),
+) {
+    let kmers = (sequence.len() + 1).saturating_sub(k);
+    for start in (0..kmers).step_by(32) {
+        // The other strand of the 32nd k-mer from `start` begins first.
+        let forward = Windows::<W>::at(sequence, start as isize);
+        let backward = Windows::<W>::at(sequence.reversed_if(true), (kmers - start) as isize - 32);
+        let count = (kmers - start).min(32) as u64;
+        for first in (0..count).step_by(LANES) {
+            let mut digests = [0; LANES];
+            for (lane, digest) in (first..first + LANES as u64).zip(&mut digests) {
+                let (one, other) = (forward.kmer(lane, k), backward.kmer(31 - lane, k));
+                let is_less =
+                    (0..W).fold(false, |less, at| (other.0[at] < one.0[at]) | (other.0[at] == one.0[at]) & less);
+                let own = one.replaced_if(is_less, other).digest();
+                *digest = if lane < count { own } else { 0 };
+            }
+            visit(digests, LANES.min((count - first) as usize));
+        }
     }
 }
 
 /// The number of k-mers that are worked on together.
-const LANES: u64 = 16;
+const LANES: usize = 16;
 
 /// The words that hold 32 consecutive k-mers. Each word comes with the one after it.
 struct Windows<const W: usize>([[u64; 2]; W]);

@@ -1,17 +1,19 @@
 //! Compacts the solid k-mers of one partition into pieces of unitigs.
 //!
-//! Two ends of k-mers are [`partners`] if a unitig passes from one to the other. A piece is found by walking from an
+//! The k-mers come as [`Paths`].
+//! Two ends of those are [`partners`] if a unitig passes from one to the other. A piece is found by walking from an
 //! end without a partner to the next such end. Any k-mer that no such walk reaches lies on a cycle.
 //!
 //! A walk also stops at a *foreign* junction, which is one that another partition owns. The piece is then *open* at
 //! that end. Its last k-mer is also the open end of exactly one piece in the other partition, and the two are glued
 //! later. The count of that k-mer is added only to the piece of the partition that owns the k-mer.
 
-use thresh_dna::{Instructions, Solid};
+use thresh_dna::{Instructions, Solid, Solids};
 
 use crate::fragments::Fragments;
 use crate::partners::{self, NONE, Partners};
-use crate::piece;
+use crate::paths::{Paths, Stretched};
+use crate::piece::{self, Counts};
 use crate::sequence::SequenceBuf;
 
 /// One thread's working memory for compacting partitions. It keeps a few megabytes between partitions. An unusually
@@ -31,9 +33,21 @@ impl<const W: usize> Compactor<W> {
 
     /// Appends the pieces of one partition, given every solid k-mer that touches one of its junctions.
     pub fn compact(&mut self, solids: &[Solid<W>], out: &mut Fragments) -> std::io::Result<()> {
+        self.compact_paths(solids, out)
+    }
+
+    /// Does the same for those k-mers in either form.
+    pub fn compact_any(&mut self, solids: Solids<W>, out: &mut Fragments) -> std::io::Result<()> {
+        match solids {
+            Solids::Kmers(kmers) => self.compact_paths(kmers, out),
+            Solids::Stretches(stretches, bases) => self.compact_paths(Stretched(stretches, bases), out),
+        }
+    }
+
+    fn compact_paths(&mut self, solids: impl Paths<W>, out: &mut Fragments) -> std::io::Result<()> {
         assert!(solids.len() < 1 << 29, "a partition is far smaller than 2^29 k-mers");
         let Self { k, ref mut partners, ref mut walked, ref mut bases } = *self;
-        if partners::is_large(solids) {
+        if solids.len() > partners::QUICK_PATHS_MAX {
             let partners = &mut Instructions::best().run(
                 #[inline(always)]
                 || partners::find_in_little_memory(solids, k),
@@ -63,9 +77,9 @@ impl<const W: usize> Compactor<W> {
 /// Writes each piece of a partition once.
 struct Walker<'a> {
     k: usize,
-    /// The partner of each end. The ends of k-mer `i` are numbered `2i` and `2i + 1`.
+    /// The partner of each end. The ends of path `i` are numbered `2i` and `2i + 1`.
     partners: &'a mut [u32],
-    /// For each k-mer, whether it has been written as part of a piece.
+    /// For each path, whether it has been written as part of a piece.
     walked: &'a mut [bool],
     bases: &'a mut SequenceBuf,
 }
@@ -73,22 +87,22 @@ struct Walker<'a> {
 impl Walker<'_> {
     /// Writes the piece that begins at the end `start`, unless it has already been written from its other end.
     #[inline]
-    fn write_path<const W: usize>(&mut self, solids: &[Solid<W>], start: usize, out: &mut Fragments) {
+    fn write_path<const W: usize>(&mut self, solids: impl Paths<W>, start: usize, out: &mut Fragments) {
         if self.walked[start / 2] {
             return;
         }
-        let (stop, total_count) = self.walk(solids, start);
-        let open = [start, stop].map(|end| solids[end / 2].foreign[end % 2]);
+        let (stop, counts) = self.walk(solids, start);
+        let open = [start, stop].map(|end| solids.is_foreign(end));
         let sequence = self.bases.sequence();
         if open == [false; 2] {
-            piece::write_linear::<W>(&mut out.whole.recent, sequence, total_count, self.k);
+            piece::write_linear::<W>(&mut out.whole.recent, sequence, counts, self.k);
         } else {
-            piece::write(&mut out.open.recent, open, total_count, sequence.len(), sequence.words());
+            piece::write(&mut out.open.recent, open, counts, sequence.len(), sequence.words());
         }
     }
 
     /// Writes the k-mers that are left after all paths have been written. These form cycles.
-    fn write_cycles<const W: usize>(&mut self, solids: &[Solid<W>], out: &mut Fragments) {
+    fn write_cycles<const W: usize>(&mut self, solids: impl Paths<W>, out: &mut Fragments) {
         for kmer in 0..solids.len() {
             if !self.walked[kmer] {
                 self.write_cycle(solids, kmer, out);
@@ -97,33 +111,28 @@ impl Walker<'_> {
     }
 
     #[cold]
-    fn write_cycle<const W: usize>(&mut self, solids: &[Solid<W>], kmer: usize, out: &mut Fragments) {
+    fn write_cycle<const W: usize>(&mut self, solids: impl Paths<W>, kmer: usize, out: &mut Fragments) {
         let before = self.partners[2 * kmer];
         self.partners[before as usize] = NONE;
-        let (_, total_count) = self.walk(solids, 2 * kmer);
+        let (_, counts) = self.walk(solids, 2 * kmer);
         let sequence = self.bases.sequence();
-        piece::write_cycle::<W>(&mut out.whole.recent, sequence, sequence.len() + 1 - self.k, total_count, self.k);
+        piece::write_cycle::<W>(&mut out.whole.recent, sequence, sequence.len() + 1 - self.k, counts, self.k);
     }
 
-    /// Collects the bases from the end `start` to the next end without a partner. Returns that end, and the sum of the
+    /// Collects the bases from the end `start` to the next end without a partner. Returns that end, and the
     /// counts on the way.
     #[inline]
-    fn walk<const W: usize>(&mut self, solids: &[Solid<W>], start: usize) -> (usize, u64) {
-        let first = solids[start / 2].kmer;
-        let first = first.replaced_if(start % 2 == 1, first.reverse_complement(self.k));
-        self.bases.restart(first, self.k);
-        let (mut entry, mut total_count) = (start, 0);
+    fn walk<const W: usize>(&mut self, solids: impl Paths<W>, start: usize) -> (usize, Counts) {
+        solids.spell(start, self.k, self.bases);
+        let (mut entry, mut counts) = (start, Counts::default());
         loop {
-            let solid = &solids[entry / 2];
-            total_count += solid.count * u64::from(solid.owned);
+            counts = counts + solids.counts(entry / 2);
             self.walked[entry / 2] = true;
             entry = match self.partners[entry ^ 1] {
-                NONE => return (entry ^ 1, total_count),
+                NONE => return (entry ^ 1, counts),
                 partner => partner as usize,
             };
-            let kmer = solids[entry / 2].kmer;
-            let last = (kmer.0[W - 1] >> ((self.k - 1) % 32 * 2)) as u8;
-            self.bases.push(std::hint::select_unpredictable(entry % 2 == 1, kmer.base(0) ^ 3, last));
+            solids.spell_on(entry, self.k, self.bases);
         }
     }
 }

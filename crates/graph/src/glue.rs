@@ -21,12 +21,16 @@
 
 use std::cmp::Reverse;
 
-use thresh_dna::{Kmer, mix};
+use thresh_dna::{Instructions, Kmer, mix};
 use thresh_exchange::{Result, Team};
 
 use crate::piece::{self, GluedAt, Piece};
-use crate::shuffle::{self, Bucket, BucketLayout, Inbox, Outbox, Record, RecordBuckets, Word};
-use crate::storage::Source;
+use crate::shuffle::{self, Bucket, BucketLayout, Channel, Inbox, Outbox, Record, RecordBuckets, Word};
+
+/// One node finishes at most one part in so many of the pieces, so that a small job takes the same ways as a large one.
+const LEAST_SHRINKAGE: u64 = 16;
+/// A companion goes on without barriers once it has no more than so many times what one node would finish alone.
+const CONVERSED_PER_GATHERED: u64 = 2;
 
 /// The number of bases that two pieces share at their open ends.
 #[derive(Clone, Copy)]
@@ -46,21 +50,43 @@ impl OverlapLength {
         Self { k, overlap: k - 1 }
     }
 
+    /// Does [`Self::dispatch`] for the records of some pieces.
+    #[inline(never)]
+    fn dispatch_all<const W: usize>(
+        self,
+        pieces: &[Word],
+        finished: &mut Vec<Word>,
+        outbox: &mut Outbox,
+    ) -> Result<()> {
+        Instructions::best().run(
+            #[inline(always)]
+            || {
+                for piece in Piece::read_all(pieces) {
+                    self.dispatch::<W>(&piece, finished, outbox)?;
+                }
+                Ok(())
+            },
+        )
+    }
+
     /// Sends a piece to the bucket where it is glued next, or appends it to `finished` if it is a whole unitig.
-    #[inline]
+    #[inline(always)]
     fn dispatch<const W: usize>(self, piece: &Piece, finished: &mut Vec<Word>, outbox: &mut Outbox) -> Result<()> {
         let Self { k, overlap } = self;
         if piece.open == [false; 2] {
-            piece::with_alleles(finished, piece.has_alleles(), |out| {
-                piece::write_linear::<W>(out, piece.sequence, piece.total_count, k)
-            });
+            piece::with_marks(
+                finished,
+                piece.marks(),
+                #[inline(always)]
+                |out| piece::write_linear::<W>(out, piece.sequence, piece.counts, k),
+            );
             return Ok(());
         }
         let ends = [OpenEnd::<W>::at(piece, 0, overlap), OpenEnd::at(piece, 1, overlap)];
         if piece.open[0] & piece.open[1] & (ends[0].key == ends[1].key) {
             let period = piece.sequence.len() - overlap;
-            piece::with_alleles(finished, piece.has_alleles(), |out| {
-                piece::write_cycle::<W>(out, piece.sequence, period, piece.total_count, k)
+            piece::with_marks(finished, piece.marks(), |out| {
+                piece::write_cycle::<W>(out, piece.sequence, period, piece.counts, k)
             });
             return Ok(());
         }
@@ -73,124 +99,169 @@ impl OverlapLength {
     }
 }
 
-/// Work that goes on from round to round in the further buckets of a gluing's exchanges, until it sends nothing more.
+/// Work that goes on from round to round in a gluing's exchanges, until it sends nothing more. It must not depend on
+/// those rounds, since the last ones are run without barriers.
 pub(crate) trait Companion: Sync {
-    /// Sends its first records that go with one of the gluing's sources, given the position of that source.
-    fn begin(&self, source: usize, outbox: &mut Outbox) -> Result<()>;
+    /// The number of its buckets on each node.
+    fn buckets(&self) -> usize;
 
-    /// Handles the records that have arrived in the further bucket at this position.
-    fn advance(&self, position: usize, arrived: &Bucket, outbox: &mut Outbox) -> Result<()>;
+    /// Sends its first records that go with one of the gluing's tasks, given the position of that task.
+    fn begin(&self, task: usize, outbox: &mut Outbox) -> Result<()>;
+
+    /// Handles the records that have arrived in one of its buckets.
+    fn advance(&self, arrived: &Bucket, outbox: &mut Outbox) -> Result<()>;
 }
 
-/// Glues the pieces of all nodes, and gives the unitigs that were finished on this one.
-pub(crate) fn glue<const W: usize>(team: &Team, length: OverlapLength, sources: Vec<Source>) -> Result<RecordBuckets> {
-    let layout = BucketLayout::for_sources(team, &sources)?;
-    Ok(Gluing::begin::<W>(team, length, layout, sources, None)?.finish::<W>(team, None)?.0)
+/// What a gluing has made.
+pub(crate) struct Glued {
+    /// The unitigs that were finished on this node. Which bucket one is in means nothing.
+    pub unitigs: RecordBuckets,
+    /// About the words that they take on all nodes.
+    pub team_words: u64,
+    /// The number of rounds that needed an exchange.
+    pub rounds: u32,
 }
 
 /// One node's state between two rounds of gluing.
 pub(crate) struct Gluing {
+    buckets: Buckets,
+    last: Delivered,
+}
+
+struct Buckets {
     length: OverlapLength,
-    /// The unitigs that have been finished on this node. Which bucket one is in means nothing.
     finished: RecordBuckets,
     /// The pieces whose neighbour has not arrived yet.
     waiting: RecordBuckets,
-    arrived: Inbox,
+}
+
+/// What a round has delivered.
+struct Delivered {
+    pieces: Inbox,
+    companion: Inbox,
+    /// The words that all nodes have finished, and those that are waiting.
+    finished: u64,
+    waiting: u64,
+}
+
+/// Takes the pieces of one of the tasks with which a gluing begins.
+pub(crate) struct Start<'a, 'b> {
+    buckets: &'a Buckets,
+    task: usize,
+    outbox: &'a mut Outbox<'b>,
+}
+
+impl Start<'_, '_> {
+    /// Takes the records of some unitigs in canonical form, and of some pieces.
+    pub fn add<const W: usize>(&mut self, mut whole: Vec<Word>, pieces: &[Word]) -> Result<()> {
+        let Buckets { length, finished, .. } = self.buckets;
+        length.dispatch_all::<W>(pieces, &mut whole, self.outbox)?;
+        Ok(finished.append(self.task % finished.count(), &whole)?)
+    }
 }
 
 impl Gluing {
-    /// Sends pieces to the buckets where they are glued first. A companion needs a layout with further buckets.
-    pub fn begin<const W: usize>(
+    /// Sends the pieces of some tasks to the buckets where they are glued first.
+    pub fn begin<T: Send>(
         team: &Team,
         length: OverlapLength,
         layout: BucketLayout,
-        sources: Vec<Source>,
         companion: Option<&dyn Companion>,
+        tasks: Vec<T>,
+        add: impl Fn(T, &mut Start) -> Result<()> + Sync,
     ) -> Result<Self> {
         let [finished, waiting] = [(); 2].map(|()| RecordBuckets::new(layout.buckets_per_node, team.pool()));
-        let tasks = sources.into_iter().enumerate().collect();
-        let (_, arrived) = shuffle::all_to_all(team, layout, tasks, |(task, source), outbox| {
-            source.for_each_slice(|records| {
-                let mut whole = Vec::new();
-                Piece::read_all(records).try_for_each(|piece| length.dispatch::<W>(&piece, &mut whole, outbox))?;
-                Ok(finished.append(task % finished.count(), &whole)?)
-            })?;
-            companion.map_or(Ok(()), |companion| companion.begin(task, outbox))
+        let buckets = Buckets { length, finished, waiting };
+        let last = buckets.exchange(team, layout, companion, |[pieces, others]| {
+            let tasks = tasks.into_iter().enumerate().collect();
+            pieces.map(tasks, |(task, item), outbox| {
+                add(item, &mut Start { buckets: &buckets, task, outbox })?;
+                companion.map_or(Ok(()), |companion| others.with_outbox(|outbox| companion.begin(task, outbox)))
+            })
         })?;
-        Ok(Self { length, finished, waiting, arrived })
+        Ok(Self { buckets, last })
     }
 
-    /// Runs rounds until no piece has an open end, and the companion has ended. Returns the unitigs that were finished on
-    /// this node, and the number of rounds that needed an exchange.
-    pub fn finish<const W: usize>(
-        mut self,
-        team: &Team,
-        companion: Option<&dyn Companion>,
-    ) -> Result<(RecordBuckets, u32)> {
-        let (mut layout, mut rounds, mut has_pieces) = (self.arrived.layout, 0, true);
-        // An exchange tells how much it has moved, and at first about as much again is waiting. A reduction is made only
-        // when that guess would allow a cheaper way of going on.
-        let mut left_for_each_moved = 2.0;
-        let bytes = |words: u64| words * size_of::<Word>() as u64;
-        while let moved @ 1.. = self.arrived.team_words() {
-            let guess = bytes((moved as f64 * left_for_each_moved) as u64);
-            let (mut gathers, mut is_last) = (false, false);
-            if !has_pieces {
-                layout = layout.with_volume(team, moved);
-            } else if if layout.is_light { team.is_light_for_one(guess) } else { team.is_light(guess) } {
-                let arrived: usize = (0..self.waiting.count()).map(|at| self.arrived.buckets().words_in(at)).sum();
-                let own = [arrived + self.waiting.words(), self.arrived.words() - arrived].map(|words| words as u64);
-                let [pieces, others] = team.all_reduce(own, |a, b| [a[0] + b[0], a[1] + b[1]])?;
-                (gathers, is_last) = (team.is_light_for_one(bytes(pieces)), others == 0);
-                left_for_each_moved = (pieces + others) as f64 / moved as f64;
-                layout = layout.with_volume(team, pieces + others);
-            } else {
-                layout = layout.with_guessed_volume(team, moved);
+    /// Runs rounds until no piece has an open end, and the companion has ended.
+    pub fn finish<const W: usize>(mut self, team: &Team, companion: Option<&dyn Companion>) -> Result<Glued> {
+        let (mut rounds, mut has_pieces, at_first) = (0, true, self.last.pieces.team_words());
+        loop {
+            let Delivered { pieces, companion: others, finished, waiting } = &self.last;
+            let (moved, others) = (if has_pieces { pieces.team_words() } else { 0 }, others.team_words());
+            if moved == 0 && team.gatherer(others * size_of::<Word>() as u64 / CONVERSED_PER_GATHERED).is_some() {
+                if let Some(companion) = companion.filter(|_| others > 0) {
+                    shuffle::until_quiet(team, &self.last.companion, |arrived, outbox| {
+                        companion.advance(&arrived, outbox)
+                    })?;
+                }
+                assert_eq!(self.buckets.waiting.words(), 0, "every overlap is shared by two pieces");
+                return Ok(Glued {
+                    team_words: finished + pieces.team_words(),
+                    unitigs: self.buckets.finished,
+                    rounds,
+                });
             }
-            self.run_round::<W>(team, layout, companion, gathers)?;
-            (rounds, has_pieces) = (rounds + 1, has_pieces && !gathers);
-            if gathers && is_last {
-                break;
-            }
+            let left = moved + waiting;
+            let gatherer =
+                team.gatherer(left * size_of::<Word>() as u64).filter(|_| left <= at_first / LEAST_SHRINKAGE);
+            let layout = pieces.layout.with_volume(team, left + others);
+            self.run_round::<W>(team, layout.with_guessed_volume(team, moved + others), companion, gatherer)?;
+            (rounds, has_pieces) = (rounds + 1, has_pieces && gatherer.is_none());
         }
-        assert_eq!(self.waiting.words(), 0, "every overlap is shared by two pieces");
-        Ok((self.finished, rounds))
     }
 
-    /// Takes one exchange. If it `gathers`, all the pieces that are left go to the first node, which finishes them alone.
+    /// Takes one exchange. If there is a `gatherer`, all the pieces that are left go to that node, which finishes them alone.
     fn run_round<const W: usize>(
         &mut self,
         team: &Team,
         layout: BucketLayout,
         companion: Option<&dyn Companion>,
-        gathers: bool,
+        gatherer: Option<usize>,
     ) -> Result<()> {
-        let mut tasks = self.arrived.non_empty();
-        if gathers {
-            tasks.extend(self.waiting.non_empty().into_iter().filter(|&at| self.arrived.buckets().words_in(at) == 0));
-        }
+        let Self { buckets, last } = &*self;
         // The companion's tasks are the less even ones, so they go first, beginning with the largest.
-        let companions_words =
-            |at: usize| if at < layout.buckets_per_node { 0 } else { self.arrived.buckets().words_in(at) };
-        tasks.sort_by_cached_key(|&at| Reverse(companions_words(at)));
-        (_, self.arrived) = shuffle::all_to_all(team, layout, tasks, |index, outbox| {
-            let arrived = self.arrived.take(index)?;
-            match index.checked_sub(layout.buckets_per_node) {
-                Some(position) => companion.expect("it has sent these records").advance(position, &arrived, outbox),
-                None if gathers => {
-                    let waited = self.waiting.take(index)?;
-                    waited.records::<Piece>().chain(arrived.records()).try_for_each(|piece| outbox.send(0, &piece))
+        let mut tasks = Vec::from_iter(last.companion.non_empty().into_iter().map(|at| (companion, at)));
+        tasks.sort_by_cached_key(|&(_, at)| Reverse(last.companion.buckets().words_in(at)));
+        let has_work = |&at: &usize| {
+            last.pieces.buckets().words_in(at) > 0 || gatherer.is_some() && buckets.waiting.words_in(at) > 0
+        };
+        tasks.extend((0..layout.buckets_per_node).filter(has_work).map(|at| (None, at)));
+        self.last = buckets.exchange(team, layout, companion, |[pieces, others]| {
+            pieces.map(tasks, |(companion, at), outbox| match (companion, gatherer) {
+                (Some(it), _) => others.with_outbox(|outbox| it.advance(&last.companion.take(at)?, outbox)),
+                (None, None) => buckets.glue_bucket::<W>(&last.pieces.take(at)?, outbox),
+                (None, Some(rank)) => {
+                    let both = [buckets.waiting.take(at)?, last.pieces.take(at)?];
+                    let mut pieces = both.iter().flat_map(Bucket::records::<Piece>);
+                    pieces.try_for_each(|piece| outbox.send(layout.bucket_id(rank, 0), &piece))
                 }
-                None => self.glue_bucket::<W>(&arrived, outbox),
-            }
+            })
         })?;
-        if gathers {
-            let mut left = self.arrived.take(0)?;
+        if gatherer.is_some() {
+            let mut left = self.last.pieces.take(0)?;
             while !left.is_empty() {
-                left = shuffle::within_node(team, |outbox| self.glue_bucket::<W>(&left, outbox))?.take(0)?;
+                left = shuffle::within_node(team, |outbox| self.buckets.glue_bucket::<W>(&left, outbox))?.take(0)?;
             }
         }
         Ok(())
+    }
+}
+
+impl Buckets {
+    #[track_caller]
+    fn exchange(
+        &self,
+        team: &Team,
+        layout: BucketLayout,
+        companion: Option<&dyn Companion>,
+        produce: impl FnOnce(&[Channel; 2]) -> Result<Vec<()>>,
+    ) -> Result<Delivered> {
+        let mut layouts = [layout; 2];
+        layouts[1].buckets_per_node = companion.map_or(1, Companion::buckets);
+        let ([pieces, companion], [finished, waiting]) = shuffle::together(team, layouts, |channels| {
+            produce(channels).map(|_| [&self.finished, &self.waiting].map(|buckets| buckets.words() as u64))
+        })?;
+        Ok(Delivered { pieces, companion, finished, waiting })
     }
 
     /// Glues those pieces of a bucket that share an overlap, whether they have just arrived or were waiting. The others
@@ -201,20 +272,23 @@ impl Gluing {
         waited.copy_to(&mut present);
         arrived.copy_to(&mut present);
         drop(waited);
-        let Pairing { pairs, single } = Pairing::of::<W>(&present, self.length.overlap);
-        let piece_at = |place: u32| (Piece::read(&present[place as usize / 2..]), place as usize % 2);
-
-        let mut records = Vec::with_capacity(present.len());
-        single.into_iter().for_each(|place| records.extend_from_slice(piece_at(place).0.record));
+        let [mut records, mut glued] = [(); 2].map(|()| Vec::with_capacity(present.len()));
+        Instructions::best().run(
+            #[inline(always)]
+            || {
+                let Pairing { pairs, single } = Pairing::of::<W>(&present, self.length.overlap);
+                for place in single {
+                    piece_at(&present, place).0.write(&mut records);
+                }
+                for [left, right] in pairs {
+                    write_glued(&mut glued, piece_at(&present, left), piece_at(&present, right), self.length.overlap);
+                }
+            },
+        );
+        drop(present);
         self.waiting.append(arrived.index, &records)?;
-
         records.clear();
-        let mut glued = Vec::new();
-        for [left, right] in pairs {
-            glued.clear();
-            write_glued(&mut glued, piece_at(left), piece_at(right), self.length.overlap);
-            self.length.dispatch::<W>(&Piece::read(&glued), &mut records, outbox)?;
-        }
+        self.length.dispatch_all::<W>(&glued, &mut records, outbox)?;
         Ok(self.finished.append(arrived.index, &records)?)
     }
 }
@@ -246,6 +320,7 @@ struct Pairing {
 }
 
 impl Pairing {
+    #[inline(always)]
     fn of<const W: usize>(records: &[Word], overlap: usize) -> Self {
         assert!(records.len() < 1 << 31, "a bucket is far smaller than 16 GiB");
         let mut offset = 0;
@@ -277,8 +352,14 @@ impl Pairing {
     }
 }
 
+/// The piece and the end that one of a [`Pairing`]'s numbers stands for.
+#[inline(always)]
+fn piece_at(records: &[Word], place: u32) -> (Piece<'_>, usize) {
+    (Piece::read(&records[place as usize / 2..]), place as usize % 2)
+}
+
 /// Appends the record of two pieces, glued at the given end of each.
-#[inline]
+#[inline(always)]
 fn write_glued(
     out: &mut Vec<Word>,
     (left, left_end): (Piece, usize),
@@ -288,7 +369,12 @@ fn write_glued(
     let (first, second) = (left.sequence.reversed_if(left_end == 0), right.sequence.reversed_if(right_end == 1));
     let open = [left.open[left_end ^ 1], right.open[right_end ^ 1]];
     let len = first.len() + second.len() - overlap;
-    piece::with_alleles(out, left.has_alleles() | right.has_alleles(), |out| {
-        piece::write(out, open, left.total_count + right.total_count, len, first.followed_by(second, overlap));
-    });
+    piece::with_marks(
+        out,
+        left.marks() | right.marks(),
+        #[inline(always)]
+        |out| {
+            piece::write(out, open, left.counts + right.counts, len, first.followed_by(second, overlap));
+        },
+    );
 }

@@ -15,30 +15,29 @@ use std::sync::Arc;
 use thresh_dna::with_width;
 use thresh_exchange::{Result, Team};
 use thresh_pool::{Loaded, Spill};
-use thresh_rules::Coverage;
 use thresh_rules::pairs::{DepthSurvey, PairRules};
 use thresh_rules::table::SHORTEST_CIRCLE;
+use thresh_rules::{Carrying, Coverage};
 
 use crate::checksum::KmerChecksum;
-use crate::contigs::{ContigList, StoredContigs};
 use crate::ids::{IdRanges, UnitigEnd, UnitigId};
-use crate::piece::Piece;
+use crate::kept::KeptList;
+use crate::piece::{HAS_ALLELES, Piece};
 use crate::record::Record;
 use crate::sequence::Sequence;
+use crate::shuffle::{BucketLayout, total};
 use crate::sorted::{Chunk, SortedSequences, StoredChunk};
-use crate::storage::{RecordList, Source};
+use crate::storage::Source;
 
-/// A saved part ends with one of these bytes, which says what it holds.
-const UNITIGS: u8 = 0;
-const VARIANTS: u8 = 1;
+/// A saved part of the graph's own unitigs ends with this byte, after their k.
+const IN_GRAPH: u8 = 0;
 
 /// One node's share of a graph of unitigs. No k-mer is in the graph twice.
 pub struct UnitigGraph {
     /// This is shared with the [`Contigs`](crate::Contigs) that are made from the graph, to save a copy.
     pub(crate) unitigs: Arc<SortedSequences>,
-    /// The [minor variants](thresh_rules::Rules::is_minor_variant) that cleaning has taken out. They have no ids and no
-    /// links, and any node may hold any of them.
-    pub(crate) variants: Vec<RecordList>,
+    /// The unitigs that have been set aside in this round, and all that was kept of the earlier ones.
+    pub kept: Vec<KeptList>,
 }
 
 /// A unitig that this node holds.
@@ -57,7 +56,12 @@ pub struct Unitig<'a> {
 impl<'a> Unitig<'a> {
     #[inline]
     pub(crate) fn new(id: UnitigId, piece: Piece<'a>) -> Self {
-        Self { id, sequence: piece.sequence, total_count: piece.total_count, has_alleles: piece.has_alleles() }
+        Self {
+            id,
+            sequence: piece.sequence,
+            total_count: piece.counts.total,
+            has_alleles: piece.marks() & HAS_ALLELES != 0,
+        }
     }
 
     /// The sequence on the strand that runs out of the unitig through one of its ends.
@@ -69,18 +73,14 @@ impl<'a> Unitig<'a> {
 
     /// Whether it leads back into itself, and is long enough to be taken for a circular molecule.
     pub fn is_circle(&self, k: usize) -> bool {
-        let (bases, len) = (self.sequence, self.sequence.len());
-        len >= SHORTEST_CIRCLE && (0..k - 1).all(|at| bases.base(at) == bases.base(len + 1 - k + at))
+        self.sequence.len() >= SHORTEST_CIRCLE && is_loop(self.sequence, k)
     }
 
     /// The number of k-mers and their total count.
     #[inline]
     pub fn coverage(&self, k: usize) -> Coverage {
-        Coverage {
-            kmers: (self.sequence.len() + 1 - k) as u64,
-            total_count: self.total_count,
-            has_alleles: self.has_alleles,
-        }
+        let kmers = (self.sequence.len() + 1 - k) as u64;
+        Coverage { has_alleles: self.has_alleles, ..Coverage::new(kmers, self.total_count) }
     }
 
     /// That coverage without GC bias.
@@ -120,8 +120,13 @@ impl<'a> UnitigBucket<'a> {
 
 impl UnitigGraph {
     /// Makes a graph of the whole unitigs in the sources of all nodes, which must be records in canonical form.
-    pub(crate) fn new<const W: usize>(team: &Team, k: usize, sources: Vec<Source>) -> Result<Self> {
-        Ok(Self { unitigs: Arc::new(SortedSequences::sort::<W>(team, k, sources)?), variants: Vec::new() })
+    pub(crate) fn new<const W: usize>(
+        team: &Team,
+        k: usize,
+        layout: BucketLayout,
+        sources: Vec<Source>,
+    ) -> Result<Self> {
+        Ok(Self { unitigs: Arc::new(SortedSequences::sort::<W>(team, k, layout, sources)?), kept: Vec::new() })
     }
 
     /// Rebuilds a graph from all its [saved parts](Self::part). Each node reads any share of those, which
@@ -134,34 +139,36 @@ impl UnitigGraph {
     ) -> Result<Self> {
         let parts = team.map((0..count).collect(), |index| {
             let bytes = read(index)?;
-            Ok((bytes.last() == Some(&VARIANTS), RecordList::new(bytes.as_chunks().0.to_vec(), team.pool())?))
+            Ok((bytes.last() == Some(&IN_GRAPH), KeptList::of_part(team, &bytes)?))
         })?;
-        let (variants, unitigs): (Vec<_>, Vec<_>) = parts.into_iter().partition(|&(are_variants, _)| are_variants);
-        let sources = unitigs.iter().map(|(_, list)| Source::List(list)).collect();
-        let graph = with_width!(k, W => Self::new::<W>(team, k, sources))?;
-        Ok(Self { variants: variants.into_iter().map(|(_, list)| list).collect(), ..graph })
+        let (unitigs, kept): (Vec<_>, Vec<_>) = parts.into_iter().partition(|&(is_in_graph, _)| is_in_graph);
+        let sources = Vec::from_iter(unitigs.iter().map(|(_, list)| Source::List(&list.records)));
+        let layout = BucketLayout::for_words(team, total(team, sources.iter().map(|source| source.words()).sum())?);
+        let graph = with_width!(k, W => Self::new::<W>(team, k, layout, sources))?;
+        Ok(Self { kept: kept.into_iter().map(|(_, list)| list).collect(), ..graph })
     }
 
     /// The number of parts in which this node saves its share.
     pub fn parts(&self) -> usize {
-        self.chunks().len() + self.variants.len()
+        self.chunks().len() + self.kept.len()
     }
 
     /// Encodes one of them.
     pub fn part(&self, index: usize) -> io::Result<Vec<u8>> {
-        Ok(match index.checked_sub(self.chunks().len()) {
-            None => [&self.chunks()[index].read()?.to_bytes()[..], &[UNITIGS]].concat(),
-            Some(list) => [self.variants[list].read()?.as_flattened(), &[VARIANTS]].concat(),
-        })
+        match index.checked_sub(self.chunks().len()) {
+            None => Ok([&self.chunks()[index].read()?.to_bytes()[..], &[self.k() as u8, IN_GRAPH]].concat()),
+            Some(list) => self.kept[list].to_part(),
+        }
     }
 
-    /// Lists this node's minor variants as alternates.
-    pub fn variants(&self, team: &Team) -> Result<Vec<StoredContigs>> {
-        team.map(self.variants.iter().collect(), |variants| {
-            let mut list = ContigList::new(self.k());
-            Piece::read_all(&variants.read()?)
-                .for_each(|it| list.push_alternate(it.sequence, it.total_count, [None; 2]));
-            list.store(team)
+    /// For each of this node's chunks, the unitigs that are not carried into the next round, and so must be kept as they are.
+    pub fn left_behind(&self, team: &Team, carrying: Carrying) -> Result<Vec<KeptList>> {
+        let k = self.k();
+        team.map(self.chunks().iter().collect(), |chunk| {
+            let (chunk, mut records) = (chunk.read()?, Vec::new());
+            let left = chunk.pieces().filter(|piece| !carrying.takes(piece.coverage(k)));
+            left.for_each(|piece| piece.write(&mut records));
+            KeptList::new(team, k, records)
         })
     }
 
@@ -192,36 +199,43 @@ impl UnitigGraph {
 
     /// Surveys the depths of the unitigs on all nodes, given the depth of one copy if that is known.
     pub fn survey(&self, team: &Team, copy_tenths: Option<u64>) -> Result<DepthSurvey> {
-        survey(team, self.k(), copy_tenths, self.chunks().len(), |chunk, add| {
-            Ok(self.chunks()[chunk].read().map(|chunk| chunk.pieces().for_each(add))?)
+        let k = self.k();
+        survey(team, copy_tenths, self.chunks().len(), |survey, chunk| {
+            for piece @ Piece { sequence, .. } in self.chunks()[chunk].read()?.pieces() {
+                if is_loop(sequence, k) {
+                    survey.add_loop(piece.coverage(k), sequence.part(k - 1..sequence.len()).sequence().gc_bases(), k);
+                } else {
+                    survey.add(piece.coverage(k), sequence.gc_bases(), k);
+                }
+            }
+            Ok(())
         })
     }
 
-    /// Computes the checksum of the k-mers in this node's unitigs and variants from their sequences. No other node is
+    /// Computes the checksum of the k-mers in this node's unitigs, with the kept ones, from their sequences. No other node is
     /// involved.
     pub fn kmer_checksum(&self, team: &Team) -> Result<KmerChecksum> {
         let (k, chunks) = (self.k(), self.unitigs.chunks.iter().collect());
         let sums = team.map(chunks, |chunk: &StoredChunk| {
             Ok(with_width!(k, W => KmerChecksum::of::<W>(chunk.read()?.pieces(), k)))
         })?;
-        let of_variants = team.map(self.variants.iter().collect(), |list| {
-            Ok(with_width!(k, W => KmerChecksum::of::<W>(Piece::read_all(&list.read()?), k)))
-        })?;
-        Ok(sums.into_iter().chain(of_variants).sum())
+        Ok(sums.into_iter().chain(team.map(self.kept.iter().collect(), KeptList::checksum)?).sum())
     }
 }
 
-/// Surveys the unitigs of all nodes. This one has so many `buckets`, and `visit` goes through one of them.
+/// Whether a unitig ends with the junction that it begins with.
+fn is_loop(bases: Sequence, k: usize) -> bool {
+    (0..k - 1).all(|at| bases.base(at) == bases.base(bases.len() + 1 - k + at))
+}
+
+/// Surveys the unitigs of all nodes. This one has so many `buckets`, and `add` adds one of them.
 pub(crate) fn survey(
     team: &Team,
-    k: usize,
     copy_tenths: Option<u64>,
     buckets: usize,
-    visit: impl Fn(usize, &mut dyn FnMut(Piece)) -> Result<()> + Sync,
+    add: impl Fn(&mut DepthSurvey, usize) -> Result<()> + Sync,
 ) -> Result<DepthSurvey> {
     let empty = || DepthSurvey::new(copy_tenths);
-    let parts = team.for_each(buckets, empty, |survey, bucket| {
-        visit(bucket, &mut |piece| survey.add(piece.coverage(k), piece.sequence.gc_bases(), k))
-    })?;
+    let parts = team.for_each(buckets, empty, add)?;
     team.all_reduce(parts.into_iter().fold(empty(), DepthSurvey::merge), DepthSurvey::merge)
 }

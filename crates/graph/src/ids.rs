@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use thresh_exchange::Team;
+use thresh_exchange::{Result, Team};
 pub use thresh_rules::{UnitigEnd, UnitigId};
 
 use crate::shuffle::{BucketId, BucketLayout, Record, Word};
@@ -97,6 +97,12 @@ impl IdRanges {
         assert_eq!(starts.len() - 1, team.size() * layout.buckets_per_node);
         let nodes = Ranges::new(starts.iter().copied().step_by(layout.buckets_per_node).collect());
         Self { layout, rank: team.rank(), buckets: Ranges::new(starts), nodes }
+    }
+
+    /// Numbers other items in the same buckets, given how many there are in each of this node's. This takes one step.
+    #[track_caller]
+    pub fn renumbered(&self, team: &Team, counts: Vec<u64>) -> Result<Self> {
+        Ok(Self::new(team, self.layout, team.all_gather(counts)?.into_iter().flatten()))
     }
 
     /// The number of ids on all nodes together.

@@ -1,18 +1,19 @@
 //! Joins the fragments of all shards into maximal unitigs, and looks for bridges over gaps in the same exchanges.
 
 use std::cmp::Reverse;
+use std::io;
 
 use thresh_exchange::{Result, Team};
 use thresh_rules::Rules;
 
 use crate::checksum::KmerChecksum;
 use crate::fragments::Fragments;
-use crate::glue::{Companion, Gluing, OverlapLength};
+use crate::glue::{Companion, Glued, Gluing, OverlapLength};
 use crate::graph::UnitigGraph;
-use crate::piece;
+use crate::piece::{self, Counts};
 use crate::rescue::{KmerTable, Walks};
 use crate::sequence::Sequence;
-use crate::shuffle::BucketLayout;
+use crate::shuffle::{BucketLayout, Record, total};
 use crate::storage::{RecordBuckets, Source};
 
 /// Fragments that have been sent to meet their neighbours, and that [`join`] can now glue.
@@ -22,6 +23,8 @@ pub struct Linked<'a, const W: usize> {
     walks: Option<Walks<'a, W>>,
     /// The unitigs that were already whole after compaction.
     whole: Vec<Source<'a>>,
+    /// The words that those of all nodes take.
+    whole_words: u64,
 }
 
 /// Sends each fragment with an open end to the bucket where it is glued first. This takes one exchange.
@@ -37,15 +40,17 @@ pub fn link<'a, const W: usize>(
     let mut groups: Vec<_> = shards.iter().flat_map(|shard| shard.groups()).collect();
     // The walks in the partition of a deep repeat can take one thread as long as this whole step, so those begin first.
     groups.sort_by_key(|[open, whole]| Reverse(open.words() + whole.words()));
-    let (open, whole): (Vec<_>, _) = groups.iter().map(|&[open, whole]| (open, whole)).unzip();
-    let mut layout = BucketLayout::for_sources(team, &open)?;
-    let walks = rescue.map(|(rules, table)| {
-        // Where coverage is good, there are far fewer walks than fragments.
-        layout.further_buckets = layout.buckets_per_node.min(layout.buckets_per_node / 4 + 8);
-        Walks::new(team, rules, table, groups, layout.further_buckets)
-    });
-    let gluing = Gluing::begin::<W>(team, OverlapLength::kmers(k), layout, open, companion(&walks))?;
-    Ok(Linked { k, gluing, walks, whole })
+    let (open, whole): (Vec<_>, Vec<_>) = groups.iter().map(|&[open, whole]| (open, whole)).unzip();
+    let own = [&open, &whole].map(|sources| sources.iter().map(|source| source.words() as u64).sum::<u64>());
+    let [open_words, whole_words] = team.all_reduce(own, |a, b| [a[0] + b[0], a[1] + b[1]])?;
+    let layout = BucketLayout::for_words(team, open_words).with_volume(team, open_words + whole_words);
+    // Where coverage is good, there are far fewer walks than fragments.
+    let walk_buckets = layout.buckets_per_node.min(layout.buckets_per_node / 4 + 8);
+    let walks = rescue.map(|(rules, table)| Walks::new(team, rules, table, groups, walk_buckets));
+    let gluing = Gluing::begin(team, OverlapLength::kmers(k), layout, companion(&walks), open, |source, start| {
+        source.for_each_slice(|records| start.add::<W>(Vec::new(), records))
+    })?;
+    Ok(Linked { k, gluing, walks, whole, whole_words })
 }
 
 fn companion<'a, const W: usize>(walks: &'a Option<Walks<W>>) -> Option<&'a dyn Companion> {
@@ -58,30 +63,69 @@ pub struct Unitigs<'a> {
     whole: Vec<Source<'a>>,
     /// The unitigs that have been glued, and the paths of rescued k-mers that are yet to be glued to them.
     made: RecordBuckets,
+    /// About the words that the unitigs of all nodes take, without those paths.
+    pub(crate) team_words: u64,
     pub(crate) rescued: KmerChecksum,
 }
 
 /// Glues the fragments into maximal unitigs. Returns them, and the number of rounds that the gluing and the walks took.
 pub fn join<'a, const W: usize>(team: &Team, linked: Linked<'a, W>) -> Result<(Unitigs<'a>, u32)> {
-    let Linked { k, gluing, walks, whole } = linked;
-    let (made, rounds) = gluing.finish::<W>(team, companion(&walks))?;
+    let Linked { k, gluing, walks, whole, whole_words } = linked;
+    let Glued { unitigs: made, team_words, rounds } = gluing.finish::<W>(team, companion(&walks))?;
     let rescued = walks.map(|walks| walks.add_bridges(team, &made)).transpose()?.unwrap_or_default();
-    Ok((Unitigs { k, whole, made, rescued }, rounds))
+    Ok((Unitigs { k, whole, made, team_words: team_words + whole_words, rescued }, rounds))
 }
 
 impl Unitigs<'_> {
     /// Takes unitigs that were made elsewhere, each on its canonical strand and with its total count.
     pub fn of<'a>(team: &Team, k: usize, unitigs: impl Iterator<Item = (Sequence<'a>, u64)>) -> Result<Self> {
         let (made, mut records) = (RecordBuckets::new(1, team.pool()), Vec::new());
-        unitigs.for_each(|(bases, count)| piece::write(&mut records, [false; 2], count, bases.len(), bases.words()));
+        for (bases, total) in unitigs {
+            piece::write(&mut records, [false; 2], Counts { total, ..Counts::default() }, bases.len(), bases.words());
+        }
         made.append(0, &records)?;
-        Ok(Self { k, whole: Vec::new(), made, rescued: KmerChecksum::default() })
+        let team_words = total(team, records.len())?;
+        Ok(Self { k, whole: Vec::new(), made, team_words, rescued: KmerChecksum::default() })
+    }
+
+    /// The number of parts in which this node saves its share.
+    pub fn parts(&self) -> usize {
+        self.made.count()
+    }
+
+    /// Encodes one of them. Each begins with a checksum, and those add up to that of the rescued k-mers.
+    pub fn part(&self, index: usize) -> Result<Vec<u8>> {
+        let (rescued, mut words) = (if index == 0 { self.rescued } else { KmerChecksum::default() }, Vec::new());
+        [rescued.kmers, rescued.checksum].write(&mut words);
+        self.made.scan(index, |records| words.extend_from_slice(records))?;
+        for list in self.whole.iter().skip(index).step_by(self.parts()) {
+            list.copy_to(&mut words)?;
+        }
+        Ok(words.into_flattened())
+    }
+
+    /// Takes up all saved parts. Each node reads any share of those, which it numbers from 0 to `count`.
+    pub fn restore(
+        team: &Team,
+        k: usize,
+        count: usize,
+        read: impl Fn(usize) -> io::Result<Vec<u8>> + Sync,
+    ) -> Result<Self> {
+        let made = RecordBuckets::new(count, team.pool());
+        let rescued = team.map((0..count).collect(), |index| {
+            let bytes = read(index)?;
+            let mut words = bytes.as_chunks().0;
+            let [kmers, checksum] = Record::take(&mut words);
+            Ok(made.append(index, words).map(|()| KmerChecksum { kmers, checksum })?)
+        })?;
+        let team_words = total(team, made.words())?;
+        Ok(Self { k, whole: Vec::new(), made, team_words, rescued: rescued.into_iter().sum() })
     }
 
     /// Sorts and numbers the unitigs as they are.
     pub fn into_graph<const W: usize>(self, team: &Team) -> Result<UnitigGraph> {
         assert_eq!(self.rescued.kmers, 0, "only cleaning glues the bridges in");
-        UnitigGraph::new::<W>(team, self.k, self.sources())
+        UnitigGraph::new::<W>(team, self.k, BucketLayout::for_words(team, self.team_words), self.sources())
     }
 
     pub(crate) fn sources(&self) -> Vec<Source<'_>> {

@@ -27,7 +27,7 @@ impl<const W: usize> JunctionSide<W> {
     }
 
     /// Finds the junction at the first or the last end of a sequence.
-    #[inline]
+    #[inline(always)]
     pub fn at_end(sequence: Sequence, end: usize, k: usize) -> Self {
         let outermost = sequence.kmer::<W>(end * (sequence.len() - k), k);
         let other = outermost.reverse_complement(k);

@@ -7,12 +7,12 @@
 //! 2. [`link`] sends each fragment to the node where it meets its neighbour from another partition.
 //! 3. [`join()`] glues the fragments together, in a logarithmic number of rounds. The result is the [`Unitigs`].
 //!    In the same rounds, walks through the [`KmerTable`] find the bridges over gaps in coverage.
-//! 4. [`clean()`] glues those bridges in, and removes tips, bubbles and erroneous connections. With a [`Filter`], it
+//! 4. [`clean()`] glues those bridges in, and removes tips, bubbles and erroneous connections. It
 //!    also leaves out the unitigs that are too short or too likely to be errors to be written.
 //! 5. [`EditableGraph::merge_alleles`] merges the simple bubbles of a heterozygous sample, if there are read pairs.
 //! 6. The unitigs, cleaned or not, are sorted and numbered. That makes a [`UnitigGraph`].
 //! 7. [`Sequences`] are what is written: either the unitigs of a graph, or any paths through it. They are sorted and
-//!    named, and give the [`Text`] of each file.
+//!    named, and give the [`Text`] of each file. The k-mers of any round that no contig holds become alternates.
 //!
 //! A function that takes a [`Team`](thresh_exchange::Team) is collective unless it says otherwise: every node must call
 //! it, and in the same order. All data moves between nodes through [`shuffle`], which other stages can use too. No
@@ -34,9 +34,12 @@ mod graph;
 mod ids;
 mod join;
 mod junction;
+mod kept;
 mod links;
+mod measure;
 mod outbox;
 mod partners;
+mod paths;
 mod piece;
 mod record;
 mod rescue;
@@ -47,13 +50,14 @@ mod staging;
 mod storage;
 
 pub use checksum::KmerChecksum;
-pub use clean::{Changes, EditableGraph, Filter, clean};
+pub use clean::{Changes, EditableGraph, clean};
 pub use compact::Compactor;
 pub use contigs::{Contig, ContigList, Contigs, Sequences, StoredContigs, Text};
 pub use fragments::Fragments;
 pub use graph::{Unitig, UnitigBucket, UnitigGraph};
 pub use ids::{IdRanges, UnitigEnd, UnitigId};
 pub use join::{Linked, Unitigs, join, link};
+pub use kept::KeptList;
 pub use links::{BucketLinks, Links};
 pub use rescue::{KmerTable, Lookup};
 pub use sequence::{Sequence, SequenceBuf};

@@ -45,7 +45,6 @@ struct Address {
 pub struct Outbox<'a> {
     nodes: usize,
     buckets_per_node: u32,
-    further_buckets: usize,
     shares: Arc<Shares>,
     send: Sender<'a>,
     words: Vec<Word>,
@@ -55,25 +54,9 @@ pub struct Outbox<'a> {
 }
 
 impl<'a> Outbox<'a> {
-    pub(crate) fn new(
-        nodes: usize,
-        buckets_per_node: usize,
-        further_buckets: usize,
-        shares: Arc<Shares>,
-        send: Sender<'a>,
-    ) -> Self {
+    pub(crate) fn new(nodes: usize, buckets_per_node: usize, shares: Arc<Shares>, send: Sender<'a>) -> Self {
         let (words, addresses, half_sorted, message) = Default::default();
-        Self {
-            nodes,
-            buckets_per_node: buckets_per_node as u32,
-            further_buckets,
-            shares,
-            send,
-            words,
-            addresses,
-            half_sorted,
-            message,
-        }
+        Self { nodes, buckets_per_node: buckets_per_node as u32, shares, send, words, addresses, half_sorted, message }
     }
 
     /// Sends a record to a bucket.
@@ -83,7 +66,7 @@ impl<'a> Outbox<'a> {
     }
 
     /// Sends the words that `write` appends. This is for a record that cannot be read back without knowing more than it holds.
-    #[inline]
+    #[inline(always)]
     pub fn send_written(&mut self, bucket_id: BucketId, write: impl FnOnce(&mut Vec<Word>)) -> Result<()> {
         self.send_to(bucket_id / self.buckets_per_node, bucket_id % self.buckets_per_node, write)
     }
@@ -96,11 +79,17 @@ impl<'a> Outbox<'a> {
         self.send_to(rank as u32, bucket, |out| record.write(out))
     }
 
-    /// Sends a record to that one of a node's further buckets which a hash picks.
+    /// Sends a record to that one of a node's buckets which a hash picks.
     #[inline]
-    pub(crate) fn send_further<'r>(&mut self, rank: usize, hash: u64, record: &impl Record<'r>) -> Result<()> {
-        let bucket = self.buckets_per_node + (hash % self.further_buckets as u64) as u32;
-        self.send_to(rank as u32, bucket, |out| record.write(out))
+    pub(crate) fn send_to_node<'r>(&mut self, rank: usize, hash: u64, record: &impl Record<'r>) -> Result<()> {
+        self.send_to(rank as u32, hash as u32 % self.buckets_per_node, |out| record.write(out))
+    }
+
+    /// The bucket to which [`Self::send_by_hash`] sends.
+    #[inline]
+    pub fn bucket_of(&self, hash: u64) -> BucketId {
+        let (rank, bucket) = self.shares.locate(hash, self.buckets_per_node);
+        rank as BucketId * self.buckets_per_node + bucket
     }
 
     #[inline]
@@ -109,14 +98,27 @@ impl<'a> Outbox<'a> {
         write(&mut self.words);
         let end = u32::try_from(self.words.len()).expect("a record is far smaller than 32 GiB");
         self.addresses.push(Address { rank, bucket, start, end });
-        if self.words.len() >= BLOCK_WORDS { self.flush() } else { Ok(()) }
+        if self.words.len() >= BLOCK_WORDS { self.flush_full() } else { Ok(()) }
+    }
+
+    /// If the last record is larger than a block, as a long contig is, it is sent from where it lies, and its memory is given back.
+    #[inline(never)]
+    fn flush_full(&mut self) -> Result<()> {
+        if let Some(large) = self.addresses.pop_if(|it| (it.end - it.start) as usize > BLOCK_WORDS) {
+            let earlier = self.words[..large.start as usize].to_vec();
+            let mut message = std::mem::replace(&mut self.words, earlier).into_flattened();
+            let head = postcard::to_stdvec(&(large.bucket, large.end - large.start)).expect("numbers can be encoded");
+            message.splice(..large.start as usize * size_of::<Word>(), head);
+            (self.send)(large.rank as usize, &message)?;
+        }
+        self.flush()
     }
 
     #[inline(never)]
     pub(crate) fn flush(&mut self) -> Result<()> {
-        let Self { nodes, buckets_per_node, further_buckets, send, words, addresses, half_sorted, message, .. } = self;
+        let Self { nodes, buckets_per_node, send, words, addresses, half_sorted, message, .. } = self;
         words.extend([Word::default(); SHORT_WORDS]);
-        counting_sort(addresses, half_sorted, *buckets_per_node as usize + *further_buckets, |address| address.bucket);
+        counting_sort(addresses, half_sorted, *buckets_per_node as usize, |address| address.bucket);
         counting_sort(half_sorted, addresses, *nodes, |address| address.rank);
         let mut ahead = addresses.iter().skip(PREFETCHED_RECORDS).map(|address| address.start as usize);
         for for_node in addresses.chunk_by(|a, b| a.rank == b.rank) {
@@ -248,7 +250,7 @@ mod tests {
             bytes.fetch_add(message.len(), Relaxed);
             if rank == 499 { Ok(staging.accept(0, 0, message)?) } else { Ok(()) }
         };
-        let mut outbox = Outbox::new(500, buckets_per_node, 0, shares.clone(), &send);
+        let mut outbox = Outbox::new(500, buckets_per_node, shares.clone(), &send);
         (0..RECORDS).for_each(|key| outbox.send_by_hash(mix(key), &[key; 4]).unwrap());
         outbox.flush().unwrap();
         staging.finish().unwrap();

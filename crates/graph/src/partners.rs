@@ -1,4 +1,4 @@
-//! Finds where unitigs pass from one k-mer of a partition to the next.
+//! Finds where unitigs pass from one of a partition's [`Paths`] to the next. In this file each is spoken of as a k-mer.
 //!
 //! The ends of k-mer `i` are numbered `2i` and `2i + 1`. Two ends are *partners* if they are the only ends at a
 //! junction that this partition owns, and lie on opposite sides of it. One pass with a hash table groups the ends by
@@ -8,17 +8,17 @@
 //! for each k-mer. The copies of a repeat can make a partition of any size, so large partitions use a slower one that
 //! takes 18 bytes for each k-mer.
 
-use thresh_dna::{Kmer, Solid, prefetch};
+use thresh_dna::{Kmer, prefetch};
 
 use crate::junction::JunctionSide;
+use crate::paths::Paths;
 
 /// Marks an empty slot, or an end that has no partner.
 pub(crate) const NONE: u32 = u32::MAX;
 /// Stands for the partner of the first end at a junction once it is known that no unitig passes through there.
 const BLOCKED: u32 = NONE - 1;
-/// A partition with more k-mers than this is large. Above k = 32 the limit is twice this, because threads are then
-/// given more memory.
-const QUICK_KMERS_MAX: usize = 1 << 14;
+/// A partition with more k-mers than this is large.
+pub(crate) const QUICK_PATHS_MAX: usize = 1 << 14;
 
 /// The k-mers of a large partition are looked up so many at a time.
 const BLOCK_KMERS: usize = 32;
@@ -60,28 +60,23 @@ pub(crate) struct Partners<const W: usize> {
     pub starts: Vec<u32>,
 }
 
-pub(crate) fn is_large<const W: usize>(solids: &[Solid<W>]) -> bool {
-    solids.len() > QUICK_KMERS_MAX * W.min(2)
-}
-
 impl<const W: usize> Partners<W> {
     #[inline(always)]
-    pub fn find_quickly(&mut self, solids: &[Solid<W>], k: usize) {
+    pub fn find_quickly(&mut self, solids: impl Paths<W>, k: usize) {
         self.find_junctions(solids, k);
         self.group_ends();
         self.find_partners();
     }
 
     #[inline(always)]
-    fn find_junctions(&mut self, solids: &[Solid<W>], k: usize) {
+    fn find_junctions(&mut self, solids: impl Paths<W>, k: usize) {
         self.junctions.resize(2 * solids.len(), Kmer([0; W]));
         self.hashed_ends.resize(2 * solids.len(), HashedEnd::default());
         let ends = self.junctions.as_chunks_mut::<2>().0.iter_mut().zip(self.hashed_ends.as_chunks_mut::<2>().0);
-        for (solid, (junctions, hashed_ends)) in solids.iter().zip(ends) {
-            let strands = [solid.kmer, solid.kmer.reverse_complement(k)];
-            for end in 0..2 {
-                let JunctionSide { junction, enters, .. } = JunctionSide::before(strands[end], strands[end ^ 1], k);
-                let counters = if enters { ENTERS } else { LEAVES } + u32::from(solid.foreign[end]) * FOREIGN;
+        for (path, (junctions, hashed_ends)) in ends.enumerate() {
+            for (end, JunctionSide { junction, enters, .. }) in solids.sides(path, k).into_iter().enumerate() {
+                let counters =
+                    if enters { ENTERS } else { LEAVES } + u32::from(solids.is_foreign(2 * path + end)) * FOREIGN;
                 (junctions[end], hashed_ends[end]) = (junction, HashedEnd { hash: hash(junction), counters });
             }
         }
@@ -125,22 +120,21 @@ impl<const W: usize> Partners<W> {
 /// The table is too large for the cache, so the ends are taken in blocks whose slots are prefetched. A slot holds the
 /// number of an end, and in the bits above it some of the junction's hash, so that few junctions are computed in vain.
 #[inline(always)]
-pub(crate) fn find_in_little_memory<const W: usize>(solids: &[Solid<W>], k: usize) -> Vec<u32> {
+pub(crate) fn find_in_little_memory<const W: usize>(solids: impl Paths<W>, k: usize) -> Vec<u32> {
     // Even if no two ends meet, a fifth of the slots stay empty.
     let (mut slots, mut partners) = (vec![NONE; solids.len() * 5 / 2 + 1], vec![NONE; 2 * solids.len()]);
     let (end_bits, mut block) = ((partners.len() as u32 + 1).next_power_of_two() - 1, Vec::new());
-    for (first, kmers) in (0u32..).step_by(2 * BLOCK_KMERS).zip(solids.chunks(BLOCK_KMERS)) {
+    for first in (0..2 * solids.len() as u32).step_by(2 * BLOCK_KMERS) {
         block.clear();
-        for solid in kmers {
-            let reverse = solid.kmer.reverse_complement(k);
-            for side in [JunctionSide::before(solid.kmer, reverse, k), JunctionSide::before(reverse, solid.kmer, k)] {
+        for path in (first as usize / 2..solids.len()).take(BLOCK_KMERS) {
+            for side in solids.sides(path, k) {
                 let hash = hash(side.junction);
                 prefetch(slots.as_ptr().wrapping_add(slot_of(hash, &slots)));
                 block.push((side, hash));
             }
         }
         for (end, (own, hash)) in (first..).zip(&block) {
-            if solids[end as usize / 2].foreign[end as usize % 2] {
+            if solids.is_foreign(end as usize) {
                 continue;
             }
             let (mut slot, tag) = (slot_of(*hash, &slots), hash.swap_bytes() & !end_bits);
@@ -149,7 +143,7 @@ pub(crate) fn find_in_little_memory<const W: usize>(solids: &[Solid<W>], k: usiz
                     let earlier = slots[slot] & end_bits;
                     let other = match earlier.checked_sub(first) {
                         Some(at) => block[at as usize].0,
-                        None => side_of(solids, earlier, k),
+                        None => solids.sides(earlier as usize / 2, k)[earlier as usize % 2],
                     };
                     if other.junction == own.junction {
                         add_end(&mut partners, earlier, end, other.enters != own.enters);
@@ -163,13 +157,6 @@ pub(crate) fn find_in_little_memory<const W: usize>(solids: &[Solid<W>], k: usiz
     }
     partners.iter_mut().filter(|partner| **partner == BLOCKED).for_each(|partner| *partner = NONE);
     partners
-}
-
-#[inline(always)]
-fn side_of<const W: usize>(solids: &[Solid<W>], end: u32, k: usize) -> JunctionSide<W> {
-    let kmer = solids[end as usize / 2].kmer;
-    let (reverse, is_back) = (kmer.reverse_complement(k), end % 2 == 1);
-    JunctionSide::before(kmer.replaced_if(is_back, reverse), reverse.replaced_if(is_back, kmer), k)
 }
 
 /// Records that `end` is at the same junction as `first`. A second end becomes the partner of the first if it is on the
@@ -217,6 +204,8 @@ fn refill<T: Clone>(values: &mut Vec<T>, len: usize, value: T) {
 
 #[cfg(test)]
 mod tests {
+    use thresh_dna::Solid;
+
     use super::*;
 
     /// With such a small k, many of all possible k-mers are present, so there are branches, palindromes and loops.
@@ -228,12 +217,12 @@ mod tests {
             let kmers: std::collections::BTreeSet<Kmer<1>> = (0..kmers).map(draw).collect();
             let solid = |kmer: Kmer<1>| {
                 let foreign = [kmer.prefix(k - 1), kmer.suffix()].map(|it| it.canonical(k - 1).digest() % 5 == 0);
-                Solid { kmer, count: 1, foreign, owned: true, carried: false }
+                Solid { kmer, count: 1, strand_excess: 1, foreign, owned: true, carried: false }
             };
             let solids: Vec<_> = kmers.into_iter().map(solid).collect();
             let mut quick = Partners::default();
-            quick.find_quickly(&solids, k);
-            assert_eq!(find_in_little_memory(&solids, k), quick.partners);
+            quick.find_quickly(&solids[..], k);
+            assert_eq!(find_in_little_memory(&solids[..], k), quick.partners);
         }
     }
 }

@@ -1,11 +1,15 @@
 //! The flat form in which values are sent between nodes and kept in buckets.
 
+use std::marker::PhantomData;
+
 use serde::{Serialize, de::DeserializeOwned};
 use thresh_dna::Kmer;
 use thresh_rules::Coverage;
 
 /// The bits of a word that hold the number of k-mers of a [`Coverage`].
-const KMERS_BITS: u32 = 24;
+const KMERS_BITS: u32 = 16;
+/// Those that hold its balanced count. The rest is for its total count.
+const BALANCED_BITS: u32 = 19;
 
 /// Eight little-endian bytes. Records are made of these rather than of `u64`s, so that they can be read in place from
 /// a message that is not aligned in memory.
@@ -24,8 +28,20 @@ pub trait Record<'a>: Sized {
 
     /// Reads records that follow one another.
     #[inline]
-    fn read_all(mut words: &'a [Word]) -> impl Iterator<Item = Self> {
-        std::iter::from_fn(move || (!words.is_empty()).then(|| Self::take(&mut words)))
+    fn read_all(words: &'a [Word]) -> impl Iterator<Item = Self> {
+        Records(words, PhantomData)
+    }
+}
+
+/// The compiler would not inline a closure here, and each record would then pass through memory.
+struct Records<'a, R>(&'a [Word], PhantomData<R>);
+
+impl<'a, R: Record<'a>> Iterator for Records<'a, R> {
+    type Item = R;
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<R> {
+        if self.0.is_empty() { None } else { Some(R::take(&mut self.0)) }
     }
 }
 
@@ -72,26 +88,42 @@ impl<const W: usize> Record<'_> for Kmer<W> {
     }
 }
 
-/// A coverage takes one word. If either of its numbers does not fit, that word is zero,
-/// and the two follow in a word each.
+/// A coverage takes one word. If one of its numbers does not fit, that word is zero, and the three follow in a word each.
 impl Record<'_> for Coverage {
     #[inline]
     fn write(&self, out: &mut Vec<Word>) {
-        let marked_kmers = self.kmers << 1 | u64::from(self.has_alleles);
-        if (1..1 << KMERS_BITS).contains(&marked_kmers) && self.total_count >> (64 - KMERS_BITS) == 0 {
-            (self.total_count << KMERS_BITS | marked_kmers).write(out);
+        let (marked_kmers, balanced) = (
+            self.kmers << 3
+                | u64::from(self.is_lopsided) << 2
+                | u64::from(self.is_carried) << 1
+                | u64::from(self.has_alleles),
+            u64::from(self.balanced_count),
+        );
+        let counts_fit = balanced >> BALANCED_BITS == 0 && self.total_count >> (64 - KMERS_BITS - BALANCED_BITS) == 0;
+        if (1..1 << KMERS_BITS).contains(&marked_kmers) && counts_fit {
+            ((self.total_count << BALANCED_BITS | balanced) << KMERS_BITS | marked_kmers).write(out);
         } else {
-            [0, marked_kmers, self.total_count].write(out);
+            [0, marked_kmers, balanced, self.total_count].write(out);
         }
     }
 
     #[inline]
     fn take(words: &mut &[Word]) -> Self {
-        let [marked_kmers, total_count] = match u64::take(words) {
+        let [marked_kmers, balanced, total_count] = match u64::take(words) {
             0 => Record::take(words),
-            both => [both & ((1 << KMERS_BITS) - 1), both >> KMERS_BITS],
+            all => {
+                let counts = all >> KMERS_BITS;
+                [all & ((1 << KMERS_BITS) - 1), counts & ((1 << BALANCED_BITS) - 1), counts >> BALANCED_BITS]
+            }
         };
-        Self { kmers: marked_kmers >> 1, total_count, has_alleles: marked_kmers & 1 == 1 }
+        Self {
+            kmers: marked_kmers >> 3,
+            is_lopsided: marked_kmers & 4 != 0,
+            is_carried: marked_kmers & 2 != 0,
+            total_count,
+            balanced_count: balanced as u32,
+            has_alleles: marked_kmers & 1 == 1,
+        }
     }
 }
 

@@ -85,29 +85,33 @@ impl<'a> Sequence<'a> {
     }
 
     /// The k-mer that starts at a position.
-    #[inline]
+    #[inline(always)]
     pub fn kmer<const W: usize>(self, at: usize, k: usize) -> Kmer<W> {
         debug_assert!(at + k <= self.len);
-        Kmer(std::array::from_fn(|word| self.window((at + 32 * word) as isize))).prefix(k)
+        let mut words = [0; W];
+        for (index, word) in words.iter_mut().enumerate() {
+            *word = self.window((at + 32 * index) as isize);
+        }
+        Kmer(words).prefix(k)
     }
 
     /// The packed form, 32 bases to a word with the first in the lowest bits. Bits past the end are zero.
     #[inline]
     pub fn words(self) -> impl ExactSizeIterator<Item = u64> + 'a {
-        (0..self.words.len()).map(move |word| {
-            let bases =
-                if self.reversed { self.window(32 * word as isize) } else { u64::from_le_bytes(self.words[word]) };
-            bases & first_bases(self.len - 32 * word)
-        })
+        (0..self.words.len()).map(
+            #[inline(always)]
+            move |word| {
+                let bases =
+                    if self.reversed { self.window(32 * word as isize) } else { u64::from_le_bytes(self.words[word]) };
+                bases & first_bases(self.len - 32 * word)
+            },
+        )
     }
 
-    /// The number of bases that are G or C, which are those whose two bits differ.
+    /// The number of bases that are G or C.
     #[inline]
     pub fn gc_bases(self) -> u64 {
-        Self { reversed: false, ..self }
-            .words()
-            .map(|word| u64::from(((word ^ word >> 1) & (u64::MAX / 3)).count_ones()))
-            .sum()
+        gc_bases_in(Self { reversed: false, ..self }.words())
     }
 
     /// The number of positions at which two sequences differ, as far as both go.
@@ -148,11 +152,15 @@ impl<'a> Sequence<'a> {
     pub(crate) fn followed_by(self, next: Self, overlap: usize) -> impl Iterator<Item = u64> + 'a {
         let offset = self.len - overlap;
         let len = offset + next.len;
-        (0..len.div_ceil(32)).map(move |word| {
-            let at = 32 * word;
-            let own = first_bases(self.len.saturating_sub(at));
-            (self.window(at as isize) & own | next.window(at as isize - offset as isize) & !own) & first_bases(len - at)
-        })
+        (0..len.div_ceil(32)).map(
+            #[inline(always)]
+            move |word| {
+                let at = 32 * word;
+                let own = first_bases(self.len.saturating_sub(at));
+                (self.window(at as isize) & own | next.window(at as isize - offset as isize) & !own)
+                    & first_bases(len - at)
+            },
+        )
     }
 }
 
@@ -218,6 +226,18 @@ impl SequenceBuf {
         self.len += 1;
     }
 
+    /// Appends the first `count` bases of a word.
+    #[inline]
+    pub(crate) fn push_word(&mut self, word: u64, count: usize) {
+        let (word, filled) = (word & first_bases(count), self.len % 32);
+        if let Some(last) = self.words.last_mut().filter(|_| filled > 0) {
+            *last = (u64::from_le_bytes(*last) | word << (2 * filled)).to_le_bytes();
+        }
+        self.words.push((word >> ((64 - 2 * filled) % 64)).to_le_bytes());
+        self.len += count;
+        self.words.truncate(self.len.div_ceil(32));
+    }
+
     /// Appends some of the bases of a sequence, a word at a time.
     #[inline]
     pub fn append(&mut self, source: Sequence, range: Range<usize>) {
@@ -248,6 +268,12 @@ impl FromIterator<u8> for SequenceBuf {
         bases.into_iter().for_each(|base| buffer.push(base));
         buffer
     }
+}
+
+/// The G and C in some packed words. They are the bases whose two bits differ.
+#[inline]
+pub(crate) fn gc_bases_in(words: impl IntoIterator<Item = u64>) -> u64 {
+    words.into_iter().map(|word| u64::from(((word ^ word >> 1) & (u64::MAX / 3)).count_ones())).sum()
 }
 
 /// A mask that keeps the first `count` bases of a word. It keeps the whole word if `count` is 32 or more.

@@ -26,18 +26,19 @@
 //! A bucket spills to disk if its node's pool of memory is full.
 //!
 //! Many shuffles move almost nothing. If the layout says so, they use the team's light exchange, which costs no more
-//! than a reduction.
+//! than a reduction. Shuffles that do not depend on each other can take one step [`together`], which also adds up numbers.
 
+use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use thresh_exchange::{Post, Result, Shares, Sink, Team};
+use thresh_exchange::{Result, Shares, Sink, Sums, Team, Volume};
 
 use crate::outbox::Sender;
 pub use crate::outbox::{BucketId, Outbox, counts_to_starts};
 pub use crate::record::{Compact, Record, Word};
 pub use crate::staging::{Stage, Staging};
-use crate::storage::Source;
 pub use crate::storage::{Bucket, RecordBuckets, RecordList};
 
 /// The size that a bucket should have. Together with its hash table and its output, it then fits in the L2 cache.
@@ -49,19 +50,12 @@ pub struct BucketLayout {
     nodes: usize,
     /// The number of buckets on each node, which is at least one.
     pub buckets_per_node: usize,
-    /// The number of *further* buckets that follow those on each node. They have no ids and take no hashes, so records of
-    /// another kind can share the exchange.
-    pub(crate) further_buckets: usize,
-    /// Whether the records are so few that the light exchange can carry them. It passes them all through a few nodes.
-    pub(crate) is_light: bool,
-    /// Whether they are few enough to be worth a second hop, if that saves end marks.
-    is_small: bool,
+    pub(crate) volume: Volume,
 }
 
 impl BucketLayout {
-    /// Sends everything to a single bucket on the first node. It is only for small amounts of data.
-    pub(crate) const ONE_BUCKET: Self =
-        Self { nodes: 1, buckets_per_node: 1, further_buckets: 0, is_light: true, is_small: true };
+    /// Sends everything to a single bucket on the first node. It is only for what is [light for one](Team::is_light_for_one).
+    pub const ONE_BUCKET: Self = Self { nodes: 1, buckets_per_node: 1, volume: Volume::Light };
 
     /// Chooses a layout for records that take about `words` words on all nodes together. See [`total`].
     pub fn for_words(team: &Team, words: u64) -> Self {
@@ -70,32 +64,23 @@ impl BucketLayout {
 
     /// A layout with so many buckets on each node, or with one if that is zero.
     pub fn with_buckets(team: &Team, buckets_per_node: usize) -> Self {
-        Self {
-            nodes: team.size(),
-            buckets_per_node: buckets_per_node.max(1),
-            further_buckets: 0,
-            is_light: false,
-            is_small: false,
-        }
+        Self { nodes: team.size(), buckets_per_node: buckets_per_node.max(1), volume: Volume::Full }
     }
 
     /// Keeps the buckets, and chooses the kind of exchange for about `words` words from all nodes together.
     pub fn with_volume(self, team: &Team, words: u64) -> Self {
-        let bytes = words * size_of::<Word>() as u64;
-        Self { is_light: team.is_light(bytes), is_small: team.is_small(bytes), ..self }
+        Self { volume: team.volume(words * size_of::<Word>() as u64), ..self }
     }
 
     /// Like [`Self::with_volume`], for a number of words that may be far too low. A light exchange holds all of its
     /// records in memory, so it is not chosen on such a guess.
     pub(crate) fn with_guessed_volume(self, team: &Team, words: u64) -> Self {
-        let guessed = self.with_volume(team, words);
-        Self { is_light: self.is_light && guessed.is_light, ..guessed }
+        Self { volume: self.with_volume(team, words).volume.max(self.volume.min(Volume::Small)), ..self }
     }
 
-    /// Chooses a layout for these records and those of the other nodes. This takes one reduction.
-    #[track_caller]
-    pub(crate) fn for_sources(team: &Team, sources: &[Source]) -> Result<Self> {
-        Ok(Self::for_words(team, total(team, sources.iter().map(|source| source.words()).sum())?))
+    /// Keeps the kind of exchange, and has one bucket on each node, whose id is the node's rank.
+    pub fn with_one_bucket(self) -> Self {
+        Self { buckets_per_node: 1, ..self }
     }
 
     /// The id of one of the buckets of the node with this rank.
@@ -106,7 +91,7 @@ impl BucketLayout {
 
     fn outbox<'a>(self, team: &Team, send: Sender<'a>) -> Outbox<'a> {
         let shares = if self.nodes == 1 { Arc::new(Shares::new(&[1])) } else { team.shares() };
-        Outbox::new(self.nodes, self.buckets_per_node, self.further_buckets, shares, send)
+        Outbox::new(self.nodes, self.buckets_per_node, shares, send)
     }
 }
 
@@ -126,7 +111,7 @@ pub struct Inbox {
 
 impl Inbox {
     fn new(team: &Team, layout: BucketLayout) -> Self {
-        let buckets = RecordBuckets::new(layout.buckets_per_node + layout.further_buckets, team.pool());
+        let buckets = RecordBuckets::new(layout.buckets_per_node, team.pool());
         Self { layout, buckets: Arc::new(buckets), team_bytes: 0 }
     }
 
@@ -205,41 +190,138 @@ pub fn all_to_all<I: Send, T: Send>(
     produce: impl Fn(I, &mut Outbox) -> Result<T> + Sync,
 ) -> Result<(Vec<T>, Inbox)> {
     let mut results = Vec::new();
-    let fill = |send: Sender| {
-        let idle = Mutex::new(Vec::new());
-        results = team.map(items, |item| {
-            let mut outbox = idle.lock().pop().unwrap_or_else(|| layout.outbox(team, send));
-            let result = produce(item, &mut outbox);
-            idle.lock().push(outbox);
-            result
-        })?;
-        team.map(idle.into_inner(), |mut outbox| outbox.flush()).map(drop)
-    };
-    let inbox = Inbox::new(team, layout);
-    let staging = Arc::new(Staging::new(inbox.buckets.clone()));
-    let team_bytes = deliver(team, layout, staging.clone(), fill)?;
-    staging.finish()?;
-    Ok((results, Inbox { team_bytes, ..inbox }))
+    let ([inbox], []) = together(team, [layout], |[channel]| {
+        results = channel.map(items, produce)?;
+        Ok([])
+    })?;
+    Ok((results, inbox))
 }
 
-/// Gives the bytes that the whole team has sent.
-#[track_caller]
-fn deliver(
-    team: &Team,
+/// Takes the records of one of the shuffles that share a step.
+pub struct Channel<'a> {
+    team: &'a Team,
     layout: BucketLayout,
-    sink: Arc<Staging>,
-    fill: impl FnOnce(Sender) -> Result<()>,
-) -> Result<u64> {
-    if !layout.is_light {
-        let produce = |post: &Post| fill(&|rank, bytes| post.send(rank, 0, bytes));
-        return Ok(team.exchange_counted(layout.is_small, sink, produce)?.1);
+    send: Sender<'a>,
+    idle: Mutex<Vec<Outbox<'a>>>,
+}
+
+impl Channel<'_> {
+    /// Lends an outbox that no other thread is using. A task may hold one of each channel.
+    pub fn with_outbox<T>(&self, produce: impl FnOnce(&mut Outbox) -> T) -> T {
+        let idle = self.idle.lock().pop();
+        let mut outbox = idle.unwrap_or_else(|| self.layout.outbox(self.team, self.send));
+        let result = produce(&mut outbox);
+        self.idle.lock().push(outbox);
+        result
     }
-    let posted = Mutex::new(Vec::new());
-    fill(&|rank, bytes| {
-        posted.lock().push((rank, bytes.to_vec()));
+
+    /// Calls `produce` for every item on this node's threads. Returns what it returned, in the order of the items.
+    pub fn map<I: Send, T: Send>(
+        &self,
+        items: Vec<I>,
+        produce: impl Fn(I, &mut Outbox) -> Result<T> + Sync,
+    ) -> Result<Vec<T>> {
+        let results = self.team.map(items, |item| self.with_outbox(|outbox| produce(item, outbox)))?;
+        self.flush().map(|()| results)
+    }
+
+    /// Sends what the idle outboxes hold, and frees them.
+    fn flush(&self) -> Result<()> {
+        let idle = std::mem::take(&mut *self.idle.lock());
+        self.team.map(idle, |mut outbox| outbox.flush()).map(drop)
+    }
+}
+
+/// Runs several shuffles in one step, each with its own layout and inbox. `produce` sends their records, and gives some
+/// numbers, whose wrapping sums over all nodes are returned. There may be eight shuffles and numbers in all.
+///
+/// All nodes must call this together, and it is a barrier.
+#[track_caller]
+pub fn together<const SHUFFLES: usize, const NUMBERS: usize>(
+    team: &Team,
+    layouts: [BucketLayout; SHUFFLES],
+    produce: impl FnOnce(&[Channel; SHUFFLES]) -> Result<[u64; NUMBERS]>,
+) -> Result<([Inbox; SHUFFLES], [u64; NUMBERS])> {
+    const { assert!(SHUFFLES + NUMBERS <= Sums::COUNT) };
+    let mut inboxes = layouts.map(|layout| Inbox::new(team, layout));
+    let stagings = Arc::new(Stagings(inboxes.iter().map(|inbox| Staging::new(inbox.buckets.clone())).collect()));
+    let volume = layouts.iter().map(|layout| layout.volume).fold(Volume::Light, Volume::max);
+    let ((), Sums(sums)) = team.exchange_summing(volume, stagings.clone(), |post| {
+        let bytes = &[(); SHUFFLES].map(|()| AtomicU64::new(0));
+        let senders: [_; SHUFFLES] = std::array::from_fn(|at| {
+            move |rank, message: &[u8]| {
+                bytes[at].fetch_add(message.len() as u64, Relaxed);
+                post.send(rank, at as u64, message)
+            }
+        });
+        let channels =
+            std::array::from_fn(|at| Channel { team, layout: layouts[at], send: &senders[at], idle: Mutex::default() });
+        let numbers = produce(&channels)?;
+        channels.iter().try_for_each(Channel::flush)?;
+        post.add(Sums::of(bytes.iter().map(|bytes| bytes.load(Relaxed)).chain(numbers)));
         Ok(())
     })?;
-    let (messages, bytes) = team.exchange_light(posted.into_inner())?;
-    messages.iter().try_for_each(|message| sink.accept(message.from, message.tag, &message.bytes))?;
-    Ok(bytes)
+    stagings.0.iter().try_for_each(Staging::finish)?;
+    inboxes.iter_mut().zip(sums).for_each(|(inbox, bytes)| inbox.team_bytes = bytes);
+    Ok((inboxes, std::array::from_fn(|at| sums[SHUFFLES + at])))
+}
+
+/// Handles the buckets of an inbox, and then those of the records that this sends, until the team has none left. All that takes
+/// one [step](Team::converse), so the records must be few. A bucket may be handled any number of times.
+#[track_caller]
+pub(crate) fn until_quiet(
+    team: &Team,
+    inbox: &Inbox,
+    handle: impl Fn(Bucket, &mut Outbox) -> Result<()> + Sync,
+) -> Result<()> {
+    /// Fewer words than this are handled sooner than threads are started.
+    const LEAST_SHARED_WORDS: usize = 1 << 10;
+    let staging = Staging::new(inbox.buckets.clone());
+    team.converse(|messages, send| {
+        messages.iter().try_for_each(|message| staging.accept(message.from, 0, &message.bytes))?;
+        staging.finish()?;
+        let channel = Channel { team, layout: inbox.layout, send, idle: Mutex::default() };
+        let indices = inbox.non_empty();
+        let tasks = indices.chunks(if inbox.words() < LEAST_SHARED_WORDS { usize::MAX } else { 1 }).collect();
+        channel
+            .map(tasks, |task, outbox| task.iter().try_for_each(|&index| handle(inbox.take(index)?, outbox)))
+            .map(drop)
+    })
+}
+
+/// Hands each message to the shuffle that its tag names.
+struct Stagings(Vec<Staging>);
+
+impl Sink for Stagings {
+    fn accept(&self, from: usize, tag: u64, message: &[u8]) -> io::Result<()> {
+        self.0[tag as usize].accept(from, tag, message)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn shuffles_that_share_a_step_keep_their_records_apart_and_add_up_numbers() {
+        for words in [1, 1 << 20] {
+            Team::run_in_memory(3, 2, |team| {
+                let (rank, spread) = (team.rank() as u64, BucketLayout::with_buckets(team, 1).with_volume(team, words));
+                let (inboxes, sums) = together(team, [spread, BucketLayout::ONE_BUCKET, spread], |[all, first, _]| {
+                    all.map(vec![0, 1, 2], |to, outbox| {
+                        first.with_outbox(|other| other.send(0, &(10 + rank)))?;
+                        outbox.send(to, &rank)
+                    })?;
+                    Ok([rank, u64::MAX])
+                })
+                .unwrap();
+                assert_eq!(
+                    (sums, inboxes.each_ref().map(|it| it.team_words() > 0)),
+                    ([3, u64::MAX - 2], [true, true, false])
+                );
+                let received = inboxes.map(|inbox| inbox.take(0).unwrap().records::<u64>().sum::<u64>());
+                assert_eq!(received, [3, if rank == 0 { 99 } else { 0 }, 0]);
+            });
+        }
+    }
 }

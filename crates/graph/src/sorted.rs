@@ -10,12 +10,13 @@ use std::sync::{Arc, OnceLock};
 
 use thresh_exchange::{Result, Team};
 use thresh_pool::{Loaded, Spill, SpillCell};
-use thresh_rules::sort_key;
+use thresh_rules::{Carrying, sort_key};
 
 use crate::ids::IdRanges;
+use crate::outbox::sorted_by_hash;
 use crate::piece::Piece;
 use crate::sequence::Sequence;
-use crate::shuffle::{self, Bucket, BucketLayout, Record, Word};
+use crate::shuffle::{self, Bucket, BucketLayout, Inbox, Record, Word};
 use crate::storage::Source;
 
 /// One node's contiguous range of the sorted sequences.
@@ -29,20 +30,20 @@ pub(crate) struct SortedSequences {
 
 impl SortedSequences {
     /// Sorts the records in the sources of all nodes, each of which must be on its canonical strand already.
-    pub fn sort<const W: usize>(team: &Team, k: usize, sources: Vec<Source>) -> Result<Self> {
-        let layout = BucketLayout::for_sources(team, &sources)?;
+    pub fn sort<const W: usize>(team: &Team, k: usize, layout: BucketLayout, sources: Vec<Source>) -> Result<Self> {
         let (_, inbox) = shuffle::all_to_all(team, layout, sources, |source, outbox| {
             source.for_each_slice(|records| {
                 Piece::read_all(records)
                     .try_for_each(|piece| outbox.send_by_hash(bucket_hash::<W>(piece.sequence, k), &piece))
             })
         })?;
-        let chunks = inbox.map(team, |bucket| Chunk::sorted::<W>(bucket, k).store(team))?;
-        Self::number(team, k, layout, chunks)
+        Self::of_inbox::<W>(team, k, inbox)
     }
 
-    /// Numbers sequences that are already in order.
-    pub fn number(team: &Team, k: usize, layout: BucketLayout, chunks: Vec<StoredChunk>) -> Result<Self> {
+    /// Sorts and numbers the records that all nodes have sent by their [`bucket_hash`].
+    pub fn of_inbox<const W: usize>(team: &Team, k: usize, inbox: Inbox) -> Result<Self> {
+        let layout = inbox.layout;
+        let chunks = inbox.map(team, |bucket| Chunk::sorted::<W>(bucket, k).store(team))?;
         let counts = team.all_gather(Vec::from_iter(chunks.iter().map(|chunk| chunk.count as u64)))?;
         let ids = IdRanges::new(team, layout, counts.into_iter().flatten());
         Ok(Self { k, ids, chunks })
@@ -104,13 +105,17 @@ impl Chunk {
             offset += piece.record.len();
         }
         let first_kmer = |offset| piece_at(offset).sequence.kmer::<W>(0, k);
-        order.sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| first_kmer(a.1).cmp(&first_kmer(b.1))));
+        // The digests of a bucket lie in a narrow range, which is stretched over all hashes.
+        let (least, most) = order.iter().fold((u64::MAX, 0), |(least, most), it| (least.min(it.0), most.max(it.0)));
+        let shift = most.saturating_sub(least).leading_zeros();
+        let mut order = sorted_by_hash(order, |&(digest, _)| (digest - least).unbounded_shl(shift));
+        order.chunk_by_mut(|a, b| a.0 == b.0).for_each(|tied| tied.sort_unstable_by_key(|it| first_kmer(it.1)));
         Self::of(order.iter().map(|&(_, offset)| piece_at(offset)), unsorted.len())
     }
 
-    /// The sequences, in order.
-    pub fn sequences(&self) -> impl Iterator<Item = Sequence<'_>> {
-        self.pieces().map(|piece| piece.sequence)
+    /// The sequences that are carried into the next round.
+    pub fn carried_on(&self, carrying: Carrying) -> impl Iterator<Item = Sequence<'_>> {
+        self.pieces().filter(move |piece| carrying.takes(piece.coverage(carrying.k))).map(|piece| piece.sequence)
     }
 
     pub(crate) fn pieces(&self) -> impl Iterator<Item = Piece<'_>> {

@@ -131,7 +131,7 @@ impl Bucket {
         self.slices().for_each(|slice| out.extend_from_slice(slice));
     }
 
-    fn slices(&self) -> impl Iterator<Item = &[Word]> {
+    pub(crate) fn slices(&self) -> impl Iterator<Item = &[Word]> {
         self.content.slices().map(|bytes| bytes.as_chunks().0)
     }
 }
@@ -151,6 +151,14 @@ impl Source<'_> {
             Self::List(list) => list.words(),
             Self::Bucket(buckets, index) => buckets.words_in(index),
         }
+    }
+
+    /// Appends the records to `out`.
+    pub fn copy_to(self, out: &mut Vec<Word>) -> Result<()> {
+        self.for_each_slice(|records| {
+            out.extend_from_slice(records);
+            Ok(())
+        })
     }
 
     /// Visits the records, in slices that each hold whole ones.

@@ -10,7 +10,8 @@ use thresh_graph::shuffle::{Record, RecordList, Word, all_to_all};
 use thresh_graph::{IdRanges, UnitigEnd, UnitigId};
 
 /// An anchor that is joined to another.
-pub(crate) struct Labelled {
+pub struct Labelled {
+    /// Its own id.
     pub id: UnitigId,
     /// The least id in its chain.
     pub label: UnitigId,
@@ -58,7 +59,7 @@ impl Record<'_> for Jump {
 
 /// Labels the chains of anchors or of contigs, which have these `ids`. `joined` gives those of one bucket that are
 /// joined, in order, each with its neighbours. Gives them back as [`Labelled`] records, in one list for each bucket.
-pub(crate) fn label(
+pub fn label(
     team: &Team,
     ids: &IdRanges,
     joined: impl Fn(usize) -> Result<Vec<(UnitigId, [Option<UnitigEnd>; 2])>> + Sync,

@@ -1,4 +1,4 @@
-//! Finds the mate pairs among the ordinary pairs, as [`thresh_rules::pairs::distant`] describes it, and hides them.
+//! Finds the ordinary pairs that lie far apart, as [`thresh_rules::pairs::distant`] describes it, and hides them.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -8,7 +8,7 @@ use thresh_graph::Contigs;
 use thresh_pool::SpillCell;
 use thresh_reads::Batch;
 use thresh_rules::pairs::PairRules;
-use thresh_rules::pairs::distant::DistantPairs;
+use thresh_rules::pairs::distant::{DistantPairs, Signs, junctions_in};
 use thresh_rules::pairs::mate_pairs::SeedRules;
 
 use crate::placing::{Batches, ContigIndex};
@@ -16,31 +16,44 @@ use crate::totals::Totals;
 
 /// The distant pairs of this node's batches.
 pub(crate) struct Distant {
-    /// The share of mate pairs among the pairs of all nodes.
-    pub percent: u64,
-    /// For each batch by its number, the places of its distant pairs, ascending.
-    pairs: BTreeMap<usize, SpillCell<Vec<u32>>>,
+    /// The counts of all nodes.
+    pub counts: DistantPairs,
+    /// For each batch by its number, the pairs that have any [`Signs`], ascending: the place of each, whether it is distant, and its junctions.
+    pairs: BTreeMap<usize, SpillCell<Vec<[u32; 3]>>>,
 }
 
 impl Distant {
-    /// Gives `None` unless there are enough mate pairs to make the contigs again.
+    /// Gives `None` unless there are enough of them to make the contigs again.
     pub fn find(team: &Team, rules: &PairRules, batches: &Batches, contigs: &Contigs) -> Result<Option<Self>> {
         let index = ContigIndex::build(team, contigs, SeedRules::for_ordinary_pairs(rules), &Totals::default())?;
         let reads = 2 * batches.pairs_in(batches.numbers.len());
-        let found = index.place(team, batches, batches.numbers, reads, |_, pairs| {
-            let mut counts = DistantPairs::default();
-            let distant = (0..).zip(pairs).filter(|(_, mates)| counts.count(**mates)).map(|(place, _)| place).collect();
-            Ok((counts, SpillCell::new(distant, team.pool())?))
+        let found = index.place(team, batches, batches.numbers, reads, |_, batch, placed| {
+            let (mut counts, mut with_signs) = (DistantPairs::default(), Vec::new());
+            for (place, (&mates, pair)) in (0..).zip(placed.iter().zip(batch.pairs())) {
+                let [first, second] = pair.map(|read| junctions_in(read.bases()));
+                let signs = counts.count(mates, first | second);
+                with_signs.extend((signs != Signs::default()).then_some([
+                    place,
+                    signs.is_distant.into(),
+                    signs.junctions.into(),
+                ]));
+            }
+            Ok((counts, SpillCell::new(with_signs, team.pool())?))
         })?;
         let own = found.iter().fold(DistantPairs::default(), |sum, (counts, _)| sum + *counts);
         let pairs = batches.numbers.iter().copied().zip(found.into_iter().map(|(_, places)| places)).collect();
-        Ok(team.all_reduce(own, |a, b| a + b)?.mate_pair_percent().map(|percent| Self { percent, pairs }))
+        Ok(team.all_reduce(own, |a, b| a + b)?.if_many().map(|counts| Self { counts, pairs }))
     }
 
-    /// Empties the reads of the distant pairs in the batch with this number.
+    /// Empties the reads of the pairs that are left out, in the batch with this number.
     pub fn hide(&self, number: usize, batch: Batch) -> io::Result<Batch> {
         let Some(places) = self.pairs.get(&number) else { return Ok(batch) };
-        let places = places.read()?;
-        Ok(batch.with_emptied(|read| places.binary_search(&(read as u32 / 2)).is_ok()))
+        let (places, leaves_out) = (places.read()?, self.counts.leaves_out());
+        let is_left_out = |[_, is_distant, junctions]: [u32; 3]| {
+            leaves_out(Signs { is_distant: is_distant != 0, junctions: junctions as u8 })
+        };
+        Ok(batch.with_emptied(|read| {
+            places.binary_search_by_key(&(read as u32 / 2), |it| it[0]).is_ok_and(|at| is_left_out(places[at]))
+        }))
     }
 }

@@ -6,12 +6,14 @@
 //! |---|---|---|---|
 //! | `placing` | `AnchorIndex::build` | The owner of each k-mer's fingerprint | 8 to 10 bytes for every third k-mer near an end of an anchor |
 //! | | `PlacedReads::place` | The same owners | 4 bytes there and up to 8 back, for one or two k-mers of each read |
+//! | | `measure_inserts` | The owner of each anchor | 24 bytes for each mate that is shorter than k |
 //! | `evidence` | `Recruiter` | The node that holds each batch | About one read for each pair, to its anchor's owner |
 //! | | `Evidence::extend` | The owner of each anchor | About every 18th k-mer of each extension, to be looked up |
 //! | | `Evidence::extend_again` | The same owners | The reads of the few anchors behind an open end |
 //! | `layout` | `Layout::of` | The same owners | Connections between anchors |
-//! | | `Layout::close_loops` | The owner of each repeat | The open ends that run into one of two copies |
-//! | | `Layout::spell` | The owner of each chain | Each anchor once |
+//! | | `Layout::join` | The same owners | The routes beyond the ends, if alleles are collapsed, and an offer for each end |
+//! | | `Joins::close_loops` | The owner of each repeat | The open ends that run into one of two copies |
+//! | | `Joins::spell` | The owner of each chain | Each anchor once |
 //! | `scaffolds` | `PlacedMatePairs::place` | The owner of each seed's fingerprint | Only if there are mate pairs: every third seed of the contigs, and two seeds of each read |
 //! | | `scaffolds::add` | The owner of each anchor, and then of each contig | The pairs that lie in two anchors, without their bases; then each contig |
 //!
@@ -25,8 +27,9 @@
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
 mod bits;
-mod chains;
+pub mod chains;
 mod distant;
+mod end_lists;
 mod evidence;
 mod layout;
 mod packed;
@@ -36,16 +39,17 @@ mod setting;
 mod totals;
 
 use thresh_exchange::{Result, Team};
-use thresh_graph::{Sequences, UnitigGraph};
-use thresh_rules::pairs::{Library, MOST_LATER_EXTENSIONS, PairRules, Unusable, is_worth_extending_again};
+use thresh_graph::{Contigs, Sequences, StoredContigs, UnitigGraph};
+use thresh_rules::pairs::distant::DistantPairs;
+use thresh_rules::pairs::{Inserts, MOST_LATER_EXTENSIONS, PairRules, Unusable};
 
 use crate::distant::Distant;
 use crate::evidence::{Evidence, ExtensionMemo, Recruiter};
-pub use crate::evidence::{PassStore, SavedPass};
+pub use crate::evidence::{PassStore, Passes, SavedPasses};
 pub use crate::layout::Figures;
 use crate::layout::Layout;
-use crate::placing::{AnchorIndex, PlacedReads, PlacementMemo};
-pub use crate::placing::{Batches, MateLibraries};
+use crate::placing::{AnchorIndex, PlacedMatePairs, PlacedReads, PlacementMemo, measure_inserts};
+pub use crate::placing::{Batches, LaneSamples, LaneShare, MateLibraries};
 use crate::setting::Setting;
 pub use crate::totals::Total;
 use crate::totals::Totals;
@@ -70,13 +74,13 @@ pub struct Joined {
     /// This node's share of the contigs, the alternates and the scaffolds.
     pub sequences: Sequences,
     /// The inserts, as measured in the graph.
-    pub library: Library,
+    pub inserts: Inserts,
     /// The libraries of mate pairs, as measured in the contigs.
     pub mate_libraries: MateLibraries,
-    /// The share of the ordinary pairs that were found to be mate pairs, and were not used.
-    pub mate_pair_percent: Option<u64>,
-    /// The lanes that look like mate pairs.
-    pub lanes_of_mate_pairs: Vec<usize>,
+    /// The ordinary pairs that were found to lie far apart, if they were left out.
+    pub distant: Option<DistantPairs>,
+    /// The inserts of each lane, those pairs included.
+    pub lanes: LaneSamples,
     /// The figures of all nodes together.
     pub figures: Figures,
     /// What the stages must have conserved. The contigs may be published only if each of these adds up.
@@ -94,8 +98,17 @@ pub enum Step {
     Spell,
 }
 
+/// What the caller does between the steps.
+pub struct Hooks<'a> {
+    /// Is told of each step as it begins.
+    pub announce: &'a dyn Fn(Step),
+    /// Makes the sequences of the contigs and the alternates that were spelt, as [`Sequences::of_lists`] does. It may make other
+    /// contigs of them first, which the scaffolds then consist of.
+    pub finish: &'a dyn Fn(Vec<StoredContigs>, Vec<StoredContigs>) -> Result<Sequences>,
+}
+
 /// Joins the unitigs of a graph into contigs, or says why the pairs cannot be used. If the team is interrupted,
-/// each node should pass the same `memo` and `stores` to the next attempt. If there are mate pairs among the pairs, the
+/// each node should pass the same `memo` and `stores` to the next attempt. If many of the pairs lie far apart, the
 /// unitigs are joined again without those, and each join has its own store.
 pub fn contigs<const W: usize>(
     team: &Team,
@@ -104,20 +117,20 @@ pub fn contigs<const W: usize>(
     batches: &Batches,
     memo: &Memo,
     stores: [&dyn PassStore; 2],
-    announce: impl Fn(Step),
+    hooks: &Hooks,
 ) -> Result<Result<Joined, Unusable>> {
-    let first = match join::<W>(team, graph, rules, batches, memo, stores[0], &announce)? {
-        Ok(first) if first.library.may_hold_mate_pairs() => first,
+    let first = match join::<W>(team, graph, rules, batches, memo, stores[0], hooks)? {
+        Ok(first) if first.inserts.may_have_distant_pairs() || batches.looks_ligated => first,
         other => return Ok(other),
     };
     let Some(distant) = Distant::find(team, rules, batches, &first.sequences.contigs)? else { return Ok(Ok(first)) };
-    let Joined { lanes_of_mate_pairs, mut totals, sequences, .. } = first;
+    let Joined { lanes, mut totals, sequences, .. } = first;
     drop(sequences);
     let batches = Batches { get: &|number| distant.hide(number, (batches.get)(number)?), ..*batches };
-    let second = join::<W>(team, graph, rules, &batches, &Memo::default(), stores[1], &announce)?;
+    let second = join::<W>(team, graph, rules, &batches, &Memo::default(), stores[1], hooks)?;
     Ok(second.map(|second| {
         totals.extend(&second.totals);
-        Joined { mate_pair_percent: Some(distant.percent), lanes_of_mate_pairs, totals, ..second }
+        Joined { distant: Some(distant.counts), lanes, totals, ..second }
     }))
 }
 
@@ -128,53 +141,67 @@ fn join<const W: usize>(
     batches: &Batches,
     memo: &Memo,
     store: &dyn PassStore,
-    announce: &dyn Fn(Step),
+    Hooks { announce, finish }: &Hooks,
 ) -> Result<Result<Joined, Unusable>> {
     let totals = &Totals::default();
     let index = AnchorIndex::build::<W>(team, graph, rules, totals)?;
-    let (placed, inserts) = PlacedReads::place::<W>(team, &index, rules, batches, &memo.placements, totals)?;
-    let lanes_of_mate_pairs = placed.lanes_of_mate_pairs.clone();
-    let library = match inserts.library() {
-        Ok(library) => library,
+    let placed = PlacedReads::place::<W>(team, &index, rules, batches, &memo.placements, totals)?;
+    let (sample, lanes) = measure_inserts(team, graph, &placed, batches)?;
+    let inserts = match sample.inserts() {
+        Ok(inserts) => inserts,
         Err(unusable) => return Ok(Err(unusable)),
     };
 
     announce(Step::Recruit);
-    let setting = Setting { graph, rules, library: &library, totals };
-    let mut recruiter = Recruiter::new(setting, &placed, batches);
-    let evidence = match Evidence::restore(team, setting, store)? {
-        Some(evidence) => {
-            announce(Step::Extend);
-            evidence
-        }
-        None => {
-            let (memo, on_recruited) = (&memo.first_extensions, || announce(Step::Extend));
-            let evidence = Evidence::extend::<W>(team, setting, &index, &mut recruiter, memo, on_recruited)?;
-            evidence.save(store)?;
-            evidence
-        }
-    };
-    let mut layout = Layout::of(team, evidence)?;
-    while layout.evidence.pass < MOST_LATER_EXTENSIONS {
-        let open_ends = layout.open_ends(team)?;
-        if layout.evidence.open_before.is_some_and(|before| !is_worth_extending_again(before, open_ends)) {
-            break;
-        }
-        let requests = layout.requests_of_open_ends(team, open_ends)?;
-        layout.evidence.extend_again::<W>(team, &index, &recruiter, requests, open_ends)?;
-        layout.evidence.save(store)?;
-        layout.renew(team)?;
-    }
-    drop((index, recruiter));
+    let setting = Setting { graph, rules, inserts: &inserts, totals };
+    let layout = extend::<W>(team, setting, index, Recruiter::new(setting, &placed, batches), memo, store, announce)?;
+    let joins = layout.join(team)?;
 
     announce(Step::Spell);
-    let mut alternates = layout.alternates(team)?;
-    alternates.extend(graph.variants(team)?);
-    let (contigs, figures) = layout.spell(team)?;
-    let mut sequences = Sequences::of_lists(team, rules.k, contigs, alternates)?;
+    let ([contigs, alternates], figures) = joins.spell(team)?;
+    let mut sequences = finish(contigs, alternates)?;
     let mate_libraries = scaffolds::add(team, rules, Some((setting, &placed)), batches, &mut sequences, totals)?;
     let (totals, figures) = totals.of_team(team, figures)?;
-    Ok(Ok(Joined { sequences, figures, totals, library, mate_libraries, mate_pair_percent: None, lanes_of_mate_pairs }))
+    Ok(Ok(Joined { sequences, figures, totals, inserts, mate_libraries, distant: None, lanes }))
+}
+
+/// Runs the passes of extension that are not in the `store`, and connects the anchors by all of them.
+fn extend<'a, const W: usize>(
+    team: &Team,
+    setting: Setting<'a>,
+    index: AnchorIndex,
+    mut recruiter: Recruiter,
+    memo: &Memo,
+    store: &dyn PassStore,
+    announce: &dyn Fn(Step),
+) -> Result<Layout<'a>> {
+    let (mut evidence, on_recruited) = (Evidence::new(team, setting)?, || announce(Step::Extend));
+    let (restored, memo) = (evidence.restore(team, store, Passes::First)?, &memo.first_extensions);
+    let is_restored = restored.is_some();
+    let changes = match restored {
+        Some(changes) => {
+            on_recruited();
+            changes
+        }
+        None => {
+            let changes = evidence.extend::<W>(team, &index, &mut recruiter, memo, on_recruited)?;
+            evidence.save(store, Passes::First)?;
+            changes
+        }
+    };
+    let (mut layout, mut before) = (Layout::of(team, evidence, changes)?, None);
+    if is_restored && let Some(changes) = layout.evidence.restore(team, store, Passes::Later)? {
+        layout.renew(team, changes)?;
+        return Ok(layout);
+    }
+    for _ in 0..MOST_LATER_EXTENSIONS {
+        let Some((open, requests)) = layout.requests_of_open_ends(team, before)? else { break };
+        let changes = layout.evidence.extend_again::<W>(team, &index, &recruiter, requests, open.count)?;
+        layout.renew(team, changes)?;
+        before = Some(open);
+    }
+    layout.evidence.save(store, Passes::Later)?;
+    Ok(layout)
 }
 
 /// Adds scaffolds to contigs that were made without pairs. Also gives what must have been conserved.
@@ -186,4 +213,14 @@ pub fn scaffold_by_mate_pairs(
 ) -> Result<(MateLibraries, Vec<Total>)> {
     let totals = Totals::default();
     Ok((scaffolds::add(team, rules, None, batches, sequences, &totals)?, totals.of_team(team, 0)?.0))
+}
+
+/// Measures the lanes in [`Batches::mate_libraries`] in some contigs, and makes no use of them.
+pub fn measure_in_contigs(
+    team: &Team,
+    rules: &PairRules,
+    batches: &Batches,
+    contigs: &Contigs,
+) -> Result<MateLibraries> {
+    Ok(PlacedMatePairs::place(team, rules, batches, contigs, &Totals::default())?.into_libraries())
 }

@@ -12,17 +12,20 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicIsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicIsize, AtomicUsize, Ordering::Relaxed};
 use std::time::Instant;
 
 use parking_lot::Mutex;
+use thresh_dna::prefetch;
 
 use crate::file::Extent;
-use crate::pages::{HEADER_BYTES, HUGE_PAGE, MAPPED_MIN, Pages};
+use crate::pages::SMALL_PAGE;
 use crate::pool::{Evictable, Pool, Priority, Queue, Reservation};
 
-/// A chunk of this size has its pages to itself, so the allocator can use them again or return them, as it needs.
-const LARGE_CHUNK_BYTES: usize = (128 << 10) - HEADER_BYTES;
+/// A chunk of this size is worth a write of its own.
+const LARGE_CHUNK_BYTES: usize = 128 << 10;
+/// The greatest size of a chunk in buckets whose final size is known.
+const BULK_CHUNK_BYTES_MAX: usize = 1 << 20;
 /// The least and the greatest size of a write buffer.
 const WRITE_BUFFER_BYTES: (usize, usize) = (4 << 10, LARGE_CHUNK_BYTES);
 /// The least and the greatest size of a chunk in buckets whose final size is not known.
@@ -31,12 +34,18 @@ const GROWING_CHUNK_BYTES: (usize, usize) = (256, 64 << 10);
 const READ_AHEAD_BYTES: usize = 2 << 20;
 /// Reading a bucket prefetches the one that is so many further on, which is more than the usual number of threads.
 const READ_AHEAD_BUCKETS: usize = 8;
+/// Callers append to the buckets in ascending order. So each append prefetches the end of the bucket that is so many further on,
+/// for as many bytes as it has itself, but no more than these.
+const WRITE_AHEAD_BUCKETS: usize = 3;
+const WRITE_AHEAD_BYTES: usize = 512;
 /// Fresh memory is slow if it costs more than this, which is ten times the usual cost.
 const SLOW_NANOS_PER_BYTE: u128 = 2;
 
 /// A fixed number of buckets. Its methods fail only if the disk does, and a failed append adds nothing.
 pub struct Buckets {
     buckets: Vec<Arc<Shared>>,
+    /// The address at which each is likely to get its next records.
+    tails: Vec<AtomicUsize>,
     pool: Arc<Pool>,
     priority: Priority,
     /// The size of every chunk, or `None` if chunks grow with their bucket.
@@ -71,6 +80,7 @@ impl Buckets {
         let share = usize::try_from(pool.limit() / count.max(1) as u64).unwrap_or(usize::MAX);
         Self {
             buckets: (0..count).map(bucket).collect(),
+            tails: (0..count).map(|_| AtomicUsize::new(0)).collect(),
             pool: pool.clone(),
             priority: Priority::High,
             chunk_bytes: None,
@@ -87,13 +97,8 @@ impl Buckets {
     /// readers that load whole words.
     pub fn for_bulk(count: usize, expected_bytes: u64, padding: usize, pool: &Arc<Pool>) -> Self {
         // Half of each bucket's last chunk is wasted, and every bucket should get a chunk before the pool is full.
-        let chunk_bytes = match (expected_bytes / 2).min(pool.limit() / count.max(1) as u64 / 4) as usize {
-            HUGE_PAGE.. => HUGE_PAGE,
-            bytes => match (bytes / 4).next_power_of_two() {
-                large @ MAPPED_MIN.. => large - HEADER_BYTES,
-                small => small,
-            },
-        };
+        let bytes = (expected_bytes / 8).min(pool.limit() / count.max(1) as u64 / 16) as usize;
+        let chunk_bytes = bytes.next_power_of_two().min(BULK_CHUNK_BYTES_MAX);
         Self { priority: Priority::Low, chunk_bytes: Some(chunk_bytes), padding, ..Self::new(count, pool) }
     }
 
@@ -112,6 +117,10 @@ impl Buckets {
         if records.is_empty() {
             return Ok(());
         }
+        if let Some(tail) = self.tails.get(bucket + WRITE_AHEAD_BUCKETS) {
+            let tail = std::ptr::without_provenance::<u8>(tail.load(Relaxed));
+            (0..records.len().min(WRITE_AHEAD_BYTES) + 64).step_by(64).for_each(|at| prefetch(tail.wrapping_add(at)));
+        }
         let shared = &self.buckets[bucket];
         let mut content = shared.content.lock();
         if !content.append(records) {
@@ -124,6 +133,10 @@ impl Buckets {
             }
         }
         content.bytes += records.len();
+        content
+            .chunks
+            .last()
+            .inspect(|last| self.tails[bucket].store(last.records().as_ptr_range().end.addr(), Relaxed));
         Ok(())
     }
 
@@ -137,7 +150,7 @@ impl Buckets {
             content.chunks.push(chunk);
             return Ok(());
         }
-        if let Some(last) = content.chunks.last_mut().filter(|last| last.bytes.len() >= self.write_buffer_bytes) {
+        if let Some(last) = content.chunks.last_mut().filter(|last| last.bytes.capacity() >= self.write_buffer_bytes) {
             if last.len > 0 {
                 content.spilled.push(self.pool.spill(last.padded())?);
                 last.len = 0;
@@ -161,21 +174,19 @@ impl Buckets {
     fn allocate_chunk(&self, capacity: usize) -> Option<Chunk> {
         let reservation = self.pool.try_reserve(capacity, self.priority)?;
         // The time for a small chunk is that of the call, and says nothing about the cost of its pages.
-        let began = (capacity >= LARGE_CHUNK_BYTES).then(Instant::now);
-        let chunk = self.new_chunk(capacity, reservation);
+        let began = (self.chunk_bytes >= Some(LARGE_CHUNK_BYTES)).then(Instant::now);
+        let mut chunk = self.new_chunk(capacity, reservation);
         if let Some(began) = began {
+            chunk.bytes.spare_capacity_mut().iter_mut().step_by(SMALL_PAGE).for_each(|byte| _ = byte.write(0));
             let is_slow = began.elapsed().as_nanos() > SLOW_NANOS_PER_BYTE * capacity as u128;
             self.slow_allocations.fetch_add(if is_slow { 1 } else { -1 }, Relaxed);
         }
         Some(chunk)
     }
 
-    /// Bulk chunks are mapped, so that each goes back to the system when it is freed. Other chunks live for one step,
-    /// and the allocator reuses their memory in the next without page faults.
     fn new_chunk(&self, capacity: usize, reservation: Reservation) -> Chunk {
-        let is_bulk = self.chunk_bytes.is_some();
-        let bytes = if is_bulk { Pages::touched_apart(capacity) } else { Pages::Allocated(vec![0; capacity]) };
-        Chunk { bytes, len: 0, padding: self.padding, role: Role::Storage, reservation }
+        let bytes = Vec::with_capacity(capacity);
+        Chunk { bytes, len: 0, padding: self.padding, role: Role::Storage, _reservation: reservation }
     }
 
     /// Whether most large chunks were slow to get, as they are in a virtual machine whose host has to find the pages.
@@ -210,8 +221,8 @@ impl Buckets {
         spilled.iter().skip(1).for_each(Extent::prefetch);
         for extent in spilled {
             let mut chunk = self.new_chunk(extent.len(), self.pool.reserve(extent.len())?);
-            extent.read(&mut chunk.bytes)?;
-            (chunk.len, chunk.role) = (extent.len() - self.padding, Role::ReadBuffer);
+            extent.read_into(&mut chunk.bytes)?;
+            chunk.len = extent.len() - self.padding;
             chunks.push(chunk);
         }
         Ok(Bucket(chunks))
@@ -254,7 +265,7 @@ impl Buckets {
 
     /// Keeps the memory of a chunk that has been read for later appends, which spares them the page faults.
     pub fn recycle(&self, mut chunk: Chunk) {
-        if Some(chunk.bytes.len()) == self.chunk_bytes && chunk.role == Role::Storage {
+        if Some(chunk.bytes.capacity()) == self.chunk_bytes && chunk.role == Role::Storage {
             chunk.len = 0;
             self.recycled.lock().push(chunk);
         }
@@ -295,8 +306,7 @@ fn read_in_turn<E: From<io::Error>>(
             prefetched += 1;
         }
         bytes_ahead -= extent.len();
-        buffer.resize(extent.len(), 0);
-        extent.read(&mut buffer)?;
+        extent.read_into(&mut buffer)?;
         visit(&buffer)?;
     }
     Ok(())
@@ -306,10 +316,12 @@ impl Content {
     /// Appends all the records to the last chunk, or none if they do not fit.
     #[inline]
     fn append(&mut self, records: &[u8]) -> bool {
-        let has_room = |last: &&mut Chunk| last.len + records.len() + last.padding <= last.bytes.len();
+        let has_room = |last: &&mut Chunk| last.len + records.len() + last.padding <= last.bytes.capacity();
         let Some(last) = self.chunks.last_mut().filter(has_room) else { return false };
-        last.bytes[last.len..][..records.len()].copy_from_slice(records);
+        last.bytes.truncate(last.len);
+        last.bytes.extend_from_slice(records);
         last.len += records.len();
+        last.bytes.resize(last.len + last.padding, 0);
         true
     }
 }
@@ -344,11 +356,12 @@ impl Evictable for Shared {
 
 /// Whole records in memory.
 pub struct Chunk {
-    bytes: Pages<u8>,
+    /// The records and their padding. It never grows beyond the capacity that it is made with.
+    bytes: Vec<u8>,
     len: usize,
     padding: usize,
     role: Role,
-    reservation: Reservation,
+    _reservation: Reservation,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -357,8 +370,6 @@ enum Role {
     Storage,
     /// It collects records on their way to disk, and is not evicted.
     WriteBuffer,
-    /// It holds records that one task has read from disk. The allocator reuses its memory for the next task.
-    ReadBuffer,
 }
 
 impl Chunk {
@@ -370,16 +381,6 @@ impl Chunk {
     /// The records, followed by the bytes of padding that their buckets were made with.
     pub fn padded(&self) -> &[u8] {
         &self.bytes[..self.len + self.padding]
-    }
-}
-
-/// The chunks of different buckets share the allocator's pages, so freeing one bucket frees hardly any page. The pool is
-/// about to promise that memory to others, so when it is short, the chunk's own pages are returned to the system.
-impl Drop for Chunk {
-    fn drop(&mut self) {
-        if self.role != Role::ReadBuffer && self.reservation.pool().is_short() {
-            self.bytes.discard();
-        }
     }
 }
 

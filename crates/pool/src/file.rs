@@ -149,6 +149,25 @@ impl Extent {
         assert_eq!(bytes.len(), self.len, "an extent is read whole");
         let read = self.file.open().and_then(|file| file.read_exact_at(bytes, self.offset));
         read.map_err(|error| self.file.explain(error))?;
+        self.check(bytes)
+    }
+
+    /// The same for a list, whose content it replaces. That spares filling the list with zeros first.
+    pub fn read_into(&self, bytes: &mut Vec<u8>) -> io::Result<()> {
+        bytes.clear();
+        bytes.reserve_exact(self.len);
+        let room = &mut bytes.spare_capacity_mut()[..self.len];
+        let read = self.file.file.get().and_then(|file| rustix::io::pread(file, room, self.offset).ok());
+        if read.is_none_or(|(read, _)| read.len() < self.len) {
+            bytes.resize(self.len, 0);
+            return self.read(bytes);
+        }
+        // SAFETY: the system has written so many bytes.
+        unsafe { bytes.set_len(self.len) };
+        self.check(bytes)
+    }
+
+    fn check(&self, bytes: &[u8]) -> io::Result<()> {
         if crc32fast::hash(bytes) != self.checksum {
             let damage = format!("the {} bytes at offset {} fail their checksum", self.len, self.offset);
             return Err(self.file.explain(io::Error::new(io::ErrorKind::InvalidData, damage)));

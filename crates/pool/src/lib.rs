@@ -13,6 +13,8 @@
 //! A stage therefore stays within the limit if it divides its data into buckets of about a megabyte or less, keeps
 //! them in these containers, and lets each task work on one bucket.
 //!
+//! Below the pool, a [`PageHeap`] lets the executable use the same pages again and again.
+//!
 //! # Invariants
 //!
 //! - Spilling never changes content. Every read from disk is checked against a checksum that stays in memory.
@@ -25,6 +27,7 @@ mod buckets;
 mod cache;
 mod cell;
 mod file;
+mod heap;
 mod pages;
 mod pool;
 mod ranges;
@@ -32,5 +35,6 @@ mod ranges;
 pub use buckets::{Bucket, Buckets, Chunk};
 pub use cache::Cache;
 pub use cell::{Loaded, Spill, SpillCell};
-pub use pages::{Pages, before_mapping, keep_freed_memory};
+pub use heap::PageHeap;
+pub use pages::Pages;
 pub use pool::{Pool, Priority, Reservation, note_process_full};

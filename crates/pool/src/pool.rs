@@ -201,10 +201,6 @@ impl Reservation {
     pub fn bytes(&self) -> u64 {
         self.bytes
     }
-
-    pub(crate) fn pool(&self) -> &Pool {
-        &self.pool
-    }
 }
 
 impl Drop for Reservation {

@@ -1,4 +1,4 @@
-//! Keeps track of which ranges of the spill file are free, so that they can be used again.
+//! Keeps track of which ranges of a spill file or of the heap are free, so that they can be used again.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,17 +14,38 @@ pub(crate) struct FreeRanges {
 }
 
 impl FreeRanges {
+    /// Nothing is free before this offset.
+    pub fn ending_at(end: u64) -> Self {
+        Self { end, ..Self::default() }
+    }
+
     /// Takes `len` bytes from the smallest free range that has them, or else from the end. Returns their offset.
     pub fn take(&mut self, len: u64) -> u64 {
-        let Some(&(free_len, offset)) = self.by_len.range((len, 0)..).next() else {
+        self.take_listed(len).unwrap_or_else(|| {
             self.end += len;
-            return self.end - len;
-        };
+            self.end - len
+        })
+    }
+
+    /// The same, but never from the end.
+    pub fn take_listed(&mut self, len: u64) -> Option<u64> {
+        let &(free_len, offset) = self.by_len.range((len, 0)..).next()?;
         self.remove(offset, free_len);
         if free_len > len {
             self.insert(offset + len, free_len - len);
         }
-        offset
+        Some(offset)
+    }
+
+    /// Takes at least one and at most `len` bytes of the smallest range. Returns their offset and their number.
+    pub fn take_smallest(&mut self, len: u64) -> Option<(u64, u64)> {
+        let len = Some(self.by_len.first()?.0.min(len)).filter(|&len| len > 0)?;
+        Some((self.take_listed(len)?, len))
+    }
+
+    /// The offset and the length of each free range before the end.
+    pub fn listed(&self) -> impl Iterator<Item = (u64, u64)> {
+        self.by_offset.iter().map(|(&offset, &len)| (offset, len))
     }
 
     /// Frees a range that was taken, and joins it with its free neighbours.

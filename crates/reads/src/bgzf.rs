@@ -11,10 +11,10 @@ use sirocco::Format;
 pub const MOST_BLOCK_BYTES: usize = 64 << 10;
 /// The text with which `samtools` and `bgzip` fill a block.
 const FULL_TEXT_BYTES: usize = 0xff00;
-const HEADER_BYTES: usize = 18;
+pub const HEADER_BYTES: usize = 18;
 
 /// The length of the block that these bytes begin, if they begin one.
-fn block_bytes(bytes: &[u8]) -> Option<usize> {
+pub fn block_bytes(bytes: &[u8]) -> Option<usize> {
     let &[0x1f, 0x8b, 8, flags, .., b'B', b'C', 2, 0, low, high] = bytes.first_chunk::<HEADER_BYTES>()? else {
         return None;
     };

@@ -6,7 +6,7 @@ use crate::batch::Batch;
 use crate::layout::{Parts, push_entry};
 use crate::pack::{self, LANES, Packed};
 use crate::quality::low_quality_tail;
-use crate::read::PackedRead;
+use crate::read::{PackedRead, PackedReads};
 
 /// Collects reads into a batch. The same reads give the same bytes, whichever method added them.
 #[derive(Default)]
@@ -38,6 +38,13 @@ impl Batch {
         builder.finish(last)
     }
 
+    /// Copies the reads that have fewer letters than `len`, as single reads.
+    pub fn shorter_than(&self, len: usize) -> Self {
+        let mut builder = BatchBuilder::default();
+        self.packed_reads().filter(|read| read.len() < len).for_each(|read| builder.push_read(read));
+        builder.finish(self.is_last())
+    }
+
     /// Packs pairs given as letters.
     pub fn from_pairs(pairs: impl IntoIterator<Item = [impl AsRef<[u8]>; 2]>, last: bool) -> Self {
         let mut builder = BatchBuilder::default();
@@ -50,7 +57,7 @@ impl BatchBuilder {
     /// The most letters in a batch. Positions are 32 bits wide, and kernels may look a little past the end.
     pub const MAX_BASES: usize = (u32::MAX - 0xffff) as usize;
 
-    /// Adds a read given as letters. Any byte other than ACGT, in either case, is recorded as unknown.
+    /// Adds a read given as letters. U is T, and any other byte but ACGT, in either case, is recorded as unknown.
     pub fn push(&mut self, letters: &[u8]) {
         self.extend(letters);
         self.end_read(0);
@@ -77,22 +84,37 @@ impl BatchBuilder {
     }
 
     /// Adds a read of another batch.
-    #[inline]
+    #[inline(always)]
     pub fn push_read(&mut self, read: PackedRead) {
+        /// Enough for a read of 192 bases.
+        const BLOCK_WORDS: usize = 6;
         let start = self.bases;
-        let (whole_words, held_bits, mut partial_word) = (read.len() / LANES, 2 * (start % LANES), self.partial_word);
-        self.words.extend((0..whole_words).map(|word| {
-            let shifted = u128::from(read.unmasked_word(word * LANES)) << held_bits;
-            (std::mem::replace(&mut partial_word, (shifted >> 64) as u64) | shifted as u64).to_le()
-        }));
-        (self.partial_word, self.bases) = (partial_word, start + whole_words * LANES);
-        if let rest @ 1.. = read.len() % LANES {
-            self.append(read.unmasked_word(whole_words * LANES), rest);
+        let held = start % LANES;
+        // Whole blocks are copied, and what lies beyond the read is cut off afterwards.
+        self.words.push((self.partial_word | read.unmasked_word(0) << (2 * held)).to_le());
+        let mut at = LANES - held;
+        while at <= read.len() {
+            self.words.extend_from_slice(&read.unmasked_words::<BLOCK_WORDS>(at));
+            at += BLOCK_WORDS * LANES;
         }
+        self.cut_to(start + read.len());
         if read.has_unknown() {
-            read.unknown().for_each(|run| self.add_gap(start + run.start..start + run.end));
+            self.add_gaps_of(read, start);
         }
         self.end_read(read.low_quality_tail());
+    }
+
+    /// Adds so many pairs, each of the next first mate and the next second mate.
+    pub fn push_pairs(&mut self, firsts: &mut PackedReads, seconds: &mut PackedReads, pairs: usize) {
+        for _ in 0..pairs {
+            self.push_read(firsts.next().expect("there are so many first mates"));
+            self.push_read(seconds.next().expect("there are so many second mates"));
+        }
+    }
+
+    #[cold]
+    fn add_gaps_of(&mut self, read: PackedRead, start: usize) {
+        read.unknown().for_each(|run| self.add_gap(start + run.start..start + run.end));
     }
 
     /// Returns the number of letters added so far.
@@ -151,9 +173,48 @@ impl BatchBuilder {
         self.extend_with(letters, |letters| pack::avx2::pack(letters))
     }
 
+    /// Adds the leading letters of a text to the current read, as long as they are ACGT and 32 bytes are left. Returns their number.
+    #[cfg(target_arch = "x86_64")]
+    #[inline(always)]
+    pub(crate) fn extend_while_known(&mut self, text: &[u8], pack: impl Fn(&[u8; LANES]) -> Packed) -> usize {
+        let (held_bits, mut partial_word, mut whole) = (2 * (self.bases % LANES), self.partial_word, 0);
+        let mut last = Packed { bases: 0, others: 1 };
+        for chunk in text.as_chunks().0 {
+            let packed = pack(chunk);
+            if packed.others != 0 {
+                last = packed;
+                break;
+            }
+            let shifted = u128::from(packed.bases) << held_bits;
+            self.words.push((partial_word | shifted as u64).to_le());
+            (partial_word, whole) = ((shifted >> 64) as u64, whole + LANES);
+        }
+        (self.partial_word, self.bases) = (partial_word, self.bases + whole);
+        let rest = last.others.trailing_zeros() as usize;
+        if rest > 0 {
+            self.append(last.bases, rest);
+        }
+        whole + rest
+    }
+
+    /// Takes back the letters of the current read, all of which must be ACGT.
+    #[cfg(target_arch = "x86_64")]
+    pub(crate) fn forget_read(&mut self) {
+        self.words.push(self.partial_word.to_le());
+        self.cut_to(self.read_start);
+    }
+
+    /// Keeps only so many of the bases in `words`, which must reach beyond those.
+    #[inline(always)]
+    fn cut_to(&mut self, bases: usize) {
+        self.partial_word = u64::from_le(self.words[bases / LANES]) & !(u64::MAX << (2 * (bases % LANES)));
+        self.words.truncate(bases / LANES);
+        self.bases = bases;
+    }
+
     /// Does the same as [`Self::extend`] with a given packing kernel.
     #[inline(always)]
-    pub(crate) fn extend_with(&mut self, letters: &[u8], pack: impl Fn(&[u8; LANES]) -> Packed) -> bool {
+    fn extend_with(&mut self, letters: &[u8], pack: impl Fn(&[u8; LANES]) -> Packed) -> bool {
         let (chunks, tail) = letters.as_chunks();
         let (held_bits, mut partial_word, mut others) = (2 * (self.bases % LANES), self.partial_word, 0);
         for chunk in chunks {

@@ -5,6 +5,7 @@ use std::io::{self, BufRead, BufReader, Cursor, Read};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
+use liblzma::stream as xz;
 use sirocco::Format;
 use sirocco::inflate::Decoder;
 
@@ -25,20 +26,30 @@ pub enum Codec {
     Plain,
     Gzip,
     Zstd,
+    Bzip2,
+    Xz,
 }
 
 impl Codec {
-    pub fn detect(head: &[u8]) -> Result<Self, Cause> {
-        let unsupported = |format, command| Err(Cause::Unsupported { format, command });
+    pub fn detect(head: &[u8]) -> Self {
         match head {
-            [0x1f, 0x8b, ..] => Ok(Self::Gzip),
+            [0x1f, 0x8b, ..] => Self::Gzip,
             // The second is a skippable frame, with which `pzstd` begins.
-            [0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50..=0x5f, 0x2a, 0x4d, 0x18, ..] => Ok(Self::Zstd),
-            [b'B', b'Z', b'h', ..] => unsupported("bzip2", "bzip2 -dc"),
-            [0xfd, b'7', b'z', b'X', b'Z', 0, ..] => unsupported("xz", "xz -dc"),
-            [b'P', b'K', 3, 4, ..] => unsupported("a zip archive", "unzip -p"),
-            [b'C', b'R', b'A', b'M', ..] => unsupported("CRAM", "samtools fastq"),
-            _ => Ok(Self::Plain),
+            [0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50..=0x5f, 0x2a, 0x4d, 0x18, ..] => Self::Zstd,
+            [b'B', b'Z', b'h', b'1'..=b'9', ..] => Self::Bzip2,
+            [0xfd, b'7', b'z', b'X', b'Z', 0, ..] => Self::Xz,
+            _ => Self::Plain,
+        }
+    }
+
+    /// Its name, which is also that of its command.
+    fn name(self) -> &'static str {
+        match self {
+            Self::Plain => "plain",
+            Self::Gzip => "gzip",
+            Self::Zstd => "zstd",
+            Self::Bzip2 => "bzip2",
+            Self::Xz => "xz",
         }
     }
 }
@@ -46,26 +57,43 @@ impl Codec {
 /// Refuses a file without a byte if its name says that it is compressed. A compressor always writes some.
 pub fn ensure_may_be_empty(name: &str) -> Result<(), Cause> {
     let codec = match name.rsplit_once('.') {
-        Some((_, "gz" | "bgz")) => "gzip",
-        Some((_, "zst")) => "zstd",
+        Some((_, "gz" | "bgz")) => Codec::Gzip,
+        Some((_, "zst")) => Codec::Zstd,
+        Some((_, "bz2")) => Codec::Bzip2,
+        Some((_, "xz")) => Codec::Xz,
         _ => return Ok(()),
     };
-    Err(Cause::Compression { codec, offset: 0, detail: "the file is empty".into() })
+    Err(Cause::Compression { codec: codec.name(), offset: 0, detail: "the file is empty".into() })
 }
 
-/// The window of `zstd -19`, which fits into a thread's own memory.
+/// The window of `zstd -19` and of `xz -6`, which fits into a thread's own memory.
 pub const USUAL_ZSTD_WINDOW_BYTES: u64 = 8 << 20;
-/// The longest window of zstd that is decoded at all.
+/// The longest window of zstd or xz that is decoded at all.
 pub const LONGEST_ZSTD_WINDOW_BYTES: u64 = 128 << 20;
 
-/// The memory that decoding needs if a stream was compressed with a long window, as by `zstd --long`, and otherwise 0.
+/// The memory that decoding needs if a stream was compressed with a long window, as by `zstd --long` or `xz -9`, and otherwise 0.
 /// Only the first frame is looked at. It is a power of two, since a decoder can be held to no other bound.
-pub fn long_window_of(mut stream: impl Read) -> u64 {
+pub fn long_window_of(head: &[u8]) -> u64 {
     let is_long = |&bytes: &u64| bytes > USUAL_ZSTD_WINDOW_BYTES && bytes <= LONGEST_ZSTD_WINDOW_BYTES;
-    zstd_window_bytes(&mut stream).filter(is_long).map_or(0, u64::next_power_of_two)
+    let window = if Codec::detect(head) == Codec::Xz { xz_window_bytes(head) } else { zstd_window_bytes(&mut &*head) };
+    window.filter(is_long).map_or(0, u64::next_power_of_two)
 }
 
-/// The same for all frames of a file, as far as that is sound zstd. It takes one short read for each block.
+/// The least of the windows from the usual to the longest with which a decoder gets past the first header of an xz stream.
+fn xz_window_bytes(head: &[u8]) -> Option<u64> {
+    let is_enough = |&window: &u64| {
+        let begun = xz_decoder(window).and_then(|mut it| it.process(head, &mut [0], xz::Action::Run));
+        begun != Err(xz::Error::MemLimit)
+    };
+    (USUAL_ZSTD_WINDOW_BYTES.ilog2()..=LONGEST_ZSTD_WINDOW_BYTES.ilog2()).map(|log| 1 << log).find(is_enough)
+}
+
+fn xz_decoder(window_bytes: u64) -> Result<xz::Stream, xz::Error> {
+    const STATE_BYTES: u64 = 1 << 20;
+    xz::Stream::new_stream_decoder(window_bytes + STATE_BYTES, xz::CONCATENATED)
+}
+
+/// The same as [`long_window_of`] for all frames of a file, as far as that is sound zstd. It takes one short read for each block.
 pub fn longest_window_of(file: &File) -> u64 {
     let end_of_frame = |start: u64| {
         let word_at = |offset: u64| {
@@ -91,8 +119,8 @@ pub fn longest_window_of(file: &File) -> u64 {
         }
     };
     let window_at = |start| {
-        let mut header = [0; 18];
-        file.read_exact_at(&mut header, start).map_or(0, |()| long_window_of(&header[..]))
+        let mut header = [0; 64];
+        file.read_at(&mut header, start).map_or(0, |count| long_window_of(&header[..count]))
     };
     std::iter::successors(Some(0), |&start| end_of_frame(start)).map(window_at).max().unwrap_or(0)
 }
@@ -117,13 +145,13 @@ fn zstd_window_bytes(stream: &mut dyn Read) -> Option<u64> {
     }
 }
 
-/// The decompressed text of a stream. It reports its end only after every gzip member or zstd frame has passed its
+/// The decompressed text of a stream. It reports its end only after every member or frame has passed its
 /// checksum, and BGZF has had its last block.
 pub enum Decompressed<'a> {
     Plain(Box<dyn Read + Send + 'a>),
     Gzip(Inflater<'a>),
     /// With the longest window that it takes.
-    Zstd(Box<dyn Read + Send + 'a>, u64),
+    Other(Codec, Box<dyn Read + Send + 'a>, u64),
 }
 
 impl<'a> Decompressed<'a> {
@@ -136,11 +164,11 @@ impl<'a> Decompressed<'a> {
         Self::within(stream, LONGEST_ZSTD_WINDOW_BYTES)
     }
 
-    /// Does the same, and refuses zstd with a longer window than this.
+    /// Does the same, and refuses zstd and xz with a longer window than this.
     pub fn within(mut stream: impl BufRead + Send + 'a, window_bytes: u64) -> Result<Self, Cause> {
         let mut head = Vec::new();
         stream.by_ref().take(MAGIC_BYTES).read_to_end(&mut head)?;
-        let codec = Codec::detect(&head)?;
+        let codec = Codec::detect(&head);
         let stream = Cursor::new(head).chain(stream);
         Ok(match codec {
             Codec::Plain => Self::Plain(Box::new(Raw(stream))),
@@ -148,7 +176,12 @@ impl<'a> Decompressed<'a> {
             Codec::Zstd => {
                 let mut decoder = zstd::Decoder::new(Raw(stream))?;
                 decoder.window_log_max(window_bytes.ilog2())?;
-                Self::Zstd(Box::new(decoder), window_bytes)
+                Self::Other(codec, Box::new(decoder), window_bytes)
+            }
+            Codec::Bzip2 => Self::Other(codec, Box::new(bzip2::read::MultiBzDecoder::new(Raw(stream))), window_bytes),
+            Codec::Xz => {
+                let decoder = xz_decoder(window_bytes).map_err(io::Error::from)?;
+                Self::Other(codec, Box::new(liblzma::read::XzDecoder::new_stream(Raw(stream), decoder)), window_bytes)
             }
         })
     }
@@ -156,22 +189,26 @@ impl<'a> Decompressed<'a> {
 
 impl Text for Decompressed<'_> {
     fn read(&mut self, offset: u64, buffer: &mut [u8]) -> Result<usize, Cause> {
-        let format = match self {
-            Self::Zstd(_, ..LONGEST_ZSTD_WINDOW_BYTES) => "zstd with a longer window than --memory leaves room for",
-            _ => "zstd with a window of over 128 MiB",
+        let (codec, reader, window_bytes) = match self {
+            Self::Gzip(inflater) => return inflater.read(offset, buffer),
+            Self::Plain(reader) => (Codec::Plain, reader, 0),
+            Self::Other(codec, reader, window_bytes) => (*codec, reader, *window_bytes),
         };
-        match self {
-            Self::Gzip(inflater) => inflater.read(offset, buffer),
-            Self::Plain(reader) | Self::Zstd(reader, _) => {
-                reader.read(buffer).map_err(|error| match error.downcast() {
-                    Ok(RawError(error)) => Cause::Unreadable(error),
-                    Err(error) if error.to_string().contains("too much memory") => {
-                        Cause::Unsupported { format, command: "zstd -dc --long=31" }
-                    }
-                    Err(error) => Cause::Compression { codec: "zstd", offset, detail: error.to_string() },
-                })
+        reader.read(buffer).map_err(|error| match error.downcast() {
+            Ok(RawError(error)) => Cause::Unreadable(error),
+            Err(error) if ["too much memory", "memory limit"].iter().any(|it| error.to_string().contains(it)) => {
+                let format = match window_bytes {
+                    ..LONGEST_ZSTD_WINDOW_BYTES => "compressed with a longer window than --memory leaves room for",
+                    _ => "compressed with a window of over 128 MiB",
+                };
+                let remedy = match codec {
+                    Codec::Xz => "Pipe it in through `xz -dc`",
+                    _ => "Pipe it in through `zstd -dc --long=31`",
+                };
+                Cause::Unsupported { format, remedy }
             }
-        }
+            Err(error) => Cause::Compression { codec: codec.name(), offset, detail: error.to_string() },
+        })
     }
 
     fn refill(&mut self, offset: u64, buffer: &mut Vec<u8>, unread: Range<usize>) -> Result<Range<usize>, Cause> {
@@ -256,20 +293,27 @@ impl Text for Inflater<'_> {
 
 /// Wraps the errors of the underlying stream, so that a failure to read can be told from corrupt data once it has
 /// passed through a decoder.
-struct Raw<R>(R);
+pub struct Raw<R>(R);
 
 #[derive(Debug, thiserror::Error)]
 #[error(transparent)]
-struct RawError(io::Error);
+pub struct RawError(pub io::Error);
 
-impl<R: Read> Read for Raw<R> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+impl Raw<()> {
+    /// Reads until that is not interrupted, and wraps its error.
+    pub fn call(mut read: impl FnMut() -> io::Result<usize>) -> io::Result<usize> {
         loop {
-            match self.0.read(buffer) {
+            match read() {
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
                 result => return result.map_err(|error| io::Error::other(RawError(error))),
             }
         }
+    }
+}
+
+impl<R: Read> Read for Raw<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        Raw::call(|| self.0.read(buffer))
     }
 }
 

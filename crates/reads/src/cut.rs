@@ -15,8 +15,9 @@ use parking_lot::Mutex;
 use crate::batch::Batch;
 use crate::builder::BatchBuilder;
 use crate::error::{Cause, InputError, MateError};
+use crate::interleaved::Neighbours;
 use crate::lane::Lane;
-use crate::names::{name_in, template_name};
+use crate::names::{are_mates, lines, name_in, quoted};
 use crate::parse::{Limit, Parser};
 use crate::window::Text;
 
@@ -33,9 +34,13 @@ pub(crate) struct Cutter<'a, T> {
 
 struct Cursor<'a, T> {
     parser: Parser<'a, T>,
-    /// The ordinal of the next batch. It is `None` after the last batch and after an error.
+    /// The ordinal of the next batch, not counting those of orphans. It is `None` after the last batch and after an error.
     next: Option<u64>,
     records: u64,
+    /// Only an interleaved text has these: its names, the number of its batches of orphans so far, and one that is due next.
+    neighbours: Neighbours,
+    orphan_batches: u64,
+    orphans: Option<(u64, Batch)>,
 }
 
 /// Memory that one thread reuses from batch to batch.
@@ -59,7 +64,9 @@ impl<'a, T: Text> Cutter<'a, T> {
     pub fn new(texts: Lane<(&'a str, Parser<'a, T>)>, batch_bytes: u64) -> Self {
         let (mut cursors, batch_span) = (Vec::new(), texts.batch_span(batch_bytes));
         let names = texts.map(|(name, parser)| {
-            cursors.insert(0, Mutex::new(Cursor { parser, next: Some(0), records: 0 }));
+            let (neighbours, orphan_batches, orphans) = Default::default();
+            let cursor = Cursor { parser, next: Some(0), records: 0, neighbours, orphan_batches, orphans };
+            cursors.insert(0, Mutex::new(cursor));
             name
         });
         Self { names, batch_span, first: cursors.pop().expect("a lane has a text"), second: cursors.pop() }
@@ -68,20 +75,18 @@ impl<'a, T: Text> Cutter<'a, T> {
     /// Returns the next batch with its ordinal, or `None` if the last has been made or any has failed.
     pub fn next(&self, buffers: &mut CutBuffers) -> Result<Option<(u64, Batch)>, InputError> {
         let mut first = self.first.lock();
+        if let Some(orphans) = first.orphans.take() {
+            return Ok(Some(orphans));
+        }
         let Some(ordinal) = first.next.take() else { return Ok(None) };
-        let records_before = first.records;
+        if matches!(self.names, Lane::Interleaved(_)) {
+            let batch = self.cut_interleaved(&mut first, ordinal, &mut buffers.builder);
+            return batch.map(Some).map_err(|cause| cause.in_file(self.names.first()));
+        }
         let is_last =
             self.pack_first(&mut first, ordinal, buffers).map_err(|cause| cause.in_file(self.names.first()))?;
         first.next = (!is_last).then_some(ordinal + 1);
-        let Some(second) = &self.second else {
-            if !self.names.has_pairs() {
-                return Ok(Some((ordinal, buffers.builder.finish(is_last))));
-            }
-            check_neighbours(&buffers.names, records_before)
-                .map_err(|error| self.refuse(error))
-                .inspect_err(|_| first.next = None)?;
-            return Ok(Some((ordinal, buffers.builder.finish_pairs(is_last))));
-        };
+        let Some(second) = &self.second else { return Ok(Some((ordinal, buffers.builder.finish(is_last)))) };
 
         // The second text is locked before the first is released, so that threads reach both in the same order.
         let mut second = second.lock();
@@ -134,14 +139,45 @@ impl<'a, T: Text> Cutter<'a, T> {
 
     /// Makes the batch in which each first mate is followed by its second, and returns it with its ordinal.
     pub fn interleave(&self, mates: Mates, buffers: &mut CutBuffers) -> Result<(u64, Batch), InputError> {
-        for (first, second) in mates.firsts.packed_reads().zip(mates.seconds.packed_reads()) {
-            buffers.builder.push_read(first);
-            buffers.builder.push_read(second);
-        }
+        let Mates { firsts, seconds, .. } = &mates;
+        buffers.builder.push_pairs(
+            &mut firsts.packed_reads(),
+            &mut seconds.packed_reads(),
+            firsts.read_count() as usize,
+        );
         if buffers.builder.bases() > BatchBuilder::MAX_BASES {
             return Err(self.refuse(MateError::TooLong));
         }
         Ok((mates.ordinal, buffers.builder.finish_pairs(mates.is_last)))
+    }
+
+    /// Makes the batch of the pairs whose first mates start in a span of the text, and leaves that of its orphans in `cursor`.
+    fn cut_interleaved(
+        &self,
+        cursor: &mut Cursor<T>,
+        span: u64,
+        builder: &mut BatchBuilder,
+    ) -> Result<(u64, Batch), Cause> {
+        let Cursor { parser, neighbours, .. } = cursor;
+        let (end, records_before) = ((span + 1) * self.batch_span, neighbours.records());
+        parser.pack(Limit::offset(end), builder, &mut |header| neighbours.add(name_in(header)))?;
+        if neighbours.is_waiting() && neighbours.expect(parser.next_name()?) {
+            parser.pack(Limit::reads(builder.reads() + 1), builder, &mut |header| neighbours.add(name_in(header)))?;
+        }
+        let is_last = parser.offset() <= end && parser.is_at_end()?;
+        neighbours.check(is_last).map_err(Cause::Mates)?;
+        cursor.next = (!is_last).then_some(span + 1);
+        let ordinal = span + cursor.orphan_batches;
+        if neighbours.found.is_empty() {
+            return Ok((ordinal, builder.finish_pairs(is_last)));
+        }
+        let (mut found, mut orphans) = (neighbours.found.drain(..).peekable(), BatchBuilder::default());
+        for (record, read) in (records_before..).zip(builder.finish(false).packed_reads()) {
+            if found.next_if_eq(&record).is_some() { orphans.push_read(read) } else { builder.push_read(read) }
+        }
+        cursor.orphan_batches += 1;
+        cursor.orphans = Some((ordinal + 1, orphans.finish(is_last)));
+        Ok((ordinal, builder.finish_pairs(false)))
     }
 
     /// Packs a batch's records from the first text, and returns whether the text ends with them.
@@ -158,10 +194,6 @@ impl<'a, T: Text> Cutter<'a, T> {
         } else {
             parser.pack(Limit::offset(end), builder, &mut |_| ())?;
         }
-        if matches!(self.names, Lane::Interleaved(_)) {
-            parser.pack(Limit::reads(builder.reads().next_multiple_of(2)), builder, &mut note_name)?;
-        }
-        cursor.records += builder.reads();
         Ok(parser.offset() <= end && parser.is_at_end()?)
     }
 
@@ -179,7 +211,7 @@ impl<'a, T: Text> Cutter<'a, T> {
         let mut compare = |header: &[u8]| {
             *records += 1;
             let pair = [names.next().expect("there is a name for each first mate"), name_in(header)];
-            if template_name(pair[0]) != template_name(pair[1]) {
+            if !are_mates(pair[0], pair[1]) {
                 mismatch
                     .get_or_insert_with(|| MateError::OutOfStep { record: *records, names: Some(pair.map(quoted)) });
             }
@@ -196,25 +228,4 @@ impl<'a, T: Text> Cutter<'a, T> {
     fn refuse(&self, error: MateError) -> InputError {
         Cause::Mates(error).in_file(&self.names.to_string())
     }
-}
-
-/// Checks that the names of an interleaved text come in pairs.
-fn check_neighbours(names: &[u8], records_before: u64) -> Result<(), MateError> {
-    let (mut names, mut record) = (lines(names), records_before + 1);
-    while let Some(first) = names.next() {
-        let second = names.next().ok_or(MateError::Odd { records: record })?;
-        if template_name(first) != template_name(second) {
-            return Err(MateError::NotInterleaved { record, names: Some([first, second].map(quoted)) });
-        }
-        record += 2;
-    }
-    Ok(())
-}
-
-fn lines(text: &[u8]) -> impl Iterator<Item = &[u8]> {
-    memchr::memchr_iter(b'\n', text).scan(0, |start, end| Some(&text[std::mem::replace(start, end + 1)..end]))
-}
-
-fn quoted(name: &[u8]) -> String {
-    format!("{:?}", String::from_utf8_lossy(&name[..name.len().min(100)]))
 }

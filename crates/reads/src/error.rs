@@ -1,6 +1,6 @@
 //! What can be wrong with an input, where, and what the user can do about it.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::{fmt, io};
 
 /// An input that cannot be turned into batches.
@@ -26,7 +26,7 @@ impl InputError {
 
     /// Whether the input itself is at fault. If not, this machine failed to read it, and another might succeed.
     pub fn is_bad_content(&self) -> bool {
-        !matches!(self.cause, Cause::Unreadable(_))
+        !matches!(self.cause, Cause::Unreadable(_) | Cause::Scratch(_))
     }
 }
 
@@ -40,9 +40,9 @@ pub enum Cause {
     #[error("shrank to {0} bytes or fewer while it was being read. Wait until it is fully written, then run again")]
     Shrank(u64),
     /// A format that we recognise but do not read.
-    #[error("is {format}, which thresh does not read. Convert it, or pipe it in through `{command}`")]
+    #[error("is {format}, which thresh does not read. {remedy}")]
     #[allow(missing_docs)]
-    Unsupported { format: &'static str, command: &'static str },
+    Unsupported { format: &'static str, remedy: &'static str },
     /// The compressed stream is cut off, or fails its own checks.
     #[error(
         "the {codec} stream is cut off or corrupt after {offset} bytes of text ({detail}). \
@@ -75,6 +75,51 @@ pub enum Cause {
     /// The reads do not form pairs.
     #[error(transparent)]
     Mates(MateError),
+    /// BAM or CRAM cannot be decoded.
+    #[error(transparent)]
+    Alignments(#[from] AlignmentError),
+    /// What does not fit in memory cannot be kept on disk either.
+    #[error("reading it needs a scratch file, which has failed: {0}. Make room on the disk of the state folder")]
+    Scratch(io::Error),
+}
+
+/// Why BAM or CRAM was refused.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum AlignmentError {
+    #[error("is {0} without its closing block, so it seems to be cut short. Make or copy it again")]
+    CutShort(&'static str),
+    #[error(
+        "the {format} file is damaged after byte {offset} ({detail}). Test it with `samtools view -c`, and copy or download it again"
+    )]
+    Damaged { format: &'static str, offset: u64, detail: String },
+    #[error(
+        "two primary records of one read group have the same name and are the same mate, so the pairs cannot be told. If runs \
+         were merged, give them as they were, or merge them with `samtools merge -r`"
+    )]
+    SharedName,
+    #[error(
+        "its reads have `=` for bases that equal the reference, as `samtools calmd -e` writes them. Give the file as it \
+         was before that step, or the reads as FASTQ"
+    )]
+    BasesOfReference,
+    #[error("a batch of it would hold over {most} letters. Raise --memory, or lower --threads or --batch-size")]
+    TooLong { most: usize },
+    #[error(
+        "is CRAM that needs its reference, the FASTA file with the sequence {0:?}. Name that with --cram-reference; \
+         `samtools view -H` may show where it was"
+    )]
+    NoReference(String),
+    #[error(
+        "{} is not the reference of this CRAM file: {detail}. Give --cram-reference the FASTA file that it was written with, \
+         whose sequences `samtools view -H` lists, and make sure that any .fai beside that is current",
+        path.display()
+    )]
+    WrongReference { path: PathBuf, detail: String },
+    #[error("its --cram-reference is of no use: {0}")]
+    UnusableReference(Box<InputError>),
+    #[error("one slice of it needs more of the reference than fits in memory. Raise --memory, or convert it to BAM")]
+    ReferenceTooLarge,
 }
 
 impl Cause {
@@ -102,8 +147,6 @@ pub enum MateError {
         both(names)
     )]
     NotInterleaved { record: u64, names: Option<[String; 2]> },
-    #[error("record {records} is the last, and has no mate. If the file was cut short, copy it again. {REPAIR}")]
-    Odd { records: u64 },
     #[error(
         "a batch of pairs would hold over {} letters. Give these files with --single",
         crate::BatchBuilder::MAX_BASES
@@ -152,11 +195,13 @@ pub enum Damage {
     NoHeader(u8),
     #[error("its sequence holds '{}', which is not a letter", .0.escape_ascii())]
     NotALetter(u8),
+    #[error("its qualities hold '{}', which is not a score", .0.escape_ascii())]
+    NotAScore(u8),
     #[error("it holds a zero byte")]
     ZeroByte,
     #[error("its header holds a carriage return")]
     CarriageReturn,
-    #[error("its third line does not start with '+'")]
+    #[error("its letters are not followed by a line that starts with '+'")]
     NoSeparator,
     #[error("it has {letters} letters but {qualities} quality scores")]
     UnequalQuality { letters: u64, qualities: u64 },
@@ -169,9 +214,9 @@ pub enum Damage {
 impl Damage {
     fn remedy(self) -> &'static str {
         match self {
-            Self::UnknownFormat(_) => "Give FASTQ or FASTA: plain, gzip or zstd",
+            Self::UnknownFormat(_) => "Give FASTQ or FASTA: plain, gzip, zstd, bzip2 or xz",
             Self::NoSeparator => {
-                "If sequences span several lines, unwrap them with `seqkit seq -w 0`; if not, copy the file again"
+                "If only its later records are wrapped, unwrap them with `seqkit seq -w 0`; if not, copy the file again"
             }
             Self::CarriageReturn => "If its lines end in those alone, convert it with `tr '\\r' '\\n'`",
             Self::TooLong { most } if most < crate::BatchBuilder::MAX_BASES => {

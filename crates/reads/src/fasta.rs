@@ -15,8 +15,8 @@ use crate::error::{Cause, InputError};
 use crate::parse::{Format, Parser};
 use crate::window::{WINDOW_BYTES, Window};
 
-/// A batch repeats at most this many letters. That is one less than the greatest k.
-const OVERLAP: usize = 126;
+/// A batch repeats at most this many letters. Every k-mer is then whole in some batch.
+const OVERLAP: usize = thresh_dna::GREATEST_K - 1;
 
 /// Says which sequences the reads of a batch are pieces of.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,7 +54,7 @@ pub fn for_each_fasta_batch<E: From<InputError>>(
         if parser.format() != Format::Fasta {
             return Err(in_file(Cause::NotFasta).into());
         }
-        parser.fasta_header().map_err(in_file)?;
+        parser.begin_record().map_err(in_file)?;
         let name = String::from_utf8_lossy(parser.name()).into_owned();
         // `letters` holds those of the sequence from `start` on, of which `repeated` have been delivered.
         let (mut start, mut repeated) = (0, 0);

@@ -13,6 +13,7 @@ use std::path::Path;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::alignments::Kind;
 use crate::batch::Batch;
 use crate::bgzf;
 use crate::builder::BatchBuilder;
@@ -20,8 +21,9 @@ use crate::compression::{COMPRESSED_BUFFER_BYTES, Codec, Decompressed, ensure_ma
 use crate::direct::{AlignedBuffer, Direct, Reader};
 use crate::error::{Cause, InputError};
 use crate::parse::{Format, Limit, Parser};
+use crate::prefetch::keep_ahead;
 use crate::read_ahead::{Mates, ReadAhead};
-use crate::window::{Text, WINDOW_BYTES, Window, sized_buffer};
+use crate::window::{Text, Window, sized_buffer};
 
 /// The bytes at either end of a file that make its fingerprint. They also hold the last block of BGZF.
 const FINGERPRINT_BYTES: u64 = 64 << 10;
@@ -32,7 +34,7 @@ const SHORT_READ_BYTES: u64 = 4 << 10;
 /// How far a compressed file is read ahead of its decompression.
 const READ_AHEAD_BYTES: usize = 4 << 20;
 
-/// An open regular file that starts like FASTQ or FASTA.
+/// An open regular file that starts like FASTQ, FASTA, BAM or CRAM.
 #[derive(Debug)]
 pub struct Input {
     name: String,
@@ -43,6 +45,9 @@ pub struct Input {
     long_window_bytes: u64,
     codec: Codec,
     format: Format,
+    is_wrapped: bool,
+    /// If it has this, the fields about its text mean nothing.
+    kind: Option<Kind>,
 }
 
 /// Memory that one thread reuses from batch to batch.
@@ -68,18 +73,34 @@ impl Input {
         let size = file.metadata()?.len();
         let mut sample = vec![0; size.min(FINGERPRINT_BYTES) as usize];
         file.read_exact_at(&mut sample, 0)?;
-        let (codec, head_hash) = (Codec::detect(&sample)?, xxh3_64_with_seed(&sample, size));
-        let long_window_bytes = crate::compression::long_window_of(&sample[..]);
+        let (codec, head_hash) = (Codec::detect(&sample), xxh3_64_with_seed(&sample, size));
+        let (long_window_bytes, kind) = (crate::compression::long_window_of(&sample), Kind::detect(&sample));
         file.read_exact_at(&mut sample, size.saturating_sub(FINGERPRINT_BYTES))?;
         let fingerprint = xxh3_64_with_seed(&sample, head_hash);
-        if size == 0 {
+        let direct = Direct::default();
+        if let Some(alignments) = kind {
+            let (long_window_bytes, format, is_wrapped) = (alignments.inspect(&file, &sample)?, Format::Fastq, false);
+            return Ok(Self {
+                name,
+                file,
+                direct,
+                size,
+                fingerprint,
+                long_window_bytes,
+                codec,
+                format,
+                is_wrapped,
+                kind,
+            });
+        } else if size == 0 {
             ensure_may_be_empty(&name)?;
         } else if codec == Codec::Gzip && bgzf::is_cut(&sample) {
             return Err(Cause::UnclosedBgzf);
         }
         let text = Decompressed::new(FromStart::new(&file))?;
-        let format = Format::detect(&mut Window::new(text, 0, sized_buffer(&mut sample, size.min(SHORT_READ_BYTES))))?;
-        Ok(Self { name, file, direct: Direct::default(), size, fingerprint, long_window_bytes, codec, format })
+        let parser = Parser::from_start(Window::new(text, 0, sized_buffer(&mut sample, size.min(SHORT_READ_BYTES))))?;
+        let (format, is_wrapped) = (parser.format(), parser.begins_wrapped()?);
+        Ok(Self { name, file, direct, size, fingerprint, long_window_bytes, codec, format, is_wrapped, kind })
     }
 
     /// Its bytes on disk when it was opened.
@@ -93,6 +114,7 @@ impl Input {
     }
 
     /// What its decoder needs if its first frame was compressed with a long window, as by `zstd --long`, and otherwise 0.
+    /// BAM and CRAM need some for the reads that wait for their mates, and for the reference.
     pub fn long_window_bytes(&self) -> u64 {
         self.long_window_bytes
     }
@@ -113,32 +135,35 @@ impl Input {
         if is_fastq { Err(Cause::NotFasta.in_file(&self.name)) } else { Ok(()) }
     }
 
-    /// Reads it through if it is compressed, and fails if it does not pass its checksums.
-    pub fn ensure_sound(&self) -> Result<(), InputError> {
-        let read_through = || {
-            let mut buffer = vec![0; WINDOW_BYTES];
-            let mut window = Window::new(self.decompress(self.buffered())?, 0, &mut buffer);
-            while let unread @ 1.. = window.peek(1)?.len() {
-                window.consume(unread);
-            }
-            Ok(())
-        };
-        if self.is_compressed() { read_through().map_err(|cause: Cause| cause.in_file(&self.name)) } else { Ok(()) }
-    }
-
-    /// Whether it is compressed, by gzip or zstd.
+    /// Whether it is compressed.
     pub fn is_compressed(&self) -> bool {
-        self.codec != Codec::Plain
+        self.codec != Codec::Plain || self.has_alignments()
     }
 
-    /// The number of its batches, if it is plain. Only then can they be made one by one.
+    /// Whether it is BAM or CRAM, which [`crate::alignments`] reads.
+    pub fn has_alignments(&self) -> bool {
+        self.kind.is_some()
+    }
+
+    pub(crate) fn kind(&self) -> Option<Kind> {
+        self.kind
+    }
+
+    /// Whether it is a text that can be read in [slices](crate::slices).
+    pub fn is_divisible(&self) -> bool {
+        matches!(self.codec, Codec::Plain | Codec::Gzip) && !self.is_wrapped && !self.has_alignments()
+    }
+
+    /// The number of its batches, if it is plain and divisible. Only then can they be made one by one.
     pub fn batches(&self, batch_bytes: u64) -> Option<u64> {
-        (self.codec == Codec::Plain).then(|| self.size.div_ceil(batch_bytes).max(1))
+        (self.codec == Codec::Plain && self.is_divisible()).then(|| self.size.div_ceil(batch_bytes).max(1))
     }
 
     /// The size of its text: exact if it is plain or small, otherwise judged by decompressing the first 8 MiB.
     pub fn estimated_text_bytes(&self) -> u64 {
-        if self.codec == Codec::Plain {
+        if let Some(kind) = self.kind {
+            return self.size * kind.text_per_byte();
+        } else if self.codec == Codec::Plain {
             return self.size;
         }
         let (mut stream, mut buffer, mut text_bytes) = (FromStart::new(&self.file), Vec::new(), 0);
@@ -268,7 +293,7 @@ impl Read for WholeFile {
         let mut direct = self.direct.continued(&self.file, self.offset..self.size, &mut self.aligned_buffer);
         let count = match direct.as_mut().and_then(|direct| direct.read(self.offset)) {
             Some(mut bytes) => bytes.read(buffer)?,
-            None => self.file.read_at(buffer, self.offset)?,
+            None => FromStart { file: &self.file, offset: self.offset }.read(buffer)?,
         };
         self.offset += count as u64;
         Ok(count)
@@ -290,6 +315,7 @@ impl<'a> FromStart<'a> {
 impl Read for FromStart<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let count = self.file.read_at(buffer, self.offset)?;
+        keep_ahead(self.file, self.offset..self.offset + count as u64);
         self.offset += count as u64;
         Ok(count)
     }

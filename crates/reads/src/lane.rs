@@ -11,7 +11,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Cause, InputError};
+use crate::parse::Reading;
 use crate::read_ahead::{Mates, ReadAhead};
+use crate::sound_file::SoundFile;
 use crate::stream_file::StreamFile;
 
 /// The path that stands for standard input.
@@ -150,12 +152,22 @@ pub struct Stream<'a> {
     pub reader: Box<dyn BufRead + Send + 'a>,
     /// This is set for a pipe, since a writer that has failed to start leaves one without a byte.
     pub must_have_bytes: bool,
+    /// The rules by which it becomes batches.
+    pub reading: Reading,
+    /// If the bytes are those of a large gzip file, this may be read in their place.
+    pub sound_file: Option<SoundFile>,
 }
 
 impl<'a> Stream<'a> {
     /// Names a reader.
     pub fn new(name: impl Into<String>, reader: impl BufRead + Send + 'a) -> Self {
-        Self { name: name.into(), reader: Box::new(reader), must_have_bytes: false }
+        Self {
+            name: name.into(),
+            reader: Box::new(reader),
+            must_have_bytes: false,
+            reading: Reading::Current,
+            sound_file: None,
+        }
     }
 
     /// Waits for the first byte, and returns whether the stream ends without one.

@@ -1,4 +1,4 @@
-//! Reads FASTQ and FASTA files into packed batches of reads.
+//! Reads FASTQ and FASTA files into packed batches of reads. [`alignments`] does the same for BAM and CRAM.
 //!
 //! ```text
 //! file or pipe -> compression -> window -> parse -> builder -> Batch
@@ -8,7 +8,8 @@
 //! that the job records, batch `i` of a lane holds the records that *start* in bytes `i * B .. (i + 1) * B` of its
 //! first file's decompressed text. With pairs, it holds those whose first mate starts there. A text of `n` bytes has
 //! `max(1, ceil(n / B))` batches. Some may be empty, and the last one is marked. For two files of mates, `B` is half
-//! the batch size, since the second file adds as much text again.
+//! the batch size, since the second file adds as much text again. The reads of an interleaved text that have no mate form a
+//! further batch, of single reads, after that of the pairs around them. The ordinals of all later batches are then one greater.
 //!
 //! Batches therefore depend only on the text and on `B`, and not on compression, on threads, or on who reads them.
 //! [`Lane::for_each_batch`] makes all batches of any lane in one process. [`Input::read_batch`] makes any one batch of
@@ -19,18 +20,24 @@
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
+pub mod alignments;
 mod batch;
 mod bgzf;
 mod builder;
 mod compression;
 mod cut;
 mod direct;
+mod ends;
 mod error;
 #[cfg(target_arch = "x86_64")]
 mod fast_path;
 mod fasta;
+mod file_names;
+mod foreign;
+mod glued;
 mod gzip;
 mod input;
+mod interleaved;
 mod lane;
 mod layout;
 mod limits;
@@ -39,10 +46,12 @@ mod names;
 mod open_inputs;
 mod pack;
 mod parse;
+mod prefetch;
 mod quality;
 mod read;
 mod read_ahead;
 pub mod slices;
+mod sound_file;
 mod stamp;
 mod stream;
 mod stream_file;
@@ -52,19 +61,20 @@ mod window;
 pub use batch::{Batch, CorruptBatch};
 pub use builder::BatchBuilder;
 pub use compression::LONGEST_ZSTD_WINDOW_BYTES;
-pub use error::{Cause, Damage, InputError, MateError, Place};
+pub use error::{AlignmentError, Cause, Damage, InputError, MateError, Place};
 pub use fasta::{Labels, for_each_fasta_batch, long_window_bytes};
+pub use file_names::{is_named_like_orphans, mate_file_names, numbered_file_names};
+pub use glued::{Glued, JointSample};
+pub use gzip::PARALLEL_GZIP_THREADS;
 pub use input::{Input, Scratch};
 pub use lane::{Lane, ReadFiles, STANDARD_INPUT, Stream, is_pipe, is_regular_file, open_file, queue_bytes};
-pub use limits::{limit_reading, limit_unknown_windows};
-pub use mates::{first_template_names, may_be_mates};
-pub use names::mate_file_names;
+pub use limits::{limit_reading, limit_unknown_windows, set_scratch};
+pub use mates::FileStart;
 pub use open_inputs::OpenInputs;
+pub use parse::Reading;
 pub use quality::{LEAST_QUALITY, low_quality_tail};
 pub use read::{PackedRead, PackedReads};
+pub use sound_file::SoundFile;
 pub use stamp::{Stamp, Stamper};
-pub use stream::{
-    PARALLEL_GZIP_THREADS, for_each_batch, for_each_batch_of, for_each_record, for_each_record_digest,
-    for_each_record_of,
-};
+pub use stream::{for_each_batch, for_each_batch_of, for_each_record, for_each_record_digest, for_each_record_of};
 pub use summary::Summary;

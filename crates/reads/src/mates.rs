@@ -1,32 +1,62 @@
-//! Tells from the first read names whether two files are mates.
+//! Tells from their first reads whether two files are mates.
 
 use std::collections::HashSet;
+use std::fs::File;
 use std::path::Path;
 
-use crate::error::InputError;
-use crate::names::template_name;
-use crate::stream::for_each_record_digest;
+use crate::error::{Damage, InputError};
+use crate::names::Template;
+use crate::parse::Sink;
+use crate::stream::for_each_in_sink;
 
-/// Returns whether two regular files may hold each other's mates, judging by the read names at their starts.
-///
-/// One shared name is enough, wherever it stands, and so is a file without reads. Mates that are out of step or cut
-/// short are thus still taken for mates, and are refused when they are read, instead of being assembled as single reads.
-pub fn may_be_mates(first: &Path, second: &Path) -> Result<bool, InputError> {
-    let names = |path| first_template_names(path, 2000).map(HashSet::<_>::from_iter);
-    let (first, second) = (names(first)?, names(second)?);
-    Ok(first.is_empty() || second.is_empty() || !first.is_disjoint(&second))
+/// The first reads of a regular file.
+#[derive(Default)]
+pub struct FileStart {
+    /// A hash of each one's name, which is the same for mates.
+    pub templates: Vec<u64>,
+    /// The letters of the shortest and of the longest. They are 0 if there is no read.
+    pub lengths: [u64; 2],
 }
 
-/// Returns the names of the first reads in a regular file, without the endings that tell mates apart.
-pub fn first_template_names(path: &Path, most: usize) -> Result<Vec<Vec<u8>>, InputError> {
-    let mut names = Vec::new();
-    let end = for_each_record_digest(path, |name, _| {
-        names.push(template_name(name.as_bytes()).to_vec());
-        if names.len() < most { Ok(()) } else { Err(None::<InputError>) }
-    });
-    match end {
-        // Damage only ends the sample early. It is the same for every reader, and is reported when the file is read.
-        Err(Some(error)) if !error.is_bad_content() => Err(error),
-        _ => Ok(names),
+impl FileStart {
+    /// So many reads show what a file holds.
+    pub const READS: usize = 2000;
+
+    /// Looks at so many reads at most.
+    pub fn of(path: &Path, most: usize) -> Result<Self, InputError> {
+        let (mut templates, mut shortest, mut longest) = (Vec::new(), u64::MAX, 0);
+        let file = File::open(path).map_err(|error| InputError::unreadable(path, error))?;
+        let end = for_each_in_sink(&path.display().to_string(), file, |name, Length(length)| {
+            templates.push(Template::of(name.as_bytes()).hash());
+            (shortest, longest) = (shortest.min(*length), longest.max(std::mem::take(length)));
+            if templates.len() < most { Ok(()) } else { Err(None::<InputError>) }
+        });
+        match end {
+            // Damage only ends the sample early. It is the same for every reader, and is reported when the file is read.
+            Err(Some(error)) if !error.is_bad_content() => Err(error),
+            _ => Ok(Self { templates, lengths: [shortest.min(longest), longest] }),
+        }
+    }
+
+    /// Whether the file has no reads.
+    pub fn is_empty(&self) -> bool {
+        self.templates.is_empty()
+    }
+
+    /// Whether any name is in both, wherever it stands.
+    pub fn shares_names(&self, other: &Self) -> bool {
+        let own: HashSet<_> = self.templates.iter().collect();
+        other.templates.iter().any(|it| own.contains(it))
+    }
+}
+
+/// Counts letters.
+#[derive(Default)]
+struct Length(u64);
+
+impl Sink for Length {
+    fn take(&mut self, letters: &[u8]) -> Result<(), Damage> {
+        self.0 += letters.len() as u64;
+        Ok(())
     }
 }

@@ -1,6 +1,6 @@
-//! Tells from their names whether two reads are mates, and whether two files may hold mates.
+//! Tells from their names whether two reads are mates.
 
-use std::path::{Path, PathBuf};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128_with_seed};
 
 /// Only so much of a header line is looked at, so that a file without line breaks cannot fill the memory.
 pub(crate) const MAX_HEADER_BYTES: usize = 4096;
@@ -12,75 +12,76 @@ pub(crate) fn name_in(header: &[u8]) -> &[u8] {
     &header[..memchr::memchr2(b' ', b'\t', header).unwrap_or(header.len())]
 }
 
-/// Returns the part of a read's name that it shares with its mate.
+/// A read's name without the number of its mate, in the parts before and after that. Mates have the same.
 ///
 /// Illumina's current software gives both mates the same name, and puts the mate's number in the comment after it.
-/// Older Illumina software and MGI's append `/1` and `/2` (or `/3`, where the index was read second). The SRA toolkit
-/// appends `.1` and `.2`, and some simulators `_1` and `_2`.
-#[inline]
-pub(crate) fn template_name(name: &[u8]) -> &[u8] {
-    match name {
-        [shared @ .., b'/' | b'.' | b'_', b'1' | b'2'] | [shared @ .., b'/', b'3'] => shared,
-        _ => name,
+/// Older Illumina software and MGI's append `/1` and `/2`, the SRA toolkit `.1` and `.2`, and others `_1` or `_R1`. Index reads
+/// are numbered too, so the second mate may be 3 or 4. A UMI may follow `/1`, and so may a filter's flag, in which mates may differ.
+#[derive(Clone, Copy)]
+pub(crate) struct Template<'a>(&'a [u8], &'a [u8]);
+
+impl PartialEq for Template<'_> {
+    /// An empty slice may point at no memory. `memcmp` then takes a hundred times as long on a processor with AVX-512.
+    #[inline]
+    fn eq(&self, other: &Self) -> bool {
+        self.0 == other.0 && (self.1.is_empty() && other.1.is_empty() || self.1 == other.1)
     }
 }
 
-/// How the name of a file of first mates differs from that of the second mates, in order of preference. The marks of a
-/// later group are less sure, since chunks and replicates are numbered in such ways too.
-const MARKS: [&[(&str, &str)]; 3] = [
-    &[("R1", "R2"), ("_1", "_2")],
-    &[
-        ("r1", "r2"),
-        ("f1", "r2"),
-        ("read1", "read2"),
-        ("mate1", "mate2"),
-        ("pair1", "pair2"),
-        ("end1", "end2"),
-        ("forward", "reverse"),
-        ("fwd", "rev"),
-        ("left", "right"),
-        ("Read1", "Read2"),
-        ("Forward", "Reverse"),
-        ("F", "R"),
-    ],
-    &[(".1", ".2"), ("-1", "-2")],
-];
-/// Trim Galore adds this to a name, which keeps the mark that it had.
-const SECOND_MARK: (&str, &str) = ("_val_1", "_val_2");
+impl<'a> Template<'a> {
+    #[inline]
+    pub fn of(name: &'a [u8]) -> Self {
+        if let [shared @ .., b'/', b'1'..=b'4'] = name {
+            return Self(shared, b"");
+        } else if let Some(slash) = memchr::memrchr(b'/', name) {
+            match name[slash + 1..] {
+                [b'1'..=b'4', b';', b'0' | b'1'] => return Self(&name[..slash], b""),
+                [b'1'..=b'4', next, ..] if !next.is_ascii_alphanumeric() => {
+                    return Self(&name[..slash], Self::without_ending(&name[slash + 2..]));
+                }
+                _ => {}
+            }
+        }
+        Self(Self::without_ending(name), b"")
+    }
 
-/// Returns the paths that the second mates may have, if `path` is named like a file of first mates.
-///
-/// They differ from `path` only in the file's own name, by one usual mark. Each comes with its rank, and the least rank
-/// is the likeliest. Within a group of marks that is the one nearest to the end, since sample names contain such marks too.
-pub fn mate_file_names(path: &Path) -> Vec<([usize; 2], PathBuf)> {
-    let Some(name) = path.file_name().and_then(|name| name.to_str()) else { return Vec::new() };
-    let (stem, ending) = match name.rfind(SECOND_MARK.0).filter(|&at| stands_alone(name, at, SECOND_MARK.0)) {
-        Some(at) => (&name[..at], name[at..].replacen(SECOND_MARK.0, SECOND_MARK.1, 1)),
-        None => (name, String::new()),
-    };
-    let mut mates = Vec::new();
-    for (group, marks) in MARKS.iter().enumerate() {
-        let places = |&(first, second)| stem.match_indices(first).map(move |(at, _)| (at, first, second));
-        let mut found: Vec<_> =
-            marks.iter().flat_map(places).filter(|&(at, it, _)| stands_alone(stem, at, it)).collect();
-        found.sort_unstable();
-        for (from_end, (at, first, second)) in found.into_iter().rev().enumerate() {
-            mates.push(([group, from_end], [&stem[..at], second, &stem[at + first.len()..], &ending].concat()));
+    #[inline]
+    fn without_ending(name: &[u8]) -> &[u8] {
+        match name {
+            [shared @ .., b'.' | b'_' | b'-' | b':', b'1'..=b'4']
+            | [shared @ .., b'/' | b'.' | b'_' | b'-' | b':', b'R', b'1'..=b'4']
+            | [shared @ .., b'/' | b'.' | b'_', b'F' | b'R' | b'f' | b'r'] => shared,
+            _ => name,
         }
     }
-    if !ending.is_empty() {
-        mates.push(([MARKS.len(), 0], [stem, &ending].concat()));
+
+    /// A hash that no other among all names of a job shares.
+    #[inline]
+    pub fn long_hash(self, seed: u64) -> u128 {
+        xxh3_128_with_seed(self.0, if self.1.is_empty() { seed } else { xxh3_64_with_seed(self.1, seed) })
     }
-    mates.into_iter().map(|(rank, name)| (rank, path.with_file_name(name))).collect()
+
+    #[inline]
+    pub fn hash(self) -> u64 {
+        let before = xxh3_64(self.0);
+        if self.1.is_empty() { before } else { xxh3_64_with_seed(self.1, before) }
+    }
 }
 
-/// Whether the mark at this place is more than a part of a longer number or word, as in `_12` or `cultivar1`.
-fn stands_alone(name: &str, at: usize, mark: &str) -> bool {
-    let (before, after) = (name[..at].chars().next_back(), name[at + mark.len()..].chars().next());
-    let is_letter = |it: char| it.is_ascii_alphabetic();
-    let continues_a_word = mark != "R1" && mark.starts_with(is_letter) && before.is_some_and(is_letter);
-    let is_continued = after.is_some_and(|next| next.is_ascii_digit() || mark.ends_with(is_letter) && is_letter(next));
-    !continues_a_word && !is_continued
+/// Whether reads of these names may be mates.
+#[inline]
+pub(crate) fn are_mates(first: &[u8], second: &[u8]) -> bool {
+    first == second || Template::of(first) == Template::of(second)
+}
+
+/// Splits names, of which each is followed by a line feed.
+pub(crate) fn lines(names: &[u8]) -> impl Iterator<Item = &[u8]> {
+    memchr::memchr_iter(b'\n', names).scan(0, |start, end| Some(&names[std::mem::replace(start, end + 1)..end]))
+}
+
+/// A name as messages show it.
+pub(crate) fn quoted(name: &[u8]) -> String {
+    format!("{:?}", String::from_utf8_lossy(&name[..name.len().min(100)]))
 }
 
 #[cfg(test)]
@@ -89,25 +90,29 @@ mod tests {
 
     #[test]
     fn mates_are_recognised_in_the_usual_styles() {
-        let are_mates = |a: &str, b: &str| template_name(name_in(a.as_bytes())) == template_name(name_in(b.as_bytes()));
+        let are_mates = |a: &str, b: &str| are_mates(name_in(a.as_bytes()), name_in(b.as_bytes()));
         assert!(are_mates("M1:7:FC:1:1101:15:13 1:N:0:ACGT", "M1:7:FC:1:1101:15:13 2:N:0:ACGT"));
         assert!(are_mates("HWI:6:73:941:1973#0/1", "HWI:6:73:941:1973#0/2"));
         assert!(are_mates("SRR1.17 17 length=150", "SRR1.17 17 length=149"));
         assert!(are_mates("SRR1.17.1\tBC:Z:A", "SRR1.17.2"));
+        let styles = [
+            ["V1L1C1R#/1:ACGT_TTGA", "V1L1C1R#/2:ACGT_TTGA"],
+            ["V1L1C1R#/1_ACGT", "V1L1C1R#/2_ACGT"],
+            ["SRR1.#.1 x", "SRR1.#.3 x"],
+            ["SRR1.#.2", "SRR1.#.4"],
+            ["HS:1:12:#:20/1;1", "HS:1:12:#:20/2;0"],
+            ["read#_R1", "read#_R2"],
+            ["read#.f", "read#.r"],
+            ["read#-1", "read#-2"],
+            ["cell/1_#_1", "cell/1_#_2"],
+            ["movie/#/ccs/1", "movie/#/ccs/2"],
+        ];
+        for [first, second] in styles {
+            assert!(are_mates(&first.replace('#', "17"), &second.replace('#', "17")), "{first}");
+            assert!(!are_mates(&first.replace('#', "17"), &second.replace('#', "18")), "{first}");
+        }
         assert!(!are_mates("M1:7:FC:1:1101:15:11", "M1:7:FC:1:1101:15:12"));
         assert!(!are_mates("SRR1.11", "SRR1.12"));
         assert!(!are_mates("SRR1.17.1", "SRR1.18.2"));
-    }
-
-    #[test]
-    fn the_last_mark_in_a_file_name_is_tried_first() {
-        let mates = |path: &str| Vec::from_iter(mate_file_names(Path::new(path)).into_iter().map(|it| it.1));
-        assert_eq!(
-            mates("/run_1/S_1_L001_R1_001.fq.gz"),
-            ["/run_1/S_1_L001_R2_001.fq.gz", "/run_1/S_2_L001_R1_001.fq.gz"].map(Path::new)
-        );
-        assert_eq!(mates("SRR123_1.fastq"), [Path::new("SRR123_2.fastq")]);
-        assert!(mates("lane_12.fq").is_empty() && mates("lane1.fq").is_empty());
-        assert!(["cultivar1.fq", "leftover.fq", "F2.fq", "v.10.fq"].iter().all(|name| mates(name).is_empty()));
     }
 }

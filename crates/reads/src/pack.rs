@@ -1,4 +1,4 @@
-//! Converts letters to two bits each, 32 letters at a time.
+//! Converts letters to two bits each, 32 letters at a time. U is read as T.
 
 /// The number of letters that fit in a 64-bit word.
 pub const LANES: usize = 32;
@@ -22,12 +22,12 @@ pub fn pack(letters: &[u8; LANES]) -> Packed {
     const OTHER: u8 = 4;
     const CODES: [u8; 256] = {
         let mut codes = [OTHER; 256];
-        let mut base = 0;
-        while base < 4 {
-            let letter = thresh_dna::LETTERS[base];
-            codes[letter as usize] = base as u8;
-            codes[letter.to_ascii_lowercase() as usize] = base as u8;
-            base += 1;
+        let mut letter = 0;
+        while letter < 256 {
+            if let Some(base) = thresh_dna::base_of(letter as u8) {
+                codes[letter] = base;
+            }
+            letter += 1;
         }
         codes
     };
@@ -52,13 +52,13 @@ pub mod avx2 {
         is_x86_feature_detected!("avx2") && is_x86_feature_detected!("bmi2")
     }
 
-    /// A, C, G and T differ in their low four bits, in upper and lower case alike. Those bits index two tables: one
+    /// A, C, G, T and U differ in their low four bits, in upper and lower case alike. Those bits index two tables: one
     /// gives the letter that has these bits, to detect other letters, and one gives its two-bit code.
     #[inline]
     #[target_feature(enable = "avx2")]
     pub fn pack(letters: &[u8; LANES]) -> Packed {
-        const LETTER: [u8; 32] = *b"aAaCTaaGaaaaaaaaaAaCTaaGaaaaaaaa";
-        const BASE: [[u8; 16]; 2] = [[0, 0, 0, 1, 3, 0, 0, 2, 0, 0, 0, 0, 0, 0, 0, 0]; 2];
+        const LETTER: [u8; 32] = *b"aAaCTUaGaaaaaaaaaAaCTUaGaaaaaaaa";
+        const BASE: [[u8; 16]; 2] = [[0, 0, 0, 1, 3, 3, 0, 2, 0, 0, 0, 0, 0, 0, 0, 0]; 2];
         let letters: __m256i = bytemuck::cast(*letters);
         let upper_case = _mm256_andnot_si256(_mm256_set1_epi8(0x20), letters);
         let known = _mm256_cmpeq_epi8(upper_case, _mm256_shuffle_epi8(bytemuck::cast(LETTER), letters));

@@ -54,11 +54,23 @@ impl<'a> PackedRead<'a> {
         self.packed[at / 4] >> (at % 4 * 2) & 3
     }
 
+    /// All of its bases.
+    #[inline]
+    pub fn bases(self) -> impl Iterator<Item = u8> + use<'a> {
+        (0..self.len()).map(move |at| self.base(at))
+    }
+
     /// The 32 bases from position `at` on, the first in the lowest bits. Bits beyond the read's end are zero.
     /// `at` must be less than the read's length.
     #[inline]
     pub fn word(&self, at: usize) -> u64 {
         self.unmasked_word(at) & u64::MAX >> (64 - 2 * (self.len() - at).min(32))
+    }
+
+    /// The first [word](Self::word), or zero if the read is empty.
+    #[inline]
+    pub fn first_word(&self) -> u64 {
+        if self.is_empty() { 0 } else { self.word(0) }
     }
 
     /// Does the same as [`Self::word`], but bits beyond the read's end are those of the reads after it.
@@ -67,6 +79,15 @@ impl<'a> PackedRead<'a> {
         let position = self.start as usize + at;
         let bytes = self.packed[position / 4..].first_chunk().expect("the bases are followed by padding");
         (u128::from_le_bytes(*bytes) >> (position % 4 * 2)) as u64
+    }
+
+    /// So many such words, one after another and little-endian.
+    #[inline(always)]
+    pub(crate) fn unmasked_words<const N: usize>(&self, at: usize) -> [u64; N] {
+        let position = self.start as usize + at;
+        let (bytes, shift) = (&self.packed[position / 4..][..8 * N + 1], position % 4 * 2);
+        let word = |byte: usize| u64::from_le_bytes(*bytes[byte..].first_chunk().expect("it lies within the bytes"));
+        std::array::from_fn(|index| (word(8 * index) >> shift | word(8 * index + 1) << (8 - shift)).to_le())
     }
 
     /// Whether any letter is not ACGT.
@@ -86,6 +107,16 @@ impl<'a> PackedRead<'a> {
     pub fn stretches(&self) -> impl Iterator<Item = Range<usize>> + use<'a> {
         let gaps = self.unknown().chain(iter::once(self.len()..self.len()));
         gaps.scan(0, |start, gap| Some(std::mem::replace(start, gap.end)..gap.start)).filter(|run| !run.is_empty())
+    }
+
+    /// The first of the longest of those runs, or an empty one if there is none.
+    #[inline]
+    pub fn longest_stretch(&self) -> Range<usize> {
+        if !self.has_unknown() {
+            return 0..self.len();
+        }
+        std::hint::cold_path();
+        self.stretches().fold(0..0, |best, run| if run.len() > best.len() { run } else { best })
     }
 
     /// The number of letters at the read's end that lie in its [low-quality tail](crate::low_quality_tail).

@@ -21,6 +21,9 @@ pub struct Stamp(pub u64);
 pub type Stamper = fn(&Path) -> io::Result<Stamp>;
 
 impl Stamp {
+    /// Stands for no version of any file.
+    pub const UNKNOWN: Self = Self(u64::MAX);
+
     /// Looks at the file that a path leads to now.
     pub fn of(path: &Path) -> io::Result<Self> {
         path.metadata().map(Self::from_metadata)

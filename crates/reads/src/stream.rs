@@ -13,22 +13,19 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::Xxh3Default;
 
+use crate::alignments::{self, Alignments};
 use crate::batch::Batch;
-use crate::compression::{Codec, Decompressed, ensure_may_be_empty};
+use crate::compression::{Decompressed, ensure_may_be_empty};
 use crate::cut::Cutter;
 use crate::error::{Cause, InputError};
-use crate::gzip::{ParallelGzip, SLICE_BYTES};
+use crate::gzip::{PARALLEL_GZIP_THREADS, ParallelGzip, SLICE_BYTES};
 use crate::input::{Input, Scratch};
 use crate::lane::{Lane, Stream, is_regular_file, open_file};
-use crate::parse::{Parser, Sink};
+use crate::parse::{Parser, Reading, Sink};
 use crate::window::{Text, WINDOW_BYTES, Window, sized_buffer};
 
-/// Inflating a file in parallel takes twice the work, so it gains too little with fewer threads than this.
-pub const PARALLEL_GZIP_THREADS: usize = 4;
 /// With this many threads, each of two files of mates is parsed by a thread of its own.
 const PIPELINE_THREADS: usize = 4;
-/// One thread parses all the text, and cannot keep up with more inflating threads than this.
-const MAX_GZIP_WORKERS: usize = 8;
 
 /// How long a command without `--pause-limit` waits for one pipe of mates while the other is full.
 const PATIENCE: std::time::Duration = std::time::Duration::from_secs(120);
@@ -44,7 +41,8 @@ impl<P: AsRef<Path>> Lane<P> {
     ///
     /// If a gzip file then proves damaged or unusual, one thread inflates it again from its start, and no batch comes
     /// until that thread has caught up. `on_rereading` is called for every 8 MiB of text meanwhile, so that the caller
-    /// can show that it is not stuck. If it gives `false`, the reading ends with an error.
+    /// can show that it is not stuck. If it gives `false`, the reading ends with an error. The same goes for
+    /// reading the reference of CRAM.
     pub fn for_each_batch<E: From<InputError> + Send>(
         &self,
         batch_bytes: u64,
@@ -56,21 +54,22 @@ impl<P: AsRef<Path>> Lane<P> {
             return self.open(batch_bytes, PATIENCE)?.cut(batch_bytes, threads, deliver);
         }
         let inputs = self.as_ref().try_map(Input::open)?;
+        if inputs.second().is_none() && inputs.first().has_alignments() {
+            return Alignments::open(inputs.first(), batch_bytes, &on_rereading)?.for_each_batch(threads, deliver);
+        }
         if let Lane::Single(input) = &inputs
             && let Some(batches) = input.batches(batch_bytes)
         {
             return share_file(input, batches, batch_bytes, threads, deliver);
         }
         let threads_per_file = threads / self.files().count();
-        let is_worth_workers = |input: &Input| {
-            input.codec() == Codec::Gzip && threads_per_file >= PARALLEL_GZIP_THREADS && input.size() >= 3 * SLICE_BYTES
-        };
         std::thread::scope(|scope| {
+            let mut has_workers = false;
             let texts = inputs.as_ref().try_map(|input| {
-                let text: Box<dyn Text + Send> = if is_worth_workers(input) {
-                    // One thread's share is left for parsing.
-                    let workers = (threads_per_file - 1).min(MAX_GZIP_WORKERS);
-                    Box::new(ParallelGzip::spawn(scope, input, SLICE_BYTES, workers, &on_rereading))
+                let parallel = ParallelGzip::if_worthwhile(scope, input, threads_per_file, &on_rereading);
+                let text: Box<dyn Text + Send> = if let Some(text) = parallel {
+                    has_workers = true;
+                    Box::new(text)
                 } else if input.is_compressed() && threads_per_file >= 2 && input.size() >= 3 * SLICE_BYTES {
                     Box::new(input.decompress(input.read_ahead()).map_err(|it| it.in_file(input.name()))?)
                 } else {
@@ -79,8 +78,8 @@ impl<P: AsRef<Path>> Lane<P> {
                 Ok((input.name().to_owned(), text))
             })?;
             // Several threads take turns at parsing, so that it goes on while batches are being delivered.
-            let threads = if inputs.files().any(is_worth_workers) { PARALLEL_GZIP_THREADS } else { threads };
-            cut_texts(texts, batch_bytes, threads, deliver)
+            let threads = if has_workers { PARALLEL_GZIP_THREADS } else { threads };
+            cut_texts(texts, Reading::Current, batch_bytes, threads, deliver)
         })
     }
 }
@@ -93,16 +92,28 @@ impl Lane<Stream<'_>> {
         threads: usize,
         deliver: impl Fn(u64, Batch) -> Result<(), E> + Sync,
     ) -> Result<u64, E> {
-        let texts = self.try_map(|mut stream| {
-            let (is_empty, Stream { name, reader, .. }) = (stream.check_start(), stream);
-            let text = is_empty.and_then(|is_empty| match is_empty {
-                true => Decompressed::of_buffered(reader),
-                false => Decompressed::within(reader, crate::limits::pipe_window_bytes()),
-            });
-            let text = text.map_err(|cause| cause.in_file(&name))?;
-            Ok((name, Box::new(text) as Box<dyn Text + Send>))
-        })?;
-        cut_texts(texts, batch_bytes, threads, deliver)
+        let reading = self.first().reading;
+        let mut files = Vec::new();
+        let streams = self.map(|mut stream| {
+            files.push(stream.sound_file.take());
+            stream
+        });
+        std::thread::scope(|scope| {
+            let mut files = files.iter();
+            let texts = streams.try_map(|mut stream| {
+                if let Some(text) = files.next().and_then(|file| file.as_ref()?.parallel_text(scope)) {
+                    return Ok((stream.name, text));
+                }
+                let (is_empty, Stream { name, reader, .. }) = (stream.check_start(), stream);
+                let text = is_empty.and_then(|is_empty| match is_empty {
+                    true => Decompressed::of_buffered(reader),
+                    false => Decompressed::within(reader, crate::limits::pipe_window_bytes()),
+                });
+                let text = text.map_err(|cause| cause.in_file(&name))?;
+                Ok((name, Box::new(text) as Box<dyn Text + Send>))
+            })?;
+            cut_texts(texts, reading, batch_bytes, threads, deliver)
+        })
     }
 }
 
@@ -144,6 +155,7 @@ fn share_file<E: From<InputError> + Send>(
 
 fn cut_texts<E: From<InputError> + Send>(
     texts: Lane<(String, Box<dyn Text + Send + '_>)>,
+    reading: Reading,
     batch_bytes: u64,
     threads: usize,
     deliver: impl Fn(u64, Batch) -> Result<(), E> + Sync,
@@ -156,7 +168,7 @@ fn cut_texts<E: From<InputError> + Send>(
         let (name, buffer) = storage.next().expect("a lane has at most two texts");
         *name = given_name;
         let parser = Parser::from_start(Window::new(text, 0, sized_buffer(buffer, batch_bytes)));
-        Ok((name.as_str(), parser.map_err(|cause| cause.in_file(name))?))
+        Ok((name.as_str(), parser.map_err(|cause| cause.in_file(name))?.by(reading)))
     })?;
     let cutter = Cutter::new(parsers, batch_bytes);
     if !has_two_texts || threads < PIPELINE_THREADS {
@@ -205,17 +217,21 @@ pub fn for_each_record_of<E: From<InputError>>(
 }
 
 /// Does the same as [`for_each_record`], but gives a digest of the letters, so that a long record takes no memory.
+/// BAM or CRAM gives one record, which stands for all at its start.
 pub fn for_each_record_digest<E: From<InputError>>(
     path: impl AsRef<Path>,
     mut visit: impl FnMut(&str, u64) -> Result<(), E>,
 ) -> Result<(), E> {
+    if let Some(input) = Input::open(&path).ok().filter(Input::has_alignments) {
+        return alignments::digest_of_start(&input)?.map_or(Ok(()), |digest| visit("", digest));
+    }
     let name = path.as_ref().display().to_string();
     let file = open_file(path.as_ref()).map_err(|error| Cause::from(error).in_file(&name))?;
     for_each_in_sink(&name, file, |name, letters: &mut Xxh3Default| visit(name, std::mem::take(letters).digest()))
 }
 
 /// Puts each record's letters into a sink, which `visit` must empty.
-fn for_each_in_sink<S: Sink + Default, E: From<InputError>>(
+pub(crate) fn for_each_in_sink<S: Sink + Default, E: From<InputError>>(
     name: &str,
     stream: impl Read + Send,
     mut visit: impl FnMut(&str, &mut S) -> Result<(), E>,
@@ -233,11 +249,23 @@ fn for_each_in_sink<S: Sink + Default, E: From<InputError>>(
 
 /// Has each thread make and deliver batches until there are no more or one fails. The last batch is held back until
 /// all others have been delivered, because its arrival tells the receiver that the lane is complete and sound.
-fn share<S: Default, E: From<InputError> + Send>(
+pub(crate) fn share<S: Default, E: From<InputError> + Send>(
     threads: usize,
     make: impl Fn(&mut S) -> Result<Option<(u64, Batch)>, InputError> + Sync,
     deliver: impl Fn(u64, Batch) -> Result<(), E> + Sync,
 ) -> Result<u64, E> {
+    let last = deliver_all_but_last(threads, make, &deliver)?;
+    let (ordinal, batch) = last.expect("a lane that does not fail has a last batch");
+    deliver(ordinal, batch)?;
+    Ok(ordinal + 1)
+}
+
+/// Does the work of [`share`], but returns the lane's last batch, if that is among those made.
+pub(crate) fn deliver_all_but_last<S: Default, E: From<InputError> + Send>(
+    threads: usize,
+    make: impl Fn(&mut S) -> Result<Option<(u64, Batch)>, InputError> + Sync,
+    deliver: impl Fn(u64, Batch) -> Result<(), E> + Sync,
+) -> Result<Option<(u64, Batch)>, E> {
     let (failure, last) = (Mutex::new(None), Mutex::new(None));
     let work = || {
         let mut buffers = S::default();
@@ -262,10 +290,5 @@ fn share<S: Default, E: From<InputError> + Send>(
         }
         work();
     });
-    if let Some(error) = failure.into_inner() {
-        return Err(error);
-    }
-    let (ordinal, batch) = last.into_inner().expect("a lane that does not fail has a last batch");
-    deliver(ordinal, batch)?;
-    Ok(ordinal + 1)
+    failure.into_inner().map_or(Ok(last.into_inner()), Err)
 }

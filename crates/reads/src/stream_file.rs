@@ -31,11 +31,12 @@ impl Read for StreamFile {
                 result => break result?,
             }
         };
-        match self.stamp {
-            Some(stamp) if stamp != Stamp::from_metadata(self.file.metadata()?) => Err(io::Error::other(
-                "it was moved or has changed while it was being read; wait until it is fully written, then run again",
-            )),
-            _ => Ok(count),
-        }
+        self.stamp.map_or(Ok(()), |stamp| ensure_unchanged(&self.file, stamp)).map(|()| count)
     }
+}
+
+pub(crate) fn ensure_unchanged(file: &File, stamp: Stamp) -> io::Result<()> {
+    let complaint =
+        "it was moved or has changed while it was being read; wait until it is fully written, then run again";
+    if stamp == Stamp::from_metadata(file.metadata()?) { Ok(()) } else { Err(io::Error::other(complaint)) }
 }

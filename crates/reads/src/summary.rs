@@ -35,6 +35,19 @@ impl Summary {
         }
     }
 
+    /// Takes away the totals of some of the same reads.
+    pub fn subtract(&mut self, part: &Self) {
+        self.reads -= part.reads;
+        self.pairs -= part.pairs;
+        self.bases -= part.bases;
+        self.long_count -= part.long_count;
+        self.long_bases -= part.long_bases;
+        self.short.retain(|length, count| {
+            *count -= part.short.get(length).unwrap_or(&0);
+            *count > 0
+        });
+    }
+
     /// The number of the runs of ACGT that are longer than 512, and their bases.
     pub fn long_stretches(&self) -> (u64, u64) {
         (self.long_count, self.long_bases)

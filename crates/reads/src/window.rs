@@ -119,6 +119,26 @@ impl<'a, T: Text> Window<'a, T> {
         Ok((piece, then))
     }
 
+    /// Consumes these few bytes if they come next, and returns whether they did.
+    pub fn skip(&mut self, bytes: &[u8]) -> Result<bool, Cause> {
+        let are_next = self.peek(bytes.len())?.starts_with(bytes);
+        self.consume(if are_next { bytes.len() } else { 0 });
+        Ok(are_next)
+    }
+
+    /// Consumes the next `count` bytes, or all that are left, and returns them.
+    pub fn take(&mut self, count: usize) -> Result<Vec<u8>, Cause> {
+        let mut bytes = Vec::new();
+        while bytes.len() < count
+            && let unread @ [_, ..] = self.peek(1)?
+        {
+            let taken = unread.len().min(count - bytes.len());
+            bytes.extend_from_slice(&unread[..taken]);
+            self.consume(taken);
+        }
+        Ok(bytes)
+    }
+
     /// Moves past the next LF. May give up once it is at or beyond `limit`.
     pub fn skip_line(&mut self, limit: u64) -> Result<(), Cause> {
         while self.offset() < limit {
@@ -132,13 +152,15 @@ impl<'a, T: Text> Window<'a, T> {
         Ok(())
     }
 
-    /// Moves past empty lines, and returns the byte after them.
+    /// Moves past lines that are empty or have only spaces and tabs, and returns the first byte after them.
     #[inline]
     pub fn skip_blank_lines(&mut self) -> Result<Option<u8>, Cause> {
         loop {
             match self.peek(2)? {
                 [b'\n', ..] | [b'\r'] => self.consume(1),
                 [b'\r', b'\n', ..] => self.consume(2),
+                // The last blank of an indented line stays, so that the line is refused.
+                [b' ' | b'\t'] | [b' ' | b'\t', b' ' | b'\t' | b'\r' | b'\n', ..] => self.consume(1),
                 unread => return Ok(unread.first().copied()),
             }
         }

@@ -2,12 +2,13 @@
 
 use std::cmp::Reverse;
 use std::collections::{HashMap, HashSet};
+use std::ops::Range;
 
 use rayon::prelude::*;
 use thresh_dna::{Kmer, LETTERS, Spectrum, with_width};
 use thresh_rules::agp::{AGP_HEADER, ScaffoldWriter};
-use thresh_rules::alternates::{Location, Origin};
-use thresh_rules::format::{Names, Place, SequenceHeader, Visit};
+use thresh_rules::alternates::{KEY_BASES, Location, Origin};
+use thresh_rules::format::{Names, Place, SequenceHeader, Visit, lower};
 use thresh_rules::table::{DepthScale, Row, TABLE_HEADER};
 use thresh_rules::{LEAST_HELD_KMERS, Options, sort_key};
 
@@ -24,8 +25,12 @@ pub struct Contig {
     pub visits: Vec<Visit>,
     /// Whether it is a whole circle.
     pub is_circular: bool,
+    /// The stretches that no short read supports.
+    pub lower_case: Vec<Range<usize>>,
     /// What the first and the last end of an alternate face, as far as that is known.
     pub origins: [Option<Origin>; 2],
+    /// The k of an alternate's round, unless that is the last.
+    pub earlier_k: Option<usize>,
 }
 
 impl Contig {
@@ -33,19 +38,28 @@ impl Contig {
     pub fn of_unitig(id: usize, unitig: &Unitig, k: usize) -> Self {
         let visits = vec![Visit { start: 0, len: unitig.bases.len(), unitig: id as u64, is_reversed: false }];
         let (bases, total_count) = (unitig.bases.clone(), unitig.total_count);
-        Self { bases, total_count, visits, is_circular: unitig.is_circle(k), origins: [None; 2] }
+        Self { bases, total_count, visits, is_circular: unitig.is_circle(k), ..Self::default() }
     }
 
     pub(crate) fn header(&self, name: u64, k: usize) -> SequenceHeader {
-        SequenceHeader { name, len: self.bases.len() as u64, total_count: self.total_count, k }
+        SequenceHeader {
+            name,
+            len: self.bases.len() as u64,
+            total_count: self.total_count,
+            k: self.earlier_k.unwrap_or(k),
+        }
     }
 
     pub(crate) fn letters(&self) -> impl Iterator<Item = u8> {
-        self.bases.iter().map(|&base| LETTERS[usize::from(base)])
+        let mut letters = Vec::from_iter(self.bases.iter().map(|&base| LETTERS[usize::from(base)]));
+        lower(&mut letters, 0, self.lower_case.iter().cloned());
+        letters.into_iter()
     }
 
     pub(crate) fn reversed(&self) -> Self {
+        let len = self.bases.len();
         Self {
+            lower_case: self.lower_case.iter().map(|it| len - it.end..len - it.start).collect(),
             bases: self.bases.iter().rev().map(|base| base ^ 3).collect(),
             visits: self.visits.iter().rev().map(|visit| visit.on_other_strand(self.bases.len())).collect(),
             origins: [self.origins[1], self.origins[0]],
@@ -72,7 +86,7 @@ impl Sequences {
     pub fn sorted(self) -> Self {
         let Self { k, contigs, alternates, scaffolds } = self;
         with_width!(k, W => {
-            let [contigs, alternates] = [contigs, alternates].map(|all| sorted::<W>(all, k));
+            let (contigs, alternates) = (sorted::<W>(contigs, k), sorted::<1>(alternates, KEY_BASES));
             let alternates = not_held::<W>(&alternates, 1, &contigs, k);
             Self { k, contigs: not_held::<W>(&contigs, LEAST_HELD_KMERS, &contigs, k), alternates, scaffolds }
         })
@@ -122,7 +136,7 @@ impl Sequences {
     pub fn table(&self, scale: DepthScale, options: &Options) -> Vec<u8> {
         let row = |(name, contig): (u64, &Contig)| Row {
             header: contig.header(name, self.k),
-            gc_bases: contig.letters().filter(|letter| b"CG".contains(letter)).count() as u64,
+            gc_bases: contig.letters().filter(|letter| b"CGcg".contains(letter)).count() as u64,
             is_circular: contig.is_circular,
         };
         let (rows, mut gc_contents) = (Vec::from_iter((0..).zip(&self.contigs).map(row)), Spectrum::default());
@@ -149,21 +163,33 @@ fn first_kmer<const W: usize>(bases: &[u8], k: usize) -> Kmer<W> {
 
 /// Turns each contig to its canonical strand, and sorts them. Of contigs that are equal, only the one with the greatest
 /// total count is kept.
-fn sorted<const W: usize>(contigs: Vec<Contig>, k: usize) -> Vec<Contig> {
+pub(crate) fn sorted<const W: usize>(contigs: Vec<Contig>, k: usize) -> Vec<Contig> {
     let keyed = |given: Contig| {
         let [given, other] = [given.clone(), given.reversed()].map(|it| (sort_key(first_kmer::<W>(&it.bases, k)), it));
         let (key, it) = if (other.0, &other.1.bases) < (given.0, &given.1.bases) { other } else { given };
-        (Reverse(it.bases.len()), key, it.bases, Reverse(it.total_count), it.visits, it.is_circular, it.origins)
+        (
+            Reverse(it.bases.len()),
+            key,
+            it.bases,
+            Reverse(it.total_count),
+            it.visits,
+            it.is_circular,
+            it.origins,
+            it.earlier_k,
+            Vec::from_iter(it.lower_case.iter().map(|it| [it.start, it.end])),
+        )
     };
     let mut contigs: Vec<_> = contigs.into_par_iter().map(keyed).collect();
     contigs.par_sort_unstable();
     contigs.dedup_by(|later, earlier| later.2 == earlier.2);
-    let unkeyed = |(_, _, bases, Reverse(total_count), visits, is_circular, origins)| Contig {
+    let unkeyed = |(_, _, bases, Reverse(total_count), visits, is_circular, origins, earlier_k, lower_case)| Contig {
         bases,
         total_count,
         visits,
         is_circular,
         origins,
+        earlier_k,
+        lower_case: Vec::into_iter(lower_case).map(|[start, end]: [usize; 2]| start..end).collect(),
     };
     contigs.into_iter().map(unkeyed).collect()
 }
@@ -171,7 +197,7 @@ fn sorted<const W: usize>(contigs: Vec<Contig>, k: usize) -> Vec<Contig> {
 /// Those sequences that are part of no longer one among `holders`, on either strand, or that have too few k-mers to be looked for.
 fn not_held<const W: usize>(sequences: &[Contig], least_kmers: usize, holders: &[Contig], k: usize) -> Vec<Contig> {
     let mut by_first_kmer = HashMap::<Kmer<W>, Vec<_>>::new();
-    for (index, sequence) in sequences.iter().enumerate().filter(|(_, it)| it.bases.len() + 1 - k >= least_kmers) {
+    for (index, sequence) in sequences.iter().enumerate().filter(|(_, it)| it.bases.len() + 1 >= least_kmers + k) {
         for bases in [sequence.bases.clone(), sequence.reversed().bases] {
             by_first_kmer.entry(first_kmer(&bases, k)).or_default().push((index, bases));
         }

@@ -1,21 +1,24 @@
 //! The plain twin of `thresh evaluate`. It keeps every k-mer as its letters in one hash map, so it suits only tests.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::path::Path;
 
 use thresh_reads::{InputError, for_each_record};
+use thresh_rules::Options;
 use thresh_rules::evaluation::{
-    Comparison, CopySpectrum, MANY_COPIES, MOST_ASSEMBLIES, SEQUENCES_HEADER, SequenceRow, Support, Totals, choose_k,
-    depth_of, write_stretch,
+    Comparison, CopySpectrum, MANY_COPIES, MOST_ASSEMBLIES, SEQUENCES_HEADER, SequenceRow, Support, Totals, Verdict,
+    Verdicts, choose_k, depth_of, write_stretch,
 };
 use thresh_rules::format::spectrum_tsv;
-use thresh_rules::{MisreadSearch, Options};
+use thresh_rules::trusted::{LEAST_TRUSTED_COUNT, error_millionths, is_balanced, least_trusted_count};
+
+use crate::counts::rarer_strand;
 
 /// The name and the letters of a sequence.
 pub type Record = (String, Vec<u8>);
 
 /// What every correct evaluation of the same assemblies by the same reads produces.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Evaluation {
     /// The bytes of `sequences.tsv`.
     pub sequences: Vec<u8>,
@@ -29,11 +32,17 @@ pub struct Evaluation {
     pub comparison: Comparison,
 }
 
-/// How often a k-mer occurs in the reads, and in each assembly.
+/// How often a k-mer occurs on each strand of the reads, and in each assembly.
 #[derive(Clone, Copy, Default)]
 struct Seen {
-    count: u64,
+    strands: [u64; 2],
     copies: [u64; MOST_ASSEMBLIES],
+}
+
+impl Seen {
+    fn count(&self) -> u64 {
+        self.strands.iter().sum()
+    }
 }
 
 /// Reads a whole FASTA or FASTQ file.
@@ -54,15 +63,18 @@ pub fn evaluate(reads: &[Vec<u8>], assemblies: &[Vec<Record>], options: &Options
     let k = k.unwrap_or_else(|| choose_k(assemblies.iter().map(size).max().unwrap_or(0), read_bases));
 
     let mut seen = HashMap::<Vec<u8>, Seen>::new();
-    reads.iter().flat_map(|read| kmers(read, k)).for_each(|(_, kmer)| seen.entry(kmer).or_default().count += 1);
+    for read in reads {
+        for (at, kmer) in kmers(read, k) {
+            let strand = usize::from(kmer.eq_ignore_ascii_case(&read[at..at + k]));
+            seen.entry(kmer).or_default().strands[strand] += 1;
+        }
+    }
     for (assembly, records) in assemblies.iter().enumerate() {
         let all = records.iter().flat_map(|(_, letters)| kmers(letters, k));
         all.for_each(|(_, kmer)| seen.entry(kmer).or_default().copies[assembly] += 1);
     }
     let copies = tally(seen.values());
     let spectrum = copies.spectrum(|_| true);
-    let misread =
-        MisreadSearch::new(k, &spectrum).map(|search| tally(misread(&seen, search).iter().map(|kmer| &seen[kmer])));
 
     let (mut sequences, mut errors) = (SEQUENCES_HEADER.to_vec(), Vec::new());
     let mut totals = vec![Totals::default(); assemblies.len()];
@@ -70,7 +82,7 @@ pub fn evaluate(reads: &[Vec<u8>], assemblies: &[Vec<Record>], options: &Options
         for (name, letters) in records {
             let (mut support, mut is_covered) = (Support::default(), vec![false; letters.len()]);
             for (at, kmer) in kmers(letters, k) {
-                let Seen { count, copies } = seen[&kmer];
+                let (count, copies) = (seen[&kmer].count(), seen[&kmer].copies);
                 support.kmers += 1;
                 support.total_depth += depth_of(count, copies.iter().sum());
                 if count == 0 {
@@ -97,31 +109,39 @@ pub fn evaluate(reads: &[Vec<u8>], assemblies: &[Vec<Record>], options: &Options
         errors,
         copies: copies.tsv(assemblies.len()).into_bytes(),
         spectrum: spectrum_tsv(&spectrum).into_bytes(),
-        comparison: Comparison::new(options, k, copies, misread, totals),
+        comparison: Comparison::new(options, k, copies, verdicts(&seen, error_millionths(k, &spectrum)), totals),
     }
 }
 
 fn tally<'a>(kmers: impl Iterator<Item = &'a Seen>) -> CopySpectrum {
     let mut copies = CopySpectrum::default();
-    kmers.for_each(|it| copies.add(it.count, it.copies.map(|it| it.min(MANY_COPIES.into()) as u8), 1));
+    kmers.for_each(|it| copies.add(it.count(), it.copies.map(|it| it.min(MANY_COPIES.into()) as u8), 1));
     copies
 }
 
-/// The k-mers of the reads that are errors of very deep ones.
-fn misread(seen: &HashMap<Vec<u8>, Seen>, search: MisreadSearch) -> HashSet<Vec<u8>> {
-    let mut misread = HashSet::new();
-    for (kmer, deep) in seen.iter().filter(|(_, it)| it.count >= search.least_count) {
-        let mut neighbours = Vec::new();
-        for at in 0..kmer.len() {
-            for &letter in b"ACGT".iter().filter(|&&letter| letter != kmer[at]) {
-                let changed = [&kmer[..at], &[letter], &kmer[at + 1..]].concat();
-                neighbours.extend(kmers(&changed, kmer.len()).filter_map(|(_, it)| Some((seen.get(&it)?.count, it))));
-            }
-        }
-        let most = search.most_misread(deep.count, neighbours.iter().map(|it| it.0));
-        misread.extend(neighbours.into_iter().filter(|it| (1..=most).contains(&it.0)).map(|it| it.1));
-    }
-    misread
+/// Tests each k-mer of the reads, by looking up all of its neighbours.
+fn verdicts(seen: &HashMap<Vec<u8>, Seen>, error_millionths: u64) -> Verdicts {
+    let deepest_neighbour = |kmer: &[u8]| {
+        let changes = (0..kmer.len()).flat_map(|at| b"ACGT".map(|letter| (at, letter))).filter(|it| kmer[it.0] != it.1);
+        let count_of = |(at, letter)| {
+            let changed = [&kmer[..at], &[letter], &kmer[at + 1..]].concat();
+            kmers(&changed, kmer.len()).find_map(|(_, it)| Some(seen.get(&it)?.count()))
+        };
+        changes.filter_map(count_of).max().unwrap_or(0)
+    };
+    let verdict = |(kmer, it): (&Vec<u8>, &Seen)| {
+        let (count, is_assembled) = (it.count(), it.copies != [0; _]);
+        let verdict = match is_balanced(count, rarer_strand(it.strands)) {
+            _ if count < LEAST_TRUSTED_COUNT => None,
+            false => Some(Verdict::by_strands(is_assembled)),
+            true if is_assembled => None,
+            true => Verdict::by_neighbours(count, least_trusted_count(deepest_neighbour(kmer), error_millionths)),
+        };
+        Some((verdict?, count))
+    };
+    let mut verdicts = Verdicts::default();
+    seen.iter().filter_map(verdict).for_each(|(verdict, count)| verdicts.add(verdict, count));
+    verdicts
 }
 
 impl Evaluation {

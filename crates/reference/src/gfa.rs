@@ -13,7 +13,7 @@ pub fn gfa(graph: &UnitigGraph, contigs: &[Contig], options: &Options) -> Vec<u8
     let (contigs, names) = ((!options.unitigs).then_some(contigs), Names::of_contigs(options));
     let mut paths_after = vec![Vec::new(); graph.unitigs.len()];
     for (name, contig) in (0..).zip(contigs.unwrap_or_default()) {
-        let last_unitig = contig.visits.iter().map(|visit| visit.unitig).max().expect("a contig visits a unitig");
+        let last_unitig = contig.visits.iter().map(|visit| visit.unitig).max().unwrap_or(0);
         paths_after[last_unitig as usize].push((name, contig));
     }
     let (k, links, mut out) = (graph.k, graph.links(), GFA_HEADER.to_vec());

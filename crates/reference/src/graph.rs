@@ -2,10 +2,8 @@
 
 use rayon::prelude::*;
 use thresh_dna::with_width;
-use thresh_rules::echoes::{EchoKind, Outflow, SourceWords, Sources};
-use thresh_rules::{Coverage, Rules};
+use thresh_rules::{Coverage, EndKind, Rules};
 
-use crate::contigs::Contig;
 use crate::junctions::End;
 use crate::unitig::Unitig;
 use crate::walk::{junctions, unitigs};
@@ -17,8 +15,8 @@ pub struct UnitigGraph {
     pub k: usize,
     /// The unitigs in canonical form and order. The id of a unitig is its position here.
     pub unitigs: Vec<Unitig>,
-    /// The [minor variants](Rules::is_minor_variant) that cleaning has taken out.
-    pub variants: Vec<Unitig>,
+    /// The unitigs that have been set aside in this round, and all that was kept of the earlier ones. Each comes with its k.
+    pub kept: Vec<(usize, Unitig)>,
 }
 
 /// The links of a graph. Two ends are linked if a path that leaves one unitig by the first can enter a unitig by the
@@ -32,86 +30,41 @@ impl Links {
     }
 }
 
-/// The reasons not to write a unitig as a contig of its own.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Flags {
-    /// It fails [`Rules::is_long_enough`].
-    pub is_short: bool,
-    /// [`Rules::is_likely_error`] holds at one of its ends or at both.
-    pub is_likely_error: bool,
-}
-
 impl UnitigGraph {
     /// Finds the links at every end.
     pub fn links(&self) -> Links {
         Links(self.map_ends(|_, neighbours, _| neighbours))
     }
 
-    /// Returns the flags of each unitig, indexed by id.
-    pub fn flags(&self, rules: &Rules) -> Vec<Flags> {
-        let is_error =
-            self.map_ends(|own, neighbours, branches| rules.is_likely_error(own, neighbours.is_empty(), branches));
-        let flags = |(id, unitig): (usize, &Unitig)| Flags {
-            is_short: !rules.is_long_enough(unitig.coverage(self.k)),
-            is_likely_error: End::both(id).iter().any(|end| is_error[end.index()]),
-        };
-        self.unitigs.iter().enumerate().map(flags).collect()
+    /// Removes the unitigs that are [left out](Rules::is_left_out). The others are not compacted again.
+    pub fn filtered(self, rules: &Rules, min_len: Option<usize>) -> Self {
+        self.without(rules, |unitig, ends| rules.is_left_out(unitig, ends, min_len))
     }
 
-    /// Removes the echoes, and then leaves out the unitigs that have a flag. The others are not compacted again.
-    pub fn without_flagged(self, rules: &Rules, has_pairs: bool) -> Self {
-        let mut graph = rules.echo_kinds().fold(self, |graph, kind| graph.without_echoes(rules, kind, has_pairs));
-        let flags = graph.flags(rules);
-        let sound = graph.unitigs.iter().zip(&flags).filter(|(_, flags)| !flags.is_likely_error).map(|(it, _)| it);
-        graph.variants.extend(sound.filter(|it| rules.is_piece_of_molecule(it.coverage(graph.k))).cloned());
-        graph.subgraph(|id, _| !flags[id].is_short && !flags[id].is_likely_error)
+    /// Removes the tips, bubbles and erroneous connections, all at once, and compacts what is left.
+    pub(crate) fn without_artifacts(self, rules: &Rules, pass: usize) -> Self {
+        let left = self.without(rules, |it, ends| rules.is_artifact(it, ends, pass));
+        Self { unitigs: with_width!(left.k, W => unitigs::<W>(&left.unitigs, left.k)), ..left }
     }
 
-    /// Removes the echoes of one kind, and compacts what is left.
-    fn without_echoes(mut self, rules: &Rules, kind: EchoKind, has_pairs: bool) -> Self {
-        let (k, mut words, mut outflow, mut left) = (self.k, SourceWords::default(), Outflow::default(), Vec::new());
-        self.unitigs.iter().for_each(|it| words.add(rules, kind, it.coverage(k), |at| it.bases[at]));
-        let sources = Sources::new(rules, kind, words);
-        self.unitigs.iter().for_each(|it| sources.add_outflow(&mut outflow, it.coverage(k), |at| it.bases[at]));
-        for unitig in self.unitigs {
-            match sources.echo(&outflow, has_pairs, unitig.coverage(k), |at| unitig.bases[at]) {
-                None => left.push(unitig),
-                Some(echo) if echo.is_minor_variant => self.variants.push(unitig),
-                Some(_) => (),
-            }
-        }
-        Self { unitigs: with_width!(k, W => unitigs::<W>(&left, k)), ..self }
-    }
-
-    /// Removes the tips, bubbles, erroneous connections and islands, all at once, and compacts what is left.
-    pub(crate) fn without_artifacts(mut self, rules: &Rules, pass: usize) -> Self {
+    /// Removes some unitigs, and sets aside those of them that are trusted.
+    fn without(mut self, rules: &Rules, goes: impl Fn(Coverage, [EndKind; 2]) -> bool) -> Self {
         let k = self.k;
-        let kinds = self.map_ends(|own, neighbours, branches| {
-            let beyond = neighbours.iter().map(|end| self.unitigs[end.path()].coverage(k));
-            rules.end_kind(own, neighbours.is_empty(), rules.continued(branches.into_iter(), beyond))
-        });
-        let mut left = Vec::new();
-        for (id, unitig) in self.unitigs.into_iter().enumerate() {
+        let kinds = self.map_ends(|own, neighbours, branches| rules.end_kind(own, neighbours.is_empty(), branches));
+        for (id, unitig) in std::mem::take(&mut self.unitigs).into_iter().enumerate() {
             let (coverage, ends) = (unitig.coverage(k), End::both(id).map(|end| kinds[end.index()]));
-            if rules.artifact(coverage, ends, pass).is_none() {
-                left.push(unitig);
-            } else if rules.is_minor_variant(coverage, ends) {
-                self.variants.push(unitig);
+            if !goes(coverage, ends) {
+                self.unitigs.push(unitig);
+            } else if rules.is_trusted(coverage, ends) {
+                self.kept.push((k, unitig));
             }
         }
-        Self { unitigs: with_width!(k, W => unitigs::<W>(&left, k)), ..self }
+        self
     }
 
-    /// The minor variants, as alternates.
-    pub(crate) fn alternates(&self) -> Vec<Contig> {
-        let alternate =
-            |it: &Unitig| Contig { bases: it.bases.clone(), total_count: it.total_count, ..Contig::default() };
-        self.variants.iter().map(alternate).collect()
-    }
-
-    fn subgraph(self, keep: impl Fn(usize, &Unitig) -> bool) -> Self {
-        let kept = self.unitigs.into_iter().enumerate().filter(|(id, unitig)| keep(*id, unitig));
-        Self { unitigs: kept.map(|(_, unitig)| unitig).collect(), ..self }
+    /// Its own unitigs and the kept ones, each with its k.
+    pub(crate) fn all_kept(&self) -> impl Iterator<Item = (usize, &Unitig)> {
+        self.unitigs.iter().map(|unitig| (self.k, unitig)).chain(self.kept.iter().map(|(k, unitig)| (*k, unitig)))
     }
 
     /// Computes a value for each end, and returns the values indexed by [`End::index`]. `value` is given the coverage

@@ -16,8 +16,11 @@ mod evaluation;
 mod gfa;
 mod graph;
 mod junctions;
+mod long_reads;
+mod missing;
 mod output;
 mod pairs;
+mod piles;
 mod reads;
 mod round;
 mod sample;
@@ -26,15 +29,17 @@ mod unitig;
 mod walk;
 
 use thresh_dna::{Spectrum, with_width};
+use thresh_reads::Summary;
 use thresh_rules::pairs::Unusable;
-use thresh_rules::{CENTRE_LENGTH, Options, ReadFacts, RoundSpec, Rules, Series};
+use thresh_rules::{Carrying, Options, ReadFacts, RoundSpec, Rules, Series};
 
 pub use crate::contigs::{Contig, Sequences};
 pub use crate::evaluation::{Evaluation, Record, evaluate, records};
 pub use crate::gfa::gfa;
-pub use crate::graph::{Flags, Links, UnitigGraph};
+pub use crate::graph::{Links, UnitigGraph};
 pub use crate::junctions::End;
 pub use crate::output::{Assembly, Round};
+pub use crate::piles::marks;
 pub use crate::reads::Reads;
 use crate::round::Outcome;
 pub use crate::trim::{trim, trim_mate_pairs};
@@ -42,37 +47,43 @@ pub use crate::unitig::Unitig;
 
 /// Chooses the rounds for reads that need no more trimming.
 pub fn series(reads: &Reads, options: &Options) -> Series {
-    if !options.needs_sample() {
-        let (occurrences, sampled_spectrum) = (&|k| reads.summary.kmers(k), &|_| Spectrum::default());
-        let facts =
-            ReadFacts { reads: reads.summary.reads, pairs: 0, occurrences, sampled_spectrum, variant_pairs: None };
-        return Series::choose(options, &facts);
-    }
-    let Ok(sampled) = Series::of_reads(options, reads.summary.kmers(CENTRE_LENGTH), &sample::PlainSampler(reads));
-    sampled.series
+    sample::with_facts(reads, options, |facts| Series::choose(options, facts))
 }
 
 /// Assembles reads. Every k of `options` must be odd and from 15 to 127.
 pub fn assemble(reads: &Reads, options: &Options) -> Assembly {
     let (given, trimmed) = (&reads.summary, options.trim.then(|| reads.trimmed()));
     let reads = trimmed.as_ref().unwrap_or(reads);
-    let series = series(reads, options);
-    let (mut unusable_pairs, mut mate_pair_percent) = (None, None);
+    sample::with_facts(reads, options, |facts| assemble_trimmed(reads, given, options, facts))
+}
+
+/// `given` are the totals of the reads before they were trimmed.
+fn assemble_trimmed(reads: &Reads, given: &Summary, options: &Options, facts: &ReadFacts) -> Assembly {
+    let series = Series::choose(options, facts);
+    let (mut unusable_pairs, mut distant) = (None, None);
     let with_pairs = series.with_pairs.and_then(|specs| {
-        let mut built = build_graph(reads, options, &specs, true);
+        let mut built = checked_graph(reads, options, facts, &specs, true);
         let contigs = pairs::contigs(&mut built.graph, reads, options, Some(&built.rules))
             .map_err(|reason| unusable_pairs = Some(reason));
-        let (contigs, percent) = contigs.ok()?;
-        mate_pair_percent = percent;
+        let (contigs, counts) = contigs.ok()?;
+        distant = counts;
         Some((contigs, built))
     });
     let ((sequences, mate_libraries), Built { graph, rules, spectrum, rounds }) = with_pairs.unwrap_or_else(|| {
-        let built = build_graph(reads, options, &series.without_pairs, false);
+        let built = checked_graph(reads, options, facts, &series.without_pairs, false);
         let (k, unitigs) = (built.graph.k, built.graph.unitigs.iter().enumerate());
         let contigs = unitigs.map(|(id, unitig)| Contig::of_unitig(id, unitig, k)).collect();
-        let sequences = Sequences { k, contigs, alternates: built.graph.alternates(), scaffolds: None };
+        let sequences = Sequences { k, contigs, alternates: Vec::new(), scaffolds: None };
         let scaffold = |sorted| pairs::scaffold_unitigs(&built.graph, sorted, reads, options, built.rules.copy_tenths);
-        (if options.unitigs { (sequences, Vec::new()) } else { scaffold(sequences.sorted()) }, built)
+        (
+            if options.unitigs {
+                (sequences, Vec::new())
+            } else {
+                let rules = || pairs::rules(&built.graph, reads, options, built.rules.copy_tenths);
+                scaffold(sequences.joined_by(&reads.long, &built.graph, rules).completed(&built.graph).sorted())
+            },
+            built,
+        )
     });
     let scale = rules.depth_scale(reads.summary.bases);
     Assembly {
@@ -87,7 +98,7 @@ pub fn assemble(reads: &Reads, options: &Options) -> Assembly {
         rounds,
         unusable_pairs,
         mate_libraries,
-        mate_pair_percent,
+        distant,
     }
 }
 
@@ -99,20 +110,38 @@ struct Built {
     rounds: Vec<Round>,
 }
 
+/// Builds the graph by the guessed rounds, and once more if it refutes the guess.
+fn checked_graph(reads: &Reads, options: &Options, facts: &ReadFacts, guessed: &[RoundSpec], has_pairs: bool) -> Built {
+    let built = build_graph(reads, options, guessed, has_pairs);
+    if options.unitigs {
+        return built;
+    }
+    let copy_tenths = pairs::rules(&built.graph, reads, options, built.rules.copy_tenths).copy_tenths;
+    let Some(corrected) = Series::corrected(options, facts, guessed, has_pairs, copy_tenths) else { return built };
+    drop(built);
+    build_graph(reads, options, &corrected, has_pairs)
+}
+
 fn build_graph(reads: &Reads, options: &Options, specs: &[RoundSpec], has_pairs: bool) -> Built {
     // Short unitigs can be anchors, so with pairs the length filter waits for the contigs.
-    let options = &Options { min_contig_len: if has_pairs { 0 } else { options.min_contig_len }, ..options.clone() };
-    let run =
-        |spec: RoundSpec, previous: &[_]| with_width!(spec.k, W => round::run::<W>(reads, options, spec, previous));
-    let mut outcome = run(specs[0], &[]);
+    let min_len = if has_pairs { 0 } else { options.min_contig_len };
+    let run = |spec: RoundSpec, previous: &[_]| {
+        let is_last = specs.last() == Some(&spec);
+        let outcome = with_width!(spec.k, W => round::run::<W>(reads, options, spec, has_pairs && is_last, previous));
+        let min_len = is_last.then_some(min_len);
+        let graph = if options.unitigs { outcome.graph } else { outcome.graph.filtered(&outcome.rules, min_len) };
+        Outcome { graph, ..outcome }
+    };
+    let mut outcome = run(specs[0], &specs[0].piling.map_or(Vec::new(), |piling| piles::spelt(reads, piling)));
     let spectrum = outcome.spectrum.clone();
     let mut rounds = Vec::new();
     for &spec in &specs[1..] {
         rounds.push(figures(&outcome));
-        outcome = run(spec, &outcome.graph.unitigs);
-    }
-    if !options.unitigs {
-        outcome.graph = outcome.graph.without_flagged(&outcome.rules, has_pairs);
+        let UnitigGraph { k, unitigs, kept } = outcome.graph;
+        let carrying = Carrying { k, next_k: spec.k, cleans: !options.unitigs };
+        let (carried, left): (Vec<_>, Vec<_>) = unitigs.into_iter().partition(|it| carrying.takes(it.coverage(k)));
+        outcome = run(spec, &carried);
+        outcome.graph.kept.extend(kept.into_iter().chain(left.into_iter().map(|unitig| (k, unitig))));
     }
     rounds.push(figures(&outcome));
     Built { graph: outcome.graph, rules: outcome.rules, spectrum, rounds }
@@ -124,15 +153,15 @@ pub fn join_by_pairs(graph: &mut UnitigGraph, reads: &Reads, options: &Options) 
     Ok(pairs::contigs(graph, reads, options, None)?.0.0)
 }
 
-/// Builds the cleaned graph of a single round at `k`, with all of its unitigs and without minor variants, and returns it
+/// Builds the cleaned graph of a single round at `k`, with all of its unitigs and without any that were set aside, and returns it
 /// with that round's rules.
 pub fn cleaned_graph(reads: &Reads, options: &Options, k: usize) -> (UnitigGraph, Rules) {
     let Outcome { graph, rules, .. } =
-        with_width!(k, W => round::run::<W>(reads, options, RoundSpec::given(options, k), &[]));
-    (UnitigGraph { variants: Vec::new(), ..graph }, rules)
+        with_width!(k, W => round::run::<W>(reads, options, RoundSpec::given(options, k), false, &[]));
+    (UnitigGraph { kept: Vec::new(), ..graph }, rules)
 }
 
-fn figures(Outcome { rules, spectrum, graph }: &Outcome) -> Round {
+fn figures(Outcome { spec, rules, spectrum, graph }: &Outcome) -> Round {
     let solid = spectrum.at_least(rules.min_count);
-    Round { k: rules.k, min_count: rules.min_count, solid, contigs: graph.unitigs.len() as u64 }
+    Round { spec: *spec, k: rules.k, min_count: rules.min_count, solid, contigs: graph.unitigs.len() as u64 }
 }

@@ -7,8 +7,9 @@ use thresh_dna::Spectrum;
 use thresh_files::{Drafts, out};
 use thresh_rules::format::spectrum_tsv;
 use thresh_rules::pairs::Unusable;
+use thresh_rules::pairs::distant::DistantPairs;
 use thresh_rules::pairs::mate_pairs::{MateLibrary, NoMatePairs};
-use thresh_rules::{NoContigs, Options};
+use thresh_rules::{NoContigs, Options, RoundSpec};
 
 /// What every correct run on the same reads and options produces.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -35,13 +36,15 @@ pub struct Assembly {
     pub unusable_pairs: Option<Unusable>,
     /// What was measured of each library of mate pairs, or why it makes no join.
     pub mate_libraries: Vec<Result<MateLibrary, NoMatePairs>>,
-    /// The share of the ordinary pairs that were found to be mate pairs, and were not used.
-    pub mate_pair_percent: Option<u64>,
+    /// The ordinary pairs that were found to lie far apart, if they were left out.
+    pub distant: Option<DistantPairs>,
 }
 
 /// The figures of the round at one value of k.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Round {
+    /// What was decided about it before it began.
+    pub spec: RoundSpec,
     /// The length of its k-mers.
     pub k: usize,
     /// The least count of a solid k-mer, given or chosen.

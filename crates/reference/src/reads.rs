@@ -5,7 +5,14 @@ use std::sync::mpsc;
 
 use parking_lot::Mutex;
 use rayon::prelude::*;
-use thresh_reads::{Batch, BatchBuilder, InputError, ReadFiles, Summary, is_regular_file};
+use thresh_dna::base_of;
+use thresh_reads::{
+    Batch, BatchBuilder, Glued, InputError, JointSample, PackedRead, ReadFiles, Summary, is_regular_file,
+};
+use thresh_rules::Options;
+use thresh_rules::library::{GivenAs, ReadLengths, end_lengths};
+use thresh_rules::long_reads::LongReads;
+use thresh_rules::long_reads::placing::LONGEST_READ;
 
 /// The size of a batch. It is one thread's task, and the thread holds all of its k-mers at once.
 const BATCH_BASES: usize = 1 << 20;
@@ -16,6 +23,8 @@ pub struct Reads {
     /// Which of the batches belong to each library of mate pairs. They come after all others.
     mate_libraries: Vec<Range<usize>>,
     pub(crate) summary: Summary,
+    /// The bases of the long reads, which are in no batch.
+    pub(crate) long: Vec<Vec<u8>>,
 }
 
 impl Reads {
@@ -45,10 +54,13 @@ impl Reads {
         Self::from_batches(batches)
     }
 
-    /// Reads FASTQ and FASTA files, plain or compressed. Each of the first lanes, so many, is a library of mate pairs.
+    /// Reads FASTQ and FASTA files, plain or compressed. `given_as` is asked about each lane by its number.
     ///
     /// Files are read one lane after another. Pipes are read side by side, since one program may be writing to all.
-    pub fn from_files(lanes: &[ReadFiles], mate_libraries: usize) -> Result<Self, InputError> {
+    pub fn from_files(
+        lanes: &[ReadFiles],
+        given_as: impl Fn(usize, &ReadFiles) -> GivenAs,
+    ) -> Result<Self, InputError> {
         let (files, pipes): (Vec<_>, Vec<_>) =
             lanes.iter().cloned().enumerate().partition(|(_, lane)| lane.files().all(|path| is_regular_file(path)));
         let (sender, results) = mpsc::channel();
@@ -64,8 +76,20 @@ impl Reads {
         for (index, result) in results {
             batches[index] = result?;
         }
-        let mut reads = Self::from_batches(batches.drain(mate_libraries..).flatten().collect());
-        batches.into_iter().for_each(|library| reads.add_mate_pairs(Self::from_batches(library)));
+        let (mut ordinary, mut libraries, mut long) = (Vec::new(), Vec::new(), Vec::new());
+        for (lane, batches) in batches.into_iter().enumerate() {
+            match given_as(lane, &lanes[lane]) {
+                GivenAs::Ordinary => ordinary.extend(batches),
+                GivenAs::MatePairs => libraries.push(Self::from_batches(batches)),
+                GivenAs::LongReads => long.extend(batches),
+            }
+        }
+        let mut reads = Self::from_batches(ordinary);
+        libraries.into_iter().for_each(|library| reads.add_mate_pairs(library));
+        if reads.summary.reads == 0 && !long.is_empty() {
+            return Ok(Self::from_batches(long));
+        }
+        reads.add_long_reads(long.iter().flat_map(Batch::reads));
         Ok(reads)
     }
 
@@ -73,7 +97,39 @@ impl Reads {
     pub fn from_batches(batches: Vec<Batch>) -> Self {
         let mut summary = Summary::default();
         batches.iter().for_each(|batch| summary.merge(&batch.summary()));
-        Self { batches, mate_libraries: Vec::new(), summary }
+        Self { batches, mate_libraries: Vec::new(), summary, long: Vec::new() }
+    }
+
+    /// The same reads as a job with these options takes them. BAM and CRAM give pairs whatever the options say.
+    pub fn checked(self, options: &Options) -> Result<Self, Glued> {
+        let mut reads = if options.single {
+            Self { long: self.long, ..Self::from_batches(self.batches.into_iter().map(Batch::unpaired).collect()) }
+        } else {
+            self
+        };
+        reads.take_out_long_reads();
+        let (mut joints, bases) = (JointSample::default(), reads.summary.bases);
+        reads.batches.iter().filter(|_| options.trim).for_each(|batch| joints.add(batch, bases));
+        joints.glued(bases).map_or(Ok(reads), Err)
+    }
+
+    /// Adds long reads, given as letters.
+    pub fn add_long_reads(&mut self, reads: impl IntoIterator<Item = Vec<u8>>) {
+        let bases = |letters: &[u8]| letters.iter().map(|&letter| base_of(letter).unwrap_or(0)).collect();
+        reads.into_iter().for_each(|read| self.long.extend(read.chunks(LONGEST_READ).map(bases)));
+    }
+
+    fn take_out_long_reads(&mut self) {
+        let Summary { reads, pairs, .. } = self.summary;
+        let rule = LongReads::among(pairs, reads - 2 * pairs, self.summary.long_stretches());
+        for number in 0..self.ordinary().len() {
+            let batch = self.batches[number].clone();
+            if let Some(least) = rule.least_len(GivenAs::Ordinary, batch.is_paired()) {
+                self.add_long_reads(batch.reads().filter(|read| read.len() >= least));
+                self.batches[number] = batch.shorter_than(least);
+            }
+        }
+        self.summary = Self::from_batches(self.batches.clone()).summary;
     }
 
     /// Adds some pairs as one library of mate pairs.
@@ -88,6 +144,37 @@ impl Reads {
         &self.batches[..self.mate_libraries.first().map_or(self.batches.len(), |first| first.start)]
     }
 
+    /// The lengths of the ordinary reads.
+    pub(crate) fn ordinary_lengths(&self) -> ReadLengths {
+        let mut lengths = ReadLengths::default();
+        for batch in self.ordinary() {
+            batch
+                .pairs()
+                .for_each(|[one, other]| lengths.add_pair([one.len(), other.len()], one.first_word(), one.bases()));
+            batch.packed_reads().filter(|_| !batch.is_paired()).for_each(|read| lengths.add_single(read.len()));
+        }
+        lengths
+    }
+
+    /// The number of [`Self::ordinary_pairs`].
+    pub(crate) fn count_ordinary_pairs(&self, options: &Options) -> u64 {
+        if options.single { 0 } else { self.ordinary_lengths().pairs_to_use() }
+    }
+
+    /// The pairs that join the unitigs of a graph at this k.
+    pub(crate) fn ordinary_pairs(&self, k: usize) -> Vec<Batch> {
+        let ends = |read: PackedRead| {
+            let run = &read.letters()[read.longest_stretch()];
+            let complement = |letter: &u8| b"TGCA"[b"ACGT".iter().position(|it| it == letter).expect("it is a base")];
+            let [first, second] = end_lengths(run.len(), k);
+            [run[..first].to_vec(), run.iter().rev().take(second).map(complement).collect()]
+        };
+        let (pairs, singles): (Vec<_>, Vec<_>) = self.ordinary().iter().cloned().partition(Batch::is_paired);
+        let lengths = self.ordinary_lengths().with_two_ends();
+        let with_two_ends = singles.iter().flat_map(Batch::packed_reads).filter(|read| lengths.contains(&read.len()));
+        [pairs, Self::from_pairs(with_two_ends.map(ends)).batches].concat()
+    }
+
     /// The batches of each library of mate pairs.
     pub(crate) fn mate_libraries(&self) -> impl Iterator<Item = &[Batch]> {
         self.mate_libraries.iter().map(|range| &self.batches[range.clone()])
@@ -98,7 +185,7 @@ impl Reads {
         for library in self.mate_libraries() {
             reads.add_mate_pairs(Self::from_batches(library.par_iter().map(crate::trim_mate_pairs).collect()));
         }
-        reads
+        Self { long: self.long.clone(), ..reads }
     }
 }
 

@@ -12,22 +12,29 @@ use crate::walk::{CountedKmer, Piece, unitigs};
 
 /// What a round has found.
 pub struct Outcome {
+    pub spec: RoundSpec,
     pub rules: Rules,
     pub spectrum: Spectrum,
     pub graph: UnitigGraph,
 }
 
 /// Builds the graph and, unless plain unitigs are wanted, cleans it. `previous` are the unitigs of the round before.
-pub fn run<const W: usize>(reads: &Reads, options: &Options, spec: RoundSpec, previous: &[Unitig]) -> Outcome {
+pub fn run<const W: usize>(
+    reads: &Reads,
+    options: &Options,
+    spec: RoundSpec,
+    has_pairs: bool,
+    previous: &[Unitig],
+) -> Outcome {
     let k = spec.k;
     let counts = Counts::<W>::of(reads, k);
     let spectrum = counts.spectrum();
-    let rules = Rules::of_round(options, spec, &spectrum);
+    let rules = Rules { has_pairs, ..Rules::of_round(spec, &spectrum) };
     let table = Table { rules, counts, carried: carried_kmers(previous, k) };
     let kmers = table.graph_kmers();
     // If nothing is to be rescued, the counts are dropped here, so that compaction can use their memory.
     let table = (!options.unitigs).then_some(table);
-    let mut graph = UnitigGraph { k, unitigs: unitigs(&kmers, k), variants: Vec::new() };
+    let mut graph = UnitigGraph { k, unitigs: unitigs(&kmers, k), kept: Vec::new() };
     drop(kmers);
     if let Some(table) = table {
         graph.unitigs = rescue(graph.unitigs, &table);
@@ -39,7 +46,7 @@ pub fn run<const W: usize>(reads: &Reads, options: &Options, spec: RoundSpec, pr
             }
         }
     }
-    Outcome { rules, spectrum, graph }
+    Outcome { spec, rules, spectrum, graph }
 }
 
 /// Says how often any k-mer was read, and whether it is carried from the previous round.
@@ -59,11 +66,16 @@ fn carried_kmers<const W: usize>(contigs: &[Unitig], k: usize) -> Vec<Kmer<W>> {
 }
 
 impl<const W: usize> Table<W> {
+    fn counted(&self, kmer: Kmer<W>, count: u64) -> CountedKmer<W> {
+        let rarer_strand = self.counts.rarer_strand(kmer);
+        CountedKmer { kmer, count, rarer_strand, is_carried: self.carried.binary_search(&kmer).is_ok() }
+    }
+
     /// The k-mers that are solid or carried, each once.
     fn graph_kmers(&self) -> Vec<CountedKmer<W>> {
         let is_solid = |counted: &CountedKmer<W>| counted.count >= self.rules.min_count;
-        let in_reads = self.counts.iter().map(|(kmer, count)| CountedKmer { kmer, count });
-        let carried = self.carried.iter().map(|&kmer| CountedKmer { kmer, count: self.counts.get(kmer) });
+        let in_reads = self.counts.iter().map(|(kmer, count)| self.counted(kmer, count));
+        let carried = self.carried.iter().map(|&kmer| self.counted(kmer, self.counts.get(kmer)));
         in_reads.filter(is_solid).chain(carried.filter(|counted| !is_solid(counted))).collect()
     }
 
@@ -88,7 +100,12 @@ impl<const W: usize> Table<W> {
             match self.rules.rescue_step(&self.after(kmer), taken.len()) {
                 RescueStep::Take { base, count } => {
                     kmer = kmer.successor(base, self.rules.k);
-                    taken.push(CountedKmer { kmer: kmer.canonical(self.rules.k), count });
+                    taken.push(CountedKmer {
+                        kmer: kmer.canonical(self.rules.k),
+                        count,
+                        rarer_strand: 0,
+                        is_carried: false,
+                    });
                 }
                 RescueStep::Bridge => return taken,
                 RescueStep::Stop => return Vec::new(),

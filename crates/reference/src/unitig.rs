@@ -1,7 +1,7 @@
 //! Unitigs as plain vectors of bases, and the canonical form of a cycle.
 
 use thresh_dna::{Kmer, LETTERS};
-use thresh_rules::pairs::PairRules;
+use thresh_rules::pairs::{DepthSurvey, PairRules};
 use thresh_rules::table::SHORTEST_CIRCLE;
 use thresh_rules::{Coverage, sort_key};
 
@@ -22,6 +22,12 @@ pub struct Unitig {
     pub bases: Vec<u8>,
     /// The sum of the counts of its k-mers.
     pub total_count: u64,
+    /// The sum of their counts on the strand that has fewer.
+    pub rarer_count: u64,
+    /// See [`Coverage::balanced_count`].
+    pub balanced_count: u32,
+    /// See [`Coverage::is_carried`].
+    pub is_carried: bool,
     /// Whether alleles have been merged in it.
     pub has_alleles: bool,
 }
@@ -35,12 +41,24 @@ impl Unitig {
         Coverage {
             kmers: (self.bases.len() + 1 - k) as u64,
             total_count: self.total_count,
+            balanced_count: self.balanced_count,
+            is_carried: self.is_carried,
+            is_lopsided: Coverage::are_lopsided(self.total_count, self.rarer_count),
             has_alleles: self.has_alleles,
         }
     }
 
     pub(crate) fn gc_bases(&self) -> u64 {
         self.bases.iter().filter(|&&base| b"CG".contains(&LETTERS[usize::from(base)])).count() as u64
+    }
+
+    pub(crate) fn add_to(&self, survey: &mut DepthSurvey, k: usize) {
+        let (junction, later) = self.bases.split_at(k - 1);
+        if self.bases.ends_with(junction) {
+            survey.add_loop(self.coverage(k), Self { bases: later.to_vec(), ..Self::default() }.gc_bases(), k);
+        } else {
+            survey.add(self.coverage(k), self.gc_bases(), k);
+        }
     }
 
     /// The coverage without GC bias.
@@ -72,6 +90,9 @@ impl Unitig {
         assert_eq!(self.bases[self.bases.len() - overlap..], next.bases[..overlap]);
         self.bases.extend(&next.bases[overlap..]);
         self.total_count += next.total_count;
+        self.balanced_count = self.balanced_count.max(next.balanced_count);
+        self.is_carried |= next.is_carried;
+        self.rarer_count += next.rarer_count;
         self.has_alleles |= next.has_alleles;
     }
 

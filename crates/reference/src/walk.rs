@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use rayon::prelude::*;
 use thresh_dna::Kmer;
 use thresh_rules::sort_key;
+use thresh_rules::trusted::balanced_count;
 
 use crate::junctions::{End, EndAtJunction, Junctions};
 use crate::unitig::Unitig;
@@ -25,6 +26,9 @@ pub trait Piece<const W: usize>: Sync {
 pub struct CountedKmer<const W: usize> {
     pub kmer: Kmer<W>,
     pub count: u64,
+    /// Its count on the strand that has fewer.
+    pub rarer_strand: u64,
+    pub is_carried: bool,
 }
 
 impl<const W: usize> Piece<W> for CountedKmer<W> {
@@ -37,6 +41,9 @@ impl<const W: usize> Piece<W> for CountedKmer<W> {
         let overlap = walk.bases.len().min(k - 1);
         walk.bases.extend((overlap..k).map(|at| kmer.base(at)));
         walk.total_count += self.count;
+        walk.is_carried |= self.is_carried;
+        walk.balanced_count = walk.balanced_count.max(balanced_count(self.count, self.rarer_strand));
+        walk.rarer_count += self.rarer_strand;
     }
 }
 

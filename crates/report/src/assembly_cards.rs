@@ -1,21 +1,21 @@
 //! The first sections of the page, which show whether the assembly is good and what the reads were like.
 
 use crate::html::{card, table};
-use crate::text::{self, exact, percent};
-use crate::{COMPLETENESS_K, Measurements, Run, assembly_plots, plots};
+use crate::text::{exact, percent, sentence};
+use crate::{COMPLETENESS_K, Measurements, Run, assembly_plots, libraries, plots};
 
 /// The cards on the contigs.
 pub fn assembly(run: &Run, measurements: &Measurements) -> String {
     if run.contigs == 0 {
         return card("Contig lengths", "There are no contigs. Try a lower -k, --min-count or --min-contig-len.", "");
     }
-    [lengths(run), cumulative_length(run), completeness(run, measurements), depth_against_gc(run, measurements)]
-        .concat()
+    [lengths(run), cumulative_length(run), completeness(run, measurements), depth_against_gc(measurements)].concat()
 }
 
 /// The cards on the reads.
 pub fn reads(run: &Run, measurements: &Measurements) -> String {
-    [inserts(run), trimming(run), spectra(run, measurements)].concat()
+    let long_reads = run.long_reads.map(|it| card("Long reads", &sentence(&it.describe()), "")).unwrap_or_default();
+    [libraries::cards(&run.libraries), long_reads, trimming(run), spectra(run, measurements)].concat()
 }
 
 fn lengths(run: &Run) -> String {
@@ -46,23 +46,14 @@ fn completeness(run: &Run, measurements: &Measurements) -> String {
         false => "Grey on the far left is errors. In the main peak it is lost sequence.",
     };
     let note = format!("A sample of the {COMPLETENESS_K}-mers. {}{grey}", found.unwrap_or_default());
-    card(title, &note, &assembly_plots::kmers_in_contigs(&measurements.sampled_kmers, run.depth(COMPLETENESS_K)))
+    card(title, &note, &assembly_plots::kmers_in_contigs(&measurements.sampled_kmers, run.usual_count(measurements)))
 }
 
-fn depth_against_gc(run: &Run, measurements: &Measurements) -> String {
+fn depth_against_gc(measurements: &Measurements) -> String {
     let note = "Strong colour means many bases. One genome makes one cloud, with repeats above it. Organelles lie far \
                 above, and contaminants usually to one side.";
-    let copy_depth = run.rounds.last().and_then(|round| run.depth(round.k));
+    let copy_depth = measurements.genome.map(|it| it.copy_depth);
     card("Depth against GC content", note, &assembly_plots::depth_against_gc(&measurements.depths, copy_depth))
-}
-
-fn inserts(run: &Run) -> String {
-    match &run.pairing {
-        Some(pairing) => {
-            card("Insert sizes", &text::sentence(&pairing.describe_inserts()), &assembly_plots::inserts(pairing))
-        }
-        None => card("Insert sizes", "No pairs were used.", ""),
-    }
 }
 
 fn trimming(run: &Run) -> String {

@@ -1,15 +1,14 @@
-//! The charts of the contigs and the inserts. Their size in bytes does not grow with the assembly.
+//! The charts of the contigs. Their size in bytes does not grow with the assembly.
 
 use std::collections::BTreeMap;
 
 use crate::chart::{Axis, Chart};
 use crate::measurements::DEPTH_BINS_PER_DOUBLING;
 use crate::plots::{TALL, curve, largest};
-use crate::{ContigDepths, Pairing, Run, SampledKmer, text};
+use crate::{ContigDepths, Run, SampledKmer, text};
 
 /// The k-mers are a sample, so narrower bars would show mostly chance.
 const MOST_KMER_BARS: u32 = 100;
-const INSERT_BAR_WIDTH: u64 = 10;
 
 /// Plots the Nx curve from N0 to N100, and the NGx curve if the genome's size is known.
 pub fn nx(run: &Run) -> String {
@@ -70,13 +69,13 @@ pub fn kmers_in_contigs(kmers: &[SampledKmer], depth: Option<f64>) -> String {
 /// Plots the bases of the contigs as a heat map. Each shade stands for ten times as many bases as the next fainter one.
 pub fn depth_against_gc(depths: &ContigDepths, copy_depth: Option<f64>) -> String {
     let depth_of = |bin: f64| (bin / DEPTH_BINS_PER_DOUBLING).exp2();
-    let deepest = largest(depths.by_gc.keys().map(|&(_, bin)| depth_of(f64::from(bin) + 1.0)));
+    let deepest = largest(depths.0.keys().map(|&(_, bin)| depth_of(f64::from(bin) + 1.0)));
     let y = Axis::logarithmic(deepest.max(100.0), |depth| text::count(depth) + "×");
     let mut chart = Chart::new("Depth against GC content", TALL, "G and C in the contig", percent_axis(), y);
-    let most = largest(depths.by_gc.values().map(|&bases| bases as f64));
+    let most = largest(depths.0.values().map(|&bases| bases as f64));
     for shade in 1..=4 {
         let cells = depths
-            .by_gc
+            .0
             .iter()
             .filter(|&(_, &bases)| (4.0 - (most / bases as f64).log10()).ceil().max(1.0) == f64::from(shade));
         let corners = |(&(gc, bin), _): (&(u8, u8), _)| {
@@ -85,22 +84,6 @@ pub fn depth_against_gc(depths: &ContigDepths, copy_depth: Option<f64>) -> Strin
         chart.boxes(&format!("solid shade-{shade}"), cells.map(corners));
     }
     copy_depth.inspect(|&depth| chart.level("guide", depth, "one copy"));
-    chart.finish()
-}
-
-/// Plots the histogram of the inserts that were measured.
-pub fn inserts(pairing: &Pairing) -> String {
-    let mut bars = BTreeMap::<u64, f64>::new();
-    for &(size, reads) in &pairing.insert_sizes {
-        *bars.entry(size - size % INSERT_BAR_WIDTH).or_default() += reads as f64;
-    }
-    let end = pairing.longest_insert * 5 / 4;
-    let y = Axis::linear(1.1 * largest(bars.values().copied()), text::count);
-    let mut chart = Chart::new("Insert sizes", TALL, "insert size", Axis::linear(end as f64, text::bases), y);
-    let bar =
-        |(&size, &reads): (&u64, &f64)| [(size as f64, 0.0), (size as f64 + 0.88 * INSERT_BAR_WIDTH as f64, reads)];
-    chart.boxes("solid", bars.range(..end).map(bar));
-    chart.mark("guide", pairing.median_insert as f64, &format!("median {}", pairing.median_insert));
     chart.finish()
 }
 

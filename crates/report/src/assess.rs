@@ -1,17 +1,18 @@
-//! Judges a finished assembly: makes the estimates, and warns of what is poor about it, with what to try.
+//! Judges a finished assembly: warns of what is poor about it and about its reads, with what to try.
 
-use thresh_rules::{GenomeProfile, Haplotypes};
-
-use crate::estimate::GREATEST_GOOD_ERROR_RATE;
-use crate::measurements::DeepShare;
-use crate::sample_warnings::LEAST_FOREIGN_SHARE;
+use crate::sample_warnings::{has_thin_contaminant, sample_warnings};
+use crate::sampled_kmers::{completeness, has_minor_variants, unassembled_share, usual_count};
 use crate::text::{self, exact, percent, rounded};
-use crate::{Estimate, Measurements, Run};
+use crate::{COMPLETENESS_K, Estimate, Measurements, Run};
 
+/// Illumina's reads have a few errors in a thousand bases.
+const GREATEST_GOOD_ERROR_RATE: f64 = 0.01;
+/// With less coverage, only repeats stand clear of the errors, and they pass for the genome.
+const LEAST_MEASURED_COVERAGE: f64 = 5.0;
 /// With less coverage than this, gaps between reads break contigs more often than repeats do.
 const LEAST_GOOD_COVERAGE: f64 = 15.0;
 /// The sizes of a sound assembly, as shares of the genome. Short reads always miss some satellites and young repeats.
-pub(crate) const GOOD_SIZES: std::ops::RangeInclusive<f64> = 0.8..=1.25;
+const GOOD_SIZES: std::ops::RangeInclusive<f64> = 0.8..=1.25;
 /// No short-read sequencer gives longer reads, even with overlapping mates merged.
 const LONGEST_SHORT_READ: f64 = 600.0;
 /// A few long sequences among the reads are not worth a warning.
@@ -29,34 +30,40 @@ const LEAST_GOOD_DEPTH: f64 = 4.0;
 /// A k is too small if one that is greater by so much would still have [`AMPLE_DEPTH`].
 const WORTHWHILE_RISE: usize = 30;
 const AMPLE_DEPTH: f64 = 10.0;
+const SECOND_INDIVIDUAL: &str = "the reads look like a mixture of related individuals, or come from an autopolyploid: most \
+    variants are carried by 15% to 30% of the reads rather than by half; check for samples that were pooled or swapped";
 
 impl Run {
     /// Fills in the estimates and the completeness, and adds the warnings that they and the contigs call for.
     pub fn assess(&mut self, measurements: &Measurements) {
-        let of_whole_spectrum = || GenomeProfile::of_spectrum(self.rounds.first()?.k, &measurements.spectrum, None);
-        let profile = if self.options.needs_sample() { measurements.profile } else { of_whole_spectrum() };
-        self.estimate = profile.and_then(|profile| self.estimate_from(&profile, measurements, None));
-        self.kmer_completeness = measurements.completeness();
+        let Measurements { genome, sampled_kmers, rare_kmers, .. } = measurements;
+        let measured = genome.map(|genome| (genome, Estimate::of(&genome, self.trimmed_bases())));
+        let genome;
+        (genome, self.estimate) = measured.filter(|it| it.1.coverage >= LEAST_MEASURED_COVERAGE).unzip();
+        let usual = self.usual_count(measurements);
+        let unassembled = usual.map_or(0.0, |usual| unassembled_share(sampled_kmers, usual));
+        self.kmer_completeness = genome.zip(usual).and_then(|(genome, usual)| {
+            completeness(sampled_kmers, usual, &genome, has_thin_contaminant(&genome, unassembled))
+        });
         // Exact unitigs are not meant to be an assembly of the genome.
         if self.options.unitigs {
-            self.warnings.extend((profile.is_none() && self.options.min_count.is_none()).then(|| {
+            self.warnings.extend((genome.is_none() && self.options.min_count.is_none()).then(|| {
                 "the k-mer spectrum has no peak, so --min-count auto took the least threshold, and errors that are seen twice \
                  are in the unitigs; give --min-count if the reads are deep"
                     .to_owned()
             }));
             return;
         }
-        if let Some(profile) = profile {
-            self.warnings.extend(self.sample_warnings(&profile, measurements));
-            let pieces = self.copy_depth(&profile).and_then(|it| measurements.depths.least_depth_of_pieces(it));
-            let without_pieces = self.estimate_from(&profile, measurements, pieces);
-            self.warnings.extend(without_pieces.and_then(|it| self.doubt_of_pieces(it)));
-            self.warnings.extend(self.without_thinner_genome(&profile, measurements).and_then(|it| {
-                self.doubt_of_contaminant(it.contaminant?, self.estimate_from(&it, measurements, None)?)
-            }));
-        }
-        if let (Some(estimate), Some(size)) = (&mut self.estimate, self.options.genome_size) {
-            estimate.genome_size = size;
+        self.warnings.extend(rare_kmers.share_given_twice().map(given_twice));
+        if let (Some(genome), Some(estimate)) = (genome, &mut self.estimate) {
+            self.warnings.extend(sample_warnings(&genome, unassembled, estimate.coverage, &self.options));
+            // The errors of noisy reads recur often enough to pass for such variants.
+            if genome.error_rate <= GREATEST_GOOD_ERROR_RATE
+                && usual.is_some_and(|it| has_minor_variants(sampled_kmers, it))
+            {
+                self.warnings.push(SECOND_INDIVIDUAL.to_owned());
+            }
+            estimate.genome_size = self.options.genome_size.unwrap_or(estimate.genome_size);
         }
         let causes = [
             self.long_reads(measurements.long_reads),
@@ -72,38 +79,9 @@ impl Run {
         self.warnings.extend(self.no_pairs(measurements.may_have_overlooked_mates).into_iter().chain(effect));
     }
 
-    /// The mean count to expect of a single-copy k-mer in the contigs.
-    fn copy_depth(&self, profile: &GenomeProfile) -> Option<f64> {
-        Some(Estimate::of(profile, self.trimmed_bases()).depth(self.rounds.last()?.k, self.read_length()))
-    }
-
-    /// The profile without what the contigs suggest is a contaminant. Haplotypes that are written apart are thinner too.
-    fn without_thinner_genome(&self, profile: &GenomeProfile, measurements: &Measurements) -> Option<GenomeProfile> {
-        let is_named = profile.contaminant.is_some_and(|it| it.share >= LEAST_FOREIGN_SHARE);
-        if is_named || self.options.haplotypes == Haplotypes::Keep {
-            return None;
-        }
-        measurements.depths.without_thinner_genome(profile, self.copy_depth(profile)?)
-    }
-
-    fn estimate_from(
-        &self,
-        profile: &GenomeProfile,
-        measurements: &Measurements,
-        pieces: Option<u64>,
-    ) -> Option<Estimate> {
-        let estimate = Estimate::of(profile, self.trimmed_bases());
-        let DeepShare { deep_bases, deep_copies, other_copies } =
-            measurements.depths.deep_share(self.copy_depth(profile)?, profile.size, pieces);
-        Some(if deep_copies < profile.size / 2.0 {
-            Estimate { genome_size: (profile.size - deep_copies) as u64, ..estimate }
-        } else if other_copies >= deep_bases / 10.0 {
-            // What is left of the size is then too uncertain, and the other contigs say more.
-            Estimate { genome_size: other_copies as u64, ..estimate }
-        } else {
-            // The deep contigs are the genome, and the peak that was profiled is that of their errors.
-            Estimate { genome_size: deep_bases as u64, coverage: self.trimmed_bases() as f64 / deep_bases, ..estimate }
-        })
+    /// The count that a sampled k-mer of one copy usually has.
+    pub(crate) fn usual_count(&self, measurements: &Measurements) -> Option<f64> {
+        usual_count(&measurements.sampled_kmers, self.depth(COMPLETENESS_K)?)
     }
 
     fn trimmed_bases(&self) -> u64 {
@@ -116,9 +94,10 @@ impl Run {
         self.trimmed_bases() as f64 / reads.max(1) as f64
     }
 
-    /// The mean count to expect of a single-copy k-mer.
+    /// Predicts the mean count of a single-copy k-mer at any k. That is good enough for advice, but no figure follows from it.
     pub(crate) fn depth(&self, k: usize) -> Option<f64> {
-        Some(self.estimate?.depth(k, self.read_length()))
+        let Estimate { coverage, error_rate, .. } = self.estimate?;
+        Some(coverage * (1.0 - (k - 1) as f64 / self.read_length()).max(0.0) * (1.0 - error_rate).powi(k as i32))
     }
 
     /// The length of the contigs as a share of the estimated genome.
@@ -130,8 +109,8 @@ impl Run {
         let (length, share) = (bases as f64 / reads as f64, bases as f64 / self.job.bases as f64);
         (length > LONGEST_SHORT_READ && share >= LEAST_LONG_SHARE).then(|| {
             format!(
-                "{} of the bases are in long reads, of {} on average; thresh is made for short reads, and only counts the \
-                 k-mers of long ones; try an assembler for long reads, such as hifiasm or Flye",
+                "{} of the bases are in long reads, of {} on average; their k-mers were only counted; give them with \
+                 --long-reads beside short reads, or try an assembler for long reads, such as hifiasm or Flye",
                 percent(share),
                 text::bases(length)
             )
@@ -196,7 +175,7 @@ impl Run {
                  or begin with a smaller k"
             ));
         }
-        (greater <= 127 && self.depth(greater)? >= AMPLE_DEPTH && self.n50 < MODEST_N50).then(|| {
+        (greater <= thresh_dna::GREATEST_K && self.depth(greater)? >= AMPLE_DEPTH && self.n50 < MODEST_N50).then(|| {
             format!(
                 "k={last} is too small for these reads, whose coverage allows a k of {greater} or more that would tell \
                  more repeats apart; leave out -k"
@@ -256,4 +235,12 @@ impl Run {
             "the likely cause is repeats longer than the inserts, which only longer inserts or long reads can resolve"
         }
     }
+}
+
+fn given_twice(share: f64) -> String {
+    format!(
+        "about {} of the reads were given twice, since their errors occur twice; check that the input does not hold raw \
+         files beside trimmed ones, or plain files beside compressed copies",
+        percent(share)
+    )
 }

@@ -1,10 +1,7 @@
-//! The estimates of the genome and the reads, as `run.json` gives them. They follow from the [`GenomeProfile`].
+//! The estimates of the genome and the reads, as `run.json` gives them. They are those of the measured [`Genome`].
 
 use serde::{Deserialize, Serialize, Serializer};
-use thresh_rules::GenomeProfile;
-
-/// Illumina's reads have a few errors in a thousand bases.
-pub(crate) const GREATEST_GOOD_ERROR_RATE: f64 = 0.01;
+use thresh_rules::measure::Genome;
 
 /// What the k-mers say of the genome and the reads.
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
@@ -24,20 +21,9 @@ pub struct Estimate {
 }
 
 impl Estimate {
-    /// The estimates for reads that hold `bases`. Organelles still count towards the size.
-    pub(crate) fn of(profile: &GenomeProfile, bases: u64) -> Self {
-        let &GenomeProfile { size, heterozygosity, error_rate, .. } = profile;
-        Self {
-            genome_size: size as u64,
-            heterozygosity,
-            coverage: bases as f64 * profile.share_of_reads() / size,
-            error_rate,
-        }
-    }
-
-    /// The mean count to expect of a single-copy k-mer, in reads of some length.
-    pub(crate) fn depth(&self, k: usize, read_length: f64) -> f64 {
-        self.coverage * (1.0 - (k - 1) as f64 / read_length).max(0.0) * (1.0 - self.error_rate).powi(k as i32)
+    /// The estimates for reads that hold so many `bases`.
+    pub(crate) fn of(&Genome { size, heterozygosity, error_rate, share_of_reads, .. }: &Genome, bases: u64) -> Self {
+        Self { genome_size: size as u64, heterozygosity, coverage: bases as f64 * share_of_reads / size, error_rate }
     }
 
     /// Writes the four fields, as nulls if there is no estimate, so that `run.json` always has the same fields.

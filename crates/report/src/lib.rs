@@ -14,12 +14,15 @@ mod evaluation;
 mod html;
 mod job;
 mod job_cards;
+mod libraries;
+mod long_reads;
 mod measurements;
 mod multiqc;
 mod page;
 mod plots;
 mod run;
 mod sample_warnings;
+mod sampled_kmers;
 mod summary;
 mod text;
 mod trimming;
@@ -29,20 +32,28 @@ use std::path::Path;
 pub use estimate::Estimate;
 pub use evaluation::{Discrepancies, EVALUATION_FILES, EvaluatedAssembly, Evaluation, Figures, render_evaluation};
 pub use job::{Fault, Job, NodeLoad, PhaseTime};
-pub use measurements::{COMPLETENESS_K, ContigDepths, Measurements, RareKmers, SampledKmer};
-pub use run::{MatePairs, Pairing, Round, Run};
+pub use libraries::{Library, LibraryInserts, MatePairs, UsedFor};
+pub use long_reads::LongReadUse;
+pub use measurements::{ContigDepths, Measurements, RareKmers};
+pub use run::{Pairing, Round, Run};
+pub use sampled_kmers::{COMPLETENESS_K, SampledKmer};
 pub use trimming::Trimming;
 
 /// The names of the reports: for programs, for people, and for MultiQC.
 pub const FILES: [&str; 3] = ["run.json", "report.html", "thresh_mqc.json"];
 
 /// The name and text of each report on the assembly in `out_dir`.
-pub fn render(out_dir: &Path, run: &Run, measurements: &Measurements) -> Vec<(&'static str, String)> {
+pub fn render(
+    out_dir: &Path,
+    job_name: Option<&str>,
+    run: &Run,
+    measurements: &Measurements,
+) -> Vec<(&'static str, String)> {
     let name = text::sample_name(out_dir);
     let texts = [
         serde_json::to_string_pretty(run).expect("a run is plain data"),
         page::page(&name, run, measurements),
-        format!("{:#}", multiqc::table(&name, run)),
+        format!("{:#}", multiqc::table(out_dir, job_name, run)),
     ];
     FILES.into_iter().zip(texts.map(|text| text + "\n")).collect()
 }

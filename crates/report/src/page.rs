@@ -89,11 +89,7 @@ fn key_figures(run: &Run) -> [(&'static str, Option<String>); 8] {
 /// The warnings or their absence, and what was done with alleles.
 fn verdict(run: &Run) -> String {
     let haplotypes = run.pairing.as_ref().map(|pairing| pairing.describe_haplotypes(run.options.haplotypes));
-    let lines = haplotypes
-        .into_iter()
-        .chain(run.describe_alternates())
-        .chain(run.describe_mate_pairs())
-        .chain(run.describe_scaffolds());
+    let lines = haplotypes.into_iter().chain(run.describe_alternates()).chain(run.describe_scaffolds());
     let size = |share| format!(" The contigs add up to {} of the estimated genome.", percent(share));
     verdict_box(&run.warnings, &run.share_of_genome().map(size).unwrap_or_default(), lines)
 }

@@ -2,9 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use thresh_rules::Options;
-use thresh_rules::pairs::mate_pairs::MateLibrary;
 
-use crate::{Estimate, Job, Trimming};
+use crate::{Estimate, Job, Library, LongReadUse, MatePairs, Trimming};
 
 /// The options and results of a finished assembly. The k-mer totals are those of the first round.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -26,10 +25,14 @@ pub struct Run {
     pub rounds: Vec<Round>,
     /// The k of lookups, in a job that serves them. It is that of the first round, unless the pairs have proved unusable since.
     pub lookup_k: Option<usize>,
+    /// The libraries of reads. Plain unitigs are made without measuring any.
+    pub libraries: Vec<Library>,
     /// What the pairs have shown and done, if they were used.
     pub pairing: Option<Pairing>,
     /// The libraries of mate pairs that were used.
     pub mate_pairs: Vec<MatePairs>,
+    /// The long reads, if there were any. The other totals of the reads leave them out.
+    pub long_reads: Option<LongReadUse>,
     /// What the user should know about the input or the result. A healthy run has none.
     pub warnings: Vec<String>,
     /// Contigs written.
@@ -82,7 +85,7 @@ pub struct Round {
     pub contigs: u64,
 }
 
-/// The library of read pairs, and what was done with it.
+/// The ordinary pairs of all libraries together, and what was done with them.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Pairing {
     /// The least insert with which mates were placed. The mates face each other.
@@ -91,6 +94,8 @@ pub struct Pairing {
     pub median_insert: u64,
     /// The greatest insert with which mates were placed.
     pub longest_insert: u64,
+    /// The inserts with which mates were placed. Each library whose inserts stand apart has a range of its own.
+    pub insert_ranges: Vec<[u64; 2]>,
     /// The share of the measured reads that face their mate at a short distance, in percent.
     pub inward_percent: u64,
     /// Each size of insert, with the number of measured reads that have it. Inserts shorter than k are not seen.
@@ -113,28 +118,4 @@ pub struct Pairing {
     pub alleles: u64,
     /// Joins between anchors.
     pub joins: u64,
-}
-
-/// A library of mate pairs, as it was measured in the contigs.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct MatePairs {
-    /// Its two files.
-    pub files: String,
-    /// Whether the mates of its long inserts face `outward` or `inward`.
-    pub orientation: String,
-    /// The median of the long inserts, between the outer ends of the trimmed reads.
-    pub median_insert: u64,
-    /// Their lower and upper quartile.
-    pub quartiles: [u64; 2],
-    /// The share of the measured pairs that are long, in percent. Most others are short and face the other way.
-    pub long_percent: u64,
-}
-
-impl MatePairs {
-    /// Takes the figures of the library in these files.
-    pub fn of(files: &str, library: &MateLibrary) -> Self {
-        let MateLibrary { quartiles: [lower, median_insert, upper], faces_outwards, long_percent, .. } = *library;
-        let orientation = if faces_outwards { "outward" } else { "inward" }.to_owned();
-        Self { files: files.to_owned(), orientation, median_insert, quartiles: [lower, upper], long_percent }
-    }
 }

@@ -2,9 +2,8 @@
 
 use thresh_rules::Haplotypes;
 
-use crate::sample_warnings::size_option;
-use crate::text::{self, exact, plural, rounded};
-use crate::{Estimate, Job, MatePairs, Pairing, Run};
+use crate::text::{self, exact, plural, rounded, size_option};
+use crate::{Estimate, Job, Pairing, Run, libraries};
 
 /// A lower estimate may be noise.
 const LEAST_HETEROZYGOSITY: f64 = 0.001;
@@ -14,18 +13,18 @@ impl Run {
     pub fn summary(&self) -> Vec<String> {
         let pairing = self.pairing.as_ref();
         let lines = [
-            Some(self.describe_reads()),
             pairing.map(Pairing::describe_inserts),
             pairing.map(|pairing| pairing.describe_haplotypes(self.options.haplotypes)),
+            self.long_reads.map(|reads| format!("long reads: {}", reads.describe())),
             Some(self.describe_genome()),
             self.doubt_of_haplotypes(),
             Some(self.describe_contigs()),
-            self.describe_mate_pairs(),
             self.describe_scaffolds(),
             self.describe_alternates(),
             Some(self.job.describe_resources()),
         ];
-        lines.into_iter().flatten().collect()
+        let reads = std::iter::once(self.describe_reads()).chain(libraries::lines(&self.libraries));
+        reads.chain(lines.into_iter().flatten()).collect()
     }
 
     fn describe_reads(&self) -> String {
@@ -54,10 +53,8 @@ impl Run {
 
     /// The reads of any heterozygous sample are also those of a polyploid. That is seldom worth a warning, but always true.
     fn doubt_of_haplotypes(&self) -> Option<String> {
-        let has_collapsed = self.pairing.as_ref().is_some_and(|it| it.collapsed_alleles);
-        let is_in_doubt = |it: &Estimate| {
-            self.options.genome_size.is_none() && (has_collapsed || it.heterozygosity >= LEAST_HETEROZYGOSITY)
-        };
+        let is_in_doubt =
+            |it: &Estimate| self.options.genome_size.is_none() && it.heterozygosity >= LEAST_HETEROZYGOSITY;
         let option = size_option(2.0 * self.estimate.filter(is_in_doubt)?.genome_size as f64);
         Some(format!(
             "ploidy: k-mers cannot tell haplotypes from close subgenomes; if these are subgenomes, give {option}"
@@ -76,15 +73,6 @@ impl Run {
             exact(self.longest_contig),
             self.kmer_completeness.map(completeness).unwrap_or_default(),
         )
-    }
-
-    /// Says what was measured of each library of mate pairs, if there are any.
-    pub(crate) fn describe_mate_pairs(&self) -> Option<String> {
-        let describe = |MatePairs { orientation, median_insert, long_percent, .. }: &MatePairs| {
-            format!("{long_percent}% face {orientation}s, with a median insert of {} bp", exact(*median_insert))
-        };
-        let libraries: Vec<_> = self.mate_pairs.iter().map(describe).collect();
-        (!libraries.is_empty()).then(|| format!("mate pairs: {}", libraries.join("; in the next library, ")))
     }
 
     /// Says what ordering the contigs has gained, if pairs were used.
@@ -121,12 +109,11 @@ impl Job {
 }
 
 impl Pairing {
-    pub(crate) fn describe_inserts(&self) -> String {
+    fn describe_inserts(&self) -> String {
+        let ranges = self.insert_ranges.iter().map(|[shortest, longest]| format!("{shortest} to {longest}"));
         format!(
-            "inserts: median {} bp, nearly all from {} to {}; {}% of the mates face each other (FR); the pairs made {}",
-            self.median_insert,
-            self.shortest_insert,
-            self.longest_insert,
+            "inserts: mates were placed with inserts of {} bp; {}% of them face each other (FR); the pairs made {}",
+            Vec::from_iter(ranges).join(" or "),
             self.inward_percent,
             plural(self.joins as usize, "join"),
         )

@@ -44,6 +44,11 @@ pub fn bases(value: f64) -> String {
     scaled(value, &[" bp", " kb", " Mb", " Gb", " Tb"])
 }
 
+/// The option by which a user gives this size of a genome.
+pub fn size_option(size: f64) -> String {
+    format!("--genome-size {}", bases(size).replace(' ', "").trim_end_matches(['b', 'p']))
+}
+
 /// Formats a size in bytes with decimal prefixes, as in `1.5 MB`.
 pub fn bytes(value: f64) -> String {
     scaled(value, &[" B", " kB", " MB", " GB", " TB"])

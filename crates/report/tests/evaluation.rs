@@ -83,6 +83,18 @@ fn collapsed_repeats_are_told_from_an_organelle() {
 }
 
 #[test]
+fn stretches_that_are_read_thinly_count_fully_towards_the_size() {
+    let (mut assembly, mut reads) = sample(70_000, 45.0, None, 10);
+    for (coverage, seed) in [(25.0, 11), (15.0, 12), (10.0, 13)] {
+        let (stretch, more) = sample(10_000, coverage, None, seed);
+        assembly.extend(stretch);
+        reads.extend(more);
+    }
+    let size = evaluate(&reads, &[&assembly]).0.estimated_genome_size.unwrap();
+    assert!(size.abs_diff(100_000) < 4000, "{size}");
+}
+
+#[test]
 fn the_other_haplotype_is_neither_missing_nor_duplicated() {
     // In the second sample the peak of the alleles is the taller one by far.
     for (divergence, own_kilobases) in [(0.005, 10), (0.025, 41)] {
@@ -135,9 +147,12 @@ fn close_subgenomes_are_not_duplicated_although_the_peak_that_they_share_is_the_
 
 #[test]
 fn an_assembly_that_is_far_deeper_than_the_peak_gets_a_warning() {
-    let ((_, mut reads), (deep, more)) = (sample(50_000, 20.0, None, 8), sample(2_000, 400.0, None, 9));
+    let ((genome, mut reads), (mut deep, more)) = (sample(50_000, 20.0, None, 8), sample(2_000, 400.0, None, 9));
     reads.extend(more);
-    let warnings = evaluate(&reads, &[&deep]).0.warnings;
+    // The few k-mers that it has twice say nothing of the genome's ploidy.
+    deep.extend([genome[0][9000..9100].to_vec(), genome[0][9000..9100].to_vec()]);
+    let Evaluation { warnings, single_copy_depth, .. } = evaluate(&reads, &[&deep]).0;
+    assert!((15.0..18.0).contains(&single_copy_depth.unwrap()), "{single_copy_depth:?}");
     assert!(matches!(&warnings[..], [only] if only.contains("give --min-count")), "{warnings:?}");
 }
 

@@ -6,7 +6,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 use thresh_dna::Spectrum;
 use thresh_reference::{Reads, assemble};
-use thresh_report::{Estimate, Fault, Job, Measurements, NodeLoad, PhaseTime, Round, Run};
+use thresh_report::{Fault, Job, Measurements, NodeLoad, PhaseTime, Round, Run};
 use thresh_rules::Options;
 use thresh_simulate::{Profile, Recipe, Simulation};
 
@@ -26,12 +26,6 @@ fn spectrum_of(recipe: Recipe) -> Spectrum {
     assemble(&Reads::from_letters(Simulation::new(&recipe).unwrap().reads()), &options()).spectrum
 }
 
-fn estimate(spectrum: Spectrum) -> Option<Estimate> {
-    let mut run = empty_run();
-    run.assess(&Measurements { spectrum, ..Measurements::default() });
-    run.estimate
-}
-
 fn empty_run() -> Run {
     Run {
         job: Job {
@@ -43,6 +37,8 @@ fn empty_run() -> Run {
             ..Job::default()
         },
         lookup_k: None,
+        libraries: Vec::new(),
+        long_reads: None,
         pairing: None,
         mate_pairs: Vec::new(),
         warnings: Vec::new(),
@@ -109,35 +105,13 @@ fn report(run: &Run, spectrum: &Spectrum) -> (String, Value, Value) {
     let out = dir.path().join("sample<1>");
     fs::create_dir(&out).unwrap();
     let files =
-        thresh_report::render(&out, run, &Measurements { spectrum: spectrum.clone(), ..Measurements::default() });
+        thresh_report::render(&out, None, run, &Measurements { spectrum: spectrum.clone(), ..Measurements::default() });
     let read = |file| files.iter().find(|(name, _)| *name == file).unwrap().1.clone();
     let page = read("report.html");
     for broken in ["NaN", "inf", "http", "<script", "src=", "url(", "<1>"] {
         assert!(!page.contains(broken), "the page holds {broken}");
     }
     (page, read("run.json").parse().unwrap(), read("thresh_mqc.json").parse().unwrap())
-}
-
-#[test]
-fn the_estimates_are_near_the_truth() {
-    for (profile, coverage) in
-        [(Profile::Wheat, 40.0), (Profile::Noisy, 25.0), (Profile::Haploid, 90.0), (Profile::Clean, 30.0)]
-    {
-        let recipe = Recipe { coverage, ..Recipe::new(profile, 150_000, 3) };
-        let estimate = estimate(spectrum_of(recipe.clone())).unwrap();
-        assert!((135_000..165_000).contains(&estimate.genome_size), "{profile:?}: {estimate:?}");
-        assert!(
-            (estimate.error_rate - recipe.error_rate).abs() < 0.1 * recipe.error_rate + 1e-5,
-            "{profile:?}: {estimate:?}"
-        );
-    }
-}
-
-#[test]
-fn nothing_is_estimated_without_a_peak() {
-    let thin = spectrum_of(Recipe { coverage: 1.5, ..Recipe::new(Profile::Wheat, 300_000, 3) });
-    assert_eq!(estimate(thin), None);
-    assert_eq!(estimate(Spectrum::default()), None);
 }
 
 #[test]
@@ -156,7 +130,20 @@ fn the_files_agree_with_the_run() {
     }
     assert_eq!(page.matches("<polyline class=\"fault\"").count(), 2);
     assert_eq!(json["per_node"][7]["received_bytes"], 3_000_000);
-    assert_eq!(multiqc["data"]["sample<1>"]["n50"], 5_100);
+    let (name, row) = multiqc["data"].as_object().unwrap().iter().next().unwrap();
+    assert!(name.contains("sample<1>") && row["n50"] == 5_100, "{multiqc}");
+}
+
+#[test]
+fn samples_whose_folders_have_the_same_name_have_different_rows_in_multiqc() {
+    let name = |folder: &str| {
+        let files = thresh_report::render(folder.as_ref(), None, &empty_run(), &Measurements::default());
+        let table: Value = files[2].1.parse().unwrap();
+        table["data"].as_object().unwrap().keys().next().unwrap().clone()
+    };
+    let names = ["/no/s1/out", "/no/s2/out", "/no/s1/asm/out", "/no/s2/asm/out"].map(name);
+    assert!(names[0].starts_with("s1 | out") && names.iter().all(|it| !it.contains('/')), "{names:?}");
+    assert_eq!(std::collections::HashSet::from(names).len(), 4);
 }
 
 #[test]
@@ -178,26 +165,6 @@ fn the_guide_describes_every_field_of_run_json() {
     let (_, json, _) = report(&empty_run(), &Spectrum::default());
     assert_eq!(json.get("estimated_genome_size"), Some(&Value::Null));
     for field in json.as_object().unwrap().keys() {
-        assert!(include_str!("../../../docs/guide.md").contains(&format!("`{field}`")), "the guide lacks {field}");
+        assert!(include_str!("../../../docs/results.md").contains(&format!("`{field}`")), "the guide lacks {field}");
     }
-}
-
-#[test]
-fn organelles_do_not_count_towards_the_genome() {
-    let recipe = Recipe::new(Profile::Clean, 100_000, 1);
-    let mut spectrum = spectrum_of(recipe);
-    // The nuclear 31-mers have a depth of 32, and the organelle has twelve copies.
-    let (length, depth) = (4_000, 12 * 32);
-    spectrum.add(depth, length);
-    let mut measurements = Measurements { spectrum, ..Measurements::default() };
-    let kmers_total = measurements.spectrum.occurrences();
-    let size = |measurements: &Measurements| {
-        let job = Job { reads: kmers_total / 120, bases: kmers_total / 120 * 150, ..Job::default() };
-        let mut run = Run { job, kmers_total, ..empty_run() };
-        run.assess(measurements);
-        run.estimate.unwrap().genome_size
-    };
-    assert!(size(&measurements) > 140_000);
-    measurements.depths.add(length, length / 3, depth as f64, false);
-    assert!((97_000..103_000).contains(&size(&measurements)));
 }

@@ -1,13 +1,41 @@
-//! Where an alternate belongs in the contigs.
+//! What becomes an alternate, and where it belongs in the contigs.
 //!
-//! Whoever sets an alternate aside knows only which unitigs it lies beside. Those [`Origin`]s become a [`Place`] once
-//! the contigs have their names and strands.
+//! Sequence that leaves a graph is set aside, and never deleted. The *kept* unitigs of a round are those that it ends with, and
+//! those that cleaning or the merging of alleles has taken out, unless they hold no [trusted](crate::trusted) k-mer. A unitig
+//! that is carried into the next round is kept there instead, since no carried k-mer is deleted. Each kept k-mer ends in a contig or an alternate:
+//!
+//! 1. The alleles that joining has refused are alternates as they are.
+//! 2. Then, for each round from the last to the first, a kept k-mer is *missing* if no contig has it, and no alternate so
+//!    far. The [`stretches`] around the missing k-mers of each unitig become alternates.
+//!
+//! Joining knows only which unitigs an allele lies beside. Those [`Origin`]s become a [`Place`] once the contigs have their
+//! names and strands.
+
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
 use crate::UnitigEnd;
 use crate::format::{Place, Visit};
-use crate::pairs::Connection;
+
+/// The alternates come from rounds of different k. Their strands and their order follow from so many of their first bases,
+/// which even the least k has.
+pub const KEY_BASES: usize = 15;
+/// A stretch goes on for so many k-mers beyond a missing one, if its unitig does. That is enough to align it to the contigs.
+const FLANK_KMERS: usize = 32;
+
+/// The stretches that are written of a unitig, given the runs of its missing k-mers in order. All are ranges of its `kmers`.
+pub fn stretches(missing: impl Iterator<Item = Range<usize>>, kmers: usize) -> Vec<Range<usize>> {
+    let mut stretches = Vec::<Range<usize>>::new();
+    for run in missing {
+        let (start, end) = (run.start.saturating_sub(FLANK_KMERS), kmers.min(run.end + FLANK_KMERS));
+        match stretches.last_mut() {
+            Some(last) if start <= last.end => last.end = end,
+            _ => stretches.push(start..end),
+        }
+    }
+    stretches
+}
 
 /// Says that one end of an alternate faces an end of a unitig.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -16,14 +44,6 @@ pub struct Origin {
     pub end: UnitigEnd,
     /// The number of bases between the two. It is negative if they overlap, by however much.
     pub gap: i32,
-}
-
-/// The ends by which the connections of `end` enter the alleles with these ids, each with the origin that it gets.
-pub fn origins(end: UnitigEnd, connections: &[Connection], ids: &[u64]) -> impl Iterator<Item = (UnitigEnd, Origin)> {
-    let most_reliable = connections.chunk_by(|a, b| a.neighbour == b.neighbour).map(|same| same[0]);
-    most_reliable
-        .filter(|it| ids.contains(&it.neighbour.unitig()))
-        .map(move |it| (it.neighbour, Origin { end, gap: it.gap }))
 }
 
 /// Where a unitig lies in the sorted contigs.

@@ -1,27 +1,22 @@
-//! Decides which unitigs are artifacts of sequencing errors.
+//! Decides which unitigs leave the graph, and which of those are deleted.
 //!
-//! Cleaning removes a unitig only if it is short, its mean count is low enough for an error, *and* it is a dead end or
-//! a weak branch at both of its ends. Relative coverage alone would remove any single-copy sequence next to a repeat,
-//! and the shape of the graph alone would pop the bubbles that the subgenomes of a polyploid make.
+//! Only [the one test](crate::trusted) says what is an error, and only what fails it is deleted. But the errors of a deep
+//! molecule are not spread evenly, so some pass it, and would cut the molecule to pieces. Therefore a branch also leaves the graph
+//! if it is merely *faint*. It is then [set aside](crate::alternates), since it may as well be a true variant.
 //!
-//! The errors of a very deep molecule, such as a plastid, recur until they are as frequent as the genome's own k-mers. So a
-//! short branch is also removed if it is [so faint](EndKind::FaintBranch) beside another that it could be that one's error.
-//! But the nucleus has copies of pieces of the plastid, whose own variants can be just as faint. No count tells one of those
-//! from a frequent error, so a branch that could be either is taken out of the graph and [kept](Rules::is_minor_variant).
+//! Removing a branch joins its neighbours, which is wrong if it is true. So a thin branch stays unless another is far deeper:
+//! in a thinly read stretch of a polyploid, such branches are all that keeps the subgenomes apart.
 //!
 //! The rules judge each end of a unitig by what is at its junction, the (k-1)-mer at that end:
 //!
 //! - The end is a *dead end* if no unitig ends on the other side of the junction. The two ends of a cycle are on
 //!   opposite sides of one junction. At a junction that is its own reverse complement, every end is on both sides.
-//! - The *branches* are the unitigs that end on the same side of the junction, including the unitig itself.
+//! - The *branches* are the unitigs that end on the same side of the junction, including the unitig itself. If it is an
+//!   error, one of them has the neighbours of its k-mers.
 
-use std::iter::Sum;
-use std::ops::AddAssign;
-
-use serde::{Deserialize, Serialize};
-
-use crate::pairs::LEAST_ANCHOR_KMERS;
-use crate::{LEAST_MIN_COUNT, Rules};
+use crate::thresholds::is_thin;
+use crate::trusted::least_trusted_count;
+use crate::{Coverage, Rules};
 
 /// The most times that artifacts are removed. The first pass finds nearly all of them, except in a very deep molecule, whose
 /// errors have errors of their own.
@@ -30,139 +25,65 @@ pub const MOST_CLEANING_PASSES: usize = 16;
 /// so that each is removed whole. Cleaning ends with the first later pass that removes nothing.
 pub const CAUTIOUS_PASSES: usize = 3;
 
-/// No branch of one copy is faint beside one that has less than so many times its mean count.
-const LEAST_FAINT_RATIO: u64 = 50;
-/// The same for a branch of more than one copy. Such a branch marks no place in the genome, so less is lost with it.
-const LEAST_FAINT_RATIO_OF_REPEAT: u64 = 16;
-/// A branch has more than one copy if it is deeper than so many tenths of one.
-const MOST_SINGLE_COPY_TENTHS: u64 = 16;
-/// Errors are not spread evenly, and a faint branch may have so many times the usual count of one, if the deeper branch has
-/// k/2 k-mers. In a repeat of many copies true variants are everywhere, so there no deep unitig is nearly as long.
-const MOST_UNEVENNESS: u64 = 14;
-
-/// Below this mean count, in tenths, the errors of a molecule seldom recur.
-pub(crate) const LEAST_DEEP_TENTHS: u64 = 2000;
-
-/// A deep branch of so many k-mers makes a faint one [lone](EndKind::LoneFaintBranch).
+/// See [`Rules::least_ratio`].
+const LEAST_RATIO: u64 = 4;
+/// A branch that is too thin for the genome, or a substitution on one strand, is faint beside so many times its mean count,
+const THIN_RATIO: u64 = 8;
+/// and any other only from this ratio on.
+const FAINT_RATIO: u64 = 16;
+/// It then has at most so many times the mean count of an error: the first number beside a short branch, and the second beside
+/// one of k/2 k-mers. In a repeat of many copies true variants are everywhere, so there no deep unitig is nearly as long.
+const UNEVENNESS: [u64; 2] = [3, 73];
+/// A deep branch of so many k-mers makes a short one lone.
 const LEAST_UNBRANCHED_KMERS: u64 = 4;
 
-/// A thin island of more k-mers than this can be an anchor, which pairs extend.
-const MOST_THIN_ISLAND_KMERS: u64 = LEAST_ANCHOR_KMERS - 1;
+/// A variant is [spared](Rules::is_spared) beside a branch of fewer k-mers than this, unless it has this mean count, in tenths.
+const LEAST_MOLECULE_KMERS: u64 = 13;
+const LEAST_UNSPARED_TENTHS: u64 = 120;
+/// Where the mean count of an error reaches so many tenths, uneven errors are dense enough to spare one another.
+const DENSE_TENTHS: u64 = 5;
+/// There a variant must exceed that count by so many times more for each further k-mer of the branch.
+const SPARED_RATIO_PER_KMER: u64 = 6;
+
+/// Where the mean count of an error reaches so many tenths, errors recur so often that they form *chains*: a read with two
+/// errors bridges the k-mers of one to those of the other.
+const RECURRING_TENTHS: u64 = 3;
+/// A chain has at most so many times k k-mers,
+const LONGEST_CHAIN: u64 = 8;
+/// and at most this mean count, in tenths, unless its errors depend on the context, and so are on one strand.
+const MOST_CHAIN_TENTHS: u64 = 30;
+/// Below this mean count, in tenths, chance often puts true reads on one strand,
+const LEAST_LOPSIDED_TENTHS: u64 = 40;
+/// and from this one on it seldom does.
+const SURELY_LOPSIDED_TENTHS: u64 = 100;
 
 /// A short tip is a likely error if its mean count is at most this many tenths above [`Rules::error_tenths`].
 const TIP_MARGIN_TENTHS: u64 = 15;
-
-/// The length and the depth of a unitig, which is all that the rules know about it besides its ends.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Coverage {
-    /// The number of k-mers in the unitig.
-    pub kmers: u64,
-    /// The sum of their counts.
-    pub total_count: u64,
-    /// Whether [alleles have been merged](crate::pairs::Bubble) in it, so that its reads are of two haplotypes.
-    pub has_alleles: bool,
-}
-
-impl Coverage {
-    /// The coverage of a unitig in which no alleles have been merged.
-    #[inline]
-    pub const fn new(kmers: u64, total_count: u64) -> Self {
-        Self { kmers, total_count, has_alleles: false }
-    }
-
-    /// The mean count of its k-mers, in tenths.
-    pub(crate) fn mean_tenths(self) -> u64 {
-        (10 * u128::from(self.total_count) / u128::from(self.kmers)) as u64
-    }
-
-    /// Whether it is rarer than any error that is solid by default. It is then in the graph because it was carried or rescued.
-    pub(crate) fn is_below_solid(self) -> bool {
-        self.total_count < LEAST_MIN_COUNT * self.kmers
-    }
-}
-
-/// Gives the coverage of several unitigs together.
-impl AddAssign for Coverage {
-    fn add_assign(&mut self, other: Self) {
-        self.kmers += other.kmers;
-        self.total_count += other.total_count;
-        self.has_alleles |= other.has_alleles;
-    }
-}
-
-impl Sum for Coverage {
-    fn sum<I: Iterator<Item = Self>>(parts: I) -> Self {
-        let mut all = Self::default();
-        parts.for_each(|part| all += part);
-        all
-    }
-}
-
-impl Coverage {
-    /// Whether the mean count is more than twice that of `other`.
-    fn is_much_deeper_than(self, other: Self) -> bool {
-        u128::from(self.total_count) * u128::from(other.kmers)
-            > 2 * u128::from(other.total_count) * u128::from(self.kmers)
-    }
-
-    fn mean_is_at_most(self, tenths: u64) -> bool {
-        10 * u128::from(self.total_count) <= u128::from(tenths) * u128::from(self.kmers)
-    }
-}
+/// Below this mean count, in tenths, a minor strain cannot be told from a subgenome in a thinly read stretch.
+const LEAST_STRAIN_TENTHS: u64 = 100;
 
 /// How one end of a unitig is attached to the rest of the graph, from the loosest kind to the firmest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum EndKind {
     /// No unitig continues from this end.
     DeadEnd,
-    /// It is a doubtful branch, and lone like the next kind.
-    LoneDoubtfulBranch,
-    /// It is faint beside a branch that runs on for several k-mers, as one seldom does in a repeat of many copies.
-    LoneFaintBranch,
-    /// It is faint, but only an unusually frequent error would reach its count, so it may be true.
-    DoubtfulBranch,
-    /// The unitig is short, and another branch is so deep that an error in its reads can reach the unitig's count.
-    FaintBranch,
-    /// Another branch at the same place has more than twice the mean count.
-    WeakBranch,
-    /// The graph continues, and no other branch is much deeper.
+    /// It is misread, and *lone*: the deeper branch is so unlike a repeat that this end alone can condemn the unitig.
+    LoneMisread,
+    /// Beside a far deeper branch, none of its k-mers passes the test.
+    Misread,
+    /// It is faint and lone.
+    LoneFaint,
+    /// Some pass the test, but an unusually frequent error of a deeper branch would too.
+    Faint,
+    /// It would be faint, but for the dense branches of a repeat around it.
+    Spared,
+    /// The graph continues, and no other branch casts doubt on this one.
     Supported,
 }
 
-/// The kinds of unitig that cleaning removes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Artifact {
-    /// It is attached to nothing.
-    Island,
-    /// It branches off a deeper path and leads nowhere. An error near the end of a read makes one.
-    Tip,
-    /// It branches off a deeper path at both ends. That is the weak side of a bubble if the two paths are the same, and
-    /// an erroneous connection if they are not. Both are removed, so there is no need to find out which it is.
-    BubbleOrErroneousConnection,
-    /// It is a lone faint branch at one end, or what is left of one. At the other it meets further errors, which are about as frequent as itself.
-    PartOfError,
-}
+use EndKind::{DeadEnd, Faint, LoneFaint, LoneMisread, Misread, Spared, Supported};
 
 impl Rules {
-    /// The branches of a junction as [`Rules::end_kind`] is to see them, given the unitigs on its other side.
-    ///
-    /// Where frequent errors lie side by side, each would keep the other's deep branch too short to show it up. So a branch
-    /// that continues a long unitig of its own depth counts as unbranched itself.
-    pub fn continued(
-        &self,
-        branches: impl Iterator<Item = Coverage>,
-        neighbours: impl Iterator<Item = Coverage>,
-    ) -> impl Iterator<Item = Coverage> {
-        let trunk = neighbours.filter(|it| 2 * it.kmers >= self.k as u64).max_by_key(|it| it.mean_tenths());
-        let is_deep = move |it: Coverage| {
-            it.mean_tenths() >= LEAST_DEEP_TENTHS && trunk.is_some_and(|trunk| !it.is_much_deeper_than(trunk))
-        };
-        branches.map(move |it| match it.kmers < LEAST_UNBRANCHED_KMERS && is_deep(it) {
-            true => Coverage::new(LEAST_UNBRANCHED_KMERS, it.total_count * LEAST_UNBRANCHED_KMERS / it.kmers),
-            false => it,
-        })
-    }
-
     /// Classifies one end of a unitig. `branches` are the unitigs that end on the same side of its junction.
     pub fn end_kind(
         &self,
@@ -171,185 +92,274 @@ impl Rules {
         branches: impl IntoIterator<Item = Coverage>,
     ) -> EndKind {
         if is_dead_end {
-            return EndKind::DeadEnd;
+            return DeadEnd;
         }
-        let kind = |branch: Coverage| match branch.is_much_deeper_than(unitig) {
-            false => EndKind::Supported,
-            true if self.could_be_chain_of_errors(unitig, branch) => EndKind::DoubtfulBranch,
-            true if !self.could_be_misread(unitig, branch) => EndKind::WeakBranch,
-            true => match (branch.kmers >= LEAST_UNBRANCHED_KMERS, self.stands_out(unitig, branch)) {
-                (true, true) => EndKind::LoneDoubtfulBranch,
-                (true, false) => EndKind::LoneFaintBranch,
-                (false, true) => EndKind::DoubtfulBranch,
-                (false, false) => EndKind::FaintBranch,
-            },
-        };
-        branches.into_iter().map(kind).min().unwrap_or(EndKind::Supported)
+        branches.into_iter().map(|branch| self.kind_beside(unitig, branch)).min().unwrap_or(Supported)
     }
 
-    /// Says what kind of artifact a unitig is, given both of its ends, or returns `None` if it stays in the graph. Passes
-    /// are numbered from 0.
-    ///
-    /// Unless a unitig [could be an error](Rules::could_be_error) by its count alone, the cluster tells it only of its dead
-    /// and its faint ends. A new rule that needs to know more of it must change that too.
-    pub fn artifact(&self, unitig: Coverage, ends: [EndKind; 2], pass: usize) -> Option<Artifact> {
-        use EndKind::{DeadEnd, LoneDoubtfulBranch, LoneFaintBranch, Supported, WeakBranch};
-        let k = self.k as u64;
-        let [looser, firmer] = [ends[0].min(ends[1]), ends[0].max(ends[1])];
-        let is_artifact = match firmer {
-            Supported => false,
-            WeakBranch => self.could_be_error(unitig),
-            // Two errors seldom recur together without their flanks, so a longer island is a thinly read stretch. So is a shorter
-            // one that an earlier round has left.
-            DeadEnd => {
-                let most = if self.is_thin_piece(unitig) { k.min(MOST_THIN_ISLAND_KMERS) } else { k };
-                unitig.kmers <= most && self.could_be_error(unitig) || self.could_be_misread(unitig, self.deepest())
+    fn kind_beside(&self, unitig: Coverage, deep: Coverage) -> EndKind {
+        let (k, own, depth) = (self.k as u64, unitig.mean_tenths(), deep.mean_tenths());
+        if unitig.kmers > 2 * k && self.is_minor_strain(own, depth) {
+            return Faint;
+        }
+        if depth <= self.least_ratio(unitig, deep) * own || unitig.kmers > LONGEST_CHAIN * k {
+            return Supported;
+        }
+        // The strands say nothing where those of the deeper branch are not balanced either.
+        let (balanced, has_strands) = (unitig.balanced_count.into(), 20 * u64::from(deep.balanced_count) >= depth);
+        let count = if has_strands { balanced } else { (own / 10).max(balanced).max(1) };
+        let recurs = depth * self.error_millionths >= RECURRING_TENTHS * 1_000_000;
+        let is_one_sided = unitig.is_lopsided && !deep.is_lopsided;
+        // The end of a linear molecule is on one strand too, but it lacks the length that a substitution gives.
+        let lopsided_ratio = if unitig.kmers == k { THIN_RATIO } else { FAINT_RATIO };
+        let mut is_chain = recurs && (own <= MOST_CHAIN_TENTHS || is_one_sided || count == 0 && !unitig.is_carried)
+            || is_one_sided && own >= LEAST_LOPSIDED_TENTHS && depth >= lopsided_ratio * own;
+        // One wrong base makes at most k false k-mers. Those of two are all within k of an end.
+        let is_short = unitig.kmers <= 2 * k;
+        let is_misread = (is_short || count == 0) && count < least_trusted_count(depth / 10, self.error_millionths);
+        if !(is_chain || is_short && (is_misread || self.is_faint(own, deep))) {
+            return Supported;
+        }
+        if self.is_spared(own, deep) {
+            is_chain = recurs && (own <= self.error_tenths || count == 0 && !unitig.is_carried);
+            if !(is_chain || is_short && is_misread && own <= self.thin_tenths()) {
+                return Spared;
             }
+        }
+        let is_lone =
+            is_chain || unitig.kmers <= k && depth >= THIN_RATIO * own && deep.kmers >= LEAST_UNBRANCHED_KMERS;
+        [[Faint, LoneFaint], [Misread, LoneMisread]][usize::from(is_misread)][usize::from(is_lone)]
+    }
+
+    /// A unitig is supported unless a branch has more than so many times its mean count.
+    ///
+    /// The last rounds for single reads are so thin that no branch is far deeper than an error, and no pair will cross the fork.
+    /// But the round before had more coverage, and has chosen between the two.
+    fn least_ratio(&self, unitig: Coverage, deep: Coverage) -> u64 {
+        let was_not_chosen = deep.is_carried && !unitig.is_carried && unitig.balanced_count == 0;
+        if was_not_chosen && !self.has_pairs { 1 } else { LEAST_RATIO }
+    }
+
+    /// Whether a branch with this mean count, in tenths, may well be the variant of one copy in a repeat, which pairs need as an
+    /// anchor. A few reads often are lopsided or faint by chance. A molecule would mostly have been carried, or be unbranched.
+    /// Near the mean count of an error, errors far outnumber the variants, and the more so the fewer branches there are.
+    fn is_spared(&self, own: u64, deep: Coverage) -> bool {
+        let is_repeat = !deep.is_carried && deep.kmers < LEAST_MOLECULE_KMERS;
+        let of_error = deep.mean_tenths() * self.error_millionths;
+        let further_kmers =
+            if of_error >= DENSE_TENTHS * 1_000_000 { deep.kmers.min(LEAST_MOLECULE_KMERS) - 1 } else { 0 };
+        let stands_out = (LEAST_RATIO + SPARED_RATIO_PER_KMER * further_kmers) * of_error <= own * 1_000_000;
+        self.has_pairs && is_repeat && stands_out && self.is_one_copy(own) && own < LEAST_UNSPARED_TENTHS
+    }
+
+    fn is_one_copy(&self, tenths: u64) -> bool {
+        self.copy_tenths.is_some_and(|copy| (copy / 4 + 1..=copy * 8 / 5).contains(&tenths))
+    }
+
+    /// Whether a short branch with this mean count, in tenths, is faint. The true variants of a repeat are mostly of one copy, so
+    /// if errors can reach that, they may also go beyond it.
+    fn is_faint(&self, own: u64, deep: Coverage) -> bool {
+        let (k, depth, [least, most]) = (self.k as u64, deep.mean_tenths(), UNEVENNESS);
+        let unevenness = least + (most - least) * (2 * deep.kmers).min(k) / k;
+        let reach = self.thin_tenths() + depth * self.error_millionths / 1000 * unevenness / 1000;
+        depth >= THIN_RATIO * own && own <= self.thin_tenths()
+            || depth >= FAINT_RATIO * own && own.min(self.copy_tenths.unwrap_or(own)) <= reach
+    }
+
+    /// Up to this mean count, in tenths, a unitig is too thin for the genome. That is half the depth of one haplotype.
+    fn thin_tenths(&self) -> u64 {
+        self.error_tenths.max(self.copy_tenths.unwrap_or(0) / 4)
+    }
+
+    /// Whether two branches with these mean counts, in tenths, share the reads of one copy, of which the first has under a third.
+    fn is_minor_strain(&self, own: u64, other: u64) -> bool {
+        let is_one_copy = |copy| (3 * copy..=5 * copy).contains(&(4 * (own + other)));
+        own >= LEAST_STRAIN_TENTHS && 2 * own < other && self.copy_tenths.is_some_and(is_one_copy)
+    }
+
+    /// Whether a unitig is taken out of the graph, so that its neighbours are joined. Passes are numbered from 0.
+    ///
+    /// A tip, the weak side of a bubble and an erroneous connection have no supported end. Part of an error has one, where it meets
+    /// further errors. But so has the variant of one copy in a repeat, and without it two copies would be joined.
+    pub fn is_artifact(&self, unitig: Coverage, ends: [EndKind; 2], pass: usize) -> bool {
+        match [ends[0].min(ends[1]), ends[0].max(ends[1])] {
+            [LoneFaint, Supported] if self.is_one_copy(unitig.mean_tenths()) && !unitig.is_lopsided => false,
+            [LoneFaint | LoneMisread, Spared | Supported] => pass >= CAUTIOUS_PASSES,
+            [_, Spared | Supported | DeadEnd] => false,
             _ => true,
-        };
-        match (looser, firmer) {
-            (_, DeadEnd) if is_artifact => Some(Artifact::Island),
-            (DeadEnd, _) if is_artifact => Some(Artifact::Tip),
-            _ if is_artifact => Some(Artifact::BubbleOrErroneousConnection),
-            (LoneDoubtfulBranch | LoneFaintBranch, _) if unitig.kmers <= k && pass >= CAUTIOUS_PASSES => {
-                Some(Artifact::PartOfError)
-            }
-            // No true repeat comes to a dead end, but a tangle of errors does once it has been cut off.
-            (DeadEnd, _)
-                if pass >= CAUTIOUS_PASSES
-                    && self.is_repeat(unitig)
-                    && self.could_be_misread(unitig, self.deepest()) =>
-            {
-                Some(Artifact::PartOfError)
-            }
-            _ => None,
         }
     }
 
-    /// Whether an artifact of the last round is a *minor variant*, which is written as an alternate. It stands out from the
-    /// usual errors of what it branches off.
-    pub fn is_minor_variant(&self, unitig: Coverage, ends: [EndKind; 2]) -> bool {
-        use EndKind::{DoubtfulBranch, FaintBranch, LoneDoubtfulBranch, LoneFaintBranch};
-        let is_doubtful = ends.iter().any(|end| matches!(end, LoneDoubtfulBranch | DoubtfulBranch));
-        (is_doubtful
-            || self.is_repeat(unitig) && self.stands_out(unitig, self.deepest())
-            || self.exceeds_chance(unitig, self.deepest()))
-            && !ends.iter().any(|end| matches!(end, LoneFaintBranch | FaintBranch))
-    }
-
-    /// Whether a unitig is more frequent than the usual errors of a very deep one, or than chance makes any of even errors.
-    pub(crate) fn stands_out(&self, unitig: Coverage, deep: Coverage) -> bool {
-        !unitig.mean_is_at_most(self.error_tenths + self.usual_error_tenths(deep)) || self.exceeds_chance(unitig, deep)
-    }
-
-    /// Whether only a few in a million errors of a very deep unitig would reach the count of this one, if all were equally likely.
+    /// Whether a unitig that has survived cleaning is left out. Its neighbours still stop at the branch, so that joins nothing.
+    /// In the last round, `min_len` is the least length that stays.
     ///
-    /// The number of reads with one error is Poisson distributed. Each has only some of the k-mers of a long unitig, and so weighs
-    /// less than one in their mean. The limit is 4.5 standard deviations above that mean, with a term for the skew.
-    fn exceeds_chance(&self, unitig: Coverage, deep: Coverage) -> bool {
-        let mean = (u128::from(deep.mean_tenths()) * u128::from(self.mean_misread_millionths) / 1_000_000) as u64;
-        let kmers = unitig.kmers.min(self.k as u64);
-        let (fewer, more) = (kmers.min(self.kmers_per_read), kmers.max(self.kmers_per_read));
-        let weight_percent = 100 * fewer * (3 * more - fewer) / (3 * kmers * more);
-        let limit = mean + (202 * mean * weight_percent / 100).isqrt() + 32 * weight_percent / 100;
-        !unitig.mean_is_at_most(limit.max(self.error_tenths + TIP_MARGIN_TENTHS))
+    /// An error may have lost touch with its source, where some of its k-mers are not solid. It then looks like a piece of a thinly
+    /// read stretch, but that has mostly been carried from a pile or from a round with more coverage.
+    pub fn is_left_out(&self, unitig: Coverage, ends: [EndKind; 2], min_len: Option<usize>) -> bool {
+        let (k, own, is_dead) = (self.k as u64, unitig.mean_tenths(), ends.contains(&DeadEnd));
+        // In thin reads, which pairs can still assemble, the usual limits would reach well into the genome.
+        let is_at_most = |tenths: u64, percent: u64| {
+            own <= tenths && (!self.has_pairs || self.copy_tenths.is_none_or(|copy| own <= copy * percent / 100))
+        };
+        let is_weak = is_at_most(self.error_tenths + if is_dead { TIP_MARGIN_TENTHS } else { 0 }, 40);
+        // An island that fails the test must not be carried, since the next round would trust it.
+        let is_doubted = ends.iter().any(|end| !matches!(end, DeadEnd | Spared | Supported))
+            || min_len.is_none() && ends == [DeadEnd; 2] && !self.is_trusted(unitig, ends);
+        let is_like_chain = is_at_most(MOST_CHAIN_TENTHS, 33)
+            || unitig.balanced_count == 0
+            || is_dead
+                && unitig.is_lopsided
+                && (own > SURELY_LOPSIDED_TENTHS || ends == [DeadEnd; 2] && own >= LEAST_LOPSIDED_TENTHS);
+        // Pairs can judge a unitig that goes on at both ends. Without them, only an earlier round can show that a short tip is true.
+        let is_unproven = !unitig.is_carried && (is_dead || !self.has_pairs);
+        let is_adrift = match self.has_pairs {
+            true => is_unproven && is_like_chain && !is_thin(self.copy_tenths),
+            false => is_unproven && (is_like_chain || is_dead && unitig.kmers <= k),
+        };
+        let is_unfit = |least| {
+            unitig.kmers + k <= least as u64 || is_adrift && self.kind_beside(unitig, self.deepest()) != Supported
+        };
+        unitig.kmers <= k && (is_doubted || is_weak && is_unproven) || min_len.is_some_and(is_unfit)
+    }
+
+    /// Whether a unitig has a k-mer that passes the test, or has done so in an earlier round. If so, it is set aside when it
+    /// leaves the graph. The neighbours of a short island are not known, so it is held against the deepest sequence.
+    pub fn is_trusted(&self, unitig: Coverage, ends: [EndKind; 2]) -> bool {
+        let is_short_island = ends == [DeadEnd; 2] && unitig.kmers <= self.k as u64;
+        let ends = if is_short_island { [self.kind_beside(unitig, self.deepest()); 2] } else { ends };
+        unitig.is_carried || unitig.balanced_count > 0 && !ends.iter().any(|end| matches!(end, LoneMisread | Misread))
     }
 
     /// Stands for the deep branch of a unitig that has lost its own.
-    pub(crate) fn deepest(&self) -> Coverage {
+    fn deepest(&self) -> Coverage {
         Coverage::new(self.k as u64, self.k as u64 * self.deepest_count)
     }
+}
 
-    /// Whether a unitig is deeper than one copy.
-    pub(crate) fn is_repeat(&self, unitig: Coverage) -> bool {
-        self.copy_tenths.is_some_and(|copy| !unitig.mean_is_at_most(copy * MOST_SINGLE_COPY_TENTHS / 10))
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const RULES: Rules = Rules {
+        k: 31,
+        min_count: 2,
+        error_tenths: 40,
+        error_millionths: 750,
+        deepest_count: 30,
+        copy_tenths: Some(200),
+        has_pairs: false,
+        solid_occurrences: 0,
+    };
+
+    /// Its strands are balanced, if it was read often enough.
+    fn unitig(kmers: u64, mean: u64) -> Coverage {
+        Coverage { balanced_count: if mean < 3 { 0 } else { mean as u32 }, ..Coverage::new(kmers, kmers * mean) }
     }
 
-    /// Whether a unitig has at most half of the depth of one haplotype.
-    pub(crate) fn is_too_thin_for_genome(&self, unitig: Coverage) -> bool {
-        self.copy_tenths.is_some_and(|copy| unitig.mean_is_at_most(copy / 4))
+    fn on_one_strand(kmers: u64, mean: u64) -> Coverage {
+        Coverage { is_lopsided: true, ..Coverage::new(kmers, kmers * mean) }
     }
 
-    /// Whether a unitig could be what is left of a thinly read stretch at a great k.
-    fn is_thin_piece(&self, unitig: Coverage) -> bool {
-        unitig.is_below_solid() && self.is_too_thin_for_genome(unitig)
+    fn kind(own: Coverage, other: Coverage) -> EndKind {
+        RULES.end_kind(own, false, [own, other])
     }
 
-    /// The mean count, in tenths, that the usual errors in the reads of a very deep unitig stay below.
-    fn usual_error_tenths(&self, deep: Coverage) -> u64 {
-        (u128::from(deep.mean_tenths()) * u128::from(self.misread_millionths) / 1_000_000) as u64
+    #[test]
+    fn a_thin_branch_is_supported_unless_another_is_far_deeper() {
+        assert_eq!([8, 9, 16].map(|mean| kind(unitig(31, 2), unitig(31, mean))), [Supported, Misread, LoneMisread]);
+        assert_eq!([23, 24].map(|mean| kind(unitig(31, 3), unitig(1, mean))), [Supported, Faint]);
+        assert_eq!(kind(unitig(10, 0), unitig(10, 0)), Supported);
+        assert_eq!(RULES.end_kind(unitig(31, 9), true, [unitig(31, 9)]), DeadEnd);
     }
 
-    /// Whether a unitig could come from one or two errors that recur in the reads of a much deeper one.
-    fn could_be_misread(&self, unitig: Coverage, deeper: Coverage) -> bool {
-        let k = self.k as u64;
-        if unitig.kmers > 2 * k || !unitig.mean_is_at_most(deeper.mean_tenths() / LEAST_FAINT_RATIO_OF_REPEAT) {
-            return false;
-        }
-        let usual = self.usual_error_tenths(deeper);
-        let most = self.error_tenths + usual + usual * (MOST_UNEVENNESS - 1) * (2 * deeper.kmers - 1).min(k) / k;
-        // The true variants of a repeat are mostly of one copy. If errors could reach that, they may also go beyond it.
-        match self.copy_tenths.filter(|_| self.is_repeat(unitig)) {
-            Some(copy) => copy <= most,
-            // Here the deep molecule is itself the genome, and no true variant is at stake.
-            None if self.is_too_thin_for_genome(unitig) && deeper.mean_tenths() >= LEAST_DEEP_TENTHS => {
-                unitig.mean_is_at_most(most + 2 * MOST_UNEVENNESS * usual)
-            }
-            None => unitig.mean_is_at_most(most.min(deeper.mean_tenths() / LEAST_FAINT_RATIO)),
-        }
+    #[test]
+    fn only_a_branch_that_fails_the_test_is_deleted() {
+        // An error is in 7.5 of 10,000 reads, and seldom in 23.
+        let ends = [22, 23].map(|mean| (unitig(31, mean), kind(unitig(31, mean), unitig(31, 10_000))));
+        assert_eq!(ends.map(|(_, end)| end), [LoneMisread, LoneFaint]);
+        assert_eq!(ends.map(|(own, end)| RULES.is_artifact(own, [end; 2], 0)), [true, true]);
+        assert_eq!(ends.map(|(own, end)| RULES.is_trusted(own, [end; 2])), [false, true]);
+        assert_eq!(kind(unitig(63, 22), unitig(31, 10_000)), Supported, "some of its k-mers are far from the branch");
     }
 
-    /// Whether a unitig could come from three or four errors in a row, each of which a few reads of a very deep one share with the
-    /// next. It could also be a thinly read stretch, so it is doubtful.
-    fn could_be_chain_of_errors(&self, unitig: Coverage, deep: Coverage) -> bool {
-        let k = self.k as u64;
-        (2 * k + 1..=4 * k).contains(&unitig.kmers)
-            && unitig.mean_is_at_most(self.error_tenths.min(2 * self.usual_error_tenths(deep)))
+    #[test]
+    fn the_variant_of_a_repeat_is_faint_only_beside_a_long_branch() {
+        assert_eq!([1, 31].map(|kmers| kind(unitig(31, 20), unitig(kmers, 1000))), [Supported, LoneFaint]);
+        assert_eq!(kind(unitig(31, 63), unitig(31, 1000)), Supported);
     }
 
-    /// Whether a unitig is short enough and rare enough to come from errors. One wrong base makes at most k false
-    /// k-mers, and the limit on the length allows for two wrong bases.
-    pub fn could_be_error(&self, unitig: Coverage) -> bool {
-        unitig.kmers <= 2 * self.k as u64 && unitig.mean_is_at_most(self.error_tenths)
+    #[test]
+    fn pairs_spare_a_thin_variant_of_a_repeat_but_not_that_of_a_molecule() {
+        let (rules, own) = (Rules { has_pairs: true, ..RULES }, Coverage { is_lopsided: true, ..unitig(31, 9) });
+        let kinds = [unitig(9, 200), unitig(13, 200), Coverage { is_carried: true, ..unitig(9, 200) }, unitig(9, 700)]
+            .map(|deep| rules.end_kind(own, false, [deep]));
+        assert_eq!(kinds, [Spared, LoneFaint, LoneFaint, LoneFaint]);
+        let is_removed = |end| rules.is_artifact(unitig(31, 9), [end, Spared], CAUTIOUS_PASSES);
+        assert_eq!([Spared, Faint, LoneFaint].map(is_removed), [false, false, true]);
     }
 
-    /// Whether a unitig of the last round is long enough to be written.
-    pub fn is_long_enough(&self, unitig: Coverage) -> bool {
-        unitig.kmers + self.k as u64 > self.min_contig_len as u64
+    #[test]
+    fn pairs_spare_only_a_variant_with_four_times_the_mean_count_of_an_error() {
+        let rules = Rules { has_pairs: true, ..RULES };
+        let kinds = [3000, 3010].map(|mean| rules.end_kind(unitig(31, 9), false, [unitig(1, mean)]));
+        assert_eq!(kinds, [Spared, Misread]);
     }
 
-    /// Whether a unitig that is too short for a contig is written as an alternate, because it is a piece of a deep molecule.
-    /// Its errors or a second variant cut it into such pieces, and no contig of the genome runs through those.
-    pub fn is_piece_of_molecule(&self, unitig: Coverage) -> bool {
-        !self.is_long_enough(unitig) && self.molecule_tenths.is_some_and(|least| unitig.mean_tenths() >= least)
+    #[test]
+    fn without_pairs_the_round_before_decides_between_two_thin_branches() {
+        let [tip, other] = [unitig(5, 2), unitig(99, 3)].map(|it| [it, Coverage { is_carried: true, ..it }]);
+        assert_eq!(
+            [kind(tip[0], other[1]), kind(tip[1], other[1]), kind(tip[0], other[0])],
+            [Misread, Supported, Supported]
+        );
+        assert_eq!(Rules { has_pairs: true, ..RULES }.end_kind(tip[0], false, [other[1]]), Supported);
     }
 
-    /// Whether one end of a unitig that survived cleaning makes it too likely to be an error to be written. `branches`
-    /// are the unitigs that end on the same side of that end's junction, and must include the unitig itself.
-    ///
-    /// In a repeat of a thousand copies, the same error recurs in many reads, and its count comes near the coverage of
-    /// single-copy sequence. The deeper the repeat, the higher the count that an error in it can have. Removing such a
-    /// unitig from the graph would join its neighbours, which is wrong if it is a true variant. So unless it is a faint
-    /// branch, it stays in the graph, where its neighbours still stop at the branch, and is only left out of the files.
-    /// Where all branches are thin, nothing is there of which it could be an error.
-    pub fn is_likely_error(
-        &self,
-        unitig: Coverage,
-        is_dead_end: bool,
-        branches: impl IntoIterator<Item = Coverage>,
-    ) -> bool {
-        let is_within = |margin_tenths| unitig.mean_is_at_most(self.error_tenths.saturating_add(margin_tenths));
-        let deepest = branches.into_iter().max_by_key(|it| it.mean_tenths()).unwrap_or(unitig);
-        let is_in_thin_stretch = self.is_thin_piece(unitig) && deepest.mean_is_at_most(self.error_tenths);
-        let is_weak_tip = is_dead_end && is_within(TIP_MARGIN_TENTHS);
-        unitig.kmers <= self.k as u64
-            && !is_in_thin_stretch
-            && (is_weak_tip || is_within(self.recurrent_error_tenths(deepest)))
+    #[test]
+    fn a_lopsided_branch_is_faint_though_some_of_its_kmers_pass_the_test() {
+        let own = Coverage { is_lopsided: true, ..unitig(31, 36) };
+        assert_eq!([280, 290].map(|mean| kind(own, unitig(31, mean))), [Supported, LoneFaint]);
     }
 
-    /// The mean count, in tenths, that one particular error in the reads of a repeat can be expected to reach.
-    fn recurrent_error_tenths(&self, repeat: Coverage) -> u64 {
-        let millionths = u128::from(repeat.total_count) * u128::from(self.recurrent_error_millionths);
-        (millionths / (100_000 * u128::from(repeat.kmers))) as u64
+    #[test]
+    fn one_strand_shows_an_error_only_if_the_deeper_branch_has_both() {
+        assert_eq!(kind(on_one_strand(31, 200), unitig(31, 1000)), LoneMisread);
+        assert_eq!(kind(on_one_strand(31, 200), on_one_strand(31, 1000)), Supported);
+    }
+
+    #[test]
+    fn errors_make_chains_only_where_they_recur() {
+        assert_eq!([399, 400].map(|mean| kind(unitig(248, 2), unitig(31, mean))), [Supported, LoneMisread]);
+        assert_eq!(kind(unitig(249, 2), unitig(31, 400)), Supported);
+    }
+
+    #[test]
+    fn one_lone_end_removes_a_unitig_only_in_the_later_passes_and_never_a_trusted_copy() {
+        let is_removed = |mean, pass| RULES.is_artifact(unitig(31, mean), [LoneFaint, Supported], pass);
+        assert_eq!([CAUTIOUS_PASSES - 1, CAUTIOUS_PASSES].map(|pass| is_removed(5, pass)), [false, true]);
+        assert_eq!([6, 32, 33].map(|mean| is_removed(mean, CAUTIOUS_PASSES)), [false, false, true]);
+        assert!(!RULES.is_artifact(unitig(31, 2), [Misread, Supported], CAUTIOUS_PASSES));
+        assert!(RULES.is_artifact(unitig(31, 2), [Misread, DeadEnd], 0));
+    }
+
+    #[test]
+    fn a_minor_strain_shares_the_reads_of_one_copy() {
+        let rules = Rules { copy_tenths: Some(1000), ..RULES };
+        let kind = |own, other| rules.end_kind(unitig(500, own), false, [unitig(500, other)]);
+        assert_eq!([kind(25, 75), kind(40, 60), kind(50, 150), kind(10, 30)], [Faint, Supported, Supported, Supported]);
+    }
+
+    #[test]
+    fn a_short_and_weak_unitig_is_left_out_unless_it_was_carried() {
+        let is_left_out = |own, end| RULES.is_left_out(own, [end, Supported], None);
+        assert_eq!([4, 5].map(|mean| is_left_out(unitig(31, mean), Supported)), [true, false]);
+        assert_eq!([5, 6].map(|mean| is_left_out(unitig(31, mean), DeadEnd)), [true, false]);
+        assert!(!is_left_out(unitig(32, 1), DeadEnd), "one wrong base makes no more than k k-mers");
+        assert!(!is_left_out(Coverage { is_carried: true, ..unitig(31, 1) }, DeadEnd));
+    }
+
+    #[test]
+    fn the_least_length_is_in_bases() {
+        assert_eq!([19, 20].map(|kmers| RULES.is_left_out(unitig(kmers, 30), [Supported; 2], Some(50))), [true, false]);
     }
 }

@@ -11,6 +11,8 @@
 //! unitigs that it was joined from make segments of its own: `c3_2` is the second step of `ctg3`. All links overlap
 //! by k-1 bases. A path is written after the last of its unitigs, and paths with the same last unitig are in order.
 
+use std::ops::Range;
+
 use thresh_dna::Spectrum;
 
 use crate::Options;
@@ -245,9 +247,23 @@ impl Visit {
         Self { start: outer.start + visit.start, ..visit }
     }
 
+    /// Where some bases of the visited sequence lie in the one that holds it.
+    pub fn place_of(self, bases: Range<usize>) -> Range<usize> {
+        let start = self.start + if self.is_reversed { self.len - bases.end } else { bases.start };
+        start..start + bases.len()
+    }
+
     /// The same place on the other strand of a contig of `contig_len` bases.
     pub fn on_other_strand(self, contig_len: usize) -> Self {
         Self { start: contig_len - self.start - self.len, is_reversed: !self.is_reversed, ..self }
+    }
+}
+
+/// Puts some stretches of a sequence in lower case, as far as they lie in `letters`, which begin at `start`.
+pub fn lower(letters: &mut [u8], start: usize, stretches: impl IntoIterator<Item = Range<usize>>) {
+    for stretch in stretches {
+        let [from, to] = [stretch.start, stretch.end].map(|at| at.saturating_sub(start).min(letters.len()));
+        letters[from..to].make_ascii_lowercase();
     }
 }
 

@@ -16,8 +16,8 @@
 //!   [`sort_key`] among all of its k-mers on both strands. A circle that [`pairs`] have closed is cut where they say.
 //! - Unitigs are sorted by the [`sort_key`] of their first k-mer, and numbered from 0. That number is the id of a unitig
 //!   in its graph, and its name under [`Options::unitigs`].
-//! - Contigs are sorted longest first, then by that key, and then alphabetically. So are the alternates and the scaffolds.
-//!   Each is [named](format::Names) by its position in that order.
+//! - Contigs are sorted longest first, then by that key, and then alphabetically. So are the scaffolds, and the
+//!   alternates, whose first [bases](alternates::KEY_BASES) stand in for their first k-mer. Each is [named](format::Names) by its position in that order.
 //! - Of contigs that are equal, only the one with the greatest total count is written, and likewise of alternates. A contig
 //!   or an alternate that a longer contig holds letter for letter, on either strand, is not written, unless it is a contig
 //!   of fewer than [`LEAST_HELD_KMERS`] k-mers.
@@ -29,22 +29,25 @@
 //! # The assembly
 //!
 //! The input has single reads, *ordinary pairs*, and libraries that the user has given as [mate pairs](pairs::mate_pairs).
-//! Steps 1 to 3 use the reads of all of these.
+//! The two ends of a longer single read count as an ordinary pair. See [`library`].
+//! Steps 1 to 3 use the reads of all of these. Any [long reads](long_reads) take part only at the end of step 4.
 //!
 //! 1. **Trim.** The reads are [trimmed](trim), if [`Options::trim`] is set. No later step sees what was cut off.
-//! 2. **Profile.** A [sample](Sampling) of their k-mers gives the [`GenomeProfile`], unless it has no peak.
-//!    [`Series::of_reads`] leaves the reads of very deep molecules out of it, if they are many.
+//! 2. **Guess.** A [sample](Sampling) of their k-mers gives a [`Guess`] of the depth of one copy, unless it has no peak.
 //!    [`Series::choose`] then chooses each k and solid threshold that the options leave open. It gives one series for
 //!    single reads and, if there are ordinary pairs, another for use with those.
 //! 3. **Build the graph.** Each k of the series has one *round*, as described below. The last leaves a cleaned graph of
-//!    unitigs.
+//!    unitigs. Their [depths](UnitigDepths) check the guess. If they refute it, the graph is built once more, by the
+//!    [corrected](Series::corrected) rounds.
 //! 4. **Join.** The ordinary pairs join those unitigs into contigs, as [`pairs`] describes. Where alleles are
 //!    [collapsed](Haplotypes), those of a simple bubble are merged first, and those that joining sets aside
 //!    become the [`alternates`]. If there are no ordinary pairs, the unitigs are the contigs.
-//!    - If the contigs show that many of the ordinary pairs are [mate pairs after all](pairs::distant), they are joined
+//!    - If the contigs show that many of the ordinary pairs are [mate pairs or Hi-C](pairs::distant), they are joined
 //!      once more from the same graph. The distant pairs take no part in that, nor in step 5.
 //!    - If the pairs turn out to be [unusable](pairs::Unusable), step 3 is done again with the series for single reads,
 //!      and the unitigs are the contigs.
+//!    - Long reads then cut and join those contigs.
+//!    - Every k-mer that a round has kept, and that no contig holds, becomes part of an [alternate](alternates).
 //! 5. **Scaffold.** The pairs that were used in step 4, and any libraries of mate pairs, order the contigs into
 //!    [scaffolds](pairs::scaffolds). If there are neither, no scaffolds are written.
 //!
@@ -58,7 +61,8 @@
 //!
 //! 1. **Count** the k-mers of the reads. The round's [`Rules`] follow from their spectrum and from the
 //!    [`RoundSpec`]. A k-mer is *solid* if its count is at least [`Rules::min_count`].
-//! 2. **Carry.** Every k-mer of every unitig that the previous round ended with, however short, is marked as *carried*.
+//! 2. **Carry.** Every k-mer of the unitigs that the previous round [passes on](Carrying) is marked as *carried*,
+//!    or every k-mer of what the [`piles`] spell.
 //!    Unitigs are read as they would be written, so no k-mer spans the place where a cycle is cut open. The mark
 //!    changes neither the count of a k-mer nor the spectrum.
 //! 3. **Compact** the k-mers that are solid or carried into unitigs. These are the *graph*.
@@ -67,18 +71,13 @@
 //!    a walk ends in [`RescueStep::Bridge`], its k-mers are added to the graph with their counts. A k-mer that several
 //!    walks find is added once. The graph is then compacted again. A bridge meets the graph only at the ends of
 //!    unitigs, so this joins unitigs and never splits one.
-//! 5. **Clean.** Remove all unitigs that are an [`Artifact`] according to [`Rules::artifact`], all at once, and compact
-//!    the graph again. [`CAUTIOUS_PASSES`] and [`MOST_CLEANING_PASSES`] say how often this is done. In the last round,
-//!    those that are [minor variants](Rules::is_minor_variant) become alternates, and take no part in any later step.
-//! 6. **Filter**, in the last round only. First remove each kind of [`echoes`] of deep molecules, and compact the graph
-//!    after each. Then leave out each unitig for which [`Rules::is_likely_error`] holds at either end. Unless pairs are
-//!    to join them, also leave out those that fail [`Rules::is_long_enough`], of which the
-//!    [pieces of a deep molecule](Rules::is_piece_of_molecule) become alternates. All ends are judged before any unitig
-//!    is left out, and the graph is not compacted afterwards.
+//! 5. **Clean.** Remove all unitigs for which [`Rules::is_artifact`] holds, all at once, and compact the graph again.
+//!    [`CAUTIOUS_PASSES`] and [`MOST_CLEANING_PASSES`] say how often this is done.
+//! 6. **Filter.** Leave out each unitig for which [`Rules::is_left_out`] holds, all at once. The graph is not compacted
+//!    afterwards. In the last round that includes the short ones, unless pairs are to join them.
 //!
-//! No rule of a round depends on a strand, an order or a name, so there are no ties to settle. Cleaning removes a
-//! unitig with credible coverage only if it is short, and far rarer than sequence whose error it could be. That
-//! keeps the subgenomes of a polyploid apart. The filter may leave out further short ones, but that joins nothing.
+//! Of the unitigs that leave the graph, the [trusted](Rules::is_trusted) ones are set aside for the [`alternates`]. No rule of a
+//! round depends on an order or a name, so there are no ties to settle.
 //!
 //! # An evaluation
 //!
@@ -89,39 +88,44 @@
 
 pub mod agp;
 pub mod alternates;
+mod check;
 mod clean;
-mod deep_reads;
-pub mod echoes;
+mod coverage;
+mod depths;
 mod ends;
 pub mod evaluation;
 pub mod format;
-mod misreads;
+mod guess;
+pub mod library;
+pub mod long_reads;
+mod mate_lengths;
+pub mod measure;
 mod no_contigs;
 mod options;
 pub mod pairs;
 mod peak;
-mod profile;
+pub mod piles;
 mod rescue;
 mod sample;
-mod sampler;
 mod series;
 pub mod table;
 mod thresholds;
 pub mod trim;
+pub mod trusted;
 
 use thresh_dna::Kmer;
 
-pub use crate::clean::{Artifact, CAUTIOUS_PASSES, Coverage, EndKind, MOST_CLEANING_PASSES};
-pub use crate::deep_reads::{DeepReads, MarkCounts};
+pub use crate::check::UnitigDepths;
+pub use crate::clean::{CAUTIOUS_PASSES, EndKind, MOST_CLEANING_PASSES};
+pub use crate::coverage::{Carrying, Coverage};
 pub use crate::ends::{UnitigEnd, UnitigId};
-pub use crate::misreads::MisreadSearch;
+pub use crate::guess::{Guess, ReadFacts};
+pub use crate::mate_lengths::MateLengths;
 pub use crate::no_contigs::NoContigs;
 pub use crate::options::{Haplotypes, Options};
 pub use crate::peak::{LEAST_MIN_COUNT, SpectrumPeak};
-pub use crate::profile::{Contaminant, GenomeProfile, ReadFacts, SimilarCopies, VARIANT_K, VariantPairs};
 pub use crate::rescue::{JunctionCounts, RESCUE_STEPS, RescueStep};
 pub use crate::sample::{CENTRE_LENGTH, MOST_CENTRE_OCCURRENCES, Sampling};
-pub use crate::sampler::{Sampled, Sampler};
 pub use crate::series::Series;
 pub use crate::thresholds::{RoundSpec, Rules};
 

@@ -2,6 +2,9 @@
 
 use crate::Options;
 
+/// Short reads stay below this mean length, even with merged mates.
+const LONG_READ: u64 = 600;
+
 /// The figures that show at which step nothing was left.
 #[derive(Clone, Copy, Debug)]
 pub struct NoContigs {
@@ -30,6 +33,12 @@ impl NoContigs {
         } else if kmers == 0 {
             format!(
                 "no read has {k} letters of ACGT in a row (the mean length is {}); give a smaller -k",
+                bases / reads
+            )
+        } else if bases / reads >= LONG_READ {
+            format!(
+                "these are long reads, of {} bases on average, and they have too many errors or too little depth for exact \
+                 k-mers; thresh is made for short reads, so try an assembler for long reads, such as Flye or hifiasm",
                 bases / reads
             )
         } else if solid == 0 {

@@ -26,20 +26,13 @@ const SPARSEST: u64 = 1 << 15;
 pub struct Sampling {
     /// A centre is sampled if its [`Sampling::hash`] is at most this.
     pub greatest_hash: u32,
-    /// A centre that occurs more often than this is left out.
-    pub most_occurrences: usize,
 }
 
 impl Sampling {
     /// The sampling of reads that hold so many k-mers of length [`CENTRE_LENGTH`]. Small inputs are sampled in full.
     pub fn new(occurrences: u64) -> Self {
         let one_in = (occurrences / WANTED_OCCURRENCES).clamp(1, SPARSEST);
-        Self { greatest_hash: u32::MAX / one_in as u32, most_occurrences: MOST_CENTRE_OCCURRENCES }
-    }
-
-    /// The same for a genome that is itself as deep as a satellite.
-    pub(crate) fn of_deep_molecule(occurrences: u64) -> Self {
-        Self { most_occurrences: WANTED_OCCURRENCES as usize / 2, ..Self::new(occurrences) }
+        Self { greatest_hash: u32::MAX / one_in as u32 }
     }
 
     /// One centre in so many is sampled.

@@ -1,7 +1,8 @@
 //! Chooses the k and the solid threshold of each round, as far as the user does not give them.
 //!
 //! A greater k tells more repeats apart, but fewer reads contain each k-mer. Pairs tell repeats apart and bridge short gaps
-//! themselves, so they need only one round before the last, which assembles the stretches that are read thinly. For single
+//! themselves, so they need only one round, into which the stretches that are read thinly are carried. Those come from
+//! [piles](crate::piles), or in a mostly unique genome from a round at a small k. For single
 //! reads there are at most three rounds. The first has a k that is small enough for ample coverage, or for thin stretches
 //! if the later ones have that. The middle one has the greatest k that still leaves few gaps. The last has the greatest k whose gaps
 //! can be filled by carried and rescued k-mers.
@@ -9,19 +10,22 @@
 //! In this file, `occurrences(k)` is the number of k-mers in the reads, counted with repetition.
 
 use serde::{Deserialize, Serialize};
-use thresh_dna::Spectrum;
+use thresh_dna::GREATEST_K;
 
-use crate::{GenomeProfile, Haplotypes, Options, ReadFacts, RoundSpec, SimilarCopies, SpectrumPeak};
+use crate::check::is_same_peak;
+use crate::depths::LEAST_PEAK;
+use crate::piles::{MARK_LENGTH, Piling};
+use crate::thresholds::is_thin;
+use crate::trusted::LEAST_TRUSTED_COUNT;
+use crate::{Guess, Haplotypes, LEAST_MIN_COUNT, Options, ReadFacts, RoundSpec, SpectrumPeak};
 
 const LEAST_K: usize = 15;
 const GREATEST_FIRST_K: usize = 63;
-const GREATEST_K: usize = 127;
 /// The default k for `--unitigs`, which is the one that other tools for building unitigs use.
 const UNITIGS_K: usize = 31;
 
-/// The k of the round that fills gaps, in a genome of which at least so many thousandths are unique at that k.
+/// The k of the round that fills gaps, in a genome that is mostly unique. With 31, dropouts break twice as many contigs.
 const GAP_FILLING_K: usize = 25;
-const MOSTLY_UNIQUE_PERMILLE: u64 = 500;
 /// A graph for pairs needs this k-mer coverage, in tenths, and a further 8x for every 100 bases of k.
 const PAIRED_COVERAGE_TENTHS: u64 = 20;
 /// The least k-mer coverage, in tenths, that leaves few gaps.
@@ -30,10 +34,14 @@ const MIDDLE_COVERAGE_TENTHS: u64 = 80;
 const LAST_COVERAGE_TENTHS: u64 = 40;
 /// The least share of a haplotype's k-mers that the other must have too, if the two are to be collapsed.
 const LEAST_SHARED_KMERS: f64 = 1.0 / 3.0;
+/// The shape of a thinner peak is lost among the errors.
+const LEAST_MEASURED_DEPTH: f64 = 5.0;
+/// A mate that is shorter than k places no read. But a smaller k than this loses more than such mates gain.
+const LEAST_K_FOR_MATES: usize = 31;
 /// A round that raises k by less than this gains too little to be worth its time.
 const LEAST_RISE: usize = 12;
 
-/// The rounds of an assembly, in order, and the profile from which they follow.
+/// The rounds of an assembly, in order.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Series {
     /// The rounds that build the graph in which pairs are used, or `None` if there are no pairs to use.
@@ -41,26 +49,41 @@ pub struct Series {
     /// The rounds for single reads, and for pairs that turn out to be [unusable](crate::pairs::Unusable). There is at
     /// least one.
     pub without_pairs: Vec<RoundSpec>,
-    /// The profile of the genome, if a sample was taken and has a peak.
-    pub profile: Option<GenomeProfile>,
 }
 
 impl Series {
-    /// Chooses the rounds.
+    /// Chooses the rounds by the early guess.
     pub fn choose(options: &Options, facts: &ReadFacts) -> Self {
-        Self::choose_despite(options, facts, false)
+        let choice = Choice { options, facts, guess: options.needs_sample().then(|| Guess::of(facts)).flatten() };
+        Self {
+            with_pairs: (facts.pairs > 0 && !options.unitigs).then(|| choice.rounds(true)),
+            without_pairs: choice.rounds(false),
+        }
     }
 
-    /// The same, given whether the reads have recurrent errors of deep molecules, which the sample lacks.
-    pub(crate) fn choose_despite(options: &Options, facts: &ReadFacts, has_deep_errors: bool) -> Self {
-        let profile = options.needs_sample().then(|| GenomeProfile::of(facts, options.genome_size)).flatten();
-        let choice = Choice { options, facts, profile, has_deep_errors };
-        let rounds = |ks: Vec<usize>| ks.iter().map(|&k| choice.round(k, ks.len() > 1 && k == ks[0])).collect();
-        Self {
-            with_pairs: (facts.pairs > 0 && !options.unitigs).then(|| rounds(choice.ks_with_pairs())),
-            without_pairs: rounds(choice.ks_without_pairs()),
-            profile,
+    /// The rounds that replace the `guessed` ones, if the graph of their last has [shown](crate::UnitigDepths) another depth of one
+    /// copy. They are not checked again. Only the last differs, unless that depth calls for a quite different k.
+    pub fn corrected(
+        options: &Options,
+        facts: &ReadFacts,
+        guessed: &[RoundSpec],
+        has_pairs: bool,
+        copy_tenths: u64,
+    ) -> Option<Vec<RoundSpec>> {
+        let (last, earlier) = guessed.split_last()?;
+        let (times, depth) = (facts.times_given() as f64, copy_tenths as f64 / 10.0);
+        // Without a guess, the rounds are those for reads that are too thin to make a peak.
+        let expected = last.copy_tenths.map_or(depth.min(times * LEAST_PEAK), |tenths| tenths as f64 / 10.0);
+        if is_same_peak(expected, depth) || (facts.occurrences)(last.k) == 0 {
+            return None;
         }
+        let choice = Choice { options, facts, guess: Some(Guess::at(facts, last.k, depth / times)) };
+        let (anew, mended) = (choice.rounds(has_pairs), choice.round(last.k));
+        if anew.last()?.k.abs_diff(last.k) >= LEAST_RISE {
+            return Some(anew);
+        }
+        let is_alone = has_pairs && earlier.is_empty() && options.ks.is_empty();
+        Some([earlier, &[if is_alone { choice.with_piles(mended) } else { mended }]].concat())
     }
 
     /// The round that runs first.
@@ -73,100 +96,99 @@ impl Series {
 struct Choice<'a> {
     options: &'a Options,
     facts: &'a ReadFacts<'a>,
-    profile: Option<GenomeProfile>,
-    has_deep_errors: bool,
+    guess: Option<Guess>,
 }
 
 impl Choice<'_> {
-    /// The genome's peak and the spectrum that it is in, as they would be if no read had been given twice.
-    fn peak(&self, k: usize) -> Option<(SpectrumPeak, Spectrum)> {
-        let Some(profile) = self.profile else {
-            let spectrum = (self.facts.sampled_spectrum)(k);
-            return Some((SpectrumPeak::of(&spectrum)?, spectrum));
+    fn rounds(&self, has_pairs: bool) -> Vec<RoundSpec> {
+        let first = self.options.first_k(self.facts.occurrences);
+        let is_mostly_paired = has_pairs && 4 * self.facts.pairs >= self.facts.reads;
+        let ks = match self.guess {
+            _ if !self.options.ks.is_empty() => self.options.ks.clone(),
+            Some(guess) if is_mostly_paired => return self.rounds_with_pairs(guess, self.k_with_pairs(guess, first)),
+            Some(guess) => self.ks_without_pairs(guess, first),
+            None if is_mostly_paired => vec![first.min(GAP_FILLING_K)],
+            None => vec![first],
         };
-        profile.peak(self.facts, k)
+        ks.into_iter().map(|k| self.round(k)).collect()
     }
 
-    /// The first of several rounds `fills_gaps`, and so takes a lower threshold.
-    fn round(&self, k: usize, fills_gaps: bool) -> RoundSpec {
+    /// Any real library has stretches that are read too thinly for a great k, and that no pair spans. A round at a small k covers them
+    /// best. But only unitigs of at least the last k are carried, and among subgenomes and repeats a small k makes none so long.
+    /// Piles do as well there as any round does, for far less.
+    fn rounds_with_pairs(&self, guess: Guess, k: usize) -> Vec<RoundSpec> {
+        let last = self.round(k);
+        if guess.is_mostly_unique(self.facts) && k >= GAP_FILLING_K + LEAST_RISE {
+            return vec![self.round(GAP_FILLING_K), last];
+        }
+        vec![self.with_piles(last)]
+    }
+
+    /// A user who asks for a high threshold wants no thin stretches.
+    fn with_piles(&self, round: RoundSpec) -> RoundSpec {
+        let is_wanted = round.k > MARK_LENGTH && self.options.min_count <= Some(LEAST_TRUSTED_COUNT);
+        let piling = || Piling::new(&self.facts.spectrum(MARK_LENGTH), self.facts.times_given());
+        RoundSpec { piling: (is_wanted && !is_thin(round.copy_tenths)).then(piling), ..round }
+    }
+
+    /// The threshold is low, since cleaning tells errors from thinly read sequence far better than a count does. It is the least if
+    /// that adds no more than half as many k-mers as lie beyond the valley, so that errors seldom meet, and otherwise the next.
+    fn round(&self, k: usize) -> RoundSpec {
         let given = RoundSpec::given(self.options, k);
         if !self.options.needs_sample() {
             return given;
         }
-        let (peak, spectrum) = self.peak(k).unzip();
-        let min_count = match peak.zip(spectrum) {
-            Some((peak, spectrum)) if fills_gaps => peak.min_count_for_thin_stretches(&spectrum),
-            _ => SpectrumPeak::min_count(peak),
-        };
-        let times = self.profile.map_or(1, |profile| profile.times_given());
-        let is_misleading =
-            self.has_deep_errors || times > 1 || self.profile.is_some_and(|profile| profile.contaminant.is_some());
+        let (peak, times) = (self.guess.map(|it| it.peak(self.facts, k)), self.facts.times_given());
+        let [least, usual] =
+            [LEAST_MIN_COUNT, SpectrumPeak::min_count(peak)].map(|it| self.facts.spectrum(k).at_least(it));
+        let min_count = LEAST_MIN_COUNT + u64::from(2 * least > 3 * usual);
         RoundSpec {
-            k,
             // Where only one of the two copies of a read was trimmed, a count is odd.
             min_count: given.min_count.or(Some(times * (min_count - 1) + 1)),
-            peak: peak.filter(|_| is_misleading).map(|peak| peak.times(times)),
-            copy_tenths: self.profile.map(|it| (10.0 * it.depth(self.facts, k)).round() as u64),
-            wrong_millionths: self.profile.filter(|_| self.has_deep_errors).map(|it| (1e6 * it.error_rate) as u64),
-            kmers_per_read: (self.facts.occurrences)(k).checked_div(self.facts.reads),
+            peak: peak.map(|peak| peak.times(times)),
+            copy_tenths: self.guess.map(|it| ((10 * times) as f64 * it.depth(self.facts, k)).round() as u64),
+            ..given
         }
     }
 
-    fn ks_with_pairs(&self) -> Vec<usize> {
-        let is_mostly_paired = 4 * self.facts.pairs >= self.facts.reads;
-        if !self.options.ks.is_empty() || !is_mostly_paired {
-            return self.ks_without_pairs();
-        }
-        let k = self.k_for_pairs().min(self.greatest_k_for_alleles().unwrap_or(GREATEST_K));
-        self.gap_filling_k(k).into_iter().chain([k]).collect()
+    /// Predicts the k-mer coverage at any k from that at the `measured` k. Both are in tenths. Every further so many bases in a
+    /// k-mer put an error into the same share of the k-mers again.
+    fn coverage_from(&self, measured: usize, tenths: u64) -> impl Fn(usize) -> u64 {
+        let (occurrences, sound) = (self.facts.occurrences, self.facts.sound_share(measured));
+        let sound_occurrences = move |k| occurrences(k) as f64 * libm::pow(sound, k as f64 / measured as f64);
+        move |k| (tenths as f64 * sound_occurrences(k) / sound_occurrences(measured)) as u64
     }
 
-    /// The k of the round that comes before the one at `k`. Any real library has stretches that are read too thinly for a
-    /// great k, and that no pair spans. A small k covers them best. But only unitigs of at least `k` bases are carried, so
-    /// among subgenomes and repeats the unitig that one substitution makes must be longer than that.
-    fn gap_filling_k(&self, k: usize) -> Option<usize> {
-        let smaller = if self.is_mostly_unique() { 0 } else { (k / 2 + 5) | 1 }.clamp(GAP_FILLING_K, GREATEST_FIRST_K);
-        (k >= smaller + LEAST_RISE).then_some(smaller)
-    }
-
-    fn is_mostly_unique(&self) -> bool {
-        self.profile.is_none_or(|it| !it.has_subgenomes)
-            && self.peak(GAP_FILLING_K).is_none_or(|it| it.0.unique_permille >= MOSTLY_UNIQUE_PERMILLE)
+    /// The last k is the greatest at which the graph has few enough gaps. Each step up in k makes more unitigs unique, and so
+    /// makes more anchors. That gain is large while k is small and shrinks as it grows, so a greater k must have more coverage.
+    fn k_with_pairs(&self, guess: Guess, first: usize) -> usize {
+        let least = first.min(GAP_FILLING_K);
+        let measured = if guess.depth(self.facts, first) >= LEAST_MEASURED_DEPTH { first } else { least };
+        let coverage_at = self.coverage_from(measured, guess.thinner_tenths(self.facts, measured));
+        let has_few_gaps = |k| coverage_at(k) >= PAIRED_COVERAGE_TENTHS + 4 * k as u64 / 5;
+        let last = greatest_k(self.greatest_k_for_alleles(guess), |k| k >= least && has_few_gaps(k)).unwrap_or(least);
+        greatest_k(last, |k| k >= LEAST_K_FOR_MATES && self.facts.mates.suit(k, self.facts.pairs)).unwrap_or(last)
     }
 
     /// The alleles of a very heterozygous diploid are merged between k-mers that both haplotypes have, and a great k leaves
     /// too few of those.
-    fn greatest_k_for_alleles(&self) -> Option<usize> {
-        let is_collapsed = |it: &SimilarCopies| it.are_haplotypes && self.options.haplotypes != Haplotypes::Keep;
-        let copies = self.profile?.copies.filter(|it| it.is_doubtful && is_collapsed(it))?;
-        let is_enough_shared = |k| libm::pow(1.0 - copies.least_divergence, k as f64) >= LEAST_SHARED_KMERS;
-        Some(greatest_k(GREATEST_K, is_enough_shared)?.max(GAP_FILLING_K + LEAST_RISE))
+    fn greatest_k_for_alleles(&self, guess: Guess) -> usize {
+        let differing =
+            if self.options.haplotypes == Haplotypes::Keep { 0.0 } else { guess.heterozygosity(self.facts) };
+        let is_enough_shared = |k| libm::pow(1.0 - differing, k as f64) >= LEAST_SHARED_KMERS;
+        greatest_k(GREATEST_K, is_enough_shared).unwrap_or(0).max(GAP_FILLING_K + LEAST_RISE)
     }
 
-    /// The greatest k at which the graph has few enough gaps. Each step up in k makes more unitigs unique, and so makes
-    /// more anchors. That gain is large while k is small and shrinks as it grows, so a greater k must have more coverage.
-    fn k_for_pairs(&self) -> usize {
-        let occurrences = self.facts.occurrences;
-        let first = self.options.first_k(occurrences);
-        let least = first.min(GAP_FILLING_K);
-        let measure = |k| self.peak(k).map(|(peak, spectrum)| (k, peak.of_thinner_part(&spectrum)));
-        let Some((measured_k, peak)) = measure(first).or_else(|| measure(least)) else { return least };
-        let coverage_at = |k| expected_coverage(peak, (measured_k, occurrences(measured_k)), (k, occurrences(k)));
-        greatest_k(GREATEST_K, |k| k >= least && coverage_at(k) >= PAIRED_COVERAGE_TENTHS + 4 * k as u64 / 5)
-            .unwrap_or(least)
-    }
-
-    fn ks_without_pairs(&self) -> Vec<usize> {
-        if !self.options.ks.is_empty() {
-            return self.options.ks.clone();
-        }
-        let first = self.options.first_k(self.facts.occurrences);
-        let peak = if self.options.unitigs { None } else { self.peak(first) };
-        let Some((peak, _)) = peak else { return vec![first] };
-        let (later, has_gaps) = later_ks(first, self.facts.occurrences, peak);
+    fn ks_without_pairs(&self, guess: Guess, first: usize) -> Vec<usize> {
+        let coverage_at = self.coverage_from(first, guess.peak(self.facts, first).coverage_tenths);
+        let greatest_with = |tenths, limit| greatest_k(limit, |k| k >= first + LEAST_RISE && coverage_at(k) >= tenths);
+        let Some(last) = greatest_with(LAST_COVERAGE_TENTHS, GREATEST_K) else { return vec![first] };
+        let last_has_gaps = coverage_at(last) < MIDDLE_COVERAGE_TENTHS;
+        let middle = greatest_with(MIDDLE_COVERAGE_TENTHS, last - LEAST_RISE).filter(|_| last_has_gaps);
         // If the second round has few gaps of its own, the first is needed only for the stretches that are read thinly.
-        let first = if !has_gaps && self.is_mostly_unique() { first.min(GAP_FILLING_K) } else { first };
-        [vec![first], later].concat()
+        let is_for_thin_stretches = (!last_has_gaps || middle.is_some()) && guess.is_mostly_unique(self.facts);
+        let first = if is_for_thin_stretches { first.min(GAP_FILLING_K) } else { first };
+        [first].into_iter().chain(middle).chain([last]).collect()
     }
 }
 
@@ -190,29 +212,6 @@ impl Options {
     }
 }
 
-/// Chooses the k of each further round, given the k and the peak of the first. Also says whether they all leave many gaps.
-fn later_ks(first: usize, occurrences: impl Fn(usize) -> u64, peak: SpectrumPeak) -> (Vec<usize>, bool) {
-    let coverage_at = |k| expected_coverage(peak, (first, occurrences(first)), (k, occurrences(k)));
-    let greatest_with = |tenths, limit| greatest_k(limit, |k| k >= first + LEAST_RISE && coverage_at(k) >= tenths);
-    let Some(last) = greatest_with(LAST_COVERAGE_TENTHS, GREATEST_K) else { return (Vec::new(), true) };
-    let last_has_gaps = coverage_at(last) < MIDDLE_COVERAGE_TENTHS;
-    let middle = greatest_with(MIDDLE_COVERAGE_TENTHS, last - LEAST_RISE).filter(|_| last_has_gaps);
-    (middle.into_iter().chain([last]).collect(), last_has_gaps && middle.is_none())
-}
-
 fn greatest_k(limit: usize, suits: impl Fn(usize) -> bool) -> Option<usize> {
     (LEAST_K..=limit).rev().step_by(2).find(|&k| suits(k))
-}
-
-/// Predicts the k-mer coverage, in tenths, at a greater k from the coverage measured at a lesser one. Each k is given
-/// together with its number of occurrences.
-fn expected_coverage(peak: SpectrumPeak, (measured_k, measured): (usize, u64), (k, occurrences): (usize, u64)) -> u64 {
-    let mut tenths = u128::from(peak.coverage_tenths) * u128::from(occurrences) * 1000 / u128::from(measured);
-    // Every further `measured_k` bases in a k-mer put an error into the same share of k-mers again. Fewer bases do so
-    // in proportion.
-    for start in (measured_k..k).step_by(measured_k) {
-        let spoilt = (1000 - peak.true_permille) as usize * measured_k.min(k - start) / measured_k;
-        tenths = tenths * (1000 - spoilt as u128) / 1000;
-    }
-    (tenths / 1000) as u64
 }

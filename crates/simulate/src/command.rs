@@ -10,7 +10,8 @@ use clap::builder::RangedU64ValueParser;
 use clap::value_parser;
 use thresh_files::SimulatedFiles;
 
-use crate::output::{GENOME_FILES, Layout, write_file, write_genome, write_reads};
+use crate::long_reads::{LongReads, Technology};
+use crate::output::{GENOME_FILES, Layout, write_file, write_genome, write_long_reads, write_reads};
 use crate::truth::TruthCounter;
 use crate::{PlantRecipe, Profile, Recipe, Shard, Simulation, Truth, cover_genome, verify_contigs};
 
@@ -44,6 +45,12 @@ pub struct Args {
     threads: Option<NonZero<u16>>,
     #[command(flatten)]
     overrides: Overrides,
+    /// Make long reads of the chromosomes too, in long.fq. They are not in truth.json
+    #[arg(long, value_enum, value_name = "KIND", help_heading = "Reads")]
+    long_reads: Option<Technology>,
+    /// Bases of long reads for each base of the genome
+    #[arg(long, value_name = "X", default_value_t = 5.0, requires = "long_reads", help_heading = "Reads")]
+    long_coverage: f64,
     #[command(flatten)]
     plant: PlantOverrides,
     #[command(flatten)]
@@ -172,7 +179,7 @@ struct Files {
 struct Checks {
     /// The k-mer lengths whose occurrences truth.json totals
     #[arg(short, value_name = "K", value_delimiter = ',', default_value = "31,63,127")]
-    #[arg(value_parser = RangedU64ValueParser::<usize>::new().range(15..=127))]
+    #[arg(value_parser = RangedU64ValueParser::<usize>::new().range(thresh_dna::LEAST_K as u64..=thresh_dna::GREATEST_K as u64))]
     k: Vec<usize>,
     /// Count the hot k-mers and N each of genomic, miscalled and random ones, for the first K. They go to probes.fa,
     /// and their counts to truth.json
@@ -205,6 +212,7 @@ pub fn run(args: Args) -> Result<()> {
         writeln!(stdout(), "{}", serde_json::to_string_pretty(&Truth::sum(shards)?)?)?;
         return Ok(());
     }
+    ensure!((0.0..=1000.0).contains(&args.long_coverage), "--long-coverage must be from 0 to 1000");
     let recipe = args.overrides.clone().apply(Recipe::new(args.profile, args.genome_size, args.seed));
     let simulation = Simulation::new(&Recipe { plant: args.plant.apply(recipe.plant)?, ..recipe })?;
     let threads =
@@ -232,6 +240,7 @@ fn write(simulation: &Simulation, args: &Args, dir: &Path, threads: usize) -> Re
     let truth_name = format!("{}truth.json", layout.prefix());
     let mut names = layout.names();
     names.push(truth_name.clone());
+    names.extend(args.long_reads.map(|_| layout.long_name()));
     names.extend(GENOME_FILES.iter().filter(|_| with_genome).map(|&name| name.to_owned()));
     names.extend((args.checks.probes > 0).then(|| PROBES.to_owned()));
     let cannot_write = || format!("cannot write in {}", dir.display());
@@ -243,6 +252,14 @@ fn write(simulation: &Simulation, args: &Args, dir: &Path, threads: usize) -> Re
     }
     let counter = TruthCounter::new(simulation, &args.checks.k, args.checks.probes);
     let truth = write_reads(simulation, layout, &counter, &mut folder, threads)?;
+    if let Some(technology) = args.long_reads {
+        write_long_reads(
+            LongReads { simulation, technology, coverage: args.long_coverage },
+            layout,
+            &mut folder,
+            threads,
+        )?;
+    }
     if !truth.probes.is_empty() {
         let records = truth.probes.iter().enumerate().map(|(number, probe)| format!(">{number}\n{}\n", probe.kmer));
         write_file(&mut folder, PROBES, records.collect::<String>().as_bytes())?;

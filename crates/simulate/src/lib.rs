@@ -22,6 +22,7 @@
 mod command;
 mod flaws;
 mod genome;
+mod long_reads;
 mod ordered;
 mod output;
 mod pattern_set;

@@ -12,6 +12,7 @@ use flate2::Compression;
 use flate2::write::GzEncoder;
 use thresh_files::SimulatedFiles;
 
+use crate::long_reads::LongReads;
 use crate::ordered::map_in_order;
 use crate::random::Rng;
 use crate::read::Read;
@@ -23,6 +24,7 @@ use crate::{Genome, Shard, Simulation, Truth};
 pub const GENOME_FILES: [&str; 2] = ["genome.fa", "repeats.bed"];
 
 const BLOCK_PAIRS: u64 = 4096;
+const BLOCK_LONG_READS: u64 = 64;
 const FASTA_LINE: usize = 80;
 
 /// How one shard's reads are laid out in files.
@@ -61,6 +63,11 @@ impl Layout {
     /// The names of all files of reads.
     pub(crate) fn names(&self) -> Vec<String> {
         (0..self.files as usize / self.mates().len()).flat_map(|lane| self.names_in_lane(lane)).collect()
+    }
+
+    /// The name of the file of long reads.
+    pub(crate) fn long_name(&self) -> String {
+        format!("{}long.{}", self.prefix(), if self.gzip { "fq.gz" } else { "fq" })
     }
 
     fn names_in_lane(&self, lane: usize) -> Vec<String> {
@@ -104,6 +111,24 @@ pub fn write_reads(
         files.into_iter().try_for_each(|file| file.finish(folder))?;
     }
     Ok(truth)
+}
+
+/// Writes a shard's long reads.
+pub(crate) fn write_long_reads(
+    reads: LongReads,
+    layout: Layout,
+    folder: &mut SimulatedFiles,
+    threads: usize,
+) -> Result<()> {
+    let (mut file, numbers) = (OutputFile::create(folder, &layout.long_name())?, layout.shard.of(reads.count()));
+    let make_block = |numbers: Range<u64>| {
+        let mut text = Vec::new();
+        numbers.for_each(|number| reads.write_record(number, &mut text));
+        if layout.gzip { gzip(&text) } else { text }
+    };
+    let blocks = pieces(numbers.clone(), BLOCK_LONG_READS).chain(numbers.is_empty().then_some(numbers));
+    map_in_order(blocks, threads, make_block, |text| file.append(&text))?;
+    file.finish(folder)
 }
 
 /// Writes `genome.fa` and `repeats.bed`.

@@ -45,7 +45,7 @@ pub fn choose(simulation: &Simulation, k: usize, each: u64) -> Vec<Probe> {
     }
     let genome = simulation.genome();
     let mut rng = Rng::new(simulation.recipe().seed, "probes");
-    let read_through = ADAPTER.iter().chain(&[b'G'; 128]).take(k).copied().collect();
+    let read_through = ADAPTER.iter().chain(&[b'G'; thresh_dna::GREATEST_K]).take(k).copied().collect();
     let hot = genome.satellites(k).chain([read_through, vec![b'G'; k]]);
     let mut kmers: Vec<_> = hot.map(|kmer| (ProbeKind::Hot, kmer)).collect();
     for _ in 0..each {

@@ -7,7 +7,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use thresh_reads::slices::Chunk;
-use thresh_reads::{Batch, BatchBuilder, Lane, PackedRead};
+use thresh_reads::{Batch, BatchBuilder, Lane, PackedReads};
 
 use crate::lane::CompleteBatch;
 
@@ -21,6 +21,19 @@ pub(crate) struct NumberedChunk {
 impl NumberedChunk {
     pub fn records(&self) -> Range<u64> {
         self.first_record..self.first_record + self.chunk.reads.read_count()
+    }
+
+    /// The places in the chunk of those of its records that are among these. There must be some.
+    fn places_of(&self, records: &Range<u64>) -> Range<usize> {
+        let own = self.records();
+        (records.start.max(own.start) - own.start) as usize..(records.end.min(own.end) - own.start) as usize
+    }
+
+    /// Its reads from the first of those on, and the number of those.
+    fn reads_among(&self, records: &Range<u64>) -> (PackedReads<'_>, usize) {
+        let (mut reads, places) = (self.chunk.reads.packed_reads(), self.places_of(records));
+        reads.by_ref().take(places.start).for_each(drop);
+        (reads, places.len())
     }
 
     /// Encodes the chunk as its first record, its number of hashes, the hashes, and the reads, all little-endian.
@@ -89,29 +102,32 @@ pub(crate) fn assemble(
 ) -> Result<Batch, Refusal> {
     let [firsts, seconds] = chunks.map(|chunks| overlapping(chunks, &batch.records));
     let count = batch.records.end - batch.records.start;
-    let hashes = |chunks| within(chunks, &batch.records, |chunk| chunk.name_hashes.iter().copied());
-    let reads = |chunks| within::<PackedRead, _>(chunks, &batch.records, |chunk| chunk.reads.packed_reads());
+    let hashes = |chunks: &[NumberedChunk]| {
+        Vec::from_iter(chunks.iter().map(|it| &it.chunk.name_hashes[it.places_of(&batch.records)])).concat()
+    };
     let (mismatch, reads_per_record) = match (files, firsts) {
         (Lane::Single(_), [whole]) if whole.records() == batch.records && !batch.is_last => {
             return Ok(whole.chunk.reads.clone());
         }
-        (Lane::Single(_), _) => (None, 1),
-        (Lane::Interleaved(_), _) => {
-            let pairs = hashes(firsts).step_by(2).zip(hashes(firsts).skip(1).step_by(2));
-            (first_difference(pairs).map(|pair| 2 * pair), 1)
-        }
-        (Lane::Paired(..), _) => (first_difference(hashes(firsts).zip(hashes(seconds))), 2),
+        (Lane::Single(_) | Lane::Interleaved(_), _) => (None, 1),
+        (Lane::Paired(..), _) => (first_difference(&hashes(firsts), &hashes(seconds)), 2),
     };
     if let Some(record) = mismatch {
         return Err(Refusal::Names(batch.records.start + record));
     }
-    let mut mates = reads(seconds);
-    reads(firsts).for_each(|read| {
-        builder.push_read(read);
-        if let Some(mate) = mates.next() {
-            builder.push_read(mate);
+    let mut later_mates = seconds.iter().map(|it| it.reads_among(&batch.records));
+    let mut mates = later_mates.next();
+    for (mut reads, mut left) in firsts.iter().map(|it| it.reads_among(&batch.records)) {
+        while let Some((of_mates, mates_left)) = mates.as_mut().filter(|_| left > 0) {
+            let pairs = left.min(*mates_left);
+            builder.push_pairs(&mut reads, of_mates, pairs);
+            (left, *mates_left) = (left - pairs, *mates_left - pairs);
+            if *mates_left == 0 {
+                mates = later_mates.next();
+            }
         }
-    });
+        reads.take(left).for_each(|read| builder.push_read(read));
+    }
     assert_eq!(builder.reads(), count * reads_per_record, "a chunk of batch {} is missing", batch.ordinal);
     if builder.bases() > BatchBuilder::MAX_BASES {
         *builder = BatchBuilder::default();
@@ -120,23 +136,12 @@ pub(crate) fn assemble(
     Ok(if files.has_pairs() { builder.finish_pairs(batch.is_last) } else { builder.finish(batch.is_last) })
 }
 
-fn first_difference(mut pairs: impl Iterator<Item = (u32, u32)>) -> Option<u64> {
-    pairs.position(|(first, second)| first != second).map(|index| index as u64)
+fn first_difference(firsts: &[u32], seconds: &[u32]) -> Option<u64> {
+    (firsts != seconds).then(|| firsts.iter().zip(seconds).take_while(|(first, second)| first == second).count() as u64)
 }
 
 /// Returns those of some ascending chunks that hold any of `records`.
 pub(crate) fn overlapping<'a>(chunks: &'a [NumberedChunk], records: &Range<u64>) -> &'a [NumberedChunk] {
     let from_start = &chunks[chunks.partition_point(|chunk| chunk.records().end <= records.start)..];
     &from_start[..from_start.partition_point(|chunk| chunk.first_record < records.end && !records.is_empty())]
-}
-
-/// Returns an item for each of `records`, given the consecutive chunks that hold them and each chunk's items.
-fn within<'a, T, I: Iterator<Item = T>>(
-    chunks: &'a [NumberedChunk],
-    records: &Range<u64>,
-    items: impl Fn(&'a Chunk) -> I,
-) -> impl Iterator<Item = T> {
-    let before = chunks.first().map_or(0, |first| records.start - first.first_record);
-    let all = chunks.iter().flat_map(move |numbered| items(&numbered.chunk));
-    all.skip(before as usize).take((records.end - records.start) as usize)
 }

@@ -60,9 +60,10 @@ impl<'a> LaneState<'a> {
 
     pub fn packing(&self, file: usize) -> Packing {
         let (batch_span, files) = (self.task.batch_span(), &self.task.files);
-        let is_aligned = file == 0 && !matches!(files, Lane::Interleaved(_));
+        let is_interleaved = matches!(files, Lane::Interleaved(_));
+        let is_aligned = file == 0 && !is_interleaved;
         let chunk_bytes = if is_aligned { batch_span } else { batch_span.div_ceil(CHUNKS_PER_BATCH) };
-        Packing { batch_span, chunk_bytes, hashes_names: files.has_pairs() }
+        Packing { batch_span, chunk_bytes, hashes_names: files.has_pairs(), is_interleaved }
     }
 
     /// Takes in the next slice of a file, which `rank` has read. A failure ends the lane.
@@ -77,6 +78,7 @@ impl<'a> LaneState<'a> {
                 self.starts.extend(batch_starts.into_iter().filter(|_| file == 0).map(start));
             }
             Err(SliceFailure::Unusual) => self.outcome = Some(Outcome::NeedsOneReader { is_unexpected: true }),
+            Err(SliceFailure::Orphan) => self.outcome = Some(Outcome::NeedsOneReader { is_unexpected: false }),
             Err(failure) => {
                 let detail = match failure {
                     SliceFailure::CutOff => "the file ends in the middle of a member",
@@ -93,7 +95,9 @@ impl<'a> LaneState<'a> {
     pub fn take_complete(&mut self, lane: usize) -> Vec<CompleteBatch> {
         let parsed = self.files.iter().map(|file| file.position.records).min().expect("a lane has a file");
         let count_error = self.count_error();
-        let is_finished = count_error.is_none() && self.files.iter().all(FileState::is_finished);
+        let ends_in_orphan =
+            matches!(self.task.files, Lane::Interleaved(_)) && self.files[0].is_finished() && parsed % 2 == 1;
+        let is_finished = count_error.is_none() && !ends_in_orphan && self.files.iter().all(FileState::is_finished);
         if is_finished && self.next_ordinal == 0 && self.starts.is_empty() {
             // An empty text has one batch too.
             self.starts.push_back((0, self.task.readers[0]));
@@ -110,6 +114,8 @@ impl<'a> LaneState<'a> {
         }
         if let Some((record, error)) = count_error {
             self.refuse_mates(record, error);
+        } else if ends_in_orphan {
+            self.outcome = Some(Outcome::NeedsOneReader { is_unexpected: false });
         } else if is_finished || self.next_ordinal >= self.task.missing.end {
             self.outcome = Some(Outcome::Saved);
         }
@@ -126,11 +132,7 @@ impl<'a> LaneState<'a> {
     pub fn refuse_names(&mut self, record: u64) {
         self.first_wrong_name = self.first_wrong_name.min(record);
         let record = self.first_wrong_name;
-        let error = match self.task.files {
-            Lane::Interleaved(_) => MateError::NotInterleaved { record: record + 1, names: None },
-            _ => MateError::OutOfStep { record: record + 1, names: None },
-        };
-        self.refuse_mates(record, error);
+        self.refuse_mates(record, MateError::OutOfStep { record: record + 1, names: None });
     }
 
     fn refuse_mates(&mut self, record: u64, error: MateError) {
@@ -147,9 +149,6 @@ impl<'a> LaneState<'a> {
         let mut finished = self.files.iter().enumerate().filter(|(_, file)| file.is_finished());
         finished.find_map(|(index, file)| match file.position.records {
             records if records < most => Some((records, MateError::Unequal { records, is_first_shorter: index == 0 })),
-            records if records % 2 == 1 && matches!(self.task.files, Lane::Interleaved(_)) => {
-                Some((records, MateError::Odd { records }))
-            }
             _ => None,
         })
     }

@@ -4,7 +4,7 @@
 //! unrelated offsets of two files. The team therefore moves through the files in supersteps, as in the bulk
 //! synchronous parallel model. In each superstep:
 //!
-//! 1. Every thread that can see a file gets a *slice*, a range of its bytes (`plan`).
+//! 1. Every thread that can see a file gets a *slice*, a range of its bytes (`plan`). Those of a slow node are shorter (`pace`).
 //! 2. Gzip slices are inflated without the text before them. A prefix scan over the team then gives each one that text
 //!    and its own place in the whole.
 //! 3. Each slice is parsed into chunks of packed reads. All nodes learn how many records every slice has, so all can
@@ -14,6 +14,8 @@
 //!    (`saver`).
 //!
 //! The batches are byte for byte those that [`thresh_reads::Lane::for_each_batch`] makes in one process.
+//!
+//! BAM and CRAM need no supersteps, and are read before all else (`alignments`).
 //!
 //! # Invariants
 //!
@@ -25,8 +27,10 @@
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
+mod alignments;
 mod batches;
 mod lane;
+mod pace;
 mod plan;
 mod resume;
 mod saver;

@@ -8,6 +8,7 @@ use std::collections::BinaryHeap;
 use std::ops::Range;
 
 use crate::lane::{FileState, LaneState};
+use crate::pace::Paces;
 
 /// The first slice of a gzip file in a superstep has its history, and is inflated once. The others are inflated twice.
 /// Two threads on a file would thus be only a quarter faster than one, which is not worth the CPU time.
@@ -15,6 +16,8 @@ const FEWEST_SHARING_THREADS: usize = 3;
 /// How much text a slice has, in units of one that is inflated twice, if it is to take about the same time. One that is
 /// inflated once could be twice as large, but all others would then wait while it is parsed.
 const UNITS_INFLATED_ONCE: f64 = 1.5;
+/// Among more slices of a file than this, a larger first one would gain less than the others lose by waiting for it.
+const MOST_SLICES_WITH_A_LARGER_FIRST: usize = 4;
 const UNITS_PLAIN: f64 = 4.0;
 /// The bytes of text for each byte of a gzip file, until that has been measured. Too high a guess only makes the first
 /// superstep short.
@@ -34,7 +37,7 @@ pub(crate) struct Slice {
 /// Plans the next superstep, given each rank's threads and the bytes of text in a unit.
 ///
 /// The slices of a file are listed together and in order, and their ranks never descend, as a prefix scan needs.
-pub(crate) fn plan(lanes: &mut [LaneState], threads: &[usize], unit_bytes: u64) -> Vec<Slice> {
+pub(crate) fn plan(lanes: &mut [LaneState], threads: &[usize], paces: &Paces, unit_bytes: u64) -> Vec<Slice> {
     let text_left = |lane: &LaneState| lane.files.iter().map(FileState::text_left).sum::<u64>();
     let mut waiting: Vec<_> = lanes
         .iter()
@@ -73,10 +76,19 @@ pub(crate) fn plan(lanes: &mut [LaneState], threads: &[usize], unit_bytes: u64) 
             ranks = ranks.into_iter().flat_map(|rank| std::iter::repeat_n(rank, files)).collect();
             (per_file, slice_unit_bytes) = (per_file * files, unit_bytes.div_ceil(files as u64));
         }
-        for (file, end) in ends(&lane.files, per_file, slice_unit_bytes).into_iter().enumerate() {
-            let state = &mut lane.files[file];
-            let (start, units) = (std::mem::replace(&mut state.planned, end), state.units_before(per_file));
-            let boundary = |slice| start + ((end - start) as f64 * (state.units_before(slice) / units)) as u64;
+        // For each file, the units of text before each of its slices, and in all of them.
+        let units_before = |(file, state): (usize, &FileState)| {
+            let mut units = vec![0.0];
+            (0..per_file).for_each(|it| {
+                units.push(units[it] + state.units_in(it, per_file) * paces.of(ranks[it * files + file]))
+            });
+            units
+        };
+        let units = Vec::from_iter(lane.files.iter().enumerate().map(units_before));
+        let capacities = Vec::from_iter(units.iter().map(|it| it[per_file] * slice_unit_bytes as f64));
+        for (file, end) in ends(&lane.files, &capacities).into_iter().enumerate() {
+            let (start, units) = (std::mem::replace(&mut lane.files[file].planned, end), &units[file]);
+            let boundary = |slice: usize| start + ((end - start) as f64 * (units[slice] / units[per_file])) as u64;
             let ranges = (0..per_file).map(|slice| (ranks[slice * files + file], boundary(slice)..boundary(slice + 1)));
             let slice = |(rank, range): (_, Range<u64>)| Slice {
                 lane: index,
@@ -109,10 +121,11 @@ fn take_threads(readers: &[usize], free: &mut [usize], count: usize, files: usiz
     ranks
 }
 
-/// Returns the offset up to which each file of a lane is read in this superstep. At least one file moves on.
-fn ends(files: &[FileState], slices_per_file: usize, unit_bytes: u64) -> Vec<u64> {
-    let furthest = |file: &FileState| {
-        let capacity = file.units_before(slices_per_file) * unit_bytes as f64 / file.compression();
+/// Returns the offset up to which each file of a lane is read in this superstep, if its slices have room for so many bytes
+/// of text. At least one file moves on.
+fn ends(files: &[FileState], capacities: &[f64]) -> Vec<u64> {
+    let furthest = |index: usize| {
+        let (file, capacity) = (&files[index], capacities[index] / files[index].compression());
         // The rest of the file is divided evenly, so that no short superstep is left over at its end.
         let left = file.size - file.planned;
         file.planned + left.div_ceil(((left as f64 / capacity - 0.1).ceil() as u64).max(1))
@@ -124,12 +137,12 @@ fn ends(files: &[FileState], slices_per_file: usize, unit_bytes: u64) -> Vec<u64
         false => 1.0 / file.size as f64,
     };
     let unfinished = files.iter().enumerate().filter(|(_, file)| file.planned < file.size);
-    let reaches = unfinished.map(|(index, file)| (furthest(file) as f64 * progress_per_byte(file), index));
+    let reaches = unfinished.map(|(index, file)| (furthest(index) as f64 * progress_per_byte(file), index));
     let (target, slowest) = reaches.min_by(|a, b| a.0.total_cmp(&b.0)).expect("the lane has text left");
-    let is_last_superstep = furthest(&files[slowest]) == files[slowest].size;
+    let is_last_superstep = furthest(slowest) == files[slowest].size;
     let end = |(index, file)| match index == slowest || is_last_superstep {
-        true => furthest(file),
-        false => ((target / progress_per_byte(file)) as u64).clamp(file.planned, furthest(file)),
+        true => furthest(index),
+        false => ((target / progress_per_byte(file)) as u64).clamp(file.planned, furthest(index)),
     };
     files.iter().enumerate().map(end).collect()
 }
@@ -148,12 +161,12 @@ impl FileState {
         }
     }
 
-    /// Returns the units of text in the first `slices` slices of a superstep.
-    fn units_before(&self, slices: usize) -> f64 {
-        match slices {
-            0 => 0.0,
-            _ if self.is_gzip => UNITS_INFLATED_ONCE + (slices - 1) as f64,
-            _ => UNITS_PLAIN * slices as f64,
+    /// Returns the units of text in a full slice, given its place among the file's `slices` in a superstep.
+    fn units_in(&self, slice: usize, slices: usize) -> f64 {
+        match (self.is_gzip, slice) {
+            (true, 0) if slices <= MOST_SLICES_WITH_A_LARGER_FIRST => UNITS_INFLATED_ONCE,
+            (true, _) => 1.0,
+            (false, _) => UNITS_PLAIN,
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Makes and saves a node's batches while it reads the slices of the next superstep.
 //!
-//! Saving a batch sends its second copy to another node, and only so many may be on their way. If a node saved all its
-//! batches in one go, its threads would mostly wait for that. Between slices they have other work meanwhile.
+//! The slices come first, since each takes as long as several batches. The batches then even out the threads, and their copies
+//! travel while the slices are parsed.
 
 use std::collections::BTreeMap;
 
@@ -44,7 +44,7 @@ impl<'a> Saver<'a> {
         assert!(unsaved.is_empty(), "a superstep has left batches unsaved");
     }
 
-    /// Does what [`Team::map`] does. If there are any items, it also saves the queued batches, spread evenly among them.
+    /// Does what [`Team::map`] does. If there are any items, it also saves the queued batches after them.
     pub fn map_and_save<I: Send, T: Send>(
         &self,
         items: Vec<I>,
@@ -54,11 +54,7 @@ impl<'a> Saver<'a> {
             return Ok(Vec::new());
         }
         let (batches, chunks) = std::mem::take(&mut *self.queued.lock());
-        let (per_item, mut batches, mut work) = (batches.len().div_ceil(items.len()), batches.into_iter(), Vec::new());
-        for item in items {
-            work.push(Work::Item(item));
-            work.extend(batches.by_ref().take(per_item).map(Work::Batch));
-        }
+        let work = items.into_iter().map(Work::Item).chain(batches.into_iter().map(Work::Batch)).collect();
         let results = self.team.map(work, |work| match work {
             Work::Item(item) => task(item).map(Some),
             Work::Batch(batch) => self.save(&batch, &chunks).map(|()| None),

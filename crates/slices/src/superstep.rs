@@ -2,17 +2,20 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use thresh_exchange::{Interrupted, Message, Result, Team};
 use thresh_reads::slices::{Carry, Chunk, SliceFailure, SliceReader, SliceSummary};
 use thresh_reads::{Cause, Input, InputError, OpenInputs};
+use tokio::time::Instant;
 
 use crate::batches::{NumberedChunk, Refusal, choose_owners, overlapping};
 use crate::lane::{CompleteBatch, FileState, LaneState};
+use crate::pace::Paces;
 use crate::plan::{Slice, plan};
 use crate::resume::{AccessPoint, AccessPoints};
 use crate::saver::Saver;
-use crate::task::{Node, Outcome, Task};
+use crate::task::{Node, Outcome, Task, savers};
 
 /// A thread holds two units of text, and with its compressed bytes, chunks and batches about this many in all.
 const UNITS_IN_MEMORY: u64 = 8;
@@ -51,6 +54,7 @@ pub(crate) struct Reading<'a> {
     carry_holders: BTreeMap<FileId, usize>,
     /// The threads of each rank.
     threads: Vec<usize>,
+    paces: Paces,
     unit_bytes: u64,
     readers: Vec<SliceReader>,
     /// The ranks that save batches, each with the number of reads that it has been given so far.
@@ -74,7 +78,10 @@ impl<'a> Reading<'a> {
         {
             for (file, path) in task.files.files().enumerate() {
                 let input = inputs.get(path).map_err(|error| node.interrupt(lane, error, 0..0))?;
-                described.push(((lane, file), (input.size(), input.is_gzip(), input.is_compressed())));
+                described.push((
+                    (lane, file),
+                    (input.size(), input.is_gzip(), input.is_divisible(), input.has_alignments()),
+                ));
             }
             node.ensure_unmodified(lane)?;
         }
@@ -89,13 +96,17 @@ impl<'a> Reading<'a> {
             for (file, AccessPoint { position, carry }) in
                 points.into_iter().enumerate().take(task.files.files().count())
             {
-                let (size, is_gzip, is_compressed) = described[&(lane, file)];
-                can_be_sliced &= is_gzip || !is_compressed;
+                let (size, is_gzip, is_divisible, _) = described[&(lane, file)];
+                can_be_sliced &= is_divisible;
                 local[lane][file].carry = is_gzip.then(|| carry.unwrap_or_else(Carry::at_start));
                 files.push(FileState { size, is_gzip, position, planned: position.file_offset });
             }
             lanes.push(LaneState::new(task, files));
             lanes[lane].outcome = (!can_be_sliced).then_some(Outcome::NeedsOneReader { is_unexpected: false });
+            if let ((.., true), None) = (described[&(lane, 0)], task.files.second()) {
+                crate::alignments::read(team, lane, task, node)?;
+                lanes[lane].outcome = Some(Outcome::Saved);
+            }
         }
 
         let text_bytes: u64 = lanes.iter().flat_map(|lane| &lane.files).map(FileState::text_left).sum();
@@ -104,9 +115,7 @@ impl<'a> Reading<'a> {
         // Tests choose tiny batches, and get many supersteps in small files that way.
         let unit_bytes = aimed.max(4 * LEAST_UNIT_BYTES).min(memory_per_thread / UNITS_IN_MEMORY);
         let unit_bytes = unit_bytes.clamp(LEAST_UNIT_BYTES, MOST_UNIT_BYTES).min(batch_bytes.saturating_mul(2));
-        let is_anyone_fit = (0..team.size()).any(|rank| node.should_save(rank));
-        let saved =
-            (0..team.size()).filter(|&rank| !is_anyone_fit || node.should_save(rank)).map(|rank| (rank, 0)).collect();
+        let saved = savers(team, node).into_iter().map(|rank| (rank, 0)).collect();
         let (saver, (carry_holders, readers)) = (Saver::new(team, tasks, node), Default::default());
         Ok(Self {
             team,
@@ -116,6 +125,7 @@ impl<'a> Reading<'a> {
             local,
             inputs,
             carry_holders,
+            paces: Paces::new(threads.len()),
             threads,
             unit_bytes,
             readers,
@@ -125,14 +135,17 @@ impl<'a> Reading<'a> {
     }
 
     pub fn run(mut self) -> Result<Vec<Outcome>> {
-        let mut slices = plan(&mut self.lanes, &self.threads, self.unit_bytes);
+        let mut slices = plan(&mut self.lanes, &self.threads, &self.paces, self.unit_bytes);
+        self.prefetch(&slices)?;
         while self.lanes.iter().any(LaneState::is_active) {
             slices.retain(|slice| self.lanes[slice.lane].is_active());
             // Planning a superstep ahead lets its bytes be fetched from a slow disk or a file server meanwhile.
-            let next = plan(&mut self.lanes, &self.threads, self.unit_bytes);
+            let next = plan(&mut self.lanes, &self.threads, &self.paces, self.unit_bytes);
             self.prefetch(&next)?;
+            let (began, waited) = (Instant::now(), self.team.time_at_barriers());
             let parsed = self.read_own(&slices)?;
-            let batches = self.add_up(&slices, parsed)?;
+            let busy = began.elapsed().saturating_sub(self.team.time_at_barriers() - waited);
+            let batches = self.add_up(&slices, parsed, busy)?;
             let chunks = self.exchange(&batches, &next)?;
             self.saver.enqueue(batches, chunks);
             slices = next;
@@ -244,11 +257,19 @@ impl<'a> Reading<'a> {
     }
 
     /// Tells all nodes of all slices, and returns the missing batches that are now complete, with their owners.
-    fn add_up(&mut self, slices: &[Slice], parsed: Vec<Parsed>) -> Result<Vec<CompleteBatch>> {
+    fn add_up(&mut self, slices: &[Slice], parsed: Vec<Parsed>, busy: Duration) -> Result<Vec<CompleteBatch>> {
         let summary =
             |parsed: &Parsed| parsed.outcome.as_ref().map(|(summary, _)| summary.clone()).map_err(|&failure| failure);
-        let own = (parsed.iter().map(summary).collect::<Vec<_>>(), self.saver.take_refusals());
-        let (summaries, refusals): (Vec<_>, Vec<_>) = self.team.all_gather(own)?.into_iter().unzip();
+        let own = (
+            parsed.iter().map(summary).collect::<Vec<_>>(),
+            self.saver.take_refusals(),
+            (!parsed.is_empty()).then_some(busy),
+        );
+        let (summaries, refusals, busy): (Vec<_>, Vec<_>, Vec<_>) = self.team.all_gather(own)?.into_iter().collect();
+        // The time that smaller slices take says nothing of a node.
+        if self.unit_bytes >= LEAST_UNIT_BYTES {
+            self.paces.adjust(&busy);
+        }
         self.apply_refusals(refusals.concat());
 
         let mut summaries: Vec<_> = summaries.into_iter().map(Vec::into_iter).collect();

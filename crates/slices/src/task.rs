@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use thresh_exchange::{Interrupted, Result};
+use thresh_exchange::{Interrupted, Result, Team};
 use thresh_reads::{Batch, InputError, Lane};
 
 /// A lane whose batches the team is to make. All nodes must give the same.
@@ -63,4 +63,10 @@ pub enum Outcome {
     },
     /// The files are damaged, or their mates are out of step.
     Refused(InputError),
+}
+
+/// The ranks that are given batches to save, ascending.
+pub(crate) fn savers(team: &Team, node: &dyn Node) -> Vec<usize> {
+    let fit = Vec::from_iter((0..team.size()).filter(|&rank| node.should_save(rank)));
+    if fit.is_empty() { (0..team.size()).collect() } else { fit }
 }

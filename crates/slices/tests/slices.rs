@@ -328,3 +328,58 @@ fn mates_that_go_out_of_step_late_are_refused_without_reading_again() {
         );
     }
 }
+
+#[test]
+fn no_batch_is_saved_from_the_first_orphan_on() {
+    for seed in 0..200 {
+        let random = &mut Rng::with_seed(seed);
+        let mut names = Vec::from_iter((0..600).flat_map(|number| [1, 2].map(|mate| format!("r{number}/{mate}"))));
+        // Two orphans bring the later pairs back to even places.
+        let first = [0, 1198, random.usize(..1198)][random.usize(..3)];
+        names.remove(first);
+        if random.bool() && first + 9 < names.len() {
+            names.remove(first + 7);
+        }
+        let text = text(random, names.into_iter());
+        let content = if random.bool() { gzip(random, &text) } else { text };
+        let job = Job::new(random, vec![Lane::Interleaved(content)]);
+        let (run, expected) = (job.run(&Batches::new(), u64::MAX), job.by_one_reader().unwrap());
+        assert!(run.saved().iter().all(|(id, batch)| expected[id] == *batch), "seed {seed}");
+        let outcomes = run.outcomes.unwrap();
+        assert!(
+            matches!(outcomes[..], [Outcome::NeedsOneReader { is_unexpected: false }]),
+            "seed {seed}: {outcomes:?}"
+        );
+    }
+}
+
+#[test]
+fn a_team_makes_the_batches_of_bam_and_cram_that_one_reader_makes_also_after_a_fault() {
+    for seed in 0..30 {
+        let random = &mut Rng::with_seed(seed);
+        let mut record = |read: usize| {
+            let letters = String::from_iter((0..random.usize(1..100)).map(|_| ['A', 'C', 'G', 'T'][random.usize(..4)]));
+            format!("r{}\t{}\t*\t0\t0\t*\t*\t0\t0\t{letters}\t*\n", read / 2, [77, 141][read % 2])
+        };
+        let mut records = Vec::from_iter((0..4001).map(&mut record));
+        records.chunks_mut([2, 50, 5000][seed as usize % 3]).for_each(|near| random.shuffle(near));
+        let sam = NamedTempFile::new().unwrap();
+        std::fs::write(&sam, format!("@HD\tVN:1.6\n{}", records.concat())).unwrap();
+        let format = ["bam", "cram,seqs_per_slice=100"][seed as usize % 2];
+        let converted = std::process::Command::new("samtools").args(["view", "-O", format]).arg(sam.path()).output();
+        let contents = vec![draw_texts(random, 300), Lane::Single(converted.expect("this test needs samtools").stdout)];
+        let job = Job { batch_bytes: 30_000, ..Job::new(random, contents) };
+        let (run, expected) = (job.run(&Batches::new(), u64::MAX), job.by_one_reader().unwrap());
+        assert!(run.is_success() && run.saved() == expected, "seed {seed}: {:?}", run.outcomes);
+        let of_alignments = expected.range((1, 0)..).map(|(_, batch)| batch.summary());
+        assert_eq!(of_alignments.fold((0, 0), |sums, it| (sums.0 + it.reads, sums.1 + it.pairs)), (4001, 2000));
+
+        let mut held = job.run(&Batches::new(), random.u64(..run.slices)).saved();
+        for _ in 0..2 {
+            held.retain(|_, _| random.u8(..5) > 0);
+            let run = job.run(&held, u64::MAX);
+            held.extend(run.saved());
+            assert!(run.is_success() && held == expected, "seed {seed}");
+        }
+    }
+}

@@ -1,25 +1,29 @@
-//! Counts one shard. Its equal super-k-mers are merged and sorted by partition, and then the k-mers of each partition
-//! are counted in turn. K-mers below the threshold exist only in the hash table of the partition that is being counted.
+//! Counts one shard. Its super-k-mers are sorted by partition, and then the k-mers of each partition are counted in turn.
+//! K-mers below the threshold exist only in the hash table of the partition that is being counted.
 //!
-//! It is fastest to merge the whole shard in one hash table, since only the distinct records then have to be sorted.
-//! But that table takes several times the size of the shard. When memory is short, the records are sorted first and are
-//! merged one partition at a time, in a small table. If even the sorted records do not fit, they go to buckets that
-//! can spill.
+//! Up to k = 32, equal records are merged first. It is fastest to do that for the whole shard in one hash table, since only the
+//! distinct records then have to be sorted. But that table takes several times the size of the shard. When memory is short, the
+//! records are sorted first and are merged one partition at a time, in a small table. If even the sorted records do not fit,
+//! they go to buckets that can spill.
+//!
+//! Above k = 32, records are always sorted first, and most equal ones are merged as they are counted. They are merged beforehand
+//! only if they are to be kept, or if their partition is huge.
 
 use std::io;
 use std::sync::Arc;
 
-use thresh_dna::Solid;
-use thresh_pool::{Buckets, Pool};
+use thresh_dna::{Solid, Solids};
+use thresh_pool::{Buckets, Pool, Priority};
 
 use crate::bins::Bins;
-use crate::hash_table::{CARRIED_FLAG, Counts, FLAG_BITS, STAGE, State, bytes_per_key, state_of};
-use crate::kmer_counter::KmerCounter;
+use crate::hash_table::{CARRIED_FLAG, Counts, STAGE, State, bytes_per_key, state_of, weight_of};
+use crate::kmer_counter::{KmerCounter, Wanted, one_by_one};
 use crate::plan::Plan;
 use crate::quota::{ListQuota, OWN_BYTES_MAX, TableQuota};
-use crate::record::{CARRIED, Record, RecordSlice, SLACK, encoded_len};
+use crate::record::{Header, Record, RecordSlice, SLACK, encoded_len};
 use crate::shard::{Keep, Shard};
 use crate::tally::{Tallier, Tally};
+use crate::weight::Weight;
 use thresh_dna::Instructions;
 
 /// The result of counting a shard.
@@ -36,6 +40,8 @@ const WHOLE_SHARD_TABLES_PER_POOL: u64 = 16;
 const SORTED_SHARDS_PER_POOL: u64 = 8;
 /// The table for one partition starts with room for at most so many records, since there may be few distinct ones.
 const EXPECTED_RECORDS_MAX: usize = 1 << 13;
+/// A partition with more bytes of records than this is *huge*.
+const USUAL_PARTITION_BYTES_MAX: usize = 1 << 20;
 
 /// One thread's hash tables and buffers for counting shards.
 pub struct Counter<const W: usize> {
@@ -44,8 +50,8 @@ pub struct Counter<const W: usize> {
     records_quota: TableQuota,
     /// Whether records are sorted before they are merged. It is set for good once a whole shard has not fitted.
     sorts_first: bool,
-    /// The records of the present shard, by partition.
-    partitions: Vec<Vec<u8>>,
+    /// The records of the present shard, in [two lists](list_of) for each partition.
+    lists: Vec<Vec<u8>>,
     /// The number of records that have been put into the table since this was last reset.
     inserts: usize,
     kmer_counter: KmerCounter<W>,
@@ -55,9 +61,9 @@ impl<const W: usize> Counter<W> {
     /// The tables start empty and grow as needed.
     pub fn new(plan: &Plan) -> Self {
         assert_eq!(W, plan.k().div_ceil(32), "a k-mer has as many words as it needs");
-        let (records, records_quota, sorts_first, inserts) = Default::default();
-        let (partitions, kmer_counter) = (vec![Vec::new(); plan.partitions()], KmerCounter::new());
-        Self { k: plan.k(), records, records_quota, sorts_first, partitions, inserts, kmer_counter }
+        let (records, records_quota, inserts) = Default::default();
+        let (lists, kmer_counter) = (vec![Vec::new(); 2 * plan.partitions()], KmerCounter::new());
+        Self { k: plan.k(), records, records_quota, sorts_first: W > 1, lists, inserts, kmer_counter }
     }
 
     /// Counts a shard whose messages have all been added, and hands over the solid k-mers of each partition that has any.
@@ -73,7 +79,30 @@ impl<const W: usize> Counter<W> {
         shard: u32,
         min_count: u64,
         keep: Keep,
-        mut on_partition: impl FnMut(&[Solid<W>]) -> io::Result<()>,
+        on_partition: impl FnMut(&[Solid<W>]) -> io::Result<()>,
+    ) -> io::Result<Counted> {
+        self.count_as(false, (bins, shard), min_count, keep, &mut one_by_one(on_partition))
+    }
+
+    /// Does the same, but hands the solid k-mers over in stretches wherever that is faster.
+    pub fn count_in_stretches(
+        &mut self,
+        bins: &Bins,
+        shard: u32,
+        min_count: u64,
+        keep: Keep,
+        mut on_partition: impl FnMut(Solids<W>) -> io::Result<()>,
+    ) -> io::Result<Counted> {
+        self.count_as(keep < Keep::RecordsAndSolids, (bins, shard), min_count, keep, &mut on_partition)
+    }
+
+    fn count_as(
+        &mut self,
+        stretches: bool,
+        (bins, shard): (&Bins, u32),
+        min_count: u64,
+        keep: Keep,
+        on_partition: &mut dyn FnMut(Solids<W>) -> io::Result<()>,
     ) -> io::Result<Counted> {
         let (mut tallier, pool) = (Tallier::new(), bins.pool());
         let (mut quota, mut overflow) = (ListQuota::default(), None);
@@ -87,24 +116,31 @@ impl<const W: usize> Counter<W> {
         self.inserts += earlier_inserts?;
         self.limit_partitions(&mut quota, &mut overflow, pool)?;
 
-        let (mut kept, mut each_once) = (Shard::new(self.k, shard, min_count, keep, pool), Vec::new());
-        for partition in 0..self.partitions.len() {
-            self.merge_partition(partition, overflow.as_ref(), pool)?;
-            let records = &mut self.partitions[partition];
+        let (mut kept, mut records, mut for_walks) = (Shard::new(self.k, shard, min_count, keep, pool), vec![], vec![]);
+        for partition in 0..self.lists.len() / 2 {
+            let is_huge = self.lists_of(partition).iter().map(Vec::len).sum::<usize>() > USUAL_PARTITION_BYTES_MAX;
+            if W == 1 || keep >= Keep::Records || is_huge || overflow.is_some() {
+                self.merge_partition(partition, overflow.as_ref(), pool)?;
+            }
+            let [first, later] = self.lists_of(partition);
+            if is_huge || overflow.is_some() {
+                records = std::mem::take(first);
+                records.reserve_exact(later.len() + SLACK);
+                records.extend_from_slice(&std::mem::take(later));
+            } else {
+                records.clear();
+                [first, later].into_iter().for_each(|list| records.extend_from_slice(list));
+            }
             let _reservation = overflow.as_ref().map(|_| pool.reserve(records.len())).transpose()?;
             records.extend_from_slice(&[0; SLACK]);
-            let slice = RecordSlice { padded: records, k: self.k };
-            each_once.clear();
-            let wanted = (keep == Keep::RareCounts).then_some(&mut each_once);
-            let all_solids =
-                self.kmer_counter.count(slice, min_count, pool, &mut tallier, wanted, &mut on_partition)?;
-            let is_shorter = (1..slice.len()).contains(&each_once.len());
-            each_once.extend_from_slice(&[0; SLACK]);
-            kept.iter_mut()
-                .try_for_each(|kept| kept.push(if is_shorter { &each_once } else { records }, all_solids))?;
-            if overflow.is_some() {
-                *records = Vec::new();
-            }
+            for_walks.clear();
+            let wanted = Wanted { stretches, for_walks: (keep == Keep::ForWalks).then_some(&mut for_walks) };
+            let slice = RecordSlice { padded: &records, k: self.k };
+            let solids = self.kmer_counter.count(slice, min_count, pool, &mut tallier, wanted, on_partition)?;
+            // What is picked for the walks is little, and is read at each of their hops.
+            let (records, priority) =
+                if for_walks.is_empty() { (&records, Priority::Low) } else { (&for_walks, Priority::High) };
+            kept.iter_mut().try_for_each(|kept| kept.push(records, solids, priority))?;
         }
         self.kmer_counter.release(pool);
         tallier.add_inserts(self.inserts);
@@ -118,8 +154,8 @@ impl<const W: usize> Counter<W> {
             self.clear_partitions();
             let Some(merging) = bins.take_due(|padded| self.add(padded, bins.pool()))? else { return Ok(()) };
             self.flush();
-            (0..self.partitions.len()).try_for_each(|partition| self.merge_partition(partition, None, bins.pool()))?;
-            bins.put_back(merging, &self.partitions, self.inserts)?;
+            (0..self.lists.len() / 2).try_for_each(|partition| self.merge_partition(partition, None, bins.pool()))?;
+            bins.put_back(merging, &self.lists, self.inserts)?;
         }
     }
 
@@ -137,13 +173,13 @@ impl<const W: usize> Counter<W> {
 
     /// Appends each record to its partition as it is.
     fn sort(&mut self, padded: &[u8]) {
-        let (slice, partitions) = (RecordSlice { padded, k: self.k }, &mut *self.partitions);
+        let (slice, lists) = (RecordSlice { padded, k: self.k }, &mut *self.lists);
         Instructions::best().run(
             #[inline(always)]
             || {
                 for (_, entry) in slice.entries() {
                     let record = Record::<W>::load(&padded[entry.start..]);
-                    record.encode(entry.weight, slice.k, &mut partitions[entry.header.partition()]);
+                    record.encode(entry.weight, slice.k, &mut lists[list_of(entry.header)]);
                 }
             },
         );
@@ -178,13 +214,13 @@ impl<const W: usize> Counter<W> {
 
     /// Empties the table of records into the partitions.
     fn flush(&mut self) {
-        let Self { k, records, partitions, .. } = self;
+        let Self { k, records, lists, .. } = self;
         Instructions::best().run(
             #[inline(always)]
             || {
                 records.drain(
                     #[inline(always)]
-                    |record, state| encode(record, state, *k, &mut partitions[record.header().partition()]),
+                    |record, state| encode(record, state, *k, &mut lists[list_of(record.header())]),
                 )
             },
         );
@@ -195,13 +231,16 @@ impl<const W: usize> Counter<W> {
         if !self.sorts_first && overflow.is_none() {
             return Ok(());
         }
-        let mut sorted = std::mem::take(&mut self.partitions[partition]);
-        self.records.expect((sorted.len() / encoded_len(1, self.k) / 2).min(EXPECTED_RECORDS_MAX));
-        sorted.extend_from_slice(&[0; SLACK]);
-        self.insert(&sorted, u64::MAX, pool);
-        if self.partitions[partition].is_empty() {
-            sorted.clear();
-            self.partitions[partition] = sorted;
+        let sorted = std::mem::take(self.lists_of(partition));
+        let bytes: usize = sorted.iter().map(Vec::len).sum();
+        self.records.expect((bytes / encoded_len(1, self.k) / 2).min(EXPECTED_RECORDS_MAX));
+        for (at, mut sorted) in (2 * partition..).zip(sorted) {
+            sorted.extend_from_slice(&[0; SLACK]);
+            self.insert(&sorted, u64::MAX, pool);
+            if self.lists[at].is_empty() {
+                sorted.clear();
+                self.lists[at] = sorted;
+            }
         }
         let mut insert = |padded: &[u8]| {
             self.insert(padded, u64::MAX, pool);
@@ -215,6 +254,10 @@ impl<const W: usize> Counter<W> {
         read_back
     }
 
+    fn lists_of(&mut self, partition: usize) -> &mut [Vec<u8>; 2] {
+        &mut self.lists.as_chunks_mut().0[partition]
+    }
+
     /// Moves the sorted records to `overflow` if they have outgrown what the pool grants.
     fn limit_partitions(
         &mut self,
@@ -223,20 +266,20 @@ impl<const W: usize> Counter<W> {
         pool: &Arc<Pool>,
     ) -> io::Result<()> {
         // The lists grow by doubling, so on average they take half as much again as they hold.
-        let bytes = self.partitions.iter().map(Vec::len).sum::<usize>() * 3 / 2;
+        let bytes = self.lists.iter().map(Vec::len).sum::<usize>() * 3 / 2;
         if bytes as u64 <= pool.limit() / SORTED_SHARDS_PER_POOL + OWN_BYTES_MAX && quota.admits(bytes, pool) {
             return Ok(());
         }
-        let overflow = overflow.get_or_insert_with(|| Buckets::for_bulk(self.partitions.len(), 1 << 20, SLACK, pool));
-        (0..).zip(&mut self.partitions).try_for_each(|(at, records)| overflow.append(at, &std::mem::take(records)))
+        let overflow = overflow.get_or_insert_with(|| Buckets::for_bulk(self.lists.len() / 2, 1 << 20, SLACK, pool));
+        (0..).zip(&mut self.lists).try_for_each(|(at, records)| overflow.append(at / 2, &std::mem::take(records)))
     }
 
     /// Empties the partitions, and frees those that have grown far beyond the usual size. Without that, every
     /// partition would in time keep the room that it needed in the one shard where it was the heaviest.
     fn clear_partitions(&mut self) {
         self.inserts = 0;
-        let usual = self.partitions.iter().map(Vec::len).sum::<usize>() / self.partitions.len();
-        for records in &mut self.partitions {
+        let usual = self.lists.iter().map(Vec::len).sum::<usize>() / self.lists.len();
+        for records in &mut self.lists {
             records.clear();
             if records.capacity() > 4 * usual {
                 *records = Vec::new();
@@ -245,13 +288,20 @@ impl<const W: usize> Counter<W> {
     }
 }
 
-/// Appends a record with its count as the weight, and once more with the weight [`CARRIED`] if it has that flag.
+/// The list for a record. The first of a partition's two has the super-k-mers that no end of a read has cut short. They are counted
+/// first, so that each of the others is mostly found in one piece.
+#[inline(always)]
+fn list_of(header: Header) -> usize {
+    2 * header.partition() + usize::from(!(header.foreign()[0] & header.foreign()[1]))
+}
+
+/// Appends a record with its weight, and once more as [`Weight::CARRIED`] if it has that flag.
 #[inline(always)]
 fn encode<const W: usize>(record: Record<W>, state: State, k: usize, out: &mut Vec<u8>) {
-    if state >> FLAG_BITS > 0 {
-        record.encode(state >> FLAG_BITS, k, out);
+    if weight_of(state).count() > 0 {
+        record.encode(weight_of(state), k, out);
     }
     if state & CARRIED_FLAG != 0 {
-        record.encode(CARRIED, k, out);
+        record.encode(Weight::CARRIED, k, out);
     }
 }

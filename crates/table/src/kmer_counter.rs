@@ -11,28 +11,30 @@
 use std::io;
 use std::sync::Arc;
 
-use thresh_dna::{Kmer, Solid};
+use thresh_dna::{Kmer, Solid, SolidStretch, Solids};
 use thresh_pool::Pool;
 
-use crate::hash_table::{CARRIED_FLAG, Counts, FLAG_BITS, State, bytes_per_key, state_of};
+use crate::hash_table::{CARRIED_FLAG, Counts, State, bytes_per_key, state_of, weight_of};
 use crate::kmer_buckets::KmerBuckets;
 use crate::kmer_runs::{self, KmerRuns};
 use crate::quota::{ListQuota, TableQuota, own_bytes};
 use crate::record::{Entry, HEADER_BASES, RecordSlice, bases_at};
 use crate::tally::Tallier;
+use crate::weight::Weight;
 use thresh_dna::Instructions;
 
 /// Unpacks the count and the flags of a canonical k-mer from its state in a hash table.
 #[inline(always)]
 pub fn solid_of<const W: usize>(kmer: Kmer<W>, state: State) -> Solid<W> {
     let foreign = [state & 1 != 0, state & 2 != 0];
-    Solid { kmer, count: state >> FLAG_BITS, foreign, owned: !foreign[0], carried: state & CARRIED_FLAG != 0 }
+    let (count, strand_excess) = (weight_of(state).count(), weight_of(state).strand_excess());
+    Solid { kmer, count, strand_excess, foreign, owned: !foreign[0], carried: state & CARRIED_FLAG != 0 }
 }
 
-/// The inverse of [`solid_of`].
+/// A state that [`solid_of`] turns into this k-mer.
 pub fn state_of_solid<const W: usize>(solid: &Solid<W>) -> State {
     let flags = u64::from(solid.foreign[0]) | u64::from(solid.foreign[1]) << 1;
-    solid.count << FLAG_BITS | flags | (u64::from(solid.carried) * CARRIED_FLAG)
+    Weight::new(solid.count, solid.rarer_strand()).0 | flags | (u64::from(solid.carried) * CARRIED_FLAG)
 }
 
 /// A table starts with room for at most so many k-mers, since a large partition may have few distinct ones.
@@ -52,6 +54,25 @@ pub fn solids_bytes<const W: usize>(solids: usize) -> usize {
     solids * (size_of::<Solid<W>>() + HANDLING_BYTES)
 }
 
+/// What is wanted of a partition besides its tally. Neither is given unless it is counted in runs.
+#[derive(Default)]
+pub struct Wanted<'a> {
+    /// Whether the solid k-mers may be handed over in stretches.
+    pub stretches: bool,
+    /// The list for the padded records of [`Keep::ForWalks`](crate::Keep).
+    pub for_walks: Option<&'a mut Vec<u8>>,
+}
+
+/// Makes a receiver of single k-mers one of [`Solids`], for a caller that wants no stretches.
+pub fn one_by_one<const W: usize>(
+    mut visit: impl FnMut(&[Solid<W>]) -> io::Result<()>,
+) -> impl FnMut(Solids<W>) -> io::Result<()> {
+    move |solids| match solids {
+        Solids::Kmers(kmers) => visit(kmers),
+        Solids::Stretches(..) => unreachable!("no stretches were wanted"),
+    }
+}
+
 /// One thread's table of k-mers.
 pub struct KmerCounter<const W: usize> {
     instructions: Instructions,
@@ -60,6 +81,7 @@ pub struct KmerCounter<const W: usize> {
     runs: KmerRuns<W>,
     table_quota: TableQuota,
     solids: Vec<Solid<W>>,
+    stretches: Vec<SolidStretch>,
     solids_quota: ListQuota,
     /// The distinct k-mers and the bytes of records in the latest partitions, with the earlier ones fading out.
     recent: (usize, usize),
@@ -67,7 +89,7 @@ pub struct KmerCounter<const W: usize> {
 
 impl<const W: usize> KmerCounter<W> {
     const USES_RUNS: bool = W > 1;
-    const KEY_BYTES: usize = if Self::USES_RUNS { kmer_runs::BYTES_PER_KMER } else { bytes_per_key::<Kmer<W>>() };
+    const KEY_BYTES: usize = if Self::USES_RUNS { kmer_runs::BYTES_PER_JUNCTION } else { bytes_per_key::<Kmer<W>>() };
 
     pub fn new() -> Self {
         let (kmers, runs, table_quota, solids_quota) = Default::default();
@@ -77,50 +99,51 @@ impl<const W: usize> KmerCounter<W> {
             runs,
             table_quota,
             solids: Vec::new(),
+            stretches: Vec::new(),
             solids_quota,
             recent: (0, 1),
         }
     }
 
     /// Tallies all k-mers of a partition, and calls `visit` with those that are carried or seen `min_count` times, if
-    /// there are any. It also returns those k-mers, unless the partition had to be divided into parts.
-    ///
-    /// If `each_once` is given and the k-mers were counted in runs, it gets the records of [`Keep::RareCounts`](crate::Keep).
+    /// there are any. It also returns those k-mers, unless they were handed over in stretches or in parts.
     pub fn count(
         &mut self,
         records: RecordSlice,
         min_count: u64,
         pool: &Arc<Pool>,
         tallier: &mut Tallier<W>,
-        each_once: Option<&mut Vec<u8>>,
-        mut visit: impl FnMut(&[Solid<W>]) -> io::Result<()>,
+        wanted: Wanted,
+        visit: &mut dyn FnMut(Solids<W>) -> io::Result<()>,
     ) -> io::Result<Option<&[Solid<W>]>> {
         self.release(pool);
-        let mut visit = |solids: &[Solid<W>]| if solids.is_empty() { Ok(()) } else { visit(solids) };
+        let in_stretches = Self::USES_RUNS && wanted.stretches;
+        let mut visit_kmers =
+            |solids: &[Solid<W>]| if solids.is_empty() { Ok(()) } else { visit(Solids::Kmers(solids)) };
         let filled = self.instructions.run(
             #[inline(always)]
             || self.fill(records, pool),
         );
         let inserts = match filled {
-            Ok(inserts) if self.has_room_for_solids(min_count, pool) => inserts,
-            Ok(_) => return self.count_in_buckets(records, self.kmers_held(), min_count, pool, tallier, visit),
+            Ok(inserts) if self.has_room_for_solids(records, min_count, in_stretches, pool) => inserts,
+            Ok(_) => return self.count_in_buckets(records, self.kmers_held(), min_count, pool, tallier, visit_kmers),
             Err(Overflow { offset }) => {
                 let kmers = self.kmers_held() * (records.len() / offset.max(1) + 1);
-                return self.count_in_buckets(records, kmers, min_count, pool, tallier, visit);
+                return self.count_in_buckets(records, kmers, min_count, pool, tallier, visit_kmers);
             }
         };
         tallier.add_inserts(inserts);
         let solid = self.instructions.run(
             #[inline(always)]
-            || {
-                if Self::USES_RUNS {
-                    self.sift_runs(records, min_count, tallier, each_once)
-                } else {
-                    self.sift(min_count, tallier)
-                }
-            },
+            || if Self::USES_RUNS { self.sift_runs(records, tallier, wanted) } else { self.sift(min_count, tallier) },
         );
-        visit(&self.solids[..solid])?;
+        if in_stretches {
+            return (solid > 0)
+                .then(|| visit(Solids::Stretches(&self.stretches, records.padded)))
+                .transpose()
+                .map(|_| None);
+        }
+        visit_kmers(&self.solids[..solid])?;
         Ok(Some(&self.solids[..solid]))
     }
 
@@ -130,7 +153,7 @@ impl<const W: usize> KmerCounter<W> {
             (self.kmers, self.runs, self.table_quota) = Default::default();
         }
         if self.solids_quota.is_wanted_back(pool) {
-            (self.solids, self.solids_quota) = Default::default();
+            (self.solids, self.stretches, self.solids_quota) = Default::default();
         }
     }
 
@@ -140,29 +163,41 @@ impl<const W: usize> KmerCounter<W> {
         if Self::USES_RUNS { self.runs.len } else { self.kmers.len_bound() }
     }
 
-    /// Whether the solid k-mers of the table can be handed over at once.
-    fn has_room_for_solids(&mut self, min_count: u64, pool: &Arc<Pool>) -> bool {
-        let is_large = Self::USES_RUNS && self.runs.len > EXPECTED_MAX / 8;
-        let solids = if is_large { self.runs.solids_bound(min_count) } else { self.kmers_held() };
-        self.solids_quota.admits(solids_bytes::<W>(solids), pool)
+    /// Adds up the runs, if there are any, and says whether the solid k-mers can be handed over at once.
+    fn has_room_for_solids(
+        &mut self,
+        records: RecordSlice,
+        min_count: u64,
+        in_stretches: bool,
+        pool: &Arc<Pool>,
+    ) -> bool {
+        if !Self::USES_RUNS {
+            return self.solids_quota.admits(solids_bytes::<W>(self.kmers_held()), pool);
+        }
+        let bytes = self.instructions.run(
+            #[inline(always)]
+            || {
+                self.runs.add_up(records, min_count);
+                match in_stretches {
+                    true => self.runs.stretches() * (size_of::<SolidStretch>() + HANDLING_BYTES),
+                    false => solids_bytes::<W>(self.runs.solids()),
+                }
+            },
+        );
+        self.solids_quota.admits(bytes, pool)
     }
 
     /// Puts all k-mers into the table, and returns the number of their occurrences in the records.
     #[inline(always)]
     fn fill(&mut self, records: RecordSlice, pool: &Arc<Pool>) -> Result<usize, Overflow> {
-        // This is two or three times the usual number of distinct k-mers, which keeps collisions rare.
-        let usual = records.len() / W;
-        // Reads with many errors have more, and growing the table of runs costs as much as filling it.
-        let like_recent = 2 * self.recent.0 * records.len() / self.recent.1;
-        let expected = self.admitted(usual.max(like_recent).min(EXPECTED_MAX), pool);
+        // A table should have two or three times the room that it needs, which keeps collisions rare.
+        let like_recent = 2 * self.recent.0 * records.len() / self.recent.1 + kmer_runs::ROUND_JUNCTIONS;
+        let expected = self.admitted(if Self::USES_RUNS { like_recent } else { records.len() }.min(EXPECTED_MAX), pool);
         if Self::USES_RUNS {
-            self.runs.expect(expected)
-        } else {
-            self.kmers.expect(expected)
-        }
-        if Self::USES_RUNS {
+            self.runs.expect(expected);
             return self.fill_runs(records, pool);
         }
+        self.kmers.expect(expected);
         let mut inserts = 0;
         for (offset, entry) in records.entries() {
             if !self.table_quota.admits(self.kmers.len_bound(), Self::KEY_BYTES, pool) {
@@ -176,16 +211,16 @@ impl<const W: usize> KmerCounter<W> {
 
     #[inline(always)]
     fn fill_runs(&mut self, records: RecordSlice, pool: &Arc<Pool>) -> Result<usize, Overflow> {
-        let (mut offset, mut inserts) = (0, 0);
-        while offset < records.len() {
-            let needed = self.runs.len + records.entry(offset).header.kmers();
-            let has_room = needed <= self.runs.capacity || self.grow_runs(records, offset, needed, pool);
-            if !(has_room && self.runs.can_take(records)) {
+        if !KmerRuns::<W>::can_take(records) {
+            return Err(Overflow { offset: 0 });
+        }
+        while !self.runs.add(records) {
+            let (offset, _) = self.runs.progress();
+            if !self.grow_runs(records, offset, self.runs.needed(), pool) {
                 return Err(Overflow { offset });
             }
-            let (next, kmers) = self.runs.add(records, offset);
-            (offset, inserts) = (next, inserts + kmers);
         }
+        let (_, inserts) = self.runs.progress();
         self.recent = (self.recent.0 * 7 / 8 + self.runs.len, self.recent.1 * 7 / 8 + records.len() + 1);
         Ok(inserts)
     }
@@ -202,7 +237,10 @@ impl<const W: usize> KmerCounter<W> {
     fn grow_runs(&mut self, records: RecordSlice, offset: usize, needed: usize, pool: &Arc<Pool>) -> bool {
         // Later records bring fewer new k-mers, so this is seldom too little.
         let likely = self.runs.len * records.len() / offset.max(1);
-        let capacity = self.admitted(likely.clamp(2 * self.runs.capacity, GROWTH_MAX * self.runs.capacity), pool);
+        let capacity = self.admitted(
+            likely.clamp(2 * self.runs.capacity, GROWTH_MAX * self.runs.capacity).min(kmer_runs::JUNCTIONS_MAX),
+            pool,
+        );
         (capacity >= needed).then(|| self.runs.grow(records, capacity)).is_some()
     }
 
@@ -293,7 +331,7 @@ impl<const W: usize> KmerCounter<W> {
                 })?;
                 self.kmers.drain(|kmer, state| {
                     let solid = solid_of(kmer, state);
-                    tallier.add_count(solid.count, solid.owned);
+                    tallier.add_counts(solid.count, solid.owned.into());
                     if solid.count >= min_count || solid.carried {
                         tallier.add_solids(&[solid]);
                         solids.push(0, kmer, state);
@@ -304,19 +342,25 @@ impl<const W: usize> KmerCounter<W> {
         solids.finish()
     }
 
-    /// Moves the solid k-mers from the runs to `solids`, and returns their number.
+    /// Empties the runs. It writes their solid k-mers to `solids` or to `stretches`, and returns the length of that list.
     #[inline(always)]
-    fn sift_runs(
-        &mut self,
-        records: RecordSlice,
-        min_count: u64,
-        tallier: &mut Tallier<W>,
-        each_once: Option<&mut Vec<u8>>,
-    ) -> usize {
+    fn sift_runs(&mut self, records: RecordSlice, tallier: &mut Tallier<W>, wanted: Wanted) -> usize {
         self.solids.clear();
-        self.runs.sift(records, min_count, tallier, &mut self.solids, each_once);
-        tallier.add_solids(&self.solids);
-        self.solids.len()
+        self.stretches.clear();
+        self.runs.tally_counts(tallier);
+        if wanted.stretches {
+            self.stretches.reserve_exact(self.runs.stretches());
+            self.runs.list_stretches(records, tallier, &mut self.stretches);
+        } else {
+            self.solids.reserve_exact(self.runs.solids());
+            self.runs.list_solids(records, &mut self.solids);
+            tallier.add_solids(&self.solids);
+        }
+        if let Some(out) = wanted.for_walks {
+            self.runs.write_for_walks(records, out);
+        }
+        self.runs.clear();
+        self.solids.len() + self.stretches.len()
     }
 
     /// Empties the hash table. It writes the solid k-mers to `solids`, and returns their number.
@@ -330,7 +374,7 @@ impl<const W: usize> KmerCounter<W> {
             #[inline(always)]
             |kmer, state| {
                 let solid = solid_of(kmer, state);
-                tallier.add_count(solid.count, solid.owned);
+                tallier.add_counts(solid.count, solid.owned.into());
                 solids[len] = solid;
                 len += usize::from((solid.count >= min_count) | solid.carried);
             },
@@ -384,7 +428,8 @@ fn scaled(hash: u64, count: usize) -> usize {
 /// Adds the canonical k-mers of a record to a hash table.
 #[inline(always)]
 fn add_kmers<const W: usize>(records: RecordSlice, entry: Entry, counts: &mut Counts<Kmer<W>>) {
-    let (k, state, first) = (records.k, state_of(entry.weight), 4 * entry.start + HEADER_BASES);
+    let (k, first) = (records.k, 4 * entry.start + HEADER_BASES);
+    let [state, flipped_state] = [false, true].map(|flipped| state_of(entry.weight.flipped_if(flipped)));
     let mut forward = bases_at::<W>(records.padded, first, k);
     let mut reverse = forward.reverse_complement(k);
     let Kmer([mut coming, mut later]) = bases_at(records.padded, first + k, 64);
@@ -398,7 +443,7 @@ fn add_kmers<const W: usize>(records: RecordSlice, entry: Entry, counts: &mut Co
             (forward, reverse) = (forward.successor(base, k), reverse.predecessor(base ^ 3, k));
             // A record of one-word k-mers has too few to need the second word.
             (coming, later) = (coming >> 2 | if W > 1 { later << 62 } else { 0 }, later >> 2);
-            (kmer, state)
+            (kmer, std::hint::select_unpredictable(flipped, flipped_state, state))
         },
     );
     let kmers = counts.add_from(entry.header.kmers(), canonical);

@@ -5,7 +5,7 @@
 //! bits. Hot minimizers are detected slot by slot, so that the sample stays small however many partitions there are.
 
 use serde::{Deserialize, Serialize};
-use thresh_dna::{Kmer, reverse_complement_word};
+use thresh_dna::{Kmer, all_ks, reverse_complement_word};
 
 use thresh_dna::Instructions;
 
@@ -39,6 +39,9 @@ const PARTITION_BITS_MAX: u32 = 7;
 /// M-mers are graded, as [`Layout::mmer_hash`] describes, only up to this k. Longer k-mers gain nothing from it, and
 /// would lose because grading needs an even minimizer length.
 const GRADED_K_MAX: usize = 31;
+/// Above that k, two more bases of a minimizer cost under 2% more bytes. So there are this many common ones for each partition,
+/// which makes the partitions even enough to stay in the cache.
+const MINIMIZERS_PER_PARTITION: u64 = 8;
 
 /// The number of m-mers that are hashed at a time. Their first bases fill 32 bits.
 pub const LANES: usize = 16;
@@ -65,7 +68,7 @@ pub struct Layout {
 
 impl Layout {
     pub fn new(k: usize, total_kmers: u64, nodes: usize) -> Self {
-        assert!(k % 2 == 1 && (15..=127).contains(&k), "k is odd, from 15 to 127");
+        assert!(all_ks().any(|it| it == k), "{k} is no valid k");
         let bits_for = |count: u64| count.next_power_of_two().ilog2();
         // K-mers of several words take more room in a hash table, so fewer of them fit in a partition.
         let load = total_kmers.saturating_mul(k.div_ceil(32) as u64);
@@ -82,7 +85,8 @@ impl Layout {
         // the 4^m / 2 canonical m-mers only about one in k - m is often chosen, and if those were much fewer than the
         // partitions, some partitions would outgrow the cache.
         let longest = (k - 3).min(16);
-        let suffices = |&m: &usize| (1u64 << (2 * m - 1)) / (k - m) as u64 >= 1 << (home_bits - 1);
+        let minimizers = if k <= GRADED_K_MAX { 1 << (home_bits - 1) } else { MINIMIZERS_PER_PARTITION << home_bits };
+        let suffices = |&m: &usize| (1u64 << (2 * m - 1)) / (k - m) as u64 >= minimizers;
         let m = (8..longest).step_by(if k <= GRADED_K_MAX { 2 } else { 1 }).find(suffices).unwrap_or(longest);
         let slot_shift = home_bits.saturating_sub((shard_bits + 2).max(SLOT_BITS));
         let finer =
@@ -236,7 +240,7 @@ pub fn wire_bytes(k: usize, total_kmers: u64) -> u64 {
     const USUAL_READ_BASES: f64 = 150.0;
     const USUAL_MINIMIZER_BASES: f64 = 11.0;
     /// The room that a record's header and padding take, in bases, beyond the k - 1 that it shares with the next.
-    const RECORD_OVERHEAD_BASES: f64 = 11.0;
+    const RECORD_OVERHEAD_BASES: f64 = 12.0;
     const BASES_PER_BYTE: f64 = 4.0;
     let k = k as f64;
     let read_kmers = USUAL_READ_BASES - k + 1.0;
@@ -280,7 +284,7 @@ mod tests {
     /// The scan uses the greatest hash to mark the end of a read, so no real m-mer may have it.
     #[test]
     fn no_mmer_has_the_greatest_hash() {
-        for (k, scale) in (15..=127).step_by(2).flat_map(|k| (10..44).map(move |scale| (k, scale))) {
+        for (k, scale) in all_ks().flat_map(|k| (10..44).map(move |scale| (k, scale))) {
             let layout = Layout::new(k, 1 << scale, 8);
             let top_grade = layout.mmer_hash(u32::MAX, u32::MAX) | u32::MAX >> layout.hash_shift();
             assert!(top_grade < u32::MAX, "{layout:?}");

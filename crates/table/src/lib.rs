@@ -24,7 +24,7 @@
 //! | Receive them at the owner | `bins`, with their `merge_policy`. In the largest jobs, records first wait in `unsorted`. |
 //! | Count | `count` merges equal records, and `kmer_counter` counts their k-mers, long ones in `kmer_runs`. `tally` adds up the spectrum, and `quota` limits the memory. |
 //! | Look up | `shard`, through its `seed_index` |
-//! | Used by all of these | `hash_table` |
+//! | Used by all of these | `hash_table`, and `weight`, which holds a count together with its strands |
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
@@ -49,6 +49,7 @@ mod spectra;
 mod split;
 mod tally;
 mod unsorted;
+mod weight;
 
 pub use bins::Bins;
 pub use count::{Counted, Counter};

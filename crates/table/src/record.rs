@@ -6,28 +6,34 @@
 //! ```text
 //! byte 0   the number of k-mers (six bits, never 0); whether the first junction is foreign; whether the last is
 //! byte 1   the partition within the shard
+//! 2 bits   1 if the read had the reverse complement, or else 0
 //! then     k - 1 + kmers bases, four to a byte; bits left over in the last byte mean nothing
 //! ```
 //!
-//! A record counts once, unless it is preceded by a *weight*. That begins with a byte whose number of k-mers is 0. One
-//! byte of weight follows, or seven if the next bit of the first byte is set. A weight of zero marks sequence that is
-//! carried over from the previous round.
+//! A record counts once, unless it is preceded by its [`Weight`]. That begins with a byte whose number of k-mers is 0. The
+//! count and the reversed reads follow in a byte each, or the whole weight in eight if the next bit of the first byte is set.
 
 use bytemuck::{Pod, Zeroable};
-use thresh_dna::Kmer;
+use thresh_dna::{GREATEST_K, Kmer};
 
 use thresh_dna::prefetch;
 
+use crate::weight::Weight;
+
 /// Records are loaded and stored in whole words, so this many bytes must be accessible from the start of any record.
-pub const SLACK: usize = 80;
-/// The weight of carried sequence.
-pub const CARRIED: u64 = 0;
-/// The two bytes of the header take as much room as this many bases.
-pub const HEADER_BASES: usize = 8;
+pub const SLACK: usize = size_of::<Record<MOST_WORDS>>() + 16;
+/// The words of the longest k-mer.
+const MOST_WORDS: usize = GREATEST_K.div_ceil(32);
+/// The most k-mers that a header can say. It does not depend on k.
+pub const HEADER_KMERS_MAX: usize = 63;
+/// The header and the strand take as much room as this many bases.
+pub const HEADER_BASES: usize = 9;
 /// How far ahead of the present record a reader prefetches. The hardware's own prefetching stops at every page
 /// boundary.
 pub const READ_AHEAD: usize = 2048;
-const LONG_WEIGHT: u64 = 64;
+const LONG_WEIGHT: u8 = 64;
+const STRAND_SHIFT: u32 = u16::BITS;
+const STRAND: u64 = 3 << STRAND_SHIFT;
 
 /// The first two bytes of a record.
 #[derive(Clone, Copy)]
@@ -41,7 +47,7 @@ impl Header {
 
     #[inline(always)]
     pub fn kmers(self) -> usize {
-        usize::from(self.0 & 63)
+        usize::from(self.0) & HEADER_KMERS_MAX
     }
 
     #[inline(always)]
@@ -61,7 +67,7 @@ impl Header {
 /// of one k-mer, and the number of k-mers must fit in six bits.
 pub fn kmers_max(k: usize) -> usize {
     let words = k.div_ceil(32);
-    (64 * words - HEADER_BASES - (k - 1)).min(32 * words).min(63)
+    (64 * words - HEADER_BASES - (k - 1)).min(32 * words).min(HEADER_KMERS_MAX)
 }
 
 /// The size of a record, without any weight.
@@ -77,8 +83,8 @@ pub fn word_at(bytes: &[u8], at: usize) -> u64 {
 
 /// Fills `words` with the bases of `packed` from `first` on.
 #[inline(always)]
-fn load_bases(packed: &[u8], first: usize, words: &mut [u64]) {
-    let (bytes, shift) = (&packed[first / 4..][..8 * words.len() + 1], first % 4 * 2);
+pub fn load_bases(packed: &[u8], first: usize, words: &mut [u64]) {
+    let (bytes, shift) = (&packed[first / 4..first / 4 + 8 * words.len() + 1], first % 4 * 2);
     for (at, word) in words.iter_mut().enumerate() {
         // The two loads overlap, and agree where they do.
         *word = word_at(bytes, 8 * at) >> shift | word_at(bytes, 8 * at + 1) << (8 - shift);
@@ -99,6 +105,7 @@ pub fn bases_at<const W: usize>(packed: &[u8], first: usize, len: usize) -> Kmer
 pub fn keep_bases(words: &mut [u64], len: usize) {
     // Row `r` has its bits set for the first `256 + r` bases and clear after that, so a mask of any length is a slice
     // of a row.
+    const { assert!(64 * MOST_WORDS <= 256, "the rows are as long as a record") };
     static MASKS: [[u8; 136]; 4] = {
         let (mut masks, mut at) = ([[0; 136]; 4], 0);
         while at < 4 * 65 {
@@ -117,7 +124,7 @@ pub fn keep_bases(words: &mut [u64], len: usize) {
 pub struct Record<const W: usize>([[u64; W]; 2]);
 
 impl<const W: usize> Record<W> {
-    /// The record whose bases start at the position `first`, which must be at least 8. The words after its last base
+    /// The record whose bases start at the position `first`, which must be at least [`HEADER_BASES`]. The words after its last base
     /// hold whatever follows it in `packed`.
     #[inline(always)]
     pub fn untrimmed(packed: &[u8], first: usize, header: Header) -> Self {
@@ -138,12 +145,29 @@ impl<const W: usize> Record<W> {
         self
     }
 
-    /// Clears everything after the last base, so that equal records have equal words.
+    /// Clears the strand and everything after the last base, so that equal records have equal words.
     #[inline(always)]
     pub fn trimmed(mut self, k: usize) -> Self {
         let len = HEADER_BASES + k - 1 + self.header().kmers();
         keep_bases(self.0.as_flattened_mut(), len);
+        self.0[0][0] &= !STRAND;
         self
+    }
+
+    /// Whether the records at the starts of two slices are equal but for their strands. The first has so many k-mers.
+    #[inline(always)]
+    pub fn are_equal(one: &[u8], other: &[u8], kmers: usize, k: usize) -> bool {
+        let (one, other, mask) = (Self::load(one), Self::load(other), Self::mask(kmers, k));
+        (0..2 * W).fold(0, |bits, at| bits | (one.words()[at] ^ other.words()[at]) & mask.words()[at]) == 0
+    }
+
+    /// The bits that [`Record::trimmed`] keeps of a record of so many k-mers.
+    #[inline(always)]
+    fn mask(kmers: usize, k: usize) -> Self {
+        let mut mask = Self([[u64::MAX; W]; 2]);
+        mask.0[0][0] = !STRAND;
+        keep_bases(mask.0.as_flattened_mut(), HEADER_BASES + k - 1 + kmers);
+        mask
     }
 
     #[inline(always)]
@@ -174,15 +198,16 @@ impl<const W: usize> Record<W> {
 
     /// Appends the record to a buffer, with a weight that says how many times it counts.
     #[inline(always)]
-    pub fn encode(&self, weight: u64, k: usize, buffer: &mut Vec<u8>) {
-        match weight {
+    pub fn encode(mut self, weight: Weight, k: usize, buffer: &mut Vec<u8>) {
+        match weight.count() {
             1 => (),
-            0 | 2..256 => buffer.extend_from_slice(&[0, weight as u8]),
+            count @ ..256 => buffer.extend_from_slice(&[0, count as u8, weight.reversed() as u8]),
             _ => {
-                assert!(weight >> 56 == 0, "a weight has seven bytes");
-                buffer.extend_from_slice(&(weight << 8 | LONG_WEIGHT).to_le_bytes());
+                buffer.push(LONG_WEIGHT);
+                buffer.extend_from_slice(&weight.0.to_le_bytes());
             }
         }
+        self.0[0][0] = self.0[0][0] & !STRAND | (weight.reversed() & 1) << STRAND_SHIFT;
         buffer.reserve(size_of::<Self>());
         let (start, len) = (buffer.len(), encoded_len(self.header().kmers(), k).min(size_of::<Self>()));
         // A copy of fixed size costs far less than a copy of the right size.
@@ -206,7 +231,7 @@ pub struct RecordSlice<'a> {
 /// Where a record lies in a [`RecordSlice`].
 #[derive(Clone, Copy)]
 pub struct Entry {
-    pub weight: u64,
+    pub weight: Weight,
     pub header: Header,
     /// The offset of the header.
     pub start: usize,
@@ -224,11 +249,14 @@ impl RecordSlice<'_> {
     /// The record that starts at `offset`. If it has a weight, the offset is that of the weight.
     #[inline(always)]
     pub fn entry(&self, offset: usize) -> Entry {
-        let (mut start, mut weight, mut word) = (offset, 1, word_at(self.padded, offset));
+        let (mut start, mut word) = (offset, word_at(self.padded, offset));
+        let mut weight = Weight::new(1, word >> STRAND_SHIFT & 1);
         if Header(word as u16).kmers() == 0 {
             std::hint::cold_path();
-            (start, weight) =
-                if word & LONG_WEIGHT == 0 { (offset + 2, word >> 8 & 0xff) } else { (offset + 8, word >> 8) };
+            (start, weight) = match word as u8 & LONG_WEIGHT {
+                0 => (offset + 3, Weight::new(word >> 8 & 0xff, word >> 16 & 0xff)),
+                _ => (offset + 9, Weight(word_at(self.padded, offset + 1))),
+            };
             word = word_at(self.padded, start);
         }
         let header = Header(word as u16);

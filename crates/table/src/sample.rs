@@ -14,8 +14,8 @@
 //! split as a precaution, up to a bounded cost.
 
 use std::cmp::Reverse;
-use std::collections::HashMap;
 
+use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use thresh_dna::{Stretches, with_width};
 

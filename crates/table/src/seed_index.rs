@@ -19,7 +19,8 @@ use thresh_dna::Kmer;
 use thresh_rules::JunctionCounts;
 
 use crate::hash_table::hash;
-use crate::record::{CARRIED, HEADER_BASES, RecordSlice, bases_at, keep_bases, word_at};
+use crate::record::{HEADER_BASES, RecordSlice, bases_at, keep_bases, word_at};
+use crate::weight::Weight;
 use thresh_dna::{Instructions, prefetch};
 
 /// The number of seeds in a junction, of which the index holds one.
@@ -306,7 +307,7 @@ struct Variant {
     /// The index value of the seed in one record of the group.
     filed: usize,
     /// The total weight of the records in the group.
-    weight: u64,
+    weight: Weight,
 }
 
 impl Variant {
@@ -318,8 +319,8 @@ impl Variant {
             let (entry, at) = (records.entry(filed / SEEDS_PER_RECORD), filed % SEEDS_PER_RECORD * stride::<W>());
             let further = (entry.header.kmers() - at).min(stride::<W>());
             let after = bases_at::<1>(records.padded, 4 * entry.start + HEADER_BASES + at + records.k - 1, further);
-            let key = (first.touching[0], first.junction, after, further, entry.weight == CARRIED);
-            variants.entry(key).or_insert(Self { filed, weight: 0 }).weight += entry.weight;
+            let key = (first.touching[0], first.junction, after, further, entry.weight == Weight::CARRIED);
+            variants.entry(key).or_insert(Self { filed, weight: Weight::default() }).weight += entry.weight;
         }
         variants.into_values().collect()
     }
@@ -330,7 +331,7 @@ struct Occurrence<const W: usize> {
     junction: Kmer<W>,
     /// The k-mers of the record that enter and leave the junction, as indices into [`JunctionCounts`].
     touching: [Option<usize>; 2],
-    weight: u64,
+    weight: Weight,
 }
 
 impl<const W: usize> Occurrence<W> {
@@ -357,8 +358,8 @@ impl<const W: usize> Occurrence<W> {
     #[inline]
     fn add_to(&self, around: &mut JunctionCounts) {
         for kmer in self.touching.into_iter().flatten() {
-            around.counts[kmer] += self.weight;
-            around.carried[kmer] |= self.weight == CARRIED;
+            around.counts[kmer] += self.weight.count();
+            around.carried[kmer] |= self.weight == Weight::CARRIED;
         }
     }
 }

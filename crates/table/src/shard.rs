@@ -1,7 +1,7 @@
 //! What is kept of a counted shard in order to answer lookups.
 //!
 //! Each partition keeps its distinct super-k-mers, from which the count of any k-mer can be recomputed exactly, or only
-//! [what walks need](Keep::RareCounts) in records of the same form. It may also keep its solid k-mers, which answer
+//! [what walks need](Keep::ForWalks) in records of the same form. It may also keep its solid k-mers, which answer
 //! faster but can take several times the memory. Singletons are never stored as k-mers. Both lists are plain bytes that
 //! spill to disk when memory is short. Each is indexed when it is first needed, and the index is kept if the pool has
 //! room for it.
@@ -13,9 +13,9 @@ use thresh_dna::{Kmer, Solid};
 use thresh_pool::{Cache, Pool, Priority, SpillCell};
 use thresh_rules::JunctionCounts;
 
-use crate::hash_table::{FLAG_BITS, hash};
+use crate::hash_table::{hash, weight_of};
 use crate::kmer_buckets::{row, row_bytes, write_row};
-use crate::kmer_counter::{KmerCounter, solid_of, solids_bytes, state_of_solid};
+use crate::kmer_counter::{KmerCounter, Wanted, one_by_one, solid_of, solids_bytes, state_of_solid};
 use crate::plan::Place;
 use crate::quota::ListQuota;
 use crate::record::RecordSlice;
@@ -27,9 +27,9 @@ use crate::tally::Tallier;
 pub enum Keep {
     /// Nothing is kept, and no [`Shard`] is made.
     Nothing,
-    /// Only what a walk over rare k-mers needs is kept: the counts below the threshold. The other k-mers may be given as
-    /// carried, with no count. A partition then holds each k-mer once, in less than half as many records.
-    RareCounts,
+    /// Only enough is kept for the walks that bridge gaps to find the same bridges. Most k-mers are missing, and solid ones may be
+    /// given as carried, with no count.
+    ForWalks,
     /// The distinct super-k-mers are kept.
     Records,
     /// The distinct super-k-mers and the solid k-mers are kept.
@@ -58,21 +58,24 @@ impl Shard {
         (keep != Keep::Nothing).then(|| Self { k, number, kept_min, pool: pool.clone(), partitions: Vec::new() })
     }
 
-    /// Keeps the next partition.
+    /// Keeps the next partition, whose records get this priority.
     pub(crate) fn push<const W: usize>(
         &mut self,
         padded_records: &[u8],
         solids: Option<&[Solid<W>]>,
+        priority: Priority,
     ) -> io::Result<()> {
         let rows = solids.zip(self.kept_min).map(|(solids, kept_min)| {
             let mut rows = Vec::with_capacity(solids.len() * row_bytes::<W>());
             for solid in solids.iter().filter(|solid| solid.count >= kept_min || solid.carried) {
                 write_row(solid.kmer, state_of_solid(solid), &mut rows);
             }
-            Indexed::new(rows, &self.pool)
+            Indexed::new(rows, Priority::Low, &self.pool)
         });
-        let partition =
-            Partition { solids: rows.transpose()?, records: Indexed::new(padded_records.into(), &self.pool)? };
+        let partition = Partition {
+            solids: rows.transpose()?,
+            records: Indexed::new(padded_records.into(), priority, &self.pool)?,
+        };
         self.partitions.push(partition);
         Ok(())
     }
@@ -90,11 +93,21 @@ impl Shard {
     pub fn solids<const W: usize>(
         &self,
         min_count: u64,
+        on_partition: impl FnMut(&[Solid<W>]) -> io::Result<()>,
+    ) -> io::Result<(u64, u64)> {
+        self.solids_in(|_| true, min_count, on_partition)
+    }
+
+    /// The same for the partitions whose numbers are wanted.
+    pub fn solids_in<const W: usize>(
+        &self,
+        is_wanted: impl Fn(u32) -> bool,
+        min_count: u64,
         mut on_partition: impl FnMut(&[Solid<W>]) -> io::Result<()>,
     ) -> io::Result<(u64, u64)> {
         let (mut tallier, mut kmer_counter) = (Tallier::new(), KmerCounter::new());
         let has_all = self.kept_min.is_some_and(|kept_min| kept_min <= min_count);
-        for partition in &self.partitions {
+        for (_, partition) in (0..).zip(&self.partitions).filter(|it| is_wanted(it.0)) {
             let mut quota = ListQuota::default();
             let fits = |rows: &&Indexed| quota.admits(solids_bytes::<W>(rows.len / row_bytes::<W>()), &self.pool);
             if let Some(rows) = partition.solids.as_ref().filter(|_| has_all).filter(fits) {
@@ -108,7 +121,14 @@ impl Shard {
                 }
             } else {
                 let records = RecordSlice { padded: &partition.records.bytes.read()?, k: self.k };
-                kmer_counter.count(records, min_count, &self.pool, &mut tallier, None, &mut on_partition)?;
+                kmer_counter.count(
+                    records,
+                    min_count,
+                    &self.pool,
+                    &mut tallier,
+                    Wanted::default(),
+                    &mut one_by_one(&mut on_partition),
+                )?;
             }
         }
         let tally = tallier.finish(self.k);
@@ -117,17 +137,31 @@ impl Shard {
 
     /// Appends the count of each k-mer. A query is a k-mer on either strand, with the place that the plan gives for it.
     pub fn lookup<const W: usize>(&self, queries: &[(Place, Kmer<W>)], counts: &mut Vec<u64>) -> io::Result<()> {
+        self.look_up_in(true, queries, counts)
+    }
+
+    /// Does the same for k-mers that are known not to be solid, which spares indexing those.
+    pub fn lookup_rare<const W: usize>(&self, queries: &[(Place, Kmer<W>)], counts: &mut Vec<u64>) -> io::Result<()> {
+        self.look_up_in(false, queries, counts)
+    }
+
+    fn look_up_in<const W: usize>(
+        &self,
+        solids_too: bool,
+        queries: &[(Place, Kmer<W>)],
+        counts: &mut Vec<u64>,
+    ) -> io::Result<()> {
         let first = counts.len();
         counts.resize(first + queries.len(), 0);
         let counts = &mut counts[first..];
         self.by_partition(queries, |partition, asked| {
             let mut missed: Vec<_> = asked.iter().map(|&at| (at, queries[at].1.canonical(self.k))).collect();
-            if let Some(solids) = &partition.solids {
+            if let Some(solids) = partition.solids.as_ref().filter(|_| solids_too) {
                 solids.with_index(&self.pool, index_rows::<W>, |rows, index| {
                     missed.retain(|&(at, kmer)| {
                         let mut candidates = index.candidates(hash(&kmer)).map(|n| row(&rows[n * row_bytes::<W>()..]));
                         let found = candidates.find(|row| row.0 == kmer);
-                        found.inspect(|&(_, state)| counts[at] = state >> FLAG_BITS).is_none()
+                        found.inspect(|&(_, state)| counts[at] = weight_of(state).count()).is_none()
                     })
                 })?;
             }
@@ -208,12 +242,8 @@ struct Indexed {
 }
 
 impl Indexed {
-    fn new(bytes: Vec<u8>, pool: &Arc<Pool>) -> io::Result<Self> {
-        Ok(Self {
-            len: bytes.len(),
-            bytes: SpillCell::with_priority(bytes, Priority::Low, pool)?,
-            index: Cache::default(),
-        })
+    fn new(bytes: Vec<u8>, priority: Priority, pool: &Arc<Pool>) -> io::Result<Self> {
+        Ok(Self { len: bytes.len(), bytes: SpillCell::with_priority(bytes, priority, pool)?, index: Cache::default() })
     }
 
     fn with_index(

@@ -8,15 +8,16 @@
 
 use std::cmp::Ordering;
 
-use thresh_dna::{Kmer, Spectrum, Stretches, reverse_complement_word};
-use thresh_rules::{CENTRE_LENGTH, Sampling};
+use thresh_dna::{GREATEST_K, Kmer, Spectrum, Stretches, reverse_complement_word};
+use thresh_rules::{CENTRE_LENGTH, MOST_CENTRE_OCCURRENCES, Sampling};
 
 use crate::record::bases_at;
 use thresh_dna::Instructions;
 
 /// The *radius* of a k-mer is the number of its bases on each side of the middle one.
 const LEAST_RADIUS: usize = CENTRE_LENGTH / 2;
-const GREATEST_RADIUS: usize = 63;
+const GREATEST_RADIUS: usize = GREATEST_K / 2;
+const _: () = assert!(2 * GREATEST_RADIUS < u128::BITS as usize, "the bases on one side fit in a u128");
 const CENTRE_MASK: u32 = (1 << (2 * CENTRE_LENGTH)) - 1;
 /// The scan looks at so many words of sixteen bases at a time.
 const LANES: usize = 16;
@@ -167,11 +168,11 @@ impl Default for Spectra {
 impl Spectra {
     /// Counts the k-mers of some windows. For each of their centres, they must include either every occurrence, or more
     /// than the sampling allows. The windows are left sorted, so that those with the same k-mer lie together.
-    pub fn of(windows: &mut [Window], sampling: Sampling) -> Self {
+    pub fn of(windows: &mut [Window]) -> Self {
         windows.sort_unstable_by(Window::compare_outwards);
         // For each window, its radius and the radius up to which it equals the window before it.
         let mut radii = Vec::with_capacity(windows.len());
-        for group in windows.chunk_by(|a, b| a.centre == b.centre).filter(|it| it.len() <= sampling.most_occurrences) {
+        for group in windows.chunk_by(|a, b| a.centre == b.centre).filter(|it| it.len() <= MOST_CENTRE_OCCURRENCES) {
             radii.push((group[0].radius, 0));
             radii.extend(group.windows(2).map(|pair| (pair[1].radius, pair[0].first_difference(&pair[1]).1 as u8)));
         }
@@ -196,7 +197,7 @@ impl Spectra {
         self
     }
 
-    /// The spectrum at an odd k from 15 to 127.
+    /// The spectrum at one of [`thresh_dna::all_ks`].
     pub fn at(&self, k: usize) -> &Spectrum {
         &self.0[k / 2 - LEAST_RADIUS]
     }
@@ -205,8 +206,6 @@ impl Spectra {
 #[cfg(test)]
 mod tests {
     use std::collections::HashMap;
-
-    use thresh_rules::MOST_CENTRE_OCCURRENCES;
 
     use super::*;
 
@@ -259,14 +258,14 @@ mod tests {
         let mut packed = vec![0; letters.len().div_ceil(4) + Stretches::PADDING];
         (0..letters.len()).for_each(|at| packed[at / 4] |= thresh_dna::base_of(letters[at]).unwrap() << (at % 4 * 2));
 
-        for sampling in [u32::MAX, u32::MAX / 50].map(|greatest_hash| Sampling { greatest_hash, ..Sampling::new(0) }) {
+        for sampling in [u32::MAX, u32::MAX / 50].map(|greatest_hash| Sampling { greatest_hash }) {
             let mut windows = Vec::new();
             let keep = |window: Window| {
                 windows.push(Window::from_bytes(&window.to_bytes()));
                 Ok::<_, ()>(())
             };
             Window::find_all(Stretches { packed: &packed, spans: &spans }, sampling, keep).unwrap();
-            let spectra = Spectra::of(&mut windows, sampling);
+            let spectra = Spectra::of(&mut windows);
             for k in [15, 17, 31, 33, 63, 65, 67, 95, 125, 127] {
                 assert!(spectra.at(k).at_least(2) > 0);
                 assert_eq!(*spectra.at(k), naive_spectrum(&reads, sampling, k), "at k={k}");

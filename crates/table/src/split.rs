@@ -267,7 +267,7 @@ mod tests {
         let mut rng = fastrand::Rng::with_seed(1);
         let mut draw = |alphabet: &[u8], len| (0..len).map(|_| *rng.choice(alphabet).unwrap()).collect::<Vec<_>>();
         let letters = [draw(b"ACGT", 900), draw(b"AAAT", 300), b"ACG".repeat(60), draw(b"ACGT", 300)].concat();
-        for k in (15..=127).step_by(2) {
+        for k in thresh_dna::all_ks() {
             let layout = Layout::new(k, 1 << 30, 64);
             let heats = [Heat::Cold, Heat::Combined, Heat::Split { run: 3, combine: true }];
             let heat = heats.into_iter().cycle().take(layout.slots()).collect();
@@ -287,7 +287,7 @@ mod tests {
         let mut rng = fastrand::Rng::with_seed(1);
         let mut draw = |alphabet: &[u8], len| (0..len).map(|_| *rng.choice(alphabet).unwrap()).collect::<Vec<_>>();
         let (plain, tied) = (draw(b"ACGT", 600), [draw(b"AAAT", 300), b"ACG".repeat(60), b"AT".repeat(80)].concat());
-        for k in (15..=127).step_by(2) {
+        for k in thresh_dna::all_ks() {
             for run in [1, 3, 5, (k / 3) as u8 | 1] {
                 with_width!(k, W => check::<W>(k, run, &tied));
                 let runs = with_width!(k, W => check::<W>(k, run, &plain));

@@ -57,19 +57,13 @@ impl<const W: usize> Tallier<W> {
         self.tally.inserts += inserts as u64;
     }
 
-    /// Adds a distinct k-mer with this count to the spectrum, if this partition owns it.
+    /// Adds so many distinct k-mers with this count to the spectrum.
     #[inline(always)]
-    pub fn add_count(&mut self, count: u64, owned: bool) {
+    pub fn add_counts(&mut self, count: u64, kmers: u64) {
         match self.common.get_mut(count as usize) {
-            Some(kmers) => *kmers += u64::from(owned),
-            None => self.tally.spectrum.add(count, owned.into()),
+            Some(common) => *common += kmers,
+            None => self.tally.spectrum.add(count, kmers),
         }
-    }
-
-    /// Adds so many owned k-mers that were seen once.
-    #[inline(always)]
-    pub fn add_singletons(&mut self, kmers: u64) {
-        self.common[1] += kmers;
     }
 
     /// Takes back a k-mer that was added as owned, if it is not.
@@ -85,18 +79,29 @@ impl<const W: usize> Tallier<W> {
     #[inline(always)]
     pub fn add_solids(&mut self, solids: &[Solid<W>]) {
         for solid in solids {
-            self.tally.solid += u64::from(solid.owned);
-            let digest = solid.kmer.digest() * u64::from(solid.owned);
-            self.tally.solid_checksum = self.tally.solid_checksum.wrapping_add(digest);
-            if solid.count >= self.hot_min && solid.owned {
-                self.add_hot(solid);
+            self.add_checksum(solid.owned.into(), solid.kmer.digest() * u64::from(solid.owned));
+            if self.may_be_hot(solid.count) && solid.owned {
+                self.add_hot(solid.kmer, solid.count);
             }
         }
     }
 
+    /// Adds so many solid k-mers that are owned, with the sum of their digests.
+    #[inline(always)]
+    pub fn add_checksum(&mut self, kmers: u64, checksum: u64) {
+        self.tally.solid += kmers;
+        self.tally.solid_checksum = self.tally.solid_checksum.wrapping_add(checksum);
+    }
+
+    /// Whether an owned solid k-mer with this count must be given to [`Tallier::add_hot`].
+    #[inline(always)]
+    pub fn may_be_hot(&self, count: u64) -> bool {
+        count >= self.hot_min
+    }
+
     #[cold]
-    fn add_hot(&mut self, solid: &Solid<W>) {
-        let entry = (Reverse(solid.count), solid.kmer);
+    pub fn add_hot(&mut self, kmer: Kmer<W>, count: u64) {
+        let entry = (Reverse(count), kmer);
         self.hottest.insert(self.hottest.partition_point(|hotter| *hotter < entry), entry);
         self.hottest.truncate(HOTTEST);
         self.hot_min = self.hottest.get(HOTTEST - 1).map_or(1, |last| last.0.0);

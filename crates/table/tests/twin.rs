@@ -6,8 +6,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use fastrand::Rng;
-use thresh_dna::{Kmer, Solid, Spectrum, Stretches, with_width};
+use thresh_dna::{Kmer, STRANDED_COUNTS, Solid, Solids, Spectrum, Stretches, with_width};
 use thresh_pool::Pool;
+use thresh_rules::trusted::balanced_count;
+use thresh_rules::{JunctionCounts, RescueStep, RoundSpec, Rules};
 use thresh_table::{Bins, Counter, Cutter, Keep, Origin, Plan, Remedies, Routes, Sample, Shard, Sieve, Tally};
 
 const KS: [usize; 8] = [15, 31, 33, 63, 65, 95, 97, 127];
@@ -67,12 +69,13 @@ fn hostile_batches(k: usize, rng: &mut Rng) -> Vec<Batch> {
         (Origin::Reads, [reads(50, rng), vec![genome.clone()], vec![vec![2; 150]; 40]].concat()),
         (Origin::Repeated(3 << 31), reads(5, rng)),
         (Origin::Carried, vec![genome[2500..4000].to_vec(), random(300, rng), genome[2600..2900].to_vec()]),
+        (Origin::Repeated(STRANDED_COUNTS / 3), reads(40, rng)),
     ];
     contents.into_iter().map(|(origin, reads)| Batch::new(origin, reads, rng)).collect()
 }
 
-/// The count of each canonical k-mer, and whether it is carried.
-type Twin<const W: usize> = BTreeMap<Kmer<W>, (u64, bool)>;
+/// The count of each canonical k-mer, whether it is carried, and by how many occurrences one strand exceeds the other.
+type Twin<const W: usize> = BTreeMap<Kmer<W>, (u64, bool, u32)>;
 
 fn kmer_of<const W: usize>(bases: &[u8]) -> Kmer<W> {
     let mut words = [0; W];
@@ -81,10 +84,12 @@ fn kmer_of<const W: usize>(bases: &[u8]) -> Kmer<W> {
 }
 
 fn twin_of<const W: usize>(batches: &[Batch], k: usize) -> Twin<W> {
-    let mut twin = Twin::new();
+    let mut seen = BTreeMap::<_, ([u64; 2], bool)>::new();
     for batch in batches {
         for bases in batch.reads.iter().flat_map(|read| read.windows(k)) {
-            let (count, carried) = twin.entry(kmer_of(bases).canonical(k)).or_default();
+            let kmer = kmer_of(bases);
+            let (strands, carried) = seen.entry(kmer.canonical(k)).or_default();
+            let count = &mut strands[usize::from(kmer == kmer.canonical(k))];
             match batch.origin {
                 Origin::Reads => *count += 1,
                 Origin::Repeated(times) => *count += times,
@@ -92,7 +97,10 @@ fn twin_of<const W: usize>(batches: &[Batch], k: usize) -> Twin<W> {
             }
         }
     }
-    twin
+    let excess = |[one, other]: [u64; 2]| if one + other < STRANDED_COUNTS { one.abs_diff(other) as u32 } else { 0 };
+    seen.into_iter()
+        .map(|(kmer, (strands, carried))| (kmer, (strands[0] + strands[1], carried, excess(strands))))
+        .collect()
 }
 
 fn plan_from(batches: &[Batch], k: usize, claimed_kmers: u64, nodes: usize, remedies: Remedies) -> Plan {
@@ -163,7 +171,10 @@ fn reunited<const W: usize>(plan: &Plan, parts: Partitions<W>) -> Partitions<W> 
             let partition = partitions.entry(plan.locate_junction(own[0])).or_default();
             let unite = |other: &mut Solid<W>| {
                 assert_eq!((other.foreign, other.owned), (solid.foreign.map(|is| !is), !solid.owned));
-                assert_eq!((other.count, other.carried), (solid.count, solid.carried));
+                assert_eq!(
+                    (other.count, other.strand_excess, other.carried),
+                    (solid.count, solid.strand_excess, solid.carried)
+                );
                 (other.foreign, other.owned) = ([false; 2], true);
             };
             partition.entry(solid.kmer).and_modify(unite).or_insert(solid);
@@ -174,11 +185,13 @@ fn reunited<const W: usize>(plan: &Plan, parts: Partitions<W>) -> Partitions<W> 
 
 fn expected_partitions<const W: usize>(plan: &Plan, twin: &Twin<W>, min_count: u64) -> Partitions<W> {
     let mut partitions = BTreeMap::<_, Vec<_>>::new();
-    for (&kmer, &(count, carried)) in twin.iter().filter(|(_, (count, carried))| *count >= min_count || *carried) {
+    for (&kmer, &(count, carried, strand_excess)) in
+        twin.iter().filter(|(_, (count, carried, _))| *count >= min_count || *carried)
+    {
         let ends = [kmer.prefix(plan.k() - 1), kmer.suffix()].map(|junction| plan.locate_junction(junction));
         for &place in &ends[..if ends[0] == ends[1] { 1 } else { 2 }] {
             let (foreign, owned) = (ends.map(|end| end != place), place == plan.locate_kmer(kmer));
-            partitions.entry(place).or_default().push(Solid { kmer, count, foreign, owned, carried });
+            partitions.entry(place).or_default().push(Solid { kmer, count, strand_excess, foreign, owned, carried });
         }
     }
     partitions.into_values().collect()
@@ -186,13 +199,14 @@ fn expected_partitions<const W: usize>(plan: &Plan, twin: &Twin<W>, min_count: u
 
 fn check_tally<const W: usize>(tally: &Tally, twin: &Twin<W>, k: usize, min_count: u64) {
     let mut spectrum = Spectrum::default();
-    twin.values().for_each(|&(count, _)| spectrum.add(count, 1));
+    twin.values().for_each(|&(count, ..)| spectrum.add(count, 1));
     assert_eq!(tally.spectrum, spectrum);
-    let mut solid: Vec<_> = twin.iter().filter(|(_, (count, carried))| *count >= min_count || *carried).collect();
+    let mut solid: Vec<_> = twin.iter().filter(|(_, (count, carried, _))| *count >= min_count || *carried).collect();
     assert_eq!(tally.solid, solid.len() as u64);
     assert_eq!(tally.solid_checksum, solid.iter().fold(0, |sum: u64, (kmer, _)| sum.wrapping_add(kmer.digest())));
-    solid.sort_by_key(|(_, (count, _))| std::cmp::Reverse(*count));
-    let spell = |(kmer, (count, _)): &(&Kmer<W>, &(u64, bool))| (String::from_utf8(kmer.letters(k)).unwrap(), *count);
+    solid.sort_by_key(|(_, (count, ..))| std::cmp::Reverse(*count));
+    let spell =
+        |(kmer, (count, ..)): &(&Kmer<W>, &(u64, bool, u32))| (String::from_utf8(kmer.letters(k)).unwrap(), *count);
     assert_eq!(tally.hottest, solid[..10].iter().map(spell).collect::<Vec<_>>());
     assert!(tally.hottest[0].1 > 1 << 32);
 }
@@ -279,36 +293,159 @@ fn check_each_k(seed: u64, pool_bytes: u64, min_count: u64, plan: impl Fn(&[Batc
     }
 }
 
-/// Gives how many of the solid k-mers were kept without their counts.
-fn check_rare_counts<const W: usize>(plan: &Plan, batches: &[Batch], min_count: u64) -> usize {
+/// The eight k-mers that can touch a junction, in the order of [`JunctionCounts`].
+fn kmers_around<const W: usize>(junction: Kmer<W>, k: usize) -> [Kmer<W>; 8] {
+    std::array::from_fn(|at| {
+        let entering = junction.predecessor(at as u8 % 4, k);
+        if at < 4 { entering } else { entering.successor(at as u8 % 4, k) }
+    })
+}
+
+/// The steps of a walk that has taken so many up to a junction, if it becomes a bridge.
+fn bridge<const W: usize>(
+    rules: &Rules,
+    (mut junction, taken): (Kmer<W>, usize),
+    around: impl Fn(Kmer<W>) -> JunctionCounts,
+) -> Option<Vec<(u8, u64)>> {
+    let mut steps = vec![(0, 0); taken];
+    loop {
+        let step = rules.rescue_step(&around(junction), steps.len());
+        let RescueStep::Take { base, count } = step else { return (step == RescueStep::Bridge).then_some(steps) };
+        steps.push((base, count));
+        junction = kmers_around(junction, rules.k)[4 + usize::from(base)].suffix();
+    }
+}
+
+/// Walks from every dead end, and from wherever a walk can come into a partition.
+/// Gives the number of bridges, and that of the junctions at which a k-mer or its count was left out.
+fn check_walks<const W: usize>(plan: &Plan, batches: &[Batch], min_count: u64) -> (usize, usize) {
     let (k, twin, mut counter) = (plan.k(), twin_of::<W>(batches, plan.k()), Counter::<W>::new(plan));
+    let round = RoundSpec { k, min_count: Some(min_count), peak: None, copy_tenths: None, piling: None };
+    let rules = Rules::of_round(round, &Spectrum::default());
     let all_bins = scatter::<W>(plan, batches, &Pool::unlimited());
-    let count = |(shard, bins): (u32, &Arc<Bins>)| counter.count(bins, shard, min_count, Keep::RareCounts, |_| Ok(()));
+    let count = |(shard, bins): (u32, &Arc<Bins>)| counter.count(bins, shard, min_count, Keep::ForWalks, |_| Ok(()));
     let shards: Vec<_> = (0..).zip(&all_bins).map(count).map(|counted| counted.unwrap().kept.unwrap()).collect();
-    let if_rare = |(count, carried): (u64, bool)| (count < min_count && !carried).then_some(count);
-    let mut without_counts = 0;
-    for junction in twin.keys().flat_map(|kmer| [kmer.suffix(), kmer.reverse_complement(k).suffix()]) {
+    let kept = |junction| {
         let place = plan.locate_junction(junction);
-        let around = shards[place.shard as usize].around(place, junction).unwrap();
-        for at in 0..8 {
-            let entering = junction.predecessor(at as u8 % 4, k);
-            let kmer = if at < 4 { entering } else { entering.successor(at as u8 % 4, k) };
-            let expected = twin.get(&kmer.canonical(k)).copied().unwrap_or_default();
-            assert_eq!(if_rare((around.counts[at], around.carried[at])), if_rare(expected), "k = {k}");
-            without_counts += usize::from(around.counts[at] != expected.0);
+        shards[place.shard as usize].around(place, junction).unwrap()
+    };
+    let exact = |junction| {
+        let found = kmers_around(junction, k).map(|kmer| twin.get(&kmer.canonical(k)).copied().unwrap_or_default());
+        JunctionCounts { counts: found.map(|it| it.0), carried: found.map(|it| it.1) }
+    };
+    let (mut bridges, mut left_out) = (0, 0);
+    for kmer in twin.keys().flat_map(|&kmer| [kmer, kmer.reverse_complement(k)]) {
+        let (junction, around) = (kmer.suffix(), exact(kmer.suffix()));
+        let is_solid = |at: usize| around.counts[at] >= min_count || around.carried[at];
+        let comes_in = !is_solid(kmer.base(0).into())
+            && plan.locate_junction(kmer.prefix(k - 1)) != plan.locate_junction(junction);
+        let is_dead_end = (0..4).any(is_solid) && !(4..8).any(is_solid);
+        for taken in (0..2).filter(|&taken| [is_dead_end, comes_in][taken]) {
+            let expected = bridge(&rules, (junction, taken), exact);
+            assert_eq!(bridge(&rules, (junction, taken), kept), expected, "k = {k}");
+            bridges += usize::from(expected.is_some());
+        }
+        left_out += usize::from(kept(junction) != around);
+    }
+    (bridges, left_out)
+}
+
+/// Reads that end at, just before or just after the middle of a hairpin, or with an error, where a well-read stretch has ended.
+fn thin_ends(k: usize, rng: &mut Rng) -> Batch {
+    let mut reads = Vec::new();
+    for _ in 0..200 {
+        let arm = random(2 * k, rng);
+        let sequence = [arm.clone(), if rng.bool() { other_strand(&arm) } else { random(2 * k, rng) }].concat();
+        let middle = 2 * k + k / 2;
+        reads.extend(vec![sequence[..middle - rng.usize(..20)].to_vec(); 5]);
+        reads.extend(vec![sequence[middle - k + rng.usize(..20)..].to_vec(); 5 * rng.usize(..2)]);
+        for _ in 0..rng.usize(1..4) {
+            let mut read = sequence[rng.usize(k..middle - k)..middle + [0, 0, 1, 2, 20][rng.usize(..5)]].to_vec();
+            let misread = read.len() - rng.usize(1..k);
+            read[misread] ^= u8::from(rng.u8(..3) == 0);
+            reads.push(if rng.bool() { other_strand(&read) } else { read });
         }
     }
-    without_counts
+    rng.shuffle(&mut reads);
+    Batch::new(Origin::Reads, reads, rng)
+}
+
+/// Reads with so many errors that some begin at neighbouring junctions.
+fn noisy_reads(k: usize, rng: &mut Rng) -> Batch {
+    let genome = random(3000, rng);
+    let read = |_| {
+        let mut read = genome[rng.usize(..genome.len() - k - 20)..][..k + 20].to_vec();
+        read[rng.usize(..10)] ^= rng.u8(..4);
+        read
+    };
+    Batch::new(Origin::Reads, (0..3000).map(read).collect(), rng)
 }
 
 #[test]
-fn the_counts_below_the_threshold_are_exact_when_no_others_are_kept() {
+fn walks_find_the_same_bridges_in_what_is_kept_for_them() {
     let rng = &mut Rng::with_seed(10);
     for (k, min_count) in KS.into_iter().flat_map(|k| [(k, 2), (k, 5)]) {
-        let batches = hostile_batches(k, rng);
+        let mut batches = hostile_batches(k, rng);
+        batches.extend([thin_ends(k, rng), noisy_reads(k, rng)]);
         let plan = plan_from(&batches, k, [0, 30_000_000][rng.usize(..2)], 3, Remedies::default());
-        let without_counts = with_width!(k, W => check_rare_counts::<W>(&plan, &batches, min_count));
-        assert_eq!(without_counts > 0, k > 32);
+        let (bridges, left_out) = with_width!(k, W => check_walks::<W>(&plan, &batches, min_count));
+        assert!(bridges > 50, "{bridges} bridges at k = {k}");
+        assert_eq!(left_out > 0, k > 32);
+    }
+}
+
+/// Gives the number of stretches, and that of their k-mers.
+fn check_stretches<const W: usize>(plan: &Plan, batches: &[Batch], min_count: u64) -> (usize, usize) {
+    let (k, twin, mut counter) = (plan.k(), twin_of::<W>(batches, plan.k()), Counter::<W>::new(plan));
+    let (mut expected, mut totals) = (expected_partitions(plan, &twin, min_count).into_iter(), (0, 0));
+    let mut check = |solids: Solids<W>| {
+        let Solids::Stretches(stretches, packed) = solids else { panic!("memory is not short") };
+        let all = BTreeMap::from_iter(expected.next().unwrap().into_iter().map(|solid| (solid.kmer, solid)));
+        let mut left = all.clone();
+        for stretch in stretches {
+            let positions = (stretch.first_base as usize..).take(usize::from(stretch.kmers) + k - 1);
+            let bases = Vec::from_iter(positions.map(|at| Stretches { packed, spans: &[] }.base(at)));
+            let (mut sums, last) = ((0, 0, 0, false), bases.len() - k);
+            for (at, kmer) in bases.windows(k).map(kmer_of::<W>).enumerate() {
+                let solid = left.remove(&kmer.canonical(k)).expect("it is solid, and in one stretch");
+                let foreign = [stretch.foreign[0] && at == 0, stretch.foreign[1] && at == last];
+                assert_eq!(solid.foreign, if solid.kmer == kmer { foreign } else { [foreign[1], foreign[0]] });
+                let touching =
+                    kmers_around(kmer.suffix(), k).into_iter().filter(|it| all.contains_key(&it.canonical(k)));
+                assert!(at == last || touching.count() == 2, "a stretch has a fork at k = {k}");
+                let (count, rarer, owned) = (solid.count, solid.rarer_strand(), u64::from(solid.owned));
+                let balanced = balanced_count(count, rarer).max(sums.2);
+                sums = (sums.0 + owned * count, sums.1 + owned * rarer, balanced, sums.3 | solid.carried);
+            }
+            assert_eq!((stretch.total, stretch.rarer, stretch.balanced, stretch.carried), sums);
+        }
+        assert_eq!(left.len(), 0);
+        totals = (totals.0 + stretches.len(), totals.1 + all.len());
+        Ok(())
+    };
+    let mut tally = Tally::default();
+    for (shard, bins) in (0..).zip(scatter::<W>(plan, batches, &Pool::unlimited())) {
+        tally.merge(&counter.count_in_stretches(&bins, shard, min_count, Keep::Nothing, &mut check).unwrap().tally);
+    }
+    check_tally(&tally, &twin, k, min_count);
+    totals
+}
+
+#[test]
+fn stretches_hold_each_solid_k_mer_once_and_no_fork() {
+    let rng = &mut Rng::with_seed(11);
+    for (k, min_count) in KS.into_iter().filter(|&k| k > 32).flat_map(|k| [(k, 1), (k, 2), (k, 4)]) {
+        let mut batches = hostile_batches(k, rng);
+        // These cross in one junction, and share no k-mer.
+        let crossings = Vec::from_iter((0..50).map(|_| random(k - 1, rng)));
+        let cross = |(junction, base): (&Vec<u8>, u8)| {
+            [&random(30, rng), &[base][..], junction, &[base], &random(30, rng)].concat()
+        };
+        let reads = crossings.iter().flat_map(|junction| [(junction, 0), (junction, 1)]).map(cross).collect();
+        batches.extend([Batch::new(Origin::Repeated(4), reads, rng), thin_ends(k, rng)]);
+        let plan = plan_from(&batches, k, [0, 30_000_000][rng.usize(..2)], 3, Remedies::default());
+        let (stretches, kmers) = with_width!(k, W => check_stretches::<W>(&plan, &batches, min_count));
+        assert!(5 * stretches < kmers, "{stretches} stretches of {kmers} k-mers at k = {k}");
     }
 }
 
@@ -336,7 +473,7 @@ fn counts_are_exact_in_the_many_shards_of_a_large_job() {
             let note = |solids: &[Solid<3>]| {
                 for solid in solids.iter().filter(|solid| solid.owned) {
                     assert_eq!(plan.locate_kmer(solid.kmer).shard, shard);
-                    assert_eq!(counted.insert(solid.kmer, (solid.count, solid.carried)), None);
+                    assert_eq!(counted.insert(solid.kmer, (solid.count, solid.carried, solid.strand_excess)), None);
                 }
                 Ok(())
             };

@@ -16,41 +16,69 @@ pub fn cores() -> Option<usize> {
 /// The bytes of this machine's memory that are ours, if Slurm says. `--mem=0` stands for all of it. The first call waits for
 /// the controller, for as long as it has `patience`.
 pub fn memory(patience: Duration) -> Option<u64> {
-    static ASKED: OnceLock<Option<u64>> = OnceLock::new();
-    let asked = *ASKED.get_or_init(|| ask_for_mebibytes(patience));
-    mebibytes_in_environment().into_iter().chain(asked).min().map(|mebibytes| mebibytes << 20)
+    static MEBIBYTES: OnceLock<Option<u64>> = OnceLock::new();
+    MEBIBYTES.get_or_init(|| ask_for_mebibytes(patience)).map(|mebibytes| mebibytes << 20)
 }
 
-fn mebibytes_in_environment() -> Option<u64> {
-    let by_core = || Some(variable::<u64>("SLURM_MEM_PER_CPU")? * cores()? as u64);
-    variable("SLURM_MEM_PER_NODE").or_else(by_core).filter(|&mebibytes| mebibytes > 0)
+/// A job inherits these variables from the one that has submitted it, and Slurm replaces at most one. So they serve only if
+/// the controller does not answer.
+fn mebibytes_in_environment() -> Option<f64> {
+    let by_core = variable::<f64>("SLURM_MEM_PER_CPU").zip(cores()).map(|(each, cores)| each * cores as f64);
+    variable("SLURM_MEM_PER_NODE").into_iter().chain(by_core).filter(|&mebibytes| mebibytes > 0.0).reduce(f64::min)
+}
+
+/// The switch or block of this host, if Slurm has a topology.
+pub fn rack() -> Option<String> {
+    rack_in(&variable::<String>("SLURM_TOPOLOGY_ADDR")?, &variable::<String>("SLURM_TOPOLOGY_ADDR_PATTERN")?)
+}
+
+/// An address such as `core.leaf3.host7` has the pattern `switch.switch.node`. The name of a host may have dots of its own.
+fn rack_in(address: &str, pattern: &str) -> Option<String> {
+    let switches = Vec::from_iter(address.split('.').take(pattern.matches('.').count()));
+    switches.iter().any(|switch| !switch.is_empty()).then(|| switches.join("."))
 }
 
 /// The number of the step, if `srun` has started this process.
 pub fn step() -> Option<u32> {
-    variable("SLURM_STEP_ID").filter(|&number| number < FIRST_SPECIAL_STEP)
+    variable("SLURM_STEP_ID").filter(|&number| number < FIRST_SPECIAL_STEP && !is_in_batch_script())
 }
 
-/// The environment has only what `sbatch` or `salloc` was given, and not what `srun` was.
+/// A batch job inherits the variables of the step that has submitted it, and no variable tells the two apart.
+fn is_in_batch_script() -> bool {
+    let read = |path: String| std::fs::read_to_string(path).unwrap_or_default();
+    let task = read(format!("/proc/{}/status", variable("SLURM_TASK_PID").unwrap_or(0)));
+    let parent = task.lines().find_map(|line| line.strip_prefix("PPid:")).unwrap_or_default().trim();
+    let (title, cgroups) = (read(format!("/proc/{parent}/cmdline")), read("/proc/self/cgroup".to_owned()));
+    variable("SLURM_JOB_ID").is_some_and(|job| names_batch_step(job, &title, &cgroups))
+}
+
+/// Either may say so: the title of the daemon that has started the task, which some sites hide, or the cgroups, which some lack.
+fn names_batch_step(job: u64, title: &str, cgroups: &str) -> bool {
+    title.contains(&format!("[{job}.batch")) || cgroups.contains(&format!("/job_{job}/step_batch"))
+}
+
 fn ask_for_mebibytes(patience: Duration) -> Option<u64> {
-    let (job, step, cores) = (variable::<String>("SLURM_JOB_ID")?, step()?, cores()?);
+    let (began, in_environment) = (Instant::now(), mebibytes_in_environment());
+    let Some((job, cores)) = variable::<String>("SLURM_JOB_ID").zip(cores()) else {
+        return Some(in_environment? as u64);
+    };
     let ask = |kind: &'static str, id: String, share: fn(&str, usize) -> Option<f64>| {
         let (sender, answer) = mpsc::channel();
         std::thread::spawn(move || sender.send(scontrol(&["show", kind, &id]).map(|it| share(&it, cores))));
-        answer
+        move || answer.recv_timeout(patience.saturating_sub(began.elapsed())).ok().flatten()
     };
-    let (began, mut answers) = (Instant::now(), vec![ask("step", format!("{job}.{step}"), share_of_step)]);
-    answers.extend(mebibytes_in_environment().is_none().then(|| ask("job", job, share_of_job)));
-    let wait = |answer: &mpsc::Receiver<_>| answer.recv_timeout(patience.saturating_sub(began.elapsed())).ok()?;
-    let shares: Vec<Option<Option<f64>>> = answers.iter().map(wait).collect();
-    if shares.contains(&None) {
+    let of_step = step().map(|step| ask("step", format!("{job}.{step}"), share_of_step));
+    let of_job = ask("job", job, share_of_job)().unwrap_or(in_environment);
+    let of_step = of_step.map(|wait| wait());
+    if of_step == Some(None) {
         tracing::warn!(
             "scontrol has failed or has not answered in {patience:.0?}, so any --mem of srun itself may be exceeded; keep \
              --memory within it"
         );
     }
     // A site that does not manage memory has Slurm count 1M for each host.
-    shares.into_iter().flatten().flatten().map(|mebibytes| mebibytes as u64).min().filter(|&mebibytes| mebibytes > 1)
+    let shares = of_job.into_iter().chain(of_step.flatten().flatten());
+    shares.map(|mebibytes| mebibytes as u64).filter(|&mebibytes| mebibytes > 1).min()
 }
 
 fn share_of_job(description: &str, cores_here: usize) -> Option<f64> {
@@ -58,12 +86,15 @@ fn share_of_job(description: &str, cores_here: usize) -> Option<f64> {
     size("MinMemoryNode=").or_else(|| Some(size("MinMemoryCPU=")? * cores_here as f64))
 }
 
-/// A step's description has only its total, which may have been asked for by the host or by the core. No host has more than the greater share.
+/// A step's description has only its total, which may have been asked for by the host or by the core, in whole mebibytes.
+/// If both would give that total, no host has more than the greater share.
 fn share_of_step(description: &str, cores_here: usize) -> Option<f64> {
     let resources = description.split_whitespace().find_map(|word| word.strip_prefix("TRES="))?;
     let value = |name: &str| resources.split(',').find_map(|it| it.strip_prefix(name));
     let (hosts, cores): (f64, f64) = (value("node=")?.parse().ok()?, value("cpu=")?.parse().ok()?);
-    mebibytes(value("mem=")?).map(|total| (total / hosts).max(total * cores_here as f64 / cores))
+    let total = mebibytes(value("mem=")?)?;
+    let shares = [(total % hosts == 0.0, total / hosts), (total % cores == 0.0, total * cores_here as f64 / cores)];
+    Some(if shares[0] > shares[1] { shares[0].1 } else { shares[1].1 })
 }
 
 /// Reads a size such as `1.50G`. Slurm writes `0`, with no unit, for all of the memory.
@@ -88,10 +119,28 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_rack_is_all_of_a_topological_address_but_the_host() {
+        assert_eq!(rack_in("core.leaf3.n7.example", "switch.switch.node").as_deref(), Some("core.leaf3"));
+        assert_eq!(rack_in("b1.n7", "block.node").as_deref(), Some("b1"));
+        assert_eq!([rack_in("n7.example", "node"), rack_in(".n7", "switch.node")], [None, None]);
+    }
+
+    #[test]
+    fn only_the_batch_step_of_this_very_job_counts() {
+        let cgroup = |step: &str| format!("0::/system.slice/slurmstepd.scope/job_12/{step}/user/task_0\n");
+        assert!(
+            names_batch_step(12, "slurmstepd: [12.batch]\0", "") && names_batch_step(12, "", &cgroup("step_batch"))
+        );
+        assert!(!names_batch_step(12, "slurmstepd: [12.0]\0", &cgroup("step_0")));
+        assert!(!names_batch_step(2, "slurmstepd: [12.batch]\0", &cgroup("step_batch")));
+    }
+
+    #[test]
     fn a_host_with_few_of_the_cores_has_all_that_was_asked_for_each_host() {
         let share = |resources: &str, cores| share_of_step(&format!("Nodes=2\n TRES={resources}\n Dist=Cyclic"), cores);
         assert_eq!(share("cpu=4,mem=1.50G,node=2", 2), Some(768.0));
         assert_eq!([1, 3].map(|cores| share("cpu=4,mem=800M,node=2", cores)), [Some(400.0), Some(600.0)]);
+        assert_eq!([1, 8].map(|cores| share("cpu=9,mem=1200M,node=2", cores)), [Some(600.0); 2]);
         assert_eq!(["cpu=2,mem=0,node=2", "cpu=2,node=2"].map(|it| share(it, 1)), [None; 2]);
         let of_job = ["MinMemoryNode=2G", "MinMemoryCPU=100M", "MinMemoryNode=0"].map(|it| share_of_job(it, 3));
         assert_eq!(of_job, [Some(2048.0), Some(300.0), None]);

@@ -13,13 +13,14 @@ use thresh_rules::Options;
 
 use crate::input_size::InputSize;
 
-/// At most about so many bases are read to profile the genome, which takes seconds.
+/// At most about so many bases are read to guess the coverage, which takes seconds.
 const MOST_PROFILED_BASES: f64 = 4e9;
 /// The spectrum has no peak below this coverage.
 const LEAST_PROFILED_COVERAGE: f64 = 6.0;
 /// If a smaller share of the reads could be read, it would hardly ever have that coverage.
 const LEAST_PROFILED_SHARE: f64 = 0.1;
 const USUAL_COVERAGE: f64 = 40.0;
+const USUAL_KS_OF_SINGLE_READS: [usize; 3] = [63, 113, 127];
 const USUAL_HETEROZYGOSITY: f64 = 0.0025;
 /// At this heterozygosity, the graph takes twice as much as that of an inbred genome. It grows no further beyond twice this.
 const DOUBLING_HETEROZYGOSITY: f64 = 0.005;
@@ -30,11 +31,11 @@ struct Rates(f64, f64);
 const MEMORY: Rates = Rates(0.3, 12.5);
 const MEMORY_FOR_UNITIGS: Rates = Rates(0.2, 10.0);
 /// These are the two copies of the checkpoints, and what is spilled even with that memory. Saved batches come on top.
-const DISK: Rates = Rates(0.1, 1.5);
+const DISK: Rates = Rates(0.06, 3.0);
 const DISK_FOR_UNITIGS: Rates = Rates(0.03, 0.0);
 /// These are the bytes that go to their owners, whether on the sender's own node or not. Copies of batches come on top.
-const TRAFFIC: Rates = Rates(1.3, 27.0);
-const TRAFFIC_FOR_UNITIGS: Rates = Rates(0.63, 9.5);
+const TRAFFIC: Rates = Rates(0.68, 17.0);
+const TRAFFIC_FOR_UNITIGS: Rates = Rates(1.06, 3.0);
 
 /// What is known or assumed of the genome.
 #[derive(Clone, Copy, Serialize)]
@@ -43,11 +44,14 @@ pub struct Genome {
     pub heterozygosity: f64,
     /// Whether the coverage is only a guess.
     pub is_assumed: bool,
+    /// What the rounds before the last send, for each byte that the rest of the job does.
+    #[serde(skip)]
+    earlier_traffic: f64,
 }
 
 impl Genome {
-    /// Profiles the genome from the starts of the files, unless they are too large for that.
-    pub fn of(paths: &[PathBuf], sizes: &[InputSize], options: &Options) -> Result<Self> {
+    /// Guesses it from the starts of the files, unless they are too large for that.
+    pub fn of(paths: &[PathBuf], sizes: &[InputSize], options: &Options, are_pairs: bool) -> Result<Self> {
         let bases = sizes.iter().map(InputSize::bases).sum::<u64>().max(1) as f64;
         let share = (MOST_PROFILED_BASES / bases).min(1.0);
         let sample = LocalSample::new((share * bases) as u64);
@@ -57,13 +61,24 @@ impl Genome {
                 |(path, size): (&PathBuf, &InputSize)| size.read_share(path, share, threads, |it| sample.add(it));
             paths.par_iter().zip(sizes).try_for_each(read)?;
         }
-        let profile = sample.profile();
-        let size = profile.map(|it| it.size / it.share_of_reads()).or(options.genome_size.map(|size| size as f64));
-        Ok(Self {
-            coverage: size.map_or(USUAL_COVERAGE.min(LEAST_PROFILED_COVERAGE / share), |size| bases / size),
-            heterozygosity: profile.map_or(USUAL_HETEROZYGOSITY, |it| it.heterozygosity),
-            is_assumed: size.is_none(),
-        })
+        if let Some((size, heterozygosity, ks)) = sample.guess(options, are_pairs) {
+            return Ok(Self {
+                coverage: bases / size,
+                heterozygosity,
+                is_assumed: false,
+                earlier_traffic: earlier_traffic(&ks),
+            });
+        }
+        let assumed = USUAL_COVERAGE.min(LEAST_PROFILED_COVERAGE / share);
+        let coverage = options.genome_size.map_or(assumed, |size| bases / size as f64);
+        Ok(Self { is_assumed: options.genome_size.is_none(), ..Self::with_coverage(coverage, options, are_pairs) })
+    }
+
+    /// A genome of repeats, of which only the coverage is known.
+    pub fn with_coverage(coverage: f64, options: &Options, are_pairs: bool) -> Self {
+        let has_usual_ks = options.ks.is_empty() && !are_pairs && !options.unitigs;
+        let earlier_traffic = earlier_traffic(if has_usual_ks { &USUAL_KS_OF_SINGLE_READS } else { &options.ks });
+        Self { coverage, heterozygosity: USUAL_HETEROZYGOSITY, is_assumed: false, earlier_traffic }
     }
 
     /// The most that the nodes hold at one time, for each base of the reads.
@@ -78,11 +93,16 @@ impl Genome {
 
     /// What the nodes send to the owners of k-mers and unitigs, themselves included, for each base of the reads.
     pub fn traffic_per_base(self, options: &Options) -> f64 {
-        self.per_base(if options.unitigs { TRAFFIC_FOR_UNITIGS } else { TRAFFIC })
+        (1.0 + self.earlier_traffic) * self.per_base(if options.unitigs { TRAFFIC_FOR_UNITIGS } else { TRAFFIC })
     }
 
     fn per_base(self, Rates(of_reads, of_genome): Rates) -> f64 {
         let alleles = (self.heterozygosity / DOUBLING_HETEROZYGOSITY).min(2.0);
         of_reads + of_genome * (1.0 + alleles) / self.coverage.max(LEAST_PROFILED_COVERAGE)
     }
+}
+
+/// See [`Genome::earlier_traffic`]. A smaller k cuts the reads into more pieces.
+fn earlier_traffic(ks: &[usize]) -> f64 {
+    ks.iter().rev().skip(1).map(|&k| 0.25 + 18.0 / k as f64).sum()
 }

@@ -6,12 +6,12 @@
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, anyhow, bail};
 use thresh_cluster::{AssemblyVersion, Node, Outcome, ReadLane, SavedJob, Success};
 use thresh_reads::Stamp;
 
 use crate::args::Job;
-use crate::node;
+use crate::exit::Transient;
 
 /// However short the pause limit, the reading of one batch may take this many seconds.
 const LEAST_SECONDS_FOR_A_BATCH: u64 = 10;
@@ -23,6 +23,8 @@ pub struct End {
     /// The job's id, if it has heard of one.
     pub job_id: Option<u64>,
     saved_job: Option<SavedJob>,
+    /// See [`Node::must_keep_record`].
+    pub must_keep_record: bool,
     /// See [`Node::was_read_whole`].
     pub was_read_whole: bool,
     /// See [`Node::doubted_files`].
@@ -40,6 +42,7 @@ impl End {
             node: node_id,
             job_id,
             saved_job,
+            must_keep_record: node.must_keep_record(),
             was_read_whole,
             doubted_files,
             has_compared_assemblies,
@@ -55,7 +58,7 @@ impl End {
 
     /// Fails unless the job has succeeded with the reads that this node has named, and with the assemblies that it sees.
     pub fn into_result(self, job: &Job) -> Result<()> {
-        let Outcome::Published(success) = &self.outcome else { return node::into_result(job, self.outcome) };
+        let Outcome::Published(success) = &self.outcome else { return into_result(job, self.outcome) };
         for lane in self.doubted_files {
             let (name, threads) = (lane.paths.to_string(), self.threads);
             ensure_used(&name, success, job, move |advance| Ok(lane.is_unchanged(threads, advance)?))?;
@@ -67,7 +70,20 @@ impl End {
                 Ok(own.is_among(&evaluated, &path, advance)?)
             })?;
         }
-        node::into_result(job, self.outcome)
+        into_result(job, self.outcome)
+    }
+}
+
+/// Turns any outcome but success into an error.
+pub fn into_result(job: &Job, outcome: Outcome) -> Result<()> {
+    match outcome {
+        Outcome::Published(Success { place, .. }) => {
+            let product = if job.evaluated.is_empty() { "its contigs are in" } else { "its last file is" };
+            tracing::info!("the job has succeeded, and {product} {place}");
+            Ok(())
+        }
+        Outcome::BadInput(reason) | Outcome::Refused(reason) => Err(anyhow!(reason)),
+        Outcome::Failed(reason) => Err(Transient(reason).into()),
     }
 }
 

@@ -41,6 +41,9 @@ pub fn with(error: &anyhow::Error) -> ! {
 pub fn on_any_panic() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
+        if thresh_reads::alignments::is_decoding() {
+            return;
+        }
         let is_want_of_threads = |message: &str| CANNOT_START_THREAD.iter().any(|words| message.contains(words));
         if panic.payload_as_str().is_some_and(is_want_of_threads) {
             with(&Transient(NO_MORE_THREADS.to_owned()).into());

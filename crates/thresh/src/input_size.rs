@@ -11,6 +11,8 @@ use thresh_reads::{Batch, Input, InputError};
 
 const SAMPLE_BYTES: u64 = 1 << 20;
 const SAMPLED_LANES: usize = 32;
+/// What a record of Illumina's FASTQ has besides its bases and their qualities.
+const HEADER_BYTES: u64 = 70;
 
 /// A file's first batch, and the factor by which the whole file is larger.
 pub struct InputSize {
@@ -18,8 +20,9 @@ pub struct InputSize {
     scale: f64,
     /// What a node takes for the size of the text before it has read any.
     pub likely_text_bytes: u64,
-    /// Several nodes can share the reading of a file, unless it is compressed with zstd.
+    /// Whether several nodes can share its reading.
     pub is_divisible: bool,
+    may_be_sorted: bool,
 }
 
 /// Estimates the bytes of packed batches for each byte of these inputs' files, from some of them. A file that cannot be
@@ -50,7 +53,10 @@ impl From<InputError> for Stop {
 impl InputSize {
     pub fn of(path: &Path) -> Result<Self> {
         let input = Input::open(path)?;
-        let (text_bytes, is_divisible) = (input.estimated_text_bytes(), input.is_gzip() || !input.is_compressed());
+        if input.has_alignments() {
+            return Self::of_alignments(&input);
+        }
+        let (text_bytes, is_divisible) = (input.estimated_text_bytes(), input.is_divisible());
         let first = Mutex::new(None);
         let keep = |_, batch| {
             *first.lock() = Some(batch);
@@ -63,11 +69,38 @@ impl InputSize {
         // A record of more than the sample's size, such as a chromosome, is in the first batch whole.
         let sampled_bytes = SAMPLE_BYTES.max(sample.summary().bases);
         let scale = (text_bytes as f64 / sampled_bytes as f64).max(1.0);
-        Ok(Self { sample, scale, likely_text_bytes: thresh_cluster::likely_text_bytes(&input), is_divisible })
+        Ok(Self {
+            sample,
+            scale,
+            likely_text_bytes: thresh_cluster::likely_text_bytes(&input),
+            is_divisible,
+            may_be_sorted: false,
+        })
     }
 
-    /// Visits the batches of about this share of the file, from its start.
+    /// CRAM cannot be decoded without its reference, so random reads of the mean length stand in for the sample.
+    fn of_alignments(input: &Input) -> Result<Self> {
+        let [reads, bases] = thresh_reads::alignments::estimate(input)?;
+        let likely_text_bytes = thresh_cluster::likely_text_bytes(input);
+        Ok(Self { likely_text_bytes, may_be_sorted: true, ..Self::of_random_reads(reads, bases / reads.max(1)) })
+    }
+
+    /// Stands for a FASTQ file with so many reads of one length.
+    pub fn of_random_reads(reads: u64, length: u64) -> Self {
+        const READS: usize = 1000;
+        let mut random = fastrand::Rng::with_seed(0);
+        let read = |_| Vec::from_iter((0..length).map(|_| b"ACGT"[random.usize(..4)]));
+        let (sample, scale) = (Batch::from_reads((0..READS).map(read), false), reads as f64 / READS as f64);
+        let likely_text_bytes = reads * (2 * length + HEADER_BYTES);
+        Self { sample, scale, likely_text_bytes, is_divisible: true, may_be_sorted: false }
+    }
+
+    /// Visits the batches of about this share of the file, from its start. The start of a sorted file is no sample of the
+    /// genome, so that is read whole or not at all.
     pub fn read_share(&self, path: &Path, share: f64, threads: usize, visit: impl Fn(&Batch) + Sync) -> Result<()> {
+        if self.may_be_sorted && share < 1.0 {
+            return Ok(());
+        }
         let (wanted, bases) = (share * self.bases() as f64, AtomicU64::new(0));
         let visit = |_, batch: Batch| {
             visit(&batch);

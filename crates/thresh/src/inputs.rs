@@ -1,5 +1,6 @@
 //! Turns the paths on the command line into the inputs that a node declares to its job.
 
+use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -9,7 +10,9 @@ use thresh_cluster::{BEFORE_READER, Declared, FileFacts, FileIdentity, Pairing, 
 use thresh_reads::{Input, InputError, Lane, ReadFiles, Stamp, Stream, is_pipe, is_regular_file};
 
 use crate::args::{Assembly, Job};
+use crate::lanes::may_be_by_name;
 use crate::pipe_memory::PipeMemory;
+use crate::termination::WatchedPipe;
 
 /// An input that can be read only once. Whoever opens it submits it as a stream.
 #[derive(Clone)]
@@ -27,7 +30,8 @@ pub struct Pipe {
 
 impl Pipe {
     pub fn open(&self) -> Result<Lane<Stream<'static>>, InputError> {
-        self.files.open_with_queues(self.queue_bytes, self.pause_limit)
+        let streams = self.files.open_with_queues(self.queue_bytes, self.pause_limit)?;
+        Ok(streams.map(|it| Stream { reader: Box::new(WatchedPipe::new(it.reader)), ..it }))
     }
 }
 
@@ -43,14 +47,21 @@ pub fn declare(
     host: &str,
 ) -> Result<(Vec<Declared>, Vec<Pipe>)> {
     // Under --peers, other nodes may have saved the batches of a file that is gone. Only the leader knows that.
-    let lanes = lanes_of(job, earlier, is_saved)?;
-    crate::lanes::log(&lanes, job.assembly.mate_libraries());
-    declare_all(job, lanes, earlier, reader, host, job.cluster.peers.is_some())
+    let declare_as = |lanes| declare_all(job, lanes, earlier, reader, host, job.cluster.peers.is_some());
+    let mut lanes = lanes_of(job, earlier, is_saved)?;
+    if let Some(begun) = as_begun(job, earlier, &lanes)
+        && declare_as(begun.clone()).is_ok_and(|(inputs, _)| are_same(earlier, &inputs, false))
+    {
+        tracing::warn!("the files stay paired as when this job began, since not all of its reads can be read anew");
+        lanes = begun;
+    }
+    crate::lanes::log(&lanes, |lane, files| job.assembly.given_as(lane, files));
+    declare_as(lanes)
 }
 
 /// Gives the inputs of a node of `--peers` as they are now, including those that are gone.
 pub fn declare_as_found(job: &Job, node_id: usize) -> Result<Vec<Declared>> {
-    declare_all(job, job.assembly.lanes()?, &[], &format!("{BEFORE_READER}{node_id}"), "", true)
+    declare_all(job, job.assembly.lanes(|_| true)?, &[], &format!("{BEFORE_READER}{node_id}"), "", true)
         .map(|(inputs, _)| inputs)
 }
 
@@ -59,8 +70,13 @@ fn lanes_of(job: &Job, earlier: &[Declared], is_saved: impl Fn(&str) -> bool) ->
     // Files that are only named like mates have been taken as single reads. Once either is gone, only the state knows that.
     let saved_singly =
         |path: &PathBuf| earlier.iter().find(|it| it.pairing == Pairing::Single && Path::new(&it.name) == path);
+    // The first release took index reads for mates. To refuse those now would strand what a stream has brought.
+    let is_settled = |first: &Path| {
+        let is_saved_pair = |it: &Declared| it.paths().second().is_some() && Path::new(it.paths().first()) == first;
+        !job.assembly.force && has_stream(earlier) && earlier.iter().any(is_saved_pair)
+    };
     let mut lanes = Vec::new();
-    for (index, lane) in job.assembly.lanes()?.into_iter().enumerate() {
+    for (index, lane) in job.assembly.lanes(is_settled)?.into_iter().enumerate() {
         let saved: Vec<_> = lane.files().filter_map(saved_singly).collect();
         if saved.len() < 2 || !lane.files().any(|path| is_gone(path)) {
             lanes.push(lane);
@@ -96,6 +112,25 @@ fn lanes_of(job: &Job, earlier: &[Declared], is_saved: impl Fn(&str) -> bool) ->
     Ok(lanes)
 }
 
+/// Gives the command's `lanes` as its job began with them, if they were others then, and a new job could not read all inputs anew.
+///
+/// Files are paired by their reads too, which those that are gone no longer show, and an earlier release paired some differently.
+fn as_begun(job: &Job, earlier: &[Declared], lanes: &[ReadFiles]) -> Option<Vec<ReadFiles>> {
+    let needs_saved = has_stream(earlier) || lanes.iter().flat_map(Lane::files).any(|path| is_gone(path));
+    if job.assembly.pairs_nothing() || !needs_saved {
+        return None;
+    }
+    let (given, by_name) = lanes.split_at(job.assembly.paths_of_pairs() - job.assembly.given_mates());
+    let named = BTreeSet::from_iter(by_name.iter().flat_map(Lane::files));
+    let saved = earlier.iter().filter(|it| !it.ignores_mates).map(|it| it.paths().map(PathBuf::from));
+    let begun = Vec::from_iter(saved.filter(|it| may_be_by_name(it) && it.files().all(|path| named.contains(path))));
+    begun.iter().any(|lane| !by_name.contains(lane)).then(|| [given, &begun].concat())
+}
+
+fn has_stream(inputs: &[Declared]) -> bool {
+    inputs.iter().any(|it| it.kind == SourceKind::Stream)
+}
+
 fn declare_all(
     job: &Job,
     lanes: Vec<ReadFiles>,
@@ -115,9 +150,11 @@ fn declare_all(
     };
     let stream = |name, pairing| declared(name, pairing, SourceKind::Stream);
     // A command that pairs nothing has a lane of pairs only because that is saved, and takes it as it was saved.
-    let is_library = |index, names: &Lane<String>| match job.assembly.pairs_nothing() {
-        true => earlier.iter().any(|it| it.paths().first() == names.first() && it.pairing.has_mate_pairs()),
-        false => index < job.assembly.mate_libraries(),
+    let given_as = |index, names: &Lane<String>| {
+        let saved = earlier.iter().find(|it| job.assembly.pairs_nothing() && it.paths().first() == names.first());
+        saved
+            .filter(|_| names.has_pairs())
+            .map_or(job.assembly.given_as(index, &names.as_ref().map(PathBuf::from)), |saved| saved.pairing.given_as())
     };
     let kind_of =
         |name: &str| earlier.iter().find(|it| it.name == name && it.batch_size == batch_size).map(|it| &it.kind);
@@ -129,12 +166,7 @@ fn declare_all(
                 .map(str::to_owned)
                 .with_context(|| format!("{} is not valid UTF-8; rename it", path.display()))
         })?;
-        let (name, pairing) = match &names {
-            Lane::Paired(first, second) if is_library(index, &names) => {
-                (first.clone(), Pairing::MatePairs(second.clone()))
-            }
-            _ => (names.first().clone(), Pairing::of(&names)),
-        };
+        let (name, pairing) = (names.first().clone(), Pairing::of(&names).under(given_as(index, &names)));
         let pipe =
             Pipe { stream: format!("{name}{reader}"), files, batch_size, pause_limit, queue_bytes: 0, is_only_input };
         let (mut has_pipe, mut has_absent) = (false, false);

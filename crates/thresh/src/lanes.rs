@@ -6,14 +6,24 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use thresh_reads::{
-    Lane, ReadFiles, STANDARD_INPUT, first_template_names, is_regular_file, mate_file_names, may_be_mates,
+    FileStart, Input, Lane, ReadFiles, STANDARD_INPUT, is_named_like_orphans, is_regular_file, mate_file_names,
+    numbered_file_names,
 };
+use thresh_rules::library::GivenAs;
 
-/// Makes the given paths absolute, with `-` for standard input, and refuses a file that comes twice.
+/// An index, a UMI or a cell's barcode has at most this many letters.
+const LONGEST_INDEX: u64 = 30;
+
+/// Makes a given path absolute, with `-` for standard input.
+pub fn absolute(given: &Path) -> std::io::Result<PathBuf> {
+    std::path::absolute(if given == "-" { Path::new(STANDARD_INPUT) } else { given })
+}
+
+/// Makes the given paths [`absolute`], and refuses a file that comes twice.
 pub fn distinct_paths<'a>(given: impl IntoIterator<Item = &'a Path>) -> Result<Vec<PathBuf>> {
     let (mut paths, mut seen) = (Vec::new(), BTreeSet::new());
     for given in given {
-        let path = std::path::absolute(if given == "-" { Path::new(STANDARD_INPUT) } else { given })?;
+        let path = absolute(given)?;
         // Links and mounts can give one file many paths. A file that is gone is known only by its path.
         let is_new = seen.insert(path.metadata().map(|it| (it.dev(), it.ino())).map_err(|_| path.clone()));
         ensure!(is_new, "{} is given twice, so its reads would count twice; name it once", given.display());
@@ -28,15 +38,18 @@ pub struct PairedByName {
     pub lanes: Vec<ReadFiles>,
     /// Files that are named like mates but share no read names. They are among `lanes` as single reads.
     pub unrelated: Vec<[PathBuf; 2]>,
+    /// Files of index reads or UMIs. They are among `lanes` as single reads too.
+    pub indexes: Vec<PathBuf>,
 }
 
-/// Pairs the files whose names differ only in a usual mark, such as `R1` and `R2`, if their read names agree.
+/// Pairs the files whose names differ only in a usual mark, such as `R1` and `R2`, if their read names agree. An index read is nobody's mate.
 ///
 /// The result does not depend on the order of `paths`. A name may hold several such marks, as `S_1_R1.fq` does, so all
 /// files first try their likeliest mark, then the next, and so on.
 pub fn pair_by_name(paths: &[PathBuf]) -> Result<PairedByName> {
-    let (mut unpaired, mut result) = (BTreeSet::from_iter(paths.iter().cloned()), PairedByName::default());
-    let mut candidates = Vec::new();
+    let texts = paths.iter().filter(|path| !has_alignments(path));
+    let (mut unpaired, mut result) = (BTreeSet::from_iter(texts.cloned()), PairedByName::default());
+    let (given, mut candidates) = (unpaired.clone(), Vec::new());
     for first in &unpaired {
         let seconds = mate_file_names(first).into_iter().filter(|(_, second)| unpaired.contains(second));
         candidates.extend(seconds.map(|(mark, second)| (mark, first.clone(), second)));
@@ -48,27 +61,128 @@ pub fn pair_by_name(paths: &[PathBuf]) -> Result<PairedByName> {
         }
         // The names inside a pipe, or inside a file that only other hosts have, cannot be looked at beforehand.
         // They are still checked when the lane is read.
-        if !(is_regular_file(&first) && is_regular_file(&second)) || may_be_mates(&first, &second)? {
-            unpaired.remove(&first);
-            unpaired.remove(&second);
-            result.lanes.push(Lane::Paired(first, second));
+        if !(is_regular_file(&first) && is_regular_file(&second)) {
+            result.pair([first, second], &mut unpaired);
+            continue;
+        }
+        let starts = [start_of(&first)?, start_of(&second)?];
+        // Mates that are out of step or cut short are still taken for mates, so that reading them fails.
+        if starts.iter().any(FileStart::is_empty) {
+            if !is_named_like_orphans(&first, &second) || starts.iter().all(FileStart::is_empty) {
+                result.pair([first, second], &mut unpaired);
+            }
+        } else if starts[0].shares_names(&starts[1]) {
+            let run = numbered_file_names(&first).into_iter().find(|run| run[1] == second);
+            result.pair_within(&run.map_or(vec![first, second], Vec::from), &mut unpaired)?;
         } else {
             result.unrelated.push([first, second]);
         }
     }
+    // Whoever knows which reads of a run are the mates gives only those, such as 1 and 3.
+    for run in Vec::from_iter(unpaired.iter().flat_map(|path| numbered_file_names(path))) {
+        let given = run.iter().filter(|path| given.contains(*path));
+        if given.clone().count() > 1 && given.clone().all(|path| unpaired.contains(path)) {
+            result.pair_within(&run, &mut unpaired)?;
+        }
+    }
     result.unrelated.retain(|files| files.iter().all(|file| unpaired.contains(file)));
-    result.lanes.extend(paths.iter().filter(|path| unpaired.contains(*path)).cloned().map(Lane::Single));
+    unpaired.extend(result.indexes.iter().cloned());
+    result
+        .lanes
+        .extend(paths.iter().filter(|it| unpaired.contains(*it) || !given.contains(*it)).cloned().map(Lane::Single));
     Ok(result)
 }
 
-/// Looks for mates among regular files that are taken as single reads. Gives a warning for files that share read
+impl PairedByName {
+    fn pair(&mut self, [first, second]: [PathBuf; 2], unpaired: &mut BTreeSet<PathBuf>) {
+        unpaired.remove(&first);
+        unpaired.remove(&second);
+        self.lanes.push(Lane::Paired(first, second));
+    }
+
+    /// Takes the paths that the reads of one run may have. Of the files that share names with the first, it sets the index
+    /// reads aside and pairs the first two others.
+    fn pair_within(&mut self, run: &[PathBuf], unpaired: &mut BTreeSet<PathBuf>) -> Result<()> {
+        let (mut files, mut starts) = (Vec::new(), Vec::<FileStart>::new());
+        for path in run.iter().filter(|path| unpaired.contains(*path) && is_regular_file(path)) {
+            let start = start_of(path)?;
+            if starts.first().is_none_or(|first| first.shares_names(&start)) {
+                files.push(path.clone());
+                starts.push(start);
+            }
+        }
+        let mut reads = Vec::new();
+        for (path, start) in files.into_iter().zip(&starts) {
+            if is_index(start, &starts) {
+                unpaired.remove(&path);
+                self.indexes.push(path);
+            } else {
+                reads.push(path);
+            }
+        }
+        if let Some(mates) = reads.first_chunk() {
+            self.pair(mates.clone(), unpaired);
+        }
+        Ok(())
+    }
+}
+
+/// Whether [`pair_by_name`] would give this lane for some reads in its files.
+pub fn may_be_by_name(lane: &ReadFiles) -> bool {
+    let Lane::Paired(first, second) = lane else { return !lane.has_pairs() };
+    mate_file_names(first).iter().any(|(_, it)| it == second)
+        || numbered_file_names(first).iter().any(|run| run.contains(second))
+}
+
+/// Whether a file is BAM or CRAM, which holds its own pairs. One that is gone or damaged is judged by its name.
+fn has_alignments(path: &Path) -> bool {
+    let is_named_so = || path.extension().is_some_and(|it| it == "bam" || it == "cram");
+    Input::open(path).map_or_else(|_| is_named_so(), |input| input.has_alignments())
+}
+
+fn start_of(path: &Path) -> Result<FileStart> {
+    Ok(FileStart::of(path, FileStart::READS)?)
+}
+
+/// Whether a file holds index reads or UMIs, given all the files of its `run`.
+///
+/// Those are equally long, and at most half as long as the true reads. Beside two files of true reads, that is enough. Beside
+/// one, they might be short mates.
+fn is_index(file: &FileStart, run: &[FileStart]) -> bool {
+    let [shortest, longest] = file.lengths;
+    let longer = run.iter().filter(|other| other.lengths[1] >= 2 * longest && other.lengths[1] > LONGEST_INDEX).count();
+    longest > 0 && (longer > 1 || longer == 1 && shortest == longest && longest <= LONGEST_INDEX)
+}
+
+/// Refuses two files that the user has given as mates if one of them holds index reads or UMIs.
+pub fn ensure_no_index(mates: [&Path; 2]) -> Result<()> {
+    if !mates.iter().all(|path| is_regular_file(path)) {
+        return Ok(());
+    }
+    let starts = [start_of(mates[0])?, start_of(mates[1])?];
+    for (path, start) in mates.iter().zip(&starts) {
+        ensure!(
+            !is_index(start, &starts),
+            "{} has reads of {} letters, so it holds an index or UMIs, and no mates; give the file of the true mates in its \
+             place, which may be numbered 3 or 4, or give the other file alone",
+            path.display(),
+            start.lengths[1]
+        );
+    }
+    Ok(())
+}
+
+/// Looks for mates among regular files that are taken as single reads, and are no index reads. Gives a warning for files that share read
 /// names, and one for files in which each name comes twice in a row.
 pub fn overlooked_mates<'a>(singles: impl IntoIterator<Item = &'a Path>) -> Vec<String> {
     /// Every node looks at every file, of which there may be thousands.
     const RECORDS: usize = 200;
     let (mut first_holders, mut couples, mut interleaved) = (HashMap::new(), Vec::new(), Vec::new());
     for path in BTreeSet::from_iter(singles) {
-        let names = first_template_names(path, RECORDS).unwrap_or_default();
+        let FileStart { templates: names, lengths: [_, longest] } = FileStart::of(path, RECORDS).unwrap_or_default();
+        if (1..=LONGEST_INDEX).contains(&longest) {
+            continue;
+        }
         let doubled = names.chunk_by(|a, b| a == b).filter(|run| run.len() == 2).count();
         // The first two reads of an SRA run, `SRR1.1` and `SRR1.2`, look like mates by themselves.
         if doubled > 1 && 4 * doubled > names.len() {
@@ -92,21 +206,25 @@ pub fn overlooked_mates<'a>(singles: impl IntoIterator<Item = &'a Path>) -> Vec<
     of_couples.into_iter().chain(of_interleaved).collect()
 }
 
-/// Tells the user what was paired. The first so many lanes are libraries of mate pairs.
-pub fn log(lanes: &[ReadFiles], mate_libraries: usize) {
+/// Tells the user what was paired. `given_as` is asked about each lane by its number.
+pub fn log(lanes: &[ReadFiles], given_as: impl Fn(usize, &ReadFiles) -> GivenAs) {
     const MOST_NAMED: usize = 8;
-    let (libraries, lanes) = lanes.split_at(mate_libraries);
-    libraries.iter().for_each(|library| tracing::info!("mate pairs in {library}"));
-    let (paired, single): (Vec<_>, Vec<_>) = lanes.iter().partition(|lane| lane.has_pairs());
+    let given_as = |lane: usize| given_as(lane, &lanes[lane]);
+    let (ordinary, libraries): (Vec<_>, Vec<_>) =
+        (0..lanes.len()).partition(|&lane| given_as(lane) == GivenAs::Ordinary);
+    libraries.into_iter().for_each(|lane| tracing::info!("{} in {}", given_as(lane), lanes[lane]));
+    let (alignments, texts): (Vec<_>, Vec<_>) =
+        ordinary.into_iter().map(|lane| &lanes[lane]).partition(|lane| has_alignments(lane.first()));
+    let (paired, single): (Vec<_>, Vec<_>) = texts.into_iter().partition(|lane| lane.has_pairs());
     for lane in paired.iter().take(MOST_NAMED) {
         tracing::info!("{} {lane}", if lane.second().is_some() { "paired" } else { "interleaved pairs in" });
     }
     if paired.len() > MOST_NAMED {
         tracing::info!("paired {} more lanes", paired.len() - MOST_NAMED);
     }
-    if let Some(example) = single.first() {
-        let more = if single.len() > 1 { format!(", and in {} more files", single.len() - 1) } else { String::new() };
-        tracing::info!("single reads in {example}{more}");
+    for (reads, lanes) in [("single reads", single), ("primary records", alignments)] {
+        let more = if lanes.len() > 1 { format!(", and in {} more files", lanes.len() - 1) } else { String::new() };
+        lanes.first().inspect(|example| tracing::info!("{reads} in {example}{more}"));
     }
 }
 
@@ -129,6 +247,48 @@ mod tests {
         assert_eq!(found.unrelated, [[c1.clone(), c2.clone()]]);
         let singles = [c1, lone, c2].map(Lane::Single);
         assert_eq!(found.lanes, [&[Lane::Paired(a1, a2), Lane::Paired(b1, b2)][..], &singles].concat());
+    }
+
+    /// Writes files with reads of these lengths, and gives the numbers of those that are paired.
+    fn paired(files: &[(&str, usize)]) -> Vec<[usize; 2]> {
+        let folder = tempfile::tempdir().unwrap();
+        let paths = Vec::from_iter(files.iter().map(|(name, _)| folder.path().join(name)));
+        for (path, &(_, length)) in paths.iter().zip(files) {
+            let record = |read| format!(">SRR1.{read}\n{}\n", "A".repeat(length));
+            std::fs::write(path, String::from_iter((1..20).filter(|_| length > 0).map(record))).unwrap();
+        }
+        let lanes = pair_by_name(&paths).unwrap().lanes;
+        assert_eq!(lanes.iter().flat_map(Lane::files).count(), files.len());
+        let number = |path: &PathBuf| paths.iter().position(|it| it == path).unwrap();
+        lanes.iter().filter_map(|lane| Some([number(lane.first()), number(lane.second()?)])).collect()
+    }
+
+    #[test]
+    fn the_true_mates_of_a_run_are_paired_wherever_its_index_reads_stand() {
+        assert_eq!(paired(&[("S_1.fq", 150), ("S_2.fq", 8), ("S_3.fq", 150)]), [[0, 2]]);
+        assert_eq!(paired(&[("S_1.fq", 8), ("S_2.fq", 150), ("S_3.fq", 100)]), [[1, 2]]);
+        assert_eq!(paired(&[("S_1.fq", 150), ("S_2.fq", 150), ("S_3.fq", 8)]), [[0, 1]]);
+        assert_eq!(paired(&[("S_1.fq", 150), ("S_2.fq", 8), ("S_3.fq", 10), ("S_4.fq", 150)]), [[0, 3]]);
+        assert_eq!(paired(&[("S_1.fq", 8), ("S_2.fq", 8), ("S_3.fq", 76), ("S_4.fq", 76)]), [[2, 3]]);
+        assert_eq!(paired(&[("S_1_R1_001.fq", 100), ("S_1_R2_001.fq", 42), ("S_1_R3_001.fq", 100)]), [[0, 2]]);
+        assert_eq!(paired(&[("S_3.fq", 150), ("S_1.fq", 150)]), [[1, 0]]);
+        assert!(paired(&[("S_1.fq", 150), ("S_2.fq", 8)]).is_empty());
+        for lengths in [[150, 36], [25, 25], [50, 26]] {
+            assert_eq!(paired(&[("S_1.fq", lengths[0]), ("S_2.fq", lengths[1])]), [[0, 1]]);
+        }
+    }
+
+    #[test]
+    fn an_empty_file_is_a_mate_unless_it_is_named_like_one_of_orphans() {
+        for style in ["s_#U.fq", "s_R#_unpaired.fq", "s_unpaired_#.fq", "s_R#.un.fq", "s_unmatched_#.fq"] {
+            let [first, second] = ["1", "2"].map(|mate| style.replace('#', mate));
+            assert!(
+                paired(&[(&first, 50), (&second, 0)]).is_empty() && paired(&[(&first, 0), (&second, 50)]).is_empty()
+            );
+        }
+        for style in ["s_#P.fq", "s_R#.fq", "U_R#.fq", "single_cell_R#.fq", "s_#_paired.fq"] {
+            assert_eq!(paired(&[(&style.replace('#', "1"), 50), (&style.replace('#', "2"), 0)]), [[0, 1]], "{style}");
+        }
     }
 
     /// Reading this file of the kernel's from its start gives EIO.

@@ -14,12 +14,12 @@ use std::process::{Child, Command};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 use serde::{Deserialize, Serialize};
 use thresh_cluster::{Client, Config, Node, Outcome, Success};
-use thresh_files::{Access, Mark};
+use thresh_files::Access;
 use thresh_transport::{Endpoint, PortReservation, Secret};
 use tokio::sync::{oneshot, watch};
 use tokio::time::Instant;
@@ -28,13 +28,14 @@ use tracing::Level;
 use crate::args::Job;
 use crate::client::progress;
 use crate::exit::{PANICKED, Panicked, TRY_AGAIN, Transient};
+use crate::lock::TIME_TO_DIE;
 use crate::node::{self, PlatformHook};
+use crate::record::{Claims, Cleanup, Found, Identity, Launcher, NodeDisk, Placement, Scope, Stage, Survey, upgrade};
 use crate::resources::Resources;
-use crate::resume::{self, Attempt};
-use crate::slurm::namesakes;
-use crate::state::{FirstAttempt, LAUNCH, PEERS, StateDir, read_json, unless_hung};
-use crate::{machine, memory, output, setup};
+use crate::state::{LAUNCH, PEERS, StateDir, read_json, unless_hung};
+use crate::{end, machine, memory, output, setup};
 
+const ALL_NODES: Scope = Scope::AtMost(usize::MAX);
 const MOST_RESTARTS: usize = 3;
 /// How often the launcher looks whether the job is standing still.
 const SUPERVISION: Duration = Duration::from_millis(250);
@@ -53,8 +54,7 @@ struct Launch {
     threads: Vec<usize>,
     secret_file: PathBuf,
     launcher: u32,
-    mark: Mark,
-    first_attempt: FirstAttempt,
+    placement: Placement,
 }
 
 #[derive(clap::Args)]
@@ -82,11 +82,10 @@ pub fn run(job: &Job, log: Level) -> Result<()> {
     if finish_cleanup(job)? {
         return Ok(());
     }
-    let published = resume::own_result(job);
-    let forfeited = output::check_for_resumed_job(job, published)?;
+    let claims = Claims::on_out(job, &Launcher::Local, ALL_NODES, || StateDir::existing(&StateDir::path_of(job)))?;
     let state = StateDir::of(job)?;
     let lock = state.lock(&job.assembly.out, Access::Exclusive)?;
-    let result = run_nodes(job, (forfeited, published), &state, log);
+    let result = run_nodes(job, claims, &state, log);
     thresh_files::out::remove_all_drafts(&job.assembly.out);
     drop(lock);
     state.remove_if_unused();
@@ -97,7 +96,14 @@ pub fn run(job: &Job, log: Level) -> Result<()> {
 /// do, since OUT is known to hold its result.
 fn finish_cleanup(job: &Job) -> Result<bool> {
     // Whatever cannot be read is left for later checks to report.
-    let look = || StateDir::existing(job).and_then(|it| Some((resume::unfinished_cleanup(job, &it).ok()??, it)));
+    let look = || {
+        let (state, identity) =
+            (StateDir::existing(&StateDir::path_of(job))?, Identity::of(job, Launcher::Local).ok()?);
+        let is_own = |it: &Found| it.record.stage == Stage::Spent && it.record.taken_up_by == Some(identity.command);
+        let jobs = Found::all(job, &identity, Some(&state), ALL_NODES).ok()?;
+        let id = Some(jobs.iter().find(|it| identity.concerns(&it.record) && is_own(it))?.id);
+        Some((Cleanup { identity, id, keep_state: false, is_resuming: true }, state))
+    };
     let Some((cleanup, state)) = unless_hung(job, look) else { return Ok(false) };
     let lock = state.lock(&job.assembly.out, Access::Exclusive)?;
     // Nothing is left with which a pipe could be compared.
@@ -108,27 +114,19 @@ fn finish_cleanup(job: &Job) -> Result<bool> {
     cleanup.run(&state, &outcome, None);
     drop(lock);
     state.remove_if_unused();
-    if is_done { node::into_result(job, outcome).map(|()| true) } else { Ok(false) }
+    if is_done { end::into_result(job, outcome).map(|()| true) } else { Ok(false) }
 }
 
-fn run_nodes(
-    job: &Job,
-    (forfeited, published): (Option<u64>, Option<u64>),
-    state: &StateDir,
-    log: Level,
-) -> Result<()> {
+fn run_nodes(job: &Job, claims: Claims, state: &StateDir, log: Level) -> Result<()> {
     state.ensure_replaceable(&[PEERS, LAUNCH])?;
     let secret_file = state.secret_file(job)?;
-    let mark = resume::local_identity(job);
-    let resources = Resources::of_local_job(job, resume::earlier_nodes(job, state, mark)?)?;
+    upgrade::run(job, Launcher::Local, state, None)?;
+    let survey = Survey::take(job, state, Launcher::Local, ALL_NODES)?;
+    let resources = Resources::of_local_job(job, survey.meant().and_then(Found::nodes))?;
     let nodes = resources.nodes();
-    let mut attempt = Attempt::check(job, state, mark, 0..nodes, nodes, &setup::host(job))?;
-    attempt.compare_pipes()?;
-    if !attempt.is_resuming() && !job.assembly.force {
-        // A finished assembly may have been let pass for the sake of state that has turned out to be another job's.
-        output::check_for_job(job)?;
-    }
-    state.ensure_room(&attempt.inputs, nodes, nodes)?;
+    let mut attempt = survey.attempt(nodes, &setup::host(job))?;
+    attempt.pipes.compare(false)?;
+    state.ensure_room(&attempt.inputs, nodes, nodes, job.cluster.copies)?;
     if nodes == 1 {
         tracing::warn!("with one node, only one copy of the reads is kept, and the job does not survive its loss");
     }
@@ -137,24 +135,19 @@ fn run_nodes(
     let ports: Vec<_> = (0..nodes).map(|_| PortReservation::new()).collect::<Result<_, _>>()?;
     let peers: Vec<_> = ports.iter().map(PortReservation::address).collect::<Result<_, _>>()?;
     let listeners: Vec<_> = peers.iter().map(thresh_transport::listen).collect::<Result<_, _>>()?;
-    let config = setup::configure(job, peers.clone(), attempt.inputs.clone(), mark.job, &resources)?;
-    let mut config = Config { forfeited, published, is_first_process: !attempt.is_resuming(), ..config };
-    if !attempt.is_resuming()
-        && let Some(refusal) = namesakes::of_srun(job)?
-    {
-        bail!(refusal);
-    }
-    attempt.doubt_streams_of_other_command(job, &mut config);
+    let is_resuming = attempt.resumed.is_some();
+    let config =
+        Config { is_first_process: !is_resuming, ..attempt.configure(job, claims, peers.clone(), &resources)? };
     let endpoint = Arc::new(Endpoint::new(&Secret::load(&secret_file)?));
     let client = Arc::new(Client::new(endpoint, Some(&config.spec.name()), &peers, config.pause_limit));
     memory::prepare_children(&config);
 
-    let (cleanup, is_resuming) = (attempt.cleanup(), attempt.is_resuming());
-    let (first_attempt, pipes) = attempt.begin(state)?;
+    attempt.begin(state, 0)?;
+    let (cleanup, pipes, placement) = (attempt.cleanup(), attempt.pipes, attempt.placement);
     let threads = resources.threads_of_nodes(config.threads);
-    let launch = Launch { config, threads, secret_file, launcher: std::process::id(), mark, first_attempt };
+    let launch = Launch { config, threads, secret_file, launcher: std::process::id(), placement };
     state.write(LAUNCH, &serde_json::to_string(&launch)?)?;
-    state.write_peers(&launch.config, 0)?;
+    state.write_peers(&launch.config, &peers, 0)?;
     let (mut children, outcome) = Children::start(state, peers, listeners, log, !is_resuming)?;
     let outcome = machine::runtime(2)?.block_on(pipes.feed_beside(&client, children.supervise(&client, outcome)));
     // The request that has ended the job may not have been answered yet.
@@ -164,23 +157,27 @@ fn run_nodes(
     }
     let panics = children.panics;
     drop(children);
-    let result = outcome.inspect(|it| cleanup.run(state, it, None)).and_then(|outcome| node::into_result(job, outcome));
+    let result = outcome.inspect(|it| cleanup.run(state, it, None)).and_then(|outcome| end::into_result(job, outcome));
     result.map_err(|error| if panics > 1 && error.is::<Transient>() { error.context(Panicked) } else { error })
 }
 
 /// Runs one of the nodes that [`run`] has started.
 pub fn run_child(args: &ChildArgs, hook: PlatformHook) -> Result<()> {
     set_parent_process_death_signal(Some(Signal::KILL))?;
-    let Launch { mut config, threads, secret_file, launcher, mark, first_attempt } =
+    let Launch { mut config, threads, secret_file, launcher, placement } =
         read_json(&args.state_dir, LAUNCH).with_context(|| format!("cannot read {LAUNCH} in the state folder"))?;
-    config.threads = threads[args.rank];
+    (config.node, config.threads) = (args.rank, threads[args.rank]);
     config.is_first_process &= !args.restarted;
+    if threads.len() > 4 * machine::cores() {
+        machine::yield_seldom();
+    }
     if args.owns_state {
         config.unconfirmed_streams.clear();
     }
     ensure!(getppid() == Pid::from_raw(launcher as i32), "the launcher is gone");
     let state = StateDir::create(&args.state_dir)?;
-    first_attempt.create_folder(&state, args.rank, mark)?;
+    let _lock = state.lock_node(args.rank, TIME_TO_DIE)?;
+    let disk = Arc::new(NodeDisk::open(&state, &placement, args.rank)?);
     let listener = TcpListener::from(std::io::stdin().as_fd().try_clone_to_owned()?);
     let endpoint = Arc::new(Endpoint::new(&Secret::load(&secret_file)?));
     let tell_launcher = |_: &Node, outcome: &Outcome| {
@@ -197,9 +194,7 @@ pub fn run_child(args: &ChildArgs, hook: PlatformHook) -> Result<()> {
         // The launcher clears away the folders of all nodes, so none needs a record of the end.
         true
     };
-    node::runtime_for(&config)?
-        .block_on(node::run(config, args.rank, &state, listener, endpoint, hook, tell_launcher))
-        .map(drop)
+    node::runtime_for(&config)?.block_on(node::run(config, disk, listener, endpoint, hook, tell_launcher)).map(drop)
 }
 
 /// The nodes' processes. They are killed when this is dropped.

@@ -7,11 +7,12 @@
 //! | `args`, `lanes`, `inputs`, `setup` | From the command line to a node's configuration |
 //! | `state`, `output`, `lock` | The two folders of a job, and the locks on them |
 //! | `listing` | The file by which clients find a job |
-//! | `resume`, `samples`, `discard` | Whether the state folder holds this job, and whether what it holds may be deleted |
+//! | `record` | Which job a command means, whether it may resume that, and what may be deleted |
+//! | `end` | Whether the success of a job is also that of a command |
 //! | `machine`, `allocation`, `slurm_step` | What this machine has, and what Slurm has given to this process |
 //! | `input_size`, `demand`, `resources` | The size and needs of the input, and the share of each node |
 //! | `memory`, `allocator` | Keeping a process within its memory |
-//! | `log`, `exit` | Messages on standard error, and exit codes |
+//! | `log`, `exit`, `termination` | Messages on standard error, exit codes, and SIGTERM |
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
@@ -20,10 +21,8 @@ mod allocator;
 mod args;
 mod client;
 mod demand;
-mod discard;
 mod end;
 mod exit;
-mod finished;
 mod input_size;
 mod inputs;
 mod lanes;
@@ -38,14 +37,14 @@ mod output;
 mod peers;
 mod pipe_memory;
 mod plan;
+mod record;
 mod resources;
-mod resume;
-mod samples;
 mod setup;
 mod sick_disk;
 mod slurm;
 mod slurm_step;
 mod state;
+mod termination;
 
 use std::ffi::OsString;
 use std::io::Write;
@@ -69,7 +68,7 @@ Examples:
   On this machine:
     thresh assemble -o out -1 reads_1.fq.gz -2 reads_2.fq.gz
   Exact unitigs, from a pipe:
-    samtools fastq reads.bam | thresh assemble -k 31 --min-count 2 --unitigs -o out -
+    fasterq-dump --stdout --split-spot SRR1 | thresh assemble -k 31 --min-count 2 --unitigs -o out -
   Under Slurm, with one node in each task:
     srun --no-kill --kill-on-bad-exit=0 --wait=0 thresh assemble -o out --list files.txt
   On each of three hosts that share nothing, with its own rank and its own reads:
@@ -92,7 +91,7 @@ named as if it were one file, as in out/contigs.fa.";
 
 /// Assembles short reads into contigs on a cluster, and gives the same bytes despite faults, or fails and says why.
 #[derive(Parser)]
-#[command(version = thresh_cluster::VERSION, after_help = FIRST_STEPS, max_term_width = 120)]
+#[command(version = thresh_version::VERSION, after_help = FIRST_STEPS, max_term_width = 120)]
 struct Cli {
     #[command(subcommand)]
     command: Command,
@@ -160,6 +159,7 @@ fn ignoring_empty_variables(command: clap::Command) -> clap::Command {
 /// Carries out a command line, and ends the process.
 pub fn main(args: impl IntoIterator<Item = OsString>, hook: PlatformHook) -> ! {
     machine::spare_addresses();
+    thresh_cluster::declare_version(thresh_version::VERSION);
     let cli = parse(args.into_iter().collect());
     log::start(cli.log);
     exit::on_any_panic();
@@ -171,7 +171,7 @@ pub fn main(args: impl IntoIterator<Item = OsString>, hook: PlatformHook) -> ! {
 
 fn run(command: Command, log: Level, hook: PlatformHook) -> Result<()> {
     if matches!(command, Command::Assemble(_) | Command::Node(_) | Command::Evaluate(_) | Command::Reference(_)) {
-        tracing::info!("thresh {}", thresh_cluster::VERSION);
+        tracing::info!("thresh {}", thresh_version::VERSION);
     }
     // A job's command may be a node itself, and decides once it knows its memory.
     if !matches!(command, Command::Assemble(_) | Command::Node(_) | Command::Evaluate(_)) {
@@ -181,7 +181,9 @@ fn run(command: Command, log: Level, hook: PlatformHook) -> Result<()> {
         Command::Assemble(job) | Command::Node(job) => run_job(&job, log, hook),
         Command::Evaluate(args) => run_job(&args.into_job()?, log, hook),
         Command::LaunchedNode(args) => launch::run_child(&args, hook),
-        Command::Check(args) => output::check_result(&args.into_job()?),
+        Command::Check(args) => {
+            output::check_result(&args.into_job().inspect(|job| job.assembly.use_cram_reference())?)
+        }
         Command::Plan(args) => plan::run(&args),
         Command::Reference(args) => reference(&args),
         Command::Simulate(args) => thresh_simulate::run(args),
@@ -199,6 +201,7 @@ fn run(command: Command, log: Level, hook: PlatformHook) -> Result<()> {
 }
 
 fn run_job(job: &args::Job, log: Level, hook: PlatformHook) -> Result<()> {
+    job.assembly.use_cram_reference();
     inputs::check_assemblies(job)?;
     match slurm_step::Step::current() {
         _ if job.cluster.peers.is_some() => peers::run(job, hook),
@@ -208,18 +211,20 @@ fn run_job(job: &args::Job, log: Level, hook: PlatformHook) -> Result<()> {
 }
 
 fn reference(args: &args::Reference) -> Result<()> {
-    let (options, lanes) = (args.assembly.options()?, args.assembly.lanes()?);
+    args.assembly.use_cram_reference();
+    let (options, lanes) = (args.assembly.options()?, args.assembly.lanes(|_| false)?);
     inputs::ensure_any(&lanes)?;
-    lanes::log(&lanes, args.assembly.mate_libraries());
+    lanes::log(&lanes, |lane, files| args.assembly.given_as(lane, files));
     inputs::warn_of_overlooked_mates(&args.assembly, lanes.clone());
     let forfeited = output::check_for_reference(&args.assembly)?;
     let _lock = lock::FolderLock::exclusive(&[&args.assembly.out])?;
     let pool = rayon::ThreadPoolBuilder::new().num_threads(args.threads.map_or(0, |it| it.get().into()));
     pool.build_global().context(exit::NO_MORE_THREADS)?;
-    let reads = thresh_reference::Reads::from_files(&lanes, args.assembly.mate_libraries())?;
+    let reads = thresh_reference::Reads::from_files(&lanes, |lane, files| args.assembly.given_as(lane, files))?
+        .checked(&options)?;
     let assembly = thresh_reference::assemble(&reads, &options);
     assembly.unusable_pairs.inspect(|reason| tracing::warn!("{reason}"));
-    assembly.mate_pair_percent.inspect(|&percent| tracing::warn!("{}", thresh_rules::pairs::distant::warning(percent)));
+    assembly.distant.inspect(|pairs| tracing::warn!("{pairs}"));
     for (library, measured) in lanes.iter().zip(&assembly.mate_libraries) {
         measured.as_ref().err().inspect(|reason| tracing::warn!("{}", reason.warning(library)));
     }

@@ -29,20 +29,23 @@ pub fn cores() -> usize {
 /// with this `patience`.
 pub fn memory(patience: Duration) -> u64 {
     let system = rustix::system::sysinfo();
-    let groups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
-    let limits = groups.lines().filter_map(|line| line.splitn(3, ":").nth(2)).flat_map(|group| {
-        let limit_files = |group: &Path| {
-            let group = group.display();
-            [format!("/sys/fs/cgroup{group}/memory.max"), format!("/sys/fs/cgroup/memory{group}/memory.limit_in_bytes")]
-        };
-        Path::new(group).ancestors().flat_map(limit_files)
+    let limit = cgroup_limit(Path::new("/sys/fs/cgroup"), &fs::read_to_string("/proc/self/cgroup").unwrap_or_default());
+    limit.into_iter().chain(allocation::memory(patience)).fold(system.totalram * u64::from(system.mem_unit), u64::min)
+}
+
+/// The tightest limit on memory of these `groups` and of all above them. Beyond `memory.high` a process is not killed, but
+/// it is slowed to a crawl.
+fn cgroup_limit(root: &Path, groups: &str) -> Option<u64> {
+    let own = groups.lines().filter_map(|line| line.splitn(3, ":").nth(2));
+    let files = own.flat_map(|group| Path::new(group.trim_start_matches('/')).ancestors()).flat_map(|group| {
+        let first_version = root.join("memory").join(group).join("memory.limit_in_bytes");
+        [root.join(group).join("memory.max"), root.join(group).join("memory.high"), first_version]
     });
-    let limits = limits.filter_map(|file| fs::read_to_string(file).ok()?.trim().parse().ok());
-    limits.chain(allocation::memory(patience)).fold(system.totalram * u64::from(system.mem_unit), u64::min)
+    files.filter_map(|file| fs::read_to_string(file).ok()?.trim().parse().ok()).min()
 }
 
 /// The memory that a process with so many threads can count on under `ulimit -v` and `ulimit -d`. Those count addresses
-/// that are only reserved, and the pool maps its own beside those of the allocator, which never gives any back.
+/// that are only reserved, and the heap of large blocks reserves twice the memory.
 pub fn memory_of_process(threads: usize) -> u64 {
     let reserved = RESERVED_ADDRESSES + threads as u64 * ADDRESSES_PER_THREAD;
     address_limit().map_or(u64::MAX, |limit| limit.saturating_sub(reserved) / 2)
@@ -77,9 +80,41 @@ pub fn raise_descriptor_limit() {
     let _ = setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most });
 }
 
+/// Lets the threads of a process run on when they wake those of another. Where nodes far outnumber the cores, each then handles many
+/// frames at a time. That holds for the threads that the calling one starts from now on.
+pub fn yield_seldom() {
+    // SAFETY: the call only reads the parameter, for which zeros are valid. If it is refused, that costs only time.
+    unsafe {
+        libc::syscall(libc::SYS_sched_setscheduler, 0, libc::SCHED_BATCH, &std::mem::zeroed::<libc::sched_param>())
+    };
+}
+
 /// A runtime that lasts until the process exits, so that nothing waits for its tasks to wind down.
 pub fn runtime(workers: usize) -> Result<&'static Runtime> {
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     builder.worker_threads(workers).thread_keep_alive(THREAD_KEEP_ALIVE).enable_all();
     Ok(Box::leak(Box::new(builder.build()?)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_tightest_limit_of_any_group_above_counts() {
+        let root = tempfile::tempdir().unwrap();
+        let limits = [
+            ("a/b/memory.max", "max", None),
+            ("a/b/memory.high", "900", Some(900)),
+            ("a/memory.max", "800", Some(800)),
+            ("memory.high", "700", Some(700)),
+            ("a/other/memory.high", "1", Some(700)),
+            ("memory/c/memory.limit_in_bytes", "600", Some(600)),
+        ];
+        for (file, limit, expected) in limits {
+            let path = root.path().join(file);
+            fs::create_dir_all(path.parent().unwrap()).and_then(|()| fs::write(path, format!("{limit}\n"))).unwrap();
+            assert_eq!(cgroup_limit(root.path(), "4:memory:/c/d\n0::/a/b\n"), expected, "{file}");
+        }
+    }
 }

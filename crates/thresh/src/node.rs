@@ -8,22 +8,20 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use parking_lot::Mutex;
-use thresh_cluster::{Client, Config, Disk, Node, Outcome, Platform, SavedJob, Startup, Success};
+use thresh_cluster::{Client, Config, Disk, Node, Outcome, Platform, SavedJob, Startup};
 use thresh_exchange::Threads;
 use thresh_transport::{Endpoint, Secret};
 use tokio::runtime::Runtime;
 use tokio::task::JoinSet;
 
-use crate::args::Job;
 use crate::client::pipes::Pipes;
 use crate::client::progress;
 use crate::end::End;
 use crate::exit::Transient;
-use crate::finished::FinishedJobs;
-use crate::lock::TIME_TO_DIE;
 use crate::machine;
 use crate::memory::{self, AllocatorTuning};
-use crate::state::StateDir;
+use crate::record::{Launcher, NodeDisk};
+use crate::termination::{Postponement, terminate};
 
 /// A job's pause begins only once its nodes have found a leader and have gathered. So the client of a node's pipes waits this
 /// much longer than the pause limit, and leaves it to the job to give up.
@@ -33,36 +31,34 @@ const TIME_TO_GATHER: Duration = Duration::from_secs(15);
 pub type PlatformHook = fn(Platform) -> Platform;
 
 /// A node that the user or Slurm has started, and no launcher.
-pub struct StandaloneNode<'a> {
+pub struct StandaloneNode {
     pub config: Config,
-    pub node_id: usize,
-    pub state: &'a StateDir,
+    pub disk: NodeDisk,
     pub listener: TcpListener,
     pub secret_file: PathBuf,
     pub shows_progress: bool,
-    /// Where it records its success, if it is to do so.
-    pub finished_jobs: Option<&'a FinishedJobs>,
 }
 
-impl StandaloneNode<'_> {
+impl StandaloneNode {
     /// Works until the job ends.
     pub fn run(self, own_pipes: Pipes, hook: PlatformHook) -> Result<End> {
-        let Self { config, node_id, state, listener, secret_file, shows_progress, finished_jobs } = self;
+        let Self { config, disk, listener, secret_file, shows_progress } = self;
+        // Nothing else would tell the next job of `--peers` that this one is over. State that is kept is meant to be used again.
+        let records_success = disk.placement.identity.launcher == Launcher::Peers && !disk.placement.keep_state;
         let endpoint = Arc::new(Endpoint::new(&Secret::load(&secret_file)?).for_links(config.workload(0).links));
         let patience = config.pause_limit + TIME_TO_GATHER;
         let client = Arc::new(Client::new(endpoint.clone(), Some(&config.spec.name()), &config.spec.peers, patience));
-        let (mut ended, threads) = (None, config.threads);
+        let (mut ended, place, disk) = (None, (config.node, config.threads), Arc::new(disk));
         let outcome = runtime_for(&config)?.block_on(async {
             // A node that keeps its reads must be able to resume the job, once the host with the results is lost.
             let record = |node: &Node, outcome: &Outcome| match outcome {
-                Outcome::Published(success) => {
-                    finished_jobs.is_none_or(|it| success.only_host.is_none() && it.add(node))
+                Outcome::Published(success) if records_success => {
+                    success.only_host.is_none() && node.job().is_none_or(|job| disk.note_spent(job))
                 }
                 _ => true,
             };
             let working = own_pipes.feed_beside(&client, async {
-                let (node, outcome) = run(config, node_id, state, listener, endpoint, hook, record).await?;
-                finished_jobs.iter().for_each(|it| it.note_end(&node));
+                let (node, outcome) = run(config, disk.clone(), listener, endpoint, hook, record).await?;
                 ended = Some(node);
                 Ok(outcome)
             });
@@ -71,7 +67,7 @@ impl StandaloneNode<'_> {
                 never = progress::show(&client, |_| ()), if shows_progress => match never {},
             }
         })?;
-        Ok(End::of(&ended.expect("only the node gives an outcome"), (node_id, threads), outcome))
+        Ok(End::of(&ended.expect("only the node gives an outcome"), place, outcome))
     }
 }
 
@@ -82,47 +78,55 @@ pub fn runtime_for(config: &Config) -> Result<&'static Runtime> {
     machine::runtime(config.threads.max(2))
 }
 
-/// Runs node number `node` until the job ends. Its folder must have been made.
+/// Runs the node that the configuration names until the job ends, and keeps its record up to date.
 pub async fn run(
     config: Config,
-    node: usize,
-    state: &StateDir,
+    disk: Arc<NodeDisk>,
     listener: TcpListener,
     endpoint: Arc<Endpoint>,
     hook: PlatformHook,
     on_end: impl Fn(&Node, &Outcome) -> bool,
 ) -> Result<(Arc<Node>, Outcome)> {
-    let own = state.node(node);
-    let _lock = state.lock_node(node, TIME_TO_DIE)?;
-    let files = Arc::new(own.open()?);
-    own.note_process()?;
-    let config = Config { node, spill_dir: own.path().to_owned(), ..config };
+    let config = Config { spill_dir: disk.folder.path().to_owned(), ..config };
     // The folder gets a new manifest, whatever could be read there, and another process may be the one to clear it away.
-    let at_start = own.saved_job()?;
-    let was_unread = own.first_attempt()?.is_some_and(|it| it.was_unread);
+    let at_start = disk.folder.saved_job()?;
+    let was_unread = disk.folder.record()?.is_some_and(|it| it.was_unread);
     let note_if_unread = |node: &Node, last: Option<SavedJob>| {
         if !was_unread && !node.was_read_whole() && at_start.as_ref().is_none_or(SavedJob::has_stream) {
             let may_know_more =
                 at_start.as_ref().zip(last).is_none_or(|(unread, last)| unread.may_know_more_than(&last));
-            let noted = own.amend_note(|it| it.was_unread = may_know_more);
-            noted.unwrap_or_else(|error| tracing::warn!("{error:#}"));
+            disk.amend(|it| it.was_unread = may_know_more).unwrap_or_else(|error| tracing::warn!("{error:#}"));
         }
     };
-    let ended =
-        run_on(files.clone(), config, listener, endpoint, hook, |node| note_if_unread(node, None), on_end).await;
+    let on_start = |node: &Arc<Node>| {
+        note_if_unread(node, None);
+        let (node, disk) = (node.clone(), disk.clone());
+        tokio::spawn(async move {
+            drop(node.sealed().wait_for(Option::is_some).await);
+            tokio::task::spawn_blocking(move || disk.note_seal(&node)).await
+        });
+    };
+    // Only a job that keeps its reads waits for that.
+    let on_end = |node: &Node, outcome: &Outcome| {
+        if disk.placement.keep_state && matches!(outcome, Outcome::Published(_)) {
+            disk.note_seal(node);
+        }
+        on_end(node, outcome)
+    };
+    let ended = run_on(disk.clone(), config, listener, endpoint, hook, on_start, on_end).await;
     ended.iter().for_each(|(node, _)| note_if_unread(node, node.saved_job()));
-    files.close();
+    disk.close();
     ended
 }
 
-/// The same on any disk, for the node that the configuration names.
+/// The same on any disk.
 pub async fn run_on(
     disk: Arc<dyn Disk>,
     config: Config,
     listener: TcpListener,
     endpoint: Arc<Endpoint>,
     hook: PlatformHook,
-    on_start: impl FnOnce(&Node),
+    on_start: impl FnOnce(&Arc<Node>),
     on_end: impl Fn(&Node, &Outcome) -> bool,
 ) -> Result<(Arc<Node>, Outcome)> {
     let (folder, config) = (config.spill_dir.clone(), Config { incarnation: fastrand::u64(..), ..config });
@@ -130,11 +134,22 @@ pub async fn run_on(
     let platform = Platform::new(endpoint.clone(), disk, Arc::new(Threads));
     let link_readers = Some(machine::runtime(config.threads)?.handle().clone());
     let platform = hook(Platform { observer: Arc::new(AllocatorTuning::new(&config)), link_readers, ..platform });
-    let startup = Startup::new(config);
+    let (node_id, startup) = (config.node, Startup::new(config));
     let work = async {
         let node = startup.run(platform).await.map_err(|error| cannot_start(&folder, error))?;
         on_start(&node);
-        let outcome = node.run(|outcome| on_end(&node, outcome)).await;
+        let postponement = Postponement::begin();
+        let leave = async {
+            postponement.await_signal().await;
+            node.leave().await;
+        };
+        let outcome = tokio::select! {
+            outcome = node.run(|outcome| on_end(&node, outcome)) => outcome,
+            () = leave => {
+                tracing::info!("node {node_id} leaves the job at SIGTERM, and keeps its state");
+                terminate()
+            }
+        };
         Ok((node, outcome))
     };
     tokio::select! {
@@ -150,7 +165,7 @@ pub fn keep_callers_waiting(
     work: impl FnOnce() -> Result<()>,
 ) -> Result<()> {
     let (endpoint, listener) = (Endpoint::new(&Secret::load(secret_file)?), listener.try_clone()?);
-    let (caller, runtime) = (Arc::new((config.spec.clone(), description.to_owned())), machine::runtime(1)?);
+    let (caller, runtime) = (Arc::new((config.clone(), description.to_owned())), machine::runtime(1)?);
     let answering = runtime.spawn(async move {
         let connections = Mutex::new(JoinSet::new());
         let answer = |stream| {
@@ -170,19 +185,6 @@ pub fn keep_callers_waiting(
 fn cannot_start(folder: &Path, error: io::Error) -> anyhow::Error {
     let error = if error.kind() == ErrorKind::TimedOut { Transient(error.to_string()).into() } else { anyhow!(error) };
     error.context(format!("cannot use {}", folder.display()))
-}
-
-/// Turns any outcome but success into an error.
-pub fn into_result(job: &Job, outcome: Outcome) -> Result<()> {
-    match outcome {
-        Outcome::Published(Success { place, .. }) => {
-            let product = if job.evaluated.is_empty() { "its contigs are in" } else { "its last file is" };
-            tracing::info!("the job has succeeded, and {product} {place}");
-            Ok(())
-        }
-        Outcome::BadInput(reason) | Outcome::Refused(reason) => Err(anyhow!(reason)),
-        Outcome::Failed(reason) => Err(Transient(reason).into()),
-    }
 }
 
 /// Listens on `host` alone if that is an IP address. A host name may stand for several, so then it listens on all.

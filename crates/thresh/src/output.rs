@@ -2,15 +2,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::time::{Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
-use thresh_cluster::{AssemblyVersion, Provenance, ReadLane, VERSION, digest_of_names};
+use thresh_cluster::{AssemblyVersion, Provenance, ReadLane, digest_of_names};
+use thresh_files::Drafts;
 use thresh_files::out::{self, CONTIGS, COPIES, ERRORS, GRAPH, MANIFEST, SEQUENCES, SPECTRUM};
 use thresh_reads::Stamp;
+use thresh_version::VERSION;
 
 use crate::args::{Assembly, Job};
+use crate::lock::TIME_TO_DIE;
 use crate::{inputs, machine};
 
 /// The terms of a [`request`] that all nodes of a job have in common.
@@ -91,7 +94,12 @@ fn check(
     Ok(if assembly.force { out::held(folder)? } else { None })
 }
 
+/// A writer that has just been killed still holds its lock, and so gets the time to die.
 fn recover(folder: &Path) -> Result<()> {
+    let began = Instant::now();
+    while began.elapsed() < TIME_TO_DIE && Drafts::are_being_swapped(folder).unwrap_or(false) {
+        std::thread::sleep(TIME_TO_DIE / 100);
+    }
     thresh_files::recover(folder)
         .with_context(|| format!("cannot use {}; mend that, or choose another OUT", folder.display()))
 }

@@ -7,22 +7,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use thresh_cluster::{BEFORE_READER, Client, Config, Declared, DiskRoom, Outcome};
-use thresh_files::{Access, Mark, NodeFiles};
+use thresh_cluster::{BEFORE_READER, Client, Config, DiskRoom, Outcome};
+use thresh_files::{Access, NodeFiles};
 use thresh_transport::{Endpoint, Secret};
 
 use crate::args::{Job, peer_list};
-use crate::discard::Cleanup;
 use crate::end::End;
 use crate::exit::Transient;
-use crate::finished::FinishedJobs;
 use crate::lock::{FolderLock, TIME_TO_DIE};
 use crate::node::{self, PlatformHook, StandaloneNode};
+use crate::record::{
+    Attempt, Claims, Cleanup, Found, Identity, Launcher, NodeDisk, Scope, Survey, jobs_beside, upgrade,
+};
 use crate::resources::Resources;
-use crate::resume::{self, Attempt};
 use crate::sick_disk::SickDisk;
 use crate::state::{PEERS, StateDir, unless_hung};
-use crate::{input_size, inputs, machine, output, setup};
+use crate::{input_size, inputs, machine, setup};
 
 /// Runs the node until the job ends.
 pub fn run(job: &Job, hook: PlatformHook) -> Result<()> {
@@ -34,57 +34,51 @@ pub fn run(job: &Job, hook: PlatformHook) -> Result<()> {
     let peers = peer_list(job.cluster.peers.as_deref().unwrap_or_default())?;
     let node_id = job.cluster.rank.filter(|&node_id| node_id < peers.len());
     let node_id = node_id.with_context(|| format!("--rank must be below {}, the number of peers", peers.len()))?;
-    let published = resume::own_result(job);
-    let forfeited = output::check_for_resumed_job(job, published)?;
+    let claims = Claims::on_out(job, &Launcher::Peers, Scope::Node(node_id), || existing_state(job))?;
     // Without a folder, only the command can say what the secret is. The others must be enough for two copies.
     if let Some(secret_file) = job.cluster.secret_file.as_deref().filter(|_| peers.len() > 2)
         && let Some(disk) = SickDisk::find(&StateDir::path_of(job), Duration::from_secs(job.cluster.pause_limit))
     {
-        return run_without_folder(job, (peers, node_id), secret_file, (published, forfeited), disk, hook);
+        return run_without_folder(job, (peers, node_id), secret_file, claims, disk, hook);
     }
     let state = StateDir::of(job)?;
     let lock = state.lock(&job.assembly.out, Access::Shared)?;
     if job.assembly.force {
         end_run_with_other_reads(job, &state, &peers, node_id)?;
     }
-    state.lock_node(node_id, TIME_TO_DIE)?;
+    upgrade::run(job, Launcher::Peers, &state, Some(node_id))?;
+    let node_lock = state.lock_node(node_id, TIME_TO_DIE)?;
     state.ensure_replaceable(&[PEERS])?;
     let secret_file = state.secret_file(job)?;
-    let mark = identity(job, &peers);
 
-    let mut attempt = Attempt::check(job, &state, mark, node_id..node_id + 1, peers.len(), &setup::host(job))?;
-    if published.is_some() && !attempt.is_resuming() {
-        // A finished result has been let pass for the sake of state that has turned out to be another job's.
-        output::check_for_job(job)?;
-    }
-    let listener = listen_as_peer(&peers[node_id])?;
-    let mut config = configure(job, (peers, node_id), attempt.inputs.clone(), mark)?;
-    let finished_jobs = FinishedJobs::new(&state, mark, node_id);
-    (config.forfeited, config.published, config.finished_jobs) = (forfeited, published, finished_jobs.list()?);
-    attempt.doubt_streams_of_other_command(job, &mut config);
-
-    if attempt.must_compare_pipes() {
+    let survey = Survey::take(job, &state, Launcher::Peers, Scope::Node(node_id))?;
+    let mut attempt = survey.attempt(peers.len(), &setup::host(job))?;
+    let (listener, resources) = (listen_as_peer(&peers[node_id])?, resources(job, &peers, node_id)?);
+    let config = attempt.configure(job, claims, peers, &resources)?;
+    let mut config = Config { node: node_id, finished_jobs: survey.finished_jobs(), ..config };
+    if attempt.pipes.must_be_compared() {
         let work = format!("node {node_id} is comparing a pipe with its saved reads");
-        node::keep_callers_waiting((&config, &listener, &secret_file), &work, || attempt.compare_pipes())?;
+        node::keep_callers_waiting((&config, &listener, &secret_file), &work, || attempt.pipes.compare(true))?;
     }
 
-    let cleanup = attempt.cleanup();
-    let (_, pipes) = attempt.begin(&state)?;
-    config.jobs_beside = resume::jobs_beside(job, &state, mark, node_id)?;
-    config.unconfirmed_streams.extend(pipes.unread());
+    attempt.begin(&state, node_id)?;
+    let (cleanup, disk) = (attempt.cleanup(), NodeDisk::open(&state, &attempt.placement, node_id)?);
+    config.jobs_beside = jobs_beside(&cleanup.identity, &state, (node_id, attempt.resumed.as_ref()))?;
+    config.unconfirmed_streams.extend(attempt.pipes.unread());
     config.disk_room = Some(room_for(&config, state.free_bytes()));
-    state.write_peers(&config, node_id)?;
-    // State that is kept is meant to be used again.
-    let (shows_progress, finished_jobs) = (node_id == 0, (!job.cluster.keep_state).then_some(&finished_jobs));
-    let node = StandaloneNode { config, node_id, state: &state, listener, secret_file, shows_progress, finished_jobs };
-    let end = node.run(pipes, hook)?;
+    state.write_peers(&config, &config.spec.peers, node_id)?;
+    let node = StandaloneNode { config, disk, listener, secret_file, shows_progress: node_id == 0 };
+    let end = node.run(attempt.pipes, hook)?;
     cleanup.run(&state, &end.outcome, Some(&end));
-    finished_jobs.inspect(|it| it.tidy(&state));
-    drop(lock);
+    drop((node_lock, lock));
     if cleanup.removes_state(&end.outcome) {
         state.remove_if_unused();
     }
     end.into_result(job)
+}
+
+fn existing_state(job: &Job) -> Option<StateDir> {
+    StateDir::existing(&StateDir::path_of(job))
 }
 
 /// See [`crate::sick_disk`].
@@ -92,7 +86,7 @@ fn run_without_folder(
     job: &Job,
     (peers, node_id): (Vec<String>, usize),
     secret_file: &Path,
-    (published, forfeited): (Option<u64>, Option<u64>),
+    claims: Claims,
     mut disk: SickDisk,
     hook: PlatformHook,
 ) -> Result<()> {
@@ -103,24 +97,22 @@ fn run_without_folder(
     tracing::warn!("{}; this node only supplies its reads, and leaves the work to the others", disk.trouble);
     let _lock = FolderLock::take(&[&job.assembly.out], Access::Shared)?;
     let endpoint = Endpoint::new(&Secret::load_or_create(secret_file)?);
-    let (mark, listener) = (identity(job, &peers), listen_as_peer(&peers[node_id])?);
-    let saved =
-        if disk.hangs() { None } else { unless_hung(job, || find_saved_state(job, mark, node_id, peers.len())) };
-    let inputs = saved.as_ref().map_or(inputs, |(attempt, ..)| attempt.inputs.clone());
-    let mut config = configure(job, (peers, node_id), inputs, mark)?;
-    let (is_full, is_read) = (disk.is_full(), saved.is_some());
-    let listing = if disk.hangs() { None } else { unless_hung(job, || list_folders(job, mark, node_id)) };
+    let (identity, listener) = (Identity::of(job, Launcher::Peers)?, listen_as_peer(&peers[node_id])?);
+    let listing = if disk.hangs() { None } else { unless_hung(job, || list_folders(job, &identity, node_id)) };
+    let saved = if disk.hangs() { None } else { unless_hung(job, || find_saved_state(job, node_id, peers.len())) };
+    let (is_full, is_read, resources) = (disk.is_full(), saved.is_some(), resources(job, &peers, node_id)?);
     let is_folder_unread = !is_read && listing.as_ref().is_none_or(|it| it.has_own);
+    let mut config = match saved {
+        Some((attempt, files, finished_jobs)) => {
+            disk.read_from(files);
+            Config { finished_jobs, ..attempt.configure(job, claims, peers, &resources)? }
+        }
+        None => Config { forfeited: claims.forfeited, ..setup::configure(job, peers, inputs, 0, &resources)? },
+    };
     config.jobs_beside = listing.map(|it| it.beside).unwrap_or_default();
-    if let Some((attempt, files, finished_jobs)) = saved {
-        (config.published, config.finished_jobs) = (published, finished_jobs);
-        attempt.doubt_streams_of_other_command(job, &mut config);
-        disk.read_from(files);
-    }
     let disk_room = is_full.then(|| room_for(&config, 0));
     let spill_dir = StateDir::path_of(job);
-    let config =
-        Config { node: node_id, spill_dir, forfeited, lacks_folder: true, is_folder_unread, disk_room, ..config };
+    let config = Config { node: node_id, spill_dir, lacks_folder: true, is_folder_unread, disk_room, ..config };
     let (runtime, endpoint) = (node::runtime_for(&config)?, Arc::new(endpoint.for_links(config.workload(0).links)));
     let threads = config.threads;
     let (node, outcome) =
@@ -128,7 +120,7 @@ fn run_without_folder(
     let end = End::of(&node, (node_id, threads), outcome);
     if matches!(end.outcome, Outcome::Published(_)) && !job.cluster.keep_state {
         let cleared = if is_full {
-            clear_full_disk(job, mark, &end, node_id, is_read && end.was_read_whole)
+            clear_full_disk(job, identity, &end, is_read && end.was_read_whole)
         } else {
             Err(anyhow!("its disk is sick"))
         };
@@ -140,13 +132,13 @@ fn run_without_folder(
 
 /// Gives the folder that this command would resume on a sound disk, and the node's records of finished jobs. It gives
 /// `None` if there is none, or it cannot be read.
-fn find_saved_state(job: &Job, mark: Mark, node_id: usize, nodes: usize) -> Option<(Attempt, NodeFiles, Vec<u64>)> {
-    let state = StateDir::existing(job)?;
-    let attempt = Attempt::check(job, &state, mark, node_id..node_id + 1, nodes, &setup::host(job)).ok()?;
-    let folder = attempt.resumed_folder().filter(|it| it.saved_job().is_ok())?;
-    let (files, finished_jobs) = (folder.open_to_read().ok()?, FinishedJobs::new(&state, mark, node_id).list().ok()?);
+fn find_saved_state(job: &Job, node_id: usize, nodes: usize) -> Option<(Attempt, NodeFiles, Vec<u64>)> {
+    let state = existing_state(job)?;
+    let survey = Survey::take(job, &state, Launcher::Peers, Scope::Node(node_id)).ok()?;
+    let attempt = survey.attempt(nodes, &setup::host(job)).ok()?;
+    let files = attempt.resumed.as_ref()?.folders.first()?.open_to_read().ok()?;
     let can_be_opened = files.list().ok()?.iter().all(|name| files.open(name).is_ok());
-    can_be_opened.then_some((attempt, files, finished_jobs))
+    can_be_opened.then(|| (attempt, files, survey.finished_jobs()))
 }
 
 /// Which folders of the job a sick disk has.
@@ -158,43 +150,36 @@ struct Listing {
 }
 
 /// It gives `None` if the disk cannot even be listed.
-fn list_folders(job: &Job, mark: Mark, node_id: usize) -> Option<Listing> {
-    let Some(state) = StateDir::existing(job) else {
+fn list_folders(job: &Job, identity: &Identity, node_id: usize) -> Option<Listing> {
+    let Some(state) = existing_state(job) else {
         return matches!(StateDir::path_of(job).try_exists(), Ok(false)).then(Listing::default);
     };
-    let has_own = !resume::candidates(&state, node_id, mark, resume::command_digest(job).ok()?).ok()?.is_empty();
-    Some(Listing { has_own, beside: resume::jobs_beside(job, &state, mark, node_id).ok()? })
+    let survey = Survey::take(job, &state, Launcher::Peers, Scope::Node(node_id)).ok()?;
+    let beside = jobs_beside(identity, &state, (node_id, survey.meant())).ok()?;
+    Some(Listing { has_own: survey.meant().is_some() || upgrade::has_old_folders(&state).ok()?, beside })
 }
 
 /// Deleting takes no room. Only the manifests say which folders are of the job that has succeeded. A folder that the job
 /// has not read may hold acknowledged reads that it has forgotten.
-fn clear_full_disk(job: &Job, mark: Mark, end: &End, node_id: usize, is_read: bool) -> Result<()> {
-    let Some(state) = StateDir::existing(job) else { return Ok(()) };
-    if !is_read {
-        let folder = state.node(node_id);
+fn clear_full_disk(job: &Job, identity: Identity, end: &End, is_read: bool) -> Result<()> {
+    let Some(state) = existing_state(job) else { return Ok(()) };
+    let locks = (state.lock(&job.assembly.out, Access::Shared)?, state.lock_node(end.node, Duration::ZERO)?);
+    for found in Found::all(job, &identity, Some(&state), Scope::Node(end.node))?.iter().filter(|_| !is_read) {
         ensure!(
-            !(folder.saved_job()?.is_some_and(|it| end.may_have_forgotten(&it)) && folder.has_saved_reads()?),
+            !(found.has_batches && found.manifests.iter().any(|it| end.may_have_forgotten(it))),
             "{} could not be read at the start, and may hold other reads of a stream; remove it if they are not needed",
-            folder.path().display()
+            found.path.display()
         );
     }
-    let (command, lock) = (resume::command_digest(job)?, state.lock(&job.assembly.out, Access::Shared)?);
-    let cleanup = Cleanup { mark, command, id: None, keep_state: false, is_resuming: true, replaces_others: false };
-    cleanup.run(&state, &end.outcome, Some(end));
-    drop(lock);
+    Cleanup { identity, id: None, keep_state: false, is_resuming: true }.run(&state, &end.outcome, Some(end));
+    drop(locks);
     state.remove_if_unused();
     Ok(())
 }
 
-/// The addresses are left out, so that a job can be resumed after a host has been replaced.
-fn identity(job: &Job, peers: &[String]) -> Mark {
-    resume::identity(job, &[b"peers", &peers.len().to_le_bytes()])
-}
-
-fn configure(job: &Job, (peers, node_id): (Vec<String>, usize), inputs: Vec<Declared>, mark: Mark) -> Result<Config> {
+fn resources(job: &Job, peers: &[String], node_id: usize) -> Result<Resources> {
     let neighbours = peers.iter().filter(|peer| host_of(peer) == host_of(&peers[node_id])).count();
-    let resources = Resources::of_one_node(job, machine::cores() / neighbours, neighbours)?;
-    setup::configure(job, peers, inputs, mark.job, &resources)
+    Resources::of_one_node(job, machine::cores() / neighbours, neighbours)
 }
 
 fn room_for(config: &Config, free_bytes: u64) -> DiskRoom {
@@ -205,7 +190,8 @@ fn room_for(config: &Config, free_bytes: u64) -> DiskRoom {
 /// if it still runs this node, with other reads, it is made to fail.
 fn end_run_with_other_reads(job: &Job, state: &StateDir, peers: &[String], node_id: usize) -> Result<()> {
     let is_running = state.lock_node(node_id, Duration::ZERO).is_err();
-    if is_running && resume::names_other_reads(job, state, node_id, &setup::host(job))? {
+    let survey = || Survey::take(job, state, Launcher::Peers, Scope::Node(node_id));
+    if is_running && survey()?.names_other_reads(&setup::host(job))? {
         let endpoint = Arc::new(Endpoint::new(&Secret::load(&state.secret_file(job)?)?));
         let client = Client::new(endpoint, job.cluster.job_name.as_deref(), peers, Duration::ZERO);
         let out = std::path::absolute(&job.assembly.out)?;

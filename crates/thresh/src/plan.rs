@@ -1,16 +1,17 @@
 //! `thresh plan`: estimates the nodes, memory, disk and network traffic that a job will need.
 //!
-//! It samples the start of each file, profiles the genome if it can, and applies the same model of memory that the
-//! nodes use.
+//! It samples the start of each file, guesses the coverage if it can, and applies the same model of memory that the
+//! nodes use. Without files it takes a size and a coverage.
 
 use std::io::{Write, stdout};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use rayon::prelude::*;
 use serde::Serialize;
 use thresh_cluster::{Workload, mebibytes};
 use thresh_dna::Stretches;
 use thresh_exchange::{Grid, Routing};
+use thresh_reads::Lane;
 use thresh_rules::Options;
 use thresh_table::Sample;
 
@@ -23,13 +24,19 @@ use crate::{inputs, machine};
 const FEWEST_NODES: usize = 3;
 /// At most this many files are sampled for repeats, which is about as much as a small job samples for itself.
 const SAMPLED_FILES: usize = 32;
+/// The length of the reads in a plan without any.
+const USUAL_READ_LENGTH: u64 = 150;
+/// No cluster could hold more, and the estimates would overflow.
+const MOST_BASES: f64 = 1e15;
 
 const DETAILS: &str = "\
 Give it the reads and the options that `assemble` will be given. It reads up to 4 Gbases from the starts of the files, to find \
-the coverage, on which memory and traffic depend. For a genome of over 500 Mb that is too little, so give --genome-size.
+the coverage, on which memory and traffic depend. For a genome of over 500 Mb that is too little, so give --genome-size. \
+Before there are any reads, give --genome-size and --coverage.
 
-Example:
-  thresh plan --threads 16 --memory 60G --list files.txt";
+Examples:
+  thresh plan --threads 16 --memory 60G --list files.txt
+  thresh plan --threads 16 --memory 60G --genome-size 16G --coverage 13 --heterozygosity 0";
 
 #[derive(clap::Args)]
 #[command(mut_arg("out", |out| out.required(false).default_value(".").hide(true)))]
@@ -39,6 +46,14 @@ Example:
 pub struct Args {
     #[command(flatten)]
     assembly: Assembly,
+
+    /// Plan without reads, for pairs of 150 bases that cover --genome-size this often
+    #[arg(long, value_name = "X", requires = "genome_size", value_parser = parse_coverage)]
+    coverage: Option<f64>,
+
+    /// The share of the bases at which the haplotypes differ, such as 0 or 0.005 [default: as the reads show, or else 0.0025]
+    #[arg(long, value_name = "SHARE", value_parser = parse_heterozygosity)]
+    heterozygosity: Option<f64>,
 
     /// Nodes to plan for [default: the fewest that hold the job in memory, and at least 3]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=MOST_NODES as i64))]
@@ -78,11 +93,37 @@ struct Plan {
     fewest_nodes: usize,
 }
 
+fn parse_coverage(text: &str) -> Result<f64, &'static str> {
+    let coverage = text.trim_end_matches(['x', 'X']).parse().ok();
+    coverage.filter(|&it| it > 0.0).ok_or("give a positive number, such as 13")
+}
+
+fn parse_heterozygosity(text: &str) -> Result<f64, &'static str> {
+    text.parse().ok().filter(|it| (0.0..0.1).contains(it)).ok_or("give a share below 0.1, such as 0.005 for 0.5%")
+}
+
 pub fn run(args: &Args) -> Result<()> {
-    let paths = args.assembly.paths()?;
-    inputs::ensure_any(&paths)?;
-    let sizes: Vec<_> = paths.par_iter().map(|path| InputSize::of(path)).collect::<Result<_>>()?;
-    let plan = Plan::new(args, &sizes, Genome::of(&paths, &sizes, &args.assembly.options()?)?)?;
+    args.assembly.use_cram_reference();
+    let (paths, options) = (args.assembly.paths()?, args.assembly.options()?);
+    let (sizes, mut genome) = if let Some((coverage, size)) = args.coverage.zip(options.genome_size) {
+        ensure!(paths.is_empty(), "--coverage is for a plan without reads; leave out one or the other");
+        let bases = coverage * size as f64;
+        ensure!(bases <= MOST_BASES, "{bases:.0e} bases are too many; check --genome-size and --coverage");
+        let mates =
+            [(); 2].map(|()| InputSize::of_random_reads(bases as u64 / USUAL_READ_LENGTH / 2, USUAL_READ_LENGTH));
+        (mates.into(), Genome::with_coverage(coverage, &options, !options.single))
+    } else {
+        inputs::ensure_any(&paths).map_err(|error| anyhow!("{error}, or give --genome-size and --coverage"))?;
+        let sizes: Vec<_> = paths.par_iter().map(|path| InputSize::of(path)).collect::<Result<_>>()?;
+        // Long reads are counted only if there are no others.
+        let counted =
+            Some(paths.len() - args.assembly.paths_of_long_reads()).filter(|&it| it > 0).unwrap_or(paths.len());
+        let are_pairs = args.assembly.lanes(|_| true)?.iter().any(|lane| !matches!(lane, Lane::Single(_)));
+        let genome = Genome::of(&paths[..counted], &sizes[..counted], &options, are_pairs)?;
+        (sizes, genome)
+    };
+    genome.heterozygosity = args.heterozygosity.unwrap_or(genome.heterozygosity);
+    let plan = Plan::new(args, &sizes, genome)?;
     let text = if args.json { serde_json::to_string_pretty(&plan)? } else { plan.describe() };
     Ok(stdout().write_all(format!("{text}\n").as_bytes())?)
 }
@@ -100,10 +141,13 @@ impl Plan {
         let windows =
             args.assembly.paths()?.into_iter().flat_map(thresh_reads::Input::open).map(|it| it.long_window_bytes());
         let window_bytes = Workload::largest_windows(windows, 2 * threads);
+        let long_reads = sizes.iter().rev().take(args.assembly.paths_of_long_reads());
+        let long_read_bases = long_reads.map(|it| it.bases().max(it.likely_text_bytes / 2)).sum();
         let workload = |nodes| {
             let links = Grid::new(nodes, Routing::Auto.on_hosts(nodes, 1)).peers(0).len();
             let workload = Workload {
                 bases,
+                long_read_bases,
                 peak_bytes_per_base,
                 inputs,
                 batches,

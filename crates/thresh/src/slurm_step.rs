@@ -1,5 +1,9 @@
 //! This process's place in a step of a Slurm job, as its environment says.
 
+use std::fs::File;
+
+use rustix::process::getpgrp;
+
 use crate::allocation::{self, variable};
 use crate::machine;
 
@@ -21,10 +25,10 @@ pub struct Step {
 }
 
 impl Step {
-    /// Gives `None` in a batch script, and in a step of one task such as an interactive shell. Those run a local job.
+    /// Gives `None` in a batch script, in an interactive shell, and in a step of one task. Those run a local job.
     pub fn current() -> Option<Self> {
         let number = allocation::step()?;
-        let tasks = variable("SLURM_STEP_NUM_TASKS").filter(|&tasks| tasks > 1)?;
+        let tasks = variable("SLURM_STEP_NUM_TASKS").filter(|&tasks| tasks > 1 && !is_typed_into_a_shell())?;
         let tasks_here = tasks_on(&variable::<String>("SLURM_STEP_TASKS_PER_NODE")?, variable("SLURM_NODEID")?)?;
         let share_of_cores = allocation::cores().map_or(1, |cores| (cores / tasks_here).max(1));
         Some(Self {
@@ -44,6 +48,15 @@ impl Step {
     pub fn address(&self) -> String {
         if self.tasks_here == self.tasks { "127.0.0.1".to_owned() } else { machine::host_name() }
     }
+}
+
+/// Under `srun --pty`, only task 0 gets the terminal, so no other task runs what is typed there.
+///
+/// An interactive shell gives each command a process group of its own, whereas a script that all tasks run does not. A step
+/// that is started from such a shell inherits the variable, but its tasks have no terminal.
+fn is_typed_into_a_shell() -> bool {
+    let task = variable::<u16>("SLURM_PTY_PORT").and(variable::<i32>("SLURM_TASK_PID"));
+    task.is_some_and(|task| task != getpgrp().as_raw_nonzero().get()) && File::open("/dev/tty").is_ok()
 }
 
 /// Finds a host's number of tasks in one of Slurm's lists. `2(x3),1` means three hosts with two tasks and one with one.

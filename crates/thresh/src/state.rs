@@ -1,20 +1,17 @@
 //! The state folder, in which a job keeps what it needs to resume.
 //!
 //! ```text
-//! secret        the job's secret, unless it was given in another file
-//! peers         every node's address and the job's name, for clients
-//! launch.json   what `assemble` gave the nodes that it started
-//! rendezvous-*/ where the tasks of `srun` find each other
-//! lineage-*/    which of the folders on the hosts of `srun` are the job's
-//! node-N/       one node's saved batches and checkpoints, its `pid`, and notes on what it was started with
-//! node-N.of-*/  the same of another job, set aside until that job is resumed
-//! node-N.old-*/ the same of a job that has been replaced, if its reads cannot be read again
-//! .thresh-*     locks, records of finished jobs, and marks that say which of these thresh has made, and for which job
+//! secret           the job's secret, unless it was given in another file
+//! peers            every node's address and the job's name, for clients
+//! launch.json      what `assemble` gave the nodes that it started
+//! rendezvous-*/    where the tasks of `srun` find each other
+//! job-ID/node-N/   one node's saved batches and checkpoints, its `pid`, and its copy of the job's record
+//! job-ID/hosts/    in `OUT/state` under `srun`: the record, and an empty file for each disk that has taken part
+//! .thresh-*        locks, and marks that say which of these thresh has made
 //! ```
 //!
 //! The user's own files may be here too, even under these names. [`thresh_files`] tells them apart.
 
-use std::collections::BTreeSet;
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
@@ -25,9 +22,8 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use rayon::prelude::*;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 use thresh_cluster::{Config, Declared, SavedJob, SourceKind, out_digest};
-use thresh_files::{Access, Lock, Mark, MarkedFolder, NodeFiles, SharedFolder};
+use thresh_files::{Access, JobFolder, Lock, Mark, MarkedFolder, NodeFiles, RECORD, SharedFolder};
 use thresh_transport::Secret;
 
 use crate::args::Job;
@@ -35,18 +31,17 @@ use crate::exit::{self, Transient};
 use crate::input_size::InputSize;
 use crate::listing::{Listing, place_of};
 use crate::lock::{self, FolderLock};
+use crate::record::{FORMAT, Record, Stage, upgrade};
 
 /// The name of the state folder in OUT, where it is unless the user says otherwise.
 pub const STATE: &str = "state";
 pub const SECRET: &str = "secret";
 pub const PEERS: &str = "peers";
 pub const LAUNCH: &str = "launch.json";
-pub const LINEAGE_PREFIX: &str = "lineage-";
 
-const FIRST_ATTEMPT: &str = "inputs.json";
+const JOB_PREFIX: &str = "job-";
 const NODE_PREFIX: &str = "node-";
-const WAITING: &str = ".of-";
-const BATCHES: &str = "batches-";
+const HOSTS: &str = "hosts";
 
 /// Two copies of a file's batches are smaller than this many times the file, unless it is compressed unusually well.
 const MOST_GROWTH: u64 = 8;
@@ -82,65 +77,79 @@ impl StateDir {
         unless_hung(job, || Self::create(&Self::path_of(job)))
     }
 
-    /// The same, if it is there already and can be used.
-    pub fn existing(job: &Job) -> Option<Self> {
-        let path = Self::path_of(job);
-        path.is_dir().then(|| Self::create(&path).ok())?
+    /// The one at this path, if it is there already and can be used.
+    pub fn existing(path: &Path) -> Option<Self> {
+        path.is_dir().then(|| Self::create(path).ok())?
     }
 
-    /// Where that is, or would be.
+    /// Where the command's is, or would be.
     pub fn path_of(job: &Job) -> PathBuf {
-        job.cluster.state_dir.clone().unwrap_or_else(|| job.assembly.out.join(STATE))
+        job.cluster.state_dir.as_deref().map_or_else(|| job.assembly.out.join(STATE), Self::named_by)
+    }
+
+    /// The one that a `--state-dir` means. That may be the folder of one job in it.
+    pub fn named_by(state_dir: &Path) -> PathBuf {
+        let root = job_at(state_dir).and_then(|_| Some(std::path::absolute(state_dir).ok()?.parent()?.to_owned()));
+        root.unwrap_or_else(|| state_dir.to_owned())
+    }
+
+    /// The id of that job, if the command names one so.
+    pub fn job_named_by(job: &Job) -> Option<u64> {
+        job_at(job.cluster.state_dir.as_ref()?)
     }
 
     pub fn path(&self) -> &Path {
         self.0.path()
     }
 
-    pub fn shared_folder(&self) -> SharedFolder {
-        self.0.clone()
+    pub fn shared_folder(&self) -> &SharedFolder {
+        &self.0
     }
 
-    pub fn node(&self, node_id: usize) -> NodeDir {
-        self.folder(node_id, "")
+    /// The folder of a node of a job, or without a node, that which lists its hosts. Nothing is made on disk yet.
+    pub fn folder(&self, id: u64, node: Option<usize>) -> NodeDir {
+        let name = node.map_or(HOSTS.to_owned(), |node| format!("{NODE_PREFIX}{node}"));
+        NodeDir { id, node, folder: MarkedFolder::at(self.job_folder(id).0.join(name)) }
     }
 
-    /// Where a node's folder waits while another job uses its name: for any command with its mark, or for only one.
-    pub fn waiting(&self, node_id: usize, mark: Mark, command: Option<u64>) -> NodeDir {
-        self.folder(node_id, &format!("{WAITING}{:016x}", mark.job ^ mark.build ^ command.unwrap_or(0)))
+    fn job_folder(&self, id: u64) -> JobFolder {
+        JobFolder(self.path().join(format!("{JOB_PREFIX}{id:016x}")))
     }
 
-    /// Where a node's folder is kept that no command will look for.
-    pub fn replaced(&self, node_id: usize, id: u64) -> NodeDir {
-        self.folder(node_id, &format!(".old-{id:016x}"))
+    /// The first of a node's folders, from this id on, whose name is not taken.
+    pub fn free_folder(&self, id: u64, node: usize) -> NodeDir {
+        let is_free = |folder: &NodeDir| match folder.job_folder().list() {
+            Ok(Some(_)) => matches!(folder.folder.mark(), Ok(None)),
+            _ => folder.job_folder().0.symlink_metadata().is_err(),
+        };
+        let mut folders = (0..).map(|turn| self.folder(id.wrapping_add(turn), Some(node)));
+        folders.find(is_free).expect("a folder has only so many names")
     }
 
-    fn folder(&self, node_id: usize, ending: &str) -> NodeDir {
-        NodeDir(MarkedFolder::at(self.path().join(format!("{NODE_PREFIX}{node_id}{ending}"))))
+    pub fn contains(&self, folder: &NodeDir) -> bool {
+        self.job_folder(folder.id).0.canonicalize().ok() == folder.job_folder().0.canonicalize().ok()
     }
 
-    fn names(&self) -> Result<Vec<String>> {
-        let name = |entry: io::Result<fs::DirEntry>| Ok(entry?.file_name().to_string_lossy().into_owned());
-        let names = fs::read_dir(self.path()).and_then(|entries| entries.map(name).collect());
-        names.with_context(|| format!("cannot list {}", self.path().display()))
+    fn job_ids(&self) -> Result<Vec<u64>> {
+        Ok(self.names()?.iter().filter_map(|name| id_of(Path::new(name))).collect())
     }
 
-    /// The numbers of the nodes that may have a folder here, in place or set aside.
-    pub fn node_numbers(&self) -> Result<BTreeSet<usize>> {
-        let number = |name: &String| name.strip_prefix(NODE_PREFIX)?.split('.').next()?.parse().ok();
-        Ok(self.names()?.iter().filter_map(number).collect())
+    /// The folders in those of this user's jobs, by job and node.
+    pub fn folders(&self) -> Result<Vec<NodeDir>> {
+        let mut folders = Vec::new();
+        for id in self.job_ids()? {
+            let job = self.job_folder(id);
+            for name in job.list().map_err(|error| cannot_read(&job.0, error))?.into_iter().flatten() {
+                let folder = self.folder(id, name.strip_prefix(NODE_PREFIX).and_then(|number| number.parse().ok()));
+                folders.extend(Some(folder).filter(|it| it.path().ends_with(&name)));
+            }
+        }
+        folders.sort_by_key(|it| (it.id, it.node));
+        Ok(folders)
     }
 
-    /// The folders of all nodes that have been set aside until their jobs are resumed.
-    pub fn all_waiting(&self) -> Result<Vec<NodeDir>> {
-        let names = self.names()?.into_iter().filter(|name| name.starts_with(NODE_PREFIX) && name.contains(WAITING));
-        Ok(names.map(|name| NodeDir(MarkedFolder::at(self.path().join(name)))).collect())
-    }
-
-    /// The numbers of the nodes whose folders are in place and have this mark.
-    pub fn nodes_marked(&self, mark: Mark) -> Result<Vec<usize>> {
-        let marked = |node| self.node(node).has_mark(mark).map(|has_mark| has_mark.then_some(node)).transpose();
-        self.node_numbers()?.into_iter().filter_map(marked).collect()
+    pub fn names(&self) -> Result<Vec<String>> {
+        names_in(self.path()).with_context(|| format!("cannot list {}", self.path().display()))
     }
 
     /// Locks `out` and this folder for a command.
@@ -153,7 +162,7 @@ impl StateDir {
         }
     }
 
-    /// Locks the name of a node's folder. A running node holds this, and so does whoever moves or deletes its folder.
+    /// Locks a node's folders in all jobs. A running node holds this, and so does whoever changes one of them.
     pub fn lock_node(&self, node_id: usize, patience: Duration) -> Result<Lock> {
         lock::acquire(self.path(), &format!("{NODE_PREFIX}{node_id}"), Access::Exclusive, patience)
     }
@@ -179,9 +188,9 @@ impl StateDir {
     }
 
     /// Tells clients how to reach the job.
-    pub fn write_peers(&self, config: &Config, rank: usize) -> Result<()> {
+    pub fn write_peers(&self, config: &Config, addresses: &[String], rank: usize) -> Result<()> {
         let place = place_of(self.path()).map_err(|error| cannot_write(&self.path().join(PEERS), error))?;
-        let (addresses, out) = (config.spec.peers.join("\n"), Some((rank, out_digest(&config.out))));
+        let (addresses, out) = (addresses.join("\n"), Some((rank, out_digest(&config.out))));
         self.write(PEERS, &Listing { addresses, place: Some(place), out, name: Some(config.spec.name()) }.to_string())
     }
 
@@ -189,8 +198,8 @@ impl StateDir {
         rustix::fs::statvfs(self.path()).map_or(u64::MAX, |it| it.f_bavail.saturating_mul(it.f_frsize))
     }
 
-    /// Refuses a new job if the saved batches of the nodes `here`, out of `nodes` that share the inputs, cannot fit.
-    pub fn ensure_room(&self, inputs: &[Declared], here: usize, nodes: usize) -> Result<()> {
+    /// Refuses a new job if the `copies` of the batches on the nodes `here`, out of `nodes` that share the inputs, cannot fit.
+    pub fn ensure_room(&self, inputs: &[Declared], here: usize, nodes: usize, copies: u8) -> Result<()> {
         let files = inputs.iter().filter_map(|input| match input.kind {
             SourceKind::File(facts) => Some((input.files(), facts.size)),
             _ => None,
@@ -198,13 +207,13 @@ impl StateDir {
         let files: Vec<_> = files.collect();
         let share = |bytes: u64| bytes / nodes as u64 * here as u64;
         let free = self.free_bytes();
-        if share(files.iter().map(|(_, size)| size).sum()) < free / MOST_GROWTH || self.has_node_folder()? {
+        if share(files.iter().map(|(_, size)| size).sum()) < free / MOST_GROWTH || self.has_job()? {
             return Ok(());
         }
         let paths: Vec<_> = files.into_iter().flat_map(|(lane, _)| lane.into_files()).collect();
         let packed =
             paths.par_iter().map(|path| Ok(InputSize::of(Path::new(path))?.packed_bytes())).sum::<Result<u64>>()?;
-        let needed = share(packed * nodes.min(2) as u64);
+        let needed = share(packed * nodes.min(copies.into()) as u64);
         ensure!(
             needed <= free,
             "the saved reads need about {} in {}, but {} is free; make room, or choose another --state-dir",
@@ -215,183 +224,166 @@ impl StateDir {
         Ok(())
     }
 
-    fn has_node_folder(&self) -> Result<bool> {
-        Ok(self.node_numbers()?.into_iter().any(|node| matches!(self.node(node).mark(), Ok(Some(_)))))
+    /// Whether a job may have more here than the record of its end.
+    fn has_job(&self) -> Result<bool> {
+        let is_over = |it: &NodeDir| {
+            let is_bare = it.list().is_ok_and(|names| names.iter().all(|it| it == RECORD || !NodeFiles::is_ours(it)));
+            is_bare && matches!(it.record(), Ok(Some(record)) if record.stage == Stage::Spent)
+        };
+        Ok(self.folders()?.iter().any(|it| !it.folder.is_surely_unmarked() && !is_over(it))
+            || upgrade::has_old_folders(self)?)
     }
 
     /// Removes the other files that thresh has made here, if it is certain that no job needs them. The caller must have
     /// given up its own locks here.
     pub fn remove_if_unused(&self) {
         let Ok(lock) = lock::acquire(self.path(), lock::WHOLE, Access::Exclusive, Duration::ZERO) else { return };
-        let may_be_of_a_job = |name: &String| {
-            [NODE_PREFIX, LINEAGE_PREFIX].iter().any(|prefix| name.starts_with(prefix))
-                && !MarkedFolder::at(self.path().join(name)).is_surely_unmarked()
-        };
-        if self.names().is_ok_and(|names| !names.iter().any(may_be_of_a_job)) {
+        // A process may have been killed before it could mark its folder.
+        self.folders().iter().flatten().for_each(|it| JobFolder(it.path().to_owned()).remove_if_empty());
+        self.job_ids().into_iter().flatten().for_each(|id| self.job_folder(id).remove_if_empty());
+        if self.has_job().is_ok_and(|has_job| !has_job) {
             // These are small, and the next job can use or replace them.
             let _ = self.0.remove(&[SECRET, PEERS, LAUNCH], lock);
         }
     }
 }
 
-/// What a job began with. Its saved batches are of these inputs, whatever a later attempt has named.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub struct FirstAttempt {
-    /// A random number that the folders share which one command has made.
-    pub id: u64,
-    /// A digest of that command's OUT, and of the names of its reads.
-    pub command: u64,
-    pub nodes: usize,
-    pub inputs: Vec<Declared>,
-    /// Whether it is certain that the folder has batches of no other inputs, such as another node's under `--peers`.
-    pub has_all_inputs: bool,
-    /// Whether the job has run to its end, so that its state is here only because of `--keep-state`.
-    pub has_succeeded: bool,
-    /// The command that has taken that state up again since, until it has succeeded too.
-    pub later_command: Option<u64>,
-    /// Whether the job has no more use for its reads, and has begun to delete this folder.
-    pub is_spent: bool,
-    /// Whether the job has begun anew without reading this folder whole, and may have forgotten acknowledged batches.
-    pub was_unread: bool,
+fn names_in(folder: &Path) -> io::Result<Vec<String>> {
+    fs::read_dir(folder)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
 }
 
-impl FirstAttempt {
-    pub fn new(command: u64, nodes: usize, inputs: &[Declared], has_all_inputs: bool) -> Self {
-        let (id, inputs) = (fastrand::u64(..), inputs.to_vec());
-        Self {
-            id,
-            command,
-            nodes,
-            inputs,
-            has_all_inputs,
-            has_succeeded: false,
-            later_command: None,
-            is_spent: false,
-            was_unread: false,
-        }
-    }
-
-    /// Makes a node's folder if it is not there, and notes this in it.
-    pub fn create_folder(&self, state: &StateDir, node_id: usize, mark: Mark) -> Result<()> {
-        let folder = state.node(node_id);
-        folder.create(mark)?;
-        match folder.first_attempt()?.filter(|first| !first.is_spent) {
-            None => {
-                let has_all_inputs = self.has_all_inputs && !folder.has_saved_reads()?;
-                folder.note_first_attempt(&Self {
-                    has_all_inputs,
-                    is_spent: false,
-                    was_unread: false,
-                    ..self.clone()
-                })?;
-            }
-            // The job can run without this, so a full disk is no reason to fail.
-            Some(first) if first.has_succeeded && first.later_command != self.later_command => {
-                let _ = folder.note_first_attempt(&Self { later_command: self.later_command, ..first });
-            }
-            Some(_) => {}
-        }
-        Ok(())
-    }
+/// The id in the name of a job's folder.
+fn id_of(path: &Path) -> Option<u64> {
+    let digits = path.file_name()?.to_str()?.strip_prefix(JOB_PREFIX)?;
+    u64::from_str_radix(digits, 16).ok().filter(|id| format!("{id:016x}") == digits)
 }
 
-/// The folder of one node.
+/// The id of the job whose folder this is. A state folder may have such a name too, and one of the first release even has
+/// the folders of nodes. But only a state folder has locks and marks.
+fn job_at(path: &Path) -> Option<u64> {
+    let (id, names) = (id_of(path)?, names_in(path).ok()?);
+    let has = |beginning: &str| names.iter().any(|it| it.starts_with(beginning));
+    ((has(NODE_PREFIX) || has(HOSTS)) && !has(".thresh-")).then_some(id)
+}
+
+/// The folder of one node of one job, or that which lists the hosts of a job of `srun`.
 #[derive(Clone)]
-pub struct NodeDir(MarkedFolder);
+pub struct NodeDir {
+    /// The number in the name of the job's folder.
+    pub id: u64,
+    pub node: Option<usize>,
+    folder: MarkedFolder,
+}
 
 impl NodeDir {
+    /// How the names of the files of saved batches begin.
+    pub const BATCHES: &str = "batches-";
+    /// How the names begin that stand for the disks of a job of `srun`.
+    pub const DISK: &str = "disk@";
+
     pub fn path(&self) -> &Path {
-        self.0.path()
+        self.folder.path()
     }
 
-    /// Gives `None` if the folder has not been made yet, and fails if the user has something else under its name.
+    pub fn job_folder(&self) -> JobFolder {
+        JobFolder(self.path().parent().expect("it is in its job's folder").to_owned())
+    }
+
+    /// Gives `None` if the folder is gone or empty, or has lost its mark and holds no batches. Fails if it cannot be trusted.
     pub fn mark(&self) -> Result<Option<Mark>> {
-        self.0.mark().map_err(|error| cannot_read(self.path(), error))
-    }
-
-    /// The same, but what is the user's has no mark. It fails only if it cannot tell.
-    pub fn has_mark(&self, mark: Mark) -> Result<bool> {
-        match self.0.mark() {
-            Err(error) if is_refusal(&error) || error.kind() == ErrorKind::StaleNetworkFileHandle => Ok(false),
-            found => Ok(found.map_err(|error| cannot_read(self.path(), error))? == Some(mark)),
+        let has_batches =
+            |names: Vec<String>| names.iter().any(|it| it.starts_with(Self::BATCHES) && NodeFiles::is_ours(it));
+        let is_users = || self.folder.is_surely_unmarked() && !names_in(self.path()).is_ok_and(has_batches);
+        match self.folder.mark() {
+            Err(error) if is_absent(&error) || is_refusal(&error) && is_users() => Ok(None),
+            mark => mark.map_err(|error| cannot_read(self.path(), error)),
         }
     }
 
     pub fn create(&self, mark: Mark) -> Result<()> {
-        self.0.create(mark).map_err(|error| cannot_write(self.path(), error))
+        // Another node removes the job's folder if it finds that empty.
+        let create = || self.job_folder().create().and_then(|()| self.folder.create(mark));
+        let created = create().or_else(|error| if is_absent(&error) { create() } else { Err(error) });
+        created.map_err(|error| cannot_write(self.path(), error))
     }
 
     pub fn open(&self) -> Result<NodeFiles> {
-        self.0.open().with_context(|| format!("cannot use {}", self.path().display()))
+        self.folder.open().with_context(|| format!("cannot use {}", self.path().display()))
     }
 
     pub fn open_to_read(&self) -> Result<NodeFiles> {
-        self.0.open_to_read().with_context(|| format!("cannot use {}", self.path().display()))
+        self.folder.open_to_read().with_context(|| format!("cannot use {}", self.path().display()))
     }
 
-    pub fn write_json(&self, name: &str, value: &impl Serialize) -> Result<()> {
-        self.0.write(name, &serde_json::to_vec(value)?).map_err(|error| cannot_write(&self.path().join(name), error))
+    pub fn list(&self) -> Result<Vec<String>> {
+        self.folder.list().map_err(|error| cannot_read(self.path(), error))
     }
 
-    /// Gives `None` if the note is missing or damaged.
-    pub fn read_json<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
-        match thresh_files::read_own(self.path(), name) {
-            Err(error) if is_absent(&error) => Ok(None),
-            read => Ok(serde_json::from_slice(&read.map_err(|it| cannot_read(&self.path().join(name), it))?).ok()),
-        }
+    /// Gives `None` if it is missing or damaged, and fails if it is in another format.
+    pub fn record(&self) -> Result<Option<Record>> {
+        let path = self.path().join(RECORD);
+        let text = match thresh_files::read_own(self.path(), RECORD) {
+            Err(error) if is_absent(&error) => return Ok(None),
+            read => read.map_err(|error| cannot_read(&path, error))?,
+        };
+        let record: serde_json::Value = serde_json::from_slice(&text).unwrap_or_default();
+        ensure!(
+            record["format"].as_u64().is_none_or(|format| format == FORMAT),
+            "{} was written by a later version of thresh; finish that job with it, or choose another --state-dir",
+            path.display()
+        );
+        Ok(serde_json::from_value(record).ok())
     }
 
-    pub fn first_attempt(&self) -> Result<Option<FirstAttempt>> {
-        self.read_json(FIRST_ATTEMPT)
+    /// Replaces it in one step, and syncs it.
+    pub fn write_record(&self, record: &Record) -> Result<()> {
+        let written = self.folder.write(RECORD, &serde_json::to_vec(record)?);
+        written.map_err(|error| cannot_write(&self.path().join(RECORD), error))
     }
 
-    pub fn note_first_attempt(&self, first: &FirstAttempt) -> Result<()> {
-        self.write_json(FIRST_ATTEMPT, first)
-    }
-
-    /// Changes that note, if the folder has one.
-    pub fn amend_note(&self, amend: impl FnOnce(&mut FirstAttempt)) -> Result<()> {
-        let Some(old) = self.first_attempt()? else { return Ok(()) };
-        let mut new = old.clone();
-        amend(&mut new);
-        if new == old { Ok(()) } else { self.note_first_attempt(&new) }
-    }
-
-    /// Whether it is what a success has left, whose deleting was cut short after the manifests had gone.
-    pub fn is_half_deleted(&self) -> Result<bool> {
-        Ok(self.first_attempt()?.is_some_and(|first| first.is_spent) && self.saved_job()?.is_none())
+    /// Notes that a disk has taken part in a job of `srun`. No task replaces what another has written.
+    pub fn add_disk(&self, disk: &str) -> Result<()> {
+        self.folder.touch(&format!("{}{disk}", Self::DISK)).map_err(|error| cannot_write(self.path(), error))
     }
 
     /// Notes which process runs the node, for the user.
     pub fn note_process(&self) -> Result<()> {
-        let noted = self.0.write_unsynced("pid", std::process::id().to_string().as_bytes());
+        let noted = self.folder.write_unsynced("pid", std::process::id().to_string().as_bytes());
         noted.map_err(|error| cannot_write(&self.path().join("pid"), error))
     }
 
     /// What the node's manifest says, if it has a sound one.
     pub fn saved_job(&self) -> Result<Option<SavedJob>> {
-        let Some(mark) = self.mark()? else { return Ok(None) };
+        let Some(mark) = self.mark()?.filter(|_| self.node.is_some()) else { return Ok(None) };
         SavedJob::read(&self.open_to_read()?, mark.job).with_context(|| format!("cannot use {}", self.path().display()))
     }
 
-    /// See [`SavedJob::restore_displaced`].
-    pub fn restore_displaced_job(&self) -> Result<bool> {
-        let restored = SavedJob::restore_displaced(&self.open()?, self.saved_job()?.map(|job| job.id));
-        restored.with_context(|| format!("cannot use {}", self.path().display()))
-    }
-
     pub fn move_to(&self, other: &Self) -> Result<()> {
-        self.0.move_to(&other.0).map_err(|error| cannot_write(other.path(), error))
+        other.take_in(&self.folder)
     }
 
-    pub fn has_saved_reads(&self) -> Result<bool> {
-        let names = self.0.list().map_err(|error| cannot_read(self.path(), error))?;
-        Ok(names.iter().any(|name| name.starts_with(BATCHES)))
+    pub fn hand_work_to(&self, other: &Self) -> Result<()> {
+        self.folder.hand_work_to(&other.folder).map_err(|error| cannot_write(other.path(), error))
     }
 
-    /// Only [`crate::discard::clear_away`] may call this.
+    /// Makes another folder this one.
+    pub fn take_in(&self, other: &MarkedFolder) -> Result<()> {
+        let moved = self.job_folder().create().and_then(|()| other.move_to(&self.folder));
+        moved.map_err(|error| cannot_write(self.path(), error))
+    }
+
+    /// Only [`crate::record::Cleanup`] may call this or the next.
     pub fn remove(&self) -> Result<()> {
-        let removed = self.0.remove(NodeFiles::is_ours);
+        // A job of `srun` ends with the last of its disks, so that its record is never missed while it exists.
+        let disks =
+            if self.node.is_none() { self.folder.remove_files(|it| it.starts_with(Self::DISK)) } else { Ok(()) };
+        let removed = disks.and_then(|()| self.folder.remove(NodeFiles::is_ours));
+        self.job_folder().remove_if_empty();
+        removed.with_context(|| format!("cannot remove {}", self.path().display()))
+    }
+
+    pub fn remove_all_but_record(&self) -> Result<()> {
+        let removed = self.folder.remove_files(|name| name != RECORD && NodeFiles::is_ours(name));
         removed.with_context(|| format!("cannot remove {}", self.path().display()))
     }
 }
@@ -402,7 +394,7 @@ pub fn read_json<T: DeserializeOwned>(folder: &Path, name: &str) -> Option<T> {
 }
 
 fn is_absent(error: &io::Error) -> bool {
-    error.kind() == ErrorKind::NotFound
+    matches!(error.kind(), ErrorKind::NotFound | ErrorKind::StaleNetworkFileHandle)
 }
 
 /// A refusal names the file and the remedy by itself.
@@ -429,13 +421,30 @@ fn cannot_write(path: &Path, cause: io::Error) -> anyhow::Error {
 mod tests {
     use super::*;
 
+    /// Two hosts do that at once if their filesystem has only local locks.
+    #[test]
+    fn writing_the_record_of_a_folder_that_is_being_deleted_leaves_no_file() {
+        let scratch = tempfile::tempdir().unwrap();
+        let folder = StateDir::create(scratch.path()).unwrap().folder(7, Some(0));
+        for _ in 0..200 {
+            folder.create(Mark { build: 1, job: 2 }).unwrap();
+            std::thread::scope(|scope| {
+                let removing = scope.spawn(|| folder.remove().unwrap());
+                while !removing.is_finished() {
+                    let _ = folder.folder.write(RECORD, b"{}");
+                }
+            });
+            assert!(names_in(folder.path()).unwrap_or_default().is_empty(), "{:?}", names_in(folder.path()));
+        }
+    }
+
     #[test]
     fn reading_the_manifest_of_a_folder_that_is_being_deleted_leaves_no_file() {
         let scratch = tempfile::tempdir().unwrap();
-        let folder = StateDir::create(scratch.path()).unwrap().node(0);
+        let folder = StateDir::create(scratch.path()).unwrap().folder(7, Some(0));
         for _ in 0..200 {
             folder.create(Mark { build: 1, job: 2 }).unwrap();
-            ["manifest-0", "manifest-1"].iter().for_each(|name| folder.0.write_unsynced(name, b"").unwrap());
+            ["manifest-0", "manifest-1"].iter().for_each(|name| folder.folder.write_unsynced(name, b"").unwrap());
             std::thread::scope(|scope| {
                 let removing = scope.spawn(|| folder.remove().unwrap());
                 while !removing.is_finished() {

@@ -14,6 +14,6 @@ kill -9 "${PIDS[@]}"; wait 2>/dev/null
 cp -a state copy
 start "0 1" --gone 2
 wait "${PIDS[0]}" && wait "${PIDS[1]}" || finish 2 "the job has failed"
-cp -aT copy state
+cp -aTu copy state
 start "0 1 2" --pause-limit 5; wait "${PIDS[0]}"; code=$?
 finish $((code != 0)) "the same commands exit with $code"

@@ -10,7 +10,7 @@ use std::io;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use thresh_dna::{Solid, Spectrum};
+use thresh_dna::{Solids, Spectrum};
 use thresh_graph::{Compactor, Fragments};
 use thresh_pool::Pool;
 use thresh_rules::{LEAST_MIN_COUNT, Options, Rules};
@@ -43,7 +43,7 @@ impl<'a> Sealer<'a> {
     pub fn new(options: &'a Options, k: usize, pool: &'a Arc<Pool>, is_served: bool) -> Self {
         let keep = match (is_served, options.unitigs) {
             (true, _) => Keep::RecordsAndSolids,
-            (false, false) => Keep::RareCounts,
+            (false, false) => Keep::ForWalks,
             (false, true) => Keep::Nothing,
         };
         Self { options, k, pool, keep, builds_graph: true, seen: Mutex::default() }
@@ -52,6 +52,11 @@ impl<'a> Sealer<'a> {
     /// One that keeps every count, and compacts nothing.
     pub fn without_graph(options: &'a Options, k: usize, pool: &'a Arc<Pool>) -> Self {
         Self { builds_graph: false, ..Self::new(options, k, pool, true) }
+    }
+
+    /// The threshold of the fragments, if it is known beforehand.
+    pub fn min_count(&self) -> Option<u64> {
+        self.options.min_count.filter(|_| self.builds_graph)
     }
 
     pub fn seal<const W: usize>(
@@ -67,9 +72,9 @@ impl<'a> Sealer<'a> {
             Some(false) | None => (Keep::RecordsAndSolids, false),
         };
         let mut fragments = compacts.then(|| Fragments::new(self.pool));
-        let compact = |solids: &[Solid<W>]| fragments.iter_mut().try_for_each(|out| compactor.compact(solids, out));
+        let compact = |solids: Solids<W>| fragments.iter_mut().try_for_each(|out| compactor.compact_any(solids, out));
         let min_count = self.options.min_count.unwrap_or(LEAST_MIN_COUNT);
-        let counted = counter.count(bins, shard, min_count, keep, compact)?;
+        let counted = counter.count_in_stretches(bins, shard, min_count, keep, compact)?;
         let fragments = fragments.map(Fragments::finish).transpose()?;
         if !is_settled {
             self.seen.lock().get_or_insert_default().merge(&counted.tally.spectrum);
@@ -94,7 +99,7 @@ impl<'a> Sealer<'a> {
         sealed.is_settled = true;
         match self.keep {
             Keep::Nothing => sealed.resident = None,
-            Keep::RareCounts | Keep::Records => {
+            Keep::ForWalks | Keep::Records => {
                 Arc::get_mut(shard).expect("only served shards are shared").forget_solids()
             }
             Keep::RecordsAndSolids => {}

@@ -29,7 +29,7 @@ use crate::stage::digest;
 /// One node's part of the k-mer table.
 #[derive(Default)]
 pub(crate) struct Table {
-    /// The digest of the input, and k. Asking for another input or k empties the table.
+    /// The digest of the input and of the threshold, and k. Asking for another of these empties the table.
     pub(super) subject: (u64, usize),
     pub(super) plan: Option<Arc<Plan>>,
     /// They are of that plan, and are dropped with it.
@@ -67,7 +67,7 @@ impl Table {
         sealer: &Sealer,
     ) -> Result<(Tally, Vec<usize>)> {
         // The table of the round before goes first, so that its memory is free when the scatter begins.
-        let (context, subject) = (input.context, (input.digest(), k));
+        let (context, subject) = (input.context, (digest(&(input.digest(), sealer.min_count())), k));
         if self.subject != subject {
             *self = Self { subject, ..Self::default() };
         }
@@ -82,7 +82,7 @@ impl Table {
         let options = &Options { min_count: spec.min_count, ..context.options.clone() };
         let sealer = Sealer::new(options, k, context.team.pool(), input.is_served);
         let (mut tally, owners) = self.count_and_check::<W>(input, k, &sealer)?;
-        let rules = Rules::of_round(options, spec, &tally.spectrum);
+        let rules = Rules::of_round(spec, &tally.spectrum);
         if options.min_count.is_none() {
             self.settle::<W>(context, &sealer, &rules)?;
             tally = self.add_up(context)?;
@@ -121,7 +121,6 @@ impl Table {
             Some(shares) => placement::place(&inventories, &weights, shares, &WAVE_OF_SHARD),
             None => placement::place(&inventories, &weights, &vec![FULL_SHARE; team.size()], &[0]),
         };
-        context.progress.note_room(context.node.workload.room(context.node.memory));
         self.take_on(input, &plan, &placement)?;
 
         let notes = self.notes.get_or_insert_with(|| Arc::new(Notes::new(context, &placement))).clone();

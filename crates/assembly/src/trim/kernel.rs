@@ -1,33 +1,24 @@
 //! Finds what [`thresh_rules::trim`] says is to be trimmed, comparing 32 bases at a time.
 //!
 //! Known adapters and overlaps both need a stem: eight bases of which at most one differs, from a kit's or from the
-//! other mate's. A few operations on a word test that for 24 positions at once, and the compiler does them for several
-//! words at once. Only the rare positions that pass are compared in full.
-//!
-//! A word holds two bits for each base, with the first base lowest. A *mask* has the lower of those two bits set for
-//! each base that it marks.
+//! other mate's. The first are [sought in the whole batch](super::stems), and the others in 256 positions of a pair at once.
+//! Only the rare positions that pass are compared in full.
 
-use std::array;
+use std::hint::black_box;
 use std::ops::Range;
 
-use thresh_dna::Instructions;
+use thresh_dna::{Instructions, Stretches};
 use thresh_reads::{Batch, PackedRead};
 use thresh_report::Trimming;
 use thresh_rules::trim::{
-    ADAPTER_LENGTH, ADAPTERS, JUNCTION_HALVES, LEAST_OVERLAP, LEAST_POLY_G_SCORE, POLY_G_WINDOW, STEM_LENGTH,
-    is_adapter, is_overlap, is_same_stem, may_end_in_poly_g, poly_g_score,
+    ADAPTER_LENGTH, JUNCTION_HALVES, LEAST_OVERLAP, LEAST_POLY_G_SCORE, POLY_G_WINDOW, STEM_LENGTH, is_adapter,
+    is_overlap, is_same_stem, may_end_in_poly_g, poly_g_score,
 };
 
-const EVERY_BASE: u64 = 0x5555_5555_5555_5555;
+use super::stems::{DIMER_STARTS, DimerStarts, possible_adapters};
+use super::words::{ADAPTER_WORDS, EVERY_BASE, WORDS, count, differences, pack, reverse_complement, words_at};
+
 const G: u8 = 2;
-/// The number of positions that are tested with one word. Their stems all lie within it.
-const STRIDE: usize = 24;
-/// The number of words that are tested together. They cover a read of 150 bases.
-const WORDS: usize = 8;
-const ADAPTER_WORDS: [[u64; 2]; 3] = {
-    let [[a, b], [c, d], [e, f]] = ADAPTERS;
-    [[pack(a), pack(b)], [pack(c), pack(d)], [pack(e), pack(f)]]
-};
 
 /// What is trimmed from one batch.
 #[derive(Default)]
@@ -47,22 +38,24 @@ impl Tails {
 
     /// Does the same for a batch of mate pairs.
     pub fn of_mate_pairs(batch: &Batch) -> Self {
-        let mut tails = Self::default();
-        batch.packed_reads().for_each(|read| tails.add(&read, insert_length([&read]).min(junction(&read))));
+        let (mut tails, mut adapters) = (Self::default(), Adapters::of(batch));
+        batch.packed_reads().for_each(|read| tails.add(&read, adapters.start_in(&read).min(junction(&read))));
         tails
     }
 
     #[inline(always)]
     fn find(batch: &Batch) -> Self {
         let (mut tails, mut reads, is_paired) = (Self::default(), batch.packed_reads(), batch.is_paired());
+        let mut adapters = Adapters::of(batch);
         while let Some(first) = reads.next() {
             if is_paired {
                 let second = reads.next().expect("a batch holds whole pairs");
-                let insert = insert_length([&first, &second]);
+                let by_adapter = adapters.start_in(&first).min(adapters.start_in(&second));
+                let insert = if by_adapter == usize::MAX { overlap(&first, &second) } else { by_adapter };
                 tails.add(&first, insert);
                 tails.add(&second, insert);
             } else {
-                tails.add(&first, insert_length([&first]));
+                tails.add(&first, adapters.start_in(&first));
             }
         }
         tails
@@ -89,45 +82,64 @@ impl Tails {
     }
 }
 
-/// The length of the insert of a single read or a pair, or `usize::MAX` if no adapter shows where it ends.
+/// Finds the known adapters in the reads of a batch, which must be asked for in order.
+struct Adapters {
+    /// The positions in the batch at which one may begin, and then `u32::MAX`. Those before `next` have been passed.
+    possible: Vec<u32>,
+    next: usize,
+    dimer_starts: &'static DimerStarts,
+}
+
+impl Adapters {
+    #[inline(always)]
+    fn of(batch: &Batch) -> Self {
+        let packed = batch.packed_reads().next().map_or(&[][..], |read| read.packed());
+        let mut possible = possible_adapters(packed, 4 * packed.len().saturating_sub(Stretches::PADDING));
+        possible.push(u32::MAX);
+        Self { possible, next: 0, dimer_starts: &DIMER_STARTS }
+    }
+
+    /// Where the first adapter begins in a read, or `usize::MAX`.
+    #[inline(always)]
+    fn start_in(&mut self, read: &PackedRead) -> usize {
+        let mut start = usize::MAX;
+        while self.possible[self.next] < read.span().end {
+            if let Some(at) = self.possible[self.next].checked_sub(read.span().start)
+                && begins_with_adapter(read, at as usize, 0)
+            {
+                start = start.min(at as usize);
+            }
+            self.next += 1;
+        }
+        let is_dimer = !read.is_empty() && self.dimer_starts.contains(read.word(0)) && begins_with_adapter(read, 0, 1);
+        if is_dimer { 0 } else { start }
+    }
+}
+
+/// The length of the insert of a pair as its overlap shows it, or `usize::MAX`.
 #[inline(always)]
-fn insert_length<const MATES: usize>(mates: [&PackedRead; MATES]) -> usize {
-    let (mut by_adapter, mut by_overlap) = (usize::MAX, usize::MAX);
-    let (first, last) = (mates[0], mates[MATES - 1]);
-    let (shorter, longer) = (first.len().min(last.len()), first.len().max(last.len()));
-    for start in (0..longer).step_by(WORDS * STRIDE) {
-        let mut words = [[0; WORDS]; MATES];
-        for (read, words) in mates.into_iter().zip(&mut words) {
-            *words = load(read, start);
-            let mut stems = [0; WORDS];
-            for (stems, &word) in stems.iter_mut().zip(&*words) {
-                *stems = known_stems(word);
-            }
-            for at in Positions::new(stems, start, read.len().saturating_sub(STEM_LENGTH - 1)) {
-                if at < by_adapter && begins_with_adapter(read, at, 0) {
-                    by_adapter = at;
+fn overlap(first: &PackedRead, second: &PackedRead) -> usize {
+    let (shorter, mut insert, mut start) = (first.len().min(second.len()), usize::MAX, LEAST_OVERLAP);
+    while start < shorter {
+        let (masks, mut non_empty) = (common_stems(first, second, start, shorter - start), 0_u8);
+        for (index, &mask) in masks.iter().enumerate() {
+            non_empty |= u8::from(mask != 0) << index;
+        }
+        while non_empty != 0 {
+            let index = non_empty.trailing_zeros() as usize;
+            let mut mask = masks[index];
+            non_empty &= non_empty - 1;
+            while mask != 0 {
+                let at = start + 32 * index + mask.trailing_zeros() as usize / 2;
+                mask &= mask - 1;
+                if is_insert(first, second, at) {
+                    insert = at;
                 }
             }
         }
-        if MATES == 2 && by_adapter == usize::MAX {
-            let stems = array::from_fn(|index| {
-                // Beyond the end of a mate, nothing counts as a mismatch.
-                let within = first_bases(shorter.saturating_sub(start + index * STRIDE));
-                common_stems(differences(words[0][index], words[MATES - 1][index]) & within)
-            });
-            for at in Positions::new(stems, start, shorter) {
-                if at >= LEAST_OVERLAP && is_insert(first, last, at) {
-                    by_overlap = at;
-                }
-            }
-        }
+        start += 32 * WORDS;
     }
-    for read in mates {
-        if !read.is_empty() && begins_with_adapter(read, 0, 1) {
-            return 0;
-        }
-    }
-    if by_adapter == usize::MAX { by_overlap } else { by_adapter }
+    insert
 }
 
 /// Where the adapter of a mate pair's junction begins in a read, or `usize::MAX`.
@@ -141,42 +153,43 @@ fn junction(read: &PackedRead) -> usize {
     (0..read.len()).find(begins_here).unwrap_or(usize::MAX)
 }
 
-/// The words at `start` and at each [`STRIDE`] after it. What they hold beyond the read's end is undefined.
+/// Marks those of so many `positions` from `start` on at which two mates may go on with the same stem. Both end after those.
 #[inline(always)]
-fn load(read: &PackedRead, start: usize) -> [u64; WORDS] {
-    let position = read.span().start as usize + start.min(read.len());
-    let bytes: &[u8; WORDS * STRIDE / 4 + 8] = read.packed()[position / 4..].first_chunk().expect("padding follows");
-    let word_at = |byte: usize| u64::from_le_bytes(*bytes[byte..].first_chunk().expect("it lies within the array"));
-    let shift = position % 4 * 2;
-    array::from_fn(|index| word_at(index * STRIDE / 4) >> shift | word_at(index * STRIDE / 4 + 1) << (8 - shift))
-}
-
-/// Marks the positions at which the stem of some kit begins, with at most one mismatch.
-#[inline(always)]
-fn known_stems(word: u64) -> u64 {
-    let mut found = 0;
-    for [adapter, _] in ADAPTER_WORDS {
-        let (mut once, mut twice) = (0, 0);
-        for offset in 0..STEM_LENGTH {
-            let mismatch = differences(word, (adapter >> (2 * offset) & 3) * EVERY_BASE) >> (2 * offset);
-            twice |= once & mismatch;
-            once |= mismatch;
+fn common_stems(first: &PackedRead, second: &PackedRead, start: usize, positions: usize) -> [u64; WORDS] {
+    /// Masks that mark 288 bases, or one to three more, and none after those.
+    static WITHIN: [[u8; 16 * WORDS + 16]; 4] = {
+        let (mut tables, mut at) = ([[0; _]; 4], 0);
+        while at < 4 * (8 * WORDS + 9) {
+            tables[at % 4][at / 4] = if at / 4 < 8 * WORDS + 8 { 0x55 } else { (0x55_u16 >> (8 - 2 * (at % 4))) as u8 };
+            at += 1;
         }
-        found |= !twice;
+        tables
+    };
+    let positions = positions.min(32 * WORDS + 16);
+    let within = &WITHIN[positions % 4][8 * WORDS + 8 - positions / 4..];
+    let (first_at, second_at) = (first.span().start as usize + start, second.span().start as usize + start);
+    let mut found = [0; WORDS];
+    // A word that is loaded from a byte has 29 bases or more, which is enough for the stems at 16 positions.
+    for half in 0..2 {
+        let firsts = words_at(first.packed(), first_at / 4 + 4 * half);
+        let (seconds, within) = (words_at(first.packed(), second_at / 4 + 4 * half), words_at(within, 4 * half));
+        for index in 0..WORDS {
+            let within = within[index];
+            let mut once =
+                differences(firsts[index] >> (first_at % 4 * 2), seconds[index] >> (second_at % 4 * 2)) & within;
+            let mut twice = 0;
+            for doubling in 0..STEM_LENGTH.ilog2() {
+                let shift = 2 << doubling;
+                twice |= twice >> shift | once & once >> shift;
+                once |= once >> shift;
+            }
+            // A stem of up to four bases may have no mismatch at all.
+            let stems = within & !twice & (within >> 8 | !once);
+            found[index] |= (stems & u64::from(u32::MAX)) << (32 * half);
+        }
     }
-    found
-}
-
-/// Marks the positions from which at most one of the next [`STEM_LENGTH`] bases is marked in `mismatches`.
-#[inline(always)]
-fn common_stems(mismatches: u64) -> u64 {
-    let (mut once, mut twice) = (mismatches, 0);
-    for doubling in 0..STEM_LENGTH.ilog2() {
-        let shift = 2 << doubling;
-        twice |= twice >> shift | once & once >> shift;
-        once |= once >> shift;
-    }
-    !twice
+    // The compiler uses vectors only if it has to store the whole result.
+    *black_box(&found)
 }
 
 /// Whether the read goes on from `at` with an adapter that lacks its first `missing` bases.
@@ -225,73 +238,4 @@ fn poly_g_tail(read: &PackedRead) -> usize {
         }
     }
     tail
-}
-
-/// The positions of a read that are marked in the masks for [`WORDS`] words, in ascending order.
-struct Positions {
-    masks: [u64; WORDS],
-    /// A bit for each mask that still marks a position.
-    non_empty: u32,
-    start: usize,
-}
-
-impl Positions {
-    /// The first mask is for the word at `start`. Positions from `end` on are left out.
-    #[inline(always)]
-    fn new(mut masks: [u64; WORDS], start: usize, end: usize) -> Self {
-        let mut non_empty = 0;
-        for (index, mask) in masks.iter_mut().enumerate() {
-            *mask &= first_bases(end.saturating_sub(start + index * STRIDE).min(STRIDE));
-            non_empty |= u32::from(*mask != 0) << index;
-        }
-        Self { masks, non_empty, start }
-    }
-}
-
-impl Iterator for Positions {
-    type Item = usize;
-
-    #[inline(always)]
-    fn next(&mut self) -> Option<usize> {
-        let index = self.non_empty.trailing_zeros() as usize;
-        let mask = self.masks.get_mut(index)?;
-        let at = self.start + index * STRIDE + mask.trailing_zeros() as usize / 2;
-        *mask &= *mask - 1;
-        self.non_empty &= !(u32::from(*mask == 0) << index);
-        Some(at)
-    }
-}
-
-/// Marks the bases in which two words differ.
-#[inline(always)]
-fn differences(a: u64, b: u64) -> u64 {
-    ((a ^ b) | (a ^ b) >> 1) & EVERY_BASE
-}
-
-/// Marks the first `bases` bases, or all 32.
-#[inline(always)]
-fn first_bases(bases: usize) -> u64 {
-    EVERY_BASE.unbounded_shr(64 - 2 * bases.min(32) as u32)
-}
-
-/// How many of the first `bases` bases are marked.
-#[inline(always)]
-fn count(mask: u64, bases: usize) -> usize {
-    (mask & first_bases(bases)).count_ones() as usize
-}
-
-#[inline(always)]
-fn reverse_complement(word: u64) -> u64 {
-    let reversed = (!word).reverse_bits();
-    (reversed >> 1 & EVERY_BASE) | (reversed & EVERY_BASE) << 1
-}
-
-const fn pack(letters: &[u8]) -> u64 {
-    match letters {
-        [] => 0,
-        [b'A', rest @ ..] => pack(rest) << 2,
-        [b'C', rest @ ..] => pack(rest) << 2 | 1,
-        [b'G', rest @ ..] => pack(rest) << 2 | 2,
-        [_, rest @ ..] => pack(rest) << 2 | 3,
-    }
 }

@@ -3,73 +3,34 @@
 //! Saved batches stay the reads as given. One pass over them finds the tails that are to go, and adds up what remains.
 //! Each node remembers the tails of the batches that it has seen, and hands the stages a view of each batch that shares
 //! its bytes and leaves the tails out. The tails depend only on the batch, so a node that takes over a batch from
-//! another, or has restarted, simply finds them again. A node that reads a batch from a file finds its tails at once, since
-//! decompression leaves most cores idle.
+//! another, or has restarted, simply finds them again. A node that reads a batch from a file finds its tails and its totals at
+//! once, while it is in the cache. The pass then need not read a batch of pairs at all.
 
+mod cache;
 mod kernel;
+mod stems;
 #[cfg(test)]
 mod tests;
+mod words;
 
-use std::collections::HashMap;
+use std::collections::BTreeSet;
 use std::io;
-use std::ops::Range;
-use std::sync::Arc;
 
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use thresh_exchange::Result;
-use thresh_reads::{Batch, Summary};
+use thresh_reads::{Batch, Glued, JointSample, Summary};
 use thresh_report::Trimming;
+use thresh_rules::library::ReadLengths;
 
-use self::kernel::Tails;
+use self::cache::BatchTotals;
+pub use self::cache::TailCache;
 use crate::checkpoint::{Role, Slot, save_value};
 use crate::context::Context;
 use crate::progress::Phase;
-use crate::reads::{BatchStore, Reads, WorkStealing};
+use crate::reads::{BatchStore, LaneLengths, Reads, WorkStealing};
 use crate::stage::digest;
 
 const TRIM: Phase = Phase::named("trim");
-
-/// Remembered tails take at most one part in this many of a node's memory. Any others are found again in each pass.
-const MEMORY_DIVISOR: u64 = 128;
-
-/// The tails that a node has found so far. It keeps them when the team changes.
-#[derive(Default)]
-pub struct TailCache(Mutex<Remembered>);
-
-#[derive(Default)]
-struct Remembered {
-    /// The key is the digest of the batch, and whether it holds mate pairs.
-    tails: HashMap<(u64, bool), FoundTails>,
-    bytes: u64,
-}
-
-/// The tails of one batch, and their totals.
-type FoundTails = (Arc<[Range<u32>]>, Trimming);
-
-impl TailCache {
-    /// Finds the tails of a batch ahead of time, if a node with this much memory has room to remember them.
-    pub fn prepare(&self, batch: &Batch, has_mate_pairs: bool, memory: u64) {
-        if self.0.lock().bytes < memory / MEMORY_DIVISOR {
-            self.trim(batch, has_mate_pairs, memory);
-        }
-    }
-
-    /// Gives the batch without its tails, and their totals. It finds and remembers the tails unless they are known.
-    fn trim(&self, batch: &Batch, has_mate_pairs: bool, memory: u64) -> (Batch, Trimming) {
-        let key = (batch.digest(), has_mate_pairs);
-        let known = self.0.lock().tails.get(&key).cloned();
-        let (spans, totals) = known.unwrap_or_else(|| {
-            let Tails { spans, totals } = if has_mate_pairs { Tails::of_mate_pairs(batch) } else { Tails::of(batch) };
-            let (found, mut cache) = ((Arc::<[_]>::from(spans), totals), self.0.lock());
-            if cache.bytes < memory / MEMORY_DIVISOR && cache.tails.insert(key, found.clone()).is_none() {
-                cache.bytes += size_of_val(&*found.0) as u64;
-            }
-            found
-        });
-        (batch.without_tails(spans), totals)
-    }
-}
 
 /// The reads of a job after trimming. If the options ask for none, they are the reads as given.
 pub struct TrimmedReads<'a> {
@@ -77,18 +38,22 @@ pub struct TrimmedReads<'a> {
     cache: &'a TailCache,
     digest: u64,
     totals: Option<Totals>,
+    lengths: Vec<ReadLengths>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
 struct Totals {
     remaining: Summary,
     trimmed: Trimming,
+    lengths: LaneLengths,
+    glued: Option<Glued>,
 }
 
 impl<'a> TrimmedReads<'a> {
     /// Trims the reads of `given`, unless a checkpoint already has the totals. The whole team must call this.
     pub fn new(given: &'a Context<'a>, cache: &'a TailCache) -> Result<Self> {
-        let mut reads = Self { given, cache, digest: digest(&(given.reads.digest, "trim")), totals: None };
+        let mut reads =
+            Self { given, cache, digest: digest(&(given.reads.digest, "trim")), totals: None, lengths: Vec::new() };
         if given.options.trim {
             let slot = Slot { checkpoints: given.checkpoints, key: reads.digest, role: Role::Replacement };
             reads.totals = Some(match slot.find()? {
@@ -96,12 +61,17 @@ impl<'a> TrimmedReads<'a> {
                 None => save_value(reads.add_up()?, slot)?,
             });
         }
+        reads.lengths = match &reads.totals {
+            Some(totals) => totals.lengths.list(given.reads.lanes.len()),
+            None if given.options.unitigs => Vec::new(),
+            None => LaneLengths::of_team(given.team, &given.reads)?.list(given.reads.lanes.len()),
+        };
         Ok(reads)
     }
 
     /// The context in which stages read the trimmed reads.
     pub fn context(&self) -> Context<'_> {
-        let mut reads = self.given.reads.clone();
+        let mut reads = Reads { lengths: &self.lengths, ..self.given.reads.clone() };
         if let Some(totals) = &self.totals {
             reads = Reads { digest: self.digest, summary: &totals.remaining, store: self, ..reads };
         }
@@ -113,33 +83,48 @@ impl<'a> TrimmedReads<'a> {
         self.totals.as_ref().map(|totals| totals.trimmed)
     }
 
-    fn trim(&self, number: usize, batch: &Batch) -> (Batch, Trimming) {
-        self.cache.trim(batch, self.given.reads.has_mate_pairs(number), self.given.node.memory)
+    /// The single reads that are two mates glued together, if there are any and trimming is on.
+    pub fn glued(&self) -> Option<Glued> {
+        self.totals.as_ref()?.glued
     }
 
     fn add_up(&self) -> Result<Totals> {
         let context = self.given;
         context.enter(0, TRIM);
-        let visit = |totals: &mut Totals, number, batch: &Batch| {
-            let (batch, trimmed) = self.trim(number, batch);
-            totals.remaining.merge(&batch.summary());
-            totals.trimmed += trimmed;
+        let given = context.reads.summary.bases;
+        let (reads, mut known, mut are_known) = (&context.reads, Totals::default(), BTreeSet::new());
+        for &number in &reads.share {
+            let totals = reads.store.digest(number).and_then(|it| self.cache.known_totals(it, reads.given_as(number)));
+            // Single reads have yet to be searched for joints.
+            if let Some(totals) = totals.filter(|it| it.lengths.singles == 0) {
+                known.add(reads.lane_of(number), &totals);
+                are_known.insert(number);
+            }
+        }
+        context.progress.expect(are_known.len());
+        are_known.iter().for_each(|_| context.progress.advance());
+        let visit = |(totals, joints): &mut (Totals, JointSample), number, batch: &Batch| {
+            joints.add(batch, given);
+            totals.add(reads.lane_of(number), &self.cache.totals(batch, reads.given_as(number), context.node.memory));
             Ok(())
         };
-        let own = context.scan_reads(|_| true, Totals::default, visit)?;
-        let totals = context.team.all_reduce(own.into_iter().fold(Totals::default(), Totals::merge), Totals::merge)?;
-        let (Totals { remaining, trimmed }, given) = (&totals, context.reads.summary.bases);
+        let merge = |a: (Totals, JointSample), b: (Totals, JointSample)| (a.0.merge(b.0), a.1.merge(b.1));
+        let scanned = context.scan_reads(|it| !are_known.contains(&it), Default::default, visit)?;
+        let own = scanned.into_iter().fold((known, JointSample::default()), merge);
+        let (totals, joints) = context.team.all_reduce(own, merge)?;
+        let Totals { remaining, trimmed, .. } = &totals;
         context.verify("the trimmed and the remaining bases", trimmed.bases() + remaining.bases, given)?;
         if context.team.rank() == 0 {
             tracing::info!("{}", trimmed.describe(given));
         }
-        Ok(totals)
+        Ok(Totals { glued: joints.glued(given), ..totals })
     }
 }
 
 impl BatchStore for TrimmedReads<'_> {
     fn get(&self, number: usize) -> io::Result<Batch> {
-        Ok(self.trim(number, &self.given.reads.store.get(number)?).0)
+        let Context { reads, node, .. } = self.given;
+        Ok(self.cache.trim(&reads.store.get(number)?, reads.given_as(number), node.memory))
     }
 
     fn begin_scan(&self, is_wanted: &dyn Fn(usize) -> bool) -> Box<dyn WorkStealing + '_> {
@@ -148,9 +133,15 @@ impl BatchStore for TrimmedReads<'_> {
 }
 
 impl Totals {
+    fn add(&mut self, lane: usize, batch: &BatchTotals) {
+        self.remaining.merge(&batch.remaining);
+        self.trimmed += batch.trimmed;
+        self.lengths.add(lane, &batch.lengths);
+    }
+
     fn merge(mut self, other: Self) -> Self {
         self.remaining.merge(&other.remaining);
         self.trimmed += other.trimmed;
-        self
+        Self { lengths: self.lengths.merge(other.lengths), ..self }
     }
 }

@@ -16,7 +16,7 @@ use futures_util::future::join_all;
 use thresh_dna::Kmer;
 use tokio::time::Instant;
 
-use super::requests::{Client, QUICK_CALL_LIMIT, no_older_than};
+use super::requests::{Client, OTHER_JOB, QUICK_CALL_LIMIT, no_older_than};
 use super::retries::ClientError;
 use super::routes::SMALL_LOOKUP_BYTES;
 use crate::protocol::directory::{Directory, write_key};
@@ -110,9 +110,7 @@ impl Client {
         };
         let latest = self.ask(&Request::Directory, accept).await?;
         if known.is_some_and(|known| (known.reads, known.plan.k()) != (latest.reads, latest.plan.k())) {
-            let complaint =
-                "the job has ended, and another of the same name may have other counts; give each job its own name";
-            return Err(ClientError::Refused(complaint.to_owned()));
+            return Err(ClientError::Refused(OTHER_JOB.to_owned()));
         }
         Ok(self.directory.lock().insert(latest).clone())
     }

@@ -1,8 +1,8 @@
 //! The client itself, and its requests that any node or the leader answers.
 
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -30,6 +30,9 @@ pub(super) const QUICK_CALL_LIMIT: Duration = Duration::from_millis(1500);
 const SKIPPED_AT_ONCE: usize = 64;
 const MOST_SKIPPED_AT_ONCE: usize = 512;
 
+pub(super) const OTHER_JOB: &str =
+    "the job has ended, and another of the same name may have other counts; give each job its own name";
+
 /// Talks to the nodes of one job.
 pub struct Client {
     pub(super) routes: Routes,
@@ -41,6 +44,8 @@ pub struct Client {
     job_update: Mutex<Option<Arc<JobUpdate>>>,
     pub(super) directory: Mutex<Option<Arc<Directory>>>,
     is_interrupted: AtomicBool,
+    /// The id of the first job that it has asked for the directory.
+    first_job: OnceLock<u64>,
 }
 
 impl Client {
@@ -60,9 +65,10 @@ impl Client {
         peers: &[String],
         timeout: Duration,
     ) -> Self {
-        let (contact, job_update, directory, is_interrupted) = Default::default();
+        let (contact, job_update, directory, is_interrupted, first_job) = Default::default();
         Self {
             is_interrupted,
+            first_job,
             routes: Routes::new(network, Greeting::of_client(job, out), peers),
             nodes: peers.len(),
             timeout,
@@ -193,6 +199,11 @@ impl Client {
                 self.routes.call(limit, node, request).await
             } else {
                 self.routes.call_by_known_route(limit, node, request).await
+            };
+            let answer = match answer {
+                Ok(Response::OfJob(job, answer)) if *self.first_job.get_or_init(|| job) == job => Ok(*answer),
+                Ok(Response::OfJob(..)) => return Err(ClientError::Refused(OTHER_JOB.to_owned())),
+                answer => answer,
             };
             if let Some(accepted) = answer.as_ref().ok().and_then(&accept) {
                 self.contact.store(node, Relaxed);

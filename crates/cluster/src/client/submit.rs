@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use thresh_reads::Batch;
+use thresh_reads::{Batch, Reading};
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use super::requests::Client;
@@ -68,6 +68,7 @@ pub struct Submission<'a> {
     source: Source,
     gathering: Duration,
     is_awaited: bool,
+    reading: Reading,
 }
 
 impl Client {
@@ -104,7 +105,8 @@ impl Client {
         let gathering = Duration::from_millis((self.nodes * streams().count()) as u64);
         let gathering = gathering.clamp(SHORTEST_GATHERING, LONGEST_GATHERING);
         let is_awaited = job_update.arguments.iter().any(|it| it.awaited_pipes.contains_key(&source.id));
-        Ok(Submission { client: self, source: source.clone(), gathering, is_awaited })
+        let reading = job_update.arguments.as_ref().map(|it| it.reading).unwrap_or_default();
+        Ok(Submission { client: self, source: source.clone(), gathering, is_awaited, reading })
     }
 }
 
@@ -112,6 +114,11 @@ impl Submission<'_> {
     /// The stream, as it stood when it was found.
     pub fn source(&self) -> &Source {
         &self.source
+    }
+
+    /// The rules by which its text must be cut into batches.
+    pub fn reading(&self) -> Reading {
+        self.reading
     }
 
     /// Saves and acknowledges one batch. The caller must know that any acknowledged before it are of the same reads.

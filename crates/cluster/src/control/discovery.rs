@@ -4,18 +4,18 @@
 //!
 //! 1. none of them hears a leader either;
 //! 2. they are a [`majority`](super::majority) of the last known team, or of all nodes if no team is known;
-//! 3. the last known voters that are silent are too few to be a quorum, so the old group cannot still be running.
+//! 3. the last known voters that are silent are too few to be a quorum, or have had some time to come back.
 //!
-//! Nodes that the user has said are gone are not waited for. Nor is any one host, in a running job that has only files or
-//! has had all of its reads: both sides of a partition would give the same bytes. If that host is silent, though, it first
-//! gets some time to come back.
+//! Nodes that the user has said are gone are not waited for. A running job that has only files, or has had all of its reads,
+//! needs no majority, since both sides of a partition would give the same bytes. Any nodes that have or can read all reads go
+//! on with it, once the others have had that time.
 //!
 //! A thousand polls cost as many handshakes. So a large job first polls 32 nodes at random, and asks no more if nearly all
 //! of them answer.
 //!
 //! A voter whose address refuses connections is not silent: its process has ended, and its part in the old group has
 //! ended with it. But a node that has been paused, or has found most voters silent, does not know what they did before
-//! they ended. They may have finished the job without it. For such a node only an answer counts, until it has a leader.
+//! they ended. They may have finished the job without it. For such a node only an answer counts.
 //!
 //! These rules make a second group rare, but a firewall may refuse connections too, and disks may be old. What keeps a job
 //! from splitting is the coordinator's `succession`, which trusts neither.
@@ -23,8 +23,8 @@
 //! Raft replaces a silent leader once its lease has run out, and founding waits for that. But if the leader's process is
 //! known to have ended, a voter founds a group at once, which is ten times as quick. The team runs on in either case.
 //!
-//! If two groups exist all the same, the earlier one gives way when they meet, unless its job has succeeded. For that, a leader
-//! keeps polling the nodes that it does not hear from.
+//! If two groups exist all the same, the earlier one gives way when they meet, unless its job has succeeded or the
+//! later one is a minority. For that, a leader keeps polling the nodes that it does not hear from, which also tells them who leads.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
@@ -49,7 +49,8 @@ use crate::protocol::messages::{GATHERING, heartbeat_interval};
 use crate::protocol::raft::{GroupId, LastTeam, Presence};
 use crate::protocol::{Request, Response};
 use crate::rpc::RpcClient;
-use crate::source::hash_of;
+use crate::source::{Source, hash_of};
+use crate::store::Store;
 
 /// A node that has not answered a poll within this time is silent. The limit grows while no leader is found.
 const POLL_LIMIT: Duration = Duration::from_secs(1);
@@ -70,6 +71,7 @@ pub(crate) struct Discovery {
     pub leader: Arc<Leader>,
     pub manifest: Arc<ManifestFile>,
     pub progress: Arc<Progress>,
+    pub store: Arc<Store>,
     pub contact: watch::Receiver<Contact>,
 }
 
@@ -77,13 +79,16 @@ impl Discovery {
     /// This node's answer to a poll.
     pub fn presence(&self) -> Presence {
         let contact = *self.contact.borrow();
+        let has_leader = contact.leader(&self.config).is_some() || self.leader.is_in_office();
+        let sources = if has_leader { BTreeSet::new() } else { self.store.sources() };
         Presence {
             incarnation: self.config.incarnation,
-            host: self.config.location.host.clone(),
+            location: self.config.location.clone(),
             group: self.raft.latest_group(),
-            has_leader: contact.leader(&self.config).is_some() || self.leader.is_in_office(),
+            has_leader,
             has_ended: contact.has_ended,
             last_team: self.last_team(),
+            batches: sources.into_iter().map(|id| (id, self.store.replicas(id).len() as u64)).collect(),
         }
     }
 
@@ -156,8 +161,9 @@ impl Discovery {
     }
 
     async fn poll(&self, node: usize, limit: Duration) -> Answer {
-        let began = Instant::now();
-        match self.rpc.call_within(limit, node, &Request::Presence).await {
+        let (began, address) = (Instant::now(), self.config.address().to_owned());
+        let request = Request::Presence { from: self.config.node, address, leads: self.leader.is_in_office() };
+        match self.rpc.call_within(limit, node, &request).await {
             Ok(Response::Presence(presence)) => Answer::Present(*presence, began.elapsed()),
             Err(error) if error.kind() == ErrorKind::ConnectionRefused => Answer::Gone,
             Ok(Response::Advancing(_)) => {
@@ -197,8 +203,8 @@ impl Discovery {
         let (mut nodes, mut answers) = (Vec::from_iter(0..self.config.spec.peers.len()), BTreeMap::new());
         nodes.sort_by_cached_key(|node| hash_of(&(self.config.incarnation, node)));
         self.poll_all(&nodes[..nodes.len().min(FIRST_POLL)], limit, &mut answers).await;
-        let wait = if are_many_gone(&answers) { GATHERING } else { self.wait_for_silent_nodes() };
-        if quiet >= wait && !are_convincing(&answers) && !is_any_led(&answers) {
+        let is_open = quiet >= GATHERING && are_many_gone(&answers) && !are_convincing(&answers);
+        if (is_open || quiet >= self.wait_for_silent_nodes()) && !is_any_led(&answers) {
             self.poll_all(&nodes, limit, &mut answers).await;
         }
         answers
@@ -212,9 +218,24 @@ impl Discovery {
         answers.values().filter_map(Answer::presence).map(|it| it.last_team.clone()).fold(self.last_team(), Ord::max)
     }
 
+    /// Whether the nodes that are here may have or read every batch. Two copies of one count twice.
+    fn has_all_reads(&self, answers: &BTreeMap<usize, Answer>) -> bool {
+        let (manifest, sealed) = (self.manifest.latest().unwrap_or_default(), self.manifest.sealed.borrow());
+        let present = || answers.iter().filter_map(|(&node, it)| Some((node, it.presence()?)));
+        manifest.sources.iter().all(|source @ Source { id, .. }| {
+            let names_it = |(node, _)| manifest.arguments.namers[id].iter().any(|run| run.contains(&node));
+            let held = present().filter_map(|(_, it)| it.batches.get(id)).sum();
+            !source.is_stream() && (!self.config.spec.own_inputs || present().any(names_it))
+                || sealed.as_ref().and_then(|all| all.get(id)).is_some_and(|whole| whole.batches <= held)
+        })
+    }
+
     async fn give_way_to_later_group(&self, own: GroupId) {
-        let answers = join_all(self.leader.unheard_nodes().into_iter().map(|node| self.poll(node, POLL_LIMIT))).await;
-        let is_later = |it: &Answer| matches!(it, Answer::Present(other, _) if other.has_leader && other.group > own);
+        let poll = async |node| (node, self.poll(node, POLL_LIMIT).await);
+        let (answers, unheard) =
+            (join_all(self.leader.unheard_nodes().into_iter().map(poll)).await, self.leader.unheard_nodes());
+        let outranks = |it: &Presence| it.has_leader && (!it.group.is_minority, it.group) > (!own.is_minority, own);
+        let is_later = |(node, it): &(usize, Answer)| unheard.contains(node) && it.presence().is_some_and(outranks);
         // A success is final, and only its leader can tell a client that the job has been stopped.
         let has_succeeded = || matches!(self.leader.status(), Response::Status(it) if matches!(it.outcome, Some(Outcome::Published(_))));
         if answers.iter().any(is_later) && !has_succeeded() {
@@ -261,6 +282,7 @@ impl Discovery {
                 .led_by_first(self.config.spec.serve && last.epoch > 0),
             gone: &self.config.gone,
             is_lenient,
+            has_all_reads: is_lenient && self.has_all_reads(&answers),
             was_out_of_touch: out_of_touch.is_some(),
             is_overdue: quiet + began.elapsed() >= self.wait_for_silent_nodes(),
         };
@@ -270,6 +292,7 @@ impl Discovery {
             founder: self.config.incarnation,
             // Raft gives up on a heartbeat that is not answered within the interval.
             heartbeat_interval: heartbeat_interval(nodes).max(SLOWEST_HEARTBEAT.min(2 * round_trip)),
+            is_minority: is_lenient && !poll.are_most_here(),
         };
         self.raft.found(group, voters).await;
         Some(group)

@@ -2,7 +2,7 @@
 //!
 //! The leader holds each answer back until there is news or a heartbeat interval has passed, so news travels at once in
 //! both directions. When no answer comes, the node keeps that call open and tries other nodes one after another:
-//! whoever it was last pointed to, then the voters, then everyone. If another node still hears the leader, that node is
+//! whoever it was last pointed to or polled by, then the voters, then everyone. If another node still hears the leader, that node is
 //! asked to forward the heartbeat. So the leader can tell a broken link from a dead node.
 
 use std::collections::BTreeSet;
@@ -14,15 +14,15 @@ use std::time::Duration;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use thresh_exchange::Scheduler;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::manifest::ManifestFile;
 use super::progress::Progress;
 use super::search::{OVERDUE, Route, Search};
 use crate::config::Config;
 use crate::out;
-use crate::protocol::job_state::{JobManifest, Out, Outcome, Success};
-use crate::protocol::messages::{Heartbeat, Hello, JobUpdate, Past, Reach, Report, State, heartbeat_interval};
+use crate::protocol::job_state::{JobManifest, Out, Outcome, STOPPED, Success};
+use crate::protocol::messages::{Heartbeat, Hello, JobUpdate, Past, Phase, Reach, Report, State, heartbeat_interval};
 use crate::protocol::view::LEAST_LINK_TIMEOUT;
 use crate::protocol::{Request, Response};
 use crate::rpc::{CALL_LIMIT, RpcClient};
@@ -75,6 +75,8 @@ pub(crate) struct Contact {
     pub knows_of_crash: bool,
     /// Whether the job is over for this node.
     pub has_ended: bool,
+    /// A leader that has polled this node since, and has yet to be tried.
+    caller: Option<usize>,
 }
 
 impl Contact {
@@ -113,18 +115,44 @@ impl Follower {
         };
         let mut success = self.success.subscribe();
         let told = async { success.wait_for(Option::is_some).await.ok()?.clone() };
-        let outcome =
-            tokio::select! { biased; outcome = follow => outcome, Some(success) = told => Outcome::Published(success) };
+        let outcome = tokio::select! {
+            biased;
+            outcome = follow => outcome,
+            Some(success) = told => Outcome::Published(success),
+            success = self.await_success_of_absent() => Outcome::Published(success),
+        };
         let outcome = self.success_despite(&outcome).await.map_or(outcome, Outcome::Published);
         self.contact.send_modify(|contact| contact.has_ended = true);
         outcome
     }
 
-    /// The job's success, if this is a failure for want of batches or nodes, and those have finished the job.
+    /// If most nodes are absent, they may only be cut off, and finish long before this team would.
+    async fn await_success_of_absent(&self) -> Success {
+        loop {
+            sleep(Duration::from_secs(REMINDER_SECONDS)).await;
+            if self.is_minority()
+                && self.progress.report().phase != Phase::PUBLISH
+                && let Some(success) = self.find_success_in_out().await
+            {
+                return success;
+            }
+        }
+    }
+
+    fn is_minority(&self) -> bool {
+        2 * self.job_update.borrow().view.absent.len() > self.config.spec.peers.len()
+    }
+
+    /// The job's success, if this is a failure or a stop for want of batches or nodes, and those have finished the job.
+    /// Likewise after a failure in publishing, since the side of a partition that publishes first deletes the other's drafts.
     pub async fn success_despite(&self, outcome: &Outcome) -> Option<Success> {
-        let Report { job, state, .. } = self.progress.report();
+        let Report { job, state, phase, .. } = self.progress.report();
         let was_paused = matches!(state, State::Paused(_)) || self.contact.borrow().trouble.is_some();
-        if !(matches!(outcome, Outcome::Failed(_)) && (job.is_none() || was_paused)) {
+        let is_stopped = matches!(outcome, Outcome::Refused(why) if why == STOPPED) && job.is_some();
+        let has_failed = matches!(outcome, Outcome::Failed(_));
+        let was_in_want = (has_failed || is_stopped) && (job.is_none() || was_paused || self.is_minority());
+        let may_have_rivals = !self.job_update.borrow().view.absent.is_empty();
+        if !(was_in_want || has_failed && phase == Phase::PUBLISH && may_have_rivals) {
             return None;
         }
         let told = self.success.borrow().clone();
@@ -150,9 +178,23 @@ impl Follower {
         Out { digest: crate::out_digest(&self.config.out), force: self.config.force }
     }
 
+    /// A node that has no leader believes others about where they are, and whether they lead.
+    pub fn note_caller(&self, request: &Request) {
+        match request {
+            _ if self.contact.borrow().leader(&self.config).is_some() => {}
+            Request::Heartbeat(heartbeat) => self.rpc.addresses.note(heartbeat.node, &heartbeat.address),
+            Request::Presence { from, address, leads } => {
+                self.rpc.addresses.note(*from, address);
+                self.contact.send_modify(|contact| contact.caller = leads.then_some(*from).or(contact.caller));
+            }
+            _ => {}
+        }
+    }
+
     /// Passes an update on. The error is the job's outcome, if it has one.
     fn take(&self, mut latest: JobUpdate) -> Result<(), Outcome> {
         let known = self.job_update.borrow().clone();
+        latest.addresses.take().into_iter().for_each(|list| self.rpc.addresses.replace(list));
         if let Some(Outcome::Published(success)) = &latest.outcome {
             self.success.send_replace(Some(success.clone()));
         }
@@ -173,7 +215,7 @@ impl Follower {
         outcome.map_or(Ok(()), Err)
     }
 
-    /// If this node is joining a job, has it noted on the disk whose any other batches there are.
+    /// If this node is joining a job, leaves its folder to the batches of any other.
     fn keep_other_batches(&self, joined: &JobManifest, finished_jobs: &[u64]) {
         let earlier_job = self.manifest.inspect(|it| it.job);
         if earlier_job.is_some_and(|job| job == joined.job || finished_jobs.contains(&job)) {
@@ -185,7 +227,7 @@ impl Follower {
             None => held.iter().any(|&source| joined.source(source).is_none()),
         };
         if are_any_at_stake {
-            self.manifest.keep_displaced(earlier);
+            self.manifest.leave_folder_to(earlier_job);
         }
     }
 
@@ -248,6 +290,7 @@ impl Follower {
                     calls.extend(usual.intersection(&asked).map(|&route| self.send_heartbeat(route, false)));
                 }
                 () = sleep_until(next_try) => {
+                    self.contact.send_modify(|contact| search.try_first(contact.caller.take()));
                     // A node whose answer is still awaited is passed over.
                     if let Some(route) = (0..=search.voters.len()).map(|_| search.next()).find(|&it| asked.insert(it)) {
                         calls.push(self.send_heartbeat(route, false));
@@ -355,6 +398,8 @@ impl Follower {
         let heartbeat = Heartbeat {
             node: *node,
             incarnation: *incarnation,
+            address: self.config.address().to_owned(),
+            addresses: self.rpc.addresses.digest(),
             number: 1 + self.heartbeats_sent.fetch_add(1, Relaxed),
             hello,
             hello_bytes: self.hello_bytes(),

@@ -212,6 +212,7 @@ impl Leader {
             let _ = timeout(TICK, async { drop(job_update.wait_for(Option::is_some).await) }).await;
         }
         let Heartbeat { node, incarnation, version, sources_version, foreign_version, hello_bytes, .. } = heartbeat;
+        let (address, addresses) = (heartbeat.address.clone(), heartbeat.addresses);
         if heartbeat.hello.is_some() {
             self.invitations.note_hello(node);
         }
@@ -230,7 +231,7 @@ impl Leader {
             Some(Err(Rejection::Unknown)) => return invite().await,
             Some(Err(Rejection::Early)) => return Response::NotLeader(None),
             Some(Err(Rejection::Refused(reason))) => return Response::Refused(reason),
-            Some(Ok(())) => {}
+            Some(Ok(())) => self.rpc.addresses.note(node, &address),
         }
         let news = job_update.wait_for(|latest| latest.as_ref().is_none_or(|latest| latest.version != version));
         // With no news in time, the same job update shows that the leader is alive.
@@ -241,6 +242,7 @@ impl Leader {
             };
             let mut latest = job_update.borrow().clone()?;
             (latest.admitted, latest.debtor) = (admitted, term.coordinator.debtor());
+            latest.addresses = (addresses != self.rpc.addresses.digest()).then(|| self.rpc.addresses.list());
             latest.trouble = term.coordinator.trouble();
             if sources_version == Some(latest.sources_version) {
                 (latest.sources, latest.arguments) = (None, None);

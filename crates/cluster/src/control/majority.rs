@@ -1,12 +1,11 @@
 //! Says whether some nodes are most of a team. Two sets that have no node in common never both are.
 //!
 //! Every member counts, and every host weighs the same. So a team on three hosts outlives any one of them, even one that
-//! has most of its nodes.
+//! has most of its nodes. Leaders may have been given different addresses, so those count only before the first team.
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
-use super::raft::voters::seeds;
 use crate::config::host_part;
 use crate::source::hash_of;
 
@@ -14,45 +13,46 @@ use crate::source::hash_of;
 const HOST_WEIGHT: i64 = 1 << 32;
 
 /// The members of a team, by host.
-pub(super) struct Electorate<'a> {
+pub(super) struct Electorate {
     hosts: BTreeMap<u64, Vec<usize>>,
-    peers: &'a [String],
+    nodes: usize,
+    /// The host of node 0, if that is known.
+    first_host: Option<u64>,
     /// The member whose side wins a tie, if there is one.
     casting_vote: Option<usize>,
 }
 
-impl<'a> Electorate<'a> {
+impl Electorate {
     /// `hosts` has a digest of the name of each node's host, as far as they are known. If there are no members, as
     /// before the first team, all nodes stand in for them.
-    pub fn new(members: &[usize], peers: &'a [String], hosts: &BTreeMap<usize, u64>) -> Self {
+    pub fn new(members: &[usize], peers: &[String], hosts: &BTreeMap<usize, u64>) -> Self {
         let mut by_host = BTreeMap::<_, Vec<_>>::new();
         for node in (0..peers.len()).filter(|node| members.is_empty() || members.binary_search(node).is_ok()) {
             let host = hosts.get(&node).copied().unwrap_or_else(|| hash_of(&host_part(&peers[node])));
             by_host.entry(host).or_default().push(node);
         }
-        Self { hosts: by_host, peers, casting_vote: None }
+        Self { hosts: by_host, nodes: peers.len(), first_host: hosts.get(&0).copied(), casting_vote: None }
     }
 
     /// If so, a tie goes to the first member, by preference one on the job's first host. A team that serves lookups can
     /// outlive only one of two hosts, and the user must know which.
     pub fn led_by_first(self, is_so: bool) -> Self {
-        let place = |&node: &usize| (host_part(&self.peers[node]) != host_part(&self.peers[0]), node);
-        let casting_vote = self.hosts.values().flatten().copied().filter(|_| is_so).min_by_key(place);
-        Self { casting_vote, ..self }
+        let on_first_host = self.first_host.and_then(|host| self.hosts.get(&host)?.first());
+        Self { casting_vote: on_first_host.or(self.hosts.values().flatten().min()).copied().filter(|_| is_so), ..self }
     }
 
     /// Whether the nodes that count outweigh the others. A tie is broken by any casting vote, by the number of members,
-    /// then by that of all nodes, and then by the seeds.
+    /// then by that of all nodes, and then by that of the first three or five.
     pub fn is_won(&self, counts: impl Fn(usize) -> bool) -> bool {
         let lead_on = |nodes: &Vec<usize>| HOST_WEIGHT * lead(nodes.iter().copied(), &counts) / nodes.len() as i64;
         let by_weight = self.hosts.values().map(lead_on).sum::<i64>().cmp(&0);
-        let by_seeds = || lead(seeds(self.peers), &counts).cmp(&0);
-        let by_nodes = || lead(0..self.peers.len(), &counts).cmp(&0);
+        let by_first = || lead(0..self.nodes.min(if self.nodes < 5 { 3 } else { 5 }), &counts).cmp(&0);
+        let by_nodes = || lead(0..self.nodes, &counts).cmp(&0);
         by_weight
             .then(lead(self.casting_vote, &counts).cmp(&0))
             .then(self.by_members(&counts))
             .then_with(by_nodes)
-            .then_with(by_seeds)
+            .then_with(by_first)
             .is_gt()
     }
 

@@ -6,17 +6,16 @@
 //!
 //! Two files are written in turn, each with a sequence number and a checksum, so a power cut can tear only the newer.
 //!
-//! A node may come with the disk of another job of the same name. If it holds batches of that job, their manifest is
-//! copied to a file `displaced-JOB` before it is written over. Batches whose manifest is lost get such a file that is empty.
-//! Whoever clears the folder away looks for these.
+//! A node may come with the disk of another job of the same name. If it holds batches of that job, or batches whose
+//! manifest is lost, the folder is [left to them](Disk::begin_anew) before anything is written.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::sleep;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::config::JobSpec;
 use crate::out;
@@ -24,10 +23,10 @@ use crate::platform::{Disk, File, Platform};
 use crate::protocol::job_state::{JobKey, JobManifest, Mending};
 use crate::protocol::messages::heartbeat_interval;
 use crate::protocol::raft::LastTeam;
-use crate::source::{Declared, Source};
+use crate::source::{Declared, Source, SourceChecksum, SourceId};
+use crate::store::manifest_format;
 
 const FILES: [&str; 2] = ["manifest-0", "manifest-1"];
-const DISPLACED: &str = "displaced-";
 
 /// The job and the sources' version that this process last synced, if any, or why its last attempt failed.
 type Synced = Result<Option<(u64, u64)>, String>;
@@ -42,16 +41,27 @@ pub(crate) struct ManifestFile {
     sequence: Mutex<u64>,
     /// The file that the last write which succeeded went to.
     latest_file: Mutex<Option<Arc<dyn File>>>,
-    /// The manifests of other jobs that have to be copied before the next write. `None` stands for one that is lost.
-    displaced: Mutex<Vec<Option<JobManifest>>>,
+    other_jobs: Mutex<OtherJobs>,
+    /// The checksum of each source, once a team with this node has had all reads.
+    pub sealed: watch::Sender<Option<BTreeMap<SourceId, SourceChecksum>>>,
+}
+
+/// The jobs whose batches this process has found in its folder, and has not joined. The id 0 stands for a lost manifest.
+#[derive(Default)]
+struct OtherJobs {
+    /// The one that gets the folder before the next write.
+    due: Option<u64>,
+    /// Those that have got it. Their batches are no longer where the next process of this node will look.
+    left: Vec<u64>,
 }
 
 impl ManifestFile {
     /// Reads what an earlier process left. It blocks.
     ///
     /// A file that cannot be read is an error, since going on would write over what may be the last copy.
-    pub fn open(platform: Platform, seed: u64) -> io::Result<Self> {
-        let (sequence, manifest) = read_latest(&*platform.disk, seed)?.unzip();
+    pub fn open(platform: Platform, seed: u64, nodes: usize) -> io::Result<Self> {
+        let (sequence, mut manifest) = read_latest(&*platform.disk, seed)?.unzip();
+        manifest.iter_mut().for_each(|manifest| resize(manifest, nodes));
         let (latest, synced) = (watch::Sender::new(manifest), watch::Sender::new(Ok(None)));
         Ok(Self {
             platform,
@@ -60,7 +70,8 @@ impl ManifestFile {
             synced,
             sequence: Mutex::new(sequence.unwrap_or(0)),
             latest_file: Mutex::default(),
-            displaced: Mutex::default(),
+            other_jobs: Mutex::default(),
+            sealed: watch::Sender::default(),
         })
     }
 
@@ -86,10 +97,9 @@ impl ManifestFile {
         self.latest.borrow().as_ref().map(|it| it.voters.clone()).unwrap_or_default()
     }
 
-    /// Has the manifest of another job kept on the disk, though the next write replaces it. Given `None`, it has it
-    /// noted that there are batches which no manifest accounts for.
-    pub fn keep_displaced(&self, manifest: Option<JobManifest>) {
-        self.displaced.lock().push(manifest);
+    /// Leaves the folder to the batches of this job before the next write. `None` stands for one whose manifest is lost.
+    pub fn leave_folder_to(&self, job: Option<u64>) {
+        self.other_jobs.lock().due.get_or_insert(job.unwrap_or(0));
     }
 
     /// Takes in what the leader says. Closings that the leader has yet to learn of are kept.
@@ -177,27 +187,30 @@ impl ManifestFile {
         let write = move || {
             // A write that is under way may hang in its sync. Only the last write of all can meet it, and is skipped.
             let mut sequence = this.sequence.try_lock().ok_or(io::ErrorKind::WouldBlock)?;
-            let displaced = this.displaced.lock().clone();
-            for other in &displaced {
-                match other {
-                    Some(other) => drop(this.write_file(&displaced_name(other.job), 0, other, true)?),
-                    None => this.platform.disk.open(&displaced_name(0)).and_then(|_| this.platform.disk.sync())?,
-                }
-            }
-            this.displaced.lock().drain(..displaced.len());
+            this.prepare_folder(manifest.job)?;
             let next = *sequence + 1;
-            let file = this.write_file(FILES[next as usize % 2], next, &manifest, sync)?;
+            let file = this.write_file(next, &manifest, sync)?;
             (*sequence, *this.latest_file.lock()) = (next, Some(file));
             Ok(())
         };
         self.platform.scheduler.offload(write).await
     }
 
-    fn write_file(&self, name: &str, sequence: u64, manifest: &JobManifest, sync: bool) -> io::Result<Arc<dyn File>> {
-        let body = postcard::to_stdvec(&(sequence, manifest)).expect("a manifest can be encoded");
-        let header = [body.len() as u64, xxh3_64_with_seed(&body, self.seed)].map(u64::to_le_bytes);
-        let file = self.platform.disk.open(name)?;
-        file.write_at(0, &[header.as_flattened(), &body].concat())?;
+    fn prepare_folder(&self, job: u64) -> io::Result<()> {
+        let due = self.other_jobs.lock().due;
+        if let Some(other) = due.filter(|&other| other != job)
+            && self.platform.disk.begin_anew(other)?
+        {
+            self.other_jobs.lock().left.push(other);
+        }
+        let mut others = self.other_jobs.lock();
+        others.due.take_if(|it| Some(*it) == due);
+        if others.left.contains(&job) { Err(io::Error::other("it has set this job's folder aside")) } else { Ok(()) }
+    }
+
+    fn write_file(&self, sequence: u64, manifest: &JobManifest, sync: bool) -> io::Result<Arc<dyn File>> {
+        let file = self.platform.disk.open(FILES[sequence as usize % 2])?;
+        file.write_at(0, &manifest_format::encode(sequence, manifest, self.seed))?;
         if sync {
             file.sync()?;
             self.platform.disk.sync()?;
@@ -207,11 +220,16 @@ impl ManifestFile {
 }
 
 /// What the manifest in a node's folder says that the batches there belong to.
+#[derive(Clone, Default)]
 pub struct SavedJob {
     /// The job's id.
     pub id: u64,
     /// The sources of all of its nodes.
     pub sources: Arc<Vec<Source>>,
+    /// The rules by which the batches of its streams are made.
+    pub reading: thresh_reads::Reading,
+    /// The number of nodes that it has last had, or 0 if it has had no team.
+    pub nodes: usize,
     mending: Mending,
     /// The incarnations of the members of its last team.
     team: Vec<u64>,
@@ -224,8 +242,8 @@ impl SavedJob {
     }
 
     pub(crate) fn of(manifest: JobManifest) -> Self {
-        let team = incarnations_of_team(&manifest);
-        Self { id: manifest.job, team, sources: manifest.sources, mending: manifest.arguments.mending }
+        let (team, nodes, reading) = (incarnations_of_team(&manifest), nodes_of(&manifest), manifest.arguments.reading);
+        Self { id: manifest.job, team, nodes, reading, sources: manifest.sources, mending: manifest.arguments.mending }
     }
 
     /// Whether the job would go on with this input, as one of its sources or as the mending of one.
@@ -243,15 +261,9 @@ impl SavedJob {
         id == found || (key.closings.is_none() || spec.evaluation.is_some()) && out::are_akin(id, found)
     }
 
-    /// If the folder also holds batches of a job other than `job`, makes it that job's again, and gives `true`. If their
-    /// manifest is lost, it is left with none.
-    pub fn restore_displaced(disk: &dyn Disk, job: Option<u64>) -> io::Result<bool> {
-        let is_of_other = |name: &String| name.starts_with(DISPLACED) && Some(name) != job.map(displaced_name).as_ref();
-        let Some(name) = disk.list()?.into_iter().filter(is_of_other).max() else { return Ok(false) };
-        disk.remove(FILES[1])?;
-        disk.sync()?;
-        disk.rename(&name, FILES[0])?;
-        disk.sync().map(|()| true)
+    /// Whether this job has made the assembly whose receipt has the id `found`, of the streams that it has closed.
+    pub fn has_closings_of(&self, found: u64) -> bool {
+        out::has_closings_of(JobKey::new(self.id, &self.sources), found)
     }
 
     /// Whether its folder may hold acknowledged batches that the job's `later` team has never heard of. It cannot if one
@@ -272,20 +284,44 @@ impl SavedJob {
     }
 }
 
+/// Gives what the file of a manifest says, and the same file for another [`crate::Config::job_id`], unless it is damaged.
+pub fn reseed_manifest(file: &[u8], old_id: u64, new_id: u64) -> io::Result<Option<(SavedJob, Vec<u8>)>> {
+    let reseed = |(sequence, manifest)| {
+        let file = manifest_format::encode(sequence, &manifest, new_id);
+        (SavedJob::of(manifest), file)
+    };
+    Ok(manifest_format::decode(file, old_id)?.map(reseed))
+}
+
+/// The number of nodes that the job had in its last team, or 0 before the first.
+fn nodes_of(manifest: &JobManifest) -> usize {
+    manifest.arguments.processes.keys().chain(&manifest.view.absent).max().map_or(0, |last| last + 1)
+}
+
+/// Fits a manifest to a run of so many nodes. Those that are new were absent from all earlier teams.
+fn resize(manifest: &mut JobManifest, nodes: usize) {
+    let new = if manifest.view.epoch == 0 { nodes } else { nodes_of(manifest) }..nodes;
+    let JobManifest { view, voters, arguments, .. } = manifest;
+    for absent in view.predecessors.values_mut().chain([&mut view.absent]) {
+        absent.retain(|&node| node < nodes);
+        absent.extend(new.clone());
+    }
+    voters.retain(|&node| node < nodes);
+    Arc::make_mut(arguments).processes.retain(|&node, _| node < nodes);
+}
+
 fn incarnations_of_team(manifest: &JobManifest) -> Vec<u64> {
     let processes = manifest.arguments.processes.iter();
     processes.filter(|(node, _)| !manifest.view.absent.contains(node)).map(|(_, it)| it.incarnation).collect()
-}
-
-fn displaced_name(job: u64) -> String {
-    format!("{DISPLACED}{job:016x}")
 }
 
 fn read_latest(disk: &dyn Disk, seed: u64) -> io::Result<Option<(u64, JobManifest)>> {
     let mut found = Vec::new();
     for name in disk.list()?.iter().filter(|name| FILES.contains(&name.as_str())) {
         found.extend(read(disk, name, seed).map_err(|error| {
-            io::Error::new(error.kind(), format!("cannot read `{name}`: {error}; repair the disk, or remove that file"))
+            let is_later = error.kind() == io::ErrorKind::Unsupported;
+            let remedy = if is_later { "resume with that version" } else { "repair the disk, or remove that file" };
+            io::Error::new(error.kind(), format!("cannot read `{name}`: {error}; {remedy}"))
         })?);
     }
     Ok(found.into_iter().max_by_key(|&(sequence, _)| sequence))
@@ -296,11 +332,5 @@ fn read(disk: &dyn Disk, name: &str, seed: u64) -> io::Result<Option<(u64, JobMa
     let file = disk.open(name)?;
     let mut bytes = vec![0; file.size()? as usize];
     file.read_at(0, &mut bytes)?;
-    let decode = || {
-        let (length, rest) = bytes.split_first_chunk()?;
-        let (checksum, rest) = rest.split_first_chunk()?;
-        let body = rest.get(..usize::try_from(u64::from_le_bytes(*length)).ok()?)?;
-        (xxh3_64_with_seed(body, seed) == u64::from_le_bytes(*checksum)).then(|| postcard::from_bytes(body).ok())?
-    };
-    Ok(decode())
+    manifest_format::decode(&bytes, seed)
 }

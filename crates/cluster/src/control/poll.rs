@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::majority::Electorate;
 use super::raft::voters;
+use crate::config::Location;
 use crate::protocol::raft::{Presence, VoterId};
 
 /// What came of polling one node.
@@ -59,13 +60,15 @@ pub(super) struct Poll<'a> {
     pub nodes: usize,
     /// The last known voters, and the last known team.
     pub voters: &'a [usize],
-    pub team: Electorate<'a>,
+    pub team: Electorate,
     /// See [`crate::Config::gone`].
     pub gone: &'a BTreeSet<usize>,
     /// Whether the job is running, and no client can add to its reads.
     pub is_lenient: bool,
     pub was_out_of_touch: bool,
-    /// Whether a silent host has had its time to come back.
+    /// Whether the nodes that are here hold all reads between them, or can read them.
+    pub has_all_reads: bool,
+    /// Whether the absent nodes have had their time to come back.
     pub is_overdue: bool,
 }
 
@@ -83,25 +86,27 @@ impl Poll<'_> {
         Some((voters, times[times.len() / 2]))
     }
 
-    fn available(&self, node: usize) -> Option<(VoterId, &str, Duration)> {
+    fn available(&self, node: usize) -> Option<(VoterId, &Location, Duration)> {
         match self.answers.get(&node)? {
             Answer::Present(it, time) if !it.has_ended => {
-                Some((VoterId { node, incarnation: it.incarnation }, &*it.host, *time))
+                Some((VoterId { node, incarnation: it.incarnation }, &it.location, *time))
             }
             _ => None,
         }
     }
 
-    fn are_enough_here(&self) -> bool {
+    /// Whether most of the last team are here. A job that could not split also does without any one host.
+    pub fn are_most_here(&self) -> bool {
         let is_here = |node| self.available(node).is_some();
-        let lacks_one_host = self.is_lenient && self.team.lacks_only_one_host(is_here);
-        let are_most = self.team.is_won(is_here)
+        self.team.is_won(is_here)
             || self.answers.len() < self.nodes && are_convincing(self.answers)
-            || self.is_lenient && self.team.by_members(is_here).is_gt()
-            || lacks_one_host;
-        let awaits_silent = !(lacks_one_host && self.is_overdue);
-        are_most && !may_have_quorum(self.answers, self.voters, self.was_out_of_touch, awaits_silent)
-            || (0..self.nodes).all(|node| is_here(node) || self.gone.contains(&node))
+            || self.is_lenient && (self.team.by_members(is_here).is_gt() || self.team.lacks_only_one_host(is_here))
+    }
+
+    fn are_enough_here(&self) -> bool {
+        (self.are_most_here() || self.is_lenient && self.is_overdue && self.has_all_reads)
+            && !may_have_quorum(self.answers, self.voters, self.was_out_of_touch, !self.is_overdue)
+            || (0..self.nodes).all(|node| self.available(node).is_some() || self.gone.contains(&node))
     }
 }
 
@@ -112,10 +117,10 @@ mod tests {
     /// Each letter is a node that is present, led, gone or silent. The first node is the founder.
     fn answers(nodes: &str) -> BTreeMap<usize, Answer> {
         let answer = |letter| {
-            let (group, last_team) = Default::default();
+            let (group, last_team, location, batches) = Default::default();
             let has_leader = letter == 'l';
             let presence =
-                Presence { incarnation: 1, host: String::new(), group, has_leader, has_ended: false, last_team };
+                Presence { incarnation: 1, location, batches, group, has_leader, has_ended: false, last_team };
             match letter {
                 'g' => Answer::Gone,
                 's' => Answer::Silent,
@@ -126,8 +131,17 @@ mod tests {
     }
 
     fn founds(nodes: &str, voters: &[usize], members: impl IntoIterator<Item = usize>) -> bool {
+        founds_if(nodes, voters, members, |_| ())
+    }
+
+    fn founds_if(
+        nodes: &str,
+        voters: &[usize],
+        members: impl IntoIterator<Item = usize>,
+        change: fn(&mut Poll),
+    ) -> bool {
         let peers = Vec::from_iter((0..nodes.len()).map(|node| format!("host:{node}")));
-        let poll = Poll {
+        let mut poll = Poll {
             answers: &answers(nodes),
             nodes: nodes.len(),
             voters,
@@ -135,8 +149,10 @@ mod tests {
             gone: &BTreeSet::new(),
             is_lenient: false,
             was_out_of_touch: false,
+            has_all_reads: true,
             is_overdue: true,
         };
+        change(&mut poll);
         poll.founding_voters(0).is_some()
     }
 
@@ -166,7 +182,23 @@ mod tests {
     #[test]
     fn no_group_is_founded_while_the_last_one_may_have_a_leader() {
         assert!(!founds("ppl", &[0, 1, 2], 0..3));
-        assert!(!founds("pppppss", &[0, 5, 6], 0..7));
+        assert!(!founds_if("pppppss", &[0, 5, 6], 0..7, |it| it.is_overdue = false));
+    }
+
+    #[test]
+    fn most_of_a_team_wait_only_so_long_for_its_voters() {
+        assert!(founds("pppppss", &[0, 5, 6], 0..7));
+        assert!(!founds_if("pppppgg", &[0, 5, 6], 0..7, |it| it.was_out_of_touch = true));
+    }
+
+    #[test]
+    fn a_few_nodes_go_on_only_late_and_with_all_reads_and_if_they_cannot_have_missed_the_end() {
+        let founds = |nodes, change| founds_if(nodes, &[0, 1, 2], 0..5, change);
+        assert!(founds("pssss", |it| (it.is_lenient, it.was_out_of_touch) = (true, true)));
+        assert!(founds("pgggg", |it| it.is_lenient = true));
+        assert!(!founds("pgggg", |it| (it.is_lenient, it.was_out_of_touch) = (true, true)));
+        assert!(!founds("pgggg", |it| (it.is_lenient, it.is_overdue) = (true, false)));
+        assert!(!founds("pgggg", |it| (it.is_lenient, it.has_all_reads) = (true, false)));
     }
 
     #[test]

@@ -81,11 +81,15 @@ impl Progress {
 
     pub fn begin_epoch(self: &Arc<Self>, epoch: u64) -> Reporter {
         self.report.send_modify(|report| {
-            let Report { job, has_had_all_reads, published, .. } = std::mem::take(report);
-            *report = Report { job, epoch, has_had_all_reads, published, ..Report::default() }
+            let Report { job, has_had_all_reads, published, is_leaving, .. } = std::mem::take(report);
+            *report = Report { job, epoch, has_had_all_reads, published, is_leaving, ..Report::default() }
         });
         *self.team.lock() = Default::default();
         Reporter { progress: self.clone(), epoch }
+    }
+
+    pub fn ask_to_leave(&self) {
+        self.report.send_modify(|report| report.is_leaving = true);
     }
 
     pub fn report(&self) -> Report {
@@ -229,6 +233,12 @@ impl Reporter {
 
     pub fn note_contigs(&self, place: &str) {
         *self.progress.contigs.lock() = Some(place.to_owned());
+    }
+
+    /// Lets a node that is leaving go, since nothing is left that only it could supply.
+    /// A node that has had all reads may have checkpoints too, and is not done without those.
+    pub fn hand_over(&self, with_checkpoints: bool) {
+        self.update(|report| report.has_handed_over = with_checkpoints || !report.has_had_all_reads);
     }
 
     pub fn all_saved(&self) {

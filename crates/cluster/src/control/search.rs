@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::raft::voters::{founders, seeds};
+use super::raft::voters::seeds;
 use crate::config::Config;
 use crate::greeting::Stranger;
 use crate::protocol::Response;
@@ -92,15 +92,14 @@ impl Search {
         }
     }
 
+    pub fn try_first(&mut self, node: Option<usize>) {
+        node.into_iter().for_each(|node| self.next.push_front(Route::direct(node)));
+    }
+
     pub fn next(&mut self) -> Route {
         if self.next.is_empty() {
             self.other = (self.other + 1) % self.nodes;
             self.next.extend(self.voters.iter().chain([&self.other]).map(|&node| Route::direct(node)));
-            // Once most voters are gone, a new group is founded by the first of the others that is alive.
-            if self.are_most_voters_gone() {
-                let alive = founders(self.nodes).into_iter().filter(|node| !self.ended.contains_key(node));
-                self.next.extend(alive.take(2).map(Route::direct));
-            }
         }
         let route = self.next.pop_front().expect("it has just been filled");
         self.unanswered.entry(route.to).or_insert_with(Instant::now);

@@ -12,7 +12,6 @@ use super::reads::{SavedReads, Stealing};
 use crate::config::Location;
 use crate::control::progress::Reporter;
 use crate::protocol::view::View;
-use crate::rpc::RpcClient;
 use crate::store::replicator::{Replicator, Turns};
 
 pub(crate) struct EpochContext {
@@ -27,15 +26,15 @@ impl EpochContext {
     /// The whole team must call this.
     pub fn new(node: Arc<NodeContext>, team: Arc<Team>, view: View, reporter: Reporter) -> Result<Self> {
         let member = Member::new(&node.config, team, view, &node.store)?;
-        let [caller, prober] = [(); 2].map(|()| RpcClient::of_node(node.network.clone(), &node.config.spec));
+        let [caller, prober] = [(); 2].map(|()| node.rpc.unconnected());
         let replicator = Arc::new(Replicator {
             caller,
             prober,
             link_timeout: member.view.link_timeout,
             epoch: member.view.epoch,
             members: member.nodes.clone(),
-            partners: member.partners.clone(),
-            partners_for_clients: member.partners_for_clients(),
+            placement_for_clients: member.placement_for_clients(),
+            copies: member.copies,
             turns: Turns::default(),
             traffic: node.traffic.clone(),
             disk_timeout: member.view.disk_timeout(),
@@ -50,7 +49,7 @@ impl EpochContext {
 
     pub(super) fn phases(&self) -> Phases<'_> {
         let Self { node, member, reporter, .. } = self;
-        Phases { member, reporter, run_stats: &node.run_stats, network: &*node.network, observer: &*node.observer }
+        Phases { member, reporter, run_stats: &node.run_stats, network: &*node.network }
     }
 
     pub(super) fn ingest(&self) -> Ingest<'_> {
@@ -89,6 +88,7 @@ impl EpochContext {
         Context {
             team: &self.member.team,
             options: &spec.options,
+            long_reads: None,
             checkpoints,
             progress,
             node: Node {

@@ -20,7 +20,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
-use thresh_assembly::{Context, PairsMemo, Progress, ServedShards, Tables, TailCache, TrimmedReads};
+use thresh_assembly::{
+    Context, PairsMemo, Progress, SampleMemo, ServedShards, SplitReads, Tables, TailCache, TrimmedReads,
+};
 use thresh_exchange::{Interrupted, Result};
 
 use self::checkpoints::DiskCheckpoints;
@@ -38,6 +40,7 @@ use crate::protocol::messages::{Phase, State};
 pub(crate) struct Cache {
     files: FileCache,
     tails: TailCache,
+    sample: SampleMemo,
     tables: Tables,
     pairs: PairsMemo,
     assemblies: evaluate::SavedAssemblies,
@@ -69,6 +72,7 @@ fn run_steps(context: &EpochContext, bindings: StreamBindings, cache: &mut Cache
     let reads = if spec.options.single { reads.unpaired() } else { reads };
     let _unforeseen = set_aside(Some(&reads))?;
     let (saved_reads, checkpoints) = (context.saved_reads(&reads), DiskCheckpoints::open(member, &*node.disk)?);
+    reporter.hand_over(true);
     let untrimmed = context.for_stages(&saved_reads, &checkpoints, &phases);
     if let Some(spec) = &spec.evaluation {
         let evaluator =
@@ -77,13 +81,19 @@ fn run_steps(context: &EpochContext, bindings: StreamBindings, cache: &mut Cache
             evaluator.run(&publisher, &reads, &untrimmed, &cache.tables, &mut cache.assemblies)
         });
     }
-    let trimmed = TrimmedReads::new(&untrimmed, &cache.tails)?;
+    let split = SplitReads::new(&untrimmed)?;
+    let short = split.context();
+    let reads = ingest::Reads { summary: short.reads.summary.clone(), ..reads.clone() };
+    let trimmed = TrimmedReads::new(&short, &cache.tails)?;
+    if let Some(glued) = trimmed.glued() {
+        return Err(reporter.fail(updates.outcome_of_bad_input(glued.to_string())));
+    }
     let stages = trimmed.context();
     if spec.serve {
-        serve_lookups(&node.query_index, member.view.epoch, &stages, &cache.tables)?;
+        serve_lookups(&node.query_index, member.view.epoch, &stages, cache)?;
     }
     finish(&publisher, || {
-        let finished = thresh_assembly::assemble(&stages, &cache.tables, &cache.pairs)?;
+        let finished = thresh_assembly::assemble(&stages, &cache.sample, &cache.tables, &cache.pairs)?;
         publisher.publish(&reads, trimmed.trimming(), &finished).inspect(|_| cache.pairs.clear())
     })
 }
@@ -138,11 +148,12 @@ fn finish(publisher: &Publisher, mut assemble_and_publish: impl FnMut() -> Resul
 
 /// Makes the table of the first round whole, and lets clients look up counts in this node's shards of it. Every epoch
 /// does this, even after the first round is over.
-fn serve_lookups(served: &Mutex<Option<Arc<QueryIndex>>>, epoch: u64, stages: &Context, tables: &Tables) -> Result<()> {
+fn serve_lookups(served: &Mutex<Option<Arc<QueryIndex>>>, epoch: u64, stages: &Context, cache: &Cache) -> Result<()> {
     if served.lock().take_if(|index| index.is_damaged.load(Relaxed)).is_some() {
-        tables.discard_served();
+        cache.tables.discard_served();
     }
-    let ServedShards { plan, digest, owners, shards } = thresh_assembly::count_for_lookups(stages, tables)?;
+    let ServedShards { plan, digest, owners, shards } =
+        thresh_assembly::count_for_lookups(stages, &cache.sample, &cache.tables)?;
     let directory = Directory { epoch, digest, reads: stages.reads.digest, plan, owners, is_being_replaced: false };
     *served.lock() = Some(Arc::new(QueryIndex { directory, shards, is_damaged: false.into() }));
     Ok(())

@@ -59,25 +59,19 @@ impl<'a> SavedReads<'a> {
 
     /// The reads as the stages see them.
     pub fn for_stages(&self) -> thresh_assembly::Reads<'_> {
-        let Reads { manifest, ref summary, batches, ref lanes, ref mate_libraries, mate_pairs, ref to_scan, .. } =
-            *self.reads;
+        let Reads { manifest, ref summary, batches, ref lanes, ref to_scan, .. } = *self.reads;
         let share = to_scan.iter().map(|batch| batch.number).collect();
-        thresh_assembly::Reads {
-            digest: manifest,
-            summary,
-            batches,
-            lanes,
-            mate_libraries,
-            mate_pairs,
-            share,
-            store: self,
-        }
+        thresh_assembly::Reads { digest: manifest, summary, batches, lanes, lengths: &[], share, store: self }
     }
 }
 
 impl BatchStore for SavedReads<'_> {
     fn get(&self, number: usize) -> io::Result<Batch> {
         self.store.get(self.ids[&number]).map(|batch| if self.reads.is_unpaired { batch.unpaired() } else { batch })
+    }
+
+    fn digest(&self, number: usize) -> Option<u64> {
+        self.store.digest(self.ids[&number]).filter(|_| !self.reads.is_unpaired)
     }
 
     fn begin_scan(&self, is_wanted: &dyn Fn(usize) -> bool) -> Box<dyn WorkStealing + '_> {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use thresh_reads::Stamp;
+use thresh_reads::{Reading, Stamp};
 use thresh_report::Fault;
 
 use super::view::View;
@@ -63,7 +63,7 @@ pub(crate) struct Arguments {
     /// How many nodes have named inputs, or none. If all must name the same, only node 0 counts.
     pub naming_nodes: usize,
     /// The nodes that named each source. They are kept as runs, since a thousand nodes may all name a thousand files.
-    namers: BTreeMap<SourceId, Vec<Range<usize>>>,
+    pub namers: BTreeMap<SourceId, Vec<Range<usize>>>,
     /// The OUT of each node that has been a member since all nodes were last restarted together.
     pub outs: BTreeMap<usize, Out>,
     /// The process that was last made a member for each node. One that it has replaced may still be alive.
@@ -73,6 +73,14 @@ pub(crate) struct Arguments {
     /// The closed streams of pipes that the job has been resumed with, until they are closed again, each with the node that
     /// compares it with its saved reads.
     pub awaited_pipes: BTreeMap<SourceId, usize>,
+    /// How clients make batches of the job's streams. By other rules, the same reads might not match those that are bound.
+    #[serde(default = "first_reading")]
+    pub reading: Reading,
+}
+
+/// The manifests of the first release have no such field.
+fn first_reading() -> Reading {
+    Reading::First
 }
 
 /// The files that a restarted node has shown with another stamp than the job began with, each with that node and stamp.
@@ -234,6 +242,9 @@ pub(crate) enum Command {
     End(Outcome),
 }
 
+/// Why a job fails after [`Stop::WithoutContigs`].
+pub(crate) const STOPPED: &str = "stopped by a client";
+
 /// How a job ends that a client has stopped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Stop {
@@ -362,7 +373,7 @@ impl JobManifest {
 
     /// Differs whenever the sources or the arguments do. They grow with the job, so they are sent only then.
     pub fn sources_version(&self) -> u64 {
-        let Arguments { naming_nodes: _, namers: _, outs, processes, mending, touched, awaited_pipes } =
+        let Arguments { naming_nodes: _, namers: _, reading: _, outs, processes, mending, touched, awaited_pipes } =
             &*self.arguments;
         let closings = Vec::from_iter(self.closings());
         hash_of(&(self.job, digest_of_ids(&self.sources), closings, outs, processes, mending, touched, awaited_pipes))

@@ -203,6 +203,10 @@ pub(crate) struct Report {
     /// Whether a sync has been under way for longer than a link may be silent, a lookup hangs, or the node has been left out and its
     /// program has not ended.
     pub is_stuck: bool,
+    /// Whether it has been asked to [leave](crate::Node::leave).
+    pub is_leaving: bool,
+    /// Whether it has given this team all that it was asked to supply.
+    pub has_handed_over: bool,
     /// Whether it has `--force`, and a later command with that option and the same OUT has named other reads for its node.
     pub is_superseded: bool,
     /// The [`JobManifest::sources_version`] of the manifest that it has synced.
@@ -213,6 +217,9 @@ pub(crate) struct Report {
 pub(crate) struct Heartbeat {
     pub node: usize,
     pub incarnation: u64,
+    pub address: String,
+    /// The digest of its [list of addresses](crate::addresses).
+    pub addresses: u64,
     /// Rises with each heartbeat, so that a late one cannot undo a newer.
     pub number: u64,
     pub hello: Option<Hello>,
@@ -254,6 +261,8 @@ pub(crate) struct JobUpdate {
     pub view: View,
     /// Whether the process that asked is a member of the team.
     pub admitted: bool,
+    /// The leader's [list of addresses](crate::addresses), if that process has another.
+    pub addresses: Option<Arc<Vec<String>>>,
     pub sources_version: u64,
     /// How a client has asked the job to end, if one has.
     pub stop: Option<Stop>,

@@ -68,8 +68,8 @@ pub(crate) enum Request {
     Forward { to: usize, request: Bytes },
     /// To a node, from a command with `--force` and this OUT that has found it running with other reads.
     Supersede { out: PathBuf },
-    /// To any node, from one that is looking for a leader.
-    Presence,
+    /// To any node, from the one at this address, which is looking for a leader, or `leads` and does not hear that node.
+    Presence { from: usize, address: String, leads: bool },
     /// From one voter to another.
     Raft { group: GroupId, to: VoterId, request: Box<RaftRequest> },
     /// To the leader, from a node.
@@ -146,4 +146,6 @@ pub(crate) enum Response {
     Echo(Bytes),
     /// The batch is saved, but its stream is closed, and this team has lost what would show that the batch belongs to it.
     SavedInDoubt,
+    /// The answer to a request for the directory, with the id of the job that gives it.
+    OfJob(u64, Box<Response>),
 }

@@ -1,5 +1,6 @@
 //! The types with which `openraft` is instantiated, and the messages that voters send each other.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
@@ -8,6 +9,8 @@ use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, TransferLeader
 use serde::{Deserialize, Serialize};
 
 use super::job_state::Command;
+use crate::config::Location;
+use crate::source::SourceId;
 
 openraft::declare_raft_types!(pub(crate) Types: D = Command, R = (), NodeId = VoterId, Node = ());
 
@@ -33,6 +36,8 @@ pub(crate) struct GroupId {
     pub founder: u64,
     /// Raft's heartbeat interval. The founder chooses it to suit the network, and all time-outs follow from it.
     pub heartbeat_interval: Duration,
+    /// Whether it was founded without most of the last team. It then gives way to any group that was not.
+    pub is_minority: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -63,7 +68,7 @@ pub(crate) enum RaftResponse {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Presence {
     pub incarnation: u64,
-    pub host: String,
+    pub location: Location,
     /// The latest Raft group that it has joined.
     pub group: GroupId,
     /// Whether it has heard from a leader in the last few seconds.
@@ -71,6 +76,8 @@ pub(crate) struct Presence {
     /// Whether its job is over, and it only stays to tell others.
     pub has_ended: bool,
     pub last_team: LastTeam,
+    /// How many batches of each source it holds, if it has no leader.
+    pub batches: BTreeMap<SourceId, u64>,
 }
 
 /// Who ran the job in the latest epoch that a node knows of, in this run or an earlier one. A later one is greater.

@@ -1,14 +1,16 @@
 //! The read batches that a node keeps on its disk.
 //!
-//! A batch is named by its source and its ordinal, and is saved on two nodes. Each saved copy is a replica. Clients
+//! A batch is named by its source and its ordinal, and is saved on two or three nodes. Each saved copy is a replica. Clients
 //! can send different reads under one name, so a name may have several versions, which their digests tell apart.
 //!
 //! | Module | What it does |
 //! |---|---|
 //! | [`submit`] | Takes batches from clients, and refuses other reads than those that were acknowledged |
-//! | [`replicator`] | Sends the second replica to another node |
+//! | [`placement`] | Chooses the nodes that hold the further replicas |
+//! | [`replicator`] | Sends those |
 //! | `patrol` | Looks for damage to the replicas of streams, and saves again what has been deleted |
 //! | `segment` | The format of the files |
+//! | [`manifest_format`], `first_manifest` | The formats of the record of their sources |
 //!
 //! # Invariants
 //!
@@ -21,8 +23,13 @@
 //!   acknowledged in one epoch is in the lists with which both of its holders begin the next. So it is with bindings.
 //! - After a failed sync nothing is known of what is on the disk, and the store takes no more.
 
+mod first_manifest;
+#[cfg(test)]
+mod formats;
+pub mod manifest_format;
 mod open_calls;
 mod patrol;
+pub mod placement;
 pub mod replicator;
 mod segment;
 pub mod submit;
@@ -381,10 +388,23 @@ impl Store {
         self.read(versions.pop())
     }
 
+    /// The digest of such a batch.
+    pub fn digest(&self, id: BatchId) -> Option<u64> {
+        let state = self.state.lock();
+        let mut versions = state.visible(id..=id);
+        versions.next().filter(|_| versions.next().is_none()).map(|replica| replica.version.digest)
+    }
+
     /// Reads one version of a batch, and verifies its checksum.
     pub fn get_version(&self, version: BatchVersion) -> io::Result<Batch> {
         let replica = self.state.lock().replicas.get(&(version.id, version.digest)).cloned();
         self.read(replica)
+    }
+
+    /// The same on a thread that may block.
+    pub async fn fetch(self: &Arc<Self>, version: BatchVersion) -> io::Result<Batch> {
+        let store = self.clone();
+        self.platform.scheduler.offload(move || store.get_version(version)).await
     }
 
     fn read(&self, replica: Option<Replica>) -> io::Result<Batch> {

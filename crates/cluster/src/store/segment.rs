@@ -29,6 +29,9 @@ const SEARCH_BYTES: usize = 64 << 10;
 const FIRST_REPLICA: u64 = 1;
 const DIGEST_LIST: u64 = 2;
 const BINDINGS: u64 = 8;
+/// The batch was made by the rules of [`thresh_reads::Reading::Current`]. Without this flag its origin is ignored, since even
+/// an unchanged file may give another batch today. New rules need a new flag.
+const SECOND_READING: u64 = 16;
 
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
@@ -72,7 +75,7 @@ pub(super) fn write_replica(
     batch: &Batch,
 ) -> io::Result<u64> {
     let BatchVersion { id, digest, epoch, origin } = version;
-    let flags = if is_first { FIRST_REPLICA } else { 0 };
+    let flags = SECOND_READING | if is_first { FIRST_REPLICA } else { 0 };
     write(
         file,
         offset,
@@ -141,7 +144,8 @@ fn decode(header: &Header, body: Bytes) -> io::Result<Record> {
         bindings.map(|bindings| Record::Bindings { epoch, source, bindings })
     } else {
         let id = BatchId { source, ordinal };
-        let version = BatchVersion { id, digest, epoch, origin: Stamp(origin) };
+        let origin = if flags & SECOND_READING != 0 { Stamp(origin) } else { Stamp::UNKNOWN };
+        let version = BatchVersion { id, digest, epoch, origin };
         let batch = Batch::decode(body).ok().filter(|batch| batch.digest() == digest);
         batch.map(|batch| Record::Replica { version, is_first: flags & FIRST_REPLICA != 0, batch })
     };

@@ -53,6 +53,10 @@ pub enum Run {
     /// Several jobs follow each other at the same addresses, and meet what the others have left.
     Series,
     Planted(Plant),
+    /// Like `AimedAtPairs`, with short mates, merged mates and Hi-C.
+    Libraries,
+    /// Like `Random`, in racks, and with hosts that leave, move and are replaced.
+    Elastic,
     /// Run the scenario of this name.
     Scripted(String),
 }
@@ -140,15 +144,30 @@ fn simulate(seed: u64, how: Run) -> Verdict {
     if let Run::MatePairs = how {
         crate::lanes::pair_up_with_mate_pairs(&mut workload);
     }
+    if let Run::Libraries = how {
+        crate::lanes::pair_up_with_libraries(&mut workload);
+    }
     if let Run::GroupedShards = how {
         workload.spec.group_shards = Some(4);
     }
-    if let Run::Random | Run::GroupedShards | Run::Paired | Run::AimedAtPairs | Run::MatePairs | Run::Evaluation = how {
+    if let Run::Random
+    | Run::GroupedShards
+    | Run::Paired
+    | Run::AimedAtPairs
+    | Run::MatePairs
+    | Run::Libraries
+    | Run::Evaluation = how
+    {
         schedule::add_partial_faults(&mut schedule);
         workload.draw_threads();
     }
-    if let Run::AimedAtPairs | Run::MatePairs = how {
+    if let Run::AimedAtPairs | Run::MatePairs | Run::Libraries = how {
         schedule::aim_at_pairs(&mut schedule);
+    }
+    if let Run::Elastic = how {
+        workload.spec.job_name = Some("elastic".to_owned());
+        workload.draw_racks();
+        schedule::make_elastic(&mut schedule, workload.spec.own_inputs);
     }
     if let Run::Evaluation = how {
         crate::evaluation::evaluate_instead(&mut workload, &mut schedule);
@@ -167,15 +186,15 @@ fn simulate(seed: u64, how: Run) -> Verdict {
         judge.count(CHECKSUM_OF_DRAWS, crc32fast::hash(&drawn) as usize);
     }
     log_if_asked(&judge);
-    let Workload { spec, pause_limit, inputs, .. } = &*judge.workload;
+    let Workload { spec, pause_limit, inputs, racks, .. } = &*judge.workload;
     let inputs: Vec<_> = inputs.iter().map(|it| (&it.declared.name, it.named_by, it.batches.len())).collect();
-    tracing::info!("{spec:?}, {inputs:?}, pausing for up to {pause_limit:?}");
+    tracing::info!("{spec:?}, {inputs:?}, in racks {racks:?}, pausing for up to {pause_limit:?}");
     let digest = World::new(judge.clone(), schedule).run();
     judge.count("jobs with several threads", usize::from(judge.workload.threads > 1));
     let expected = &judge.workload.expected;
     let has_gaps = expected.scaffolds.as_ref().is_some_and(|[fasta, _]| fasta.windows(4).any(|it| it == b"NNNN"));
     judge.count("jobs that mate pairs scaffold", usize::from(has_gaps && !expected.mate_libraries.is_empty()));
-    judge.count("jobs with mate pairs among the ordinary ones", usize::from(expected.mate_pair_percent.is_some()));
+    judge.count("jobs with mate pairs among the ordinary ones", usize::from(expected.distant.is_some()));
     judge.count("simulated seconds", judge.now().as_secs() as usize);
     Verdict { digest, tally: judge.tally() }
 }

@@ -43,6 +43,10 @@ pub struct Cluster {
     pub is_calm: Arc<AtomicBool>,
     /// The value of `--gone` for the nodes that are started from now on.
     pub said_to_be_gone: BTreeSet<Port>,
+    /// The number of nodes that processes are told of from now on. The rest take no part.
+    pub size: usize,
+    /// The addresses that each client was given.
+    lists: BTreeMap<Port, Vec<String>>,
     /// The nodes that have had a process. A launcher knows that, but a command of `--peers` does not.
     started: BTreeSet<Port>,
     /// The records of finished jobs that each node has left.
@@ -67,6 +71,7 @@ struct Window {
     node: Option<Arc<Node>>,
     is_first_process: bool,
     has_had_all_reads: bool,
+    has_left: bool,
     /// The job that it has recorded as finished.
     record: Option<u64>,
     exit: Option<Result<(), String>>,
@@ -102,6 +107,8 @@ impl Cluster {
             roles,
             is_calm: Arc::default(),
             said_to_be_gone: BTreeSet::new(),
+            size: workload.nodes(),
+            lists: BTreeMap::new(),
             started: BTreeSet::new(),
             records: BTreeMap::new(),
             earlier_records: BTreeMap::new(),
@@ -153,6 +160,13 @@ impl Cluster {
             Role::Node => {
                 let mut config = self.judge.workload.config(port);
                 config.is_first_process = self.started.insert(port) && !config.spec.own_inputs;
+                // The tasks of `srun` agree on one list, and a late one adds its own address.
+                if config.spec.own_inputs {
+                    config.spec.peers = self.addresses();
+                } else {
+                    config.spec.peers.truncate(self.size);
+                    config.late_address = self.network.lock().moved.get(&port).cloned();
+                }
                 config.gone = self.said_to_be_gone.clone();
                 config.finished_jobs = self.earlier_records.get(&port).cloned().unwrap_or_default();
                 if self.judge.workload.doubts_saved_streams && self.judge.has_inherited(port) {
@@ -164,6 +178,30 @@ impl Cluster {
             Role::Forger => self.start_client(port, clients::forge),
             Role::Querier => self.start_client(port, |client, judge| clients::query(client, judge, is_calm)),
         }
+    }
+
+    fn addresses(&self) -> Vec<String> {
+        let (network, first) = (self.network.lock(), &self.judge.workload.spec.peers[..self.size]);
+        first.iter().enumerate().map(|(node, first)| network.moved.get(&node).unwrap_or(first).clone()).collect()
+    }
+
+    /// Whether every node has moved since this client began.
+    pub fn is_stranded(&self, client: Port) -> bool {
+        self.lists
+            .get(&client)
+            .is_some_and(|list| list.iter().zip(self.addresses()).all(|(known, present)| *known != present))
+    }
+
+    /// Sends SIGTERM. The process is gone once it has left, and its exit is not reported.
+    pub fn terminate(&mut self, port: Port) {
+        let Some((process, window)) = self.running.get(&port) else { return };
+        let (node, window) = (window.lock().node.clone(), window.clone());
+        let Some(node) = node else { return self.kill(port) };
+        let leave = async move {
+            node.leave().await;
+            window.lock().has_left = true;
+        };
+        process.enter(|| drop(tokio::spawn(leave)));
     }
 
     fn node(
@@ -216,9 +254,10 @@ impl Cluster {
         F: Future<Output = Result<(), ClientError>> + Send + 'static,
     {
         let dialler = Arc::new(Dialler(self.network.clone(), port, Vec::new()));
+        self.lists.insert(port, self.addresses());
         let spec = &self.judge.workload.spec;
         let out = self.clients_know_out.then(|| (0, thresh_cluster::out_digest(&self.judge.workload.config(0).out)));
-        let client = Arc::new(Client::of_out(dialler, Some(&spec.name()), out, &spec.peers, CLIENT_PATIENCE));
+        let client = Arc::new(Client::of_out(dialler, Some(&spec.name()), out, &self.addresses(), CLIENT_PATIENCE));
         let (program, window) = (program(client, self.judge.clone()), Arc::<Mutex<Window>>::default());
         let own = window.clone();
         let main = async move {
@@ -245,6 +284,8 @@ impl Cluster {
             exits.extend(window.lock().exit.take().map(|exit| (port, exit)));
         }
         exits.iter().for_each(|&(port, _)| self.kill(port));
+        let left = self.running.iter().filter(|(_, (_, window))| window.lock().has_left).map(|(&port, _)| port);
+        Vec::from_iter(left).into_iter().for_each(|port| self.kill(port));
         self.succeeded.extend(exits.iter().filter(|(_, exit)| exit.is_ok()).map(|&(port, _)| port));
         self.run_strangers(from, until);
         self.quiet_turns = if programs_have_run() { 0 } else { self.quiet_turns + 1 };

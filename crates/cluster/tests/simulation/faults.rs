@@ -34,6 +34,10 @@ pub fn choose(cluster: &Cluster, kind: Kind, victims: Victims) -> Vec<Port> {
         Victims::AnyNode => vec![any],
         Victims::Leader => vec![cluster.status().map_or(any, |status| status.leader)],
         Victims::AnyHost => nodes.filter(|&node| hosts[node] == hosts[any]).collect(),
+        Victims::AnyRack => {
+            let rack_of = |node| cluster.judge.workload.rack_of(node);
+            nodes.filter(|&node| rack_of(node) == rack_of(any)).collect()
+        }
         Victims::AnyHalf => nodes.filter(|&node| node == any || one_in(2)).collect(),
         Victims::All => nodes.collect(),
     }
@@ -46,7 +50,7 @@ impl Blow {
         matches!(
             self.kind,
             Kill | PowerLoss | WipedDisk | OldDisk | LostForGood | ClientsDie | ClientsDieForGood | Stranger
-        )
+        ) || Kind::ELASTIC.contains(&self.kind)
     }
 
     pub fn is_for_good(&self) -> bool {
@@ -73,15 +77,20 @@ impl Blow {
     pub fn strike(&self, cluster: &mut Cluster, backups: &[Image]) {
         let (judge, is_silent) = (cluster.judge.clone(), one_in(2));
         for &port in &self.ports {
-            if self.keeps_down() {
+            if self.kind == Kind::Departure {
+                cluster.terminate(port);
+            } else if self.keeps_down() {
                 cluster.kill(port);
             }
-            if self.kind == Kind::PowerLoss || self.kind == Kind::LostForGood && is_silent {
+            if matches!(self.kind, Kind::Replacement | Kind::Relocation) {
+                cluster.network.lock().move_port(port);
+            }
+            if matches!(self.kind, Kind::PowerLoss | Kind::Replacement) || self.kind == Kind::LostForGood && is_silent {
                 cluster.network.lock().unpowered.insert(port);
             }
             match self.kind {
                 Kind::PowerLoss => judge.disk(port).lose_power(),
-                Kind::WipedDisk | Kind::LostForGood => judge.harm(port, false, |_| Disk::default()),
+                Kind::WipedDisk | Kind::LostForGood | Kind::Replacement => judge.harm(port, false, |_| Disk::default()),
                 Kind::OldDisk => judge.harm(port, false, |_| Disk::holding(backups[port].clone())),
                 Kind::FlippedBits => judge.harm(port, true, |disk| (disk.rot(), disk).1),
                 Kind::FullDisk => judge.disk(port).set_ailment(Some(Ailment::Full)),
@@ -138,7 +147,9 @@ impl Blow {
                 Kind::Pause => cluster.pauses[port] -= 1,
                 _ => {}
             }
-            if self.kind == Kind::FailingDisk || self.kind == Kind::Stranger && cluster.has_stranger(port) {
+            if matches!(self.kind, Kind::FailingDisk | Kind::Departure)
+                || self.kind == Kind::Stranger && cluster.has_stranger(port)
+            {
                 cluster.kill(port);
             }
         }
@@ -151,8 +162,11 @@ pub fn are_needed(cluster: &Cluster, gone: &BTreeSet<Port>) -> bool {
     let left: Vec<usize> = (0..workload.nodes()).filter(|node| !gone.contains(node)).collect();
     let spans_hosts = |nodes: &[usize]| nodes.iter().any(|&node| workload.hosts[node] != workload.hosts[nodes[0]]);
     let has_lost_second_host = workload.hosts.iter().any(|&host| host > 0) && !spans_hosts(&left);
+    let has_two_racks =
+        |nodes: &[usize]| nodes.iter().any(|&node| workload.rack_of(node) != workload.rack_of(nodes[0]));
+    let has_lost_second_rack = workload.racks.first() != workload.racks.last() && !has_two_racks(&left);
     left.len() < 2
-        || has_lost_second_host && workload.streams().count() > 0
+        || (has_lost_second_host || has_lost_second_rack) && workload.streams().count() > 0
         || workload.inputs.iter().any(|input| input.named_by.is_some_and(|node| gone.contains(&node)))
         || workload.spec.own_inputs && cluster.places().all(|(epoch, ..)| epoch == 0)
 }

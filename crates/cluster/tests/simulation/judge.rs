@@ -121,6 +121,13 @@ impl Judge {
         record.acknowledged.iter().any(|&(input, ordinal)| self.holders(&images, input, ordinal).is_empty())
     }
 
+    /// Whether a node has any acknowledged batch on its disk.
+    pub fn holds_acknowledged(&self, node: usize) -> bool {
+        let record = self.record.lock();
+        let image = record.disks[node].durable();
+        record.acknowledged.iter().any(|&(input, ordinal)| self.holds(&image, input, ordinal))
+    }
+
     /// How many different batches have been acknowledged.
     pub fn saved_batches(&self) -> usize {
         self.record.lock().acknowledged.len()

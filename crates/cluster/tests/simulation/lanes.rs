@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use thresh_cluster::{Declared, FileFacts, JobSpec, Pairing, SourceKind};
 use thresh_reads::{Batch, InputError, Lane};
 use thresh_reference::Reads;
+use thresh_rules::pairs::distant::LIGATION_JUNCTIONS;
 use thresh_rules::trim::JUNCTION_HALVES;
 
 use crate::entropy::{one_in, pick};
@@ -74,6 +75,35 @@ pub fn pair_up_with_mate_pairs(workload: &mut Workload) {
     let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
     workload.expected = pool.install(|| thresh_reference::assemble(&reads, &workload.spec.options));
     (workload.inputs, workload.reads) = (inputs, all);
+}
+
+/// Gives the workload pairs of which one mate may be shorter than k, merged mates, and in half of the jobs ligated pairs.
+pub fn pair_up_with_libraries(workload: &mut Workload) {
+    let (repeat, stretch) = (bases(120), || bases(fastrand::usize(900..1500)));
+    let genome = [stretch(), repeat.clone(), stretch(), repeat, stretch()].concat();
+    let part = |len: usize| genome[fastrand::usize(..=genome.len() - len)..][..len].to_vec();
+    let ends =
+        |fragment: Vec<u8>, second: usize| [fragment[..80].to_vec(), reverse_complement(&fragment)[..second].to_vec()];
+    let second = pick(&[26, 40, 80]);
+    let short = (0..400).map(|_| ends(part(fastrand::usize(220..280)), second)).collect();
+    let merged = (0..90).map(|_| [0; 2].map(|_| part(fastrand::usize(150..260)))).collect();
+    let ligate = |cut: usize| ends([&part(cut)[..], LIGATION_JUNCTIONS[0], &part(250 - cut)].concat(), 80);
+    let ligated = one_in(2).then(|| ((0..120).map(|_| ligate(fastrand::usize(40..210))).collect(), true));
+    let lanes: Vec<(Vec<Pair>, bool)> = [(short, true), (merged, false)].into_iter().chain(ligated).collect();
+
+    let batch = |(pairs, are_paired): &(Vec<Pair>, bool)| match are_paired {
+        true => Batch::from_pairs(pairs.clone(), true),
+        false => Batch::from_reads(pairs.concat(), true),
+    };
+    let (reads, pool) = (Reads::from_batches(lanes.iter().map(batch).collect()), rayon::ThreadPoolBuilder::new());
+    workload.expected =
+        pool.num_threads(1).build().unwrap().install(|| thresh_reference::assemble(&reads, &workload.spec.options));
+    workload.inputs = lanes
+        .iter()
+        .enumerate()
+        .map(|(at, (pairs, are_paired))| draw_lane(at, pairs, *are_paired, &workload.spec))
+        .collect();
+    workload.reads = lanes.iter().flat_map(|(pairs, _)| pairs.concat()).collect();
 }
 
 /// Gives the workload one gzip file, which has its reads so many times over.

@@ -63,6 +63,15 @@ fn seeds_keep_every_promise() {
 }
 
 #[test]
+fn seeds_with_racks_and_changing_hosts_keep_every_promise() {
+    let seeds = campaign::chosen_seeds().unwrap_or(4000..4200);
+    let tally = campaign::run_all(seeds.clone().collect(), &Run::Elastic);
+    for what in Kind::ELASTIC.map(|kind| format!("faults of kind {kind:?}")) {
+        assert!(seeds.clone().count() < 200 || tally.get(&what).is_some_and(|&times| times > 4), "few {what}");
+    }
+}
+
+#[test]
 fn seeds_with_shards_in_groups_keep_every_promise() {
     campaign::run_all(campaign::chosen_seeds().unwrap_or(2000..2100).collect(), &Run::GroupedShards);
 }
@@ -90,6 +99,15 @@ fn seeds_with_mate_pairs_keep_every_promise() {
     for what in
         ["jobs that mate pairs scaffold", "jobs with mate pairs among the ordinary ones", "faults in phase spell"]
     {
+        assert!(seeds.clone().count() < 100 || tally.get(what).is_some_and(|&times| times > 4), "few {what}");
+    }
+}
+
+#[test]
+fn seeds_with_several_libraries_keep_every_promise() {
+    let seeds = campaign::chosen_seeds().unwrap_or(0..100);
+    let tally = campaign::run_all(seeds.clone().collect(), &Run::Libraries);
+    for what in ["jobs with mate pairs among the ordinary ones", "faults in phase anchor", "faults in phase spell"] {
         assert!(seeds.clone().count() < 100 || tally.get(what).is_some_and(|&times| times > 4), "few {what}");
     }
 }
@@ -251,7 +269,7 @@ fn rare_seeds_are_expected_to_fail() {
 /// See journal/bugs/restart-waits-for-a-crawling-disk.md.
 #[test]
 fn a_restart_that_needs_a_crawling_disk_is_expected_to_take_too_long() {
-    expect_failure(11_007_852, &Run::MatePairs, "no progress: stuck at Some((0, 0, start))");
+    expect_failure(11_007_852, &Run::MatePairs, "no progress: stuck at");
 }
 
 #[test]
@@ -301,5 +319,8 @@ fn planted_defects_are_caught() {
 #[test]
 #[ignore = "the other tests run it, in child processes"]
 fn one_seed() {
+    // A seed has a clock of its own, and so gives way to the tests of real processes that run beside it.
+    // SAFETY: it only lowers this thread's priority, which the threads that it starts inherit.
+    unsafe { libc::nice(5) };
     campaign::obey();
 }

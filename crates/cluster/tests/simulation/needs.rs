@@ -24,6 +24,8 @@ pub enum Need {
     SecondNode,
     /// One host is left, and a stream has yet to be saved.
     SecondHost,
+    /// One rack is left of several, and a stream has yet to be saved.
+    SecondRack,
     /// The only node that names a file is gone, and the file may not be saved.
     File,
     /// A node is gone before the first team has met, and may not have named its inputs.
@@ -51,6 +53,7 @@ impl Need {
             }
             Self::SecondNode => &["too few nodes are left"],
             Self::SecondHost => &["no second host is left"],
+            Self::SecondRack => &["no second rack is left"],
             Self::File => &["are on no live node"],
             Self::Command => &["have not joined"],
             Self::Witnesses => &["--gone"],
@@ -107,6 +110,7 @@ impl History {
         };
         let is_one_host =
             |nodes: &mut dyn Iterator<Item = &Port>| BTreeSet::from_iter(nodes.map(|&it| hosts[it])).len() < 2;
+        let racks_of = |nodes: &[Port]| BTreeSet::from_iter(nodes.iter().map(|&it| workload.rack_of(it))).len();
         let are_most = |voters: &Vec<Port>| 2 * voters.iter().filter(|it| unheard.contains(it)).count() > voters.len();
 
         let is_awaited = !unheard.is_subset(&cluster.said_to_be_gone);
@@ -115,8 +119,12 @@ impl History {
         let lacks_witnesses = self.may_be_half(cluster, |node| absent.contains(&node) || is_new(&node));
         let has_lost_one_host = !is_one_host(&mut left.iter().chain(absent)) && is_one_host(&mut unheard.iter());
         let could_split = has_open_stream || workload.spec.serve;
+        let can_read_all = !could_split
+            && !left.is_empty()
+            && workload.streams().count() == 0
+            && !workload.inputs.iter().any(is_named_by_absent);
         let may_go_on_alone = !has_open_stream
-            && has_lost_one_host
+            && (has_lost_one_host || can_read_all)
             && absent == unheard
             && !left.iter().any(|it| !cluster.has_worked(*it) || judge.is_struck(*it));
         let lacks_leader = self.may_be_half(cluster, |node| unheard.contains(&node))
@@ -124,6 +132,7 @@ impl History {
         let needs = [
             (Need::SecondNode, left.len() < 2 && !may_go_on_alone),
             (Need::SecondHost, has_open_stream && is_one_host(&mut left.iter()) && hosts.iter().any(|&it| it > 0)),
+            (Need::SecondRack, has_open_stream && racks_of(&left) < racks_of(&Vec::from_iter(0..hosts.len())).min(2)),
             (Need::File, !is_saved && workload.inputs.iter().any(is_named_by_absent)),
             (
                 Need::Command,

@@ -46,6 +46,8 @@ pub struct Network {
     /// The bytes that each congestible port has sent, or received.
     carried: BTreeMap<(Port, bool), usize>,
     pub unpowered: BTreeSet<Port>,
+    /// The present address of each node that has moved. Nothing answers at its earlier ones.
+    pub moved: BTreeMap<Port, String>,
     /// Of every frame that has arrived, and when.
     pub digest: u64,
 }
@@ -130,6 +132,14 @@ impl Network {
             flying.truncate(fastrand::usize(..=flying.len()));
             self.hang_up(index);
         }
+    }
+
+    /// Gives a port that has no process another address, on a host of another name.
+    pub fn move_port(&mut self, port: Port) {
+        self.moved.insert(port, format!("new{port}-{}:{port}", self.now.as_millis()));
+        // These are never answered.
+        self.dials.iter_mut().filter(|(_, to, _)| *to == port).for_each(|(_, to, _)| *to = Port::MAX);
+        self.unpowered.insert(Port::MAX);
     }
 
     /// Breaks about half of a port's connections.
@@ -328,6 +338,9 @@ pub struct Dialler(pub Arc<Mutex<Network>>, pub Port, pub Vec<Port>);
 
 impl thresh_cluster::Network for Dialler {
     fn dial<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>> {
+        if self.0.lock().moved.get(&port_of(address)).is_some_and(|present| present != address) {
+            return Box::pin(std::future::pending());
+        }
         let (answer, answered) = oneshot::channel();
         self.0.lock().dials.push((self.1, port_of(address), answer));
         Box::pin(async { answered.await.expect("dials are answered") })

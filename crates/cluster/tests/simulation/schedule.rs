@@ -53,12 +53,21 @@ pub enum Kind {
     SickDisk,
     /// Killed, and replaced for a while by a node of another job.
     Stranger,
+    /// Sent SIGTERM, and killed if it has not left when the fault is over.
+    Departure,
+    /// Without power, and back at another address with an empty disk.
+    Replacement,
+    /// Killed, and back at another address with its own disk.
+    Relocation,
 }
 
 impl Kind {
     /// Faults under which nodes stay up and partly work.
     pub const PARTIAL: [Kind; 5] =
         [Kind::PartialPartition, Kind::ScatteredCuts, Kind::LossyLink, Kind::ThinLink, Kind::SickDisk];
+
+    /// Faults that change the hosts of a job.
+    pub const ELASTIC: [Kind; 3] = [Kind::Departure, Kind::Replacement, Kind::Relocation];
 
     pub const BASIC: [Kind; 19] = {
         use Kind::*;
@@ -94,7 +103,7 @@ impl Kind {
     }
 
     pub fn destroys_data(self) -> bool {
-        matches!(self, Kind::WipedDisk | Kind::OldDisk | Kind::LostForGood | Kind::FlippedBits)
+        matches!(self, Kind::WipedDisk | Kind::OldDisk | Kind::LostForGood | Kind::FlippedBits | Kind::Replacement)
     }
 }
 
@@ -103,6 +112,7 @@ pub enum Victims {
     AnyNode,
     Leader,
     AnyHost,
+    AnyRack,
     AnyHalf,
     All,
 }
@@ -172,6 +182,21 @@ pub fn add_other_jobs(faults: &mut Vec<Fault>) {
             trigger: Trigger::During { phase: pick(&[Phase::COUNT, Phase::PUBLISH]), odds: pick(&[1, 10, 30]) },
             lasts: Some(millis(10_000..=30_000)),
         });
+    }
+}
+
+/// Gives half of the faults a whole rack, and makes half of them departures and moves. Only `--peers` lets nodes move.
+pub fn make_elastic(faults: &mut Vec<Fault>, may_move: bool) {
+    for fault in faults.iter_mut() {
+        if one_in(2) && fault.lasts.is_some() {
+            fault.kind = if may_move { pick(&Kind::ELASTIC) } else { pick(&[Kind::Departure, Kind::LostForGood]) };
+        }
+        if one_in(2) && fault.lasts.is_some() {
+            fault.victims = Victims::AnyRack;
+        }
+    }
+    if faults.iter().any(|fault| fault.kind.destroys_data()) {
+        faults.retain(|fault| fault.lasts.is_some());
     }
 }
 

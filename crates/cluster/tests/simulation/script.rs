@@ -158,6 +158,17 @@ impl Script {
         }
     }
 
+    pub fn terminate(&mut self, nodes: impl IntoIterator<Item = Port>) {
+        nodes.into_iter().for_each(|node| self.cluster.terminate(node));
+    }
+
+    /// Kills all nodes, and starts the job with the first so many.
+    pub fn restart_with(&mut self, size: usize) {
+        self.kill(self.nodes());
+        self.cluster.size = size;
+        self.start(0..size);
+    }
+
     /// Stops or continues a node.
     pub fn pause(&mut self, node: Port, is_paused: bool) {
         self.cluster.pauses[node] = is_paused.into();
@@ -275,6 +286,13 @@ impl Script {
 
     pub fn end_load(&mut self) {
         self.cluster.kill(self.nodes().end);
+    }
+
+    /// The same, if the job may have had no leader for longer than the client waits. Its exit must not be taken for the next one's.
+    pub fn end_load_that_may_have_given_up(&mut self) {
+        self.cluster.kill(self.nodes().end);
+        let exit = self.exits.remove(&self.nodes().end);
+        assert!(exit.as_ref().is_none_or(|it| it.as_ref().is_err_and(|why| why.starts_with("no answer"))), "{exit:?}");
     }
 
     pub fn try_to_close(&mut self) -> Result<(), String> {
@@ -417,7 +435,10 @@ impl Script {
             let is_as_it_should = |node| {
                 if job.cluster.is_running(node) { is_at_work(node) } else { status.nodes[node].role == Role::Absent }
             };
-            status.epoch > 0 && status.is_raft_group_whole && status.pause.is_none() && job.nodes().all(is_as_it_should)
+            status.epoch > 0
+                && status.is_raft_group_whole
+                && status.pause.is_none()
+                && (0..status.nodes.len()).all(is_as_it_should)
         });
         // Second replicas are restored at the start of an epoch.
         self.wait(seconds(1));

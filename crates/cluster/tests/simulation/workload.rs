@@ -27,6 +27,8 @@ pub struct Workload {
     pub spec: JobSpec,
     /// Of each node.
     pub hosts: Vec<usize>,
+    /// Of each host, if there are any.
+    pub racks: Vec<usize>,
     pub inputs: Vec<Input>,
     pub reads: Vec<Vec<u8>>,
     pub expected: Assembly,
@@ -104,6 +106,7 @@ impl Workload {
             expected: assemble(&reads, &spec.options),
             out: if keeps_out { self.out.clone() } else { format!("out{number}") },
             hosts: self.hosts.clone(),
+            racks: self.racks.clone(),
             evaluation: None,
             threads: 1,
             spec,
@@ -138,6 +141,7 @@ impl Workload {
             routing: pick(&[Routing::Direct, Routing::TwoHop]),
             group_shards: None,
             work_stealing_from: 0,
+            most_copies: 2,
         };
         // This draw decides nothing. Without it, each seed that once found a bug would give another job.
         one_in(2);
@@ -152,6 +156,7 @@ impl Workload {
             has_unequal_memory: !is_one_stream && reads.len().is_multiple_of(3),
             spec,
             hosts,
+            racks: Vec::new(),
             inputs,
             reads,
             expected,
@@ -167,6 +172,23 @@ impl Workload {
         };
         workload.outs().iter().for_each(|out| fs::create_dir(out).unwrap());
         workload
+    }
+
+    /// Puts runs of hosts into up to four racks, of any sizes.
+    pub fn draw_racks(&mut self) {
+        let count = pick(&[1, 2, 3, 4]);
+        self.racks = (0..=self.hosts[self.nodes() - 1]).map(|_| fastrand::usize(..count)).collect();
+        self.racks.sort_unstable();
+    }
+
+    pub fn rack_of(&self, node: usize) -> Option<usize> {
+        self.racks.get(self.hosts[node]).copied()
+    }
+
+    /// Gives a script's job one file that all nodes see, in place of its stream.
+    pub fn share_file(&mut self) {
+        let one_node = JobSpec { peers: self.spec.peers[..1].to_vec(), own_inputs: false, ..self.spec.clone() };
+        self.inputs = vec![Input::draw(0, &self.reads, &one_node, false, 1)];
     }
 
     pub fn nodes(&self) -> usize {
@@ -199,6 +221,7 @@ impl Workload {
             spec: self.spec.clone(),
             node,
             incarnation,
+            late_address: None,
             is_first_process: false,
             lacks_folder: false,
             is_folder_unread: false,
@@ -208,9 +231,10 @@ impl Workload {
             finished_jobs: Vec::new(),
             jobs_beside: Default::default(),
             out: self.out_of(&host),
-            location: Location { host, rack: None },
+            location: Location { host, rack: self.rack_of(node).map(|rack| format!("rack{rack}")) },
             inputs: named.map(|input| input.declared.clone()).collect(),
             spill_dir,
+            cram_reference: None,
             threads: self.threads,
             memory: if self.has_unequal_memory { UNEQUAL_MEMORY[incarnation as usize % 3] } else { self.memory },
             send_budget: self.send_budget,
@@ -272,7 +296,7 @@ impl Input {
 fn write_file(path: &Path, text: &[u8], is_compressed: bool) {
     let mut file = fs::File::create(path).unwrap();
     if is_compressed {
-        GzEncoder::new(&file, flate2::Compression::fast()).write_all(text).unwrap();
+        GzEncoder::new(&file, flate2::Compression::new(2)).write_all(text).unwrap();
     } else {
         file.write_all(text).unwrap();
     }

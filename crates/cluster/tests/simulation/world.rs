@@ -255,7 +255,7 @@ impl World {
     fn observe(&mut self) {
         let (now, (epoch, _, phase)) = (self.judge.now(), self.place().unwrap_or_default());
         self.epoch = self.epoch.max(epoch);
-        if let Some(status) = self.cluster.status() {
+        for status in Vec::from_iter(self.cluster.statuses()) {
             let may_go_on_alone = self.may_go_on_alone(&status);
             for fault in
                 status.faults.iter().filter(|it| self.recorded.insert((it.at_seconds.to_bits(), it.what.clone())))
@@ -264,6 +264,8 @@ impl World {
                     fault.node.is_some_and(|node| !self.judge.is_struck(node) && !self.exited.contains(&node));
                 assert!(!is_sound || may_go_on_alone, "a host that was given no fault is left out: {}", fault.what);
             }
+        }
+        if let Some(status) = self.cluster.status() {
             let is_at_work =
                 |node| self.cluster.place_of(node).is_some_and(|it| it.0 == status.epoch && it.2 != Phase::START);
             self.exited.retain(|&node| !is_at_work(node));
@@ -284,23 +286,24 @@ impl World {
         }
     }
 
-    /// A job that has all of its reads may go on without one host that it cannot reach. If the fault is with the leader's own host,
-    /// and only one host is sound, that may be the one. A leader that hears no sound host can know only of those in its last team.
+    /// Nodes that have all reads may go on without those that they cannot reach. If the fault is with the leader's own host,
+    /// and it hears no sound host or there is only one, that may leave out sound ones. Under `--serve` they must be the other host of its last team.
     fn may_go_on_alone(&self, status: &Status) -> bool {
         let (judge, workload) = (&self.judge, &self.judge.workload);
         let has_one_sound_host = |nodes: BTreeSet<Port>| {
             let sound = nodes.into_iter().filter(|&node| !judge.is_struck(node));
             BTreeSet::from_iter(sound.map(|node| workload.hosts[node])).len() == 1
         };
-        let is_cut_off = status.nodes.iter().all(|it| it.host.is_none() || judge.is_struck(it.node));
         let last_team = || judge.teams().into_iter().rfind(|&(epoch, _)| epoch < status.epoch).map(|(_, team)| team);
         let has_two_hosts =
             |team: &BTreeSet<Port>| BTreeSet::from_iter(team.iter().map(|&it| workload.hosts[it])).len() == 2;
+        let needs_no_majority =
+            !workload.spec.serve || last_team().filter(has_two_hosts).is_some_and(has_one_sound_host);
+        let is_cut_off = status.nodes.iter().all(|it| it.host.is_none() || judge.is_struck(it.node));
         let has_all_reads = workload.streams().count() == 0 || judge.has_any_team_had_all_reads();
         has_all_reads
             && judge.is_struck(status.leader)
-            && (has_one_sound_host(self.nodes().collect())
-                || is_cut_off && last_team().filter(has_two_hosts).is_some_and(has_one_sound_host))
+            && (has_one_sound_host(self.nodes().collect()) || is_cut_off && needs_no_majority)
     }
 
     fn has_lost_reads(&self) -> bool {
@@ -400,6 +403,9 @@ impl World {
     /// lacks something, or has ended. After the loss of all disks it may also find a new job.
     fn judge_client(&self, port: Port, reason: &str) {
         let lacks_node = self.nodes().any(|node| !self.cluster.is_running(node) || self.exited.contains(&node));
+        let is_awaited = |it: &Port| matches!(self.cluster.roles[*it], Role::Submitter(_)) && !self.done.contains(it);
+        let mut clients = (0..self.cluster.roles.len()).filter(is_awaited).chain([port]);
+        let lacks_node = lacks_node || clients.any(|it| self.cluster.is_stranded(it));
         let may_be_silent =
             self.calm_for() < CLIENT_PATIENCE || lacks_node || !self.needs.is_empty() || self.finished.is_some();
         let has_met_new_job = reason.contains("no such stream") || reason.contains("another of the same name");

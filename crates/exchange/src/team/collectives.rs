@@ -1,7 +1,7 @@
 //! The steps that all nodes of a team take together: exchanges of messages, and reductions.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
@@ -10,13 +10,26 @@ use super::{Team, decode};
 use crate::frame::Envelope;
 use crate::light::LightRouter;
 use crate::termination::Event;
-use crate::{Interrupted, Message, Result, Sink};
+use crate::{Interrupted, Message, Result, Sink, Sums};
+
+/// How much an exchange carries, which decides the way that its messages take. See [`Team::volume`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Volume {
+    /// They pass through a few nodes, which hold them all in memory. That costs hardly more frames than a reduction.
+    Light,
+    /// In a large team they take two hops over a few links, which saves end marks.
+    Small,
+    /// They take the team's usual way.
+    Full,
+}
 
 /// Sends the messages of one exchange step. Any of the node's threads may use it.
 pub struct Post<'a> {
     team: &'a Team,
     step: u32,
-    bytes: AtomicU64,
+    sums: Mutex<Sums>,
+    /// Holds the messages of a light exchange until all have been posted.
+    light: Option<Mutex<LightRouter>>,
     has_ended: AtomicBool,
 }
 
@@ -25,9 +38,18 @@ impl Post<'_> {
     pub fn send(&self, to: usize, tag: u64, bytes: &[u8]) -> Result<()> {
         assert!(to < self.team.size(), "there is no member {to}");
         assert!(!self.has_ended.load(Relaxed), "no message follows the end marks");
-        self.bytes.fetch_add(bytes.len() as u64, Relaxed);
+        if let Some(router) = &self.light {
+            router.lock().post(to, tag, bytes);
+            return Ok(());
+        }
         self.team
             .poll_or_wait(self.team.switch.route(self.step, Envelope { from: self.team.rank(), to, tag, bytes }))?
+    }
+
+    /// Adds to the numbers that [`Team::exchange_summing`] adds up over the team.
+    pub fn add(&self, sums: Sums) {
+        assert!(!self.has_ended.load(Relaxed), "the sums travel with the end marks");
+        *self.sums.lock() += sums;
     }
 
     /// Sends off the small messages that are waiting to fill a frame. Returns whether that makes sure that they arrive
@@ -40,8 +62,8 @@ impl Post<'_> {
     /// Says that this node has sent its last message. That goes without saying when it stops producing, but a node
     /// that calls this can go on with other work, and holds up nobody.
     pub fn end(&self) {
-        if !self.has_ended.swap(true, Relaxed) {
-            self.team.switch.advance(self.step, Event::Posted(self.bytes.load(Relaxed)));
+        if !self.has_ended.swap(true, Relaxed) && self.light.is_none() {
+            self.team.switch.advance(self.step, Event::Posted(*self.sums.lock()));
         }
     }
 
@@ -64,35 +86,70 @@ impl Team {
     /// sink, for any data that grows with the input.
     #[track_caller]
     pub fn exchange_into<T>(&self, sink: Arc<dyn Sink>, produce: impl FnOnce(&Post) -> Result<T>) -> Result<T> {
-        Ok(self.exchange_counted(false, sink, produce)?.0)
+        Ok(self.exchange_summing(Volume::Full, sink, produce)?.0)
     }
 
-    /// Like [`Team::exchange_into`], and also gives the number of bytes that the whole team has sent. All nodes
-    /// must agree on whether it [`is_small`](Team::is_small). If that is wrong, it costs only time.
+    /// Like [`Team::exchange_into`], and also gives the sums of what all nodes have [added](Post::add). All nodes must give
+    /// the same volume. A light exchange delivers nothing until `produce` has returned.
     #[track_caller]
-    pub fn exchange_counted<T>(
+    pub fn exchange_summing<T>(
         &self,
-        is_small: bool,
+        volume: Volume,
         sink: Arc<dyn Sink>,
         produce: impl FnOnce(&Post) -> Result<T>,
-    ) -> Result<(T, u64)> {
-        let step = self.begin_step()?;
-        self.poll_or_wait(self.switch.choose_paths(is_small))?;
-        self.switch.open(step, sink);
-        let post = Post { team: self, step, bytes: AtomicU64::new(0), has_ended: AtomicBool::new(false) };
-        let result = produce(&post).and_then(|produced| {
-            post.end();
-            self.wait_at_barrier(post.finished())?;
-            Ok((produced, self.switch.team_bytes()))
-        });
+    ) -> Result<(T, Sums)> {
+        let post = self.open_exchange(volume, &sink)?;
+        let result = produce(&post).and_then(|produced| Ok((produced, self.finish_exchange(post, &*sink)?)));
         self.switch.close();
-        self.end_step(if is_small { "small" } else { "full" });
+        self.end_step(["light", "small", "full"][volume as usize]);
         result.inspect_err(|cause| self.switch.interrupt(cause.clone()))
     }
 
-    /// Whether an exchange of so many bytes, from all nodes together, is faster in two hops over a few links.
-    pub fn is_small(&self, bytes: u64) -> bool {
-        bytes <= self.switch.grid.small_bytes()
+    fn open_exchange(&self, volume: Volume, sink: &Arc<dyn Sink>) -> Result<Post<'_>> {
+        let (step, mut light) = (self.begin_step()?, None);
+        if volume == Volume::Light {
+            light = Some(LightRouter::new(self.switch.grid.in_step(step), self.rank()).into());
+        } else {
+            self.poll_or_wait(self.switch.choose_paths(volume == Volume::Small))?;
+            self.switch.open(step, sink.clone());
+        }
+        Ok(Post { team: self, step, sums: Mutex::default(), light, has_ended: AtomicBool::new(false) })
+    }
+
+    fn finish_exchange(&self, post: Post, sink: &dyn Sink) -> Result<Sums> {
+        post.end();
+        let Some(router) = post.light else {
+            self.wait_at_barrier(post.finished())?;
+            return Ok(self.switch.team_sums());
+        };
+        let (step, mut router) = (post.step, router.into_inner());
+        router.sums = post.sums.into_inner();
+        let (grid, rank) = (self.switch.grid.in_step(step), self.rank());
+        let receive = |router: &mut LightRouter, peer| {
+            let unpacked = router.unpack(peer, &self.receive_value(peer)?);
+            unpacked.ok_or_else(|| Interrupted::Link { peer, cause: "a malformed message".into() })
+        };
+        if grid.head(rank) == rank {
+            let other_heads = || grid.heads().filter(|&head| head != rank);
+            grid.rest_of_row(rank).try_for_each(|peer| receive(&mut router, peer))?;
+            other_heads().for_each(|head| self.send_value(head, step, &router.pack(head)));
+            other_heads().try_for_each(|head| receive(&mut router, head))?;
+            grid.rest_of_row(rank).for_each(|peer| self.send_value(peer, step, &router.pack(peer)));
+        } else {
+            self.send_value(grid.head(rank), step, &router.pack(grid.head(rank)));
+            receive(&mut router, grid.head(rank))?;
+        }
+        router.arrived.into_iter().try_for_each(|message| sink.accept(message.from, message.tag, &message.bytes))?;
+        Ok(router.sums)
+    }
+
+    /// The volume with which an exchange of so many bytes, from all nodes together, is fastest.
+    pub fn volume(&self, bytes: u64) -> Volume {
+        match (self.is_light(bytes), bytes <= self.switch.grid.small_bytes()) {
+            (true, _) => Volume::Light,
+            (false, true) => Volume::Small,
+            (false, false) => Volume::Full,
+        }
     }
 
     /// Whether an exchange of so many bytes, from all nodes together, is faster by [`Team::exchange_light`].
@@ -112,26 +169,17 @@ impl Team {
     /// Gives the messages sent to this node, and the number of bytes that the whole team has sent.
     #[track_caller]
     pub fn exchange_light(&self, messages: Vec<(usize, Vec<u8>)>) -> Result<(Vec<Message>, u64)> {
-        let step = self.begin_step()?;
-        let (grid, rank) = (self.switch.grid.in_step(step), self.rank());
-        let receive = |router: &mut LightRouter, peer| {
-            let unpacked = router.unpack(peer, &self.receive_value(peer)?);
-            unpacked.ok_or_else(|| Interrupted::Link { peer, cause: "a malformed message".into() })
-        };
-        let mut router = LightRouter::new(grid, rank);
-        messages.into_iter().for_each(|(to, bytes)| router.post(to, &bytes));
-        if grid.head(rank) == rank {
-            let other_heads = || grid.heads().filter(|&head| head != rank);
-            grid.rest_of_row(rank).try_for_each(|peer| receive(&mut router, peer))?;
-            other_heads().for_each(|head| self.send_value(head, step, &router.pack(head)));
-            other_heads().try_for_each(|head| receive(&mut router, head))?;
-            grid.rest_of_row(rank).for_each(|peer| self.send_value(peer, step, &router.pack(peer)));
-        } else {
-            self.send_value(grid.head(rank), step, &router.pack(grid.head(rank)));
-            receive(&mut router, grid.head(rank))?;
-        }
-        self.end_step("light");
-        Ok((router.arrived, router.posted_bytes))
+        self.exchange_all(Volume::Light, messages)
+    }
+
+    #[track_caller]
+    fn exchange_all(&self, volume: Volume, messages: Vec<(usize, Vec<u8>)>) -> Result<(Vec<Message>, u64)> {
+        let inbox = Arc::new(Mutex::new(Vec::new()));
+        let (_, sums) = self.exchange_summing(volume, inbox.clone(), |post| {
+            post.add(Sums::of([messages.iter().map(|(_, bytes)| bytes.len() as u64).sum()]));
+            messages.into_iter().try_for_each(|(to, bytes)| post.send(to, 0, &bytes))
+        })?;
+        Ok((std::mem::take(&mut inbox.lock()), sums.0[0]))
     }
 
     /// An all-to-all step for messages that are already in memory, each given with the rank of its receiver. It adds up
@@ -140,18 +188,26 @@ impl Team {
     pub fn exchange_listed(&self, messages: Vec<(usize, Vec<u8>)>) -> Result<Vec<Message>> {
         let own_bytes: usize = messages.iter().map(|(_, bytes)| bytes.len()).sum();
         let team_bytes = self.all_reduce(own_bytes as u64, |a, b| a + b)?;
-        if self.is_light_for_one(team_bytes) {
-            return Ok(self.exchange_light(messages)?.0);
-        }
-        let inbox = Arc::new(Mutex::new(Vec::new()));
-        let produce = |post: &Post| messages.iter().try_for_each(|(to, bytes)| post.send(*to, 0, bytes));
-        self.exchange_counted(self.is_small(team_bytes), inbox.clone(), produce)?;
-        Ok(std::mem::take(&mut inbox.lock()))
+        let is_light = self.is_light_for_one(team_bytes);
+        Ok(self
+            .exchange_all(if is_light { Volume::Light } else { self.volume(team_bytes).max(Volume::Small) }, messages)?
+            .0)
     }
 
     /// Merges one value from each node, in the order of their ranks, and gives every node the result. It is a barrier.
     #[track_caller]
     pub fn all_reduce<T: Serialize + DeserializeOwned>(&self, value: T, merge: impl Fn(T, T) -> T) -> Result<T> {
+        self.reduce_and_finish(value, merge, |merged| merged)
+    }
+
+    /// The same, but one node makes a result of the merged value, and only that is sent to the others. `finish` must be pure.
+    #[track_caller]
+    pub fn reduce_and_finish<T: Serialize + DeserializeOwned, R: Serialize + DeserializeOwned>(
+        &self,
+        value: T,
+        merge: impl Fn(T, T) -> T,
+        finish: impl FnOnce(T) -> R,
+    ) -> Result<R> {
         let step = self.begin_step()?;
         let (grid, rank) = (self.switch.grid.in_step(step), self.rank());
         let value_of = |child| decode(child, &self.receive_value(child)?);
@@ -163,15 +219,21 @@ impl Team {
         for child in grid.children(rank).filter(|&child| child > rank) {
             value = merge(value, value_of(child)?);
         }
-        let mut encoded = postcard::to_stdvec(&value).expect("values can be encoded");
-        if let Some(parent) = grid.parent(rank) {
-            self.send_value(parent, step, &encoded);
-            encoded = self.receive_value(parent)?;
-            value = decode(parent, &encoded)?;
-        }
+        let (result, encoded) = match grid.parent(rank) {
+            Some(parent) => {
+                self.send_value(parent, step, &postcard::to_stdvec(&value).expect("values can be encoded"));
+                let encoded = self.receive_value(parent)?;
+                (decode(parent, &encoded)?, encoded)
+            }
+            None => {
+                let result = finish(value);
+                let encoded = postcard::to_stdvec(&result).expect("values can be encoded");
+                (result, encoded)
+            }
+        };
         grid.children(rank).for_each(|child| self.send_value(child, step, &encoded));
         self.end_step("reduce");
-        Ok(value)
+        Ok(result)
     }
 
     /// Gives every node the value of every node, in the order of their ranks.

@@ -2,10 +2,11 @@
 //! other nodes are in `collectives`.
 
 mod collectives;
+mod conversation;
 
 use std::pin::pin;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
@@ -17,7 +18,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-pub use self::collectives::Post;
+pub use self::collectives::{Post, Volume};
 use crate::frame::Kind;
 use crate::link::Link;
 use crate::outgoing::Outgoing;
@@ -33,12 +34,16 @@ pub struct Team {
     values: Vec<Mutex<mpsc::Receiver<Vec<u8>>>>,
     threads: usize,
     shares: Mutex<Arc<Shares>>,
+    most_gathered_bytes: AtomicUsize,
     pool: Arc<Pool>,
     scheduler: Arc<dyn Scheduler>,
     runtime: Handle,
     steps: Steps,
     _tasks: JoinSet<()>,
 }
+
+/// Calls its argument with the index of each task that the calling thread gets.
+type TakeTasks<'a> = dyn Fn(&mut dyn FnMut(usize) -> Result<()>) + 'a;
 
 /// Stops a team from outside its program.
 pub struct Interrupter(Arc<Switch>);
@@ -75,6 +80,7 @@ impl Team {
             values,
             threads: setup.threads,
             shares: Mutex::new(Arc::new(Shares::new(&vec![1; setup.grid.size()]))),
+            most_gathered_bytes: setup.grid.most_gathered_bytes().into(),
             pool: setup.pool,
             scheduler: setup.scheduler,
             runtime: Handle::current(),
@@ -107,6 +113,17 @@ impl Team {
     pub fn set_shares(&self, shares: &[u8]) {
         assert_eq!(shares.len(), self.size(), "every node has a share");
         *self.shares.lock() = Arc::new(Shares::new(shares));
+    }
+
+    /// For work of many rounds of which so many bytes are left on all nodes: the rank of a node that should finish it alone, if
+    /// that is faster. All nodes get the same answer between two steps, and the nodes take turns.
+    pub fn gatherer(&self, bytes: u64) -> Option<usize> {
+        (bytes <= self.most_gathered_bytes.load(Relaxed) as u64).then(|| self.steps.begun() as usize % self.size())
+    }
+
+    /// Changes the limit of [`Team::gatherer`]. With it, a test makes a small input take the rounds of a large one.
+    pub fn set_most_gathered_bytes(&self, bytes: usize) {
+        self.most_gathered_bytes.store(bytes, Relaxed);
     }
 
     /// This node's pool of memory.
@@ -147,38 +164,47 @@ impl Team {
         state: impl Fn() -> S + Sync,
         task: impl Fn(&mut S, usize) -> Result<()> + Sync,
     ) -> Result<Vec<S>> {
-        let (next, failed) = (AtomicUsize::new(0), AtomicBool::new(false));
-        let work = || {
-            let _within = self.enter_runtime();
+        let states = Mutex::new(Vec::new());
+        self.share_tasks(count, &|take_tasks| {
             let mut state = state();
-            loop {
-                let index = next.fetch_add(1, Relaxed);
-                if index >= count || failed.load(Relaxed) {
-                    return Ok(state);
-                }
-                self.check().and_then(|()| task(&mut state, index)).inspect_err(|_| failed.store(true, Relaxed))?;
-                self.switch.gauges.count_task();
-            }
-        };
-        let results = Mutex::new(Vec::new());
-        self.scheduler.run_together(self.threads.min(count), &|| {
-            let result = work();
-            results.lock().push(result);
-        });
-        results.into_inner().into_iter().collect()
+            take_tasks(&mut |index| task(&mut state, index));
+            states.lock().push(state);
+        })?;
+        Ok(states.into_inner())
     }
 
     /// Maps items on this node's threads, keeping their order.
     pub fn map<I: Send, T: Send>(&self, items: Vec<I>, task: impl Fn(I) -> Result<T> + Sync) -> Result<Vec<T>> {
-        let items: Vec<_> = items.into_iter().map(|item| Mutex::new(Some(item))).collect();
-        let done = self.for_each(items.len(), Vec::new, |done, index| {
-            let item = items[index].lock().take().expect("each task runs once");
-            done.push((index, task(item)?));
-            Ok(())
+        let slots: Vec<_> = items.into_iter().map(|item| Mutex::new((Some(item), None))).collect();
+        self.share_tasks(slots.len(), &|take_tasks| {
+            take_tasks(&mut |index| {
+                let (item, value) = &mut *slots[index].lock();
+                *value = Some(task(item.take().expect("each task runs once"))?);
+                Ok(())
+            })
         })?;
-        let mut done: Vec<_> = done.into_iter().flatten().collect();
-        done.sort_unstable_by_key(|&(index, _)| index);
-        Ok(done.into_iter().map(|(_, value)| value).collect())
+        Ok(slots.into_iter().map(|slot| slot.into_inner().1.expect("every task has run")).collect())
+    }
+
+    /// Runs `worker` on each thread, with a function that takes tasks until none is left or one has failed. This is not
+    /// generic, so that it is compiled once and not for each of its hundreds of callers.
+    fn share_tasks(&self, count: usize, worker: &(dyn Fn(&TakeTasks) + Sync)) -> Result<()> {
+        let (next, failure) = (AtomicUsize::new(0), OnceLock::new());
+        let take_tasks = |task: &mut dyn FnMut(usize) -> Result<()>| loop {
+            let index = next.fetch_add(1, Relaxed);
+            if index >= count || failure.get().is_some() {
+                return;
+            }
+            match self.check().and_then(|()| task(index)) {
+                Ok(()) => self.switch.gauges.count_task(),
+                Err(error) => _ = failure.set(error),
+            }
+        };
+        self.scheduler.run_together(self.threads.min(count), &|| {
+            let _within = self.enter_runtime();
+            worker(&take_tasks);
+        });
+        failure.into_inner().map_or(Ok(()), Err)
     }
 
     /// Fails if the team has been interrupted. Long computations call it now and then.
@@ -258,7 +284,9 @@ impl Team {
     pub(crate) fn send_value(&self, peer: usize, step: u32, encoded: &[u8]) {
         let mut outgoing = Outgoing::new(step, Kind::Value, encoded.len());
         outgoing.frame.extend_from_slice(encoded);
-        self.switch.ports[self.switch.port_of(peer)].send(outgoing);
+        let port = &self.switch.ports[self.switch.port_of(peer)];
+        // Nodes that relay share their cores with many others, so waking the link's task costs as much as the frame.
+        if self.switch.grid.is_relayed() { port.write_or_send(outgoing, self.gauges()) } else { port.send(outgoing) }
     }
 
     pub(crate) fn receive_value(&self, peer: usize) -> Result<Vec<u8>> {

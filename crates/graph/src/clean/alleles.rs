@@ -1,160 +1,144 @@
-//! Merges the two arms of each simple bubble that the rules take for alleles, and glues the one that stays to its flanks.
+//! Merges the two arms of each simple bubble that the rules take for alleles, and has the one that stays glued to its flanks.
 //!
 //! A *fork* is a junction with one unitig on one side, the *flank*, and two on the other, the *arms*. A bubble is two
-//! arms that share a fork at each of their ends. The steps are these.
+//! arms that share a fork at each of their ends.
 //!
-//! 1. The table that holds a fork describes it to both arms, unless it can tell that they end in different places.
-//! 2. Each arm that hears of the same other arm at both ends decides, by [`PairRules::merged_arm`]. The two see the same
-//!    bubble, so they agree. One leaves the graph. The other takes over its count, is marked as having alleles, and
-//!    tells the flanks.
+//! 1. If both arms of a fork end in one table, it describes itself to that. Only one fork of a bubble does so.
+//! 2. The other fork decides, by [`PairRules::merged_arm`]. One arm is set aside. The other takes over its count, and is marked
+//!    as having alleles.
 //! 3. The unitigs are glued at those junctions and nowhere else. Where a likely error has been left out, it may have
 //!    been a true variant, so its neighbours must still stop at the branch.
 
-use serde::{Deserialize, Serialize};
+use std::ops::Range;
+
+use thresh_dna::Kmer;
 use thresh_exchange::Result;
 use thresh_rules::pairs::{Bubble, PairRules};
 use thresh_rules::{Coverage, sort_key};
 
-use super::reply::{Reply, ReplyRecord};
-use super::unitig_store::UnitigStore;
-use crate::checksum::KmerChecksum;
-use crate::end_record::EndRecord;
-use crate::piece::{self, Piece};
-use crate::record::Compact;
-use crate::shuffle::{Bucket, BucketId, Outbox, Word};
+use super::end::{BASE, ENTERS};
+use super::junction_table::JunctionTable;
+use super::message::{EndId, Verdict};
+use crate::piece::{HAS_ALLELES, SET_ASIDE};
+use crate::shuffle::{Bucket, Outbox, Record, Word};
 
-/// An end of a unitig at a fork.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-struct End {
-    store: BucketId,
-    /// Its number in that store.
-    number: u32,
-    /// The corrected coverage of its unitig.
+/// Describes a fork to the table of its arms' far ends.
+struct Description<const W: usize> {
+    /// Those ends. The first is that of the arm with the lesser k-mer at this fork.
+    far_ends: [EndId; 2],
+    /// That k-mer.
+    least_kmer: Kmer<W>,
+    flank: EndId,
+    /// The corrected coverage of the flank.
     coverage: Coverage,
 }
 
-/// Describes a fork to one of its arms. It usually travels in three words.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-struct Fork {
-    /// The number of this arm's end in its store.
-    number: u32,
-    other_arm: End,
-    /// The first base of the other arm beyond the junction.
-    other_base: u8,
-    flank: End,
+impl<const W: usize> Record<'_> for Description<W> {
+    fn write(&self, out: &mut Vec<Word>) {
+        let ids = [self.far_ends[0], self.far_ends[1], self.flank].map(|id| id.with(0));
+        (ids, self.least_kmer, self.coverage).write(out);
+    }
+
+    fn take(words: &mut &[Word]) -> Self {
+        let (ids, least_kmer, coverage): ([u64; 3], _, _) = Record::take(words);
+        let [one, other, flank] = ids.map(|word| EndId::split(word).0);
+        Self { far_ends: [one, other], least_kmer, flank, coverage }
+    }
 }
 
-/// Describes a junction to both of its arms if it is a fork, unless their other ends are known to be apart.
-pub(super) fn report_fork<const W: usize>(ends: &[EndRecord<W>], rules: &PairRules, outbox: &mut Outbox) -> Result<()> {
-    let [a, b, c] = ends else { return Ok(()) };
-    let (arms, flank) = match (a.enters == b.enters, a.enters == c.enters) {
-        (true, true) => return Ok(()),
-        (true, false) => ([a, b], c),
-        (false, true) => ([a, c], b),
-        (false, false) => ([b, c], a),
-    };
-    if arms[0].far_junction != arms[1].far_junction {
-        return Ok(());
+/// The positions of a fork's ends in its table.
+struct Fork<const W: usize> {
+    junction: Kmer<W>,
+    positions: Range<usize>,
+    arms: [usize; 2],
+    flank: usize,
+}
+
+impl<const W: usize> Fork<W> {
+    /// The forks of a table in order, given the bases of its [branches](JunctionTable::new).
+    fn all<'a>(table: &'a JunctionTable, branches: &'a [Word]) -> impl Iterator<Item = Self> + 'a {
+        let junction_at = |at: usize| (at < table.ends.len()).then(|| table.junction_of(at));
+        let junctions = std::iter::successors(junction_at(0), move |before| junction_at(before.end));
+        junctions.filter(|all| all.len() > 2).zip(Kmer::read_all(branches)).filter_map(|(positions, junction)| {
+            let mut present = table.present(positions.clone());
+            let [Some(a), Some(b), Some(c), None] = [(); 4].map(|()| present.next()) else { return None };
+            let is_beside_a = |at: usize| table.ends[at].has(ENTERS) == table.ends[a].has(ENTERS);
+            let (arms, flank) = match (is_beside_a(b), is_beside_a(c)) {
+                (true, true) => return None,
+                (true, false) => ([a, b], c),
+                (false, true) => ([a, c], b),
+                (false, false) => ([b, c], a),
+            };
+            let ends_in_one_table = table.edge(arms[0]).far.table == table.edge(arms[1]).far.table;
+            ends_in_one_table.then_some(Self { junction, positions, arms, flank })
+        })
     }
-    let describe = |end: &EndRecord<W>| End {
-        store: end.reply_to,
-        number: end.end,
-        coverage: rules.gc_bias.correct_in(end.gc_bin, end.coverage),
-    };
-    for [own, other] in [arms, [arms[1], arms[0]]] {
-        let fork = Fork { number: own.end, other_arm: describe(other), other_base: other.base, flank: describe(flank) };
-        outbox.send(own.reply_to, &Compact(fork))?;
+
+    /// The sort key of the k-mer with which an arm begins here.
+    fn key(&self, table: &JunctionTable, arm: usize, k: usize) -> (u64, Kmer<W>) {
+        let end = &table.ends[arm];
+        let junction = self.junction.replaced_if(end.has(ENTERS), self.junction.reverse_complement(k - 1));
+        sort_key(junction.predecessor(0, k).successor(end.flags & BASE, k))
+    }
+}
+
+fn corrected(table: &JunctionTable, at: usize, rules: &PairRules) -> Coverage {
+    let path = table.edge(at).path;
+    rules.corrected(path.coverage(), path.gc_bases + u64::from(table.ends[at].junction_gc))
+}
+
+/// Describes the forks of a table that may be the first of a bubble.
+pub(super) fn describe<const W: usize>(
+    table: &JunctionTable,
+    branches: &[Word],
+    rules: &PairRules,
+    outbox: &mut Outbox,
+) -> Result<()> {
+    for fork in Fork::<W>::all(table, branches) {
+        let (near, mut far) = (fork.arms.map(|at| table.ends[at].id), fork.arms.map(|at| table.edge(at).far));
+        if near[0].min(near[1]) < far[0].id.min(far[1].id) {
+            let keys = fork.arms.map(|arm| fork.key(table, arm, rules.k));
+            far.rotate_left(usize::from(keys[1] < keys[0]));
+            let description = Description {
+                far_ends: far.map(|end| end.id),
+                least_kmer: keys[0].min(keys[1]).1,
+                flank: table.ends[fork.flank].id,
+                coverage: corrected(table, fork.flank, rules),
+            };
+            outbox.send(far[0].table, &description)?;
+        }
     }
     Ok(())
 }
 
-/// What has become of the arms in one store.
-#[derive(Default)]
-pub(super) struct Decided {
-    /// The number of those that have left the graph.
-    pub merged: u64,
-    /// Their k-mers.
-    pub kmers: KmerChecksum,
-    /// The records of those that stand for both alleles, and that are open at both ends.
-    pub to_glue: Vec<Word>,
-}
-
-/// Takes the arms of the bubbles of alleles out of a store, given the reports of its forks, and tells the flanks to be glued.
+/// Sends the stores the verdicts on the bubbles whose first forks are described. Gives the number of arms that are merged
+/// into others, and of their k-mers.
 pub(super) fn decide<const W: usize>(
-    store: &mut UnitigStore,
-    reports: &Bucket,
+    table: &JunctionTable,
+    branches: &[Word],
+    descriptions: &Bucket,
     rules: &PairRules,
-    outbox: &mut Outbox,
-) -> Result<Decided> {
-    let mut forks = Vec::from_iter(reports.records().map(|Compact::<Fork>(fork)| fork));
-    forks.sort_unstable_by_key(|fork| fork.number);
-    let (k, mut decided) = (rules.k, Decided::default());
-    for of_unitig in forks.chunk_by(|a, b| a.number / 2 == b.number / 2) {
-        let [first, last] = of_unitig else { continue };
-        let (position, other) = (first.number as usize / 2, first.other_arm);
-        let is_itself = (other.store, other.number / 2) == (store.bucket_id, first.number / 2);
-        if is_itself || (last.other_arm.store, last.other_arm.number) != (other.store, other.number ^ 1) {
-            continue;
-        }
-        let piece = store.piece(position);
-        let own = rules.corrected(piece.coverage(k), piece.sequence.gc_bases());
-        let place = usize::from(other_arm_sorts_first::<W>(&piece, [first.other_base, last.other_base], k));
-        let arms = if place == 0 { [own, other.coverage] } else { [other.coverage, own] };
-        let Some(merged) = rules.merged_arm(Bubble { arms, flanks: [first.flank.coverage, last.flank.coverage] })
-        else {
-            continue;
-        };
-        if merged == place {
-            decided.merged += 1;
-            decided.kmers = decided.kmers + KmerChecksum::of::<W>([piece], k);
-        } else {
-            let total_count = PairRules::merged_count(piece.total_count, [own, other.coverage]);
-            piece::with_alleles(&mut decided.to_glue, true, |out| {
-                piece::write(out, [true; 2], total_count, piece.sequence.len(), piece.sequence.words());
-            });
-            for End { store, number, .. } in [first.flank, last.flank] {
-                outbox.send(store, &ReplyRecord { end: number, reply: Reply::Glue })?;
-            }
-        }
-        store.take_out(position);
+    verdicts: &mut Vec<Word>,
+) -> [u64; 2] {
+    let (forks, mut merged_figures) = (Vec::from_iter(Fork::<W>::all(table, branches)), [0; 2]);
+    for first in descriptions.records::<Description<W>>() {
+        let mut arms = first.far_ends.map(|id| table.position_of(id));
+        let fork = forks.get(forks.partition_point(|fork| fork.positions.end <= arms[0]));
+        let Some(fork) = fork.filter(|fork| arms.iter().all(|arm| fork.arms.contains(arm))) else { continue };
+        // The arms are put in the order that their ids would have.
+        let keys = arms.map(|arm| fork.key(table, arm, rules.k));
+        arms.rotate_left(usize::from(keys[1] < keys[0].min(sort_key(first.least_kmer))));
+        let coverages = arms.map(|arm| corrected(table, arm, rules));
+        let flanks = [first.coverage, corrected(table, fork.flank, rules)];
+        let Some(merged) = rules.merged_arm(Bubble { arms: coverages, flanks }) else { continue };
+
+        let (kept, id) = (table.edge(arms[1 - merged]), |at: usize| table.ends[at].id);
+        let total = kept.path.counts.total;
+        let added_count = PairRules::merged_count(total, [coverages[1 - merged], coverages[merged]]) - total;
+        Verdict::mark(id(arms[merged]), SET_ASIDE).write(verdicts);
+        Verdict { end: id(arms[1 - merged]), is_open: true, marks: HAS_ALLELES, added_count }.write(verdicts);
+        [kept.far.id, first.flank, id(fork.flank)].into_iter().for_each(|end| Verdict::open(end).write(verdicts));
+        merged_figures = [merged_figures[0] + 1, merged_figures[1] + coverages[merged].kmers];
     }
-    Ok(decided)
-}
-
-/// Whether the other arm of a bubble will have the lesser id. Its outermost k-mers are this arm's, but for their last bases.
-fn other_arm_sorts_first<const W: usize>(arm: &Piece, other_bases: [u8; 2], k: usize) -> bool {
-    let own = [0, 1].map(|end| arm.inward::<W>(end, k));
-    let other = [0, 1].map(|end| own[end].predecessor(0, k).successor(other_bases[end], k));
-    other.map(sort_key).iter().min() < own.map(sort_key).iter().min()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::SequenceBuf;
-
-    /// That order decides between two arms of equal count.
-    #[test]
-    fn an_arm_tells_from_two_bases_whether_the_other_sorts_first() {
-        const K: usize = 41;
-        let mut rng = fastrand::Rng::with_seed(1);
-        for _ in 0..100 {
-            let mut draw = |len| Vec::from_iter((0..len).map(|_| rng.u8(..4)));
-            let (before, own, after) = (draw(K - 1), draw(5), draw(K - 1));
-            let other = [vec![own[0] ^ 1], draw(7), vec![own[4] ^ 2]].concat();
-            let [own, other] =
-                [own, other].map(|middle| SequenceBuf::from_bases(&[&before[..], &middle, &after].concat()));
-            let [own_record, other_record] = [&own, &other].map(|arm| {
-                let mut record = Vec::new();
-                piece::write_linear::<2>(&mut record, arm.sequence(), 1, K);
-                record
-            });
-            let arm = Piece::read(&own_record);
-            let is_reversed = arm.sequence.mismatches(own.sequence()) > 0;
-            let other_bases =
-                [false, true].map(|is_last| other.sequence().reversed_if(is_reversed ^ is_last).base(K - 1));
-            let key = |record: &[Word]| sort_key(Piece::read(record).sequence.kmer::<2>(0, K));
-            assert_eq!(other_arm_sorts_first::<2>(&arm, other_bases, K), key(&other_record) < key(&own_record));
-        }
-    }
+    merged_figures
 }

@@ -1,138 +1,276 @@
-//! Keeps track of which unitig ends meet at each junction while a graph is cleaned, and tells the unitigs what it finds.
+//! The junctions that one bucket owns while a graph is cleaned, with the ends that meet at each.
 
 use std::borrow::Cow;
+use std::ops::Range;
 
-use thresh_exchange::Result;
-use thresh_pool::Spill;
-use thresh_rules::pairs::PairRules;
-use thresh_rules::{EndKind, Rules};
+use thresh_dna::Kmer;
+use thresh_rules::pairs::DepthSurvey;
+use thresh_rules::{CAUTIOUS_PASSES, Coverage, EndKind, Rules};
 
-use super::alleles::report_fork;
-use super::reply::{Reply, ReplyRecord};
-use crate::end_record::EndRecord;
-use crate::shuffle::{Outbox, Record, Word};
+use super::end::{CYCLE, ENTERS, End, FIRST, GONE};
+use super::message::{Address, Edge, EndId, FarKind, KINDS, Verdict, code_of};
+use super::passage::{Offer, Passage};
+use crate::outbox::sorted_by_hash;
+use crate::piece::{DELETED, SET_ASIDE};
+use crate::shuffle::{Bucket, BucketId, Record, Word};
 
-/// What is to be done at the junctions that have changed.
-#[derive(Clone, Copy)]
-pub(super) enum Purpose<'a> {
-    /// Classify the ends there, and glue nothing. This is used when the graph is already compact. The only junctions
-    /// with one end on either side are then those at which cycles were cut open, and gluing would only cut them there again.
-    ClassifyEnds(&'a Rules),
-    /// Have the unitigs glued wherever there is one end on either side, and classify the ends at the other junctions.
-    Compact(&'a Rules),
-    /// Reply only to the ends at which a unitig looks like an error, but at all junctions, whether they have changed or not.
-    FindLikelyErrors(&'a Rules),
-    /// Describe the forks of bubbles to their arms, likewise at all junctions.
-    FindForks(&'a PairRules),
-}
+const EMPTY_SLOT: u32 = u32::MAX;
 
-impl Purpose<'_> {
-    pub fn is_for_all_junctions(self) -> bool {
-        matches!(self, Self::FindLikelyErrors(_) | Self::FindForks(_))
-    }
-}
-
-/// The unitig ends at the junctions that one bucket owns.
+/// No end is ever added or moved, so a change costs nothing for the ends that it leaves alone.
 #[derive(Default)]
-pub(super) struct JunctionTable<const W: usize> {
-    /// The ends, sorted by junction.
-    ends: Vec<EndRecord<W>>,
+pub(super) struct JunctionTable {
+    id: BucketId,
+    /// The ends of a junction follow one another.
+    pub ends: Vec<End>,
+    /// The edges that are not in the entries of their ends.
+    edges: Vec<Edge>,
+    /// The positions of the ends, in a hash table by their ids.
+    slots: Vec<u32>,
+    /// The positions of the ends whose unitigs some pass would remove. They may have changed since.
+    pub suspects: Vec<u32>,
 }
 
-impl<const W: usize> JunctionTable<W> {
-    /// Applies changes that are sorted by junction, and sends replies for each junction that they affect.
-    ///
-    /// An end is identified by its k-mer. When unitigs have been glued, the two ends of the new unitig therefore
-    /// replace the outer ends of the old ones, whose removal need not be announced.
-    pub fn update(&mut self, changes: &[EndRecord<W>], purpose: Purpose, outbox: &mut Outbox) -> Result<()> {
-        let mut updated = Vec::with_capacity(self.ends.len() + changes.iter().filter(|end| !end.is_removed).count());
-        let mut old = &self.ends[..];
-        for changes in changes.chunk_by(EndRecord::is_at_same_junction) {
-            let junction = changes[0].junction;
-            updated.extend_from_slice(take_while(&mut old, |end| end.junction < junction));
-            let start = updated.len();
-            let is_unchanged =
-                |old: &&EndRecord<W>| changes.iter().all(|new| (new.enters, new.base) != (old.enters, old.base));
-            let before = take_while(&mut old, |end| end.junction == junction);
-            updated.extend(before.iter().filter(is_unchanged));
-            updated.extend(changes.iter().filter(|new| !new.is_removed));
-            match (&updated[start..], purpose) {
-                (both @ [one, other], Purpose::Compact(_)) if one.enters != other.enters => {
-                    both.iter().try_for_each(|end| send(end, Reply::Glue, outbox))?;
-                    updated.truncate(start);
-                }
-                (ends, Purpose::Compact(rules) | Purpose::ClassifyEnds(rules)) => {
-                    classify(ends, before, rules, outbox)?
-                }
-                _ => (),
+/// What a table has to tell others after a change.
+#[derive(Default)]
+pub(super) struct Outcome {
+    pub kinds: Vec<(BucketId, FarKind)>,
+    pub passages: Vec<Passage>,
+    /// Records of [`Verdict`]s.
+    pub verdicts: Vec<Word>,
+}
+
+impl JunctionTable {
+    /// Takes the ends that were [announced](End::announce). Also gives the bases of the junctions with three or more, in order.
+    pub fn new<const W: usize>(id: BucketId, announced: &Bucket) -> (Self, Vec<Word>) {
+        let (mut table, mut branches) = (Self { id, ..Self::default() }, Vec::new());
+        let mut ends = Vec::with_capacity(announced.words() / (super::end::RECORD_WORDS + W));
+        for mut words in announced.slices() {
+            while !words.is_empty() {
+                ends.push(End::take::<W>(&mut words, &mut table.edges));
             }
         }
-        updated.extend_from_slice(old);
-        updated.shrink_to_fit();
-        self.ends = updated;
-        let mut junctions = self.ends.chunk_by(EndRecord::is_at_same_junction);
-        match purpose {
-            Purpose::FindLikelyErrors(rules) => junctions.try_for_each(|ends| report_errors(ends, rules, outbox)),
-            Purpose::FindForks(rules) => junctions.try_for_each(|ends| report_fork(ends, rules, outbox)),
-            Purpose::ClassifyEnds(_) | Purpose::Compact(_) => Ok(()),
+        // The high half of a digest has chosen the table.
+        let keys = (0..).zip(&ends).map(|(at, (_, junction))| junction.digest() << 32 | at).collect();
+        let junction_of = |key: &u64| -> &Kmer<W> { &ends[*key as u32 as usize].1 };
+        table.ends.reserve_exact(ends.len());
+        for alike in sorted_by_hash(keys, |key| key >> 32 << 32).chunk_by_mut(|a, b| a >> 32 == b >> 32) {
+            if alike.iter().any(|key| junction_of(key) != junction_of(&alike[0])) {
+                alike.sort_unstable_by_key(|key| *junction_of(key));
+            }
+            for same in alike.chunk_by(|a, b| junction_of(a) == junction_of(b)) {
+                let first = table.ends.len();
+                table.ends.extend(same.iter().map(|&key| ends[key as u32 as usize].0));
+                table.ends[first].flags |= FIRST;
+                if same.len() > 2 {
+                    junction_of(&same[0]).write(&mut branches);
+                }
+            }
+        }
+        table.slots = vec![EMPTY_SLOT; 2 * table.ends.len()];
+        for at in 0..table.ends.len() {
+            let slot = table.probe(table.ends[at].id, |found| found == EMPTY_SLOT);
+            table.slots[slot] = at as u32;
+        }
+        (table, branches)
+    }
+
+    #[inline]
+    fn probe(&self, id: EndId, is_wanted: impl Fn(u32) -> bool) -> usize {
+        let hash = (u64::from(id.store) << 32 | u64::from(id.number)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        let mut slot = (((hash >> 32) * self.slots.len() as u64) >> 32) as usize;
+        while !is_wanted(self.slots[slot]) {
+            slot = if slot + 1 == self.slots.len() { 0 } else { slot + 1 };
+        }
+        slot
+    }
+
+    /// The position of one of this table's ends.
+    pub fn position_of(&self, id: EndId) -> usize {
+        self.slots[self.probe(id, |at| self.ends[at as usize].id == id)] as usize
+    }
+
+    /// The positions of all ends that have ever been at the junction of one.
+    #[inline]
+    pub fn junction_of(&self, at: usize) -> Range<usize> {
+        let first = self.ends[..=at].iter().rposition(|end| end.has(FIRST)).expect("a junction has a first end");
+        first..at + 1 + self.ends[at + 1..].iter().take_while(|end| !end.has(FIRST)).count()
+    }
+
+    /// Those of them that are still there.
+    #[inline]
+    pub fn present(&self, junction: Range<usize>) -> impl Iterator<Item = usize> + Clone {
+        junction.filter(|&at| !self.ends[at].has(GONE))
+    }
+
+    #[inline]
+    pub fn edge(&self, at: usize) -> Edge {
+        self.ends[at].edge(&self.edges)
+    }
+
+    /// All that the rules ask about the unitig of an end.
+    #[inline]
+    fn facts(&self, at: usize) -> (Coverage, [EndKind; 2]) {
+        (self.edge(at).path.coverage(), self.ends[at].kinds.map(|code| KINDS[usize::from(code)]))
+    }
+
+    /// Judges every junction for the first time.
+    pub fn judge_all(&mut self, rules: &Rules, outcome: &mut Outcome) {
+        let mut at = 0;
+        while at < self.ends.len() {
+            let junction = self.junction_of(at);
+            at = junction.end;
+            self.judge(junction, rules, outcome);
+        }
+    }
+
+    /// Judges the junctions of some ends again.
+    fn judge_changed(&mut self, mut changed: Vec<usize>, rules: &Rules, outcome: &mut Outcome) {
+        changed.sort_unstable();
+        changed.dedup_by_key(|at| self.junction_of(*at).start);
+        changed.into_iter().for_each(|at| self.judge(self.junction_of(at), rules, outcome));
+    }
+
+    /// Makes a passage of a junction, or else classifies its ends.
+    fn judge(&mut self, junction: Range<usize>, rules: &Rules, outcome: &mut Outcome) {
+        let (mut present, mut count) = ([(0, Coverage::default()); 8], 0);
+        for at in self.present(junction) {
+            (present[count], count) = ((at, self.edge(at).path.coverage()), count + 1);
+        }
+        let present = &present[..count];
+        if let &[(one, _), (other, _)] = present
+            && self.ends[one].has(ENTERS) != self.ends[other].has(ENTERS)
+        {
+            let ends = [one, other].map(|at| Address { table: self.id, id: self.ends[at].id });
+            ends.iter().for_each(|end| Verdict::open(end.id).write(&mut outcome.verdicts));
+            // A unitig that closes a cycle by itself keeps its ends. Gluing only cuts it open at the right place.
+            if self.edge(one).far != ends[1] {
+                [one, other].into_iter().for_each(|at| self.ends[at].flags |= GONE);
+                return outcome.passages.push(Passage::new(ends, [one, other].map(|at| self.edge(at))));
+            }
+        }
+        for &(at, coverage) in present {
+            let end = &self.ends[at];
+            let is_dead_end = !present.iter().any(|other| end.faces(&self.ends[other.0]));
+            let beside = present.iter().filter(|other| self.ends[other.0].has(ENTERS) == end.has(ENTERS));
+            let code = code_of(rules.end_kind(coverage, is_dead_end, beside.map(|other| other.1)));
+            if std::mem::replace(&mut self.ends[at].kinds[0], code) != code {
+                let far = self.edge(at).far;
+                outcome.kinds.push((far.table, FarKind(far.id, code)));
+                self.check(at, rules);
+            }
+        }
+    }
+
+    /// Lists an end as a suspect if it has become one. What a cautious pass removes, a later one would too.
+    fn check(&mut self, at: usize, rules: &Rules) {
+        let (unitig, ends) = self.facts(at);
+        if !self.ends[at].has(GONE) && rules.is_artifact(unitig, ends, CAUTIOUS_PASSES) {
+            self.suspects.push(at as u32);
+        }
+    }
+
+    /// Takes what other junctions have sent in one step.
+    pub fn receive(&mut self, kinds: &Bucket, mut offers: Vec<Offer>, rules: &Rules, outcome: &mut Outcome) {
+        for FarKind(id, code) in kinds.records() {
+            let at = self.position_of(id);
+            self.ends[at].kinds[1] = code;
+            self.check(at, rules);
+        }
+        offers.sort_by_key(|offer| offer.round);
+        let mut changed = Vec::new();
+        for Offer { to, side, is_cycle, .. } in offers {
+            let at = self.position_of(to.id);
+            let (before, end) = (self.edge(at).path, &mut self.ends[at]);
+            if is_cycle {
+                (end.flags, end.kinds) = (end.flags | CYCLE, [0; 2]);
+                end.set_edge(side.edge, &mut self.edges);
+            } else if !end.has(GONE) {
+                // The new far end forgets the kinds too.
+                end.kinds = [0; 2];
+                end.set_edge(Edge { path: before + side.edge.path, ..side.edge }, &mut self.edges);
+                changed.push(at);
+            }
+        }
+        self.judge_changed(changed, rules, outcome);
+    }
+
+    /// Removes the ends of the unitigs that are artifacts in this pass, and gives their number. The tables of their far ends
+    /// know the same, and do so too.
+    pub fn remove_artifacts(&mut self, rules: &Rules, pass: usize, outcome: &mut Outcome) -> usize {
+        let mut removed = Vec::new();
+        for at in std::mem::take(&mut self.suspects).into_iter().map(|at| at as usize) {
+            let (unitig, ends) = self.facts(at);
+            if self.ends[at].has(GONE) {
+                continue;
+            } else if rules.is_artifact(unitig, ends, pass) {
+                self.remove(at, rules, outcome);
+                removed.push(at);
+            } else {
+                self.check(at, rules);
+            }
+        }
+        let count = removed.len();
+        self.judge_changed(removed, rules, outcome);
+        count
+    }
+
+    /// Removes the ends of the unitigs that are [left out](Rules::is_left_out), and judges nothing again.
+    pub fn filter(&mut self, rules: &Rules, min_len: Option<usize>, outcome: &mut Outcome) {
+        for at in 0..self.ends.len() {
+            let (unitig, ends) = self.facts(at);
+            if self.ends[at].flags & (GONE | CYCLE) != GONE && rules.is_left_out(unitig, ends, min_len) {
+                self.remove(at, rules, outcome);
+            }
+        }
+    }
+
+    fn remove(&mut self, at: usize, rules: &Rules, outcome: &mut Outcome) {
+        if self.stands_for_unitig(at) {
+            let (unitig, ends) = self.facts(at);
+            let mark = if rules.is_trusted(unitig, ends) { SET_ASIDE } else { DELETED };
+            Verdict::mark(self.ends[at].id, mark).write(&mut outcome.verdicts);
+        }
+        self.ends[at].flags = self.ends[at].flags & !CYCLE | GONE;
+    }
+
+    /// This holds for exactly one end of each unitig in the graph.
+    #[inline]
+    fn stands_for_unitig(&self, at: usize) -> bool {
+        let end = &self.ends[at];
+        end.has(CYCLE) || !end.has(GONE) && end.id < self.edge(at).far.id
+    }
+
+    /// Adds the unitigs that this table's ends stand for.
+    pub fn survey(&self, k: usize, survey: &mut DepthSurvey) {
+        for at in (0..self.ends.len()).filter(|&at| self.stands_for_unitig(at)) {
+            let (end, Edge { path, far }) = (&self.ends[at], self.edge(at));
+            let leads_back = |other: usize| self.ends[other].id == far.id && end.faces(&self.ends[other]);
+            if end.has(CYCLE) || far.table == self.id && self.junction_of(at).any(leads_back) {
+                survey.add_loop(path.coverage(), path.gc_bases, k);
+            } else {
+                survey.add(path.coverage(), path.gc_bases + u64::from(end.junction_gc), k);
+            }
         }
     }
 }
 
-impl<const W: usize> Spill for JunctionTable<W> {
+/// On disk, the ends and the slots come first as they are in memory. The rest is encoded, and followed by the number of ends.
+impl thresh_pool::Spill for JunctionTable {
     fn heap_bytes(&self) -> usize {
-        self.ends.capacity() * size_of::<EndRecord<W>>()
+        let edges = self.edges.capacity() * size_of::<Edge>();
+        self.ends.heap_bytes() + self.slots.heap_bytes() + self.suspects.heap_bytes() + edges
     }
 
     fn to_bytes(&self) -> Cow<'_, [u8]> {
-        let mut words = Vec::with_capacity(self.ends.len() * EndRecord::<W>::WORDS);
-        self.ends.iter().for_each(|end| end.write(&mut words));
-        words.into_flattened().into()
+        let rest = postcard::to_stdvec(&(self.id, &self.edges, &self.suspects)).expect("plain data can be encoded");
+        [&self.ends.to_bytes()[..], &self.slots.to_bytes(), &rest, &self.ends.len().to_le_bytes()].concat().into()
     }
 
     fn from_bytes(bytes: &[u8]) -> Self {
-        let mut ends = Vec::with_capacity(bytes.len() / size_of::<Word>() / EndRecord::<W>::WORDS);
-        ends.extend(EndRecord::<W>::read_all(bytes.as_chunks().0));
-        Self { ends }
+        let count = usize::from_le_bytes(*bytes.last_chunk().expect("a table ends with a number"));
+        let (ends, rest) = bytes.split_at(count * size_of::<End>());
+        let (slots, rest) = rest.split_at(2 * count * size_of::<u32>());
+        let (id, edges, suspects) = postcard::from_bytes(rest).expect("this process encoded it");
+        Self { id, ends: Vec::from_bytes(ends), edges, slots: Vec::from_bytes(slots), suspects }
     }
-}
-
-/// Tells the ends at one junction what kind they are, given also the ends that were there `before`. A unitig that is too
-/// deep for an ordinary error is told only of the kinds that can remove it, and when they no longer hold.
-fn classify<const W: usize>(
-    ends: &[EndRecord<W>],
-    before: &[EndRecord<W>],
-    rules: &Rules,
-    outbox: &mut Outbox,
-) -> Result<()> {
-    let kind = |end: &EndRecord<W>, all| {
-        let branches = rules.continued(end.branches(all), end.neighbours(all).map(|it| it.coverage));
-        rules.end_kind(end.coverage, end.is_dead_end(all), branches)
-    };
-    for end in ends {
-        let now = kind(end, ends);
-        let can_remove = now < EndKind::WeakBranch;
-        let was_faint = || before.contains(end) && kind(end, before) < EndKind::WeakBranch;
-        if can_remove || rules.could_be_error(end.coverage) || was_faint() {
-            send(end, Reply::Kind(now), outbox)?;
-        }
-    }
-    Ok(())
-}
-
-fn report_errors<const W: usize>(ends: &[EndRecord<W>], rules: &Rules, outbox: &mut Outbox) -> Result<()> {
-    ends.iter()
-        .filter(|end| rules.is_likely_error(end.coverage, end.is_dead_end(ends), end.branches(ends)))
-        .try_for_each(|end| send(end, Reply::LikelyError, outbox))
-}
-
-fn send<const W: usize>(to: &EndRecord<W>, reply: Reply, outbox: &mut Outbox) -> Result<()> {
-    outbox.send(to.reply_to, &ReplyRecord { end: to.end, reply })
-}
-
-/// Splits off the leading items that are wanted.
-fn take_while<'a, T>(items: &mut &'a [T], wanted: impl Fn(&T) -> bool) -> &'a [T] {
-    let (taken, rest) = items.split_at(items.iter().take_while(|item| wanted(item)).count());
-    *items = rest;
-    taken
 }

@@ -5,7 +5,7 @@
 
 use thresh_exchange::{Result, Team};
 use thresh_rules::Options;
-use thresh_rules::format::{GFA_HEADER, Link, Names, SequenceHeader};
+use thresh_rules::format::{GFA_HEADER, Link, Names, SequenceHeader, lower};
 
 use super::list::Contig;
 use super::sorted::Contigs;
@@ -44,7 +44,8 @@ impl<'a> Text<'a> {
                 while let Some(((_, name), contig)) = paths.next_if(|&((last, _), _)| last == unitig.id) {
                     letters.clear();
                     contig.sequence.write_letters(&mut letters);
-                    contig.header(name, k).write_path(out, &names, &letters, &Vec::from_iter(contig.visits()));
+                    lower(&mut letters, 0, contig.lower_case());
+                    contig.header(name).write_path(out, &names, &letters, &Vec::from_iter(contig.visits()));
                 }
             }
             Ok(())
@@ -61,6 +62,7 @@ fn deliver_paths(team: &Team, graph: &UnitigGraph, contigs: &Contigs) -> Result<
     inbox.into_lists(team)
 }
 
+/// A contig that long reads have cut may visit none. Its path then refers to no other line, and follows the first unitig.
 fn last_unitig(contig: &Contig) -> u64 {
-    contig.visits().map(|visit| visit.unitig).max().expect("a contig visits a unitig")
+    contig.visits().map(|visit| visit.unitig).max().unwrap_or(0)
 }

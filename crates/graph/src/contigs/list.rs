@@ -1,8 +1,10 @@
 //! A contig's record, and the lists in which contigs wait to be sorted.
 
+use std::ops::Range;
+
 use thresh_dna::{mix, with_width};
 use thresh_exchange::{Result, Team};
-use thresh_rules::alternates::Origin;
+use thresh_rules::alternates::{KEY_BASES, Origin};
 use thresh_rules::format::{SequenceHeader, Visit};
 use thresh_rules::sort_key;
 
@@ -15,20 +17,24 @@ use crate::storage::RecordList;
 pub struct Contig<'a> {
     /// Its bases.
     pub sequence: Sequence<'a>,
+    /// The length of the k-mers that it is a path of. An alternate may be of an earlier round than the contigs.
+    pub k: usize,
     /// The sum of the counts of its k-mers.
     pub total_count: u64,
     /// Whether it is a whole circle.
     pub is_circular: bool,
     /// The records of its [`visits`](Self::visits).
     visits: &'a [Word],
+    /// Those of its stretches in [`lower_case`](Self::lower_case).
+    lower_case: &'a [Word],
     /// What the first and the last end of an alternate face, as far as that is known.
     pub(super) origins: [Option<Origin>; 2],
 }
 
 impl<'a> Contig<'a> {
     /// A contig of which nothing is known but its bases and counts.
-    pub(super) fn bare(sequence: Sequence<'a>, total_count: u64) -> Self {
-        Self { sequence, total_count, is_circular: false, visits: &[], origins: [None; 2] }
+    pub(super) fn bare(sequence: Sequence<'a>, k: usize, total_count: u64) -> Self {
+        Self { sequence, k, total_count, is_circular: false, visits: &[], lower_case: &[], origins: [None; 2] }
     }
 
     /// The unitigs that it holds whole and was joined from, from its first base to its last.
@@ -36,33 +42,44 @@ impl<'a> Contig<'a> {
         Visit::read_all(self.visits)
     }
 
-    pub(super) fn header(&self, name: u64, k: usize) -> SequenceHeader {
-        SequenceHeader { name, len: self.sequence.len() as u64, total_count: self.total_count, k }
+    /// The stretches that no short read supports.
+    pub fn lower_case(&self) -> impl Iterator<Item = Range<usize>> + use<'a> {
+        Range::read_all(self.lower_case)
+    }
+
+    pub(super) fn header(&self, name: u64) -> SequenceHeader {
+        SequenceHeader { name, len: self.sequence.len() as u64, total_count: self.total_count, k: self.k }
     }
 
     /// A hash of all that is in its record.
     pub(super) fn checksum(&self) -> u64 {
         let origins = self.origins.iter().flatten().flat_map(|origin| [origin.end.number(), origin.gap as u64]);
-        let visits = self.visits.iter().copied().map(u64::from_le_bytes);
-        let rest = [self.total_count, self.is_circular.into()].into_iter().chain(origins).chain(visits);
+        let visits = self.visits.iter().chain(self.lower_case).copied().map(u64::from_le_bytes);
+        let rest = [self.k as u64, self.total_count, self.is_circular.into()].into_iter().chain(origins).chain(visits);
         rest.fold(self.sequence.checksum(), |state, word| mix(state ^ word).wrapping_add(1))
     }
 }
 
 impl<'a> Record<'a> for Contig<'a> {
     fn write(&self, out: &mut Vec<Word>) {
-        let flags = [self.is_circular, self.origins[0].is_some(), self.origins[1].is_some()];
+        let flags =
+            [self.is_circular, self.origins[0].is_some(), self.origins[1].is_some(), !self.lower_case.is_empty()];
         let head = flags.iter().rfold(self.visits.len() as u64, |word, &flag| word << 1 | u64::from(flag));
-        (head, self.total_count, self.sequence).write(out);
+        (head << 8 | self.k as u64, self.total_count, self.sequence).write(out);
         out.extend_from_slice(self.visits);
         self.origins.iter().flatten().for_each(|origin| origin.write(out));
+        if !self.lower_case.is_empty() {
+            self.lower_case.write(out);
+        }
     }
 
     fn take(words: &mut &'a [Word]) -> Self {
         let (head, total_count, sequence): (u64, _, _) = Record::take(words);
-        let visits = take_words(words, head as usize >> 3);
+        let (k, head) = (head as u8 as usize, head >> 8);
+        let visits = take_words(words, head as usize >> 4);
         let origins = [2, 4].map(|bit| (head & bit != 0).then(|| Origin::take(words)));
-        Self { sequence, total_count, is_circular: head & 1 != 0, visits, origins }
+        let lower_case = if head & 8 != 0 { Record::take(words) } else { &[][..] };
+        Self { sequence, k, total_count, is_circular: head & 1 != 0, visits, lower_case, origins }
     }
 }
 
@@ -76,6 +93,18 @@ impl Record<'_> for Visit {
         let [strand, place] = Record::take(words);
         let (start, len) = ((place >> 32) as usize, place as u32 as usize);
         Self { start, len, unitig: strand / 2, is_reversed: strand % 2 == 1 }
+    }
+}
+
+/// A stretch of a contig.
+impl Record<'_> for Range<usize> {
+    fn write(&self, out: &mut Vec<Word>) {
+        ((self.start << 32 | self.end) as u64).write(out);
+    }
+
+    fn take(words: &mut &[Word]) -> Self {
+        let word = u64::take(words);
+        (word >> 32) as usize..word as u32 as usize
     }
 }
 
@@ -95,7 +124,16 @@ pub struct ContigList {
     k: usize,
     records: Vec<Word>,
     checksum: u64,
-    shortest: usize,
+    sizes: ListSizes,
+}
+
+/// How much a search of a list has to send.
+#[derive(Default)]
+pub(super) struct ListSizes {
+    pub kmers: u64,
+    /// Those of them that are in [visits](Contig::visits).
+    pub visited_kmers: u64,
+    pub any_without_visits: bool,
 }
 
 /// A [`ContigList`] that is complete, and that may have been spilled to disk.
@@ -103,37 +141,58 @@ pub struct StoredContigs {
     pub(super) records: RecordList,
     /// The sum of the checksums of the contigs, as they were added.
     pub(super) checksum: u64,
-    /// The length of the shortest.
-    pub(super) shortest: usize,
+    pub(super) sizes: ListSizes,
 }
 
 impl ContigList {
     /// Makes an empty list for paths of k-mers of length `k`.
     pub fn new(k: usize) -> Self {
-        Self { k, records: Vec::new(), checksum: 0, shortest: usize::MAX }
+        Self { k, records: Vec::new(), checksum: 0, sizes: ListSizes::default() }
     }
 
     /// Adds a contig of at least k bases, on either strand, with the unitigs that it visits from its first base on.
     pub fn push(&mut self, sequence: Sequence, total_count: u64, visits: &[Visit], is_circular: bool) {
-        let (reverse, mut words) = (self.is_other_strand_canonical(sequence), Vec::with_capacity(2 * visits.len()));
+        self.push_with_case(sequence, total_count, visits, is_circular, &[]);
+    }
+
+    /// The same for a contig that has some stretches in lower case.
+    pub fn push_with_case(
+        &mut self,
+        sequence: Sequence,
+        total_count: u64,
+        visits: &[Visit],
+        is_circular: bool,
+        lower_case: &[Range<usize>],
+    ) {
+        let (reverse, mut words) =
+            (self.is_other_strand_canonical(sequence, self.k), Vec::with_capacity(2 * visits.len()));
         if reverse {
             visits.iter().rev().for_each(|visit| visit.on_other_strand(sequence.len()).write(&mut words));
         } else {
             visits.iter().for_each(|visit| visit.write(&mut words));
         }
-        self.add(Contig { is_circular, visits: &words, ..Contig::bare(sequence.reversed_if(reverse), total_count) });
+        let whole = Visit { start: 0, len: sequence.len(), unitig: 0, is_reversed: reverse };
+        lower_case.iter().for_each(|stretch| whole.place_of(stretch.clone()).write(&mut words));
+        let (visits, lower_case) = words.split_at(words.len() - lower_case.len());
+        self.add(Contig {
+            is_circular,
+            visits,
+            lower_case,
+            ..Contig::bare(sequence.reversed_if(reverse), self.k, total_count)
+        });
     }
 
     /// Adds an alternate of at least k bases, on either strand, with what its first and its last end face.
     pub fn push_alternate(&mut self, sequence: Sequence, total_count: u64, mut origins: [Option<Origin>; 2]) {
-        let reverse = self.is_other_strand_canonical(sequence);
+        let reverse = self.is_other_strand_canonical(sequence, KEY_BASES);
         origins.rotate_left(reverse.into());
-        self.add(Contig { origins, ..Contig::bare(sequence.reversed_if(reverse), total_count) });
+        self.add(Contig { origins, ..Contig::bare(sequence.reversed_if(reverse), self.k, total_count) });
     }
 
-    fn is_other_strand_canonical(&self, sequence: Sequence) -> bool {
-        let (k, other) = (self.k, sequence.reversed_if(true));
-        assert!(sequence.len() >= k, "a contig holds at least one k-mer");
+    /// The strands are compared by their first `k` bases.
+    fn is_other_strand_canonical(&self, sequence: Sequence, k: usize) -> bool {
+        let other = sequence.reversed_if(true);
+        assert!(sequence.len() >= self.k, "a contig holds at least one k-mer");
         let by_first_kmer = with_width!(k, W => sort_key::<W>(other.kmer(0, k)).cmp(&sort_key(sequence.kmer(0, k))));
         // Both strands begin with the same k-mer if the contig begins and ends in an inverted repeat.
         by_first_kmer.then_with(|| other.bases().cmp(sequence.bases())).is_lt()
@@ -141,13 +200,15 @@ impl ContigList {
 
     fn add(&mut self, contig: Contig) {
         self.checksum = self.checksum.wrapping_add(contig.checksum());
-        self.shortest = self.shortest.min(contig.sequence.len());
+        self.sizes.kmers += (contig.sequence.len() + 1 - self.k) as u64;
+        self.sizes.visited_kmers += contig.visits().map(|visit| (visit.len + 1 - self.k) as u64).sum::<u64>();
+        self.sizes.any_without_visits |= contig.visits.is_empty();
         contig.write(&mut self.records);
     }
 
     /// Hands the list to the node's pool of memory. Each task should do this with its own list before it ends.
     pub fn store(self, team: &Team) -> Result<StoredContigs> {
-        let Self { records, checksum, shortest, .. } = self;
-        Ok(StoredContigs { records: RecordList::new(records, team.pool())?, checksum, shortest })
+        let Self { records, checksum, sizes, .. } = self;
+        Ok(StoredContigs { records: RecordList::new(records, team.pool())?, checksum, sizes })
     }
 }

@@ -7,19 +7,24 @@
 mod gfa;
 mod held;
 mod list;
+mod matching;
+mod missing;
 mod order;
 mod places;
+mod runs;
+mod search;
 mod sorted;
 mod text;
 
-use thresh_dna::with_width;
 use thresh_exchange::{Result, Team};
+use thresh_rules::alternates::KEY_BASES;
 use thresh_rules::format::Visit;
 
 pub use self::list::{Contig, ContigList, StoredContigs};
 use self::sorted::Chunks;
 pub use self::sorted::Contigs;
 pub use self::text::Text;
+use crate::checksum::KmerChecksum;
 use crate::graph::UnitigGraph;
 
 /// One node's share of all sequences that are written.
@@ -36,6 +41,8 @@ pub struct Sequences {
     pub listed: u64,
     /// The checksum of those that were read back after sorting, or left out. It must equal `listed`.
     pub accounted_for: u64,
+    /// The k-mers of the graph and of its kept unitigs that the sequences were found to have, on all nodes.
+    pub kmers: KmerChecksum,
 }
 
 impl Sequences {
@@ -43,49 +50,62 @@ impl Sequences {
     pub fn plain_unitigs(graph: &UnitigGraph) -> Self {
         let chunks = Chunks::Unitigs(graph.unitigs.clone());
         let contigs = Contigs { k: graph.k(), names: graph.ids().clone(), chunks };
-        Self { contigs, alternates: None, scaffolds: None, alternate_bases: 0, listed: 0, accounted_for: 0 }
+        let kmers = KmerChecksum::default();
+        Self { contigs, alternates: None, scaffolds: None, alternate_bases: 0, listed: 0, accounted_for: 0, kmers }
     }
 
-    /// Takes each unitig of a graph as a contig, and each of its minor variants as an alternate. No unitig can hold another.
+    /// Takes each unitig of a graph as a contig, and the kept k-mers that those lack as alternates. No unitig can hold another.
     pub fn of_unitigs(team: &Team, graph: &UnitigGraph) -> Result<Self> {
-        let lists = team.map(graph.buckets(), |bucket| {
+        Self::sort(team, graph, [Self::list_unitigs(team, graph)?, Vec::new()], false)
+    }
+
+    /// Lists this node's unitigs as contigs.
+    pub fn list_unitigs(team: &Team, graph: &UnitigGraph) -> Result<Vec<StoredContigs>> {
+        team.map(graph.buckets(), |bucket| {
             let mut list = ContigList::new(graph.k());
             for unitig in graph.bucket(bucket)?.iter() {
                 let whole = Visit { start: 0, len: unitig.sequence.len(), unitig: unitig.id, is_reversed: false };
                 list.push(unitig.sequence, unitig.total_count, &[whole], unitig.is_circle(graph.k()));
             }
-            Ok((list.store(team)?, Vec::new()))
-        })?;
-        Self::sort(team, graph.k(), [lists, graph.variants(team)?.into_iter().map(|list| (list, Vec::new())).collect()])
+            list.store(team)
+        })
     }
 
     /// Takes the contigs and the alternates in the lists of all nodes, except those that a longer contig holds.
+    /// The k-mers of the graph and of its kept unitigs that they lack become further alternates.
+    ///
+    /// No unitig may be visited twice, and no alternate may have a k-mer of a visited one.
     pub fn of_lists(
         team: &Team,
-        k: usize,
+        graph: &UnitigGraph,
         contigs: Vec<StoredContigs>,
         alternates: Vec<StoredContigs>,
     ) -> Result<Self> {
-        let mut held = with_width!(k, W => held::find::<W>(team, k, &contigs, &alternates))?.into_iter();
-        Self::sort(team, k, [contigs, alternates].map(|lists| lists.into_iter().zip(&mut held).collect()))
+        Self::sort(team, graph, [contigs, alternates], true)
     }
 
     /// Sorts the scaffolds in the lists of all nodes, and adds them to the checksums.
     pub fn add_scaffolds(&mut self, team: &Team, lists: Vec<StoredContigs>) -> Result<()> {
         let (k, lists) = (self.contigs.k, lists.into_iter().map(|list| (list, Vec::new())).collect());
-        let [sorted] = with_width!(k, W => order::sort::<W, 1>(team, k, [lists]))?;
+        let ([sorted], _) = order::sort(team, k, [k], [lists], KmerChecksum::default())?;
         self.listed = self.listed.wrapping_add(sorted.listed);
         self.accounted_for = self.accounted_for.wrapping_add(sorted.accounted_for);
         self.scaffolds = Some(sorted.contigs);
         Ok(())
     }
 
-    fn sort(team: &Team, k: usize, lists: [order::Lists; 2]) -> Result<Self> {
-        let [contigs, alternates] = with_width!(k, W => order::sort::<W, 2>(team, k, lists))?;
+    fn sort(team: &Team, graph: &UnitigGraph, lists: [Vec<StoredContigs>; 2], may_be_held: bool) -> Result<Self> {
+        let [contigs, mut alternates] = lists;
+        let (kmers, held) = search::search(team, graph, &contigs, &mut alternates, may_be_held)?;
+        let mut held = held.into_iter();
+        let lists = [contigs, alternates]
+            .map(|lists| lists.into_iter().map(|list| (list, held.next().unwrap_or_default())).collect());
+        let ([contigs, alternates], kmers) = order::sort(team, graph.k(), [graph.k(), KEY_BASES], lists, kmers)?;
         Ok(Self {
             contigs: contigs.contigs,
             alternates: Some(alternates.contigs),
             scaffolds: None,
+            kmers,
             alternate_bases: alternates.bases,
             listed: contigs.listed.wrapping_add(alternates.listed),
             accounted_for: contigs.accounted_for.wrapping_add(alternates.accounted_for),

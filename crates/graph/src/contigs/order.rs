@@ -8,13 +8,15 @@ use std::cmp::{Ordering, Reverse};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+use thresh_dna::with_width;
 use thresh_exchange::{Result, Team};
 use thresh_rules::sort_key;
 
 use super::list::{Contig, StoredContigs};
 use super::sorted::{Chunks, Contigs};
+use crate::checksum::KmerChecksum;
 use crate::ids::IdRanges;
-use crate::shuffle::{BucketLayout, Record, RecordList, all_to_all};
+use crate::shuffle::{BucketLayout, Channel, Inbox, Record, RecordList, together};
 use crate::sorted::bucket_hash;
 
 /// Each length below this is a class of its own. Very many contigs can have one such length, as alleles do.
@@ -104,21 +106,31 @@ struct Summary {
     accounted_for: u64,
 }
 
-/// Sorts the sequences of all nodes, each kind by itself. The kinds share the reductions before and after.
-pub(super) fn sort<const W: usize, const KINDS: usize>(
+/// Sorts the sequences of all nodes, each kind by itself, in the same three steps. Each has so many `key_bases`, by which
+/// sequences of one length are ordered. The nodes' checksums of `kmers` are added up on the way.
+pub(super) fn sort<const KINDS: usize>(
     team: &Team,
     k: usize,
+    key_bases: [usize; KINDS],
     kinds: [Lists; KINDS],
-) -> Result<[Sorted; KINDS]> {
+    kmers: KmerChecksum,
+) -> Result<([Sorted; KINDS], KmerChecksum)> {
+    let (histograms, mut checksums) = (Histogram::of_team(team, &kinds)?, Vec::new());
+    let layouts: [_; KINDS] = std::array::from_fn(|kind| BucketLayout::for_words(team, histograms[kind].words()));
+    let (inboxes, [kmers, checksum]) = together(team, layouts, |channels| {
+        for (kind, (lists, key)) in kinds.into_iter().zip(key_bases).enumerate() {
+            checksums.push(with_width!(key, W => send::<W>(key, lists, &histograms[kind], &channels[kind]))?);
+        }
+        Ok([kmers.kmers, kmers.checksum])
+    })?;
     let (mut ranges, mut summaries) = (Vec::new(), Vec::new());
-    for (histogram, lists) in Histogram::of_team(team, &kinds)?.into_iter().zip(kinds) {
-        let layout = BucketLayout::for_words(team, histogram.words());
-        let (chunks, summary) = sort_kind::<W>(team, k, lists, &histogram, layout)?;
-        ranges.push((layout, Chunks::Listed(chunks, histogram.words())));
+    for (kind, (inbox, key)) in inboxes.into_iter().zip(key_bases).enumerate() {
+        let (chunks, summary) = with_width!(key, W => sort_buckets::<W>(team, key, inbox, checksums[kind]))?;
+        ranges.push((layouts[kind], Chunks::Listed(chunks, histograms[kind].words())));
         summaries.push(summary);
     }
     let (summaries, mut ranges) = (team.all_gather(summaries)?, ranges.into_iter());
-    Ok(std::array::from_fn(|kind| {
+    let sorted = std::array::from_fn(|kind| {
         let ((layout, chunks), all) =
             (ranges.next().expect("each kind was sorted"), summaries.iter().map(|it| &it[kind]));
         let names = IdRanges::new(team, layout, all.clone().flat_map(|it| it.counts.iter().copied()));
@@ -129,19 +141,14 @@ pub(super) fn sort<const W: usize, const KINDS: usize>(
             listed: sum(|it| it.listed),
             accounted_for: sum(|it| it.accounted_for),
         }
-    }))
+    });
+    Ok((sorted, KmerChecksum { kmers, checksum }))
 }
 
-/// Gives the records of each of this node's buckets.
-fn sort_kind<const W: usize>(
-    team: &Team,
-    k: usize,
-    lists: Lists,
-    histogram: &Histogram,
-    layout: BucketLayout,
-) -> Result<(Vec<RecordList>, Summary)> {
+/// Gives the checksum of all sequences in the lists, and that of those that are left out.
+fn send<const W: usize>(k: usize, lists: Lists, histogram: &Histogram, channel: &Channel) -> Result<[u64; 2]> {
     let listed = lists.iter().map(|(list, _)| list.checksum).fold(0, u64::wrapping_add);
-    let (left_out, inbox) = all_to_all(team, layout, lists, |(list, held), outbox| {
+    let left_out = channel.map(lists, |(list, held), outbox| {
         let mut left_out = 0_u64;
         for (index, contig) in Contig::read_all(&list.records.read()?).enumerate() {
             if held.binary_search(&index).is_ok() {
@@ -153,7 +160,16 @@ fn sort_kind<const W: usize>(
         }
         Ok(left_out)
     })?;
+    Ok([listed, left_out.into_iter().fold(0, u64::wrapping_add)])
+}
 
+/// Gives the records of each of this node's buckets.
+fn sort_buckets<const W: usize>(
+    team: &Team,
+    k: usize,
+    inbox: Inbox,
+    [listed, left_out]: [u64; 2],
+) -> Result<(Vec<RecordList>, Summary)> {
     let buckets = inbox.map(team, |bucket| {
         let key = |contig: Contig| (Reverse(contig.sequence.len()), sort_key::<W>(contig.sequence.kmer(0, k)));
         let mut contigs: Vec<_> = bucket.records().map(|contig| (key(contig), contig)).collect();
@@ -171,7 +187,7 @@ fn sort_kind<const W: usize>(
         counts: buckets.iter().map(|bucket| bucket.1).collect(),
         bases: buckets.iter().map(|bucket| bucket.2).sum(),
         listed,
-        accounted_for: buckets.iter().map(|bucket| bucket.3).chain(left_out).fold(0, u64::wrapping_add),
+        accounted_for: buckets.iter().map(|bucket| bucket.3).fold(left_out, u64::wrapping_add),
     };
     Ok((buckets.into_iter().map(|bucket| bucket.0).collect(), summary))
 }

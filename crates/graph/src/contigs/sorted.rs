@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
-use thresh_exchange::Result;
+use thresh_exchange::{Result, Team};
 
-use super::list::Contig;
+use super::list::{Contig, StoredContigs};
+use super::order;
 use crate::graph::UnitigBucket;
 use crate::ids::IdRanges;
 use crate::shuffle::{Record, RecordList};
@@ -25,7 +26,14 @@ pub(super) enum Chunks {
 }
 
 impl Contigs {
-    /// The length of the k-mers that the contigs are paths of.
+    /// Sorts and names the contigs in the lists of all nodes, for a stage that goes on to make others of them.
+    pub fn sorted(team: &Team, k: usize, lists: Vec<StoredContigs>) -> Result<Self> {
+        let lists = lists.into_iter().map(|list| (list, Vec::new())).collect();
+        let ([sorted], _) = order::sort(team, k, [k], [lists], Default::default())?;
+        Ok(sorted.contigs)
+    }
+
+    /// The k of the last round.
     pub fn k(&self) -> usize {
         self.k
     }
@@ -55,7 +63,7 @@ impl Contigs {
         match &self.chunks {
             Chunks::Unitigs(unitigs) => UnitigBucket::load(unitigs, chunk)?
                 .iter()
-                .try_for_each(|unitig| visit(unitig.id, Contig::bare(unitig.sequence, unitig.total_count))),
+                .try_for_each(|unitig| visit(unitig.id, Contig::bare(unitig.sequence, self.k, unitig.total_count))),
             Chunks::Listed(lists, _) => {
                 (self.names.of_local_bucket(chunk).zip(Contig::read_all(&lists[chunk].read()?)))
                     .try_for_each(|(name, contig)| visit(name, contig))

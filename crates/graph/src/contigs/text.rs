@@ -9,13 +9,12 @@ use thresh_dna::Spectrum;
 use thresh_exchange::{Result, Team};
 use thresh_rules::Options;
 use thresh_rules::agp::{AGP_HEADER, ScaffoldWriter};
-use thresh_rules::format::Names;
+use thresh_rules::format::{Names, lower};
 use thresh_rules::table::{DepthScale, Row, TABLE_HEADER};
 
 use super::list::Contig;
 use super::places::Places;
 use super::sorted::Contigs;
-use crate::sequence::Sequence;
 
 /// The most letters of one sequence that are held as text.
 const LETTERS_AT_ONCE: usize = 1 << 20;
@@ -72,15 +71,15 @@ impl<'a> Text<'a> {
 
     /// The text of `contigs.fa`. No other node is involved.
     pub fn of_contigs(team: &Team, contigs: &'a Contigs, options: &Options) -> Result<Self> {
-        let (names, k) = (Names::of_contigs(options), contigs.k());
+        let names = Names::of_contigs(options);
         let sizes = team.map((0..contigs.chunks()).collect(), |chunk| {
             let mut bytes = 0;
-            contigs.for_each(chunk, |name, contig| bytes += contig.header(name, k).fasta_bytes(&names)).map(|()| bytes)
+            contigs.for_each(chunk, |name, contig| bytes += contig.header(name).fasta_bytes(&names)).map(|()| bytes)
         })?;
         let write_piece = move |chunk, out: &mut Vec<u8>, flush: &mut Flush| {
             contigs.try_for_each(chunk, |name, contig| {
-                contig.header(name, k).write_fasta_header(out, &names);
-                write_line(contig.sequence, &[], out, flush)
+                contig.header(name).write_fasta_header(out, &names);
+                write_line(contig, &[], out, flush)
             })
         };
         Ok(Self { sizes, write_piece: Box::new(write_piece) })
@@ -94,7 +93,7 @@ impl<'a> Text<'a> {
             let place_of = places.of_chunk(chunk)?;
             alternates.for_each(chunk, |name, alternate| {
                 let place = place_of(name, alternate.origins);
-                alternate.header(name, alternates.k()).write_alternate_header(out, &names, place, &contig_names);
+                alternate.header(name).write_alternate_header(out, &names, place, &contig_names);
                 alternate.sequence.write_letters(out);
                 out.push(b'\n');
             })
@@ -107,7 +106,7 @@ impl<'a> Text<'a> {
         let fasta = Self::measured_in_steps(team, scaffolds.chunks(), move |chunk, out, flush| {
             scaffolds.try_for_each(chunk, |name, scaffold| {
                 let gaps = writer.write_fasta_header(out, name, &Vec::from_iter(scaffold.visits()));
-                write_line(scaffold.sequence, &gaps, out, flush)
+                write_line(scaffold, &gaps, out, flush)
             })
         })?;
         let writer = ScaffoldWriter::new(options);
@@ -123,7 +122,7 @@ impl<'a> Text<'a> {
     /// The text of `contigs.tsv`.
     pub fn of_table(team: &Team, contigs: &'a Contigs, scale: DepthScale, options: &Options) -> Result<Self> {
         let row = |name, contig: Contig| Row {
-            header: contig.header(name, contigs.k()),
+            header: contig.header(name),
             gc_bases: contig.sequence.gc_bases(),
             is_circular: contig.is_circular,
         };
@@ -165,7 +164,8 @@ fn write_in_steps(
 }
 
 /// Appends the line of a sequence's letters, with N in its gaps.
-fn write_line(sequence: Sequence, gaps: &[Range<usize>], out: &mut Vec<u8>, flush: &mut Flush) -> Result<()> {
+fn write_line(contig: Contig, gaps: &[Range<usize>], out: &mut Vec<u8>, flush: &mut Flush) -> Result<()> {
+    let sequence = contig.sequence;
     for start in (0..sequence.len()).step_by(LETTERS_AT_ONCE) {
         let (end, first) = (sequence.len().min(start + LETTERS_AT_ONCE), out.len());
         if end - start == sequence.len() {
@@ -173,6 +173,7 @@ fn write_line(sequence: Sequence, gaps: &[Range<usize>], out: &mut Vec<u8>, flus
         } else {
             sequence.part(start..end).sequence().write_letters(out);
         }
+        lower(&mut out[first..], start, contig.lower_case());
         for gap in gaps.iter().filter(|gap| gap.start < end && start < gap.end) {
             out[first..][gap.start.max(start) - start..gap.end.min(end) - start].fill(b'N');
         }
@@ -203,7 +204,13 @@ mod tests {
             found.extend_from_slice(step);
             Ok(())
         };
-        write_in_steps(&|_, out, flush| write_line(sequence, &gaps, out, flush), 0, &mut Vec::new(), take).unwrap();
+        write_in_steps(
+            &|_, out, flush| write_line(Contig::bare(sequence, 31, 0), &gaps, out, flush),
+            0,
+            &mut Vec::new(),
+            take,
+        )
+        .unwrap();
         assert!(found == expected);
     }
 }

@@ -72,7 +72,14 @@ fn spell<const W: usize>(run: &Leg<W>, k: usize, out: &mut Vec<Solid<W>>) {
         if kmer != forward {
             foreign.reverse();
         }
-        out.push(Solid { kmer, count: step.count(), foreign, owned: !foreign[0], carried: false });
+        out.push(Solid {
+            kmer,
+            count: step.count(),
+            strand_excess: step.count() as u32,
+            foreign,
+            owned: !foreign[0],
+            carried: false,
+        });
         junction = forward.suffix();
     }
 }
@@ -85,6 +92,6 @@ fn write_owned_part<const W: usize>(piece: &Piece, k: usize, out: &mut Vec<Word>
     });
     let part = piece.sequence.part(front..piece.sequence.len() - back);
     if part.sequence().len() >= k {
-        piece::write_linear::<W>(out, part.sequence(), piece.total_count, k);
+        piece::write_linear::<W>(out, part.sequence(), piece.counts, k);
     }
 }

@@ -58,7 +58,7 @@ pub(super) struct Leg<const W: usize> {
 impl<const W: usize> Leg<W> {
     /// Sends it to the node that holds its partition. All legs for one partition go to the same bucket.
     pub fn send(&self, table: &dyn KmerTable<W>, outbox: &mut Outbox) -> Result<()> {
-        outbox.send_further(table.holder_of(self.partition), mix(self.partition), self)
+        outbox.send_to_node(table.holder_of(self.partition), mix(self.partition), self)
     }
 }
 

@@ -4,7 +4,7 @@
 //! junction, takes all the steps that it can there, and is sent on. All walks move at once, with one exchange for each
 //! such hop, and a partition is opened once in each hop for all the walks that are in it. In a deep repeat, whose
 //! junctions the table spreads over many partitions, every step is a hop. So there can be dozens of hops, but few walks
-//! last that long, and the later exchanges are light.
+//! last that long, and those go on without barriers.
 //!
 //! A partition has all solid k-mers at its junctions, so its fragments show its dead ends, and the walks need not wait
 //! for the unitigs. They travel in the exchanges that glue the fragments.
@@ -111,18 +111,22 @@ impl<'a, const W: usize> Walks<'a, W> {
 }
 
 impl<const W: usize> Companion for Walks<'_, W> {
+    fn buckets(&self) -> usize {
+        self.runs.count()
+    }
+
     fn begin(&self, group: usize, outbox: &mut Outbox) -> Result<()> {
         let start =
             |first| Leg { kind: Kind::Walk, partition: self.table.partition_of(first), first, steps: Vec::new() };
         self.hop(dead_ends(self.groups[group], self.rules.k)?.into_iter().map(start).collect(), outbox)
     }
 
-    fn advance(&self, position: usize, arrived: &Bucket, outbox: &mut Outbox) -> Result<()> {
+    fn advance(&self, arrived: &Bucket, outbox: &mut Outbox) -> Result<()> {
         let (mut walks, mut runs) = (Vec::new(), Vec::new());
         for leg in arrived.records::<Leg<W>>() {
             if leg.kind == Kind::Walk { walks.push(leg) } else { leg.write(&mut runs) }
         }
-        self.runs.append(position, &runs)?;
+        self.runs.append(arrived.index, &runs)?;
         self.hop(walks, outbox)
     }
 }

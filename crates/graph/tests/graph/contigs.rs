@@ -1,13 +1,14 @@
 //! Tests that rescue, cleaning and the filter give the reference's contigs, however the work is spread.
 
 use fastrand::Rng;
-use thresh_dna::{Kmer, LETTERS, Spectrum, mix, with_width};
+use thresh_dna::{Kmer, LETTERS, mix, with_width};
 use thresh_graph::Changes;
 use thresh_reference::Reads;
 use thresh_rules::{Options, RoundSpec, Rules};
 
 use crate::hostile::{KS, hostile_read, random_letters};
-use crate::toy::{self, Assembly, Layout, Table};
+use crate::naive::reverse_complement;
+use crate::toy::{self, Assembly, Layout};
 
 /// Reads of uneven depth with errors, so that there are gaps to bridge and tips and bubbles to remove.
 pub fn sequence(rng: &mut Rng, genome: &[Vec<u8>], k: usize) -> Vec<Vec<u8>> {
@@ -22,7 +23,7 @@ pub fn sequence(rng: &mut Rng, genome: &[Vec<u8>], k: usize) -> Vec<Vec<u8>> {
                 read[at] = LETTERS[rng.usize(..4)];
                 reads.extend(rng.bool().then(|| read.clone()));
             }
-            reads.push(read);
+            reads.push(if rng.bool() { reverse_complement(&read) } else { read });
         }
     }
     reads
@@ -32,35 +33,50 @@ fn round<const W: usize>(
     reads: &[Vec<u8>],
     options: &Options,
     spec: RoundSpec,
-    previous: &[u8],
+    previous: &[Vec<u8>],
     layout: Layout,
 ) -> Assembly {
     let k = spec.k;
     let kmer = |letters| Kmer::<W>::from_letters(letters).unwrap().canonical(k);
-    let mut table = Table::<W>::new();
-    reads.iter().flat_map(|read| read.windows(k)).for_each(|letters| table.entry(kmer(letters)).or_default().0 += 1);
-    let mut spectrum = Spectrum::default();
-    table.values().for_each(|&(count, _)| spectrum.add(count, 1));
-    let carried = previous.split(|&byte| byte == b'\n').skip(1).step_by(2).flat_map(|contig| contig.windows(k));
+    let (mut table, spectrum) = toy::count::<W>(reads, k);
+    let carried = previous.iter().flat_map(|contig| contig.windows(k));
     carried.for_each(|letters| table.entry(kmer(letters)).or_default().1 = true);
-    toy::assemble_clean(&table, &Rules::of_round(options, spec, &spectrum), options.ks.last() == Some(&k), layout)
+    toy::assemble_clean(
+        &table,
+        &Rules::of_round(spec, &spectrum),
+        (options.ks.last() == Some(&k)).then_some(options.min_contig_len),
+        layout,
+    )
 }
 
 /// Compares the files with those of the reference, and returns what the last round changed.
 fn check(reads: &[Vec<u8>], options: &Options, layout: Layout) -> Changes {
-    let (mut files, mut changes) = ([Vec::new(), Vec::new()], Changes::default());
-    for spec in thresh_reference::series(&Reads::from_letters(reads), options).without_pairs {
-        Assembly { files, changes, .. } = with_width!(spec.k, W => round::<W>(reads, options, spec, &files[0], layout));
-    }
+    let (mut files, mut changes, mut carried) = (<[Vec<u8>; 3]>::default(), Changes::default(), Vec::new());
     let expected = thresh_reference::assemble(&Reads::from_letters(reads), options);
-    for (actual, expected) in files.iter().zip([expected.contigs, expected.gfa.unwrap()]) {
+    for spec in expected.rounds.iter().map(|round| round.spec) {
+        Assembly { files, changes, carried, .. } =
+            with_width!(spec.k, W => round::<W>(reads, options, spec, &carried, layout));
+    }
+    // What an earlier round has set aside is not carried here.
+    let alternates = expected.alternates.filter(|_| options.ks.len() == 1);
+    for (actual, expected) in files.iter().zip([expected.contigs, expected.gfa.unwrap()].into_iter().chain(alternates))
+    {
         assert_eq!(str::from_utf8(actual), str::from_utf8(&expected), "{options:?}, {layout:?}");
     }
     changes
 }
 
 pub fn options(ks: &[usize], min_count: Option<u64>, min_contig_len: usize) -> Options {
-    Options { ks: ks.to_vec(), min_count, unitigs: false, min_contig_len, gfa: true, trim: false, ..Options::DEFAULT }
+    Options {
+        ks: ks.to_vec(),
+        min_count,
+        unitigs: false,
+        min_contig_len,
+        gfa: true,
+        trim: false,
+        single: true,
+        ..Options::DEFAULT
+    }
 }
 
 #[test]
@@ -113,12 +129,13 @@ fn junctions_with_one_fingerprint_are_told_apart() {
 }
 
 #[test]
-fn a_variant_is_left_out_only_if_errors_in_the_deeper_branch_explain_it() {
+fn a_variant_is_deleted_only_if_errors_in_the_deeper_branch_explain_it() {
     let mut rng = Rng::with_seed(1);
     let (repeat, singletons) = (random_letters(&mut rng, 200), random_letters(&mut rng, 10_000));
     let mut variant = repeat[70..131].to_vec();
     variant[30] = if variant[30] == b'A' { b'C' } else { b'A' };
-    let mut reads = [vec![repeat; 1_000], vec![variant; 3]].concat();
+    let both_strands = |read: Vec<u8>, times| [vec![reverse_complement(&read); times], vec![read; times]].concat();
+    let mut reads = [both_strands(repeat, 500), both_strands(variant, 2)].concat();
     let (options, layout) = (options(&[31], Some(2), 0), Layout { partitions: 5, nodes: 3, threads: 1, seed: 1 });
     assert_eq!(check(&reads, &options, layout).removed.kmers, 0);
     reads.push(singletons);

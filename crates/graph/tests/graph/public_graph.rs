@@ -1,28 +1,25 @@
 //! Tests what later stages rely on: ids, links, flags, and sending records to a unitig.
 
 use fastrand::Rng;
-use thresh_dna::{Kmer, Spectrum, with_width};
+use thresh_dna::with_width;
 use thresh_exchange::Team;
 use thresh_graph::shuffle::all_to_all;
-use thresh_graph::{Filter, Sequence, UnitigEnd, UnitigGraph};
+use thresh_graph::{Sequence, UnitigEnd, UnitigGraph};
 use thresh_reference::{End, Reads};
 use thresh_rules::Rules;
 
 use crate::contigs::{options, sequence};
 use crate::hostile::{KS, hostile_read, random_letters};
-use crate::toy::{self, Layout, Table};
+use crate::toy::{self, Layout};
 
-/// Compares every unitig of the cleaned graph with the reference's. Returns how many were flagged as likely errors.
+/// Compares every unitig of the cleaned graph with the reference's. Returns how many were left out as likely errors.
 fn check<const W: usize>(reads: &[Vec<u8>], k: usize, layout: Layout) -> usize {
     let options = options(&[k], Some(2), 2 * k);
-    let (expected, expected_rules) = thresh_reference::cleaned_graph(&Reads::from_letters(reads), &options, k);
-    let (expected_links, expected_flags) = (expected.links(), expected.flags(&expected_rules));
+    let (whole, expected_rules) = thresh_reference::cleaned_graph(&Reads::from_letters(reads), &options, k);
+    let expected = whole.clone().filtered(&expected_rules, None);
+    let expected_links = expected.links();
 
-    let (mut table, mut spectrum) = (Table::<W>::new(), Spectrum::default());
-    for letters in reads.iter().flat_map(|read| read.windows(k)) {
-        table.entry(Kmer::from_letters(letters).unwrap().canonical(k)).or_default().0 += 1;
-    }
-    table.values().for_each(|&(count, _)| spectrum.add(count, 1));
+    let (table, spectrum) = toy::count::<W>(reads, k);
     let rules = Rules::new(&options, k, &spectrum);
 
     let saved = toy::with_cleaned_graph(&table, &rules, None, layout, |team, graph| {
@@ -52,13 +49,12 @@ fn check<const W: usize>(reads: &[Vec<u8>], k: usize, layout: Layout) -> usize {
     });
 
     // Without a least length, the filter leaves out just the likely errors.
-    for min_len in [0, rules.min_contig_len] {
-        let whole = thresh_reference::UnitigGraph { k, unitigs: expected.unitigs.clone(), variants: Vec::new() };
-        let filtered = whole.without_flagged(&Rules { min_contig_len: min_len, ..expected_rules }, false);
+    for min_len in [0, options.min_contig_len] {
+        let filtered = whole.clone().filtered(&expected_rules, Some(min_len));
         let inspect = |team: &Team, graph| assert_same_unitigs(team, &graph, &filtered);
-        toy::with_cleaned_graph(&table, &rules, Some(Filter { min_len, has_pairs: false }), layout, inspect);
+        toy::with_cleaned_graph(&table, &rules, Some(min_len), layout, inspect);
     }
-    expected_flags.iter().filter(|flags| flags.is_likely_error).count()
+    whole.unitigs.len() - expected.unitigs.len()
 }
 
 fn local_bucket(graph: &UnitigGraph, id: u64) -> usize {
@@ -122,7 +118,7 @@ fn hostile_graphs_have_the_ids_links_and_flags_of_the_reference() {
         let layout = Layout { partitions: 5, nodes: [1, 3, 8][rng.usize(..3)], threads: rng.usize(1..=2), seed };
         likely_errors += with_width!(k, W => check::<W>(&sequence(&mut rng, &genome, k), k, layout));
     }
-    assert!(likely_errors > 20, "only {likely_errors} unitigs were flagged as likely errors");
+    assert!(likely_errors > 20, "only {likely_errors} unitigs were left out as likely errors");
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use fastrand::Rng;
 use thresh_dna::base_of;
 use thresh_exchange::Team;
-use thresh_graph::{ContigList, SequenceBuf, Sequences, StoredContigs, Text};
+use thresh_graph::{ContigList, Sequence, SequenceBuf, Sequences, StoredContigs, Text, UnitigGraph};
 use thresh_reference::Contig;
 use thresh_rules::{LEAST_HELD_KMERS, Options};
 
@@ -20,14 +20,26 @@ fn contig(rng: &mut Rng, letters: &[u8]) -> Contig {
 
 /// Deals the contigs out to two lists on each node.
 fn lists(team: &Team, k: usize, contigs: &[Contig]) -> Vec<StoredContigs> {
+    deal(team, k, contigs, |list, sequence, count| list.push(sequence, count, &[], false))
+}
+
+fn alternate_lists(team: &Team, k: usize, alternates: &[Contig]) -> Vec<StoredContigs> {
+    deal(team, k, alternates, |list, sequence, count| list.push_alternate(sequence, count, [None; 2]))
+}
+
+fn deal(team: &Team, k: usize, contigs: &[Contig], push: fn(&mut ContigList, Sequence, u64)) -> Vec<StoredContigs> {
     let lists = [0, 1].map(|number| {
         let mut list = ContigList::new(k);
         for contig in contigs.iter().skip(2 * team.rank() + number).step_by(2 * team.size()) {
-            list.push(SequenceBuf::from_iter(contig.bases.iter().copied()).sequence(), contig.total_count, &[], false);
+            push(&mut list, SequenceBuf::from_iter(contig.bases.iter().copied()).sequence(), contig.total_count);
         }
         list.store(team).unwrap()
     });
     lists.into()
+}
+
+fn empty_graph(team: &Team, k: usize) -> UnitigGraph {
+    UnitigGraph::restore(team, k, 0, |_| unreachable!()).unwrap()
 }
 
 /// Checks that teams write what the reference writes. Gives those sequences, and the bytes of each of eight nodes.
@@ -37,7 +49,7 @@ fn check(k: usize, contigs: &[Contig]) -> (Vec<String>, Vec<usize>) {
     let (expected, mut shares) = (String::from_utf8(expected.contigs_fasta(&Options::DEFAULT)).unwrap(), Vec::new());
     for (nodes, pool_bytes) in [(1, u64::MAX), (3, 64 << 10), (8, u64::MAX)] {
         let texts = Team::run_with_pools(nodes, 2, pool_bytes, |team| {
-            let sorted = Sequences::of_lists(team, k, lists(team, k, contigs), Vec::new()).unwrap();
+            let sorted = Sequences::of_lists(team, &empty_graph(team, k), lists(team, k, contigs), Vec::new()).unwrap();
             assert_eq!(sorted.accounted_for, sorted.listed);
             Text::of_contigs(team, &sorted.contigs, &Options::DEFAULT).unwrap().to_vec().unwrap()
         });
@@ -127,12 +139,20 @@ fn an_alternate_that_a_contig_holds_is_left_out_however_short_it_is() {
         }
         .sorted();
         let left = Team::run_with_pools(3, 2, 64 << 10, |team| {
-            let sorted = Sequences::of_lists(team, k, lists(team, k, &contigs), lists(team, k, &alternates)).unwrap();
+            let sorted = Sequences::of_lists(
+                team,
+                &empty_graph(team, k),
+                lists(team, k, &contigs),
+                alternate_lists(team, k, &alternates),
+            )
+            .unwrap();
             assert_eq!(sorted.accounted_for, sorted.listed);
-            Text::of_contigs(team, &sorted.alternates.unwrap(), options).unwrap().to_vec().unwrap()
+            Text::of_alternates(team, &sorted.alternates.unwrap(), &sorted.contigs, options).unwrap().to_vec().unwrap()
         });
-        let expected = thresh_reference::Sequences { contigs: expected.alternates.clone(), ..expected };
-        assert!(left.concat() == expected.contigs_fasta(options) && 10 * expected.contigs.len() < 9 * all, "k = {k}");
+        assert!(
+            left.concat() == expected.alternates_fasta(options) && 10 * expected.alternates.len() < 9 * all,
+            "k = {k}"
+        );
     }
 }
 

@@ -4,13 +4,13 @@
 use std::collections::BTreeMap;
 use std::io;
 
-use thresh_dna::{Kmer, Solid, mix};
+use thresh_dna::{Kmer, LETTERS, Solid, Spectrum, mix};
 use thresh_exchange::Team;
 use thresh_graph::{
-    Changes, Compactor, Filter, Fragments, KmerChecksum, KmerTable, Lookup, Sequences, Text, UnitigGraph, Unitigs,
-    clean, join, link,
+    Changes, Compactor, Fragments, KmerChecksum, KmerTable, Lookup, Sequences, Text, UnitigGraph, Unitigs, clean, join,
+    link,
 };
-use thresh_rules::{JunctionCounts, Options, Rules};
+use thresh_rules::{Carrying, JunctionCounts, Options, Rules};
 
 /// How the work is spread.
 #[derive(Clone, Copy, Debug)]
@@ -26,22 +26,44 @@ impl Layout {
         mix(junction.canonical(k - 1).digest() ^ self.seed) as usize % self.partitions
     }
 
-    fn partition<const W: usize>(self, kmers: &[(Kmer<W>, u64)], k: usize) -> Vec<Vec<Solid<W>>> {
+    fn partition<const W: usize>(
+        self,
+        kmers: &[(Kmer<W>, u64)],
+        k: usize,
+        table: Option<&Table<W>>,
+    ) -> Vec<Vec<Solid<W>>> {
         let mut partitions = vec![Vec::new(); self.partitions];
         for &(kmer, count) in kmers {
             let owners = [kmer.prefix(k - 1), kmer.suffix()].map(|junction| self.partition_of(junction, k));
             let owner = owners[(mix(kmer.digest() ^ self.seed) & 1) as usize];
             for &partition in &owners[..if owners[0] == owners[1] { 1 } else { 2 }] {
                 let foreign = owners.map(|other| other != partition);
-                partitions[partition].push(Solid { kmer, count, foreign, owned: partition == owner, carried: false });
+                partitions[partition].push(Solid {
+                    kmer,
+                    count,
+                    strand_excess: table.map_or(0, |table| table[&kmer].2.unsigned_abs()),
+                    foreign,
+                    owned: partition == owner,
+                    carried: table.is_some_and(|table| table[&kmer].1),
+                });
             }
         }
         partitions
     }
 }
 
-/// The count of each canonical k-mer, and whether it is carried.
-pub type Table<const W: usize> = BTreeMap<Kmer<W>, (u64, bool)>;
+/// The count of each canonical k-mer, whether it is carried, and its reads on one strand less those on the other.
+pub type Table<const W: usize> = BTreeMap<Kmer<W>, (u64, bool, i32)>;
+
+pub fn count<const W: usize>(reads: &[Vec<u8>], k: usize) -> (Table<W>, Spectrum) {
+    let (mut table, mut spectrum) = (Table::<W>::new(), Spectrum::default());
+    for kmer in reads.iter().flat_map(|read| read.windows(k)).map(|letters| Kmer::from_letters(letters).unwrap()) {
+        let entry = table.entry(kmer.canonical(k)).or_default();
+        (entry.0, entry.2) = (entry.0 + 1, entry.2 + if kmer == kmer.canonical(k) { 1 } else { -1 });
+    }
+    table.values().for_each(|entry| spectrum.add(entry.0, 1));
+    (table, spectrum)
+}
 
 /// One node's view of a table. It panics if it is asked what only another node would know.
 struct NodeTable<'a, const W: usize> {
@@ -78,12 +100,14 @@ impl<const W: usize> KmerTable<W> for NodeTable<'_, W> {
 }
 
 pub struct Assembly {
-    /// `contigs.fa` and `graph.gfa`.
-    pub files: [Vec<u8>; 2],
+    /// `contigs.fa`, `graph.gfa` and `alternates.fa`.
+    pub files: [Vec<u8>; 3],
     pub join_rounds: u32,
     /// The number of contigs on each node.
     pub shares: Vec<usize>,
     pub changes: Changes,
+    /// The letters of the unitigs that a further round would take up.
+    pub carried: Vec<Vec<u8>>,
 }
 
 /// The unitigs of distinct canonical k-mers.
@@ -91,11 +115,15 @@ pub fn assemble<const W: usize>(kmers: &[(Kmer<W>, u64)], k: usize, layout: Layo
     run(kmers, k, layout, None, |team, unitigs| (unitigs.into_graph::<W>(team).unwrap(), Changes::default()))
 }
 
-/// Cleans the graph of one round. If it is the `last`, it is also filtered, and what that drops counts as removed.
-pub fn assemble_clean<const W: usize>(table: &Table<W>, rules: &Rules, last: bool, layout: Layout) -> Assembly {
-    let filter = last.then_some(Filter { min_len: rules.min_contig_len, has_pairs: false });
+/// Cleans the graph of one round. The last has a `min_len`.
+pub fn assemble_clean<const W: usize>(
+    table: &Table<W>,
+    rules: &Rules,
+    min_len: Option<usize>,
+    layout: Layout,
+) -> Assembly {
     run(&graph_kmers(table, rules), rules.k, layout, Some((table, rules)), |team, unitigs| {
-        clean::<W>(team, unitigs, rules, filter).unwrap().finish().unwrap()
+        clean::<W>(team, unitigs, rules, min_len).unwrap().finish().unwrap()
     })
 }
 
@@ -103,18 +131,18 @@ pub fn assemble_clean<const W: usize>(table: &Table<W>, rules: &Rules, last: boo
 pub fn with_cleaned_graph<const W: usize, T: Send>(
     table: &Table<W>,
     rules: &Rules,
-    filter: Option<Filter>,
+    min_len: Option<usize>,
     layout: Layout,
     inspect: impl Fn(&Team, UnitigGraph) -> T + Sync,
 ) -> Vec<T> {
     with_graph(&graph_kmers(table, rules), rules.k, layout, Some((table, rules)), |team, unitigs, _| {
-        inspect(team, clean::<W>(team, unitigs, rules, filter).unwrap().finish().unwrap().0)
+        inspect(team, clean::<W>(team, unitigs, rules, min_len).unwrap().finish().unwrap().0)
     })
 }
 
 fn graph_kmers<const W: usize>(table: &Table<W>, rules: &Rules) -> Vec<(Kmer<W>, u64)> {
-    let in_graph = table.iter().filter(|(_, (count, carried))| *count >= rules.min_count || *carried);
-    in_graph.map(|(&kmer, &(count, _))| (kmer, count)).collect()
+    let in_graph = table.iter().filter(|(_, (count, carried, _))| *count >= rules.min_count || *carried);
+    in_graph.map(|(&kmer, &(count, ..))| (kmer, count)).collect()
 }
 
 /// Builds the graph of distinct canonical k-mers, and calls `next` on each node with its share and the rounds of gluing.
@@ -125,13 +153,16 @@ fn with_graph<const W: usize, T: Send>(
     rescue: Option<(&Table<W>, &Rules)>,
     next: impl Fn(&Team, Unitigs, u32) -> T + Sync,
 ) -> Vec<T> {
-    let partitions = layout.partition(kmers, k);
+    let partitions = layout.partition(kmers, k, rescue.map(|(table, _)| table));
 
     // One seed in three gives the nodes no memory at all, so that everything spills, and another gives them little.
     let pool_bytes = [u64::MAX, 0, 20_000][layout.seed as usize % 3];
     Team::run_with_pools(layout.nodes, layout.threads, pool_bytes, |team| {
         if layout.seed % 2 == 1 {
             team.set_shares(&[32, 5, 20, 1].repeat(team.size())[..team.size()]);
+        }
+        if let Some(&bytes) = [0, 500, 5000].get(layout.seed as usize % 5) {
+            team.set_most_gathered_bytes(bytes);
         }
         let (shards, mut compactor) = (3 * team.size(), Compactor::<W>::new(k));
         let compact = |shard: usize| {
@@ -161,13 +192,28 @@ fn run<const W: usize>(
     let with_paths = rescue.is_some();
     let nodes = with_graph(kmers, k, layout, rescue, |team, unitigs, join_rounds| {
         let (graph, changes) = refine(team, unitigs);
+        let mut carried = Vec::new();
+        for chunk in graph.chunks() {
+            carried.extend(
+                chunk
+                    .read()
+                    .unwrap()
+                    .carried_on(Carrying { k, next_k: k, cleans: true })
+                    .map(|it| it.bases().map(|base| LETTERS[usize::from(base)]).collect()),
+            );
+        }
         let sequences =
             if with_paths { Sequences::of_unitigs(team, &graph).unwrap() } else { Sequences::plain_unitigs(&graph) };
         assert_eq!(sequences.accounted_for, sequences.listed);
         let (contigs, options) = (&sequences.contigs, &Options { unitigs: !with_paths, ..Options::DEFAULT });
         let texts = [Text::of_contigs(team, contigs, options), Text::of_graph(team, &graph, contigs, options)];
-        let files = texts.map(|text| text.unwrap().to_vec().unwrap());
-        (files, graph.kmer_checksum(team).unwrap(), changes, join_rounds, contigs.names().local().count())
+        let [fasta, gfa] = texts.map(|text| text.unwrap().to_vec().unwrap());
+        let alternates =
+            sequences.alternates.as_ref().map(|it| Text::of_alternates(team, it, contigs, options).unwrap());
+        let files = [fasta, gfa, alternates.map_or(Vec::new(), |text| text.to_vec().unwrap())];
+        let all = team.all_reduce(graph.kmer_checksum(team).unwrap(), |a, b| a + b).unwrap();
+        assert!(!with_paths || sequences.kmers == all);
+        (files, graph.kmer_checksum(team).unwrap(), changes, join_rounds, contigs.names().local().count(), carried)
     });
 
     let changes = nodes.iter().fold(Changes::default(), |sum, node| sum + node.2);
@@ -175,9 +221,10 @@ fn run<const W: usize>(
     let after: KmerChecksum = nodes.iter().map(|node| node.1).sum();
     assert_eq!(before + changes.rescued, after + changes.removed);
     Assembly {
-        files: [0, 1].map(|file| nodes.iter().flat_map(|node| node.0[file].clone()).collect()),
+        files: [0, 1, 2].map(|file| nodes.iter().flat_map(|node| node.0[file].clone()).collect()),
         join_rounds: nodes[0].3,
         shares: nodes.iter().map(|node| node.4).collect(),
         changes,
+        carried: nodes.into_iter().flat_map(|node| node.5).collect(),
     }
 }

@@ -9,14 +9,14 @@
 use std::hint::select_unpredictable;
 
 use thresh_dna::Instructions;
-use thresh_graph::Sequence;
 use thresh_graph::shuffle::Word;
+use thresh_graph::{Sequence, SequenceBuf};
 use thresh_rules::pairs::consensus::{
     CONTEXT, Call, Caller, Consensus, MOST_MISMATCHES, MOST_READS, ReadCounts, SEED, Stop, is_periodic, may_place,
 };
-use thresh_rules::pairs::{LONGEST_READ, Library};
+use thresh_rules::pairs::{Inserts, LONGEST_READ};
 
-use super::anchors::Extension;
+use super::extensions::Extension;
 use super::pileup::{PackedConsensus, Pileup};
 use super::read::Read;
 
@@ -27,7 +27,7 @@ const _: () = assert!(LONGEST_READ / SEED <= SEEDS_PER_MATE);
 
 /// One thread's memory for extending ends. The reads of all of them have one lifetime.
 pub(crate) struct Extender<'a> {
-    library: &'a Library,
+    inserts: &'a Inserts,
     /// The reads of the end that are used, and a hash table of their places by signature.
     reads: Vec<Read<'a>>,
     by_signature: Vec<u32>,
@@ -112,14 +112,14 @@ impl Seeds {
 }
 
 impl<'a> Extender<'a> {
-    pub fn new(library: &'a Library) -> Self {
+    pub fn new(inserts: &'a Inserts) -> Self {
         let seeds = Box::new(Seeds { first: 1, end: 1, slots: [0; _], next: [0; _], tried: [0; _] });
         let (reads, by_signature, overhangs, mates, consensus, pileup, voters) = Default::default();
-        Self { library, reads, by_signature, overhangs, mates, consensus, end: 0, pileup, voters, seeds }
+        Self { inserts, reads, by_signature, overhangs, mates, consensus, end: 0, pileup, voters, seeds }
     }
 
     /// Extends an anchor that is given on the strand that runs out through the end.
-    pub fn extend(&mut self, anchor: Sequence, reads: &[Read<'a>], caller: Caller) -> Extension {
+    pub fn extend(&mut self, anchor: Sequence, reads: &[Read<'a>], caller: Caller) -> Extension<SequenceBuf> {
         self.choose_reads(reads, caller);
         let by_all = self.vote(anchor, caller);
         if by_all.stop != Stop::Repeat {
@@ -171,7 +171,7 @@ impl<'a> Extender<'a> {
     }
 
     #[inline(never)]
-    fn vote(&mut self, anchor: Sequence, caller: Caller) -> Extension {
+    fn vote(&mut self, anchor: Sequence, caller: Caller) -> Extension<SequenceBuf> {
         Instructions::best().run(
             #[inline(always)]
             || self.call_bases(anchor, caller),
@@ -179,10 +179,10 @@ impl<'a> Extender<'a> {
     }
 
     #[inline(always)]
-    fn call_bases(&mut self, anchor: Sequence, caller: Caller) -> Extension {
+    fn call_bases(&mut self, anchor: Sequence, caller: Caller) -> Extension<SequenceBuf> {
         self.begin(anchor);
         let (end, mut first_contested, mut stop) = (self.end, None, Stop::OutOfReads);
-        let (mut reach, limit) = (caller.reach(end), end + self.library.longest as usize);
+        let (mut reach, limit) = (caller.reach(end), end + self.inserts.longest as usize);
         // The first seed ends before this position, and lacks its last base.
         let (mut position, mut seed) = (SEED - 1, (self.consensus.window(0) as u32) << 2);
 
@@ -231,14 +231,14 @@ impl<'a> Extender<'a> {
         let (kept, stop) = reach.kept(stop);
         let uncontested = first_contested.unwrap_or(kept) - end;
         let counts = ReadCounts { overhangs: self.overhangs.len() as u8, mates: self.mates.len() as u8 };
-        Extension { bases: self.consensus.part(end..kept), uncontested, stop, counts }
+        Extension { bases: self.consensus.part(end..kept), uncontested, stop, counts, is_later: false }
     }
 
     /// Starts the consensus with the end of the anchor, places the overhangs, and lists the seeds of the mates.
     #[inline(always)]
     fn begin(&mut self, anchor: Sequence) {
         self.end = anchor.len().min(CONTEXT);
-        let (end, positions) = (self.end, self.end + self.library.longest as usize);
+        let (end, positions) = (self.end, self.end + self.inserts.longest as usize);
         self.consensus.clear(positions);
         for at in (anchor.len() - end..anchor.len()).step_by(32) {
             self.consensus.append(anchor.window(at as isize), (anchor.len() - at).min(32));
@@ -294,7 +294,7 @@ impl<'a> Extender<'a> {
     #[inline(always)]
     fn try_to_place(&mut self, read: Read<'a>, start: i32) -> bool {
         let (len, insert_start) = (read.header.len() as i32, read.header.insert_start().expect("it is a mate"));
-        if !(self.library.shortest..=self.library.longest).contains(&(start + len - self.end as i32 - insert_start)) {
+        if !self.inserts.allows(start + len - self.end as i32 - insert_start) {
             return false;
         }
         let before_end = len.min(self.consensus.bases() as i32 - start);

@@ -5,28 +5,50 @@ use thresh_graph::shuffle::{Record, RecordList, Word, all_to_all};
 use thresh_graph::{UnitigBucket, UnitigEnd};
 use thresh_pool::SpillCell;
 use thresh_rules::Coverage;
+use thresh_rules::pairs::consensus::Stop;
 
-use super::anchors::{AnchorBucket, End, Extension};
 use super::consensus::Extender;
+use super::extensions::{Extension, extended};
 use super::memo::ExtensionMemo;
-use super::paths::extend_and_find_paths;
 use super::read::Read;
 use super::recruit::Recruiter;
 use super::wanted::WantedEnds;
+use crate::end_lists::EndLists;
 use crate::placing::AnchorIndex;
-use crate::setting::Setting;
+use crate::setting::{END_BITS, Setting};
 
 /// The extensions of this node's anchors, and their paths.
 pub(crate) struct Evidence<'a> {
     pub setting: Setting<'a>,
-    /// One for each of the graph's buckets on this node.
-    pub buckets: Vec<SpillCell<AnchorBucket>>,
-    /// The latest pass of extension, counted from 0.
-    pub pass: usize,
-    /// The number of ends that were open before that pass, unless it is the first.
-    pub open_before: Option<u64>,
-    /// About the number of ends, on all nodes, that this team has given other bases in that pass.
-    pub extended_ends: u64,
+    /// For each of the graph's buckets on this node, the [list](extended) of each end.
+    pub buckets: Vec<SpillCell<EndLists>>,
+}
+
+/// The ends that have got other extensions.
+pub(crate) struct Changes {
+    /// For each bucket, those ends, each with the words of the path that it had before.
+    pub earlier_paths: Vec<RecordList>,
+    /// About their number on all nodes.
+    pub ends: u64,
+}
+
+/// The lists of one bucket, while some of them are replaced.
+pub(super) struct Changed<'a> {
+    lists: &'a mut EndLists,
+    earlier_paths: Vec<Word>,
+}
+
+impl Changed<'_> {
+    /// Makes room for new lists of so many words.
+    pub fn reserve(&mut self, words: usize) {
+        self.lists.reserve(words);
+    }
+
+    #[inline]
+    pub fn set(&mut self, end: UnitigEnd, list: &[Word]) {
+        (end, extended(self.lists.get(end)).1.0).write(&mut self.earlier_paths);
+        self.lists.set(end, list);
+    }
 }
 
 /// Asks for the reads of the end `behind`, on behalf of the `open` end that lies `distance` bases further on.
@@ -35,16 +57,18 @@ pub(crate) struct Request {
     pub behind: UnitigEnd,
     pub open: UnitigEnd,
     pub distance: i32,
+    /// The coverage of the anchor that has recruited the reads.
+    pub coverage: Coverage,
 }
 
 impl Record<'_> for Request {
     fn write(&self, out: &mut Vec<Word>) {
-        (self.behind, self.open, self.distance as u64).write(out);
+        (self.behind, self.open, self.distance as u64, self.coverage).write(out);
     }
 
     fn take(words: &mut &[Word]) -> Self {
-        let (behind, open, distance): (_, _, u64) = Record::take(words);
-        Self { behind, open, distance: distance as i32 }
+        let (behind, open, distance, coverage): (_, _, u64, _) = Record::take(words);
+        Self { behind, open, distance: distance as i32, coverage }
     }
 }
 
@@ -69,51 +93,68 @@ impl<'a> Record<'a> for Supplied<'a> {
 }
 
 impl<'a> Evidence<'a> {
+    /// The evidence before any end is extended.
+    pub fn new(team: &Team, setting: Setting<'a>) -> Result<Self> {
+        let buckets = team.map(setting.graph.buckets(), |bucket| {
+            let ids = setting.graph.ids().of_local_bucket(bucket);
+            assert!(2 * (ids.end - ids.start) <= 1 << END_BITS, "a bucket of the graph has too many unitigs");
+            Ok(SpillCell::new(EndLists::new(ids), team.pool())?)
+        })?;
+        Ok(Self { setting, buckets })
+    }
+
+    /// Gives about so many `ends` of all nodes other lists. There is one item for each bucket, with which `replace` does that.
+    pub(super) fn change<I: Send>(
+        &mut self,
+        team: &Team,
+        items: Vec<I>,
+        ends: u64,
+        replace: impl Fn(usize, I, &mut Changed) -> Result<()> + Sync,
+    ) -> Result<Changes> {
+        let earlier_paths =
+            team.map(self.buckets.iter_mut().zip(items).enumerate().collect(), |(bucket, (cell, item))| {
+                cell.update(|lists| {
+                    let mut changed = Changed { lists, earlier_paths: Vec::new() };
+                    replace(bucket, item, &mut changed)?;
+                    Ok(RecordList::new(changed.earlier_paths, team.pool())?)
+                })?
+            })?;
+        Ok(Changes { earlier_paths, ends })
+    }
+
     /// Extends each end of each anchor by the reads that it recruits. Calls `on_recruited` once those have arrived.
     pub fn extend<const W: usize>(
+        &mut self,
         team: &Team,
-        setting: Setting<'a>,
         index: &AnchorIndex,
         recruiter: &mut Recruiter,
         memo: &ExtensionMemo,
         on_recruited: impl FnOnce(),
-    ) -> Result<Self> {
-        let (graph, recalled) = (setting.graph, memo.recall(team, setting)?);
+    ) -> Result<Changes> {
+        let (setting, graph) = (self.setting, self.setting.graph);
+        let recalled = memo.recall(team, setting)?;
         let recruits = match recalled.other_ends(team, graph)? {
             Some(wanted) => recruiter.recruit(team, &wanted)?,
             None => recruiter.recruit_all(team)?,
         };
         on_recruited();
         // Few graphs have more ends of anchors than they have unitigs.
-        let (buckets, extended_ends) = extend_and_find_paths::<W, _>(
-            team,
-            setting,
-            index,
-            graph.ids().total(),
-            graph.buckets(),
-            |bucket, unitigs| {
-                let mut anchors = AnchorBucket::new(setting, bucket, unitigs);
-                let (known, mut new) = (recalled.take(bucket)?, Vec::new());
-                let tally = recruits.sort(team, bucket, &anchors, |records| {
-                    let (mut all, mut reads) = (Read::read_all(records).peekable(), Vec::new());
-                    let mut extender = Extender::new(setting.library);
-                    while let Some(place) = all.peek().map(|read| anchors.place_of(read.header)) {
-                        reads.clear();
-                        reads.extend(std::iter::from_fn(|| all.next_if(|read| anchors.place_of(read.header) == place)));
-                        let end = anchors.end_at(place);
-                        if !is_among(&known, end) {
-                            let caller = setting.rules.caller(anchors.coverage(end.unitig()));
-                            new.push((end, extender.extend(unitigs.get(end.unitig()).towards(end), &reads, caller)));
-                        }
+        self.run_pass::<W>(team, index, graph.ids().total(), Some(memo), |bucket, unitigs, _| {
+            let (ids, (known, mut new)) = (&graph.ids().of_local_bucket(bucket), recalled.take(bucket)?);
+            let tally = recruits.sort(team, bucket, ids, |by_end| {
+                let (mut extender, mut reads) = (Extender::new(setting.inserts), Vec::new());
+                for (place, end) in ids.clone().flat_map(UnitigEnd::both).enumerate() {
+                    by_end.list(place, &mut reads);
+                    if !reads.is_empty() && known.binary_search(&end).is_err() {
+                        let anchor = unitigs.get(end.unitig());
+                        let caller = setting.rules.caller(anchor.corrected(setting.rules));
+                        (end, extender.extend(anchor.towards(end), &reads, caller).borrowed()).write(&mut new);
                     }
-                })?;
-                tally.came_out(setting.totals);
-                memo.remember(team, &new)?;
-                let extended = adopt(&mut anchors, 0, known.into_iter().chain(new));
-                Ok((anchors, extended))
-            },
-        )?;
-        Ok(Self { setting, buckets, pass: 0, open_before: None, extended_ends })
+                }
+            })?;
+            tally.came_out(setting.totals);
+            Ok(new)
+        })
     }
 
     /// Extends some ends once more, with the reads of other ends as well as their own. `requests` has the
@@ -125,29 +166,28 @@ impl<'a> Evidence<'a> {
         recruiter: &Recruiter,
         requests: Vec<RecordList>,
         open_ends: u64,
-    ) -> Result<()> {
-        let (setting, pass) = (self.setting, self.pass + 1);
-        (self.pass, self.open_before) = (pass, Some(open_ends));
+    ) -> Result<Changes> {
+        let setting = self.setting;
         let asked = |bucket: usize| Ok(Request::read_all(&requests[bucket].read()?).map(|it| it.behind).collect());
         let (recruits, are_new) = match recruiter.kept() {
             Some(recruits) => (recruits, false),
             None => (recruiter.recruit(team, &WantedEnds::of(team, setting.graph, asked)?)?, true),
         };
-        let tasks = self.buckets.iter().enumerate().zip(requests).collect();
+        let tasks = requests.into_iter().enumerate().collect();
         let (_, inbox) = all_to_all(team, setting.graph.ids().layout(team, 256 * open_ends), tasks, |task, outbox| {
-            let ((bucket, anchors), requests) = task;
-            let (anchors, mut requests) = (anchors.read()?, Vec::from_iter(Request::read_all(&requests.read()?)));
-            requests.sort_unstable_by_key(|request| request.behind);
-            let (by_end, mut moved) = (Vec::from_iter(requests.chunk_by(|a, b| a.behind == b.behind)), Vec::new());
-            let ends = Vec::from_iter(by_end.iter().map(|requests| requests[0].behind));
-            let tally = recruits.for_each_of(bucket, &anchors, &ends, |at, records| {
-                by_end[at].iter().try_for_each(|&Request { behind, open, distance }| {
-                    moved.clear();
-                    Read::read_all(records).for_each(|it| it.write_moved(open, distance, setting.library, &mut moved));
-                    let coverage = anchors.coverage(behind.unitig());
-                    setting.send(outbox, open.unitig(), &Supplied { open, coverage, reads: &moved })
-                })
-            })?;
+            let (bucket, requests): (_, RecordList) = task;
+            let ids = &setting.graph.ids().of_local_bucket(bucket);
+            let requests = requests.read()?;
+            let tally =
+                recruits.with_those_of(bucket, ids, Request::read_all(&requests).map(|it| it.behind), |by_end| {
+                    let (mut reads, mut moved) = (Vec::new(), Vec::new());
+                    Request::read_all(&requests).try_for_each(|Request { behind, open, distance, coverage }| {
+                        by_end.list(behind.place_from(ids.start), &mut reads);
+                        moved.clear();
+                        reads.iter().for_each(|read| read.write_moved(open, distance, setting.inserts, &mut moved));
+                        setting.send(outbox, open.unitig(), &Supplied { open, coverage, reads: &moved })
+                    })
+                })?;
             if are_new {
                 tally.came_out(setting.totals);
             }
@@ -155,60 +195,34 @@ impl<'a> Evidence<'a> {
         })?;
 
         drop(recruits);
-        let buckets = std::mem::take(&mut self.buckets).into_iter().enumerate().collect();
-        let extend = |(bucket, anchors): (usize, SpillCell<AnchorBucket>), unitigs: &UnitigBucket| {
-            let bucket = inbox.take(bucket)?;
-            let mut supplied: Vec<Supplied> = bucket.records().collect();
+        self.run_pass::<W>(team, index, open_ends, None, |bucket, unitigs, lists| {
+            let (arrived, lists) = (inbox.take(bucket)?, lists.read()?);
+            let mut supplied: Vec<Supplied> = arrived.records().collect();
             supplied.sort_unstable_by_key(|supplied| supplied.open);
-            let (mut new, mut extender) = (Vec::new(), Extender::new(setting.library));
-            for supplied in supplied.chunk_by(|a, b| a.open == b.open) {
-                let (end, reads) =
-                    (supplied[0].open, Vec::from_iter(supplied.iter().flat_map(|it| Read::read_all(it.reads))));
-                let caller = setting.rules.caller(supplied.iter().map(|it| it.coverage).sum()).for_later_extension();
-                if !reads.is_empty() {
-                    new.push((end, extender.extend(unitigs.get(end.unitig()).towards(end), &reads, caller)));
-                }
-            }
-            let mut anchors = anchors.into_inner()?;
-            let extended = adopt(&mut anchors, pass, new.into_iter());
-            Ok((anchors, extended))
-        };
-        (self.buckets, self.extended_ends) =
-            extend_and_find_paths::<W, _>(team, setting, index, open_ends, buckets, extend)?;
-        Ok(())
+            Ok(extend_open_ends(setting, unitigs, &lists, &supplied))
+        })
     }
 }
 
-/// Whether an end has one of some extensions, which are in the order of their ends.
-fn is_among(extensions: &[(UnitigEnd, Extension)], end: UnitigEnd) -> bool {
-    extensions.binary_search_by_key(&end, |&(end, _)| end).is_ok()
-}
-
-/// Gives each end its new extension, unless the one that it has is better. Returns the ends
-/// whose bases have changed, and whose paths must therefore be found again.
-fn adopt(
-    anchors: &mut AnchorBucket,
-    pass: usize,
-    extensions: impl Iterator<Item = (UnitigEnd, Extension)>,
-) -> Vec<UnitigEnd> {
-    let (mut extended, mut earlier_paths, mut changed) = (Vec::new(), Vec::new(), Vec::new());
-    for (end, new) in extensions {
-        let End { extension: earlier, path, pass: made_in } = anchors.end_mut(end);
-        if pass == 0 {
-            earlier.counts = new.counts;
-        }
-        if !new.stop.replaces(new.len(), earlier.len()) {
+/// Extends the open ends of one bucket with what they have been `supplied`, which is in their order. Gives the records of the
+/// extensions that replace those in the `lists`.
+fn extend_open_ends(setting: Setting, unitigs: &UnitigBucket, lists: &EndLists, supplied: &[Supplied]) -> Vec<Word> {
+    let (mut records, mut reads, mut extender) = (Vec::new(), Vec::new(), Extender::new(setting.inserts));
+    for supplied in supplied.chunk_by(|a, b| a.open == b.open) {
+        let (end, (earlier, _)) = (supplied[0].open, extended(lists.get(supplied[0].open)));
+        if supplied.len() == 1 && earlier.stop != Stop::OutOfReads {
             continue;
         }
-        if new.len() != earlier.len() || new.bases.sequence().mismatches(earlier.bases.sequence()) > 0 {
-            extended.push(end);
-            earlier_paths.extend((pass > 0).then(|| (end, std::mem::take(path))));
-        } else if (new.uncontested, new.stop) == (earlier.uncontested, earlier.stop) {
-            continue;
+        reads.clear();
+        supplied.iter().for_each(|it| reads.extend(Read::read_all(it.reads)));
+        let caller = setting.rules.caller(supplied.iter().map(|it| it.coverage).sum()).for_later_extension();
+        let new = extender.extend(unitigs.get(end.unitig()).towards(end), &reads, caller);
+        let is_same = (new.len(), new.uncontested, new.stop)
+            == (earlier.bases.len(), earlier.uncontested, earlier.stop)
+            && new.bases.sequence().mismatches(earlier.bases) == 0;
+        if !is_same && new.stop.replaces(new.len(), earlier.bases.len()) {
+            (end, Extension { is_later: true, ..new.borrowed() }).write(&mut records);
         }
-        (*earlier, *made_in) = (Extension { counts: earlier.counts, ..new }, pass as u8);
-        changed.extend((pass > 0).then_some(end));
     }
-    (anchors.earlier_paths, anchors.changed) = (earlier_paths, changed);
-    extended
+    records
 }

@@ -2,14 +2,11 @@
 //!
 //! Each end is sent the reads that it [recruits](Recruiter), and is extended by their consensus. The extension is
 //! looked up in the index, which gives its path. The [`Evidence`] is those extensions and paths, each kept by the owner
-//! of its anchor. A layout asks it for the [connections](Evidence::update_connections) between the anchors that are not
-//! set aside.
+//! of its anchor.
 
-mod anchors;
-mod connections;
 mod consensus;
 mod extend;
-mod lists;
+mod extensions;
 mod memo;
 mod paths;
 mod pileup;
@@ -18,11 +15,9 @@ mod recruit;
 mod saved;
 mod wanted;
 
-pub(crate) use self::anchors::AnchorBucket;
-pub(crate) use self::connections::{ChangedSource, Notice, SourceState};
-pub(crate) use self::extend::{Evidence, Request};
-pub(crate) use self::lists::{Connections, InRound, places_where};
+pub(crate) use self::extend::{Changes, Evidence, Request};
+pub(crate) use self::extensions::{Path, extended, set_aside};
 pub(crate) use self::memo::ExtensionMemo;
 pub(crate) use self::pileup::begins_with_tandem_repeat;
 pub(crate) use self::recruit::Recruiter;
-pub use self::saved::{PassStore, SavedPass};
+pub use self::saved::{PassStore, Passes, SavedPasses};

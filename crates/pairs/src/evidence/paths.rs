@@ -2,65 +2,80 @@
 //!
 //! A bucket asks as soon as it has been extended, so its questions travel while other buckets are being extended.
 
-use thresh_exchange::{Result, Team};
-use thresh_graph::{SequenceBuf, UnitigBucket, UnitigEnd};
-use thresh_pool::SpillCell;
-use thresh_rules::pairs::PairRules;
+use std::sync::Arc;
 
-use super::anchors::AnchorBucket;
-use crate::placing::{AnchorIndex, Answers, ChosenKmers, Demand, Questions};
+use thresh_exchange::{Result, Team};
+use thresh_graph::shuffle::{Record, RecordList, Word};
+use thresh_graph::{Sequence, SequenceBuf, UnitigBucket, UnitigEnd};
+use thresh_pool::{Priority, SpillCell};
+
+use super::extend::{Changes, Evidence};
+use super::extensions::{Extension, Path};
+use super::memo::ExtensionMemo;
+use crate::end_lists::EndLists;
+use crate::placing::{AnchorIndex, ChosenKmers, Demand, Questions};
 use crate::setting::Setting;
 
 /// About the number of k-mers of an extension that are looked up.
 const PROBES_PER_END: u64 = 16;
 
-/// Runs a pass of extension, in which up to about so many `ends` get other bases on all nodes together. There is one item for each
-/// bucket, with which `extend` gives the bucket and those of its ends.
-///
-/// Gives the buckets with the paths of those ends, and a better estimate of their number.
-pub(super) fn extend_and_find_paths<const W: usize, I: Send>(
-    team: &Team,
-    Setting { graph, rules, .. }: Setting,
-    index: &AnchorIndex,
-    ends: u64,
-    items: Vec<I>,
-    extend: impl Fn(I, &UnitigBucket) -> Result<(AnchorBucket, Vec<UnitigEnd>)> + Sync,
-) -> Result<(Vec<SpillCell<AnchorBucket>>, u64)> {
-    let demand = Demand { most_tasks: graph.ids().local_buckets(), questions: PROBES_PER_END * ends };
-    let (asked, replies) =
-        index.look_up(team, items.into_iter().enumerate().collect(), demand, |task, questions| {
-            let unitigs = graph.bucket(task.0)?;
-            let (anchors, ends) = extend(task.1, &unitigs)?;
-            let notes = ask::<W>(rules.k, &unitigs, &anchors, &ends, questions);
-            Ok((SpillCell::new(anchors, team.pool())?, SpillCell::new(notes, team.pool())?))
+/// The record of an end with its new extension.
+pub(super) type NewExtension<'a> = (UnitigEnd, Extension<Sequence<'a>>);
+
+impl Evidence<'_> {
+    /// Runs a pass of extension, in which up to about so many `ends` get other bases on all nodes together. `extend` gives the
+    /// [`NewExtension`]s of one bucket, given its unitigs and its present lists. They are noted in the `memo` if there is one.
+    pub(super) fn run_pass<const W: usize>(
+        &mut self,
+        team: &Team,
+        index: &AnchorIndex,
+        ends: u64,
+        memo: Option<&ExtensionMemo>,
+        extend: impl Fn(usize, &UnitigBucket, &SpillCell<EndLists>) -> Result<Vec<Word>> + Sync,
+    ) -> Result<Changes> {
+        let Setting { graph, rules, .. } = self.setting;
+        let demand = Demand { most_tasks: graph.ids().local_buckets(), questions: PROBES_PER_END * ends };
+        let (asked, replies) = index.look_up(team, graph.buckets(), demand, |bucket, questions| {
+            let unitigs = graph.bucket(bucket)?;
+            let new = extend(bucket, &unitigs, &self.buckets[bucket])?;
+            let starts = SpillCell::new(ask::<W>(rules.k, &unitigs, &new, questions), team.pool())?;
+            let new = Arc::new(RecordList::with_priority(new, Priority::Low, team.pool())?);
+            memo.inspect(|memo| memo.remember(new.clone()));
+            Ok((new, starts))
         })?;
-    let buckets = team.map(asked.into_iter().enumerate().collect(), |(bucket, (mut anchors, notes))| {
-        let (notes, answers) = (notes.into_inner()?, replies.take(bucket)?);
-        anchors.update(|anchors| note_paths(rules, anchors, &notes, answers))?;
-        Ok(anchors)
-    })?;
-    Ok((buckets, replies.team_questions / PROBES_PER_END))
+        self.change(team, asked, replies.team_questions / PROBES_PER_END, |bucket, (new, starts), changed| {
+            let (new, starts, mut answers) = (new.read()?, starts.into_inner()?, replies.take(bucket)?);
+            let (mut starts, mut probes, mut path, mut list) = (&starts[..], Vec::new(), Vec::new(), Vec::new());
+            changed.reserve(new.len() * 3 / 2);
+            for (end, extension) in NewExtension::read_all(&new) {
+                let count = *starts.split_off_first().expect("each end has been asked about");
+                let own = starts.split_off(..usize::from(count)).expect("its probes follow");
+                probes.clear();
+                probes.extend(own.iter().map(|&start| (i32::from(start) + 1 - rules.k as i32, answers.take())));
+                rules.find_path(&probes, &mut path);
+                list.clear();
+                extension.write(&mut list);
+                Path::write(&path, &mut list);
+                changed.set(end, &list);
+            }
+            Ok(())
+        })
+    }
 }
 
-/// Asks about the probes of some ends. Gives for each end its place, the number of its probes, and where each of them starts.
-fn ask<const W: usize>(
-    k: usize,
-    unitigs: &UnitigBucket,
-    anchors: &AnchorBucket,
-    ends: &[UnitigEnd],
-    questions: &mut Questions,
-) -> Vec<u32> {
+/// Asks about the probes of some [`NewExtension`]s. Gives for each the number of its probes, and where each of them starts.
+fn ask<const W: usize>(k: usize, unitigs: &UnitigBucket, new: &[Word], questions: &mut Questions) -> Vec<u16> {
     let (mut notes, mut kmers, mut whole) = (Vec::new(), ChosenKmers::new(k), SequenceBuf::default());
-    for &end in ends {
-        let (anchor, extension) = (unitigs.get(end.unitig()).towards(end), anchors.end(end).extension.bases.sequence());
+    for (end, Extension { bases, .. }) in NewExtension::read_all(new) {
+        let anchor = unitigs.get(end.unitig()).towards(end);
         whole.clear();
         whole.append(anchor, anchor.len() - (k - 1)..anchor.len());
-        whole.append(extension, 0..extension.len());
+        whole.append(bases, 0..bases.len());
         kmers.add(whole.sequence(), |indexed, starts| {
             let first = starts.len();
             indexed.for_each_probe(|start| starts.push(start));
-            notes.extend([anchors.place(end), starts.len() - first].map(|number| number as u32));
-            notes.extend_from_slice(&starts[first..]);
+            notes.push((starts.len() - first) as u16);
+            notes.extend(starts[first..].iter().map(|&start| start as u16));
         });
         if kmers.is_full() {
             kmers.take::<W>(questions.list());
@@ -69,16 +84,4 @@ fn ask<const W: usize>(
     kmers.take::<W>(questions.list());
     notes.shrink_to_fit();
     notes
-}
-
-/// Gives each end that has been [asked](ask) about its path.
-fn note_paths(rules: &PairRules, anchors: &mut AnchorBucket, mut notes: &[u32], mut answers: Answers) {
-    let mut probes = Vec::new();
-    while let Some((&[place, count], rest)) = notes.split_first_chunk() {
-        let starts;
-        (starts, notes) = rest.split_at(count as usize);
-        probes.clear();
-        probes.extend(starts.iter().map(|&start| (start as i32 + 1 - rules.k as i32, answers.take())));
-        anchors.end_mut(anchors.end_at(place as usize)).path = rules.path(&probes);
-    }
 }

@@ -5,12 +5,11 @@ use std::ops::Range;
 
 use thresh_graph::shuffle::{Record, Stage, Word};
 use thresh_graph::{UnitigEnd, UnitigId};
-use thresh_rules::pairs::{LONGEST_READ, Library};
+use thresh_rules::pairs::{Inserts, LONGEST_READ};
 
 use crate::bits::{BLOCK_WORDS, BitReader, BitWriter, width_of};
+use crate::setting::{END_BITS, place_of};
 
-/// A bucket holds fewer ends than this many bits can number, so the low bits of an end's number identify it.
-pub(super) const END_BITS: u32 = 24;
 /// The start of an insert is negative. It is stored with this added, and zero stands for an overhang.
 const START_BIAS: i32 = 1 << 12;
 
@@ -35,10 +34,10 @@ impl Header {
         Self(end.number() << (64 - END_BITS) | u64::from(signature) << 24 | start << 12 | len as u64)
     }
 
-    /// The low bits of the number of the end that recruited the read.
+    /// The place of the end that recruited the read, among those of the unitigs with these ids.
     #[inline]
-    pub fn end_bits(self) -> u64 {
-        self.0 >> (64 - END_BITS)
+    pub fn place_in(self, ids: &Range<UnitigId>) -> usize {
+        place_of(self.0 >> (64 - END_BITS), ids.start)
     }
 
     #[inline]
@@ -139,10 +138,10 @@ impl<'a> Read<'a> {
     }
 
     /// Appends the record of this read for an end that lies `distance` bases further on, if it can reach beyond that.
-    pub fn write_moved(&self, end: UnitigEnd, distance: i32, library: &Library, out: &mut Vec<Word>) {
+    pub fn write_moved(&self, end: UnitigEnd, distance: i32, inserts: &Inserts, out: &mut Vec<Word>) {
         let (signature, len) = (self.header.signature(), self.header.len());
         match self.header.insert_start().map(|start| start - distance) {
-            Some(start) if start + library.longest > 0 => {
+            Some(start) if start + inserts.longest > 0 => {
                 Header::new(end, signature, Some(start), len).0.write(out);
                 out.extend_from_slice(&self.words()[1..]);
             }

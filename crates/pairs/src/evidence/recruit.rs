@@ -4,16 +4,16 @@
 //! reads that can reach beyond an end. An undisturbed job does it once, for all ends. A team that goes on from the work of
 //! an earlier one has few ends left to extend, and does it before each pass for those alone.
 
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use thresh_dna::prefetch;
 use thresh_exchange::{Result, Team};
-use thresh_graph::UnitigEnd;
 use thresh_graph::shuffle::{Record, RecordBuckets, RecordList, Stage, Word, counts_to_starts};
+use thresh_graph::{UnitigEnd, UnitigId};
 use thresh_pool::{Priority, SpillCell};
 use thresh_rules::pairs::{Recruit, Signature};
 
-use super::anchors::AnchorBucket;
 use super::read::{Header, Read};
 use super::wanted::WantedEnds;
 use crate::bits::BitReader;
@@ -69,11 +69,45 @@ pub(super) struct Recruits {
     sorted: Arc<[OnceLock<SortedReads>]>,
 }
 
-/// The reads of one bucket, in the order of their ends.
+/// The reads of one bucket, with an [index](index_by_end) of them.
 struct SortedReads {
     records: RecordList,
-    /// For each end, the word before which its reads stop.
-    stops: SpillCell<Vec<usize>>,
+    index: SpillCell<Vec<u32>>,
+}
+
+/// Sorts some reads by their ends, which are those of the unitigs with these ids, without moving them. The result has an entry for each
+/// end and one more, which bound the entries of its reads. Those say where each record begins.
+fn index_by_end(records: &[Word], ids: &Range<UnitigId>, tally: &mut Tally) -> Vec<u32> {
+    assert!(records.len() < 1 << 31, "the reads that are sorted at once take far less than 16 GiB");
+    let (bounds, mut reads) = (2 * ids.clone().count() + 1, Vec::with_capacity(records.len() / 3));
+    let mut index = vec![0; bounds];
+    for Read { header, record } in Read::read_all(records) {
+        tally.add(header.len());
+        index[header.place_in(ids) + 1] += 1;
+        reads.push([header.place_in(ids) as u32 + 1, (records.len() - record.len()) as u32]);
+    }
+    index.iter_mut().fold(bounds as u32, |start, count| start + std::mem::replace(count, start));
+    index.reserve_exact(reads.len());
+    index.resize(bounds + reads.len(), 0);
+    for [bound, start] in reads {
+        let entry = index[bound as usize];
+        (index[entry as usize], index[bound as usize]) = (start, entry + 1);
+    }
+    index
+}
+
+/// Some of the reads of one bucket, among which are all of an end's or none.
+pub(super) struct ReadsByEnd<'a>(&'a [Word], &'a [u32]);
+
+impl<'a> ReadsByEnd<'a> {
+    /// Lists those of the end that has this place in the bucket.
+    #[inline]
+    pub fn list(&self, place: usize, reads: &mut Vec<Read<'a>>) {
+        let Self(records, index) = *self;
+        let starts = &index[index[place] as usize..index[place + 1] as usize];
+        reads.clear();
+        reads.extend(starts.iter().map(|&start| Read::take(&mut &records[start as usize..])));
+    }
 }
 
 /// A number of reads, and that of their bases.
@@ -146,64 +180,64 @@ impl Recruits {
         &self,
         team: &Team,
         bucket: usize,
-        anchors: &AnchorBucket,
-        mut visit: impl FnMut(&[Word]),
+        ids: &Range<UnitigId>,
+        mut visit: impl FnMut(ReadsByEnd),
     ) -> Result<Tally> {
-        // This is a counting sort. Each place first counts the words of an end, and then says where its next read goes.
-        let (mut places, mut tally) = (vec![0; anchors.ends()], Tally::default());
-        self.for_each(bucket, |read| places[anchors.place_of(read.header)] += read.words().len())?;
-        let words = counts_to_starts(&mut places);
-        let reservation = team.pool().try_reserve(words * size_of::<Word>(), Priority::Working);
-        let part_words = if reservation.is_some() { words } else { UNRESERVED_BYTES / size_of::<Word>() };
-
-        let (mut first, mut records) = (0, Vec::new());
-        while first < places.len() {
-            let offset = places[first];
-            let part = first..places.partition_point(|&place| place <= offset + part_words);
-            records.resize(places.get(part.end).unwrap_or(&words) - offset, Word::default());
-            self.for_each(bucket, |read| {
-                let end = anchors.place_of(read.header);
-                if part.contains(&end) {
-                    records[places[end] - offset..][..read.words().len()].copy_from_slice(read.words());
-                    places[end] += read.words().len();
-                    tally.add(read.header.len());
-                }
-            })?;
-            visit(&records);
-            first = part.end;
+        let (words, mut tally) = (self.buckets.words_in(bucket), Tally::default());
+        let bytes = 3 * words * size_of::<Word>() / 2;
+        let reservation = team.pool().try_reserve(bytes, Priority::Working);
+        if reservation.is_none() && bytes > UNRESERVED_BYTES {
+            let mut starts = vec![0; 2 * ids.clone().count()];
+            self.for_each(bucket, |read| starts[read.header.place_in(ids)] += size_of_val(read.words()))?;
+            for part in 0..=counts_to_starts(&mut starts) / (UNRESERVED_BYTES / 2) {
+                let records =
+                    self.select(bucket, |read| starts[read.place_in(ids)] / (UNRESERVED_BYTES / 2) == part)?;
+                visit(ReadsByEnd(&records, &index_by_end(&records, ids, &mut tally)));
+            }
+            return Ok(tally);
         }
+        let mut records = Vec::with_capacity(words);
+        self.buckets.scan(bucket, |more| records.extend_from_slice(more))?;
+        let index = index_by_end(&records, ids, &mut tally);
+        visit(ReadsByEnd(&records, &index));
         if reservation.is_some() && !team.pool().is_short() {
             drop((self.buckets.take(bucket)?, reservation));
-            let (records, stops) = (RecordList::new(records, team.pool())?, SpillCell::new(places, team.pool())?);
-            assert!(self.sorted[bucket].set(SortedReads { records, stops }).is_ok(), "a bucket is sorted once");
+            let (records, index) = (RecordList::new(records, team.pool())?, SpillCell::new(index, team.pool())?);
+            assert!(self.sorted[bucket].set(SortedReads { records, index }).is_ok(), "a bucket is sorted once");
         }
         Ok(tally)
     }
 
-    /// Visits some distinct `ends` of one bucket by their places in that list, each with the records of its reads. Gives the
-    /// tally of all reads of the bucket, unless it has been sorted.
-    pub(super) fn for_each_of(
+    /// Lends at least the reads of some `ends` of one bucket. Gives the tally of all reads of the bucket, unless it has been sorted.
+    pub(super) fn with_those_of(
         &self,
         bucket: usize,
-        anchors: &AnchorBucket,
-        ends: &[UnitigEnd],
-        mut visit: impl FnMut(usize, &[Word]) -> Result<()>,
+        ids: &Range<UnitigId>,
+        ends: impl Iterator<Item = UnitigEnd>,
+        visit: impl FnOnce(ReadsByEnd) -> Result<()>,
     ) -> Result<Tally> {
         let mut tally = Tally::default();
-        if let Some(SortedReads { records, stops }) = self.sorted[bucket].get() {
-            let (records, stops) = (records.read()?, stops.read()?);
-            let of = |place: usize| &records[place.checked_sub(1).map_or(0, |before| stops[before])..stops[place]];
-            ends.iter().enumerate().try_for_each(|(at, &end)| visit(at, of(anchors.place(end))))?;
-            return Ok(tally);
+        if let Some(SortedReads { records, index }) = self.sorted[bucket].get() {
+            return visit(ReadsByEnd(&records.read()?, &index.read()?)).map(|()| tally);
         }
-        let (mut numbers, mut lists) = (vec![usize::MAX; anchors.ends()], vec![Vec::new(); ends.len()]);
-        ends.iter().enumerate().for_each(|(at, &end)| numbers[anchors.place(end)] = at);
-        self.for_each(bucket, |read| {
-            tally.add(read.header.len());
-            lists.get_mut(numbers[anchors.place_of(read.header)]).into_iter().for_each(|list| read.write(list));
+        let mut are_wanted = vec![false; 2 * ids.clone().count()];
+        ends.for_each(|end| are_wanted[end.place_from(ids.start)] = true);
+        let records = self.select(bucket, |read| {
+            tally.add(read.len());
+            are_wanted[read.place_in(ids)]
         })?;
-        lists.iter().enumerate().try_for_each(|(at, records)| visit(at, records))?;
-        Ok(tally)
+        visit(ReadsByEnd(&records, &index_by_end(&records, ids, &mut Tally::default()))).map(|()| tally)
+    }
+
+    /// Copies some of the reads of one bucket.
+    fn select(&self, bucket: usize, mut is_wanted: impl FnMut(Header) -> bool) -> Result<Vec<Word>> {
+        let mut records = Vec::new();
+        self.for_each(bucket, |read| {
+            if is_wanted(read.header) {
+                read.write(&mut records)
+            }
+        })?;
+        Ok(records)
     }
 
     /// Visits the reads of one bucket one by one.
@@ -266,7 +300,7 @@ impl<'a, 'b> Sender<'a, 'b> {
     /// Sends one of the three possible recruits of the placements that one k-mer of one mate gives.
     #[inline(always)]
     fn send_kind<const KIND: usize>(&mut self, block: &PlacedBlock, mate: usize, kmer: usize) -> Result<()> {
-        let (Setting { graph, rules, library, .. }, mate, kmer) = (self.setting, mate % 2, kmer % 2);
+        let (Setting { graph, rules, inserts, .. }, mate, kmer) = (self.setting, mate % 2, kmer % 2);
         let sent_mate = if KIND == 2 { 1 - mate } else { mate };
         let (lens, signatures) = (&self.lens[mate], &self.signatures[sent_mate]);
         let pairs = PlacedBlock::pairs_where(
@@ -276,14 +310,14 @@ impl<'a, 'b> Sender<'a, 'b> {
                 let (is_placed, placement) = block.placement(rules, mate, kmer, pair);
                 let is_repeated = (kmer == 1) & has_first & first.agrees_with(placement);
                 let faces_mate = block.faces(1 - mate, pair, placement);
-                let (is_sent, _) = placement.possible_recruits(library, lens[pair].into(), faces_mate)[KIND];
+                let (is_sent, _) = placement.possible_recruits(inserts, lens[pair].into(), faces_mate)[KIND];
                 is_placed & !is_repeated & is_sent & signatures[pair].is_kept_by(&placement)
             },
         );
         for pair in pairs {
             let (_, placement) = block.placement(rules, mate, kmer, pair);
             let read = self.reads.span(2 * (block.pairs.start + pair) + sent_mate);
-            let (_, recruit) = placement.possible_recruits(library, read.len(), false)[KIND];
+            let (_, recruit) = placement.possible_recruits(inserts, read.len(), false)[KIND];
             let (end, range, is_reversed, insert_start) = match recruit {
                 Recruit::Ahead { end, bases } => (end, read.end - bases..read.end, false, None),
                 Recruit::Behind { end, bases } => (end, read.start..read.start + bases, true, None),

@@ -1,97 +1,78 @@
-//! Saves the evidence after each pass of extension, so that another team can go on from there.
+//! Saves the evidence after the first pass of extension and after the last, so that another team can go on from there.
 //!
-//! A pass saves only the ends that it has changed, with one part for each bucket. The first pass changes nearly all
-//! ends, and a later one only a few.
+//! Each time it saves only the ends that have changed, with one part for each bucket. The first pass changes nearly all
+//! ends, and the later ones only a few.
 
 use std::io;
 
 use thresh_exchange::{Result, Team};
 use thresh_graph::UnitigEnd;
-use thresh_graph::shuffle::{BucketLayout, Word, all_to_all};
-use thresh_pool::SpillCell;
+use thresh_graph::shuffle::{BucketLayout, Record, Word, all_to_all};
 
-use super::anchors::{AnchorBucket, End};
-use super::extend::Evidence;
-use crate::setting::Setting;
+use super::extend::{Changes, Evidence};
+use super::extensions::extended;
+
+/// The passes of extension that are saved together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Passes {
+    /// The one that extends every end.
+    First,
+    /// All others.
+    Later,
+}
 
 /// Keeps the passes where they outlive any one node. It may be used only with one graph, one set of reads and one set of
 /// rules. The whole team must call each method.
 pub trait PassStore {
-    /// Saves a pass. All nodes give the same `open_before`. This node has `parts` parts, whose bytes `part` gives.
-    fn save(
-        &self,
-        pass: usize,
-        open_before: Option<u64>,
-        parts: usize,
-        part: &(dyn Fn(usize) -> Result<Vec<u8>> + Sync),
-    ) -> Result<()>;
+    /// Saves some passes. This node has `parts` parts, whose bytes `part` gives.
+    fn save(&self, passes: Passes, parts: usize, part: &(dyn Fn(usize) -> Result<Vec<u8>> + Sync)) -> Result<()>;
 
-    /// Gives a pass if the team holds all of it. Each part is given to exactly one node.
-    fn find(&self, pass: usize) -> Result<Option<SavedPass>>;
+    /// Gives some passes if the team holds all of them. Each part is given to exactly one node.
+    fn find(&self, passes: Passes) -> Result<Option<SavedPasses>>;
 }
 
-/// One node's share of a saved pass.
-pub struct SavedPass {
-    /// The number of ends that were open before the pass, unless it is the first.
-    pub open_before: Option<u64>,
+/// One node's share of some saved passes.
+pub struct SavedPasses {
     /// The number of parts in this node's share.
     pub parts: usize,
     /// Reads one of those, which are numbered from 0.
     pub read: Box<dyn Fn(usize) -> io::Result<Vec<u8>> + Send + Sync>,
 }
 
-impl<'a> Evidence<'a> {
-    /// Saves the ends that the latest pass has changed.
-    pub fn save(&self, store: &dyn PassStore) -> Result<()> {
-        store.save(self.pass, self.open_before, self.buckets.len(), &|bucket| {
-            let anchors = self.buckets[bucket].read()?;
-            let changed = anchors.ends_of_anchors().filter(|(_, end)| usize::from(end.pass) == self.pass);
-            Ok(changed
-                .fold(Vec::new(), |bytes, it| postcard::to_extend(&it, bytes).expect("plain data can be encoded")))
+/// The record of an end with its [list](extended).
+type Saved<'a> = (UnitigEnd, &'a [Word]);
+
+impl Evidence<'_> {
+    /// Saves the ends that some passes have changed, once those are complete.
+    pub fn save(&self, store: &dyn PassStore, passes: Passes) -> Result<()> {
+        store.save(passes, self.buckets.len(), &|bucket| {
+            let (lists, mut records) = (self.buckets[bucket].read()?, Vec::new());
+            for end in self.setting.graph.ids().of_local_bucket(bucket).flat_map(UnitigEnd::both) {
+                let list = lists.get(end);
+                if !list.is_empty() && extended(list).0.is_later == (passes == Passes::Later) {
+                    Saved::write(&(end, list), &mut records);
+                }
+            }
+            Ok(records.into_flattened())
         })
     }
 
-    /// Gives the evidence as it was after the last pass that is saved together with all before it, if there is one.
-    pub fn restore(team: &Team, setting: Setting<'a>, store: &dyn PassStore) -> Result<Option<Self>> {
-        let mut passes = Vec::new();
-        while let Some(pass) = store.find(passes.len())? {
-            passes.push(pass);
-        }
-        let Some(last) = passes.last() else { return Ok(None) };
-        let (graph, total) = (setting.graph, &setting.totals.restored_ends);
-        let layout = BucketLayout::with_buckets(team, graph.ids().local_buckets());
-        let parts = passes.iter().flat_map(|pass| (0..pass.parts).map(move |part| (pass, part))).collect();
-        let (_, inbox) = all_to_all(team, layout, parts, |(pass, part): (&SavedPass, _), outbox| {
-            let (bytes, mut words, mut sent) = ((pass.read)(part)?, Vec::<Word>::new(), 0);
-            let mut rest = &bytes[..];
-            while !rest.is_empty() {
-                let ((end, _), after) = decode(rest);
-                let encoded = &rest[..rest.len() - after.len()];
-                words.resize(encoded.len().div_ceil(size_of::<Word>()), Word::default());
-                words.as_flattened_mut()[..encoded.len()].copy_from_slice(encoded);
-                setting.send(outbox, end.unitig(), &&words[..])?;
-                (rest, sent) = (after, sent + 1);
-            }
-            total.went_in(sent);
+    /// Takes in what some passes have changed, if they are saved. It must be as it was before them.
+    pub fn restore(&mut self, team: &Team, store: &dyn PassStore, passes: Passes) -> Result<Option<Changes>> {
+        let Some(SavedPasses { parts, read }) = store.find(passes)? else { return Ok(None) };
+        let (setting, total) = (self.setting, &self.setting.totals.restored_ends);
+        let layout = BucketLayout::with_buckets(team, self.buckets.len());
+        let (_, inbox) = all_to_all(team, layout, (0..parts).collect(), |part, outbox| {
+            let bytes = read(part)?;
+            total.went_in(Saved::read_all(bytes.as_chunks().0).count());
+            Saved::read_all(bytes.as_chunks().0).try_for_each(|saved| setting.send(outbox, saved.0.unitig(), &saved))
+        })?;
+        let changes = self.change(team, setting.graph.buckets(), inbox.team_words() / 3, |bucket, _, changed| {
+            let saved = inbox.take(bucket)?;
+            changed.reserve(saved.words());
+            total.came_out(saved.records::<Saved>().map(|(end, list)| changed.set(end, list)).count());
             Ok(())
-        })?;
-        let buckets = team.map(graph.buckets(), |bucket| {
-            let (mut anchors, mut received) = (AnchorBucket::new(setting, bucket, &graph.bucket(bucket)?), 0);
-            for words in inbox.take(bucket)?.records::<&[Word]>() {
-                let ((end, saved), _) = decode(words.as_flattened());
-                if saved.pass >= anchors.end(end).pass {
-                    *anchors.end_mut(end) = saved;
-                }
-                received += 1;
-            }
-            total.came_out(received);
-            Ok(SpillCell::new(anchors, team.pool())?)
-        })?;
-        Ok(Some(Self { setting, buckets, pass: passes.len() - 1, open_before: last.open_before, extended_ends: 0 }))
+        });
+        changes.map(Some)
     }
-}
-
-/// Gives the first end that is encoded in some bytes, and the bytes after it.
-fn decode(bytes: &[u8]) -> ((UnitigEnd, End), &[u8]) {
-    postcard::take_from_bytes(bytes).expect("this build encoded it")
 }

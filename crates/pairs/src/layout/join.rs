@@ -1,232 +1,163 @@
-//! Sets repeats and alleles aside, and joins the ends that are left.
-//!
-//! The owner of each end judges the connections that the evidence has for it. The owner of an anchor that is set aside
-//! tells the sources of its connections, and they step over it from then on. Every decision is made after a barrier,
-//! from all connections in order, so none depends on timing.
-//!
-//! A finding, a notice or an offer stands until it is sent a second time. See [`history`](super::history).
+//! Lets each end make its offer, and joins the ends whose offers are mutual.
 
 use thresh_exchange::{Result, Team};
-use thresh_graph::shuffle::{Inbox, Record, RecordList, Word, all_to_all};
-use thresh_graph::{Sequence, UnitigEnd};
+use thresh_graph::shuffle::{Outbox, Record, Word, all_to_all};
+use thresh_graph::{Sequence, SequenceBuf, UnitigEnd};
 use thresh_pool::SpillCell;
-use thresh_rules::alternates::origins;
-use thresh_rules::pairs::{Connection, THREADING_ROUNDS, Verdict, is_worth_threading_again};
+use thresh_rules::alternates::Origin;
+use thresh_rules::pairs::{ConnectedEnd, ROUTING_HOPS, Role, first_to_each};
 
-use super::bucket::{Join, LayoutBucket, OfferedJoin};
-use super::history::Census;
-use crate::evidence::{AnchorBucket, ChangedSource, Connections, Evidence, InRound, Notice};
+use super::anchors::{Anchor, Sides};
+use super::connect::Layout;
+use super::connections::links;
+use crate::end_lists::EndLists;
+use crate::evidence::{Evidence, extended};
 
-/// About the words that the connections of an anchor take when they are sent.
-const WORDS_PER_SOURCE: u64 = 16;
-/// The findings of a round take fewer words than the changes of the connections that lead to them, by this factor at least, and
-/// usually by ten. This bound spares the reduction that would count them.
-const CHANGES_PER_FINDING: u64 = 2;
-
-/// The roles and the joins of this node's unitigs.
-pub(crate) struct Layout<'a> {
-    /// The layout must be [renewed](Self::renew) after each further pass of extension.
-    pub evidence: Evidence<'a>,
-    /// One for each of the graph's buckets on this node.
-    pub(super) buckets: Vec<SpillCell<LayoutBucket>>,
-    connections: Vec<Connections>,
-    /// The number of rounds that the layout has taken, once there is one.
-    rounds: Option<usize>,
+/// The joins of this node's unitigs. Each list has a cell for each of the graph's buckets on this node.
+pub(crate) struct Joins<'a> {
+    pub(super) evidence: Evidence<'a>,
+    pub(super) anchors: Vec<SpillCell<Vec<Anchor>>>,
+    /// The [`Join`] that each end has offered, if any.
+    pub(super) joins: Vec<SpillCell<EndLists>>,
 }
 
-/// Tells an end that another offers to be joined to it.
+/// What has become of an offer.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Outcome {
+    Unanswered,
+    Joined,
+    Refused,
+}
+
+const OUTCOMES: [Outcome; 3] = [Outcome::Unanswered, Outcome::Joined, Outcome::Refused];
+
+/// A join that an end has offered. The first byte of its record is the outcome.
+#[derive(Clone, Copy)]
+pub(super) struct Join<'a> {
+    pub outcome: Outcome,
+    /// The end by which the next anchor is entered.
+    pub neighbour: UnitigEnd,
+    /// The number of bases that the two anchors share.
+    pub overlap: usize,
+    /// The bases between them, on the strand that runs towards the neighbour.
+    pub between: Sequence<'a>,
+}
+
+impl<'a> Join<'a> {
+    /// The join that an end has offered, if it has had this outcome.
+    #[inline]
+    pub fn of(joins: &'a EndLists, end: UnitigEnd, outcome: Outcome) -> Option<Self> {
+        Self::read_all(joins.get(end)).next().filter(|join| join.outcome == outcome)
+    }
+
+    /// Where a refused end lies.
+    pub fn origin(self) -> Origin {
+        Origin { end: self.neighbour, gap: self.between.len() as i32 - self.overlap as i32 }
+    }
+}
+
+impl<'a> Record<'a> for Join<'a> {
+    #[inline]
+    fn write(&self, out: &mut Vec<Word>) {
+        (self.neighbour.number() << 24 | (self.overlap as u64) << 8 | self.outcome as u64, self.between).write(out);
+    }
+
+    #[inline]
+    fn take(words: &mut &'a [Word]) -> Self {
+        let (head, between): (u64, _) = Record::take(words);
+        let (outcome, overlap) = (OUTCOMES[usize::from(head as u8)], usize::from((head >> 8) as u16));
+        Self { outcome, neighbour: UnitigEnd::from_number(head >> 24), overlap, between }
+    }
+}
+
+/// Tells an end that another offers to be joined to it, or refuses that.
 struct Offer<'a> {
     to: UnitigEnd,
     from: UnitigEnd,
+    is_refusal: bool,
     /// The bases that the two would share, as the offering anchor has them.
     overlap: Sequence<'a>,
 }
 
 impl<'a> Record<'a> for Offer<'a> {
+    #[inline]
     fn write(&self, out: &mut Vec<Word>) {
-        (self.to, self.from, self.overlap).write(out);
+        (self.to, (self.from.number() << 1 | u64::from(self.is_refusal)) << 16 | self.overlap.len() as u64).write(out);
+        self.overlap.write_bases(out);
     }
 
+    #[inline]
     fn take(words: &mut &'a [Word]) -> Self {
-        let (to, from, overlap) = Record::take(words);
-        Self { to, from, overlap }
+        let (to, rest): (_, u64) = Record::take(words);
+        let overlap = Sequence::take_bases(words, (rest as u16).into());
+        Self { to, from: UnitigEnd::from_number(rest >> 17), is_refusal: rest >> 16 & 1 == 1, overlap }
     }
 }
 
 impl<'a> Layout<'a> {
-    /// Joins the ends by the present extensions.
-    pub fn of(team: &Team, evidence: Evidence<'a>) -> Result<Self> {
-        let buckets = team.map(evidence.buckets.iter().collect(), |anchors| {
-            Ok(SpillCell::new(LayoutBucket::new(&*anchors.read()?), team.pool())?)
+    /// Makes the joins, once the extensions are final.
+    pub fn join(mut self, team: &Team) -> Result<Joins<'a>> {
+        let (graph, rules) = (self.evidence.setting.graph, self.evidence.setting.rules);
+        self.find_routes(team, ROUTING_HOPS[0], 0)?;
+        for &hops in &ROUTING_HOPS[1..] {
+            let updates = self.updates;
+            self.set_repeats_aside(team, true, graph.ids().total() / 8)?;
+            self.find_routes(team, hops, updates)?;
+        }
+
+        let layout = graph.ids().layout(team, 6 * graph.ids().total());
+        let (mut joins, offers) = all_to_all(team, layout, graph.buckets(), |bucket, outbox| {
+            Ok(SpillCell::new(self.offer(bucket, outbox)?, team.pool())?)
         })?;
-        let mut layout = Self { connections: evidence.no_connections(team)?, evidence, buckets, rounds: None };
-        layout.lay_out(team, layout.evidence.setting.graph.ids().total())?;
-        Ok(layout)
+        drop((self.links, self.routes));
+        team.map(joins.iter_mut().enumerate().collect(), |(bucket, joins)| {
+            let (unitigs, offers) = (graph.bucket(bucket)?, offers.take(bucket)?);
+            Ok(joins.update(|joins| {
+                offers.records().for_each(|Offer { to, from, is_refusal, overlap }| {
+                    let agrees =
+                        || rules.may_overlap(overlap.mismatches(unitigs.get(to.unitig()).towards(to.opposite())));
+                    if Join::of(joins, to, Outcome::Unanswered).is_some_and(|own| own.neighbour == from) && agrees() {
+                        joins.get_mut(to)[0][0] = if is_refusal { Outcome::Refused } else { Outcome::Joined } as u8;
+                    }
+                });
+            })?)
+        })?;
+        Ok(Joins { evidence: self.evidence, anchors: self.anchors, joins })
     }
 
-    /// Gives the same result as [`Layout::of`] after one further pass of extension, but sends only what that has changed.
-    pub fn renew(&mut self, team: &Team) -> Result<()> {
-        self.lay_out(team, self.evidence.extended_ends)
-    }
+    /// Sends the offers and the refusals of one bucket, and gives its [`Join`]s.
+    fn offer(&self, bucket: usize, outbox: &mut Outbox) -> Result<EndLists> {
+        let (setting, own, routes) = (self.evidence.setting, self.connected(bucket)?, self.routes(bucket)?);
+        let (unitigs, extensions) = (setting.graph.bucket(bucket)?, self.evidence.buckets[bucket].read()?);
+        let (mut joins, mut sides) = (EndLists::new(own.ids.clone()), Sides::default());
+        let (mut record, mut shared) = (Vec::new(), SequenceBuf::default());
+        for id in own.with_role(Role::Anchor) {
+            for connected @ ConnectedEnd { end: from, anchor, connections, .. } in own.ends(id, &mut sides) {
+                let (verdict, (extension, _)) =
+                    (own.judge(connected, routes.as_deref()), extended(extensions.get(from)));
+                let Some((at, by)) = verdict.next().map(|at| (at, connections[at])) else { continue };
+                if !setting.rules.offers_join(from, anchor, &by, extension.bases.len(), extension.stop) {
+                    continue;
+                }
+                let (neighbour, overlap) = (by.neighbour, (-by.gap).max(0) as usize);
+                let between = links(own.links.get(from)).nth(at).expect("it has been judged").between();
+                record.clear();
+                Join { outcome: Outcome::Unanswered, neighbour, overlap, between }.write(&mut record);
+                joins.set(from, &record);
 
-    /// The paths of at most so many `sources` are new on all nodes together.
-    fn lay_out(&mut self, team: &Team, sources: u64) -> Result<()> {
-        let (is_first, tasks) = (self.rounds.is_none(), (self.buckets.iter().collect(), WORDS_PER_SOURCE * sources));
-        let first_words =
-            self.evidence.update_connections(team, &mut self.connections, tasks, |layout, anchors, visit| {
-                let history = &layout.read()?.history;
-                let mut ids = Vec::from_iter(anchors.with_new_paths().map(UnitigEnd::unitig));
-                ids.dedup();
-                let ids = if is_first { history.anchors().collect() } else { ids };
-                ids.into_iter().try_for_each(|id| {
-                    let now = history.state(id);
-                    visit(ChangedSource { id, before: (!is_first).then_some(now), now, is_extended: !is_first })
-                })
-            })?;
-        let (mut rounds, mut latest_words) = (0, first_words);
-        while rounds < THREADING_ROUNDS {
-            // A later layout has changed the connections of all rounds at its start.
-            let changed_words = latest_words + if is_first { 0 } else { first_words >> rounds };
-            let alleles = self.judge(team, rounds, changed_words / CHANGES_PER_FINDING)?;
-            let is_worthwhile;
-            (is_worthwhile, latest_words) = self.step_over_anchors_set_aside(team, rounds, alleles)?;
-            rounds += 1;
-            if !is_worthwhile {
-                break;
+                let mut send = |to: UnitigEnd, overlap: Sequence| {
+                    setting.send(outbox, to.unitig(), &Offer { to, from, is_refusal: to != neighbour, overlap })
+                };
+                shared.clear();
+                if setting.rules.collapses {
+                    let mut others = first_to_each(connections).filter(|&other| other != at);
+                    others.try_for_each(|other| send(connections[other].neighbour, shared.sequence()))?;
+                }
+                let bases = unitigs.get(id).towards(from);
+                shared.append(bases, bases.len() - overlap..bases.len());
+                send(neighbour, shared.sequence())?;
             }
         }
-        self.join(team, rounds, sources)
+        Ok(joins)
     }
-
-    /// Judges the ends whose connections have changed, and gives the findings that have come or gone about the alleles of this
-    /// node. Those take about so many `words` on all nodes together.
-    ///
-    /// An end that shows a repeat or an allele loses a connection by that. So one that has lost none shows nothing.
-    fn judge(&mut self, team: &Team, round: usize, words: u64) -> Result<Option<Inbox>> {
-        let (setting, evidence) = (self.evidence.setting, &self.evidence.buckets);
-        let tasks = self.buckets.iter_mut().zip(&mut self.connections).zip(evidence).collect();
-        let judge = |((layout, lists), anchors): (
-            (&mut SpillCell<LayoutBucket>, &mut Connections),
-            &SpillCell<AnchorBucket>,
-        )| {
-            let (ends, mut repeats, mut alleles) = (lists.take_stale(round)?, Vec::new(), Vec::new());
-            if ends.is_empty() {
-                return Ok(Vec::new());
-            }
-            let anchors = anchors.read()?;
-            lists.for_each_end(&ends, round, |end, found| {
-                match found.has_changed.then(|| anchors.judge(setting.rules, end, &found.connections)) {
-                    Some(Verdict::Repeat) => repeats.push(end),
-                    Some(Verdict::Alleles(ids)) => alleles.extend(origins(end, &found.connections, &ids)),
-                    _ => (),
-                }
-            })?;
-            Ok(layout.update(|it| it.history.judged(round, &ends, &repeats, alleles))?)
-        };
-        if !setting.rules.collapses {
-            return team.map(tasks, judge).map(|_| None);
-        }
-        let (_, inbox) = all_to_all(team, setting.graph.ids().layout(team, words), tasks, |task, outbox| {
-            judge(task)?.iter().try_for_each(|finding| setting.send(outbox, finding.0.unitig(), finding))
-        })?;
-        Ok(Some(inbox))
-    }
-
-    /// Sets the alleles aside, and tells the sources which anchors to step over. Says whether a further round is worthwhile,
-    /// and how many words the changes of the connections have taken.
-    fn step_over_anchors_set_aside(
-        &mut self,
-        team: &Team,
-        round: usize,
-        alleles: Option<Inbox>,
-    ) -> Result<(bool, u64)> {
-        let (setting, total) = (self.evidence.setting, &self.evidence.setting.totals.notices);
-        let listed = team.map(self.buckets.iter_mut().enumerate().collect(), |(bucket, layout)| {
-            layout.update(|LayoutBucket { history, .. }| {
-                if let Some(alleles) = &alleles {
-                    history.receive(round, alleles.take(bucket)?.records().collect());
-                }
-                // In the first round, each path has a connection to every anchor on it.
-                let (ends, mut due) =
-                    (Vec::from_iter(history.set_aside_in(round).flat_map(UnitigEnd::both)), Vec::new());
-                self.connections[bucket].for_each_end(&ends, 0, |end, InRound { connections, .. }| {
-                    let sources = connections.iter().map(|it| it.source.unitig()).filter(|&it| it != end.unitig());
-                    due.extend(sources.map(|source| Notice { source, anchor: end.unitig(), round: round as u8 }));
-                })?;
-                let (notices, census) = (history.notify(round, due), history.census(round));
-                total.went_in(notices.len());
-                Ok((list(team, &notices)?, Census { changes: census.changes + notices.len() as u64, ..census }))
-            })?
-        })?;
-        let own = listed.iter().map(|&(_, census)| census).fold(Census::default(), Census::merge);
-        let Census { anchors, set_aside, changes } = team.all_reduce(own, Census::merge)?;
-        let mut words = 0;
-        if changes > 0 {
-            let (_, inbox) =
-                all_to_all(team, setting.graph.ids().layout(team, 2 * changes), listed, |(notices, _), outbox| {
-                    Notice::read_all(&notices.read()?).try_for_each(|it| setting.send(outbox, it.source, &it))
-                })?;
-            let tasks = (self.buckets.iter_mut().enumerate().collect(), WORDS_PER_SOURCE * changes);
-            words = self.evidence.update_connections(
-                team,
-                &mut self.connections,
-                tasks,
-                |(bucket, layout), _, visit| {
-                    let notices: Vec<Notice> = inbox.take(bucket)?.records().collect();
-                    total.came_out(notices.len());
-                    layout.update(|layout| layout.history.step_over(notices, visit))?
-                },
-            )?;
-        }
-        Ok((is_worth_threading_again(set_aside, anchors), words))
-    }
-
-    /// Lets the ends make their offers after so many rounds, and joins those that are mutual.
-    fn join(&mut self, team: &Team, rounds: usize, sources: u64) -> Result<()> {
-        let (setting, are_all_stale) = (self.evidence.setting, self.rounds.replace(rounds) != Some(rounds));
-        let layout = setting.graph.ids().layout(team, WORDS_PER_SOURCE * sources);
-        let tasks = self.buckets.iter_mut().zip(&mut self.connections).enumerate().collect();
-        let (_, inbox) = all_to_all(team, layout, tasks, |(bucket, (layout, lists)), outbox| {
-            let (unitigs, anchors) = (setting.graph.bucket(bucket)?, self.evidence.buckets[bucket].read()?);
-            let (mut ends, mut offers) = (lists.take_stale_for_joining()?, Vec::new());
-            if are_all_stale {
-                ends = layout.read()?.history.anchors().flat_map(UnitigEnd::both).collect();
-            } else {
-                ends.extend(&anchors.changed);
-                ends.sort_unstable();
-                ends.dedup();
-            }
-            lists.for_each_end(&ends, rounds, |end, found @ InRound { connections, .. }| {
-                let (own, anchor) = (&anchors.end(end).extension, anchors.coverage(end.unitig()));
-                if let Verdict::Unique(first) = anchors.judge(setting.rules, end, connections)
-                    && setting.rules.offers_join(end, anchor, &connections[first], own.len(), own.stop)
-                {
-                    let Connection { neighbour, gap, .. } = connections[first];
-                    offers.push((end, Join { neighbour, gap, between: found.bases(first) }));
-                }
-            })?;
-            for OfferedJoin { here: from, other: to, overlap } in layout.update(|layout| layout.offer(&ends, offers))? {
-                let anchor = unitigs.get(from.unitig()).towards(from);
-                let overlap = anchor.part(anchor.len() - overlap..anchor.len());
-                setting.send(outbox, to.unitig(), &Offer { to, from, overlap: overlap.sequence() })?;
-            }
-            Ok(())
-        })?;
-        team.map(self.buckets.iter_mut().enumerate().collect(), |(bucket, layout)| {
-            let (unitigs, offers) = (setting.graph.bucket(bucket)?, inbox.take(bucket)?);
-            let agrees = |&Offer { to, overlap, .. }: &Offer| {
-                setting.rules.may_overlap(overlap.mismatches(unitigs.get(to.unitig()).towards(to.opposite())))
-            };
-            let offered = |Offer { to, from, overlap }| OfferedJoin { here: to, other: from, overlap: overlap.len() };
-            let acceptable = offers.records().filter(agrees).map(offered).collect();
-            Ok(layout.update(|layout| layout.settle(rounds, acceptable))?)
-        })?;
-        Ok(())
-    }
-}
-
-fn list<'r>(team: &Team, items: &[impl Record<'r>]) -> Result<RecordList> {
-    let mut records = Vec::new();
-    items.iter().for_each(|item| item.write(&mut records));
-    Ok(RecordList::new(records, team.pool())?)
 }

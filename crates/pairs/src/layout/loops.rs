@@ -7,12 +7,13 @@ use std::collections::BTreeMap;
 
 use thresh_exchange::{Result, Team};
 use thresh_graph::shuffle::{Record, RecordList, Word, all_to_all};
-use thresh_graph::{Sequence, SequenceBuf, UnitigEnd};
+use thresh_graph::{Sequence, UnitigEnd};
+use thresh_rules::pairs::Role;
 use thresh_rules::pairs::loops::{Approach, joins_through_repeat};
 
-use super::bucket::Join;
-use super::join::Layout;
+use super::join::{Join, Joins, Outcome};
 use crate::chains::Labelled;
+use crate::evidence::extended;
 
 /// An approach on its way to the repeat, with the bases that lie between the two.
 struct Sent<'a>(Approach, Sequence<'a>);
@@ -50,22 +51,28 @@ impl MergedLabels {
     }
 }
 
-impl Layout<'_> {
-    /// Adds the joins through repeats, given the [`Labelled`] anchors of each bucket. The layout cannot be renewed afterwards.
+impl Joins<'_> {
+    /// Adds the joins through repeats, given the [`Labelled`] anchors of each bucket.
     pub(super) fn close_loops(&mut self, team: &Team, labels: &[RecordList]) -> Result<MergedLabels> {
         let setting = self.evidence.setting;
         let ids = setting.graph.ids();
         let layout = ids.layout(team, ids.total() / 16);
         let (_, approaches) = all_to_all(team, layout, setting.graph.buckets(), |bucket, outbox| {
-            let (anchors, laid) = (self.evidence.buckets[bucket].read()?, self.buckets[bucket].read()?);
-            let labels = labels[bucket].read()?;
+            let (anchors, joins) = (self.anchors[bucket].read()?, self.joins[bucket].read()?);
+            let (extensions, labels, mut hits) =
+                (self.evidence.buckets[bucket].read()?, labels[bucket].read()?, vec![]);
             let mut labels = Labelled::read_all(&labels).peekable();
-            for id in laid.anchors() {
+            let is_free =
+                |&end: &UnitigEnd| joins.get(end).is_empty() || Join::of(&joins, end, Outcome::Unanswered).is_some();
+            for (id, anchor) in ids.of_local_bucket(bucket).zip(anchors.iter()).filter(|it| it.1.role() == Role::Anchor)
+            {
                 let chain = labels.next_if(|it| it.id == id).map_or(id, |it| it.label);
-                for from in UnitigEnd::both(id).into_iter().filter(|&end| laid.join(end).is_none()) {
-                    let end = anchors.end(from);
-                    if let Some(approach) = setting.rules.approach(from, anchors.coverage(id), chain, &end.path) {
-                        let bases = end.extension.bases.sequence().part(0..approach.gap.max(0) as usize);
+                for from in UnitigEnd::both(id).into_iter().filter(is_free) {
+                    let (extension, path) = extended(extensions.get(from));
+                    hits.clear();
+                    hits.extend(path.hits().map(|(_, hit)| hit));
+                    if let Some(approach) = setting.rules.approach(from, anchor.coverage(), chain, &hits) {
+                        let bases = extension.bases.part(0..approach.gap.max(0) as usize);
                         setting.send(outbox, approach.repeat.unitig(), &Sent(approach, bases.sequence()))?;
                     }
                 }
@@ -102,10 +109,11 @@ impl Layout<'_> {
         if joins.team_words() == 0 {
             return Ok(merged);
         }
-        team.map(self.buckets.iter_mut().enumerate().collect(), |(bucket, laid)| {
-            for (end, neighbour, bases) in joins.take(bucket)?.records::<(UnitigEnd, UnitigEnd, Sequence)>() {
-                let between: SequenceBuf = bases.part(0..bases.len());
-                laid.update(|laid| laid.add_join(end, Join { neighbour, gap: bases.len() as i32, between }))?;
+        team.map(self.joins.iter_mut().enumerate().collect(), |(bucket, lists)| {
+            for (end, neighbour, between) in joins.take(bucket)?.records::<(UnitigEnd, UnitigEnd, Sequence)>() {
+                let mut record = Vec::new();
+                Join { outcome: Outcome::Joined, neighbour, overlap: 0, between }.write(&mut record);
+                lists.update(|lists| lists.set(end, &record))?;
             }
             Ok(())
         })?;

@@ -1,14 +1,19 @@
 //! The third stage: from the evidence to chains of anchors, which are spelt last.
 //!
-//! A [`Layout`] gives each unitig its role, and each end of an anchor at most one join. Joins are mutual, so they make
-//! chains. It is a function of the evidence alone, and is brought up to date when the evidence has grown.
+//! A [`Layout`] gives each unitig its role, and each end of an anchor its connections. It is brought up to date when the
+//! evidence has grown. In the end each end gets at most one join. Joins are mutual, so they make chains.
+//!
+//! Every decision is made after a barrier, from all connections in order, so none depends on timing. Each kind of data has its own
+//! cell for each bucket, so a step loads only what it needs, and most steps change nothing that is large.
 
-mod bucket;
-mod history;
+mod anchors;
+mod connect;
+mod connections;
 mod join;
 mod loops;
 mod open_ends;
+mod routes;
 mod spell;
 
-pub(crate) use self::join::Layout;
+pub(crate) use self::connect::Layout;
 pub use self::spell::Figures;

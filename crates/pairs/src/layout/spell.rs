@@ -9,16 +9,18 @@ use std::ops::Add;
 use serde::{Deserialize, Serialize};
 use thresh_dna::mix;
 use thresh_exchange::{Result, Team};
-use thresh_graph::shuffle::{Compact, Record, RecordList, Word, all_to_all};
+use thresh_graph::shuffle::{Record, RecordList, Word, all_to_all};
 use thresh_graph::{ContigList, Sequence, SequenceBuf, StoredContigs, Unitig, UnitigEnd, UnitigId};
 use thresh_rules::Coverage;
+use thresh_rules::alternates::Origin;
 use thresh_rules::format::Visit;
 use thresh_rules::pairs::{PairRules, Role};
 
-use super::bucket::{Join, LayoutBucket};
-use super::join::Layout;
+use super::anchors::Anchor;
+use super::join::{Join, Joins, Outcome};
 use crate::chains::{self, Labelled};
-use crate::evidence::{AnchorBucket, begins_with_tandem_repeat};
+use crate::end_lists::EndLists;
+use crate::evidence::{begins_with_tandem_repeat, extended};
 use crate::setting::Setting;
 
 /// What became of the unitigs.
@@ -28,7 +30,7 @@ pub struct Figures {
     pub anchors: u64,
     /// The anchors that were set aside as repeats.
     pub repeats: u64,
-    /// The anchors that were set aside as the other allele.
+    /// The anchors of the chains that are the other allele.
     pub alleles: u64,
     /// The ends that were joined. There are two for each join.
     pub joined_ends: u64,
@@ -69,141 +71,168 @@ struct Side<'a> {
     overlap: usize,
     /// The bases up to the next member, or else the extension that is written.
     bases: Sequence<'a>,
+    /// The fork that has refused this end.
+    refusal: Option<Origin>,
+}
+
+/// A side takes a word, which has the next member or the fork above the overlap or the gap, and then its bases.
+impl<'a> Record<'a> for Side<'a> {
+    #[inline]
+    fn write(&self, out: &mut Vec<Word>) {
+        let (kind, end, distance) = match (self.neighbour, self.refusal) {
+            (Some(end), _) => (1, end.number(), self.overlap as u16),
+            (_, Some(Origin { end, gap })) => (2, end.number(), gap as u16),
+            _ => (0, 0, 0),
+        };
+        ((end << 16 | u64::from(distance)) << 3 | kind << 1 | u64::from(!self.bases.is_empty())).write(out);
+        if !self.bases.is_empty() {
+            self.bases.write(out);
+        }
+    }
+
+    #[inline]
+    fn take(words: &mut &'a [Word]) -> Self {
+        let head = u64::take(words);
+        let (kind, end, distance) = (head >> 1 & 3, UnitigEnd::from_number(head >> 19), (head >> 3) as i16);
+        Self {
+            neighbour: (kind == 1).then_some(end),
+            overlap: if kind == 1 { distance as usize } else { 0 },
+            bases: if head & 1 == 1 { Sequence::take(words) } else { Sequence::take_bases(words, 0) },
+            refusal: (kind == 2).then_some(Origin { end, gap: distance.into() }),
+        }
+    }
 }
 
 impl<'a> Record<'a> for Member<'a> {
     fn write(&self, out: &mut Vec<Word>) {
-        let Self { label, unitig: Unitig { id, sequence, total_count, .. }, sides } = *self;
-        Compact((label, id, total_count, sequence.len(), sides.map(|it| (it.neighbour, it.overlap, it.bases.len()))))
-            .write(out);
-        [sequence, sides[0].bases, sides[1].bases].iter().for_each(|bases| bases.write_bases(out));
+        let Self { label, unitig: Unitig { id, sequence, total_count, .. }, sides: [first, last] } = *self;
+        ((label, id, total_count, sequence), first, last).write(out);
     }
 
     fn take(words: &mut &'a [Word]) -> Self {
-        let Compact((label, id, total_count, len, sides)): Compact<(_, _, _, _, [_; 2])> = Record::take(words);
-        let sequence = Sequence::take_bases(words, len);
-        let sides =
-            sides.map(|(neighbour, overlap, len)| Side { neighbour, overlap, bases: Sequence::take_bases(words, len) });
-        Self { label, unitig: Unitig { id, sequence, total_count, has_alleles: false }, sides }
+        let ((label, id, total_count, sequence), first, last) = Record::take(words);
+        Self { label, unitig: Unitig { id, sequence, total_count, has_alleles: false }, sides: [first, last] }
     }
 }
 
-impl Layout<'_> {
-    /// Lists this node's alternates.
-    pub fn alternates(&self, team: &Team) -> Result<Vec<StoredContigs>> {
-        let Setting { graph, rules, .. } = self.evidence.setting;
-        team.map(self.buckets.iter().enumerate().collect(), |(bucket, laid)| {
-            let (laid, mut list) = (laid.read()?, ContigList::new(rules.k));
-            let anchors = self.evidence.buckets[bucket].read()?;
-            for unitig in graph.bucket(bucket)?.iter() {
-                let (id, is_joined) = (unitig.id, laid.joined_ends(unitig.id) > 0);
-                let role = laid.role(id).as_written(anchors.is_on_one_strand(rules, id));
-                if rules.is_alternate(unitig.coverage(rules.k), role, is_joined)
-                    || !is_joined
-                        && rules.is_unconfirmed_variant(anchors.coverage(id), role, extensions(&anchors, id, role))
-                {
-                    list.push_alternate(unitig.sequence, unitig.total_count, laid.origins(unitig.id));
-                }
-            }
-            list.store(team)
-        })
-    }
-
+impl Joins<'_> {
     fn label_chains(&self, team: &Team) -> Result<Vec<RecordList>> {
-        chains::label(team, self.evidence.setting.graph.ids(), |bucket| {
-            let laid = self.buckets[bucket].read()?;
-            let neighbours = |id| (id, UnitigEnd::both(id).map(|end| laid.join(end).map(|join| join.neighbour)));
-            Ok(laid.anchors().filter(|&id| laid.joined_ends(id) > 0).map(neighbours).collect())
+        let ids = self.evidence.setting.graph.ids();
+        chains::label(team, ids, |bucket| {
+            let joins = self.joins[bucket].read()?;
+            let neighbour = |end| Join::of(&joins, end, Outcome::Joined).map(|join| join.neighbour);
+            let all = ids.of_local_bucket(bucket).map(|id| (id, UnitigEnd::both(id).map(neighbour)));
+            Ok(all.filter(|&(_, neighbours)| neighbours != [None; 2]).collect())
         })
     }
 
-    /// Closes the loops, and spells the chains and the unitigs that are written alone. Also gives this node's figures.
-    pub fn spell(mut self, team: &Team) -> Result<(Vec<StoredContigs>, Figures)> {
+    /// Closes the loops, and spells the chains and the unitigs that are written alone. Gives the contigs, the alternates and this
+    /// node's figures.
+    pub fn spell(mut self, team: &Team) -> Result<([Vec<StoredContigs>; 2], Figures)> {
         let labels = self.label_chains(team)?;
         let merged = self.close_loops(team, &labels)?;
         let Setting { graph, rules, totals, .. } = self.evidence.setting;
-        // Each task frees its own buckets, which hold many small allocations.
-        let tasks = self.evidence.buckets.into_iter().zip(self.buckets).zip(labels).enumerate().collect();
-        let (sent, inbox) =
-            all_to_all(team, graph.ids().layout(team, 16 * graph.ids().total()), tasks, |task, outbox| {
-                let (bucket, ((anchors, laid), labels)) = task;
-                let (anchors, laid, labels) = (anchors.into_inner()?, laid.into_inner()?, labels.read()?);
-                let (mut labels, mut figures) = (Labelled::read_all(&labels).peekable(), Figures::default());
-                for unitig in graph.bucket(bucket)?.iter() {
-                    let (ends, is_joined) = (UnitigEnd::both(unitig.id), laid.joined_ends(unitig.id) > 0);
-                    let role = laid.role(unitig.id).as_written(anchors.is_on_one_strand(rules, unitig.id));
-                    figures = figures + figures_of(unitig, &laid);
-                    let label = merged.of(labels.next_if(|it| it.id == unitig.id).map_or(unitig.id, |it| it.label));
-                    // The extensions of a circle would only go round it again.
-                    let is_circle = !is_joined && unitig.is_circle(rules.k);
-                    let beyond =
-                        if is_circle { Default::default() } else { ends.map(|end| bases_beyond(&anchors, &laid, end)) };
-                    let len = unitig.sequence.len() + beyond.iter().map(|bases| bases.sequence().len()).sum::<usize>();
-                    let is_written_alone = rules.is_written_alone(
-                        anchors.coverage(unitig.id),
-                        role,
-                        extensions(&anchors, unitig.id, role),
-                    );
-                    if !(is_joined || is_written_alone && len >= rules.min_contig_len) {
-                        figures.accounted_for = figures.accounted_for.wrapping_add(unitig.sequence.checksum());
-                        continue;
-                    }
-                    let sides = ends.map(|end| {
-                        let (join, bases) = (laid.join(end), beyond[end.side()].sequence());
-                        Side { neighbour: join.map(|it| it.neighbour), overlap: join.map_or(0, Join::overlap), bases }
-                    });
+        // Each task frees its own cells.
+        let tasks = self.evidence.buckets.into_iter().zip(self.anchors).zip(self.joins).zip(labels).enumerate();
+        let layout = graph.ids().layout(team, 16 * graph.ids().total());
+        let (sent, inbox) = all_to_all(team, layout, tasks.collect(), |task, outbox| {
+            let (bucket, (((extensions, anchors), joins), labels)) = task;
+            let (extensions, anchors, joins, labels) =
+                (extensions.into_inner()?, anchors.into_inner()?, joins.into_inner()?, labels.read()?);
+            let (mut labels, mut figures) = (Labelled::read_all(&labels).peekable(), Figures::default());
+            for (unitig, anchor) in graph.bucket(bucket)?.iter().zip(anchors) {
+                let (sides, is_written) = sides_of(rules, unitig, anchor, &extensions, &joins);
+                let (checksum, label) = (unitig.sequence.checksum(), labels.next_if(|it| it.id == unitig.id));
+                let own = Figures {
+                    anchors: (anchor.role() != Role::NoAnchor).into(),
+                    repeats: (anchor.role() == Role::Repeat).into(),
+                    alleles: 0,
+                    joined_ends: sides.iter().filter(|side| side.neighbour.is_some()).count() as u64,
+                    in_graph: checksum,
+                    accounted_for: if is_written { 0 } else { checksum },
+                };
+                figures = figures + own;
+                if is_written {
+                    let label = merged.of(label.map_or(unitig.id, |it| it.label));
                     outbox.send_by_hash(mix(label), &Member { label, unitig, sides })?;
                 }
-                totals.joined_ends.went_in(figures.joined_ends as usize);
-                Ok(figures)
-            })?;
+            }
+            totals.joined_ends.went_in(figures.joined_ends as usize);
+            Ok(figures)
+        })?;
 
         let spelt = inbox.map(team, |bucket| {
             let mut members: Vec<Member> = bucket.records().collect();
             members.sort_unstable_by_key(|member| (member.label, member.unitig.id));
-            let mut contigs = ContigList::new(rules.k);
-            let mut joins = 0;
+            let (contigs, alternates) = (ContigList::new(rules.k), ContigList::new(rules.k));
+            let mut spelt = Spelt { contigs, alternates, joins: 0, alleles: 0 };
             let chains = members.chunk_by(|a, b| a.label == b.label);
-            let accounted_for =
-                chains.map(|chain| spell_chain(rules, chain, &mut contigs, &mut joins)).fold(0, u64::wrapping_add);
-            totals.joined_ends.came_out(2 * joins);
-            Ok((contigs.store(team)?, Figures { accounted_for, ..Figures::default() }))
+            let accounted_for = chains.map(|chain| spell_chain(rules, chain, &mut spelt)).fold(0, u64::wrapping_add);
+            totals.joined_ends.came_out(2 * spelt.joins);
+            let figures = Figures { accounted_for, alleles: spelt.alleles, ..Figures::default() };
+            Ok((spelt.contigs.store(team)?, spelt.alternates.store(team)?, figures))
         })?;
-        let (lists, read_back): (Vec<_>, Vec<_>) = spelt.into_iter().unzip();
-        Ok((lists, sent.into_iter().chain(read_back).fold(Figures::default(), Add::add)))
+        let (contigs, alternates, read_back): (_, _, Vec<_>) = spelt.into_iter().collect();
+        Ok(([contigs, alternates], sent.into_iter().chain(read_back).fold(Figures::default(), Add::add)))
     }
 }
 
-fn figures_of(unitig: Unitig, laid: &LayoutBucket) -> Figures {
-    let role = laid.role(unitig.id);
-    Figures {
-        anchors: (role != Role::NoAnchor).into(),
-        repeats: (role == Role::Repeat).into(),
-        alleles: (role == Role::Allele).into(),
-        joined_ends: laid.joined_ends(unitig.id) as u64,
-        in_graph: unitig.sequence.checksum(),
-        accounted_for: 0,
-    }
+/// What follows the two ends of a unitig, and whether it is part of a contig or of an alternate.
+#[inline]
+fn sides_of<'a>(
+    rules: &PairRules,
+    unitig: Unitig,
+    anchor: Anchor,
+    extensions: &'a EndLists,
+    joins: &'a EndLists,
+) -> ([Side<'a>; 2], bool) {
+    let (ends, role) = (UnitigEnd::both(unitig.id), anchor.role());
+    let [(first, path_before), (last, path_after)] = ends.map(|end| extended(extensions.get(end)));
+    let has_hits = path_before.hits().chain(path_after.hits()).next().is_some();
+    let is_joined = ends.iter().any(|&end| Join::of(joins, end, Outcome::Joined).is_some());
+    // The extensions of a circle would only go round it again.
+    let has_flanks = role == Role::Anchor && (is_joined || !unitig.is_circle(rules.k));
+    let sides =
+        [(ends[0], first), (ends[1], last)].map(|(end, extension)| match Join::of(joins, end, Outcome::Joined) {
+            Some(Join { neighbour, overlap, between, .. }) => {
+                Side { neighbour: Some(neighbour), overlap, bases: between, refusal: None }
+            }
+            None => {
+                let bases = extension.first_bases(if has_flanks { extension.uncontested } else { 0 });
+                Side {
+                    neighbour: None,
+                    overlap: 0,
+                    bases,
+                    refusal: Join::of(joins, end, Outcome::Refused).map(Join::origin),
+                }
+            }
+        });
+    let (len, refused_ends) = (unitig.sequence.len(), sides.iter().filter(|side| side.refusal.is_some()).count());
+    let is_contig = || {
+        len + sides[0].bases.len() + sides[1].bases.len() >= rules.min_contig_len
+            && !anchor.is_on_one_strand()
+            && rules.is_written_alone(anchor.coverage(), role, [first.bases.len(), last.bases.len()], has_hits)
+    };
+    (sides, is_joined || rules.is_other_allele(std::iter::once(anchor.coverage()), len, refused_ends) || is_contig())
 }
 
-/// The whole lengths of the two extensions of a unitig.
-fn extensions(anchors: &AnchorBucket, id: UnitigId, role: Role) -> [usize; 2] {
-    UnitigEnd::both(id).map(|end| if role == Role::NoAnchor { 0 } else { anchors.end(end).extension.len() })
+/// What the chains of one bucket have become.
+struct Spelt {
+    contigs: ContigList,
+    alternates: ContigList,
+    /// The number of joins that have been passed.
+    joins: usize,
+    /// The number of anchors in the alternates.
+    alleles: u64,
 }
 
-/// The bases that follow the first or the last end of a unitig in its contig, before any further anchor.
-fn bases_beyond(anchors: &AnchorBucket, laid: &LayoutBucket, end: UnitigEnd) -> SequenceBuf {
-    if laid.role(end.unitig()) != Role::Anchor {
-        return SequenceBuf::default();
-    }
-    let extension = &anchors.end(end).extension;
-    let flank = || extension.bases.sequence().part(0..extension.uncontested);
-    laid.join(end).map_or_else(flank, |join| join.between.clone())
-}
-
-/// Adds the contig of one chain, whose members are in the order of their ids. Gives the checksum of those members as
-/// they stand in it, and counts the `joins` that it passes.
-fn spell_chain(rules: &PairRules, members: &[Member], contigs: &mut ContigList, joins: &mut usize) -> u64 {
+/// Adds the contig or the alternate of one chain, whose members are in the order of their ids. Gives the checksum of those members as
+/// they stand in it.
+fn spell_chain(
+    rules: &PairRules,
+    members: &[Member],
+    Spelt { contigs, alternates, joins, alleles }: &mut Spelt,
+) -> u64 {
     let member = |end: UnitigEnd| {
         &members[members.binary_search_by_key(&end.unitig(), |it| it.unitig.id).expect("the chain is whole")]
     };
@@ -215,7 +244,7 @@ fn spell_chain(rules: &PairRules, members: &[Member], contigs: &mut ContigList, 
 
     let (mut contig, mut places) = (SequenceBuf::default(), Vec::new());
     let flank = |side: Side| if side.neighbour.is_none() { side.bases.len() } else { 0 };
-    let mut flanks = [flank(side(first_entry)), 0];
+    let (mut flanks, mut origins) = ([flank(side(first_entry)), 0], [side(first_entry).refusal, None]);
     contig.append(side(first_entry).bases.reversed_if(true), 0..flanks[0]);
     let (mut next, mut overlap, mut visits) = (Some(first_entry), 0, Vec::new());
     while let Some(entry) = next {
@@ -237,7 +266,7 @@ fn spell_chain(rules: &PairRules, members: &[Member], contigs: &mut ContigList, 
             visits.push(Visit { start, len: sequence.len(), unitig: entry.unitig(), is_reversed });
         }
         contig.append(after.bases, 0..after.bases.len());
-        flanks[1] = flank(after);
+        (flanks[1], origins[1]) = (flank(after), after.refusal);
         *joins += usize::from(after.neighbour.is_some());
         (next, overlap) = (after.neighbour.filter(|&end| end != first_entry), after.overlap);
     }
@@ -247,6 +276,15 @@ fn spell_chain(rules: &PairRules, members: &[Member], contigs: &mut ContigList, 
         unitig.sequence().reversed_if(is_reversed).checksum()
     };
     let read_back = places.into_iter().map(read_back).fold(0, u64::wrapping_add);
+    let coverage: Coverage = members.iter().map(|member| member.unitig.coverage(rules.k)).sum();
+    let (inner, refused_ends) = (flanks[0]..contig.sequence().len() - flanks[1], origins.iter().flatten().count());
+    let corrected = members.iter().map(|member| member.unitig.corrected(rules));
+    if rules.is_other_allele(corrected, inner.len(), refused_ends) {
+        let total_count = rules.total_count(coverage, inner.len());
+        alternates.push_alternate(contig.sequence().part(inner).sequence(), total_count, origins);
+        *alleles += members.len() as u64;
+        return read_back;
+    }
     let [first, last] = [0, 1].map(|end| {
         rules.doubtful_bases(flanks[end], |len| begins_with_tandem_repeat(contig.sequence().reversed_if(end == 1), len))
     });
@@ -255,7 +293,6 @@ fn spell_chain(rules: &PairRules, members: &[Member], contigs: &mut ContigList, 
     let written = written.sequence();
     if written.len() >= rules.min_contig_len {
         visits.iter_mut().for_each(|visit| visit.start -= first);
-        let coverage: Coverage = members.iter().map(|member| member.unitig.coverage(rules.k)).sum();
         let is_circular =
             side(first_entry).neighbour.is_some() || members.len() == 1 && members[0].unitig.is_circle(rules.k);
         contigs.push(written, rules.total_count(coverage, written.len()), &visits, is_circular);
@@ -272,7 +309,7 @@ mod tests {
 
     #[test]
     fn an_anchor_is_read_back_though_two_before_it_each_differ_from_it() {
-        let rules = DepthSurvey::new(Some(300)).rules(&Options::DEFAULT, 21, 100, 10_000);
+        let rules = DepthSurvey::new(Some(300)).rules(&Options::DEFAULT, 21, |k| 100 * (121 - k as u64));
         assert!(rules.may_overlap(1) && !rules.may_overlap(2));
         // All three have the bases from 80 to 100, and the first and the last each have an error.
         let anchors = [(0..100, 90), (60..120, 0), (80..200, 110)].map(|(span, error)| {
@@ -283,6 +320,7 @@ mod tests {
             let before = id.checked_sub(1).map(|id| UnitigEnd::both(id)[1]);
             let after = (id < 2).then(|| UnitigEnd::both(id + 1)[0]);
             let side = |neighbour: Option<_>| Side {
+                refusal: None,
                 neighbour,
                 overlap: neighbour.map_or(0, |_| 40),
                 bases: nothing.sequence(),
@@ -291,6 +329,7 @@ mod tests {
             Member { label: 0, unitig, sides: [before, after].map(side) }
         }));
         let expected = anchors.iter().map(|anchor| anchor.sequence().checksum()).fold(0, u64::wrapping_add);
-        assert_eq!(spell_chain(&rules, &members, &mut ContigList::new(rules.k), &mut 0), expected);
+        let [contigs, alternates] = [rules.k; 2].map(ContigList::new);
+        assert_eq!(spell_chain(&rules, &members, &mut Spelt { contigs, alternates, joins: 0, alleles: 0 }), expected);
     }
 }

@@ -146,7 +146,7 @@ mod tests {
                 indexed.for_each_probe(|at| probes.push(at as i32));
             });
             assert_eq!(all, plain);
-            let rules = DepthSurvey::new(Some(100)).rules(&Options::DEFAULT, k, 1, 1);
+            let rules = DepthSurvey::new(Some(100)).rules(&Options::DEFAULT, k, |_| 0);
             assert!(rules.probes(plain.into_iter()).eq(probes));
         }
     }

@@ -8,6 +8,8 @@ use thresh_dna::with_width;
 use thresh_exchange::{Result, Team};
 use thresh_graph::shuffle::{Record, RecordList, Word};
 use thresh_graph::{Contigs, UnitigEnd};
+use thresh_reads::Batch;
+use thresh_rules::library::ReadLengths;
 use thresh_rules::pairs::mate_pairs::{MateLibrary, MateSample, NoMatePairs, ReadStart, SeedRules};
 use thresh_rules::pairs::{Depth, PairRules};
 
@@ -18,6 +20,14 @@ use crate::totals::Totals;
 
 /// What all nodes have measured of each library of mate pairs, or why it cannot be used.
 pub type MateLibraries = Vec<Result<MateLibrary, NoMatePairs>>;
+
+/// This node's share of a lane of pairs that is placed in the contigs.
+pub struct LaneShare {
+    /// The numbers of its batches.
+    pub numbers: Vec<usize>,
+    /// The reads of the lane on all nodes.
+    pub all: ReadLengths,
+}
 
 /// Where the mate pairs of this node's batches lie in the contigs.
 #[derive(Default)]
@@ -56,14 +66,14 @@ impl ContigIndex {
     }
 
     /// Places the pairs of the batches with these `numbers`, which hold about so many `reads`. `take` is given those of each
-    /// batch, with its place in that list.
+    /// batch, after its place in that list and the batch itself.
     pub fn place<T: Send>(
         self,
         team: &Team,
         batches: &Batches,
         numbers: &[usize],
         reads: usize,
-        take: impl Fn(usize, &[[Option<ReadStart>; 2]]) -> Result<T> + Sync,
+        take: impl Fn(usize, &Batch, &[[Option<ReadStart>; 2]]) -> Result<T> + Sync,
     ) -> Result<Vec<T>> {
         let Self { index, seeds } = self;
         let demand = Demand::of_team(team, numbers.len(), 2 * reads)?;
@@ -81,8 +91,9 @@ impl ContigIndex {
                 let found = starts.map(|at| if at == NO_START { None } else { answers.take() });
                 seeds.place(found, starts.map(|at| if at == NO_START { 0 } else { at.into() }))
             };
-            let starts = UsableReads::of(&(batches.get)(number)?).outermost_indexed(seeds.len);
-            take(task, &Vec::from_iter(starts.as_chunks::<2>().0.iter().map(|pair| pair.map(&mut place))))
+            let batch = (batches.get)(number)?;
+            let starts = UsableReads::of(&batch).outermost_indexed(seeds.len);
+            take(task, &batch, &Vec::from_iter(starts.as_chunks::<2>().0.iter().map(|pair| pair.map(&mut place))))
         })
     }
 }
@@ -100,21 +111,16 @@ impl PlacedMatePairs {
             return Ok(Self::default());
         }
         let own = batches.mate_libraries.iter().enumerate();
-        let own: Vec<_> = own.flat_map(|(library, numbers)| numbers.iter().map(move |&it| (library, it))).collect();
-        let (mut sums, summarise) =
-            (vec![[0; 2]; batches.mate_libraries.len()], |(_, it)| Ok((batches.get)(it)?.summary()));
-        for (&(library, _), summary) in own.iter().zip(team.map(own.clone(), summarise)?) {
-            sums[library] = [sums[library][0] + summary.reads, sums[library][1] + summary.bases];
-        }
-        let own_reads = sums.iter().map(|[reads, _]| *reads as usize).sum::<usize>();
-        let sums = team.all_reduce(sums, |a, b| a.iter().zip(b).map(|(a, b)| [a[0] + b[0], a[1] + b[1]]).collect())?;
-        let read_lens: Vec<_> = sums.iter().map(|&[reads, bases]| bases / reads.max(1)).collect();
+        let own: Vec<_> = own.flat_map(|(library, lane)| lane.numbers.iter().map(move |&it| (library, it))).collect();
+        let read_lens = Vec::from_iter(batches.mate_libraries.iter().map(|it| it.all.bases() / it.all.reads().max(1)));
         let seeds = SeedRules::new(rules, read_lens.iter().copied());
+        let all_pairs = batches.mate_libraries.iter().map(|lane| lane.all.pairs as usize).sum::<usize>();
+        let own_reads = 2 * all_pairs / team.size();
 
-        totals.mate_pairs.went_in(if team.rank() == 0 { batches.all_mate_pairs as usize } else { 0 });
+        totals.mate_pairs.went_in(if team.rank() == 0 { all_pairs } else { 0 });
         let (samples, numbers) = (Mutex::new(vec![MateSample::default(); read_lens.len()]), own.iter().map(|it| it.1));
         let index = ContigIndex::build(team, contigs, seeds, totals)?;
-        let placed = index.place(team, batches, &numbers.collect::<Vec<_>>(), own_reads, |task, pairs| {
+        let placed = index.place(team, batches, &numbers.collect::<Vec<_>>(), own_reads, |task, _, pairs| {
             let (library, mut sample, mut records) = (own[task].0, MateSample::default(), Vec::new());
             for &mates in pairs {
                 sample.add(mates);

@@ -7,6 +7,7 @@
 mod entries;
 mod fingerprints;
 mod index;
+mod inserts;
 mod kmers;
 mod mate_pairs;
 mod questions;
@@ -16,10 +17,12 @@ mod table;
 mod usable;
 
 pub(crate) use self::index::{AnchorIndex, Demand};
+pub use self::inserts::LaneSamples;
+pub(crate) use self::inserts::measure as measure_inserts;
 pub(crate) use self::kmers::ChosenKmers;
-pub use self::mate_pairs::MateLibraries;
 pub(crate) use self::mate_pairs::{ContigIndex, PlacedMatePairs};
-pub(crate) use self::questions::{Answers, Questions};
+pub use self::mate_pairs::{LaneShare, MateLibraries};
+pub(crate) use self::questions::Questions;
 pub use self::reads::Batches;
 pub(crate) use self::reads::{BLOCK_PAIRS, PlacedBatch, PlacedBlock, PlacedReads, PlacementMemo};
 pub(crate) use self::usable::{Strands, UsableReads};

@@ -12,14 +12,15 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use thresh_dna::Instructions;
 use thresh_exchange::{Result, Team};
+use thresh_graph::shuffle::{Record, RecordList};
 use thresh_pool::{Priority, SpillCell};
 use thresh_reads::Batch;
-use thresh_rules::pairs::{
-    InsertSample, Orientation, PairRules, Placement, Position, lanes_of_mate_pairs, needs_last_kmer,
-};
+use thresh_rules::pairs::{InsertSample, PairRules, Placement, Position, Room, needs_last_kmer};
 
 use super::fingerprints::Question;
 use super::index::{AnchorIndex, Demand};
+use super::inserts::ShortMate;
+use super::mate_pairs::LaneShare;
 use super::questions::{Answers, Positions, Questions};
 use super::table::ABSENT;
 use super::usable::{NO_START, UsableReads};
@@ -42,21 +43,17 @@ pub struct Batches<'a> {
     pub all_batches: usize,
     /// The number of pairs in those.
     pub all_pairs: u64,
-    /// For each library of mate pairs, the numbers of its batches in the share. The fields above leave those out.
-    pub mate_libraries: &'a [Vec<usize>],
-    /// The number of mate pairs in the shares of all nodes.
-    pub all_mate_pairs: u64,
-    /// The number of the first batch of each lane, ascending.
-    pub lane_starts: &'a [usize],
+    /// Whether many of those hold a ligation junction.
+    pub looks_ligated: bool,
+    /// The libraries of mate pairs. The fields above leave those out.
+    pub mate_libraries: &'a [LaneShare],
+    /// Gives the number of the lane that has the batch with some number.
+    pub lane_of: &'a (dyn Fn(usize) -> usize + Sync),
     /// Reads a batch of the share, given its number.
     pub get: &'a (dyn Fn(usize) -> io::Result<Batch> + Sync),
 }
 
 impl Batches<'_> {
-    fn lane_of(&self, number: usize) -> usize {
-        self.lane_starts.partition_point(|&start| start <= number) - 1
-    }
-
     /// About how many pairs there are in so many batches.
     pub(crate) fn pairs_in(&self, batches: usize) -> usize {
         (self.all_pairs / self.all_batches.max(1) as u64 + 1) as usize * batches
@@ -65,8 +62,6 @@ impl Batches<'_> {
 
 /// Where the pairs of this node's batches lie in the anchors.
 pub(crate) struct PlacedReads {
-    /// The lanes that look like mate pairs.
-    pub lanes_of_mate_pairs: Vec<usize>,
     /// One for each batch of the share, with its number.
     pub batches: Vec<(usize, Arc<PlacedBatch>)>,
 }
@@ -81,6 +76,8 @@ pub(crate) struct PlacedBatch {
     /// The inserts of its pairs that lie within one anchor, as an encoded [`InsertSample`]. That is as large for a small
     /// batch as for any other.
     inserts: SpillCell<Vec<u8>>,
+    /// A [`ShortMate`] for each pair whose insert is still to be found.
+    pub(super) short_mates: RecordList,
 }
 
 /// The batches that this node has placed in any team, by their numbers.
@@ -200,10 +197,12 @@ struct Pending<T> {
     number: usize,
     starts: SpillCell<Vec<Starts>>,
     kmers: SpillCell<Vec<T>>,
+    /// See [`UsableReads::short_mates`].
+    short_mates: SpillCell<Vec<[u64; 2]>>,
 }
 
 impl PlacedReads {
-    /// Looks up the reads that are not in the memo yet. Also gives the inserts of all pairs that lie within one anchor.
+    /// Looks up the reads that are not in the memo yet.
     pub fn place<const W: usize>(
         team: &Team,
         index: &AnchorIndex,
@@ -211,7 +210,7 @@ impl PlacedReads {
         batches: &Batches,
         PlacementMemo(memo): &PlacementMemo,
         totals: &Totals,
-    ) -> Result<(Self, InsertSample)> {
+    ) -> Result<Self> {
         let mut new = batches.numbers.to_vec();
         new.retain(|number| !memo.lock().contains_key(number));
         let (reads, wanted) =
@@ -242,25 +241,8 @@ impl PlacedReads {
         let placed: Vec<_> = batches.numbers.iter().map(|&number| (number, memo.lock()[&number].clone())).collect();
         totals.pairs.went_in(if team.rank() == 0 { batches.all_pairs as usize } else { 0 });
         totals.pairs.came_out(placed.iter().map(|(_, batch)| batch.pairs).sum());
-        let (mut own, mut lanes) = (InsertSample::default(), BTreeMap::new());
-        for (number, batch) in &placed {
-            let inserts: InsertSample = postcard::from_bytes(&batch.inserts.read()?).expect("this node encoded it");
-            lanes = add_to_lane(lanes, (batches.lane_of(*number), inserts.orientation()));
-            own = own.merge(inserts);
-        }
-        let (inserts, lanes) = team.all_reduce((own, lanes), |some, more| {
-            (some.0.merge(more.0), more.1.into_iter().fold(some.1, add_to_lane))
-        })?;
-        Ok((Self { batches: placed, lanes_of_mate_pairs: lanes_of_mate_pairs(&lanes) }, inserts))
+        Ok(Self { batches: placed })
     }
-}
-
-fn add_to_lane(
-    mut lanes: BTreeMap<usize, Orientation>,
-    (lane, more): (usize, Orientation),
-) -> BTreeMap<usize, Orientation> {
-    lanes.entry(lane).and_modify(|sum| *sum = *sum + more).or_insert(more);
-    lanes
 }
 
 /// Asks about the first k-mer of each read. It keeps the question about the last, so that the batch is read only once.
@@ -275,7 +257,9 @@ fn ask_first<const W: usize>(
     let starts = reads.outermost_indexed(k);
     reads.ask::<W, 1>(k, starts.iter().map(|&[first, _]| [first]), questions.list());
     reads.ask::<W, 1>(k, starts.iter().map(|&[_, last]| [last]), &mut last_kmers);
-    Pending::new(team, number, starts.into_iter().map(Starts).collect(), last_kmers)
+    let (starts, short_mates) =
+        (keep(team, starts.into_iter().map(Starts).collect())?, keep(team, reads.short_mates(k))?);
+    Ok(Pending { number, starts, kmers: keep(team, last_kmers)?, short_mates })
 }
 
 /// Takes the answers about the first k-mers, and asks about those last ones that are needed. It keeps the positions.
@@ -302,13 +286,12 @@ fn ask_last(
     }
     questions.list().extend_from_slice(&last_kmers[..asked]);
     positions.truncate(found);
-    Pending::new(team, batch.number, starts, positions)
-}
-
-impl<T: bytemuck::Pod + Send + Sync> Pending<T> {
-    fn new(team: &Team, number: usize, starts: Vec<Starts>, kmers: Vec<T>) -> Result<Self> {
-        Ok(Self { number, starts: keep(team, starts)?, kmers: keep(team, kmers)? })
-    }
+    Ok(Pending {
+        number: batch.number,
+        starts: keep(team, starts)?,
+        kmers: keep(team, positions)?,
+        short_mates: batch.short_mates,
+    })
 }
 
 /// Keeps a list that is read once, and may as well go to disk before the index does.
@@ -321,7 +304,8 @@ impl PlacedBatch {
     fn new(team: &Team, rules: &PairRules, batch: Pending<u64>, answers: &mut Answers) -> Result<Self> {
         let (mut starts, mut firsts) = (batch.starts.into_inner()?, Positions::new(batch.kmers.into_inner()?));
         let (mut positions, mut found, mut inserts) = (vec![0; 2 * starts.len()], 0, InsertSample::default());
-        let mut are_found = Vec::with_capacity(starts.len());
+        let (mut are_found, mut short_mates) = (Vec::with_capacity(starts.len()), Vec::new());
+        let mut seeds = batch.short_mates.into_inner()?.into_iter().peekable();
         PlacedBlock::for_each(
             &starts,
             #[inline(always)]
@@ -337,8 +321,17 @@ impl PlacedBatch {
             #[inline(always)]
             |block| {
                 let placements = |pair| [block.first_placement(rules, 0, pair), block.first_placement(rules, 1, pair)];
-                for pair in PlacedBlock::pairs_where(|pair| InsertSample::may_count(placements(pair))) {
-                    inserts.add(placements(pair).map(|(is_placed, placement)| is_placed.then_some(placement)));
+                let is_near = |(is_placed, read)| is_placed & Room::is_near_an_end(read);
+                for pair in PlacedBlock::pairs_where(|pair| is_near(placements(pair)[0]) | is_near(placements(pair)[1]))
+                {
+                    let [(has_first, first), (has_second, second)] = placements(pair);
+                    inserts.add([has_first.then_some(first), has_second.then_some(second)]);
+                }
+                while let Some([mate, seed]) = seeds.next_if(|&[mate, _]| mate as usize / 2 < block.pairs.end) {
+                    let (is_placed, read) = placements(mate as usize / 2 - block.pairs.start)[1 - mate as usize % 2];
+                    if is_placed && let Some(room) = Room::of(read) {
+                        ShortMate { room, seed }.write(&mut short_mates);
+                    }
                 }
                 Ok(())
             },
@@ -347,7 +340,13 @@ impl PlacedBatch {
         // A copy of the exact size, because the memo keeps it.
         let positions = keep(team, positions[..found].to_vec())?;
         let inserts = SpillCell::new(postcard::to_stdvec(&inserts).expect("any sample can be encoded"), team.pool())?;
-        Ok(Self { pairs: starts.len() / 2, starts: keep(team, starts)?, positions, inserts })
+        let short_mates = RecordList::new(short_mates, team.pool())?;
+        Ok(Self { pairs: starts.len() / 2, starts: keep(team, starts)?, positions, inserts, short_mates })
+    }
+
+    /// What the placements of its pairs show.
+    pub(super) fn inserts(&self) -> Result<InsertSample> {
+        Ok(postcard::from_bytes(&self.inserts.read()?).expect("this node encoded it"))
     }
 
     /// Visits the first placements of the pairs whose mates were both found. The batch itself is not needed for that.
@@ -361,7 +360,8 @@ impl PlacedBatch {
             |block| {
                 let placements = |pair| [block.first_placement(rules, 0, pair), block.first_placement(rules, 1, pair)];
                 for pair in PlacedBlock::pairs_where(|pair| placements(pair)[0].0 & placements(pair)[1].0) {
-                    visit(placements(pair).map(|(_, placement)| placement))?;
+                    let [(_, first), (_, second)] = placements(pair);
+                    visit([first, second])?;
                 }
                 Ok(())
             },

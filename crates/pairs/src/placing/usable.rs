@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use thresh_dna::reverse_complement_word;
 use thresh_graph::shuffle::Word;
-use thresh_reads::{Batch, PackedRead};
-use thresh_rules::pairs::{LONGEST_READ, SEARCHED_KMERS, SIGNATURE_BASES, middle_start};
+use thresh_reads::Batch;
+use thresh_rules::pairs::{LONGEST_READ, SEARCHED_KMERS, SHORT_MATE_SEED, SIGNATURE_BASES, middle_start};
 
 use super::fingerprints::{Question, append_questions};
 use super::syncmers::{GROUP_KMERS, mark_indexed};
@@ -28,7 +28,7 @@ impl<'a> UsableReads<'a> {
         let reads = if batch.is_paired() { batch.read_count() as usize } else { 0 };
         let mut parts = vec![[0; 2]; reads];
         for (part, read) in parts.iter_mut().zip(batch.packed_reads()) {
-            let run = if read.has_unknown() { longest_run(read) } else { 0..read.len() };
+            let run = read.longest_stretch();
             *part = [read.span().start + run.start as u32, run.len().min(LONGEST_READ) as u32];
         }
         Self { packed: batch.packed_reads().next().map_or(&[], |read| read.packed()), parts }
@@ -57,6 +57,14 @@ impl<'a> UsableReads<'a> {
     pub fn first_bases(&self, read: usize) -> u64 {
         let span = self.span(read);
         lowest(self.bases_at(span.start).into(), 2 * span.len().min(SIGNATURE_BASES) as u32)
+    }
+
+    /// Lists the reads that are shorter than k but have a seed, and whose mate is not, each by its number and that seed.
+    pub(super) fn short_mates(&self, k: usize) -> Vec<[u64; 2]> {
+        let len = |read: usize| self.span(read).len();
+        let short = (0..self.count()).filter(|&read| (SHORT_MATE_SEED..k).contains(&len(read)) && len(read ^ 1) >= k);
+        let bases = |at: usize| u64::from(self.bases_at(at)) | u64::from(self.bases_at(at + 16)) << 32;
+        short.map(|read| [read as u64, lowest(bases(self.span(read).start), 2 * SHORT_MATE_SEED as u32)]).collect()
     }
 
     /// For each read, where the two k-mers start that may be looked up, or [`NO_START`].
@@ -107,11 +115,6 @@ fn search_further(kmers: usize, group: impl Fn(usize) -> u32) -> [u16; 2] {
     });
     let last = last.checked_ilog2().map_or(NO_START, |at| (kmers - searched) as u16 + at as u16);
     [if first == 0 { NO_START } else { first.trailing_zeros() as u16 }, last]
-}
-
-#[cold]
-fn longest_run(read: PackedRead) -> Range<usize> {
-    read.stretches().fold(0..0, |best, run| if run.len() > best.len() { run } else { best })
 }
 
 /// Both strands of some consecutive reads, from which stretches are copied.

@@ -31,7 +31,7 @@ pub(crate) fn add(
     let contigs = &sequences.contigs;
     let mate_pairs = PlacedMatePairs::place(team, rules, batches, contigs, totals)?;
     let usable = mate_pairs.libraries.iter().map(|library| library.as_ref().ok());
-    let rules = ScaffoldRules::new(rules, ordinary.map(|(setting, _)| setting.library), usable);
+    let rules = ScaffoldRules::new(rules, ordinary.map(|(setting, _)| setting.inserts), usable);
     let ordinary = ordinary.map(|(setting, placed)| Ordinary { setting, placed, all_pairs: batches.all_pairs });
     let spans = Spans::gather(team, &rules, ordinary, &mate_pairs, contigs)?;
     let libraries = mate_pairs.into_libraries();

@@ -1,6 +1,8 @@
 //! Brings the contigs of each chain together on one node, and spells their scaffold there. A contig that is joined to
 //! nothing stays where it is.
 
+use std::ops::Range;
+
 use thresh_dna::mix;
 use thresh_exchange::{Result, Team};
 use thresh_graph::shuffle::{BucketLayout, Record, Word, all_to_all};
@@ -34,24 +36,26 @@ struct Member<'a> {
     sequence: Sequence<'a>,
     /// The records of the visits to its contigs. A contig has one, to itself.
     contigs: &'a [Word],
+    /// Those of its stretches in lower case.
+    lower_case: &'a [Word],
     gaps: [Option<Gap>; 2],
 }
 
 impl<'a> Record<'a> for Member<'a> {
     fn write(&self, out: &mut Vec<Word>) {
-        (self.label, self.name, self.sequence, self.contigs).write(out);
+        (self.label, self.name, self.sequence, (self.contigs, self.lower_case)).write(out);
         self.gaps
             .iter()
             .for_each(|gap| (gap.map(|it| it.neighbour), gap.map_or(0, |it| it.estimate as u64)).write(out));
     }
 
     fn take(words: &mut &'a [Word]) -> Self {
-        let (label, name, sequence, contigs) = Record::take(words);
+        let (label, name, sequence, (contigs, lower_case)) = Record::take(words);
         let gaps = [(); 2].map(|()| {
             let (neighbour, estimate): (Option<UnitigEnd>, u64) = Record::take(words);
             neighbour.map(|neighbour| Gap { neighbour, estimate: estimate as i32 })
         });
-        Self { label, name, sequence, contigs, gaps }
+        Self { label, name, sequence, contigs, lower_case, gaps }
     }
 }
 
@@ -80,7 +84,10 @@ pub(super) fn scaffolds(
                 }
                 Parts::Scaffolds(_) => contig.visits().for_each(|visit| visit.write(&mut visits)),
             }
-            let member = Member { label: name, name, sequence: contig.sequence, contigs: &visits, gaps: [None; 2] };
+            let mut lower_case = Vec::new();
+            contig.lower_case().for_each(|stretch| stretch.write(&mut lower_case));
+            let (sequence, contigs, lower_case) = (contig.sequence, &visits, &lower_case);
+            let member = Member { label: name, name, sequence, contigs, lower_case, gaps: [None; 2] };
             checksums.went_in(checksum(name, contig.sequence));
             let Some(&gaps) = joined.get(&name) else {
                 spell_chain(rules, &[member], &mut alone, checksums);
@@ -110,7 +117,7 @@ fn spell_chain(rules: &ScaffoldRules, members: &[Member], list: &mut ContigList,
     let first = ends.find(|&end| member(end).gaps[end.side()].is_none()).unwrap_or(UnitigEnd::both(members[0].name)[0]);
 
     let (mut scaffold, mut parts, mut contigs) = (SequenceBuf::default(), Vec::new(), Vec::<Visit>::new());
-    let mut next = Some(Gap { neighbour: first, estimate: 0 });
+    let (mut next, mut lower_case) = (Some(Gap { neighbour: first, estimate: 0 }), Vec::new());
     while let Some(gap @ Gap { neighbour: entry, .. }) = next {
         let (member, is_reversed, spelt) = (member(entry), entry.is_last(), scaffold.sequence().len());
         let (sequence, len) = (member.sequence.reversed_if(is_reversed), member.sequence.len());
@@ -125,6 +132,7 @@ fn spell_chain(rules: &ScaffoldRules, members: &[Member], list: &mut ContigList,
         (spelt..start).for_each(|_| scaffold.push(0));
         scaffold.append(sequence, spelt.saturating_sub(start)..len);
         parts.push(Visit { start, ..alone });
+        lower_case.extend(Range::read_all(member.lower_case).map(|it| Visit { start, ..alone }.place_of(it)));
         contigs.extend(own.iter().map(|&visit| Visit { start: start + visit.start, ..visit }));
         next = member.gaps[entry.opposite().side()].filter(|gap| gap.neighbour != first);
     }
@@ -132,7 +140,7 @@ fn spell_chain(rules: &ScaffoldRules, members: &[Member], list: &mut ContigList,
         let part = scaffold.sequence().part(start..start + len);
         checksums.came_out(checksum(unitig, part.sequence().reversed_if(is_reversed)));
     }
-    list.push(scaffold.sequence(), 0, &contigs, false);
+    list.push_with_case(scaffold.sequence(), 0, &contigs, false, &lower_case);
 }
 
 /// It is so short that the sum over all contigs does not overflow.

@@ -76,6 +76,6 @@ fn mate_pairs_among_the_ordinary_pairs_extend_no_contig() {
         let outwards = long.into_iter().map(|pair| pair.map(|read| reverse_complement(&read)));
         let assembly = assemble(&Reads::from_pairs(ordinary.into_iter().chain(outwards)), &options(41));
         assert!(sequences(&assembly.contigs).iter().all(|contig| occurs_in(contig, &genome)));
-        assert!(assembly.mate_pair_percent.is_some());
+        assert!(assembly.distant.is_some());
     }
 }

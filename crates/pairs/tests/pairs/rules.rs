@@ -254,7 +254,8 @@ fn what_only_one_haplotype_has_is_in_the_contigs_or_the_alternates() {
         let written = [&contigs[..], &alternates[..]].concat().join(&b'N');
         let pieces = || own.iter().flat_map(|own| own.chunks(100));
         assert!(pieces().filter(|piece| occurs_in(piece, &written)).count() >= 48);
-        assert!(alternates.concat().len() < 5000);
+        // The others are the alleles of single substitutions.
+        assert!(alternates.iter().map(Vec::len).filter(|&len| len != 2 * K - 1).sum::<usize>() < 5000);
     }
 }
 

@@ -4,17 +4,11 @@ use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
 use thresh_exchange::{Result, Team};
-use thresh_pairs::{PassStore, SavedPass};
-
-#[derive(Default)]
-struct Pass {
-    open_before: Option<u64>,
-    parts: Vec<Vec<u8>>,
-}
+use thresh_pairs::{PassStore, SavedPasses};
 
 /// The passes that any team has saved.
 #[derive(Default)]
-pub struct Passes(Mutex<BTreeMap<usize, Pass>>);
+pub struct Passes(Mutex<BTreeMap<usize, Vec<Vec<u8>>>>);
 
 impl Passes {
     pub fn count(&self) -> usize {
@@ -33,23 +27,20 @@ pub struct Store<'a>(pub &'a Team, pub &'a Passes);
 impl PassStore for Store<'_> {
     fn save(
         &self,
-        pass: usize,
-        open_before: Option<u64>,
+        passes: thresh_pairs::Passes,
         parts: usize,
         part: &(dyn Fn(usize) -> Result<Vec<u8>> + Sync),
     ) -> Result<()> {
-        let (parts, mut passes) = ((0..parts).map(part).collect::<Result<Vec<_>>>()?, self.1.0.lock());
-        let pass = passes.entry(pass).or_default();
-        pass.open_before = open_before;
-        pass.parts.extend(parts);
+        let parts = (0..parts).map(part).collect::<Result<Vec<_>>>()?;
+        self.1.0.lock().entry(passes as usize).or_default().extend(parts);
         Ok(())
     }
 
-    fn find(&self, pass: usize) -> Result<Option<SavedPass>> {
-        let Self(team, Passes(passes)) = self;
-        Ok(passes.lock().get(&pass).map(|&Pass { open_before, ref parts }| {
+    fn find(&self, passes: thresh_pairs::Passes) -> Result<Option<SavedPasses>> {
+        let Self(team, Passes(saved)) = self;
+        Ok(saved.lock().get(&(passes as usize)).map(|parts| {
             let share: Vec<_> = parts.iter().skip(team.rank()).step_by(team.size()).cloned().collect();
-            SavedPass { open_before, parts: share.len(), read: Box::new(move |part| Ok(share[part].clone())) }
+            SavedPasses { parts: share.len(), read: Box::new(move |part| Ok(share[part].clone())) }
         }))
     }
 }

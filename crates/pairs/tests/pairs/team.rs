@@ -55,7 +55,7 @@ pub fn join_with_memos(
             let unitigs = Unitigs::of(team, k, own.iter().map(|(bases, count)| (bases.sequence(), *count)))?;
             let (graph, rules) = with_width!(k, W => {
                 let mut graph = EditableGraph::<W>::new(team, unitigs)?;
-                let rules = graph.survey(None)?.rules(options, k, summary.reads, summary.kmers(k));
+                let rules = graph.survey(None)?.rules(options, k, |k| summary.kmers(k));
                 if rules.collapses {
                     graph.merge_alleles(&rules)?;
                 }
@@ -69,12 +69,14 @@ pub fn join_with_memos(
                 numbers: &share,
                 all_batches: batches.len(),
                 all_pairs: summary.pairs,
+                looks_ligated: false,
                 mate_libraries: &[],
-                all_mate_pairs: 0,
-                lane_starts: &[0],
+                lane_of: &|_| 0,
                 get: &get,
             };
-            let Joined { sequences, figures, totals, .. } = match with_width!(k, W => thresh_pairs::contigs::<W>(team, &graph, &rules, &batches, &memos[team.rank()], [&Store(team, passes), &Store(team, &passes_of_second_join)], drop))?
+            let finish = |contigs, alternates| thresh_graph::Sequences::of_lists(team, &graph, contigs, alternates);
+            let hooks = thresh_pairs::Hooks { announce: &drop, finish: &finish };
+            let Joined { sequences, figures, totals, .. } = match with_width!(k, W => thresh_pairs::contigs::<W>(team, &graph, &rules, &batches, &memos[team.rank()], [&Store(team, passes), &Store(team, &passes_of_second_join)], &hooks))?
             {
                 Ok(joined) => joined,
                 Err(unusable) => return Ok(Err(unusable)),

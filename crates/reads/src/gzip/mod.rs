@@ -34,6 +34,10 @@ use crate::window::Text;
 
 /// Compressed bytes per slice: enough that finding its ends takes a few percent of the time.
 pub const SLICE_BYTES: u64 = 1 << 20;
+/// Inflating a file in parallel takes twice the work, so it gains too little with fewer threads than this.
+pub const PARALLEL_GZIP_THREADS: usize = 4;
+/// One thread parses all the text, and cannot keep up with more inflating threads than this.
+const MOST_WORKERS: usize = 8;
 /// As much text as a batch usually has.
 const REREAD_STEP_BYTES: u64 = 8 << 20;
 
@@ -86,6 +90,17 @@ struct Link {
 }
 
 impl<'a> ParallelGzip<'a> {
+    /// Does what [`Self::spawn`] does, if the file is gzip, and it and the `threads` are enough. One of those is left for parsing.
+    pub fn if_worthwhile(
+        scope: &'a Scope<'a, '_>,
+        input: &'a Input,
+        threads: usize,
+        on_rereading: &'a (dyn Fn() -> bool + Sync),
+    ) -> Option<Self> {
+        (input.is_gzip() && threads >= PARALLEL_GZIP_THREADS && input.size() >= 3 * SLICE_BYTES)
+            .then(|| Self::spawn(scope, input, SLICE_BYTES, (threads - 1).min(MOST_WORKERS), on_rereading))
+    }
+
     /// Starts up to `threads` workers. Each has the memory for three slices' text.
     ///
     /// If the serial decoder has to take over, `on_rereading` is called for every [`REREAD_STEP_BYTES`] that it skips,

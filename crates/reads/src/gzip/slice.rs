@@ -55,15 +55,34 @@ pub struct Piece {
 impl Piece {
     /// Consumes text up to the end of the current member, but no more than `most_bytes`.
     pub fn take_text(&mut self, most_bytes: usize) -> &[u8] {
+        let range = self.take_range(most_bytes);
+        &self.buffer[range]
+    }
+
+    /// Does the same, but returns where the text lies in the buffer.
+    pub fn take_range(&mut self, most_bytes: usize) -> Range<usize> {
         let end = self.trailers.front().map_or(self.unread.end, |&(end, _)| end);
         let start = self.unread.start;
         self.unread.start += most_bytes.min(end - start);
-        &self.buffer[start..self.unread.start]
+        start..self.unread.start
     }
 
     /// Consumes the trailer of the current member, if all of its text has been taken.
     pub fn take_trailer(&mut self) -> Option<[u32; 2]> {
         self.trailers.pop_front_if(|&mut (end, _)| end == self.unread.start).map(|(_, trailer)| trailer)
+    }
+
+    /// Lets `work` use the buffer apart from the piece.
+    pub fn lend_buffer<T>(&mut self, work: impl FnOnce(&mut Self, &mut Vec<u8>) -> T) -> T {
+        let mut buffer = std::mem::take(&mut self.buffer);
+        let result = work(self, &mut buffer);
+        self.buffer = buffer;
+        result
+    }
+
+    /// Where the text ends in the buffer.
+    pub fn end(&self) -> usize {
+        self.unread.end
     }
 
     /// Returns the history followed by all of the text, consumed or not.
@@ -77,8 +96,10 @@ pub struct Slicer {
     finder: Finder,
     decoder: Box<Decoder>,
     history_blocks: [Vec<u8>; 2],
-    /// The bytes of the file from `compressed_offset` on, as far as they have been read.
+    /// The bytes of the file from `compressed_offset` on, of which `held` have been read. It is not emptied for the next slice, so
+    /// that it need not be zeroed again.
     compressed: Vec<u8>,
+    held: usize,
     compressed_offset: u64,
     /// The loaded slice is `lead_in`, which replaces its first byte, followed by `compressed[body_start..]`.
     lead_in: Vec<u8>,
@@ -98,6 +119,7 @@ impl Slicer {
             decoder: Box::new(Decoder::new(Format::Deflate)),
             history_blocks: [0, 1].map(|pass| blocks::history_block(history::made_up(pass))),
             compressed: Vec::new(),
+            held: 0,
             compressed_offset: 0,
             lead_in: Vec::new(),
             body_start: 0,
@@ -110,15 +132,16 @@ impl Slicer {
 
     /// Reads the slice for a range of the file, and makes it a deflate stream that lacks only its history.
     pub fn load(&mut self, file: &File, file_bytes: u64, range: Range<u64>) -> Result<(), Failure> {
-        self.compressed.clear();
+        self.held = 0;
         self.compressed_offset = range.start;
         let length = (range.end - range.start) as usize;
         self.read_up_to(file, file_bytes, length + SEARCH_STEP_BYTES + PROOF_BYTES)?;
         let start = match range.start {
-            0 => Some(8 * (self.compressed.len() - skip_header(&self.compressed)?.len()) as u64),
+            0 => Some(8 * (self.held - skip_header(&self.compressed[..self.held])?.len()) as u64),
             _ => self.first_block(file, file_bytes, 0)?,
         };
         let stop = self.first_block(file, file_bytes, length)?;
+        self.compressed.truncate(self.held);
         self.ends_file = start.is_some() && stop.is_none();
         let start = match (start, stop) {
             _ if start == stop => {
@@ -200,10 +223,11 @@ impl Slicer {
 
     /// Extends `compressed` to `length` bytes, or to the end of the file. Returns which of the two is less.
     fn read_up_to(&mut self, file: &File, file_bytes: u64, length: usize) -> Result<usize, Failure> {
-        let (held, length) = (self.compressed.len(), (file_bytes - self.compressed_offset).min(length as u64) as usize);
+        let (held, length) = (self.held, (file_bytes - self.compressed_offset).min(length as u64) as usize);
         if held < length {
-            self.compressed.resize(length, 0);
-            file.read_exact_at(&mut self.compressed[held..], self.compressed_offset + held as u64)
+            self.compressed.resize(self.compressed.len().max(length), 0);
+            self.held = length;
+            file.read_exact_at(&mut self.compressed[held..length], self.compressed_offset + held as u64)
                 .map_err(Failure::Unreadable)?;
         }
         Ok(length)

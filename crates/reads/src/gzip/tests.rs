@@ -27,7 +27,7 @@ fn compress(random: &mut Rng, mut text: &[u8], member_bytes: usize, block_bytes:
         let member = text.split_off(..random.usize(..member_bytes).min(text.len())).unwrap();
         let header =
             if random.bool() { GzBuilder::new() } else { GzBuilder::new().extra(*b"BC").filename("r").comment("c") };
-        let mut encoder = header.write(&mut file, Compression::new(random.u32(1..10)));
+        let mut encoder = header.write(&mut file, Compression::new(random.u32(2..10)));
         for block in member.chunks(block_bytes) {
             encoder.write_all(block).unwrap();
             encoder.flush().unwrap();
@@ -104,13 +104,19 @@ fn unusual_streams_fall_back_without_a_seam() {
     let content = [&ordinary[..], &stored.finish().unwrap(), &ordinary].concat();
     assert!(in_parallel(&content, 3000, 3) == Some((text.repeat(3), false)));
 
+    // zlib-ng writes only the fixed codes at level 1.
+    let mut fixed = flate2::write::GzEncoder::new(Vec::new(), Compression::fast());
+    fixed.write_all(&text).unwrap();
+    let content = [&ordinary[..], &fixed.finish().unwrap(), &ordinary].concat();
+    assert!(in_parallel(&content, 3000, 3) == Some((text.repeat(3), false)));
+
     let bomb = [text.clone(), vec![b'N'; 50 << 20]].concat();
     assert!(in_parallel(&compress(random, &bomb, usize::MAX, usize::MAX), 1 << 20, 3) == Some((bomb, false)));
 }
 
 #[test]
 fn a_reader_that_starts_again_shows_that_it_is_not_stuck() {
-    let mut member = flate2::write::GzEncoder::new(Vec::new(), Compression::fast());
+    let mut member = flate2::write::GzEncoder::new(Vec::new(), Compression::new(2));
     let mut random = Rng::with_seed(3);
     let read: Vec<u8> = (0..1 << 20).map(|_| b"ACGT"[random.usize(..4)]).collect();
     member.write_all(&[&b">read\n"[..], &read, b"\n"].concat()).unwrap();

@@ -2,7 +2,10 @@
 //!
 //! A slice is far larger than the processor's cache, and needs three passes: the bytes that were copied from the
 //! history are filled in, the CRC is computed, and the records are parsed. All three are therefore done on one block
-//! before going on to the next, so that the text is fetched from memory only once.
+//! before going on to the next, so that the text is fetched from memory only once. The parser's window is the slice's own
+//! buffer, so nothing is copied.
+
+use std::ops::Range;
 
 use crc32fast::Hasher;
 
@@ -10,7 +13,7 @@ use super::position::{Checksums, Crc};
 use crate::error::Cause;
 use crate::gzip::history::{HISTORY_BYTES, History};
 use crate::gzip::slice::{Piece, Slicer};
-use crate::window::Text;
+use crate::window::{Text, WINDOW_BYTES};
 
 pub(super) struct InflatedText<'a> {
     piece: &'a mut Piece,
@@ -25,33 +28,33 @@ pub(super) struct InflatedText<'a> {
 }
 
 impl<'a> InflatedText<'a> {
-    pub fn new(slicer: &'a Slicer, piece: &'a mut Piece, history: History, text_start: u64) -> Self {
+    /// The `piece` has lent its buffer, which each later call must be given.
+    pub fn new(slicer: &'a Slicer, piece: &'a mut Piece, buffer: &mut [u8], history: History, text_start: u64) -> Self {
         let (second_pass, member, checksums) = (slicer.second_pass(), Hasher::new(), Checksums::default());
         let mut text = Self { piece, second_pass, history, text_start, prepared: 0, member, checksums };
-        text.fill_in(HISTORY_BYTES);
+        text.fill_in(buffer, HISTORY_BYTES);
         text
     }
 
     /// Returns the CRCs of the whole slice, including any part that has not been read.
-    pub fn finish(mut self) -> Checksums {
-        let end = self.piece.with_history().len();
-        self.prepare(end);
+    pub fn finish(mut self, buffer: &mut [u8]) -> Checksums {
+        self.prepare(buffer, self.piece.end());
         self.checksums.tail.value = self.member.finalize();
         self.checksums
     }
 
-    fn fill_in(&mut self, end: usize) {
+    fn fill_in(&mut self, buffer: &mut [u8], end: usize) {
         let second = &self.second_pass[self.prepared.min(self.second_pass.len())..end.min(self.second_pass.len())];
-        self.history.fill_in(&mut self.piece.with_history()[self.prepared..end], second);
+        self.history.fill_in(&mut buffer[self.prepared..end], second);
         self.prepared = end;
     }
 
     /// Fills in the piece up to `end`, and adds that much to the CRCs of its members.
-    fn prepare(&mut self, end: usize) {
+    fn prepare(&mut self, buffer: &mut [u8], end: usize) {
         let mut left = end.saturating_sub(self.prepared);
-        self.fill_in(self.prepared + left);
+        self.fill_in(buffer, self.prepared + left);
         loop {
-            let text = self.piece.take_text(left);
+            let text = &buffer[self.piece.take_range(left)];
             self.member.update(text);
             self.checksums.tail.bytes += text.len() as u64;
             left -= text.len();
@@ -62,13 +65,16 @@ impl<'a> InflatedText<'a> {
     }
 }
 
-/// Reading may begin anywhere in the history or the slice, any number of times.
+/// A window may begin anywhere in the history or the slice, any number of times.
 impl Text for &mut InflatedText<'_> {
-    fn read(&mut self, offset: u64, buffer: &mut [u8]) -> Result<usize, Cause> {
+    fn read(&mut self, _: u64, _: &mut [u8]) -> Result<usize, Cause> {
+        unreachable!("a slice is read only through a window")
+    }
+
+    fn refill(&mut self, offset: u64, buffer: &mut Vec<u8>, unread: Range<usize>) -> Result<Range<usize>, Cause> {
         let start = (HISTORY_BYTES as u64 + offset - self.text_start) as usize;
-        let end = self.piece.with_history().len().min(start + buffer.len());
-        self.prepare(end);
-        buffer[..end - start].copy_from_slice(&self.piece.with_history()[start..end]);
-        Ok(end - start)
+        let end = self.piece.end().min(start + WINDOW_BYTES);
+        self.prepare(buffer, end);
+        Ok(start - unread.len()..end)
     }
 }

@@ -18,10 +18,9 @@ mod position;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 
-use xxhash_rust::xxh3::xxh3_64;
-
 pub use self::carry::Carry;
 use self::inflated::InflatedText;
+use self::position::Names;
 pub use self::position::{Position, SliceFailure, SliceSummary};
 use crate::batch::Batch;
 use crate::builder::BatchBuilder;
@@ -30,12 +29,15 @@ use crate::error::Cause;
 use crate::gzip::history::HISTORY_BYTES;
 use crate::gzip::slice::{Failure, Limits, Piece, Slicer};
 use crate::input::{Input, Scratch};
-use crate::names::{name_in, template_name};
+use crate::names::{Template, name_in};
 use crate::parse::{Limit, Parser};
-use crate::window::{Text, Window, sized_buffer};
+use crate::window::{Text, Window};
 
 /// Real compressors start a block at least every few hundred kilobytes, and slices are sized for 32 MiB of text or less.
 const LIMITS: Limits = Limits { search_bytes: 4 << 20, text_bytes: 128 << 20 };
+
+/// The search for the end of a slice seldom reads further than this beyond its range.
+const BEYOND_SLICE_BYTES: u64 = 64 << 10;
 
 /// The outer error is this host's failure to read the file, and the inner one is a property of the file.
 pub type SliceResult<T> = io::Result<Result<T, SliceFailure>>;
@@ -49,6 +51,8 @@ pub struct Packing {
     pub chunk_bytes: u64,
     /// Whether chunks get hashes of their reads' names.
     pub hashes_names: bool,
+    /// Whether each first mate should be followed by its second. That needs `hashes_names`.
+    pub is_interleaved: bool,
 }
 
 /// Consecutive records of one file.
@@ -56,7 +60,7 @@ pub struct Packing {
 pub struct Chunk {
     /// The records' sequences. There is at least one.
     pub reads: Batch,
-    /// A hash of each record's name, which is the same for two mates. It is empty if it was not asked for.
+    /// A hash of each record's name, which is the same for two mates. Only two files of mates need those.
     pub name_hashes: Vec<u32>,
 }
 
@@ -66,24 +70,17 @@ pub struct SliceReader {
     scratch: Scratch,
     slicer: Option<Slicer>,
     piece: Piece,
-    window: Vec<u8>,
 }
 
 impl Input {
-    /// Whether it is a gzip file. Only those and uncompressed files can be read in slices.
+    /// Whether it is a gzip file.
     pub fn is_gzip(&self) -> bool {
         self.codec() == Codec::Gzip
     }
 
-    /// Asks the operating system to start reading a range that will be needed soon.
+    /// Asks the operating system to start reading the slice for a range, and from now on no more than it is asked for.
     pub fn prefetch(&self, range: Range<u64>) {
-        #[cfg(target_os = "linux")]
-        let _ = rustix::fs::fadvise(
-            self.file(),
-            range.start,
-            (range.end - range.start).try_into().ok(),
-            rustix::fs::Advice::WillNeed,
-        );
+        crate::prefetch::prefetch_only(self.file(), range.start..range.end + BEYOND_SLICE_BYTES);
     }
 }
 
@@ -97,7 +94,7 @@ impl SliceReader {
         let loaded = slicer.load(input.file(), input.size(), range);
         match loaded.and_then(|()| slicer.inflate(history.as_ref(), &mut self.piece)) {
             Ok(()) => {
-                let text_bytes = (self.piece.with_history().len() - HISTORY_BYTES) as u64;
+                let text_bytes = (self.piece.end() - HISTORY_BYTES) as u64;
                 Ok(Ok(Carry::new(before.map_or(0, Carry::text_bytes) + text_bytes, slicer.tails(&self.piece))))
             }
             // The reader that takes over reports a file that has shrunk.
@@ -140,7 +137,7 @@ impl SliceReader {
         before: &Carry,
         packing: Packing,
     ) -> Result<Option<Packer>, Cause> {
-        let (text_start, text_bytes) = (before.text_bytes(), self.piece.with_history().len() - HISTORY_BYTES);
+        let (text_start, text_bytes) = (before.text_bytes(), self.piece.end() - HISTORY_BYTES);
         let text_end = text_start + text_bytes as u64;
         // Small batches get a small overlap, so that tests can have many slices in a small file.
         let overlap = packing.batch_span.clamp(1 << 10, HISTORY_BYTES as u64 / 2);
@@ -150,24 +147,26 @@ impl SliceReader {
         let mut slice = Packer::new(end, text_end, range.clone(), packing);
 
         let slicer = self.slicer.as_ref().expect("the slice has been inflated");
-        let mut text = InflatedText::new(slicer, &mut self.piece, before.history(), text_start);
-        let buffer = sized_buffer(&mut self.window, text_bytes as u64);
-        let parser = if range.is_empty() {
-            None
-        } else if range.start == 0 {
-            Some(Parser::from_start(Window::new(&mut text, 0, buffer))?)
-        } else {
-            let first = input.format().find_record(&mut Window::new(&mut text, range.start - 1, buffer), range.end)?;
-            first.map(|first| Parser::from_record(Window::new(&mut text, first, buffer), input.format()))
-        };
-        if let Some(mut parser) = parser {
-            slice.pack(&mut parser, &mut self.scratch.builder)?;
-            if !is_last && parser.is_at_end()? {
-                return Ok(None);
+        self.piece.lend_buffer(|piece, buffer| {
+            let mut text = InflatedText::new(slicer, piece, buffer, before.history(), text_start);
+            let parser = if range.is_empty() {
+                None
+            } else if range.start == 0 {
+                Some(Parser::from_start(Window::new(&mut text, 0, buffer))?)
+            } else {
+                let first =
+                    input.format().find_record(&mut Window::new(&mut text, range.start - 1, buffer), range.end)?;
+                first.map(|first| Parser::from_record(Window::new(&mut text, first, buffer), input.format()))
+            };
+            if let Some(mut parser) = parser {
+                slice.pack(&mut parser, &mut self.scratch.builder)?;
+                if !is_last && parser.is_at_end()? {
+                    return Ok(None);
+                }
             }
-        }
-        slice.summary.checksums = Some(text.finish());
-        Ok(Some(slice))
+            slice.summary.checksums = Some(text.finish(buffer));
+            Ok(Some(slice))
+        })
     }
 }
 
@@ -191,13 +190,14 @@ impl Packer {
             records: 0,
             batch_starts: vec![0; batches as usize],
             checksums: None,
+            names: None,
         };
         Self { range, packing, summary, chunks: Vec::new() }
     }
 
     /// Packs the slice's records, given a parser at the first of them.
     fn pack(&mut self, parser: &mut Parser<impl Text>, builder: &mut BatchBuilder) -> Result<(), Cause> {
-        let Packing { batch_span, chunk_bytes, hashes_names } = self.packing;
+        let Packing { batch_span, chunk_bytes, hashes_names, is_interleaved } = self.packing;
         // Blank lines at the start of the text count as a part of its first record.
         let first = if self.range.start == 0 { 0 } else { parser.offset() };
         let (mut start, mut batch_starts) = (self.range.start, self.summary.batch_starts.iter_mut());
@@ -209,13 +209,17 @@ impl Packer {
             let mut name_hashes = Vec::new();
             parser.pack(Limit::offset(start), builder, &mut |header| {
                 if hashes_names {
-                    name_hashes.push(xxh3_64(template_name(name_in(header))) as u32);
+                    name_hashes.push(Template::of(name_in(header)).hash() as u32);
                 }
             })?;
             if builder.reads() > 0 {
                 self.summary.records += builder.reads();
                 self.chunks.push(Chunk { reads: builder.finish(false), name_hashes });
             }
+        }
+        if is_interleaved {
+            let hashes = self.chunks.iter_mut().flat_map(|chunk| std::mem::take(&mut chunk.name_hashes));
+            self.summary.names = Names::of(&Vec::from_iter(hashes));
         }
         self.summary.spanned = Some(first..parser.offset());
         Ok(())

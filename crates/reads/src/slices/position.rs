@@ -19,6 +19,9 @@ pub enum SliceFailure {
     CutOff,
     /// The text of a gzip member does not match its CRC or its length.
     WrongChecksum,
+    /// A read of an interleaved file is not followed by its mate. The ordinals of later batches depend on all such reads
+    /// before them, so only one reader can go on.
+    Orphan,
 }
 
 /// What a slice holds, without its reads.
@@ -34,6 +37,25 @@ pub struct SliceSummary {
     /// For each batch that begins in this slice, the number of the slice's records that come before it.
     pub batch_starts: Vec<u64>,
     pub(super) checksums: Option<Checksums>,
+    /// Only an interleaved file has these.
+    pub(super) names: Option<Names>,
+}
+
+/// What the names of a slice's records say of their pairing. A slice does not know whether it begins with a second mate.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Names {
+    /// The hashes of the first and of the last.
+    ends: [u32; 2],
+    /// Whether the records form pairs if the first record begins one, and if the second does.
+    are_paired_from: [bool; 2],
+}
+
+impl Names {
+    pub fn of(hashes: &[u32]) -> Option<Self> {
+        let ends = [*hashes.first()?, *hashes.last()?];
+        let are_paired_from = [0, 1].map(|start| hashes[start..].as_chunks().0.iter().all(|[a, b]| a == b));
+        Some(Self { ends, are_paired_from })
+    }
 }
 
 /// The CRC-32 and the length of a piece of text.
@@ -91,6 +113,8 @@ pub struct Position {
     next_record: u64,
     /// The text so far of the current gzip member.
     member: Crc,
+    /// In an interleaved file, the hash of the latest name.
+    last_name: u32,
 }
 
 impl Position {
@@ -107,13 +131,20 @@ impl Position {
             None if self.next_record >= slice.parsed_to => self.next_record,
             _ => return Err(SliceFailure::Unusual),
         };
+        if let Some(Names { ends: [first, last], are_paired_from }) = slice.names {
+            let is_within_pair = self.records % 2 == 1;
+            if !are_paired_from[usize::from(is_within_pair)] || is_within_pair && first != self.last_name {
+                return Err(SliceFailure::Orphan);
+            }
+            self.last_name = last;
+        }
         Ok(Self {
             file_offset: slice.file_end,
             text_bytes: slice.text_end,
             parsed_to: slice.parsed_to,
             records: self.records + slice.records,
             next_record,
-            member: self.member,
+            ..self
         })
     }
 }

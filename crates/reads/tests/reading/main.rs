@@ -1,6 +1,8 @@
 //! Reads seeded texts in every way that the crate offers, whole and damaged.
 
+mod alignments;
 mod batches;
+mod layouts;
 mod mutations;
 mod pairs;
 mod refusals;

@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io::Write;
 
 use fastrand::Rng;
-use thresh_reads::{Batch, Cause, InputError, Lane, MateError, may_be_mates};
+use thresh_reads::{Batch, Cause, FileStart, InputError, Lane, MateError};
 
 use crate::texts::*;
 
@@ -65,11 +65,16 @@ fn the_first_record_without_its_mate_is_named() {
         (Lane::Paired(fastq(0..50), fastq(0..49)), MateError::Unequal { records: 49, is_first_shorter: false }),
         (Lane::Paired(fastq(0..49), fastq(0..50)), MateError::Unequal { records: 49, is_first_shorter: true }),
         (Lane::Paired(Vec::new(), fastq(0..50)), MateError::Unequal { records: 0, is_first_shorter: true }),
+        (Lane::Interleaved(fastq(0..50)), MateError::NotInterleaved { record: 1, names: names("r0", "r1") }),
         (
-            Lane::Interleaved([twice(0..20), fastq([20]), twice(21..30)].concat()),
-            MateError::NotInterleaved { record: 41, names: names("r20", "r21") },
+            Lane::Interleaved([twice(0..20), fastq((20..30).flat_map(|name| [name + 1, name]))].concat()),
+            MateError::NotInterleaved { record: 41, names: names("r21", "r20") },
         ),
-        (Lane::Interleaved([twice(0..20), fastq([20])].concat()), MateError::Odd { records: 41 }),
+        // Each fragment has an index read too.
+        (
+            Lane::Interleaved(fastq((0..20).flat_map(|name| [name; 3]))),
+            MateError::NotInterleaved { record: 3, names: names("r0", "r1") },
+        ),
     ];
     for (lane, expected) in cases {
         for (batch_bytes, threads) in [(7, 1), (50, 3), (333, 2), (1 << 20, 1)] {
@@ -100,9 +105,31 @@ fn one_program_may_write_both_pipes_in_turn() {
 
 #[test]
 fn files_hold_mates_if_they_share_a_name_even_out_of_step() {
-    let share =
-        |first: Vec<u8>, second: Vec<u8>| may_be_mates(file(&first).path(), file(&gzip(&second)).path()).unwrap();
+    let start = |content: &[u8]| FileStart::of(file(content).path(), FileStart::READS).unwrap();
+    let share = |first: Vec<u8>, second: Vec<u8>| start(&first).shares_names(&start(&gzip(&second)));
     assert!(share(fastq(0..10), fastq(0..10)) && share(fastq(0..10), fastq(9..20)));
     assert!(!share(fastq(0..10), fastq(10..20)));
-    assert!(share(Vec::new(), fastq(0..10)) && share(fastq(0..10), Vec::new()));
+    assert!(start(b"").is_empty() && start(&gzip(b"")).is_empty() && start(&fastq(0..10)).lengths == [4, 4]);
+}
+
+#[test]
+fn orphans_between_interleaved_pairs_are_single_reads_wherever_the_batches_end() {
+    for seed in 0..300 {
+        let random = &mut Rng::with_seed(seed);
+        let mut names = vec![0, 0];
+        (1..seed as usize % 9).for_each(|name| names.extend([name].repeat(random.usize(1..=2))));
+        let turn = if random.bool() && names.len() > 2 { 2 } else { 0 };
+        names.rotate_left(turn);
+        let sample = Sample::with_names(random, names.len(), true, |number| format!("r{}", names[number]));
+        let is_orphan = |number: usize| names.iter().filter(|&&name| name == names[number]).count() == 1;
+        let batch_bytes = [random.u64(5..20), random.u64(100..900), 1 << 20][random.usize(..3)];
+        let batches = from_lane(&Lane::Interleaved(sample.text), batch_bytes, random.usize(1..5)).unwrap();
+        for is_paired in [true, false] {
+            let mut found = thresh_reads::BatchBuilder::default();
+            let of_kind = batches.iter().filter(|batch| batch.is_paired() == is_paired);
+            of_kind.flat_map(Batch::packed_reads).for_each(|read| found.push_read(read));
+            let records = sample.records.iter().enumerate().filter(|&(number, _)| is_orphan(number) != is_paired);
+            assert_eq!(found.finish(true), packed(records.map(|it| it.1)).finish(true), "seed {seed}");
+        }
+    }
 }

@@ -19,7 +19,13 @@ fn a_damaged_record_is_named_wherever_the_batches_are_cut() {
         ("@bad\n", Damage::NotALetter(b'@')),
         ("@bad\0\0\0\nACGT\n+\nFFFF\n", Damage::ZeroByte),
         ("@bad\nACGT\n+\nF\0\0F\n", Damage::ZeroByte),
-        ("@bad\nAC\nGT\n+\nFF\nFF\n", Damage::NoSeparator),
+        ("@bad\nACGT\n#FFF\n", Damage::NoSeparator),
+        ("@bad\nAC T\n+\nFFFF\n", Damage::NotALetter(b' ')),
+        ("@bad\nACGT\n+\nF FF\n", Damage::NotAScore(b' ')),
+        ("@bad\nACGT\n+\nF\x1bFF\n", Damage::NotAScore(0x1b)),
+        ("@bad\nACGT\n+\nFFF\x7f\n", Damage::NotAScore(0x7f)),
+        ("@bad\nACGT\n+\nFFF \n", Damage::UnequalQuality { letters: 4, qualities: 3 }),
+        (" @bad\nACGT\n+\nFFFF\n", Damage::NoHeader(b' ')),
         ("@bad\nACGT\n+\nFFF\n", Damage::UnequalQuality { letters: 4, qualities: 3 }),
         ("@bad\nACGT\n+\nFFF\r\n", Damage::UnequalQuality { letters: 4, qualities: 3 }),
         ("@bad\nACGT\n+\nF\nFF\n", Damage::UnequalQuality { letters: 4, qualities: 1 }),
@@ -63,9 +69,9 @@ fn every_cut_inside_a_fastq_record_is_caught() {
 #[test]
 fn every_cut_and_every_wrong_checksum_of_a_compressed_stream_is_caught() {
     let text = Sample::new(&mut Rng::with_seed(1), 6, false).text;
-    for (whole, trailer_bytes) in [(gzip(&text), 8), (zstd(&text), 4)] {
+    for (whole, magic_bytes, trailer_bytes) in [(gzip(&text), 4, 8), (zstd(&text), 4, 4), (xz(&text, 1), 6, 12)] {
         let twice = [whole.clone(), whole.clone()].concat();
-        let cuts = (4..twice.len()).filter(|&kept| kept != whole.len()).map(|kept| twice[..kept].to_vec());
+        let cuts = (magic_bytes..twice.len()).filter(|&kept| kept != whole.len()).map(|kept| twice[..kept].to_vec());
         let flips = (whole.len() - trailer_bytes..whole.len()).map(|at| {
             let mut flipped = whole.clone();
             flipped[at] ^= 1;
@@ -128,9 +134,9 @@ fn bgzf_from_bcl2fastq_needs_no_closing_block_unless_its_last_block_is_full() {
 }
 
 #[test]
-fn fasta_whose_lines_end_in_carriage_returns_alone_is_refused() {
+fn a_text_whose_lines_end_in_carriage_returns_alone_is_refused() {
     let long_header = format!(">{}\rACGT\r", "a".repeat(5000));
-    for text in [">a\rACGT\r>b\rACGT\r", ">a\rACGT", ">a\nACGT\n>b\rACGT\r\n", &long_header] {
+    for text in [">a\rACGT\r>b\rACGT\r", ">a\rACGT", ">a\nACGT\n>b\rACGT\r\n", &long_header, "@a\rACGT\r+\rFFFF\r"] {
         for error in [from_stream(text.as_bytes(), 100, 1).unwrap_err(), from_file(text.as_bytes(), 3, 1).unwrap_err()]
         {
             assert!(error.is_bad_content() && error.to_string().contains("tr '\\r' '\\n'"), "{error}");
@@ -153,9 +159,22 @@ fn sound_compressed_files_that_are_not_read_are_not_called_corrupt() {
 
 #[test]
 fn other_formats_are_refused_with_the_command_that_converts_them() {
-    let bam = bgzf(b"BAM\x01\0\0\0\0", 100);
-    let cases: [(&[u8], _); 4] =
-        [(b"BZh91AY", "bzip2 -dc"), (b"\xfd7zXZ\0\0", "xz -dc"), (&bam, "samtools fastq"), (b"ACGT\n", "FASTA")];
+    let mut tar = b"reads.fq".to_vec();
+    tar.resize(257, 0);
+    tar.extend(b"ustar  \0");
+    let record = "r\t4\t*\t0\t0\t*\t*\t0\t0\tACGT\tFFFF\n";
+    let cases: [(&[u8], _); 10] = [
+        (b"BAM\x01\0\0\0\0", "samtools fastq"),
+        (b"ACGT\n", "FASTA"),
+        (&tar, "a tar archive"),
+        (&gzip(&tar), "a tar archive"),
+        (&format!("@HD\tVN:1.6\n{record}").into_bytes(), "is SAM"),
+        (record.as_bytes(), "is SAM"),
+        (b"NCBI.sra\x88\x19\x03\x05", "fasterq-dump"),
+        (&gzip(&gzip(GOOD.as_bytes())), "compressed twice"),
+        (b"\xff\xfe@\0r\0", "UTF-16"),
+        (b"PK\x03\x04", "unzip"),
+    ];
     for (content, remedy) in cases {
         for error in [Input::open(file(content).path()).unwrap_err(), from_stream(content, 100, 1).unwrap_err()] {
             assert!(error.is_bad_content() && error.to_string().contains(remedy), "{error}");
@@ -171,7 +190,7 @@ fn a_failing_disk_is_not_blamed_on_the_content() {
             Err(io::ErrorKind::UnexpectedEof.into())
         }
     }
-    for content in [GOOD.into(), gzip(GOOD.as_bytes()), zstd(GOOD.as_bytes())] {
+    for content in compressed_each_way(GOOD.as_bytes()) {
         for kept in 0..=content.len() {
             let error = from_stream(content[..kept].chain(Failing), 100, 1).unwrap_err();
             assert!(!error.is_bad_content(), "{error}");
@@ -189,4 +208,38 @@ fn a_file_that_shrinks_is_not_taken_for_a_shorter_one() {
     file.as_file().set_len(5 * GOOD.len() as u64).unwrap();
     let error = input.read_batch(0, 1000, &mut Scratch::default()).unwrap_err();
     assert!(matches!(error.cause, Cause::Shrank(_)), "{error}");
+}
+
+#[test]
+fn any_byte_that_is_no_score_is_refused_at_any_place_of_a_long_line() {
+    let record = |qualities: &[u8]| [b"@r\n", &[b'A'; 70][..], b"\n+\n", qualities, b"\n"].concat();
+    for (byte, at) in (1..=255).filter(|&byte| byte != b'\n').flat_map(|byte| [0, 31, 40, 68].map(|at| (byte, at))) {
+        let mut qualities = [b'F'; 70];
+        qualities[at] = byte;
+        let text = [record(&[b'F'; 70]).repeat(3), record(&qualities), record(&[b'F'; 70]).repeat(3)].concat();
+        match from_stream(&text[..], 1 << 20, 1) {
+            Ok(_) => assert!(byte.is_ascii_graphic()),
+            Err(error) => {
+                assert!(matches!(error.cause, Cause::Text { damage, .. } if damage == Damage::NotAScore(byte)))
+            }
+        }
+    }
+}
+
+#[test]
+fn every_cut_of_bzip2_is_caught() {
+    let whole = bzip2(GOOD.as_bytes());
+    let twice = whole.repeat(2);
+    for kept in (4..twice.len()).filter(|&kept| kept != whole.len()) {
+        let error = from_stream(&twice[..kept], 200, 1).unwrap_err();
+        assert!(matches!(error.cause, Cause::Compression { codec: "bzip2", .. }), "{error}");
+    }
+}
+
+#[test]
+fn records_that_are_wrapped_only_after_the_head_are_refused_by_every_reader() {
+    let text = [&GOOD.repeat(4000), "@late\nAC\nGT\n+\nFF\nFF\n", GOOD].concat();
+    for outcome in [from_stream(text.as_bytes(), 5000, 1), one_by_one(text.as_bytes(), 5000)] {
+        assert!(outcome.unwrap_err().to_string().contains("seqkit seq -w 0"));
+    }
 }

@@ -40,7 +40,7 @@ pub fn pick(random: &mut Rng, alphabet: &[u8], count: usize) -> Vec<u8> {
 
 pub fn read(random: &mut Rng) -> Vec<u8> {
     let length = [0, random.usize(..70), 64, 150, 150, random.usize(..700)][random.usize(..6)];
-    let alphabets: [&[u8]; 6] = [b"ACGT", b"ACGT", b"ACGT", b"ACGTacgt", b"ACGTACGTacgtacgtNnRY.", b"N"];
+    let alphabets: [&[u8]; 6] = [b"ACGT", b"ACGT", b"ACGT", b"ACGTacgt", b"ACGTACGTacgtacgtUuNnRY.", b"N"];
     let alphabet = alphabets[random.usize(..6)];
     pick(random, alphabet, length)
 }
@@ -99,12 +99,14 @@ pub fn folded(letters: &[u8]) -> Vec<u8> {
     letters
         .to_ascii_uppercase()
         .into_iter()
+        .map(|letter| if letter == b'U' { b'T' } else { letter })
         .map(|letter| if b"ACGT".contains(&letter) { letter } else { b'N' })
         .collect()
 }
 
+/// Level 1 would use only the fixed codes, which one thread reads alone.
 pub fn gzip(text: &[u8]) -> Vec<u8> {
-    let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
+    let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::new(2));
     encoder.write_all(text).unwrap();
     encoder.finish().unwrap()
 }
@@ -112,7 +114,7 @@ pub fn gzip(text: &[u8]) -> Vec<u8> {
 pub fn bgzf(text: &[u8], block_bytes: usize) -> Vec<u8> {
     let block = |piece: &[u8]| {
         let builder = flate2::GzBuilder::new().extra(*b"BC\x02\0\0\0");
-        let mut encoder = builder.write(Vec::new(), flate2::Compression::fast());
+        let mut encoder = builder.write(Vec::new(), flate2::Compression::new(2));
         encoder.write_all(piece).unwrap();
         let mut block = encoder.finish().unwrap();
         let size = block.len() as u16 - 1;
@@ -127,6 +129,20 @@ pub fn zstd(text: &[u8]) -> Vec<u8> {
     encoder.include_checksum(true).unwrap();
     encoder.write_all(text).unwrap();
     encoder.finish().unwrap()
+}
+
+pub fn bzip2(text: &[u8]) -> Vec<u8> {
+    let mut encoder = bzip2::write::BzEncoder::new(Vec::new(), bzip2::Compression::fast());
+    encoder.write_all(text).unwrap();
+    encoder.finish().unwrap()
+}
+
+pub fn xz(text: &[u8], level: u32) -> Vec<u8> {
+    liblzma::encode_all(text, level).unwrap()
+}
+
+pub fn compressed_each_way(text: &[u8]) -> [Vec<u8>; 5] {
+    [text.to_vec(), gzip(text), zstd(text), bzip2(text), xz(text, 0)]
 }
 
 pub fn file(content: &[u8]) -> NamedTempFile {
@@ -172,10 +188,11 @@ pub fn from_file(content: &[u8], batch_bytes: u64, threads: usize) -> Outcome {
     gather(|deliver| for_each_batch(file(content).path(), batch_bytes, threads, deliver))
 }
 
-/// Makes each batch on its own, the last first. There are none to make if the content looks compressed.
+/// Makes each batch on its own, the last first, if the content allows that.
 pub fn one_by_one(content: &[u8], batch_bytes: u64) -> Outcome {
     let (input, mut scratch) = (Input::open(file(content).path())?, Scratch::default());
-    let ordinals = (0..input.batches(batch_bytes).unwrap_or(0)).rev();
+    let Some(batches) = input.batches(batch_bytes) else { return from_file(content, batch_bytes, 2) };
+    let ordinals = (0..batches).rev();
     let backwards =
         ordinals.map(|ordinal| input.read_batch(ordinal, batch_bytes, &mut scratch)).collect::<Outcome>()?;
     Ok(backwards.into_iter().rev().collect())

@@ -7,7 +7,7 @@ use crate::graph::UnitigGraph;
 use crate::junctions::End;
 use crate::walk::joined_at;
 
-/// Takes one arm of each such bubble out of the graph, and joins the other to its flanks.
+/// Sets one arm of each such bubble aside, and joins the other to its flanks.
 pub(super) fn merge_alleles(graph: &UnitigGraph, rules: &PairRules) -> UnitigGraph {
     let (k, links) = (graph.k, graph.links());
     let coverage = |id: usize| graph.unitigs[id].corrected(rules);
@@ -19,6 +19,7 @@ pub(super) fn merge_alleles(graph: &UnitigGraph, rules: &PairRules) -> UnitigGra
         Some((flank, if one == end { other } else { one }))
     };
     let mut left: Vec<_> = graph.unitigs.iter().map(|unitig| Some(unitig.clone())).collect();
+    let mut set_aside = graph.kept.clone();
     for id in 0..left.len() {
         if let [Some((before, other)), Some((after, other_last))] = End::both(id).map(fork)
             && other_last == other.opposite()
@@ -27,7 +28,7 @@ pub(super) fn merge_alleles(graph: &UnitigGraph, rules: &PairRules) -> UnitigGra
             && let Some(arm) = rules.merged_arm(Bubble { arms: ids.map(coverage), flanks })
         {
             let (kept, merged) = (ids[1 - arm], ids[arm]);
-            left[merged] = None;
+            set_aside.extend(left[merged].take().map(|unitig| (k, unitig)));
             let unitig = left[kept].as_mut().expect("an arm is in one bubble only");
             unitig.has_alleles = true;
             unitig.total_count = PairRules::merged_count(unitig.total_count, [kept, merged].map(coverage));
@@ -35,5 +36,5 @@ pub(super) fn merge_alleles(graph: &UnitigGraph, rules: &PairRules) -> UnitigGra
     }
     let left: Vec<_> = left.into_iter().flatten().collect();
     let unitigs = with_width!(k, W => joined_at::<W>(&left, k, |end| left[end.path()].has_alleles));
-    UnitigGraph { k, unitigs, variants: graph.variants.clone() }
+    UnitigGraph { k, unitigs, kept: set_aside }
 }

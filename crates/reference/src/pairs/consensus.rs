@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use thresh_rules::pairs::consensus::{
     Call, Caller, MOST_MISMATCHES, MOST_READS, ReadCounts, SEED, Stop, is_periodic, may_place,
 };
-use thresh_rules::pairs::{Hit, Library};
+use thresh_rules::pairs::{Hit, Inserts};
 
 use super::bases::pack;
 
@@ -57,13 +57,13 @@ pub(super) fn chosen(mut reads: Vec<Read>) -> Vec<Read> {
     reads
 }
 
-pub(super) fn extend(context: &[u8], mut reads: Vec<Read>, library: &Library, caller: Caller) -> Extension {
-    let by_all = vote(context, &reads, library, caller);
+pub(super) fn extend(context: &[u8], mut reads: Vec<Read>, inserts: &Inserts, caller: Caller) -> Extension {
+    let by_all = vote(context, &reads, inserts, caller);
     if by_all.stop != Stop::Repeat {
         return by_all;
     }
     reads.retain(|read| read.insert_start.is_none());
-    let by_overhangs = vote(context, &reads, library, caller);
+    let by_overhangs = vote(context, &reads, inserts, caller);
     if by_overhangs.bases.len() > by_all.bases.len() {
         Extension { stop: Stop::Repeat, ..by_overhangs }
     } else {
@@ -71,7 +71,7 @@ pub(super) fn extend(context: &[u8], mut reads: Vec<Read>, library: &Library, ca
     }
 }
 
-fn vote(context: &[u8], reads: &[Read], library: &Library, caller: Caller) -> Extension {
+fn vote(context: &[u8], reads: &[Read], inserts: &Inserts, caller: Caller) -> Extension {
     let end = context.len();
     let mut voters = Vec::new();
     // For each seed, the mates that have it, and how many of their bases come up to its end.
@@ -90,12 +90,12 @@ fn vote(context: &[u8], reads: &[Read], library: &Library, caller: Caller) -> Ex
 
     let has_likely_insert = |read: &Read, start: i32| {
         let insert = read.insert_start.map(|insert_start| start + read.bases.len() as i32 - end as i32 - insert_start);
-        insert.is_some_and(|insert| (library.shortest..=library.longest).contains(&insert))
+        insert.is_some_and(|insert| inserts.allows(insert))
     };
 
     let (mut consensus, mut is_placed) = (context.to_vec(), vec![false; reads.len()]);
     let (mut first_contested, mut reach, mut stop) = (None, caller.reach(end), Stop::OutOfReads);
-    for position in SEED..end + library.longest as usize {
+    for position in SEED..end + inserts.longest as usize {
         for (number, seed_end) in seeds.remove(&consensus[position - SEED..position]).into_iter().flatten() {
             let (read, start) = (&reads[number], position as i32 - seed_end as i32);
             let mut voter = Voter { bases: &read.bases, start, mismatches: 0 };

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 
+use rayon::prelude::*;
 use thresh_rules::UnitigEnd;
-use thresh_rules::alternates::{self, Origin};
+use thresh_rules::alternates::Origin;
 use thresh_rules::format::Visit;
 use thresh_rules::pairs::consensus::Consensus;
-use thresh_rules::pairs::{BothSides, Connection, Role, THREADING_ROUNDS, Verdict, is_worth_threading_again};
+use thresh_rules::pairs::{ConnectedEnd, Connection, MOST_ANCHORS_BEHIND, ROUTING_HOPS, Role, Route, Verdict};
 
 use super::anchors::Anchors;
 use super::bases::reverse_complement;
@@ -16,10 +17,14 @@ use crate::contigs::Contig;
 pub(super) struct Layout {
     /// The role of each unitig.
     pub roles: Vec<Role>,
-    /// The join at each end.
+    /// The connections of each end, in order, and for each of them whether its extension runs away from that end.
+    connections: Vec<(Vec<Connection>, Vec<bool>)>,
+    /// The route that each end has last been told by each neighbour.
+    told: Vec<BTreeMap<UnitigEnd, Route>>,
+    /// The join at each end, once they have been made.
     pub joins: Vec<Option<Join>>,
-    /// For each end of an allele, the least of the ends that have set it aside.
-    origins: BTreeMap<UnitigEnd, Origin>,
+    /// The fork that has refused each end.
+    pub refusals: Vec<Option<Origin>>,
 }
 
 #[derive(Clone)]
@@ -32,91 +37,147 @@ pub(super) struct Join {
     pub between: Vec<u8>,
 }
 
-/// A connection, and whether its extension runs away from the end that has it.
-type Oriented = (Connection, bool);
-
 impl Layout {
+    /// Connects the anchors by their first extensions, and sets the repeats aside.
     pub fn of(anchors: &Anchors, ends: &[Extended]) -> Self {
-        let ids = 0..ends.len() / 2;
-        let mut roles: Vec<_> =
-            ids.map(|id| if anchors.is_anchor(id) { Role::Anchor } else { Role::NoAnchor }).collect();
-        let judge = |end: usize, connections: &[Oriented]| {
-            let connections: Vec<_> = connections.iter().map(|&(connection, _)| connection).collect();
-            anchors.rules.judge(anchors.coverage(end / 2), is_on_one_strand(anchors, ends, end / 2), &connections)
-        };
-        let mut origins = BTreeMap::<_, Origin>::new();
-        let anchors_left = |roles: &[Role]| roles.iter().filter(|&&role| role == Role::Anchor).count() as u64;
-        let all_anchors = anchors_left(&roles);
-        for _ in 0..THREADING_ROUNDS {
-            let before = anchors_left(&roles);
-            for (end, connections) in connections(anchors, ends, &roles).iter().enumerate() {
-                match judge(end, connections) {
-                    Verdict::Open | Verdict::Unique(_) => (),
-                    Verdict::Repeat => roles[end / 2] = roles[end / 2].max(Role::Repeat),
-                    Verdict::Alleles(ids) => {
-                        let plain: Vec<_> = connections.iter().map(|&(connection, _)| connection).collect();
-                        for (allele, origin) in alternates::origins(UnitigEnd::from_number(end as u64), &plain, &ids) {
-                            roles[allele.unitig() as usize] = Role::Allele;
-                            origins.entry(allele).and_modify(|it| *it = origin.min(*it)).or_insert(origin);
-                        }
-                    }
+        let role = |id| if anchors.is_anchor(id) { Role::Anchor } else { Role::NoAnchor };
+        let (roles, told) = ((0..ends.len() / 2).map(role).collect(), vec![BTreeMap::new(); ends.len()]);
+        let mut layout = Self { roles, connections: Vec::new(), told, joins: Vec::new(), refusals: Vec::new() };
+        layout.connect(anchors, ends);
+        layout.set_repeats_aside(anchors, ends);
+        layout
+    }
+
+    /// Makes the connections of the present paths.
+    pub fn connect(&mut self, anchors: &Anchors, ends: &[Extended]) {
+        let mut all = vec![Vec::new(); ends.len()];
+        for source in (0..ends.len()).filter(|end| self.roles[end / 2] == Role::Anchor) {
+            let hits = ends[source].path.iter().copied();
+            let path = hits.filter(|hit| self.roles[hit.exit.unitig() as usize] == Role::Anchor);
+            for sides in anchors.rules.connections(named(source), anchors.coverage(source / 2), path) {
+                for ((end, connection), is_outward) in sides.into_iter().zip([true, false]) {
+                    all[end.number() as usize].push((connection, is_outward));
                 }
             }
-            if !is_worth_threading_again(before - anchors_left(&roles), all_anchors) {
-                break;
+        }
+        all.iter_mut().for_each(|connections| connections.sort_unstable());
+        self.connections = all.into_iter().map(|connections| connections.into_iter().unzip()).collect();
+    }
+
+    fn told(&self, end: usize, by: &Connection) -> Route {
+        self.told[end].get(&by.neighbour).copied().unwrap_or(Route::NONE)
+    }
+
+    fn judge(&self, anchors: &Anchors, ends: &[Extended], end: usize) -> Verdict {
+        let connected = ConnectedEnd {
+            end: named(end),
+            anchor: anchors.coverage(end / 2),
+            is_on_one_strand: is_on_one_strand(anchors, ends, end / 2),
+            connections: &self.connections[end].0,
+        };
+        anchors.rules.judge(connected, |by| self.told(end, by))
+    }
+
+    fn set_repeats_aside(&mut self, anchors: &Anchors, ends: &[Extended]) {
+        for end in 0..ends.len() {
+            if let Verdict::Repeat(_) = self.judge(anchors, ends, end) {
+                self.roles[end / 2] = Role::Repeat;
             }
         }
+        self.connect(anchors, ends);
+    }
 
-        let offer = |(end, connections): (usize, &Vec<Oriented>)| {
-            let Verdict::Unique(first) = judge(end, connections) else { return None };
-            let (own, (connection, is_outward)) = (&ends[end].extension, connections[first]);
-            let (named, anchor) = (UnitigEnd::from_number(end as u64), anchors.coverage(end / 2));
-            anchors.rules.offers_join(named, anchor, &connection, own.bases.len(), own.stop).then(|| {
-                let bases = bases_between(anchors, ends, &connection);
-                let between = if is_outward { bases } else { reverse_complement(&bases) };
-                Join { neighbour: connection.neighbour.number() as usize, gap: connection.gap, between }
-            })
+    /// The number of ends of anchors that have no next connection.
+    pub fn unconnected_ends(&self, anchors: &Anchors, ends: &[Extended]) -> u64 {
+        let of_anchors = (0..ends.len()).filter(|end| self.roles[end / 2] == Role::Anchor);
+        of_anchors.filter(|&end| self.judge(anchors, ends, end).next().is_none()).count() as u64
+    }
+
+    /// The ends that may be extended again, each followed by the ends behind it. Each comes with its distance from the first.
+    pub fn open_ends(&self, anchors: &Anchors, ends: &[Extended], longest_insert: i32) -> Vec<Vec<(usize, i32)>> {
+        let next = |end: usize| self.judge(anchors, ends, end).next().map(|at| self.connections[end].0[at]);
+        let walk_back = |open: usize| {
+            let mut walk = vec![(open, 0)];
+            while let (last, distance) = walk[walk.len() - 1]
+                && walk.len() + usize::from(next(open).is_some()) <= MOST_ANCHORS_BEHIND
+                && let Some(by) = next(last ^ 1)
+                && let Some(step) = anchors.rules.step_back(named(last ^ 1), anchors.coverage(last / 2), &by)
+                && distance as u64 + step < longest_insert as u64
+                && next(by.neighbour.number() as usize).is_some()
+            {
+                walk.push((by.neighbour.number() as usize, distance + step as i32));
+            }
+            walk
         };
-        let offers: Vec<Option<Join>> = connections(anchors, ends, &roles).iter().enumerate().map(offer).collect();
-        let is_accepted = |end: usize, join: &Join| {
-            let overlap = (-join.gap).max(0) as usize;
-            let (own, other) = (anchors.tail(end, overlap), reverse_complement(&anchors.tail(join.neighbour, overlap)));
-            offers[join.neighbour].as_ref().is_some_and(|other| other.neighbour == end)
-                && anchors.rules.may_overlap(own.iter().zip(&other).filter(|(a, b)| a != b).count())
+        let is_passed_over = |end: usize, neighbour: usize| {
+            let verdict = self.judge(anchors, ends, neighbour);
+            verdict.passed_over(&self.connections[neighbour].0).any(|it| it == named(end))
         };
-        let joins = offers.iter().enumerate().map(|(end, offer)| offer.clone().filter(|join| is_accepted(end, join)));
-        Self { roles, joins: joins.collect(), origins }
-    }
-
-    /// Gives the alternates.
-    pub fn alternates(&self, anchors: &Anchors, ends: &[Extended]) -> Vec<Contig> {
-        let unitigs = anchors.graph.unitigs.iter().enumerate();
-        let alternates = unitigs.filter(|&(id, unitig)| {
-            let is_joined = self.joins[2 * id..][..2].iter().any(Option::is_some);
-            let extensions = [2 * id, 2 * id + 1].map(|end| ends[end].extension.bases.len());
-            let role = self.roles[id].as_written(is_on_one_strand(anchors, ends, id));
-            anchors.rules.is_alternate(unitig.coverage(anchors.rules.k), role, is_joined)
-                || !is_joined && anchors.rules.is_unconfirmed_variant(anchors.coverage(id), role, extensions)
-        });
-        let with_origins = |(id, unitig)| Contig {
-            origins: UnitigEnd::both(id as u64).map(|end| self.origins.get(&end).copied()),
-            ..Contig::of_unitig(id, unitig, anchors.rules.k)
+        let is_open = |&end: &usize| {
+            self.roles[end / 2] == Role::Anchor
+                && next(end).is_none_or(|by| is_passed_over(end, by.neighbour.number() as usize))
         };
-        alternates.map(with_origins).collect()
+        (0..ends.len()).filter(is_open).map(walk_back).collect()
     }
 
-    /// Whether this is an end of an anchor, and is joined to nothing.
-    pub fn is_open(&self, end: usize) -> bool {
-        self.roles[end / 2] == Role::Anchor && self.joins[end].is_none()
+    fn find_routes(&mut self, anchors: &Anchors, ends: &[Extended], hops: usize) {
+        for _ in (0..hops).filter(|_| anchors.rules.collapses) {
+            let route = |end: usize| {
+                let by = self.judge(anchors, ends, end).choice().map(|at| &self.connections[end].0[at]);
+                by.map_or(Route::NONE, |by| anchors.rules.route(named(end), by, self.told(end, by)))
+            };
+            for (end, route) in anchors.ends().map(route).collect::<Vec<_>>().into_iter().enumerate() {
+                for behind in &self.connections[end ^ 1].0 {
+                    self.told[behind.neighbour.number() as usize].insert(named(end ^ 1), route);
+                }
+            }
+        }
     }
 
-    pub fn open_ends(&self) -> u64 {
-        (0..self.joins.len()).filter(|&end| self.is_open(end)).count() as u64
+    /// Makes the joins, once the extensions are final.
+    pub fn join(&mut self, anchors: &Anchors, ends: &[Extended]) {
+        self.find_routes(anchors, ends, ROUTING_HOPS[0]);
+        for &hops in &ROUTING_HOPS[1..] {
+            self.set_repeats_aside(anchors, ends);
+            self.find_routes(anchors, ends, hops);
+        }
+
+        let offer = |end: usize| {
+            let (at, (connections, are_outward)) = (self.judge(anchors, ends, end).next()?, &self.connections[end]);
+            let (own, by) = (&ends[end].extension, connections[at]);
+            anchors.rules.offers_join(named(end), anchors.coverage(end / 2), &by, own.bases.len(), own.stop).then(
+                || {
+                    let source = &ends[by.source.number() as usize].extension.bases;
+                    let bases = if by.gap > 0 { &source[by.offset as usize..][..by.gap as usize] } else { &[] };
+                    let between = if are_outward[at] { bases.to_vec() } else { reverse_complement(bases) };
+                    Join { neighbour: by.neighbour.number() as usize, gap: by.gap, between }
+                },
+            )
+        };
+        let offers: Vec<Option<Join>> = (0..ends.len()).map(offer).collect();
+        let (mut joins, mut refusals) = (vec![None; ends.len()], vec![None; ends.len()]);
+        for (end, offer) in offers.iter().enumerate() {
+            let Some(&Join { neighbour, gap, .. }) = offer.as_ref() else { continue };
+            let Some(answer) = &offers[neighbour] else { continue };
+            let overlap = (-gap).max(0) as usize;
+            let (own, other) = (anchors.tail(end, overlap), reverse_complement(&anchors.tail(neighbour, overlap)));
+            if answer.neighbour != end {
+                refusals[end] = anchors.rules.collapses.then_some(Origin { end: named(neighbour), gap });
+            } else if anchors.rules.may_overlap(own.iter().zip(&other).filter(|(a, b)| a != b).count()) {
+                joins[end] = offer.clone();
+            }
+        }
+        (self.joins, self.refusals) = (joins, refusals);
     }
 
-    /// Gives the contigs that are written.
-    pub fn spell(&self, anchors: &Anchors, ends: &[Extended]) -> Vec<Contig> {
-        let (rules, mut contigs) = (&anchors.rules, Vec::new());
+    /// Whether this is an end of an anchor, and is neither joined nor refused.
+    pub fn is_free(&self, end: usize) -> bool {
+        self.roles[end / 2] == Role::Anchor && self.joins[end].is_none() && self.refusals[end].is_none()
+    }
+
+    /// Gives the contigs that are written, and the alternates.
+    pub fn spell(&self, anchors: &Anchors, ends: &[Extended]) -> [Vec<Contig>; 2] {
+        let (rules, mut contigs, mut alternates) = (&anchors.rules, Vec::new(), Vec::new());
         let mut is_spelt = vec![false; self.roles.len()];
         // What no walk from an open end reaches is a circle. Its walk begins at the first end of its least unitig.
         let open_ends = (0..ends.len()).filter(|&end| self.joins[end].is_none());
@@ -145,6 +206,15 @@ impl Layout {
             }
             members.iter().for_each(|&id| is_spelt[id] = true);
 
+            let coverage = members.iter().map(|&id| anchors.graph.unitigs[id].coverage(rules.k)).sum();
+            let (corrected, origins) =
+                (members.iter().map(|&id| anchors.coverage(id)), [entry, exit].map(|end| self.refusals[end]));
+            if rules.is_other_allele(corrected, bases.len(), origins.iter().flatten().count()) {
+                let total_count = rules.total_count(coverage, bases.len());
+                alternates.push(Contig { bases, total_count, origins, ..Contig::default() });
+                continue;
+            }
+
             let [before, after] = [entry, exit].map(|end| &ends[end].extension);
             let role = self.roles[entry / 2];
             let is_circular = self.joins[entry].is_some()
@@ -159,16 +229,17 @@ impl Layout {
                 bases.drain(..first);
                 visits.iter_mut().for_each(|visit| visit.start += before.len() - first);
             }
-            let coverage = members.iter().map(|&id| anchors.graph.unitigs[id].coverage(rules.k)).sum();
             let extensions = [before.bases.len(), after.bases.len()];
-            let role = role.as_written(is_on_one_strand(anchors, ends, entry / 2));
-            let is_written = members.len() > 1 || rules.is_written_alone(anchors.coverage(entry / 2), role, extensions);
+            let has_hits = [entry, exit].iter().any(|&end| !ends[end].path.is_empty());
+            let is_written = members.len() > 1
+                || !is_on_one_strand(anchors, ends, entry / 2)
+                    && rules.is_written_alone(anchors.coverage(entry / 2), role, extensions, has_hits);
             if is_written && bases.len() >= rules.min_contig_len {
                 let total_count = rules.total_count(coverage, bases.len());
-                contigs.push(Contig { bases, total_count, visits, is_circular, origins: [None; 2] });
+                contigs.push(Contig { bases, total_count, visits, is_circular, ..Contig::default() });
             }
         }
-        contigs
+        [contigs, alternates]
     }
 }
 
@@ -176,40 +247,6 @@ fn is_on_one_strand(anchors: &Anchors, ends: &[Extended], id: usize) -> bool {
     anchors.rules.is_on_one_strand(anchors.coverage(id), [2 * id, 2 * id + 1].map(|end| ends[end].counts))
 }
 
-/// The connections of each end, in order.
-fn connections(anchors: &Anchors, ends: &[Extended], roles: &[Role]) -> Vec<Vec<Oriented>> {
-    let mut connections = vec![Vec::new(); ends.len()];
-    let mut add = |[(exit, outward), (entry, inward)]: BothSides| {
-        connections[exit.number() as usize].push((outward, true));
-        connections[entry.number() as usize].push((inward, false));
-    };
-    let path = |end: UnitigEnd| {
-        ends[end.number() as usize].path.iter().copied().filter(|hit| roles[hit.exit.unitig() as usize] == Role::Anchor)
-    };
-    for (id, &role) in (0..).zip(roles) {
-        let (rules, both, anchor) = (&anchors.rules, UnitigEnd::both(id), anchors.coverage(id as usize));
-        if matches!(role, Role::Anchor | Role::Allele) {
-            both.into_iter().flat_map(|end| rules.connections(end, (anchor, role), path(end))).for_each(&mut add);
-        }
-        if role == Role::Allele {
-            rules.bridge(id, anchor, both.map(|end| path(end).next())).into_iter().for_each(&mut add);
-        }
-    }
-    connections.iter_mut().for_each(|connections| connections.sort_unstable());
-    connections
-}
-
-/// The bases between the two anchors of a connection, on the strand of its source's extension.
-fn bases_between(
-    anchors: &Anchors,
-    ends: &[Extended],
-    &Connection { offset, source, gap, .. }: &Connection,
-) -> Vec<u8> {
-    if gap <= 0 {
-        return Vec::new();
-    }
-    let source = source.number() as usize;
-    let behind = [reverse_complement(&ends[source ^ 1].extension.bases), anchors.towards(source)].concat();
-    let whole = [&behind[..], &ends[source].extension.bases].concat();
-    whole[(behind.len() as i32 + offset) as usize..][..gap as usize].to_vec()
+fn named(end: usize) -> UnitigEnd {
+    UnitigEnd::from_number(end as u64)
 }

@@ -17,7 +17,7 @@ pub(super) fn close_loops(layout: &mut Layout, anchors: &Anchors, ends: &[Extend
         let (from, chain) = (UnitigEnd::from_number(open as u64), open.min(far_end) as u64);
         anchors.rules.approach(from, anchors.coverage(open / 2), chain, &ends[open].path)
     };
-    let mut all: Vec<_> = (0..ends.len()).filter(|&end| layout.is_open(end)).filter_map(approach).collect();
+    let mut all: Vec<_> = (0..ends.len()).filter(|&end| layout.is_free(end)).filter_map(approach).collect();
     all.sort_unstable();
     for approaches in all.chunk_by(|a, b| a.repeat.unitig() == b.repeat.unitig()) {
         let repeat = &anchors.graph.unitigs[approaches[0].repeat.unitig() as usize].bases;

@@ -3,7 +3,7 @@
 use rayon::prelude::*;
 use thresh_dna::with_width;
 use thresh_reads::{Batch, PackedRead};
-use thresh_rules::pairs::distant::DistantPairs;
+use thresh_rules::pairs::distant::{DistantPairs, junctions_in};
 use thresh_rules::pairs::mate_pairs::{MateLibrary, MateSample, NoMatePairs, ReadStart, SeedRules};
 use thresh_rules::pairs::scaffolds::Span;
 use thresh_rules::pairs::{PairRules, Position};
@@ -36,20 +36,25 @@ pub(super) fn spans(
     (libraries, spans)
 }
 
-/// Gives the batches with their distant pairs emptied, and the share of mate pairs, if that is great enough.
+/// Gives the batches with their distant pairs emptied, and the counts, if there are many such pairs.
 pub(super) fn without_distant_pairs(
     contigs: &[Contig],
     rules: &PairRules,
     batches: &[Batch],
-) -> Option<(Vec<Batch>, u64)> {
+) -> Option<(Vec<Batch>, DistantPairs)> {
     let index = SeedIndex::new(contigs, SeedRules::for_ordinary_pairs(rules));
-    let without = |batch: &Batch| {
+    let judge = |batch: &Batch| {
         let mut counts = DistantPairs::default();
-        let are_distant: Vec<_> = batch.pairs().map(|pair| counts.count(pair.map(|read| index.place(read)))).collect();
-        (batch.with_emptied(|read| are_distant.get(read / 2) == Some(&true)), counts)
+        let signs = batch.pairs().map(|pair| {
+            let [first, second] = pair.map(|read| junctions_in(read.bases()));
+            counts.count(pair.map(|read| index.place(read)), first | second)
+        });
+        (signs.collect::<Vec<_>>(), counts)
     };
-    let (batches, counts): (Vec<_>, Vec<_>) = batches.par_iter().map(without).unzip();
-    Some((batches, counts.into_iter().reduce(|a, b| a + b)?.mate_pair_percent()?))
+    let (signs, counts): (Vec<_>, Vec<_>) = batches.par_iter().map(judge).unzip();
+    let counts = counts.into_iter().reduce(|a, b| a + b)?.if_many()?;
+    let without = |(batch, signs): (&Batch, Vec<_>)| batch.with_emptied(|read| counts.leaves_out()(signs[read / 2]));
+    Some((batches.iter().zip(signs).map(without).collect(), counts))
 }
 
 fn mean_read_len(batches: &[Batch]) -> u64 {

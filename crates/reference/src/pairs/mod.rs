@@ -14,10 +14,9 @@ use rayon::prelude::*;
 use thresh_dna::with_width;
 use thresh_reads::Batch;
 use thresh_rules::pairs::consensus::{CONTEXT, ReadCounts, Stop};
+use thresh_rules::pairs::distant::DistantPairs;
 use thresh_rules::pairs::scaffolds::ScaffoldRules;
-use thresh_rules::pairs::{
-    DepthSurvey, Library, MOST_ANCHORS_BEHIND, MOST_LATER_EXTENSIONS, PairRules, Unusable, is_worth_extending_again,
-};
+use thresh_rules::pairs::{DepthSurvey, Inserts, MOST_LATER_EXTENSIONS, PairRules, Unusable, is_worth_extending_again};
 use thresh_rules::{Options, Rules};
 
 use self::anchors::Anchors;
@@ -30,16 +29,15 @@ use crate::graph::UnitigGraph;
 use crate::reads::Reads;
 
 /// Gives the sorted contigs, alternates and scaffolds of a graph, or the reason why the pairs cannot be used.
-/// `round` has the rules that built it. The graph is left with its alleles merged. Also gives the share of the
-/// ordinary pairs that were found to be mate pairs, if they were left out.
+/// `round` has the rules that built it. The graph is left with its alleles merged. Also counts the
+/// ordinary pairs that lie far apart, if they were left out.
 pub fn contigs(
     graph: &mut UnitigGraph,
     reads: &Reads,
     options: &Options,
     round: Option<&Rules>,
-) -> Result<(Scaffolded, Option<u64>), Unusable> {
-    let (copy_tenths, molecule_tenths) = round.map_or((None, None), |it| (it.copy_tenths, it.molecule_tenths));
-    let (k, rules) = (graph.k, PairRules { molecule_tenths, ..rules(graph, reads, options, copy_tenths) });
+) -> Result<(Scaffolded, Option<DistantPairs>), Unusable> {
+    let (k, rules) = (graph.k, rules(graph, reads, options, round.and_then(|it| it.copy_tenths)));
     if rules.collapses {
         *graph = bubbles::merge_alleles(graph, &rules);
     }
@@ -47,10 +45,11 @@ pub fn contigs(
     let anchors = Anchors { graph, rules, coverages };
 
     let join = |batches: &[Batch]| with_width!(k, W => join::<W>(&anchors, &Vec::from_iter(batches), reads));
-    let (first, library) = join(reads.ordinary())?;
-    let without = || mate_pairs::without_distant_pairs(&first.0.contigs, &rules, reads.ordinary());
-    match library.may_hold_mate_pairs().then(without).flatten() {
-        Some((batches, percent)) => Ok((join(&batches)?.0, Some(percent))),
+    let pairs = reads.ordinary_pairs(k);
+    let (first, inserts) = join(&pairs)?;
+    let without = || mate_pairs::without_distant_pairs(&first.0.contigs, &rules, &pairs);
+    match (inserts.may_have_distant_pairs() || reads.ordinary_lengths().looks_ligated()).then(without).flatten() {
+        Some((batches, counts)) => Ok((join(&batches)?.0, Some(counts))),
         None => Ok((first, None)),
     }
 }
@@ -69,44 +68,51 @@ pub fn scaffold_unitigs(
     }
 }
 
-fn rules(graph: &UnitigGraph, reads: &Reads, options: &Options, copy_tenths: Option<u64>) -> PairRules {
+/// The rules for the pairs in a graph, given the guessed depth of one copy.
+pub fn rules(graph: &UnitigGraph, reads: &Reads, options: &Options, copy_tenths: Option<u64>) -> PairRules {
     let (k, mut survey) = (graph.k, DepthSurvey::new(copy_tenths));
-    graph.unitigs.iter().for_each(|unitig| survey.add(unitig.coverage(k), unitig.gc_bases(), k));
-    survey.rules(options, k, reads.summary.reads, reads.summary.kmers(k))
+    graph.unitigs.iter().for_each(|unitig| unitig.add_to(&mut survey, k));
+    survey.rules(options, k, |k| reads.summary.kmers(k))
 }
 
 fn join<const W: usize>(
     anchors: &Anchors,
     batches: &[&Batch],
     reads: &Reads,
-) -> Result<(Scaffolded, Library), Unusable> {
+) -> Result<(Scaffolded, Inserts), Unusable> {
     let index = AnchorIndex::<W>::new(anchors);
-    let library = index.sample_inserts(batches).library()?;
-    let recruited = index.recruit(batches, &library);
-    let extender = Extender { anchors, index: &index, library: &library, recruited: &recruited };
+    let inserts = index.sample_inserts(batches).inserts()?;
+    let recruited = index.recruit(batches, &inserts);
+    let extender = Extender { anchors, index: &index, inserts: &inserts, recruited: &recruited };
 
     let mut ends: Vec<Extended> = anchors.ends().map(|end| extender.extend(&[(end, 0)], false)).collect();
     let mut layout = Layout::of(anchors, &ends);
+    let mut open_before = None;
     for _ in 0..MOST_LATER_EXTENSIONS {
-        ends.par_iter_mut().enumerate().for_each(|(end, earlier)| extender.extend_again(&layout, end, earlier));
-        let before = std::mem::replace(&mut layout, Layout::of(anchors, &ends));
-        if !is_worth_extending_again(before.open_ends(), layout.open_ends()) {
+        let count = layout.unconnected_ends(anchors, &ends);
+        if open_before.replace(count).is_some_and(|before| !is_worth_extending_again(before, count)) {
             break;
         }
+        let open = layout.open_ends(anchors, &ends, inserts.longest);
+        let longer = |walk: &Vec<(usize, i32)>| Some((walk[0].0, extender.extend_again(walk, &ends[walk[0].0])?));
+        open.par_iter().filter_map(longer).collect::<Vec<_>>().into_iter().for_each(|(end, new)| ends[end] = new);
+        layout.connect(anchors, &ends);
     }
-    let alternates = [layout.alternates(anchors, &ends), anchors.graph.alternates()].concat();
+    layout.join(anchors, &ends);
     loops::close_loops(&mut layout, anchors, &ends);
-    let (k, contigs) = (anchors.rules.k, layout.spell(anchors, &ends));
-    let sequences = Sequences { k, contigs, alternates, scaffolds: None }.sorted();
+    let (k, [contigs, alternates]) = (anchors.rules.k, layout.spell(anchors, &ends));
+    let sequences =
+        Sequences { k, contigs, alternates, scaffolds: None }.joined_by(&reads.long, anchors.graph, || anchors.rules);
+    let sequences = sequences.completed(anchors.graph).sorted();
 
     let reaches = |rules: &ScaffoldRules| index.reaches(batches, rules);
-    Ok((scaffolds::add(sequences, &anchors.rules, Some(&library), reaches, reads), library))
+    Ok((scaffolds::add(sequences, &anchors.rules, Some(&inserts), reaches, reads), inserts))
 }
 
 struct Extender<'a, const W: usize> {
     anchors: &'a Anchors<'a>,
     index: &'a AnchorIndex<'a, W>,
-    library: &'a Library,
+    inserts: &'a Inserts,
     /// The reads of each end.
     recruited: &'a [Vec<Recruited<'a>>],
 }
@@ -119,43 +125,29 @@ impl<const W: usize> Extender<'_, W> {
             return Extended::default();
         }
         let reads = ends.iter().flat_map(|&(other, distance)| {
-            self.recruited[other].iter().filter_map(move |read| read.moved_back(distance, self.library))
+            self.recruited[other].iter().filter_map(move |read| read.moved_back(distance, self.inserts))
         });
         let caller = rules.caller(ends.iter().map(|&(other, _)| anchors.coverage(other / 2)).sum());
         let caller = if is_later { caller.for_later_extension() } else { caller };
         let reads = consensus::chosen(reads.collect());
         let mates = reads.iter().filter(|read| read.insert_start.is_some()).count() as u8;
         let counts = ReadCounts { overhangs: reads.len() as u8 - mates, mates };
-        let extension = consensus::extend(&anchors.tail(end, CONTEXT), reads, self.library, caller);
+        let extension = consensus::extend(&anchors.tail(end, CONTEXT), reads, self.inserts, caller);
 
         let with_tail = [anchors.tail(end, rules.k - 1), extension.bases.clone()].concat();
         let kmer_at = |at: i32| &with_tail[(at + rules.k as i32 - 1) as usize..][..rules.k];
         let starts = (0..extension.bases.len() as i32).map(|last_base| last_base + 1 - rules.k as i32);
         let probes = rules.probes(starts.filter(|&at| has_indexed_kmer(kmer_at(at), rules.k)));
         let found: Vec<_> = probes.map(|at| (at, self.index.find(kmer_at(at)))).collect();
-        Extended { path: rules.path(&found), extension, counts }
+        let mut path = Vec::new();
+        rules.find_path(&found, &mut path);
+        Extended { path, extension, counts }
     }
 
-    /// Extends an open end again, with the help of the anchors behind it, if there are any.
-    fn extend_again(&self, layout: &Layout, end: usize, earlier: &mut Extended) {
-        if !layout.is_open(end) {
-            return;
-        }
-        let mut ends = vec![(end, 0)];
-        while let (last, distance) = ends[ends.len() - 1]
-            && let Some(join) = &layout.joins[last ^ 1]
-            && let distance = distance + self.anchors.len(last / 2).min(1 << 20) as i32 + join.gap
-            && distance < self.library.longest
-            && ends.len() <= MOST_ANCHORS_BEHIND
-        {
-            ends.push((join.neighbour, distance));
-        }
-        if ends.len() > 1 || earlier.extension.stop == Stop::OutOfReads {
-            let new = self.extend(&ends, true);
-
-            if new.extension.stop.replaces(new.extension.bases.len(), earlier.extension.bases.len()) {
-                *earlier = Extended { counts: earlier.counts, ..new };
-            }
-        }
+    /// Extends the first of some ends again, with the help of the others, which lie behind it. Gives what replaces the `earlier` extension.
+    fn extend_again(&self, ends: &[(usize, i32)], earlier: &Extended) -> Option<Extended> {
+        let new = (ends.len() > 1 || earlier.extension.stop == Stop::OutOfReads).then(|| self.extend(ends, true))?;
+        let replaces = new.extension.stop.replaces(new.extension.bases.len(), earlier.extension.bases.len());
+        replaces.then_some(Extended { counts: earlier.counts, ..new })
     }
 }

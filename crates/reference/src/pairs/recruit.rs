@@ -8,8 +8,8 @@ use thresh_reads::{Batch, PackedRead};
 use thresh_rules::UnitigEnd;
 use thresh_rules::pairs::scaffolds::{Reach, ScaffoldRules};
 use thresh_rules::pairs::{
-    InsertSample, LONGEST_READ, Library, MIDDLE_BASES, Placement, Position, Recruit, SEARCHED_KMERS, SIGNATURE_BASES,
-    Signature, fingerprint, is_indexed, middle_start, needs_last_kmer,
+    InsertSample, Inserts, LONGEST_READ, MIDDLE_BASES, Placement, Position, Recruit, Room, SEARCHED_KMERS,
+    SHORT_MATE_SEED, SIGNATURE_BASES, Signature, fingerprint, is_indexed, middle_start, needs_last_kmer,
 };
 
 use super::anchors::Anchors;
@@ -74,11 +74,33 @@ impl<'a, const W: usize> AnchorIndex<'a, W> {
 
     pub fn sample_inserts(&self, batches: &[&Batch]) -> InsertSample {
         let add = |mut sample: InsertSample, pair: [PackedRead; 2]| {
-            sample.add(pair.map(|read| self.placements(&usable_bases(read)).next()));
+            let bases = pair.map(usable_bases);
+            let placements = bases.each_ref().map(|read| self.placements(read).next());
+            sample.add(placements);
+            for (read, mate) in placements.into_iter().zip(bases.iter().rev()) {
+                if let Some(room) = read.and_then(Room::of)
+                    && let Some(insert) = self.insert_of_short_mate(room, mate)
+                {
+                    sample.add_insert(room, insert);
+                }
+            }
+            sample
+        };
+        let merge = |mut sample: InsertSample, more| {
+            sample.merge(&more);
             sample
         };
         let pairs = batches.par_iter().flat_map_iter(|batch| batch.pairs());
-        pairs.fold(InsertSample::default, add).reduce(InsertSample::default, InsertSample::merge)
+        pairs.fold(InsertSample::default, add).reduce(InsertSample::default, merge)
+    }
+
+    fn insert_of_short_mate(&self, room: Room, mate: &[u8]) -> Option<usize> {
+        let seed = reverse_complement(mate.get(..SHORT_MATE_SEED).filter(|_| mate.len() < self.anchors.rules.k)?);
+        let ahead = self.anchors.tail(room.end.number() as usize, room.to_end.into());
+        // The read may start before the anchor does.
+        let insert =
+            usize::from(room.to_end) - ahead.len() + ahead.windows(seed.len()).position(|it| it == seed)? + seed.len();
+        (insert <= room.longest_insert()).then_some(insert)
     }
 
     /// The pairs that may span the gap between two anchors.
@@ -91,24 +113,24 @@ impl<'a, const W: usize> AnchorIndex<'a, W> {
     }
 
     /// Gives the reads of each end.
-    pub fn recruit<'r>(&self, batches: &[&'r Batch], library: &Library) -> Vec<Vec<Recruited<'r>>> {
+    pub fn recruit<'r>(&self, batches: &[&'r Batch], inserts: &Inserts) -> Vec<Vec<Recruited<'r>>> {
         let mut by_end: Vec<Vec<_>> = self.anchors.ends().map(|_| Vec::new()).collect();
         for batches in batches.chunks(256) {
             let pairs = batches.par_iter().flat_map_iter(|batch| batch.pairs());
             let both_ways = pairs.flat_map_iter(|[first, second]| [[first, second], [second, first]]);
-            let found: Vec<_> = both_ways.flat_map_iter(|pair| self.recruits(pair, library)).collect();
+            let found: Vec<_> = both_ways.flat_map_iter(|pair| self.recruits(pair, inserts)).collect();
             found.into_iter().for_each(|(end, read)| by_end[end.number() as usize].push(read));
         }
         by_end
     }
 
     /// What the placements of one read send to which ends.
-    fn recruits<'r>(&self, [read, mate]: [PackedRead<'r>; 2], library: &Library) -> Vec<(UnitigEnd, Recruited<'r>)> {
+    fn recruits<'r>(&self, [read, mate]: [PackedRead<'r>; 2], inserts: &Inserts) -> Vec<(UnitigEnd, Recruited<'r>)> {
         let (rules, [own, other]) = (&self.anchors.rules, [read, mate].map(usable_bases));
         let [own_start, other_start] = [&own, &other].map(|bases| pack(&bases[..bases.len().min(SIGNATURE_BASES)]));
         let mut recruits = Vec::new();
         for placement in self.placements(&own) {
-            for role in rules.recruits(library, placement, own.len(), self.look_up(&other).0) {
+            for role in rules.recruits(inserts, placement, own.len(), self.look_up(&other).0) {
                 let (end, read, signature) = match role {
                     Recruit::Ahead { end, .. } | Recruit::Behind { end, .. } => {
                         (end, read, Signature::new(own_start, other_start))
@@ -126,7 +148,7 @@ impl<'a, const W: usize> AnchorIndex<'a, W> {
 
 impl Recruited<'_> {
     /// The read as an end sees it that lies `distance` bases beyond the one that recruited it, if it can reach that far.
-    pub fn moved_back(&self, distance: i32, library: &Library) -> Option<Read> {
+    pub fn moved_back(&self, distance: i32, inserts: &Inserts) -> Option<Read> {
         let (all, signature) = (usable_bases(self.read), self.signature);
         let overhang = |bases: &[u8]| {
             let bases = bases.get(distance as usize..).filter(|left| !left.is_empty())?.to_vec();
@@ -138,7 +160,7 @@ impl Recruited<'_> {
             Recruit::Mate { insert_start, .. } => {
                 let start = insert_start - distance;
                 let mate = Read { signature, insert_start: Some(start), bases: reverse_complement(&all) };
-                (start + library.longest > 0).then_some(mate)
+                (start + inserts.longest > 0).then_some(mate)
             }
         }
     }

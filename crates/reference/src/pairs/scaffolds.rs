@@ -6,7 +6,7 @@ use thresh_rules::UnitigEnd;
 use thresh_rules::format::Visit;
 use thresh_rules::pairs::mate_pairs::{MateLibrary, NoMatePairs};
 use thresh_rules::pairs::scaffolds::{ContigReach, Gap, Reach, ScaffoldRules, Span, span_key};
-use thresh_rules::pairs::{Library, PairRules};
+use thresh_rules::pairs::{Inserts, PairRules};
 
 use super::mate_pairs;
 use crate::contigs::{Contig, Sequences, locations};
@@ -19,7 +19,7 @@ pub type Scaffolded = (Sequences, Vec<Result<MateLibrary, NoMatePairs>>);
 pub(super) fn add(
     mut sequences: Sequences,
     rules: &PairRules,
-    library: Option<&Library>,
+    library: Option<&Inserts>,
     reaches: impl FnOnce(&ScaffoldRules) -> Vec<[Reach; 2]>,
     reads: &Reads,
 ) -> Scaffolded {
@@ -28,6 +28,7 @@ pub(super) fn add(
     spans.extend(ordinary_spans(&sequences, &rules, &reaches(&rules)));
     let alone = |(name, contig): (u64, &Contig)| Contig {
         bases: contig.bases.clone(),
+        lower_case: contig.lower_case.clone(),
         visits: vec![Visit { start: 0, len: contig.bases.len(), unitig: name, is_reversed: false }],
         ..Contig::default()
     };
@@ -66,6 +67,7 @@ fn spell(rules: &ScaffoldRules, parts: &[Contig], gaps: &BTreeMap<UnitigEnd, Gap
             let start = scaffold.bases.len().strict_add_signed(spacing);
             scaffold.bases.resize(start, 0);
             scaffold.bases.extend(part.bases);
+            scaffold.lower_case.extend(part.lower_case.iter().map(|it| start + it.start..start + it.end));
             scaffold.visits.extend(part.visits.iter().map(|&visit| Visit { start: start + visit.start, ..visit }));
             is_spelt[gap.neighbour.unitig() as usize] = true;
             next = gaps.get(&gap.neighbour.opposite()).copied();

@@ -23,9 +23,11 @@ fn options(ks: &[usize]) -> Options {
     }
 }
 
-/// Assembles reads that each come with their number of copies.
+/// Assembles reads that each come with their number of copies, which are on the two strands in turn.
 fn assemble_copies(reads: &[(&str, usize)], options: &Options) -> Assembly {
-    assemble(&Reads::from_letters(reads.iter().flat_map(|&(read, copies)| vec![read; copies])), options)
+    let copies =
+        |&(read, copies): &(&str, usize)| [read.to_owned(), other_strand(read)].into_iter().cycle().take(copies);
+    assemble(&Reads::from_letters(reads.iter().flat_map(copies)), options)
 }
 
 fn sequences(assembly: &Assembly) -> BTreeSet<String> {
@@ -78,21 +80,24 @@ fn a_credible_bubble_is_never_popped_however_deep_its_other_side() {
 }
 
 #[test]
-fn a_bubble_that_errors_in_a_deep_repeat_explain_is_not_written_and_stops_walks_unless_it_is_faint() {
+fn a_faint_bubble_is_popped_and_is_deleted_only_if_errors_explain_it() {
     let (singletons, first) = (random(300_000, &mut Rng::with_seed(3)), genome(1));
     let second = substituted(&first, 500);
-    let (variant, others) = (&second[470..531], [&first[..500], &first[470..531], &first[501..]]);
-    // With so many k-mers misread, an error's count may reach 1.5 above the ceiling.
-    assert_contigs(&[(&singletons, 1), (&first, 140), (variant, 3)], &others);
-    assert_contigs(&[(&singletons, 1), (&first, 10_000), (variant, 3)], &[&first]);
-    assert_contigs(&[(&first, 10_000), (variant, 3)], &[others[0], others[1], others[2], variant]);
+    let variant = &second[470..531];
+    let reads = [(&singletons[..], 1), (&first, 10_000), (variant, 3)];
+    for (reads, is_kept) in [(&reads[..], false), (&reads[1..], true)] {
+        assert_contigs(reads, &[&first]);
+        let alternates = String::from_utf8(assemble_copies(reads, &options(&[K])).alternates.unwrap()).unwrap();
+        let alternates = Vec::from_iter(alternates.lines().skip(1).step_by(2).map(canonical));
+        assert_eq!(alternates, Vec::from_iter(is_kept.then(|| canonical(variant))));
+    }
 }
 
 #[test]
 fn a_bubble_with_two_weak_sides_is_left_alone() {
     let first = genome(1);
     let second = substituted(&substituted(&first, 500), 510);
-    let reads = [(&first[..500], 20), (&first[511..], 20), (&first[470..541], 2), (&second[470..541], 2)];
+    let reads = [(&first[..500], 20), (&first[511..], 20), (&first[470..541], 3), (&second[470..541], 3)];
     assert_contigs(&reads, &reads.map(|(read, _)| read));
 }
 

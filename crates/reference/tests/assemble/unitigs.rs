@@ -121,7 +121,10 @@ fn files_give_the_same_assembly_as_letters() {
     let input = folder.path().join("reads.fa");
     std::fs::write(&input, reads.iter().rev().map(|read| format!(">\n{}\n", read.to_lowercase())).collect::<String>())
         .unwrap();
-    let assembly = assemble(&Reads::from_files(&[thresh_reads::Lane::Single(input)], 0).unwrap(), &options(31, 1));
+    let assembly = assemble(
+        &Reads::from_files(&[thresh_reads::Lane::Single(input)], |_, _| Default::default()).unwrap(),
+        &options(31, 1),
+    );
     assert_eq!(assembly, assemble(&Reads::from_letters(&reads), &options(31, 1)));
 
     let out = folder.path().join("out");

@@ -5,40 +5,7 @@
 //! K-mers with [`MANY_COPIES`] are not judged, since the comparison does not say how many they have.
 
 use serde::{Deserialize, Serialize};
-use thresh_rules::GenomeProfile;
-use thresh_rules::evaluation::{Comparison, Copies, MANY_COPIES};
-
-/// Sequence with this many times the depth that its copies explain is more likely an organelle than a dispersed repeat.
-pub const ORGANELLE_DEPTH: f64 = 10.0;
-
-/// Two sequences that are closer than this are taken for haplotypes, even if an assembly has both.
-pub(super) const LEAST_BELIEVED_DIVERGENCE: f64 = 0.008;
-
-/// The mean count of the k-mers that the genome has once in each haplotype, if the spectrum has a peak. The flag says that
-/// the spectrum left a choice between several peaks, and that no given size has made it.
-pub fn single_copy_depth(comparison: &Comparison) -> Option<(f64, bool)> {
-    let Comparison { copies, genome_size, .. } = comparison;
-    let reads = copies.spectrum(|_| true);
-    let profile = comparison.profile()?;
-    let depth = profile.depth_in(&reads);
-    let is_settled = genome_size.is_some_and(|size| GenomeProfile::sizes_agree(profile.size, size as f64));
-    let Some(similar) = profile.copies.filter(|_| !is_settled) else { return Some((depth, false)) };
-    let kmers_near = |peak: f64, wanted: u8| -> u64 {
-        let counts = (0.8 * peak) as u64..=(1.2 * peak).ceil() as u64;
-        copies.spectrum(|it| most_copies(it) == wanted).rows_in(counts).map(|(_, kmers)| kmers).sum()
-    };
-    // What haplotypes share is in an assembly once. What subgenomes share is in it once for each, and so is what each has alone.
-    let shared = if similar.is_doubtful && !similar.are_haplotypes { similar.count as f64 * depth } else { depth };
-    let subgenomes = (1..MANY_COPIES).rev().max_by_key(|&it| kmers_near(shared, it)).expect("there are such numbers");
-    let of_one = shared / f64::from(subgenomes);
-    let is_believed = match subgenomes {
-        1 => similar.is_doubtful,
-        _ if usize::from(subgenomes) > similar.count.max(3) => false,
-        2 if similar.divergence < LEAST_BELIEVED_DIVERGENCE => false,
-        _ => 10 * kmers_near(of_one, 1) >= kmers_near(shared, subgenomes),
-    };
-    Some(if is_believed { (of_one, true) } else { (depth, similar.is_doubtful) })
-}
+use thresh_rules::evaluation::{Comparison, Copies, MANY_COPIES, ORGANELLE_DEPTH};
 
 /// The median count of the k-mers that the assemblies have once, if the reads have any of those.
 pub(super) fn usual_count(comparison: &Comparison) -> Option<u64> {

@@ -3,8 +3,7 @@
 use serde::{Deserialize, Serialize};
 use thresh_rules::evaluation::{Comparison, Copies, MANY_COPIES, Support};
 
-use super::discrepancies::{Discrepancies, most_copies, single_copy_depth};
-use super::meaning::corrected;
+use super::discrepancies::{Discrepancies, most_copies};
 use crate::Job;
 use crate::text::{self, exact, plural};
 
@@ -21,9 +20,11 @@ pub struct Evaluation {
     pub kmers_distinct: u64,
     /// Those that are solid.
     pub kmers_solid: u64,
-    /// The mean count of the k-mers that the genome has once in each haplotype, if the spectrum has a peak.
+    /// The solid ones that are in no assembly, and fail the test for errors.
+    pub solid_errors: u64,
+    /// The usual count of the k-mers that the genome has once in each haplotype, if the spectrum has a peak.
     pub single_copy_depth: Option<f64>,
-    /// The occurrences of solid k-mers divided by that depth. Each copy of an organelle counts.
+    /// The occurrences of the genome's k-mers divided by the mean count of one copy. Each copy of an organelle counts.
     pub estimated_genome_size: Option<u64>,
     /// Whether the genome could be a very heterozygous diploid or a polyploid, so that the assembly decided that depth.
     pub ploidy_is_doubtful: bool,
@@ -66,8 +67,8 @@ pub struct Figures {
     pub qv: Option<f64>,
     /// The share of the solid k-mers that they have, if the reads have any.
     pub kmer_completeness: Option<f64>,
-    /// The same without the k-mers that could be errors of a very deep molecule, if those are many. They could also be its
-    /// rare variants, and the most frequent errors stay, so this is an estimate.
+    /// The same without the k-mers that fail the test for errors, if those are many, as beside a very deep molecule. There is
+    /// none if the test does not part errors and sequence clearly.
     pub kmer_completeness_without_errors: Option<f64>,
     /// The positions in them that have a k-mer.
     pub assembly_kmers: u64,
@@ -82,23 +83,23 @@ pub struct Figures {
 }
 
 impl Figures {
-    fn of(comparison: &Comparison, support: Support, depth: Option<f64>, copies_of: impl Fn(Copies) -> u8) -> Self {
-        let found = |it: &Comparison| it.solid_kmers(|copies| copies_of(copies) > 0);
-        let completeness = |it: &Comparison| {
-            let solid_kmers = it.solid_kmers(|_| true);
-            (solid_kmers > 0).then(|| found(it) as f64 / solid_kmers as f64)
-        };
-        let amounts = |it: &Comparison| depth.map(|depth| Discrepancies::of(it, depth, &copies_of));
-        let corrected = corrected(comparison);
+    fn of(
+        comparison: &Comparison,
+        corrected: Option<&Comparison>,
+        support: Support,
+        copies_of: impl Fn(Copies) -> u8,
+    ) -> Self {
+        let is_found = |copies| copies_of(copies) > 0;
+        let amounts = |it: &Comparison| it.genome.map(|genome| Discrepancies::of(it, genome.depth, &copies_of));
         Self {
             qv: support.qv(comparison.k),
-            kmer_completeness: completeness(comparison),
-            kmer_completeness_without_errors: corrected.as_ref().and_then(completeness),
+            kmer_completeness: comparison.solid_share(is_found),
+            kmer_completeness_without_errors: corrected.and_then(|it| it.solid_share(is_found)),
             assembly_kmers: support.kmers,
             unsupported_kmers: support.unsupported_kmers,
-            solid_kmers_found: found(comparison),
+            solid_kmers_found: comparison.solid_kmers(is_found),
             estimated_kmers: amounts(comparison),
-            estimated_kmers_without_errors: corrected.as_ref().and_then(amounts),
+            estimated_kmers_without_errors: corrected.and_then(amounts),
         }
     }
 
@@ -126,17 +127,15 @@ impl Evaluation {
         assert_eq!(assembly_paths.len(), comparison.assemblies.len(), "each assembly has one file");
         let (reads, mut support) = (comparison.copies.spectrum(|_| true), Support::default());
         comparison.assemblies.iter().for_each(|totals| support += totals.support);
-        let corrected = corrected(comparison);
-        let judged = corrected.as_ref().unwrap_or(comparison);
-        let (depth, ploidy_is_doubtful) = single_copy_depth(judged).unzip();
-        let solid = judged.copies.rows().filter(|row| row.0 >= judged.min_count);
-        let solid_occurrences: u64 = solid.map(|(count, _, kmers)| count * kmers).sum();
+        let (genome, corrected) = (comparison.genome, comparison.corrected());
+        let figures =
+            |support, copies_of: &dyn Fn(Copies) -> u8| Figures::of(comparison, corrected.as_ref(), support, copies_of);
         let assemblies = comparison.assemblies.iter().enumerate().map(|(index, totals)| EvaluatedAssembly {
             path: assembly_paths[index].clone(),
             sequences: totals.sequences,
             bases: totals.bases,
             error_stretches: totals.stretches,
-            figures: Figures::of(comparison, totals.support, depth, |copies| copies[index]),
+            figures: figures(totals.support, &|copies| copies[index]),
         });
         let mut evaluation = Self {
             k: comparison.k,
@@ -144,11 +143,12 @@ impl Evaluation {
             kmers_total: reads.occurrences(),
             kmers_distinct: reads.at_least(1),
             kmers_solid: reads.at_least(comparison.min_count),
-            single_copy_depth: depth,
-            estimated_genome_size: depth.map(|depth| (solid_occurrences as f64 / depth) as u64),
-            ploidy_is_doubtful: ploidy_is_doubtful == Some(true),
+            solid_errors: comparison.verdicts.errors.at_least(comparison.min_count),
+            single_copy_depth: genome.map(|it| it.depth),
+            estimated_genome_size: genome.map(|it| it.size),
+            ploidy_is_doubtful: genome.is_some_and(|it| it.is_ploidy_doubtful),
             given_genome_size: comparison.genome_size,
-            figures: Figures::of(comparison, support, depth, most_copies),
+            figures: figures(support, &most_copies),
             estimated_kmers_note: format!(
                 "k-mers with {MANY_COPIES} or more copies are not judged, so these amounts are too low in a genome of repeats"
             ),

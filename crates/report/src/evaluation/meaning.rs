@@ -1,9 +1,9 @@
 //! Says in sentences what the figures of an evaluation mean, and when they cannot be trusted.
 
-use thresh_rules::evaluation::{Comparison, MANY_COPIES};
-use thresh_rules::{GenomeProfile, LEAST_MIN_COUNT};
+use thresh_rules::evaluation::{Comparison, LEAST_BELIEVED_DIVERGENCE, MANY_COPIES, ORGANELLE_DEPTH};
+use thresh_rules::trusted::LEAST_TRUSTED_COUNT;
 
-use super::discrepancies::{LEAST_BELIEVED_DIVERGENCE, ORGANELLE_DEPTH, most_copies, usual_count};
+use super::discrepancies::{most_copies, usual_count};
 use super::{Discrepancies, EvaluatedAssembly, Evaluation};
 use crate::text::{bases, exact, percent, plural, rounded};
 
@@ -13,14 +13,8 @@ const LEAST_GOOD_DEPTH: f64 = 10.0;
 const LEAST_USUAL_QV: f64 = 20.0;
 /// An assembly whose usual k-mer is so many times as deep as the reads' peak is not of that peak's genome.
 const MOST_RELATIVE_DEPTH: f64 = 2.5;
-/// A k-mer is so many times as frequent as one of its errors, even in noisy reads.
-const LEAST_RATIO_TO_ERROR: f64 = 200.0;
-/// From this count on, the most frequent errors of a k-mer can be solid whatever the usual ones are.
-const VERY_DEEP_COUNT: u64 = 8000;
-/// Errors that are a smaller share of the solid k-mers are not worth a warning.
-const LEAST_SHARE_OF_ERRORS: f64 = 0.03;
-/// Alleles and thin stretches put less of an assembly below the threshold.
-const LEAST_SKIPPED_SHARE: f64 = 0.25;
+/// Alleles and thin stretches leave less of the sequence below the threshold.
+const LEAST_THIN_SHARE: f64 = 0.25;
 
 impl Evaluation {
     /// The warnings that follow from the figures.
@@ -58,41 +52,32 @@ impl Evaluation {
             )),
             Some(_) => None,
         };
-        of_reads
-            .clone()
-            .or_else(|| {
-                recurrent_errors(comparison).filter(|_| self.figures.kmer_completeness_without_errors.is_none())
-            })
-            .into_iter()
-            .chain(self.doubt_of_completeness())
-            .chain(skipped_trace(comparison).or_else(|| skipped_genome(comparison)))
-            .chain(self.unlikely_size())
-            .chain(self.assemblies.iter().filter_map(of_assembly))
-            .collect()
+        let of_kmers = [self.solid_errors(comparison), thin_sequence(comparison), self.unlikely_size(comparison)];
+        let of_assemblies = self.assemblies.iter().map(of_assembly);
+        [of_reads.clone()].into_iter().chain(of_kmers).chain(of_assemblies).flatten().collect()
     }
 
-    fn doubt_of_completeness(&self) -> Option<String> {
-        let amounts = self.figures.estimated_kmers_without_errors;
-        let missing = amounts.map_or(String::new(), |it| format!(", with {} missing", bases(it.missing as f64)));
+    fn solid_errors(&self, comparison: &Comparison) -> Option<String> {
+        let plain = self.figures.kmer_completeness.filter(|_| comparison.has_solid_errors())?;
+        let without = match self.figures.kmer_completeness_without_errors {
+            Some(share) => format!("without them it is {}", percent(share)),
+            None => "they cannot be told from true variants, so there is no figure without them".to_owned(),
+        };
         Some(format!(
-            "the errors of a very deep molecule are as frequent as solid k-mers, so Merqury's completeness of {} and the \
-             estimated amounts count them as missing; it is {} without those that were found{missing}; that is too high if \
-             true variants of the molecule are as rare as its errors, and too low if a few errors are far more frequent",
-            percent(self.figures.kmer_completeness?),
-            percent(self.figures.kmer_completeness_without_errors?),
+            "some errors are as frequent as solid k-mers, as those of a very deep molecule are, so the completeness of {} and \
+             the estimated amounts count them as missing; {without}",
+            percent(plain),
         ))
     }
 
-    fn unlikely_size(&self) -> Option<String> {
-        let (given, estimated) = (self.given_genome_size? as f64, self.estimated_genome_size? as f64);
-        (!GenomeProfile::sizes_agree(estimated, given)).then(|| {
-            format!(
-                "--genome-size {} fits no peak of the k-mer spectrum, so the amounts are those for the estimate of {}; give \
-                 the size of one haplotype, with all of its subgenomes",
-                bases(given),
-                bases(estimated),
-            )
-        })
+    fn unlikely_size(&self, comparison: &Comparison) -> Option<String> {
+        let (given, genome) = (self.given_genome_size?, comparison.genome.filter(|it| !it.fits_given_size)?);
+        Some(format!(
+            "--genome-size {} fits no peak of the k-mer spectrum, so the amounts are those for the estimate of {}; give \
+             the size of one haplotype, with all of its subgenomes",
+            bases(given as f64),
+            bases(genome.size as f64),
+        ))
     }
 
     /// What the figures of all assemblies together mean, as lines of the log would say it.
@@ -168,62 +153,17 @@ impl Evaluation {
     }
 }
 
-/// The comparison without the misread k-mers, if many of those would be solid.
-pub(super) fn corrected(comparison: &Comparison) -> Option<Comparison> {
-    let solid = |it: &Comparison| it.solid_kmers(|_| true) as f64;
-    comparison.without_misreads().filter(|it| solid(it) < (1.0 - LEAST_SHARE_OF_ERRORS) * solid(comparison))
-}
-
-/// Warns if a very deep molecule was taken for the genome, although much of the assembly is far thinner.
-fn skipped_genome(comparison: &Comparison) -> Option<String> {
-    let found = comparison.copies.spectrum(|it| most_copies(it) > 0);
-    let share = 1.0 - found.at_least(comparison.min_count) as f64 / found.at_least(LEAST_MIN_COUNT) as f64;
-    (comparison.misread.is_some() && share >= LEAST_SKIPPED_SHARE).then(|| {
-        format!(
-            "{} of the assembly's k-mers are too rare to be solid beside a very deep molecule, so the completeness does not \
-             show what is missing of such sequence; give a --min-count below its depth",
-            percent(share),
-        )
-    })
-}
-
-/// Warns if thin sequence that the assembly lacks was taken for a trace of other DNA.
-fn skipped_trace(comparison: &Comparison) -> Option<String> {
-    let min_count = comparison.min_count_of_trace?;
-    let mut lowered = comparison.without_misreads()?;
-    lowered.min_count = min_count;
-    let [found, all] = [1, 0].map(|least| lowered.solid_kmers(|it| most_copies(it) >= least) as f64);
+/// Warns if much of what passes the test for errors lies below the threshold.
+fn thin_sequence(comparison: &Comparison) -> Option<String> {
+    let [solid, all] = [comparison.min_count, LEAST_TRUSTED_COUNT].map(|least| comparison.without_errors(least));
+    let share = 1.0 - solid.solid_kmers(|_| true) as f64 / all.solid_kmers(|_| true) as f64;
+    let completeness = all.solid_share(|it| most_copies(it) > 0).filter(|_| share >= LEAST_THIN_SHARE)?;
     Some(format!(
-        "beside a very deep molecule, the reads have many k-mers that are too rare to be solid, and that the assembly lacks; \
-         they were taken for other DNA or errors that recur, but if they are of the genome, the completeness is only about \
-         {}; give --genome-size or --min-count {min_count} to settle it",
-        percent(found / all),
+        "{} of the k-mers that are no errors are too rare to be solid, and were taken for other DNA; if they are of the genome, \
+         the completeness is about {}; give --genome-size or --min-count to settle it",
+        percent(share),
+        percent(completeness),
     ))
-}
-
-/// Warns if the errors of a molecule with a quarter of the reads may be as frequent as the genome's k-mers. It is for molecules
-/// whose errors were not set apart.
-fn recurrent_errors(comparison: &Comparison) -> Option<String> {
-    let [found, absent] = [true, false].map(|wanted| comparison.copies.spectrum(|it| (most_copies(it) > 0) == wanted));
-    let ways = 3 * comparison.k as u64;
-    // A k-mer has so many occurrences for each of one particular error.
-    let ratio =
-        (ways as f64 * found.occurrences() as f64 / absent.occurrences().max(1) as f64).max(LEAST_RATIO_TO_ERROR);
-    // Unlike a repeat of the genome, a molecule is in an assembly only once or twice.
-    let rare = comparison.copies.spectrum(|it| (1..=2).contains(&most_copies(it)));
-    let rows = rare.rows_in(((ratio * comparison.min_count as f64 / 4.0) as u64).min(VERY_DEEP_COUNT)..);
-    let (deep, occurrences) = rows.fold((0, 0), |sums, (count, kmers)| (sums.0 + kmers, sums.1 + count * kmers));
-    let errors = absent.at_least(comparison.min_count).min(ways * deep);
-    let share = errors as f64 / comparison.solid_kmers(|_| true) as f64;
-    (share >= LEAST_SHARE_OF_ERRORS && 4 * occurrences >= found.occurrences()).then(|| {
-        format!(
-            "{} of the assembly is read so deeply that its errors are as frequent as solid k-mers, and may be up to {} of \
-             those, so the completeness and the missing amounts are probably too pessimistic, unless it is a collapsed \
-             repeat; leave out the reads of organelles",
-            bases(deep as f64),
-            percent(share),
-        )
-    })
 }
 
 impl Discrepancies {

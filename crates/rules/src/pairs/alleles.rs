@@ -10,6 +10,7 @@
 //! each unitig remembers whether it has a merged bubble. Only in and beside those do the rules then
 //! [expect alleles](PairRules::expects_alleles), so the rest of the genome keeps every check.
 
+use super::routes::Course;
 use super::{Connection, Depth, PairRules};
 use crate::Coverage;
 
@@ -26,6 +27,15 @@ const LEAST_BUBBLE_ODDS_IF_INBRED: i64 = 120;
 /// What it adds to the odds that a path steps over one neighbour to reach the other. That is usual if only one haplotype
 /// has an anchor there.
 const ODDS_OF_A_STEP: i64 = 10;
+/// What it adds that two branches meet again.
+const ODDS_OF_MEETING: i64 = 100;
+/// What it adds that they lead to different places. Alleles seem to do so only if they have more anchors than a route.
+const ODDS_OF_PARTING: i64 = -250;
+/// A chain that a fork has refused is the other allele unless the odds of its having half of the depth are below these.
+const LEAST_ODDS_OF_REFUSED: i64 = -100;
+/// With more bases than this, it must be refused at both ends, unless the sample is highly heterozygous. With fewer, its depth
+/// does not matter if it is.
+const LONGEST_DEAD_END: usize = 800;
 /// Two neighbours lie side by side if they have more than this many positions in common.
 const LEAST_COMMON_KMERS: i32 = 10;
 /// An arm is merged only if it has fewer bases of its own than this, and than a contig must have. A longer one is left
@@ -87,7 +97,13 @@ impl PairRules {
     }
 
     /// Whether two different neighbours of an anchor's end both follow it at the same place in the genome.
-    pub(super) fn are_alleles(&self, anchor: Coverage, neighbours: [&Connection; 2]) -> bool {
+    pub(super) fn are_alleles(&self, anchor: Coverage, neighbours: [&Connection; 2], course: Course) -> bool {
+        let of_course = match course {
+            _ if neighbours[0].neighbour.unitig() == neighbours[1].neighbour.unitig() => return false,
+            Course::Parting => ODDS_OF_PARTING,
+            Course::DeadEnd => 0,
+            Course::Meeting => ODDS_OF_MEETING,
+        };
         let [(start, end), (other_start, other_end)] = neighbours.map(|it| (it.gap, it.gap + i32::from(it.kmers)));
         let of_neighbours = if end.min(other_end) - start.max(other_start) > LEAST_COMMON_KMERS {
             // One of two alleles may have a copy's depth, if it shares its sequence with a repeat or a flank.
@@ -97,6 +113,23 @@ impl PairRules {
             ODDS_OF_A_STEP
         };
         let least = if self.expects_alleles(anchor.has_alleles) { LEAST_ODDS } else { LEAST_ODDS_IF_INBRED };
-        self.collapses && self.odds_of_one_copy(anchor) + of_neighbours >= least
+        self.odds_of_one_copy(anchor) + of_neighbours + of_course >= least
+    }
+
+    /// Whether a chain of `len` bases, without its flanks, is an alternate. Forks have refused so many of its ends, and its
+    /// anchors have these coverages. A long one must have no anchor that both haplotypes seem to share.
+    pub fn is_other_allele(
+        &self,
+        mut anchors: impl Iterator<Item = Coverage>,
+        len: usize,
+        refused_ends: usize,
+    ) -> bool {
+        let may_be_half = |it: Coverage| self.odds(it.kmers, self.depth(it), Depth::HALF) >= LEAST_ODDS_OF_REFUSED;
+        match refused_ends {
+            0 => false,
+            1 if len <= LONGEST_DEAD_END => may_be_half(anchors.sum()),
+            1 if !self.is_highly_heterozygous => false,
+            _ => len <= LONGEST_DEAD_END || anchors.all(may_be_half),
+        }
     }
 }

@@ -1,11 +1,13 @@
 //! Which unitigs are anchors, and how the place of a k-mer in one is described.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use thresh_dna::Spectrum;
 
 use super::PairRules;
-use super::gc_bias::GcSurvey;
-use crate::{Coverage, Haplotypes, Options, UnitigEnd, UnitigId};
+use super::gc_bias::{GcBias, GcBin, GcSurvey};
+use crate::{Coverage, Haplotypes, Options, ReadFacts, UnitigDepths, UnitigEnd, UnitigId};
 
 /// A shorter unitig recruits too few reads to be extended, and its depth says little about its number of copies.
 pub(crate) const LEAST_ANCHOR_KMERS: u64 = 20;
@@ -17,11 +19,10 @@ const LEAST_DEEP_ANCHOR_KMERS: u64 = 100;
 const INDEXED_KMERS: u64 = 1600;
 /// Fewer bubbles than this are no evidence of heterozygosity.
 const LEAST_ALLELES: u64 = 8;
+/// Nor is one in more than so many k-mers. The repeats of a bacterium have that many where it is read thinly.
+const MOST_KMERS_PER_ALLELE: u64 = 30_000;
 /// Below this depth of one copy, it takes more bubbles to show heterozygosity, and no single one can.
-const THIN_TENTHS: u64 = 90;
-/// Chance gives half of its depth to about one in 30 of the variants between subgenomes. Unless more than one in so many
-/// has that, the sample has next to no alleles, and it is not worth the time to look for them.
-const CHANCE_RATIO: u64 = 16;
+pub(super) const THIN_TENTHS: u64 = 90;
 /// Unitigs of more copies than this say nothing about one copy. The depths of a large genome's repeats would make up most
 /// of its survey, which every node sends.
 const MOST_SURVEYED_COPIES: u64 = 6;
@@ -29,21 +30,18 @@ const MOST_SURVEYED_COPIES: u64 = 6;
 /// The depths of the unitigs of a graph. Each histogram is by mean count, in tenths.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct DepthSurvey {
-    /// The depth of one copy by the [profile](crate::GenomeProfile) of the genome, if it has one.
+    /// The [guessed](crate::Guess) depth of one copy, if there is one.
     copy_tenths: Option<u64>,
     /// The number of unitigs, however deep.
     pub unitigs: u64,
-    /// The k-mers in all unitigs. This and the next are needed only without a profile.
-    all: Spectrum,
-    /// The k-mers in unitigs of more than 2k k-mers, which are seldom errors, alleles or repeats.
-    long: Spectrum,
-    /// The unitigs of exactly k k-mers, which is what a single substitution makes.
-    substitutions: Spectrum,
+    depths: UnitigDepths,
+    /// The unitigs of exactly k k-mers, which is what a single substitution makes, for each [`GcBin`].
+    substitutions: BTreeMap<u8, Spectrum>,
     by_gc: GcSurvey,
 }
 
 impl DepthSurvey {
-    /// Begins a survey, given the depth of one copy if the genome's profile shows it.
+    /// Begins a survey, given the depth of one copy if it has been guessed.
     pub fn new(copy_tenths: Option<u64>) -> Self {
         Self { copy_tenths, ..Self::default() }
     }
@@ -52,78 +50,85 @@ impl DepthSurvey {
     pub fn add(&mut self, unitig: Coverage, gc_bases: u64, k: usize) {
         let tenths = unitig.mean_tenths();
         self.unitigs += 1;
-        match self.copy_tenths {
-            Some(copy_tenths) if tenths > MOST_SURVEYED_COPIES * copy_tenths => return,
-            Some(_) => (),
-            None => {
-                self.all.add(tenths, unitig.kmers);
-                self.long.add(tenths, if unitig.kmers > 2 * k as u64 { unitig.kmers } else { 0 });
-            }
+        self.depths.add(unitig, k);
+        if self.copy_tenths.is_some_and(|copy_tenths| tenths > MOST_SURVEYED_COPIES * copy_tenths) {
+            return;
         }
         self.by_gc.add(unitig, gc_bases, k);
-        self.substitutions.add(tenths, u64::from(unitig.kmers == k as u64));
+        if unitig.kmers == k as u64 {
+            self.substitutions.entry(GcBin::of(unitig, gc_bases, k).0).or_default().add(tenths, 1);
+        }
+    }
+
+    /// Adds a unitig that ends with the junction that it begins with, given the G and C after the first junction. That one counts
+    /// as half G and C, so that it does not matter where a cycle is cut open.
+    pub fn add_loop(&mut self, unitig: Coverage, later_gc_bases: u64, k: usize) {
+        self.add(unitig, later_gc_bases + k as u64 / 2, k);
     }
 
     /// Adds the survey of other unitigs of the same graph.
     pub fn merge(mut self, other: Self) -> Self {
         self.unitigs += other.unitigs;
-        self.all.merge(&other.all);
-        self.long.merge(&other.long);
-        self.substitutions.merge(&other.substitutions);
+        self.depths.merge(&other.depths);
+        other.substitutions.iter().for_each(|(&bin, more)| self.substitutions.entry(bin).or_default().merge(more));
         self.by_gc.merge(&other.by_gc);
         self
-    }
-
-    /// The depth of the median k-mer of the long unitigs, in tenths. It stands in for the depth of one copy if the coverage
-    /// is too thin for the genome to be profiled.
-    fn usual_tenths(&self) -> u64 {
-        median(&self.long).or_else(|| median(&self.all)).unwrap_or(10)
     }
 
     /// The numbers of substitutions whose unitigs have about half of one copy's depth, and about all of it. The first
     /// are alleles. The second tell subgenomes or the copies of a repeat apart.
     pub fn substitutions(&self, copy_tenths: u64) -> [u64; 2] {
-        [(35, 65), (75, 135)].map(|percents| within(&self.substitutions, copy_tenths, percents))
+        self.substitutions_within(copy_tenths, [(35, 65), (75, 135)])
     }
 
-    /// The rules for the surveyed graph, whose reads hold `occurrences` k-mers in all.
-    pub fn rules(&self, options: &Options, k: usize, reads: u64, occurrences: u64) -> PairRules {
-        let copy_tenths = self.copy_tenths.unwrap_or_else(|| self.usual_tenths()).max(1);
+    /// Their numbers in two ranges of percentages of that depth. GC bias can leave a subgenome as thin as an allele, so the depths
+    /// are corrected for it.
+    fn substitutions_within(&self, copy_tenths: u64, ranges: [(u64, u64); 2]) -> [u64; 2] {
+        let (bias, mut corrected) = (self.gc_bias(copy_tenths, true), Spectrum::default());
+        for (&bin, depths) in &self.substitutions {
+            let correct = |tenths| bias.correct_in(GcBin(bin), Coverage::new(10, tenths)).total_count;
+            depths.rows().for_each(|(tenths, unitigs)| corrected.add(correct(tenths), unitigs));
+        }
+        ranges.map(|percents| within(&corrected, copy_tenths, percents))
+    }
+
+    /// The bias is measured on the main peak, which is that of the alleles in a highly heterozygous sample.
+    fn gc_bias(&self, copy_tenths: u64, is_heterozygous: bool) -> GcBias {
+        let is_of_alleles = is_heterozygous && self.by_gc.is_mostly_at_half(copy_tenths, 1);
+        self.by_gc.bias(if is_of_alleles { copy_tenths.div_ceil(2) } else { copy_tenths })
+    }
+
+    /// The rules for the surveyed graph, given the number of k-mers in its reads at any k. They have the
+    /// [checked](UnitigDepths) depth of one copy.
+    pub fn rules(&self, options: &Options, k: usize, occurrences: impl Fn(usize) -> u64) -> PairRules {
+        let copy_tenths = self.depths.copy_tenths(k, self.copy_tenths, options.genome_size);
         let [half_depth, full_depth] = self.substitutions(copy_tenths);
+        let has_alleles = half_depth >= LEAST_ALLELES.max(self.depths.kmers() / MOST_KMERS_PER_ALLELE);
         // Where coverage is thin, chance and errors give many single-copy unitigs half of their expected depth.
         let outnumber =
             if copy_tenths < THIN_TENTHS { 2 * half_depth > 3 * full_depth } else { 3 * half_depth > full_depth };
-        let is_heterozygous = half_depth >= LEAST_ALLELES && outnumber;
-        let may_be_partly_heterozygous =
-            half_depth >= LEAST_ALLELES && copy_tenths >= THIN_TENTHS && CHANCE_RATIO * half_depth > full_depth;
+        let is_heterozygous = has_alleles && outnumber;
+        // Chance makes a slope that falls from the depth of one copy, and a few alleles make a shoulder on it.
+        let [shoulder, slope] = self.substitutions_within(copy_tenths, [(35, 55), (55, 75)]);
+        let may_be_partly_heterozygous = has_alleles && copy_tenths >= THIN_TENTHS && 3 * shoulder > slope;
         let collapses = match options.haplotypes {
             Haplotypes::Auto => is_heterozygous || may_be_partly_heterozygous,
             Haplotypes::Collapse => true,
             Haplotypes::Keep => false,
         };
-        let is_highly_heterozygous = is_heterozygous && self.by_gc.is_mostly_at_half(copy_tenths);
-        let kmers_per_read = (occurrences / reads.max(1)).max(1);
+        let is_highly_heterozygous = is_heterozygous && self.by_gc.is_mostly_at_half(copy_tenths, 2);
+        let kmers_per_read = ReadFacts::kmers_per_read(occurrences, k).max(1);
         PairRules {
             k,
             copy_tenths,
-            gc_bias: self.by_gc.bias(if is_highly_heterozygous { copy_tenths.div_ceil(2) } else { copy_tenths }),
+            gc_bias: self.gc_bias(copy_tenths, is_heterozygous),
             kmers_per_read,
             is_heterozygous,
             is_highly_heterozygous,
             collapses,
             min_contig_len: options.min_contig_len,
-            molecule_tenths: None,
         }
     }
-}
-
-/// The median of a histogram.
-fn median(histogram: &Spectrum) -> Option<u64> {
-    let (total, mut passed) = (histogram.at_least(0), 0);
-    histogram.rows().find_map(|(tenths, kmers)| {
-        passed += kmers;
-        (2 * passed > total).then_some(tenths)
-    })
 }
 
 /// The total of a histogram between two percentages of a depth.
@@ -146,16 +151,19 @@ impl Depth {
     }
 
     /// The depth in 32nds of a copy. From four copies on it is the middle of a doubling, and it stops growing at a million.
+    #[inline]
     pub(super) fn parts(self) -> i64 {
         self.0.checked_sub(Self::FOUR_COPIES).map_or(self.0.into(), |doublings| 181 << doublings.min(18))
     }
 
     /// Whether the unitig is more likely to have several copies than one.
+    #[inline]
     pub fn is_deep(self) -> bool {
         self > Self::percent(160)
     }
 
     /// An anchor keeps only one in 2 to this power of its reads, so that it never has more than four copies' worth.
+    #[inline]
     pub(super) fn halvings(self) -> u32 {
         self.0.checked_sub(Self::FOUR_COPIES).map_or(0, |doublings| u32::from(doublings) + 1)
     }
@@ -164,23 +172,26 @@ impl Depth {
 impl PairRules {
     /// The coverage that a unitig would have without GC bias, given how many of its bases are G or C. Every rule that
     /// judges a depth takes this, and only the counts that are written are the true ones.
+    #[inline]
     pub fn corrected(&self, unitig: Coverage, gc_bases: u64) -> Coverage {
         self.gc_bias.correct(unitig, gc_bases, self.k)
     }
 
     /// The depth of a unitig, or of several together, relative to that of one copy.
+    #[inline]
     pub fn depth(&self, unitig: Coverage) -> Depth {
-        let parts = 320 * u128::from(unitig.total_count) / (u128::from(unitig.kmers) * u128::from(self.copy_tenths));
+        let parts = unitig.total_count.saturating_mul(320) / unitig.kmers.saturating_mul(self.copy_tenths);
         Depth(if parts < 128 { parts as u8 } else { Depth::FOUR_COPIES + (parts / 128).ilog2().min(63) as u8 })
     }
 
     /// Whether reads are placed in a unitig, and its ends are extended and joined.
+    #[inline]
     pub fn is_anchor(&self, unitig: Coverage) -> bool {
         // Heterozygous sites cut repeats into short unitigs that three or four haplotypes share, whose depth is too
         // uncertain to tell them from two. A whole allele has k k-mers, and is still an anchor.
-        // But if the sites are closer together than k, such short unitigs are all that the two haplotypes have in common.
-        let is_doubtful = self.collapses && self.is_heterozygous && !self.is_highly_heterozygous;
-        let least = if is_doubtful { LEAST_ANCHOR_KMERS.max(3 * self.k as u64 / 4) } else { LEAST_ANCHOR_KMERS };
+        let thirds = if self.is_highly_heterozygous { 3 } else { 2 };
+        let of_alleles = if self.collapses && self.is_heterozygous { thirds * self.k as u64 / 3 } else { 0 };
+        let least = LEAST_ANCHOR_KMERS.max(of_alleles);
         unitig.kmers >= if self.depth(unitig).is_deep() { LEAST_DEEP_ANCHOR_KMERS } else { least }
     }
 }

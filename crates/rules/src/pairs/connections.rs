@@ -1,36 +1,26 @@
 //! Decides from the paths which anchors are joined.
 //!
-//! No single extension is trusted to make a join: all that run into an end must come from the same neighbour. Where they
-//! do not, a repeat or an allele is set aside, and the paths step over it.
-
-use serde::{Deserialize, Serialize};
+//! All extensions that run into an end must come from the same neighbour, or from the two alleles of one place. Where they
+//! do not, its anchor is set aside as a repeat, and the paths step over it.
 
 use super::consensus::{ReadCounts, Stop};
 use super::paths::LONGEST_SMALL_INDEL;
-use super::{Depth, Hit, PairRules};
-use crate::{Coverage, UnitigEnd, UnitigId};
-
-/// The most times that repeats and alleles are set aside before the ends are joined. A round takes one anchor of the other
-/// haplotype from each side of a stretch in which the two differ.
-pub const THREADING_ROUNDS: usize = 8;
-
-/// Whether there is a further round, after one that has set aside so many of all the anchors. An inbred sample takes
-/// two rounds, and one that is 0.5% heterozygous about four.
-pub fn is_worth_threading_again(set_aside: u64, anchors: u64) -> bool {
-    100 * set_aside > anchors
-}
+use super::{Depth, Hit, PairRules, Route};
+use crate::{Coverage, UnitigEnd};
 
 /// An anchor of ordinary depth with more k-mers than this is not set aside as a repeat, since the conflict is more likely
 /// a neighbour's fault. Its ambiguous end stays open, and its other end can still be joined.
 pub(super) const LONGEST_REPEAT_KMERS: u64 = 250;
 /// The same for a deep anchor, which is surely a repeat. No extension steps over a longer one.
 const LONGEST_DEEP_REPEAT_KMERS: u64 = 600;
-/// An allele with more k-mers than this is too long to make a [bridge](PairRules::bridge).
-const LONGEST_BRIDGE_KMERS: u64 = 1000;
+/// An end with more neighbours than this is no fork of alleles.
+const MOST_BRANCHES: usize = 6;
 /// A connection gives the length of its neighbour up to this many k-mers. The index knows every length up to that.
 const MOST_KMERS_TOLD: i32 = 1500;
 /// A neighbour is faint if both the anchor and another neighbour have more than this many times its depth.
 const FAINT_RATIO: i64 = 3;
+/// The same beside a short anchor of at most a few copies.
+const SURELY_FAINT_RATIO: i64 = 4;
 /// An anchor is on one strand if one end has so many mates, and [`MATES_PER_STRAY`] more for each that the other has. Chance
 /// does that to fewer than one in two thousand.
 const LEAST_MATES_OF_ONE_STRAND: u64 = 12;
@@ -53,12 +43,12 @@ const MOST_ALLELES_IN_OVERLAP: usize = 3;
 pub struct Connection {
     /// The end by which the neighbour is entered.
     pub neighbour: UnitigEnd,
+    /// The number of the neighbour's k-mers, up to a limit.
+    pub kmers: u16,
     /// Whether the extension differs from one of the two anchors where it leaves the first or enters the second. If
     /// that is an indel, the gap is wrong by its length.
     pub is_inexact: bool,
-    /// Whether it is a [bridge](PairRules::bridge).
-    pub is_bridge: bool,
-    /// Where in the extension the first of the two anchors ends. For a bridge, that is before the extension begins.
+    /// Where in the extension the first of the two anchors ends.
     pub offset: i32,
     /// The end whose extension it is.
     pub source: UnitigEnd,
@@ -66,28 +56,59 @@ pub struct Connection {
     pub gap: i32,
     /// The depth of the neighbour.
     pub depth: Depth,
-    /// The number of its k-mers, up to a limit.
-    pub kmers: u16,
 }
 
 /// A connection as each of its two ends sees it: first the one that the extension leaves by.
 pub type BothSides = [(UnitigEnd, Connection); 2];
 
-/// What the connections of an end say.
-#[derive(Clone, Debug, PartialEq, Eq)]
+/// One end of an anchor, with all that it is [judged](PairRules::judge) by.
+#[derive(Clone, Copy)]
+pub struct ConnectedEnd<'a> {
+    /// The end.
+    pub end: UnitigEnd,
+    /// The coverage of the anchor, corrected for GC bias.
+    pub anchor: Coverage,
+    /// Whether the anchor is [on one strand](PairRules::is_on_one_strand).
+    pub is_on_one_strand: bool,
+    /// The connections of the end, in order.
+    pub connections: &'a [Connection],
+}
+
+/// What the connections of an end say. Each number is the position of the connection that it would choose.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
-    /// It has no connection, or they contradict each other in a way that nothing can be done about.
+    /// It has no connection, or none that can be relied on.
     Open,
-    /// All connections that count lead to the same neighbour. This is the position of the first of them.
+    /// All connections that count lead to the same neighbour.
     Unique(usize),
+    /// Its neighbours are alleles. It refuses all but one.
+    Alleles(usize),
     /// Its anchor has several copies with different neighbours, and is set aside.
-    Repeat,
-    /// Its neighbours are alleles. The unitigs with these ids are set aside, and the one with the most reads stays.
-    Alleles(Vec<UnitigId>),
+    Repeat(usize),
+    /// The same for an anchor that is too long to be stepped over.
+    LongRepeat(usize),
+}
+
+impl Verdict {
+    /// The connection by which the end can be joined.
+    pub fn next(self) -> Option<usize> {
+        if let Self::Unique(at) | Self::Alleles(at) = self { Some(at) } else { None }
+    }
+
+    /// The neighbours of an end with these connections that it cannot be joined to, unless they are the other allele.
+    pub fn passed_over(self, connections: &[Connection]) -> impl Iterator<Item = UnitigEnd> {
+        let is_passed_over = move |&at: &usize| !matches!(self, Self::Alleles(_)) && self.next() != Some(at);
+        first_to_each(connections).filter(is_passed_over).map(|at| connections[at].neighbour)
+    }
+
+    /// The connection that its [`Route`] takes.
+    pub fn choice(self) -> Option<usize> {
+        if let Self::Repeat(at) | Self::LongRepeat(at) = self { Some(at) } else { self.next() }
+    }
 }
 
 /// What has become of a unitig.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
     /// It is too short for its depth to be an anchor.
     NoAnchor,
@@ -95,52 +116,35 @@ pub enum Role {
     Anchor,
     /// It has been set aside as a repeat.
     Repeat,
-    /// It has been set aside as the other allele. This holds if it has also been found to be a repeat.
-    Allele,
 }
 
-impl Role {
-    /// The role by which a unitig is written. An anchor that is [on one strand](PairRules::is_on_one_strand)
-    /// is most likely an error. So it is no contig but, like an allele, an alternate.
-    pub fn as_written(self, is_on_one_strand: bool) -> Self {
-        if is_on_one_strand { Self::Allele } else { self }
-    }
+/// The positions of the first connection to each neighbour, among some that are in order.
+#[inline]
+pub fn first_to_each(connections: &[Connection]) -> impl Iterator<Item = usize> + Clone {
+    (0..connections.len()).filter(|&at| at == 0 || connections[at].neighbour != connections[at - 1].neighbour)
 }
 
 impl PairRules {
-    /// The connections that the path of the end `source` makes, once the hits on anchors that are set aside have been
-    /// left out. If the source itself has been set aside as an allele, the rest of its path still counts.
+    /// The connections that the path of the end `source` makes, once the hits on repeats have been left out.
+    #[inline]
     pub fn connections(
         &self,
         source: UnitigEnd,
-        (anchor, role): (Coverage, Role),
+        anchor: Coverage,
         path: impl Iterator<Item = Hit>,
     ) -> impl Iterator<Item = BothSides> {
         let kmers = anchor.kmers.min(MOST_KMERS_TOLD as u64) as i32;
         let (start, depth) = (1 - self.k as i32 - kmers, self.depth(anchor).0);
         let own = Hit { exit: source, start, kmers, depth, is_exact: [true; 2] };
-        path.scan(own, move |last, hit| Some(self.connect(source, std::mem::replace(last, hit), hit, false)))
-            .skip(usize::from(role == Role::Allele))
+        path.scan(own, move |last, hit| Some(self.connect(source, std::mem::replace(last, hit), hit)))
     }
 
-    /// The connection that an allele makes once it has been set aside. Its two extensions and itself are still a true
-    /// stretch of the genome, which connects the first hit that is left on each of its two paths. So setting it aside loses
-    /// no join. And if it was no allele, the two copies do not meet again, so the conflict stays and no false join is made.
-    ///
-    /// The source is the allele's last end.
-    pub fn bridge(&self, id: UnitigId, allele: Coverage, first_hits: [Option<Hit>; 2]) -> Option<BothSides> {
-        let ([Some(before), Some(after)], ..=LONGEST_BRIDGE_KMERS) = (first_hits, allele.kmers) else { return None };
-        let start = -(allele.kmers as i32 + before.start + before.kmers + 2 * (self.k as i32 - 1));
-        let is_exact = [before.is_exact[1], before.is_exact[0]];
-        let turned = Hit { exit: before.exit.opposite(), start, is_exact, ..before };
-        Some(self.connect(UnitigEnd::both(id)[1], turned, after, true))
-    }
-
-    fn connect(&self, source: UnitigEnd, from: Hit, to: Hit, is_bridge: bool) -> BothSides {
+    #[inline]
+    fn connect(&self, source: UnitigEnd, from: Hit, to: Hit) -> BothSides {
         let (offset, is_inexact) = (from.start + from.kmers + self.k as i32 - 1, !from.is_exact[1] || !to.is_exact[0]);
         let towards = |neighbour, hit: Hit| {
             let (gap, depth, kmers) = (to.start - offset, Depth(hit.depth), hit.kmers.min(MOST_KMERS_TOLD) as u16);
-            Connection { neighbour, is_inexact, is_bridge, offset, source, gap, depth, kmers }
+            Connection { neighbour, kmers, is_inexact, offset, source, gap, depth }
         };
         let (exit, entry) = (from.exit, to.exit.opposite());
         [(exit, towards(entry, to)), (entry, towards(exit, from))]
@@ -161,45 +165,43 @@ impl PairRules {
             && runs_on
     }
 
-    /// Judges one end of an anchor by all of its connections, which are in order.
+    /// Judges one end of an anchor. `told` gives the route that the neighbour of a connection has told it.
     ///
     /// Pieces of a plastid also lie in the mitochondrion and the nucleus, at a fraction of its depth. An end does not
     /// count the connections to such faint relatives, if it has a neighbour as deep as itself. But if a short anchor has
-    /// at most a few copies, a neighbour may be faint by chance, and it is safer to step over the anchor.
+    /// at most a few copies, a neighbour may be faint by chance, so it must be fainter still.
     ///
     /// An anchor that is [on one strand](Self::is_on_one_strand) is stepped over like a repeat.
-    pub fn judge(&self, anchor: Coverage, is_on_one_strand: bool, connections: &[Connection]) -> Verdict {
+    #[inline]
+    pub fn judge(&self, connected: ConnectedEnd, told: impl Fn(&Connection) -> Route) -> Verdict {
+        let ConnectedEnd { end, anchor, is_on_one_strand, connections } = connected;
         let Some(deepest) = connections.iter().map(|it| it.depth).max() else { return Verdict::Open };
-        if is_on_one_strand {
-            return Verdict::Repeat;
-        }
-        let may_be_few_copies = anchor.kmers <= LONGEST_REPEAT_KMERS && self.depth(anchor) < Depth::percent(400);
-        let usual = if may_be_few_copies { 0 } else { deepest.min(self.depth(anchor)).parts() };
-        let counts = |it: &&Connection| FAINT_RATIO * it.depth.parts() >= usual;
+        let depth = self.depth(anchor);
+        let may_be_few_copies = anchor.kmers <= LONGEST_REPEAT_KMERS && depth < Depth::percent(400);
+        let ratio = if may_be_few_copies { SURELY_FAINT_RATIO } else { FAINT_RATIO };
+        let counts = |it: &&Connection| ratio * it.depth.parts() >= deepest.min(depth).parts();
         let first = connections.iter().position(|it| counts(&it)).expect("the deepest neighbour is not faint");
-        let counted = connections.iter().filter(counts);
+        if is_on_one_strand {
+            return Verdict::Repeat(first);
+        }
 
-        let agrees = |it: &Connection| {
-            it.neighbour == connections[first].neighbour && self.allows_indel(anchor, it.gap - connections[first].gap)
-        };
-        if counted.clone().all(agrees) {
-            let is_own = |it: &Connection| it.offset == 0 && it.source != it.neighbour;
-            let is_doubtful = self.may_hide_a_copy(anchor) && counted.clone().all(is_own);
+        let (counted, next) = (connections.iter().filter(counts), connections[first]);
+        if counted.clone().all(|it| it.neighbour == next.neighbour && self.allows_indel(anchor, it.gap - next.gap)) {
+            let is_doubtful = counted.clone().all(|it| it.source == end) && self.may_hide_a_copy(anchor);
             return if is_doubtful { Verdict::Open } else { Verdict::Unique(first) };
         }
-        let reads = |it: &&Connection| (i64::from(it.kmers) * it.depth.min(Depth::ONE).parts(), it.neighbour.unitig());
-        let best = counted.clone().max_by_key(reads).expect("the first counts");
-        let others = counted.filter(|it| it.neighbour.unitig() != best.neighbour.unitig());
-        let mut ids: Vec<UnitigId> = others.clone().map(|it| it.neighbour.unitig()).collect();
-        ids.dedup();
-        let longest = if self.depth(anchor).is_deep() { LONGEST_DEEP_REPEAT_KMERS } else { LONGEST_REPEAT_KMERS };
-        if !ids.is_empty() && others.into_iter().all(|other| self.are_alleles(anchor, [best, other])) {
-            Verdict::Alleles(ids)
-        } else if anchor.kmers <= longest {
-            Verdict::Repeat
-        } else {
-            Verdict::Open
+
+        let longest = if depth.is_deep() { LONGEST_DEEP_REPEAT_KMERS } else { LONGEST_REPEAT_KMERS };
+        let repeat = if anchor.kmers <= longest { Verdict::Repeat } else { Verdict::LongRepeat };
+        let branches = first_to_each(connections).filter(|&at| counts(&&connections[at]));
+        if !self.collapses || !(2..=MOST_BRANCHES).contains(&branches.clone().count()) {
+            return repeat(first);
         }
+        let branches = branches.map(|at| (at, self.branch(end, &connections[at], told(&connections[at]))));
+        let (best, way) = branches.clone().min_by(|a, b| a.1.compare(&b.1)).expect("there are two");
+        let is_allele =
+            |(at, branch)| self.are_alleles(anchor, [&connections[best], &connections[at]], way.course(&branch));
+        if branches.filter(|it| it.0 != best).all(is_allele) { Verdict::Alleles(best) } else { repeat(best) }
     }
 
     /// Whether an anchor could well be a variant that two thinly read copies of a repeat share. Its few reads may then
@@ -215,12 +217,19 @@ impl PairRules {
         bases == 0 || self.expects_alleles(anchor.has_alleles) && is_likely
     }
 
-    /// Whether an end that is [`Verdict::Unique`] offers to be joined by that connection. `len` and `stop` are
+    /// Whether an end offers to be joined by its [next](Verdict::next) connection. `len` and `stop` are
     /// those of its own extension. Two ends are joined if both offer, and if they [may overlap](Self::may_overlap).
+    #[inline]
     pub fn offers_join(&self, end: UnitigEnd, anchor: Coverage, by: &Connection, len: usize, stop: Stop) -> bool {
         let reaches_neighbour = len as i32 >= by.gap + self.k as i32;
-        let is_contained = i64::from(-by.gap) >= (anchor.kmers + self.k as u64 - 1) as i64;
-        by.neighbour.unitig() != end.unitig() && !is_contained && (reaches_neighbour || stop != Stop::Repeat)
+        self.step_back(end, anchor, by).is_some() && (reaches_neighbour || stop != Stop::Repeat)
+    }
+
+    /// How far the neighbour of an end lies from the anchor's other end. Gives `None` if it is the anchor itself, or covers it.
+    #[inline]
+    pub fn step_back(&self, end: UnitigEnd, anchor: Coverage, by: &Connection) -> Option<u64> {
+        let bases = (anchor.kmers + self.k as u64 - 1).saturating_add_signed(by.gap.into());
+        (bases > 0 && by.neighbour.unitig() != end.unitig()).then_some(bases)
     }
 
     /// Whether two anchors are joined that differ at so many bases of their overlap. The contig then gets the bases of

@@ -9,7 +9,7 @@
 //! **Placing mates.** The consensus begins as the last [`CONTEXT`] bases of the anchor. A mate's *seeds* are its words
 //! of [`SEED`] bases at multiples of that length, except those that are [periodic](is_periodic). Whenever the last
 //! [`SEED`] bases of the consensus so far, or any such word within the context, equal a seed of a mate that has not
-//! been placed, the mate is placed there for good, provided that the insert is within the library's range and that
+//! been placed, the mate is placed there for good, provided that the insert is [allowed](super::Inserts::allows) and that
 //! [`may_place`] allows its mismatches against the whole consensus so far. Words are tried from first to last, and so
 //! are a mate's seeds. Only the first occurrence of a word is tried. A mate that matches a later unit of a tandem
 //! repeat could as well belong to any other unit, and would make the repeat as short as the range of the inserts
@@ -30,8 +30,6 @@
 //! extension is afterwards cut back to its last confirmed base. So a join always rests on two pairs, and no chimeric
 //! fragment can make one by itself. [`Reach`] cuts it further, so that few of the bases in a contig rest on one read.
 
-use serde::{Deserialize, Serialize};
-
 use super::PairRules;
 use crate::Coverage;
 
@@ -39,6 +37,7 @@ use crate::Coverage;
 pub const MOST_READS: usize = 255;
 /// The most bases of the anchor itself that mates are compared with.
 pub const CONTEXT: usize = 128;
+const _: () = assert!(CONTEXT > thresh_dna::GREATEST_K, "the context holds the last k-mer of the anchor");
 /// The length of a seed.
 pub const SEED: usize = 16;
 /// A read with this many mismatches no longer votes.
@@ -53,8 +52,8 @@ const LEAST_OVERLAP: usize = 10;
 
 /// A consensus in which a word of this length occurs twice has run into a tandem repeat.
 pub const TANDEM_WORD: usize = 24;
-/// How much more likely one copy must be than two, as a natural logarithm, for a disagreement to be taken for alleles.
-const LEAST_A_STATISTIC: i128 = 15;
+/// The least odds of one copy, in tenths, at which a disagreement is taken for alleles even after that. Elsewhere even odds are enough.
+const LEAST_ODDS_IN_TANDEM_REPEAT: i64 = 150;
 
 /// Whether a packed seed repeats itself with a period of up to 6 bases. Such a seed matches anywhere in a microsatellite.
 #[inline]
@@ -69,7 +68,7 @@ pub fn may_place(mismatches: usize, bases: usize) -> bool {
 }
 
 /// The numbers of reads that an end is extended with. Together they are at most [`MOST_READS`].
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct ReadCounts {
     /// The reads that begin exactly at the end.
     pub overhangs: u8,
@@ -95,7 +94,7 @@ pub enum Call {
 }
 
 /// Why an extension ends.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Stop {
     /// Too few reads go on, or the extension is as long as the longest insert.
     #[default]
@@ -112,6 +111,7 @@ pub enum Stop {
 pub struct Caller {
     is_deep: bool,
     expects_alleles: bool,
+    is_surely_one_copy: bool,
     /// The number of k-mers in the anchors that have recruited the reads.
     anchor_kmers: u64,
     crosses_dips: bool,
@@ -121,13 +121,11 @@ pub struct Caller {
 impl PairRules {
     /// The caller for an end whose reads were recruited by anchors that have this coverage together.
     pub fn caller(&self, anchors: Coverage) -> Caller {
-        // This is Myers' A-statistic: the reads that one copy is expected to have, less ln 2 times those that it has.
-        let read_starts = i128::from(anchors.kmers + self.kmers_per_read - 1);
-        let excess = 1000 * i128::from(self.copy_tenths) - 693 * i128::from(anchors.mean_tenths());
-        let is_one_copy = read_starts * excess >= LEAST_A_STATISTIC * 10_000 * i128::from(self.kmers_per_read);
+        let odds = self.odds_of_one_copy(anchors);
         Caller {
             is_deep: self.depth(anchors).is_deep(),
-            expects_alleles: self.expects_alleles(anchors.has_alleles) && is_one_copy,
+            expects_alleles: self.expects_alleles(anchors.has_alleles) && odds >= 0,
+            is_surely_one_copy: odds >= LEAST_ODDS_IN_TANDEM_REPEAT,
             anchor_kmers: anchors.kmers,
             crosses_dips: false,
             k: self.k,
@@ -146,7 +144,7 @@ impl Caller {
 
     /// The overlaps that are tried, in this order, when no read covers the next position. For each, the mates that have not
     /// been placed are tried in their order. The first one is placed that is longer than a seed, whose first seed is not
-    /// periodic, that begins with those last bases of the consensus, and whose insert is then within the library's range.
+    /// periodic, that begins with those last bases of the consensus, and whose insert is then allowed.
     pub fn short_overlaps(self) -> impl Iterator<Item = usize> {
         (if self.crosses_dips { LEAST_OVERLAP } else { SEED }..SEED).rev()
     }
@@ -175,7 +173,7 @@ impl Caller {
         }
         if top >= 8 * rival {
             Call::Contested(base)
-        } else if self.expects_alleles {
+        } else if self.expects_alleles && (self.is_surely_one_copy || !consensus.has_tandem_repeat()) {
             Call::Allele(base)
         } else if consensus.has_tandem_repeat() {
             Call::Stop(Stop::Repeat)

@@ -54,10 +54,10 @@ impl GcSurvey {
         self.0.iter_mut().zip(&other.0).for_each(|(own, more)| own.merge(more));
     }
 
-    /// Whether more k-mers have half of this depth than all of it.
-    pub fn is_mostly_at_half(&self, copy_tenths: u64) -> bool {
+    /// Whether over so many `times` as many k-mers have half of this depth as all of it.
+    pub fn is_mostly_at_half(&self, copy_tenths: u64, times: u64) -> bool {
         let in_all_bins = |tenths| self.0.iter().map(|bin| weight(bin, tenths)).sum::<u64>();
-        in_all_bins(copy_tenths.div_ceil(2)) > in_all_bins(copy_tenths)
+        in_all_bins(copy_tenths.div_ceil(2)) > times * in_all_bins(copy_tenths)
     }
 
     /// Measures the bias, given the `usual` depth of the main peak.

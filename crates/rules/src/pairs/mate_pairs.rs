@@ -33,6 +33,12 @@ const LEAST_READS: u64 = 40;
 /// A library in which a smaller share of the pairs are long is not one of mate pairs.
 const LEAST_LONG_PERCENT: u64 = 5;
 
+/// Whether pairs that lie far apart in one contig have no one orientation, given how many have their mates on one strand, and
+/// how many on opposite strands. Ligation in the nucleus gives as many of each, and a mate pair only the second.
+pub(super) fn has_no_orientation([one_strand, opposite]: [u64; 2]) -> bool {
+    4 * one_strand > opposite
+}
+
 /// How mate pairs are placed in the contigs of one graph.
 #[derive(Clone, Copy)]
 pub struct SeedRules {
@@ -133,6 +139,8 @@ pub struct MateSample {
     rooms: [Histogram; 2],
     /// Those whose mate is there, by the steps between the starts of the two.
     inserts: [Histogram; 2],
+    /// The reads whose mate is on the same strand of their contig, once for each side on which their room is known.
+    on_one_strand: u64,
 }
 
 impl MateSample {
@@ -140,10 +148,12 @@ impl MateSample {
     pub fn add(&mut self, [first, second]: [Option<ReadStart>; 2]) {
         for (read, mate) in [(first, second), (second, first)] {
             let Some(read) = read else { continue };
+            let is_on_one_strand = mate.is_some_and(|mate| mate.end == read.end);
             let mate = mate.filter(|mate| mate.end == read.end.opposite());
             for side in (0..2).filter(|&side| read.distances[side] < FARTHEST) {
                 let steps = |bases: u16| usize::from(bases) / STEP;
                 self.rooms[side].add(steps(read.distances[side]), 1);
+                self.on_one_strand += u64::from(is_on_one_strand);
                 let insert = mate.and_then(|mate| read.distances[side].checked_sub(mate.distances[1 - side]));
                 insert.inspect(|&insert| self.inserts[side].add(steps(insert), 1));
             }
@@ -152,6 +162,7 @@ impl MateSample {
 
     /// Adds the sample of other pairs.
     pub fn merge(&mut self, other: &Self) {
+        self.on_one_strand += other.on_one_strand;
         for side in 0..2 {
             self.rooms[side].merge(&other.rooms[side]);
             self.inserts[side].merge(&other.inserts[side]);
@@ -168,8 +179,20 @@ impl MateSample {
         })
     }
 
+    /// Whether the pairs within the contigs are not just short ones, and have no one orientation.
+    fn is_hi_c(&self) -> bool {
+        let opposite = |steps| self.inserts.iter().map(|side| side.at_least(steps)).sum::<u64>();
+        // The mate of a read is on only one of its two sides.
+        let one_strand = self.on_one_strand / 2;
+        one_strand >= LEAST_READS.max(LEAST_LONG_PERCENT * opposite(0) / 100)
+            && has_no_orientation([one_strand, opposite(SHORTEST_INSERT / STEP)])
+    }
+
     /// Describes the library, whose trimmed reads have this mean length, or says why it cannot be used.
     pub fn library(&self, read_len: u64) -> Result<MateLibrary, NoMatePairs> {
+        if self.is_hi_c() {
+            return Err(NoMatePairs::HiC);
+        }
         let sum = |sizes: &[(usize, u64)]| sizes.iter().map(|(_, share)| share).sum::<u64>();
         let long = [0, 1].map(|side| Vec::from_iter(self.shares(side).filter(|&(size, _)| size >= SHORTEST_INSERT)));
         let faces_outwards = sum(&long[1]) >= sum(&long[0]);
@@ -197,7 +220,7 @@ impl MateSample {
         // The starts of reads that face outwards are their inner ends.
         let outer = if faces_outwards { 2 * read_len } else { 0 };
         let quartiles = [lower, median, upper].map(|size| size as u64 + outer);
-        Ok(MateLibrary { quartiles, faces_outwards, long_percent, sizes: sizes.collect() })
+        Ok(MateLibrary { quartiles, faces_outwards, long_percent, sizes: sizes.collect(), outer })
     }
 }
 
@@ -212,6 +235,15 @@ pub struct MateLibrary {
     pub long_percent: u64,
     /// Each distance between the starts of two mates, in ascending order, with a number in proportion to its frequency.
     pub(super) sizes: Vec<(i32, u64)>,
+    /// The bases by which an insert is longer than that distance.
+    outer: u64,
+}
+
+impl MateLibrary {
+    /// Each size of the long inserts, with a number in proportion to its frequency.
+    pub fn outer_sizes(&self) -> impl Iterator<Item = (u64, u64)> {
+        self.sizes.iter().map(|&(size, share)| (size as u64 + self.outer, share))
+    }
 }
 
 /// Why a library that was given as mate pairs makes no join.
@@ -221,6 +253,8 @@ pub enum NoMatePairs {
     TooFew,
     /// Nearly all of them are short.
     Short,
+    /// They lie far apart in all orientations.
+    HiC,
 }
 
 impl NoMatePairs {
@@ -233,6 +267,9 @@ impl NoMatePairs {
             Self::Short => {
                 "nearly all of their inserts are short, or the contigs are too short to hold the long ones; if they are \
                  paired-end reads, give them with -1 and -2"
+            }
+            Self::HiC => {
+                "they look like Hi-C pairs, which have no one distance or orientation; leave them out, since many of their reads are chimeric"
             }
         };
         format!("the mate pairs in {name} make no join, because {reason}")

@@ -1,17 +1,15 @@
 //! Threads an extension through the anchors, as if it were a long and accurate read.
 
-use serde::{Deserialize, Serialize};
-
 use super::anchors::LEAST_ANCHOR_KMERS;
 use super::{PairRules, Position};
 use crate::UnitigEnd;
 
 /// The most hits in a path.
-const MOST_HITS: usize = 64;
+pub const MOST_HITS: usize = 20;
 /// A [probe](PairRules::probes) starts at most so many bases after the one before, if an indexed k-mer does.
 pub const PROBE_SPACING: usize = LEAST_ANCHOR_KMERS as usize;
 /// The most anchors behind an open end that give it their reads when it is extended again.
-pub const MOST_ANCHORS_BEHIND: usize = 5;
+pub const MOST_ANCHORS_BEHIND: usize = 4;
 /// The most times that the open ends are extended again.
 pub const MOST_LATER_EXTENSIONS: usize = 5;
 
@@ -28,8 +26,8 @@ pub fn is_worth_extending_again(open_before: u64, open_now: u64) -> bool {
 /// The most bases in a difference between two alleles that can be told from a misplaced hit.
 pub(super) const LONGEST_SMALL_INDEL: i32 = 50;
 /// An extension that has the other allele of a site lacks the anchor's k-mers over that site. Where alleles are expected,
-/// it runs through a long anchor if this percentage of its probes there are found. An anchor of fewer than 2k k-mers is
-/// seldom a merged bubble, and must be found whole, because a part of it may well be another copy's.
+/// it runs through a long anchor if this percentage of its probes there are found. An anchor of fewer than 2k k-mers must
+/// be found whole, because a part of it may well be another copy's. In one that has merged alleles, a single probe is enough.
 const LEAST_PERCENT_FOUND: usize = 40;
 /// Where a gap in coverage breaks each of two alleles, one anchor ends in the first and the next begins in the second.
 /// They may then have this many positions in common.
@@ -38,13 +36,13 @@ const MOST_COMMON_KMERS: i32 = 100;
 const LEAST_NEW_KMERS: i32 = 20;
 
 /// An anchor that an extension runs into.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Hit {
     /// The end by which the extension would leave it.
     pub exit: UnitigEnd,
     /// Where its first base lies, counted from the first base of the extension.
     pub start: i32,
-    /// The number of its k-mers, or a number beyond the reach of any extension.
+    /// The number of its k-mers, up to [`Position::FAR`].
     pub kmers: i32,
     /// The byte of its [`Depth`](super::Depth).
     pub depth: u8,
@@ -70,12 +68,12 @@ impl PairRules {
         })
     }
 
-    /// The anchors that an extension runs through, given each of its probes with what was found for it.
+    /// Lists the anchors that an extension runs through, given each of its probes with what was found for it.
     ///
     /// A unitig can consist of a single-copy part and a repeat, if the reads lack the branch between the two. The
     /// extensions of the repeat's other copies then match only part of it, and must not count as running through it.
-    pub fn path(&self, probes: &[(i32, Option<Position>)]) -> Vec<Hit> {
-        let mut path: Vec<Hit> = Vec::new();
+    pub fn find_path(&self, probes: &[(i32, Option<Position>)], path: &mut Vec<Hit>) {
+        path.clear();
         for &(at, position) in probes {
             let Some(Position { end: exit, before, after, depth, has_alleles }) = position else { continue };
             let (start, kmers) = (at - i32::from(before), i32::from(before) + 1 + i32::from(after));
@@ -91,13 +89,12 @@ impl PairRules {
             let found = shifts.clone().flatten().filter(|&shift| shift <= indel).count();
             let may_hold_alleles = self.expects_alleles(has_alleles) && kmers >= 2 * self.k as i32;
             let least_percent = if may_hold_alleles { LEAST_PERCENT_FOUND } else { 100 };
-            if 100 * found >= least_percent * shifts.clone().count() {
+            if has_alleles || 100 * found >= least_percent * shifts.clone().count() {
                 let enters_exactly = start > -(self.k as i32) && shifts.clone().next() == Some(Some(0));
                 let is_exact = [enters_exactly, shifts.next_back() == Some(Some(0))];
-                path.push(Hit { exit, start, kmers, depth: depth.0, is_exact });
+                path.push(Hit { exit, start, kmers: kmers.min(Position::FAR.into()), depth: depth.0, is_exact });
             }
         }
-        path
     }
 
     /// Whether an anchor at this place can come next on a path, after its `last` hit or else after its source.

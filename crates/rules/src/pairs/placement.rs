@@ -3,7 +3,7 @@
 //! Here a *read* is the longest run of ACGT among its letters (the first, if several are equally long), cut to
 //! [`LONGEST_READ`] bases. The first [indexed](super::is_indexed) k-mer among its first [`SEARCHED_KMERS`] is looked
 //! up, and so is the last one among as many at its other end, [if that may lie elsewhere](needs_last_kmer). Each that
-//! is found gives a [`Placement`], and two equal placements count as one. Single reads are not placed.
+//! is found gives a [`Placement`], and two equal placements count as one.
 
 use super::{PairRules, Position};
 use crate::UnitigEnd;

@@ -2,7 +2,7 @@
 
 use thresh_dna::mix;
 
-use super::{Library, PairRules, Placement, Position};
+use super::{Inserts, PairRules, Placement, Position};
 use crate::UnitigEnd;
 
 /// The number of bases at the start of each mate from which a [`Signature`] is made.
@@ -38,13 +38,13 @@ impl Signature {
 impl Placement {
     /// The three things that a read of `len` bases may send, each after whether it does. See [`PairRules::recruits`].
     #[inline(always)]
-    pub fn possible_recruits(self, library: &Library, len: usize, faces_mate: bool) -> [(bool, Recruit); 3] {
+    pub fn possible_recruits(self, inserts: &Inserts, len: usize, faces_mate: bool) -> [(bool, Recruit); 3] {
         let Self { end, from_end, from_start, .. } = self;
         let overhang = from_end + len as i32;
         [
             (overhang > 0, Recruit::Ahead { end, bases: overhang as usize }),
             (from_start < 0, Recruit::Behind { end: end.opposite(), bases: -from_start as usize }),
-            ((from_end + library.longest > 0) & !faces_mate, Recruit::Mate { end, insert_start: from_end }),
+            ((from_end + inserts.longest > 0) & !faces_mate, Recruit::Mate { end, insert_start: from_end }),
         ]
     }
 }
@@ -82,13 +82,13 @@ impl PairRules {
     #[inline]
     pub fn recruits(
         &self,
-        library: &Library,
+        inserts: &Inserts,
         placement: Placement,
         len: usize,
         mate: [Option<Position>; 2],
     ) -> impl Iterator<Item = Recruit> {
         let faces_mate = mate.into_iter().flatten().any(|position| placement.faces(position));
-        let possible = placement.possible_recruits(library, len, faces_mate);
+        let possible = placement.possible_recruits(inserts, len, faces_mate);
         possible.into_iter().filter_map(|(is_sent, recruit)| is_sent.then_some(recruit))
     }
 }

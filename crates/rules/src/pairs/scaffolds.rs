@@ -17,7 +17,7 @@ use std::cmp::Reverse;
 
 use super::gap_size::InsertSizes;
 use super::mate_pairs::{MateLibrary, ReadStart, SHORTEST_INSERT};
-use super::{LONGEST_INSERT, Library, PairRules, Placement};
+use super::{Inserts, LONGEST_INSERT, PairRules, Placement};
 use crate::agp::written_gap;
 use crate::alternates::Location;
 use crate::{Coverage, UnitigEnd};
@@ -140,7 +140,7 @@ impl ScaffoldRules {
     /// Derives the rules from those by which the contigs were made, and from the libraries that can be used.
     pub fn new<'a>(
         rules: &PairRules,
-        ordinary: Option<&Library>,
+        ordinary: Option<&Inserts>,
         mate_pairs: impl Iterator<Item = Option<&'a MateLibrary>>,
     ) -> Self {
         let longest_insert = ordinary.map_or(0, |library| library.longest);

@@ -5,6 +5,7 @@ use crate::layout::wire_bytes;
 use crate::message;
 use crate::plan::Plan;
 use crate::record::Record;
+use crate::weight::Weight;
 
 /// A buffer starts with this many times the room that it is expected to need.
 const ROOM_FACTOR: f64 = 1.5;
@@ -43,7 +44,7 @@ impl<const W: usize> Buffers<W> {
 
     /// Adds a record for a shard that is wanted.
     #[inline(always)]
-    pub fn add(&mut self, routes: &Routes, shard: u32, record: Record<W>, weight: u64) {
+    pub fn add(&mut self, routes: &Routes, shard: u32, record: Record<W>, weight: Weight) {
         let route = routes.of_shard[shard as usize];
         let buffer = &mut self.groups[usize::from(route.group)];
         if self.has_positions {

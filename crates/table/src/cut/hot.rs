@@ -9,10 +9,11 @@ use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable};
 
-use crate::hash_table::{Counts, FLAG_BITS};
+use crate::hash_table::{Counts, state_of, weight_of};
 use crate::plan::{Heat, Place, Plan};
 use crate::record::{HEADER_BASES, Header, Record, bases_at};
 use crate::split::{MmerHashes, locate_groups};
+use crate::weight::Weight;
 use thresh_dna::Instructions;
 
 /// The most distinct records that are held back. This bounds a sender's memory for any batch.
@@ -37,14 +38,21 @@ pub struct Combiner<const W: usize> {
 impl<const W: usize> Combiner<W> {
     /// Adds a trimmed record whose minimizer hashes to the partition `home`.
     #[inline(always)]
-    pub fn add(&mut self, home: u32, record: Record<W>) {
-        self.by_home.add(Addressed(record, home.into()), 1 << FLAG_BITS);
+    pub fn add(&mut self, home: u32, record: Record<W>, weight: Weight) {
+        self.by_home.add(Addressed(record, home.into()), state_of(weight));
     }
 
     /// Splits an untrimmed record with this run, and passes its pieces to `send(shard, piece)` without combining them.
     /// Only those of a tandem repeat are held back, since one read gives dozens of equal ones.
     #[inline(always)]
-    pub fn split(&mut self, plan: &Plan, home: u32, run: u8, record: Record<W>, mut send: impl FnMut(u32, Record<W>)) {
+    pub fn split(
+        &mut self,
+        plan: &Plan,
+        home: u32,
+        run: u8,
+        (record, weight): (Record<W>, Weight),
+        mut send: impl FnMut(u32, Record<W>),
+    ) {
         self.splitter.split(
             plan,
             home,
@@ -52,7 +60,7 @@ impl<const W: usize> Combiner<W> {
             record,
             #[inline(always)]
             |shard, piece, is_tandem| match is_tandem {
-                true => self.pieces_by_shard.add(Addressed(piece.trimmed(plan.k()), shard.into()), 1 << FLAG_BITS),
+                true => self.pieces_by_shard.add(Addressed(piece.trimmed(plan.k()), shard.into()), state_of(weight)),
                 false => send(shard, piece),
             },
         );
@@ -64,16 +72,16 @@ impl<const W: usize> Combiner<W> {
         self.by_home.len_bound().max(self.pieces_by_shard.len_bound()) > held_max(plan)
     }
 
-    /// Passes the records that were held back to `send(shard, record, times)`. The pieces of split records are kept
+    /// Passes the records that were held back to `send(shard, record, weight)`. The pieces of split records are kept
     /// until the batch ends, if there is room. Sorted reads need several flushes for each batch, and each flush would
     /// otherwise send the commonest pieces of an adapter to the same owner again.
     #[inline(never)]
-    pub fn flush(&mut self, plan: &Plan, is_last: bool, mut send: impl FnMut(u32, Record<W>, u64)) {
+    pub fn flush(&mut self, plan: &Plan, is_last: bool, mut send: impl FnMut(u32, Record<W>, Weight)) {
         let pieces = &mut self.pieces_by_shard;
         self.by_home.drain(|Addressed(record, home), state| {
             let home = home as u32;
             let Heat::Split { run, .. } = plan.heat[plan.layout.slot_of(home)] else {
-                return send(plan.layout.shard_of(home), record, state >> FLAG_BITS);
+                return send(plan.layout.shard_of(home), record, weight_of(state));
             };
             Instructions::best().run(
                 #[inline(always)]
@@ -84,11 +92,11 @@ impl<const W: usize> Combiner<W> {
                 },
             );
             if pieces.len_bound() > held_max(plan) {
-                pieces.drain(|Addressed(piece, shard), state| send(shard as u32, piece, state >> FLAG_BITS));
+                pieces.drain(|Addressed(piece, shard), state| send(shard as u32, piece, weight_of(state)));
             }
         });
         if is_last || pieces.len_bound() > held_max(plan) {
-            pieces.drain(|Addressed(piece, shard), state| send(shard as u32, piece, state >> FLAG_BITS));
+            pieces.drain(|Addressed(piece, shard), state| send(shard as u32, piece, weight_of(state)));
         }
     }
 }

@@ -13,8 +13,9 @@ use self::hot::Combiner;
 pub use self::routes::Routes;
 pub use self::sieve::Sieve;
 use crate::plan::{Heat, Plan};
-use crate::record::{CARRIED, kmers_max};
-use crate::scan::{BLOCK, Block};
+use crate::record::kmers_max;
+use crate::scan::{BLOCK, Block, Run};
+use crate::weight::Weight;
 use thresh_dna::Instructions;
 
 /// What kind of sequence a batch holds.
@@ -22,19 +23,20 @@ use thresh_dna::Instructions;
 pub enum Origin {
     /// Reads, each of which counts once.
     Reads,
-    /// Reads, each of which counts this many times. The number is at least 1, and no k-mer's total may reach 2^56.
+    /// Reads, each of which counts this many times. The number is at least 1, and no k-mer's total may reach 2^44.
     Repeated(u64),
     /// Contigs of the previous round, whose k-mers are flagged and not counted.
     Carried,
 }
 
 impl Origin {
-    fn weight(self) -> u64 {
+    /// How many times each sequence counts.
+    fn times(self) -> u64 {
         match self {
             Self::Reads => 1,
             Self::Repeated(0) => panic!("reads are repeated at least once"),
             Self::Repeated(times) => times,
-            Self::Carried => CARRIED,
+            Self::Carried => Weight::CARRIED.count(),
         }
     }
 }
@@ -60,7 +62,7 @@ impl Cutter {
         mut emit: impl FnMut(u32, &[u8]) -> Result<(), E>,
     ) -> Result<(), E> {
         self.notes.clear();
-        self.sorter.sort(stretches, origin.weight(), routes, &mut self.notes);
+        self.sorter.sort(stretches, origin.times(), routes, &mut self.notes);
         let mut destinations = 0..routes.groups_of_destination.len();
         destinations.try_for_each(|destination| emit(destination as u32, self.sorter.message(routes, destination)))
     }
@@ -74,7 +76,7 @@ impl Cutter {
 /// Hides the width of a k-mer from the callers of a [`Cutter`].
 trait Sort: Send {
     /// Cuts a batch.
-    fn sort(&mut self, stretches: Stretches, weight: u64, routes: &Routes, notes: &mut Vec<u8>);
+    fn sort(&mut self, stretches: Stretches, times: u64, routes: &Routes, notes: &mut Vec<u8>);
     /// The message that this batch has for a destination.
     fn message(&mut self, routes: &Routes, destination: usize) -> &[u8];
 }
@@ -101,7 +103,7 @@ impl<const W: usize> Sorter<W> {
 }
 
 impl<const W: usize> Sort for Sorter<W> {
-    fn sort(&mut self, stretches: Stretches, weight: u64, routes: &Routes, notes: &mut Vec<u8>) {
+    fn sort(&mut self, stretches: Stretches, times: u64, routes: &Routes, notes: &mut Vec<u8>) {
         let Self { block, wanted, output } = self;
         let kmers = || stretches.spans.iter().map(|span| (span.len() + 1).saturating_sub(output.plan.k())).sum();
         output.buffers.begin(&output.plan, routes, kmers);
@@ -109,14 +111,14 @@ impl<const W: usize> Sort for Sorter<W> {
             let [cold, hot] = routes.select(block, wanted, notes);
             block.instructions.run(
                 #[inline(always)]
-                || output.send_cold(block, cold, weight, routes),
+                || output.send_cold(block, cold, times, routes),
             );
             block.instructions.run(
                 #[inline(always)]
-                || output.send_hot(block, hot, weight, routes),
+                || output.send_hot(block, hot, times, routes),
             );
         });
-        output.flush(weight, routes, true);
+        output.flush(times, routes, true);
     }
 
     fn message(&mut self, routes: &Routes, destination: usize) -> &[u8] {
@@ -124,29 +126,35 @@ impl<const W: usize> Sort for Sorter<W> {
     }
 }
 
+/// The weight of a run that counts so many times.
+#[inline(always)]
+fn weight_of(run: Run, times: u64) -> Weight {
+    Weight::new(times, u64::from(run.is_reversed) * times)
+}
+
 impl<const W: usize> Output<W> {
     #[inline(always)]
-    fn send_cold(&mut self, block: &Block, numbers: &[u16], weight: u64, routes: &Routes) {
+    fn send_cold(&mut self, block: &Block, numbers: &[u16], times: u64, routes: &Routes) {
         let (layout, kmers_max) = (block.layout, kmers_max(block.layout.k));
         for &number in numbers {
             let run = block.run(number.into());
             if run.kmers <= kmers_max {
-                self.buffers.add(routes, layout.shard_of(run.home), block.record(run), weight);
+                self.buffers.add(routes, layout.shard_of(run.home), block.record(run), weight_of(run, times));
             } else {
-                self.send_chopped(block, number.into(), weight, routes);
+                self.send_chopped(block, number.into(), times, routes);
             }
         }
     }
 
     #[cold]
-    fn send_chopped(&mut self, block: &Block, number: usize, weight: u64, routes: &Routes) {
+    fn send_chopped(&mut self, block: &Block, number: usize, times: u64, routes: &Routes) {
         for run in block.run(number).chopped(kmers_max(block.layout.k)) {
-            self.buffers.add(routes, block.layout.shard_of(run.home), block.record(run), weight);
+            self.buffers.add(routes, block.layout.shard_of(run.home), block.record(run), weight_of(run, times));
         }
     }
 
     #[inline(always)]
-    fn send_hot(&mut self, block: &Block, numbers: &[u16], weight: u64, routes: &Routes) {
+    fn send_hot(&mut self, block: &Block, numbers: &[u16], times: u64, routes: &Routes) {
         let k = block.layout.k;
         let runs = numbers.iter().flat_map(|&number| block.run(number.into()).chopped(kmers_max(k)));
         for run in runs {
@@ -155,27 +163,27 @@ impl<const W: usize> Output<W> {
                     &self.plan,
                     run.home,
                     together,
-                    block.record::<W>(run),
+                    (block.record::<W>(run), weight_of(run, 1)),
                     #[inline(always)]
                     |shard, piece| {
                         if routes.routed[shard as usize] {
-                            self.buffers.add(routes, shard, piece, weight);
+                            self.buffers.add(routes, shard, piece, weight_of(run, times));
                         }
                     },
                 );
             } else {
-                self.combiner.add(run.home, block.record(run).trimmed(k));
+                self.combiner.add(run.home, block.record(run).trimmed(k), weight_of(run, 1));
             }
             if self.combiner.is_full(&self.plan) {
-                self.flush(weight, routes, false);
+                self.flush(times, routes, false);
             }
         }
     }
 
-    fn flush(&mut self, weight: u64, routes: &Routes, is_last: bool) {
-        self.combiner.flush(&self.plan, is_last, |shard, record, times| {
+    fn flush(&mut self, times: u64, routes: &Routes, is_last: bool) {
+        self.combiner.flush(&self.plan, is_last, |shard, record, weight| {
             if routes.routed[shard as usize] {
-                self.buffers.add(routes, shard, record, times * weight);
+                self.buffers.add(routes, shard, record, weight.times(times));
             }
         });
     }

@@ -3,7 +3,9 @@
 use bytemuck::{Pod, Zeroable};
 use thresh_dna::prefetch;
 
-/// The value of a key: its count, shifted up by [`FLAG_BITS`], and flags in the bits below. Zero marks an empty slot.
+use crate::weight::Weight;
+
+/// The value of a key: its [`Weight`], with flags in the lowest [`FLAG_BITS`]. Zero marks an empty slot.
 pub type State = u64;
 pub const FLAG_BITS: u32 = 3;
 /// The flag of sequence that is carried over from the previous round. The two flags below it say whether the first and
@@ -13,8 +15,14 @@ const FLAGS: State = (1 << FLAG_BITS) - 1;
 
 /// The state for one record of this weight.
 #[inline(always)]
-pub fn state_of(weight: u64) -> State {
-    if weight == crate::record::CARRIED { CARRIED_FLAG } else { weight << FLAG_BITS }
+pub fn state_of(weight: Weight) -> State {
+    if weight == Weight::CARRIED { CARRIED_FLAG } else { weight.0 }
+}
+
+/// A state without its flags.
+#[inline(always)]
+pub fn weight_of(state: State) -> Weight {
+    Weight(state & !FLAGS)
 }
 
 #[inline(always)]
@@ -60,7 +68,7 @@ pub fn difference<K: Pod>(held: &K, sought: &K) -> u64 {
 #[inline(always)]
 pub fn merged(held: State, more: State) -> State {
     // Flags that are set already are cleared first, or the addition would carry them into the count.
-    (held & !(more & FLAGS)) + more
+    (held & !(more & FLAGS)).wrapping_add(more)
 }
 
 #[inline(always)]

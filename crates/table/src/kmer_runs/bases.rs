@@ -1,16 +1,20 @@
-//! Hashes and compares the k-mers of a slice of records where they lie. Each is given by the position of its first base.
+//! Hashes and compares the junctions and k-mers of a slice of records where they lie. Each is given by the position of its first base.
 
-use thresh_dna::reverse_complement_word;
+use thresh_dna::{Instructions, Kmer, reverse_complement_word};
 
-use crate::record::{RecordSlice, bases_at};
+use crate::record::{RecordSlice, bases_at, load_bases};
 
-/// The number of k-mers that are hashed at a time.
+/// The number of junctions or k-mers that are hashed at a time.
 pub const LANES: usize = 16;
+/// This bit of a [`hash`] is set if the ends of the junction are those of a palindrome.
+pub const PALINDROME: u64 = 1 << 63;
 
 /// The 32 bases that start at the position `first`.
 #[inline(always)]
 fn word_from(records: RecordSlice, first: usize) -> u64 {
-    bases_at::<1>(records.padded, first, 32).0[0]
+    let mut word = [0];
+    load_bases(records.padded, first, &mut word);
+    word[0]
 }
 
 /// Whether the k-mer at the position `first` is greater than its reverse complement. The last 32 bases of each strand
@@ -27,56 +31,106 @@ pub fn is_flipped<const W: usize>(records: RecordSlice, first: usize) -> bool {
     reverse < forward
 }
 
-/// How many consecutive k-mers, up to 33, are equal at two positions. It ignores where the records end, which the
-/// caller must allow for. If the first k-mers match on opposite strands, the answer is 1.
+/// How many bases are equal from two positions on, or at least as many as a record has. It ignores where the records end.
 #[inline(always)]
-pub fn shared_kmers<const W: usize>(records: RecordSlice, one: usize, other: usize) -> usize {
-    // The words before the last 32 bases may overlap those, so nothing has to be masked.
-    let RecordSlice { padded, k } = records;
-    let (own, others) = (bases_at::<W>(padded, one, 32 * W).0, bases_at::<W>(padded, other, 32 * W).0);
-    let (own_end, others_end) =
-        (bases_at::<2>(padded, one + k - 32, 64).0, bases_at::<2>(padded, other + k - 32, 64).0);
-    if (0..W - 1).fold(own_end[0] ^ others_end[0], |bits, at| bits | own[at] ^ others[at]) != 0 {
-        return usize::from(are_opposite::<W>(records, one, other));
+pub fn common_bases<const W: usize>(
+    instructions: Instructions,
+    records: RecordSlice,
+    one: usize,
+    other: usize,
+) -> usize {
+    #[cfg(target_arch = "x86_64")]
+    if instructions.has_avx512() {
+        // SAFETY: the set was detected.
+        return unsafe { common_bases_by_avx512::<W>(records.padded, one, other) };
     }
-    1 + (own_end[1] ^ others_end[1]).trailing_zeros() as usize / 2
+    let _ = instructions;
+    let mut common = 32 * (W + 2);
+    for word in (0..W + 2).rev() {
+        let difference = word_from(records, one + 32 * word) ^ word_from(records, other + 32 * word);
+        common = std::hint::select_unpredictable(
+            difference == 0,
+            common,
+            32 * word + difference.trailing_zeros() as usize / 2,
+        );
+    }
+    common
 }
 
-#[cold]
-#[inline(never)]
-fn are_opposite<const W: usize>(RecordSlice { padded, k }: RecordSlice, one: usize, other: usize) -> bool {
-    bases_at::<W>(padded, one, k) == bases_at::<W>(padded, other, k).reverse_complement(k)
+#[cfg(target_arch = "x86_64")]
+#[target_feature(enable = "bmi1,avx512vbmi2,avx512vl")]
+#[inline]
+fn common_bases_by_avx512<const W: usize>(packed: &[u8], one: usize, other: usize) -> usize {
+    use std::arch::x86_64::*;
+
+    use bytemuck::pod_read_unaligned as load;
+    let (own, others) = (&packed[one / 4..one / 4 + 72], &packed[other / 4..other / 4 + 72]);
+    let (own_shift, other_shift) = ((one % 4 * 2) as i64, (other % 4 * 2) as i64);
+    let (words, difference) = if W == 2 {
+        let own = _mm256_shrdv_epi64(load(&own[..32]), load(&own[8..40]), _mm256_set1_epi64x(own_shift));
+        let others = _mm256_shrdv_epi64(load(&others[..32]), load(&others[8..40]), _mm256_set1_epi64x(other_shift));
+        let differs = _mm256_cmpneq_epi64_mask(own, others);
+        let differences = _mm256_maskz_compress_epi64(differs, _mm256_xor_si256(own, others));
+        (differs.trailing_zeros(), _mm256_castsi256_si128(differences))
+    } else {
+        let own = _mm512_shrdv_epi64(load(&own[..64]), load(&own[8..]), _mm512_set1_epi64(own_shift));
+        let others = _mm512_shrdv_epi64(load(&others[..64]), load(&others[8..]), _mm512_set1_epi64(other_shift));
+        let differs = _mm512_cmpneq_epi64_mask(own, others);
+        let differences = _mm512_maskz_compress_epi64(differs, _mm512_xor_si512(own, others));
+        (differs.trailing_zeros(), _mm512_castsi512_si128(differences))
+    };
+    (32 * words + _mm_cvtsi128_si64(difference).trailing_zeros() / 2) as usize
 }
 
-/// The hash of a k-mer, which is the same for both of its strands.
+/// Whether the k-mers at two positions are each other's reverse complement.
+#[inline(always)]
+pub fn are_opposite<const W: usize>(records: RecordSlice, one: usize, other: usize) -> bool {
+    let RecordSlice { padded, k } = records;
+    word_from(records, one) == reverse_complement_word(word_from(records, other + k - 32)) && {
+        std::hint::cold_path();
+        bases_at::<W>(padded, one, k) == bases_at::<W>(padded, other, k).reverse_complement(k)
+    }
+}
+
+/// The hash of a junction, which is the same for both of its strands.
 ///
-/// The first `16 * W` bases of each strand together cover the k-mer. They are taken sixteen at a time, and those of one
+/// The first `16 * W` bases of each strand together cover the junction. They are taken sixteen at a time, and those of one
 /// strand are multiplied by those of the other.
 #[inline(always)]
-pub fn hash<const W: usize>(RecordSlice { padded, k }: RecordSlice, first: usize) -> u64 {
-    let forward = bases_at::<2>(padded, first, 64).0;
-    let [before, last] = bases_at::<2>(padded, first + k - 32 * W.div_ceil(2), 64).0;
-    let reverse = if W > 2 { [last, before] } else { [before, 0] }.map(reverse_complement_word);
-    let product =
-        |part: usize| product(part, forward[part / 2] >> (part % 2 * 32), reverse[part / 2] >> (part % 2 * 32));
-    finish((0..W).map(product).fold(0, u64::wrapping_add))
-}
-
-/// The [`hash`] of each of [`LANES`] consecutive k-mers. The compiler vectorises this.
-#[inline(always)]
-pub fn hashes<const W: usize>(records: RecordSlice, first: usize) -> [u64; LANES] {
-    let mut sums = [0u64; LANES];
-    for part in 0..W {
-        let forward = word_from(records, first + LANES * part);
-        let reverse = reverse_complement_word(word_from(records, first + records.k - LANES * (part + 1)));
-        for (lane, sum) in sums.iter_mut().enumerate() {
-            *sum = sum.wrapping_add(product(part, forward >> (2 * lane), reverse >> (2 * (LANES - lane))));
+pub fn hash<const W: usize>(records: RecordSlice, first: usize) -> u64 {
+    let (mut sum, mut is_palindrome) = (0u64, false);
+    for word in 0..W.div_ceil(2) {
+        let forward = word_from(records, first + 32 * word);
+        let reverse = reverse_complement_word(word_from(records, first + records.k - 1 - 32 * (word + 1)));
+        is_palindrome |= (word == 0) & (forward as u32 == reverse as u32);
+        for part in 2 * word..W.min(2 * word + 2) {
+            sum = sum.wrapping_add(product(part, forward >> (part % 2 * 32), reverse >> (part % 2 * 32)));
         }
     }
-    for sum in &mut sums {
-        *sum = finish(*sum);
+    finish(sum, is_palindrome)
+}
+
+/// The [`hash`] of each of [`LANES`] consecutive junctions. The compiler vectorises this.
+#[inline(always)]
+pub fn hashes<const W: usize>(records: RecordSlice, first: usize) -> [u64; LANES] {
+    let mut words = [[0; 2]; W];
+    for (part, words) in words.iter_mut().enumerate() {
+        let reverse = reverse_complement_word(word_from(records, first + records.k - 1 - LANES * (part + 1)));
+        *words = [word_from(records, first + LANES * part), reverse];
     }
-    sums
+    let mut hashes = [0; LANES];
+    for (hash, shift) in hashes.iter_mut().zip(lane_shifts()) {
+        let parts = words.map(|[forward, reverse]| [forward >> (shift % 64), reverse >> ((32 - shift) % 64)]);
+        let sum = (0..W).map(|part| product(part, parts[part][0], parts[part][1])).fold(0, u64::wrapping_add);
+        *hash = finish(sum, parts[0][0] as u32 == parts[0][1] as u32);
+    }
+    hashes
+}
+
+/// The bits by which each lane is shifted. If the compiler knew them, it would treat some lanes by themselves.
+#[inline(always)]
+fn lane_shifts() -> &'static [u64; LANES] {
+    std::hint::black_box(&[0, 2, 4, 6, 8, 10, 12, 14, 16, 18, 20, 22, 24, 26, 28, 30])
 }
 
 /// Mixes the first sixteen bases of two words.
@@ -87,8 +141,39 @@ fn product(part: usize, forward: u64, reverse: u64) -> u64 {
 }
 
 #[inline(always)]
-fn finish(sum: u64) -> u64 {
-    u64::from((sum ^ sum >> 32) as u32) * 0x9e37_79b1
+fn finish(sum: u64, is_palindrome: bool) -> u64 {
+    (u64::from((sum ^ sum >> 32) as u32) * 0x61c8_8647) | if is_palindrome { PALINDROME } else { 0 }
+}
+
+/// The wrapping sum of the digests of the canonical forms of so many consecutive k-mers. The compiler vectorises this.
+#[inline(always)]
+pub fn digest_sum<const W: usize>(records: RecordSlice, first: usize, kmers: usize) -> u64 {
+    let (mut sums, k) = ([0u64; LANES], records.k);
+    for done in (0..kmers).step_by(LANES) {
+        // The reverse strand of the last lane begins first. Its last word may lie before the record, and is not needed then.
+        let end = first + done + LANES - 1 + k;
+        let forward = |word: usize| word_from(records, first + done + 32 * word);
+        let reverse = |word: usize| {
+            let start = end.saturating_sub(32 * (word + 1));
+            reverse_complement_word(word_from(records, start)).unbounded_shr(2 * (start + 32 * (word + 1) - end) as u32)
+        };
+        let [mut forward_words, mut reverse_words] = [[[0; 2]; W]; 2];
+        let mut next = [forward(0), reverse(0)];
+        for word in 0..W {
+            let own = std::mem::replace(&mut next, [forward(word + 1), reverse(word + 1)]);
+            (forward_words[word], reverse_words[word]) = ([own[0], next[0] << 1], [own[1], next[1] << 1]);
+        }
+        for (sum, &shift) in sums.iter_mut().zip(lane_shifts()) {
+            let kmer = |words: [[u64; 2]; W], shift: u64| {
+                Kmer(words.map(|[own, next]| own >> (shift % 64) | next << (!shift % 64))).prefix(k)
+            };
+            let (one, other) = (kmer(forward_words, shift), kmer(reverse_words, shift ^ 30));
+            let is_less = (0..W).fold(false, |less, at| (other.0[at] < one.0[at]) | (other.0[at] == one.0[at]) & less);
+            let digest = one.replaced_if(is_less, other).digest();
+            *sum = sum.wrapping_add(if shift < 2 * (kmers - done) as u64 { digest } else { 0 });
+        }
+    }
+    sums.into_iter().fold(0, u64::wrapping_add)
 }
 
 #[cfg(test)]
@@ -98,13 +183,14 @@ mod tests {
 
     fn check_hashes<const W: usize>(k: usize, rng: &mut fastrand::Rng) {
         let mut words = [0; 20].map(|_| rng.u64(..));
-        let (first, kmer) = (rng.usize(..32), |words: &[u64], at| bases_at::<W>(bytemuck::cast_slice(words), at, k));
-        let reverse = kmer(&words, first).reverse_complement(k);
+        let (first, junction) =
+            (rng.usize(..32), |words: &[u64], at| bases_at::<W>(bytemuck::cast_slice(words), at, k - 1));
+        let reverse = junction(&words, first).reverse_complement(k - 1);
         words[8..8 + W].copy_from_slice(&reverse.0.map(u64::to_le));
         let records = RecordSlice { padded: bytemuck::cast_slice(&words), k };
         assert_eq!(hashes::<W>(records, first), std::array::from_fn(|lane| hash::<W>(records, first + lane)));
         assert_eq!(hash::<W>(records, first), hash::<W>(records, 8 * 32));
-        for changed in first..first + k {
+        for changed in first..first + k - 1 {
             let mut other = words;
             other[changed / 32] ^= (1u64 << (changed % 32 * 2)).to_le();
             let other = RecordSlice { padded: bytemuck::cast_slice(&other), k };
@@ -115,8 +201,23 @@ mod tests {
     #[test]
     fn a_hash_depends_on_every_base_but_not_on_the_strand_or_the_kernel() {
         let rng = &mut fastrand::Rng::with_seed(1);
-        for k in (33..=127).step_by(2) {
+        for k in thresh_dna::all_ks().filter(|&k| k > 32) {
             thresh_dna::with_width!(k, W => check_hashes::<W>(k, rng));
+        }
+    }
+
+    #[test]
+    fn every_instruction_set_finds_the_first_base_that_differs() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        for (k, common) in [33, 63, 65, 95, 127].into_iter().flat_map(|k| (0..k + 63).map(move |common| (k, common))) {
+            let (mut bases, one, other) = ([0; 800].map(|_| rng.u8(..4)), rng.usize(..32), rng.usize(300..332));
+            bases.copy_within(one..=one + common, other);
+            bases[other + common] ^= rng.u8(1..4);
+            let padded = &Vec::from_iter(bases.chunks(4).map(|four| four.iter().rfold(0, |byte, it| byte << 2 | it)));
+            for set in Instructions::available() {
+                let records = RecordSlice { padded, k };
+                assert_eq!(thresh_dna::with_width!(k, W => common_bases::<W>(set, records, one, other)), common);
+            }
         }
     }
 

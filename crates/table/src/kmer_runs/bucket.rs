@@ -3,13 +3,12 @@
 //! With one slot at a time, every collision is a branch that cannot be predicted, and that waits for the cache. Here only
 //! a key that is really known takes such a branch, so the processor looks for many new keys side by side.
 
+use std::hint::select_unpredictable;
+
 use bytemuck::{Pod, Zeroable};
 
-/// No slot holds this number.
-pub const NO_NUMBER: u32 = u32::MAX;
-
-/// The slots are filled from the front, and an empty one is zero. The high bits of a slot are its *tag*, which is taken
-/// from the key's hash. The other bits hold a number plus one.
+/// The slots hold the newest first, and an empty one is zero. The high bits of a slot are its *tag*, which is taken
+/// from the key's hash. The other bits hold a number that is not zero.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, align(16))]
 pub struct Bucket([u32; 4]);
@@ -22,11 +21,12 @@ impl Bucket {
         // SAFETY: every x86-64 processor has SSE2.
         unsafe {
             use std::arch::x86_64::*;
-            let tags = _mm_and_si128(bytemuck::cast(*self), _mm_set1_epi32(mask as i32));
-            _mm_movemask_ps(_mm_castsi128_ps(_mm_cmpeq_epi32(tags, _mm_set1_epi32(tag as i32)))) as u32
+            let differences = _mm_xor_si128(bytemuck::cast(*self), _mm_set1_epi32(tag as i32));
+            let differences = _mm_and_si128(differences, _mm_set1_epi32(mask as i32));
+            _mm_movemask_ps(_mm_castsi128_ps(_mm_cmpeq_epi32(differences, _mm_setzero_si128()))) as u32
         }
         #[cfg(not(target_arch = "x86_64"))]
-        self.0.iter().rfold(0, |bits, slot| bits << 1 | u32::from(slot & mask == tag))
+        self.0.iter().rfold(0, |bits, slot| bits << 1 | u32::from((slot ^ tag) & mask == 0))
     }
 
     /// Whether a slot has this tag. If the tag is zero, an empty slot will do.
@@ -42,15 +42,16 @@ impl Bucket {
         std::iter::from_fn(move || {
             let slot = self.0.get(matches.trailing_zeros() as usize)?;
             matches &= matches - 1;
-            (slot & !mask).checked_sub(1)
+            Some(slot & !mask).filter(|&number| number != 0)
         })
     }
 
-    /// The first of those or else [`NO_NUMBER`], found without a branch.
+    /// The newest or the oldest slot that has this tag, or else zero. It is found without a branch.
     #[inline(always)]
-    pub fn first_number(&self, tag: u32, mask: u32) -> u32 {
-        let slot = self.0[(self.matches(tag, mask) | 8).trailing_zeros() as usize];
-        std::hint::select_unpredictable(slot & mask == tag, slot & !mask, 0).wrapping_sub(1)
+    pub fn pick(&self, tag: u32, mask: u32, newest: bool) -> u32 {
+        let matches = self.matches(tag, mask);
+        let at = select_unpredictable(newest, matches.trailing_zeros(), (matches | 1).ilog2());
+        select_unpredictable(matches != 0, self.0[at as usize % 4], 0)
     }
 
     #[inline(always)]
@@ -58,10 +59,9 @@ impl Bucket {
         self.0[3] != 0
     }
 
-    /// Adds a number to a bucket that is not full.
+    /// Adds a slot to a bucket that is not full.
     #[inline(always)]
-    pub fn push(&mut self, tag: u32, number: u32) {
-        let slot = tag + number + 1;
+    pub fn push(&mut self, slot: u32) {
         #[cfg(target_arch = "x86_64")]
         // SAFETY: every x86-64 processor has SSE2.
         unsafe {

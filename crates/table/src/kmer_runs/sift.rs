@@ -1,162 +1,216 @@
 //! Reads the counts out of the runs, once all records of a partition have been added.
+//!
+//! Hardly any of this is done k-mer by k-mer. A count changes only where a record begins or ends, so the counts are kept as
+//! [`Level`]s, and the solid k-mers are found as stretches of bits.
 
 use std::ops::Range;
 
-use thresh_dna::Solid;
+use thresh_dna::{Solid, SolidStretch};
+use thresh_rules::trusted::balanced_count;
 
-use super::bases::is_flipped;
-use super::{BLOCK, KmerRun, KmerRuns, Marks};
-use crate::record::{CARRIED, Header, Record, RecordSlice, bases_at, kmers_max};
+use super::bases::{digest_sum, is_flipped};
+use super::bits::{Bits, RankedBits};
+use super::{KmerRuns, Meeting};
+use crate::record::{RecordSlice, bases_at};
 use crate::tally::Tallier;
+use crate::weight::Weight;
+
+/// Consecutive k-mers of one weight. They end where the next level begins.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Level {
+    pub weight: Weight,
+    first: u32,
+}
+
+/// What is known of each junction of the runs, or of the k-mer that leaves it.
+#[derive(Default)]
+pub(super) struct Sums {
+    levels: Vec<Level>,
+    /// The first k-mer of each level.
+    pub level_starts: RankedBits,
+    /// The k-mers that are carried, or were seen often enough.
+    pub solid: Bits,
+    /// The others.
+    pub rare: Bits,
+    /// The junctions that another partition owns.
+    pub foreign: Bits,
+    /// The k-mers that another partition owns, because their canonical form begins with a foreign junction.
+    disowned: Bits,
+    /// The junctions that a solid k-mer of another run may touch.
+    forks: Bits,
+    /// The stretches of solid k-mers that have no such junction inside.
+    stretches: Vec<Range<u32>>,
+}
+
+impl Sums {
+    #[inline(always)]
+    pub fn weight_of(&self, kmer: usize) -> Weight {
+        self.levels[self.level_starts.last_up_to(kmer)].weight
+    }
+
+    /// Visits the parts of some consecutive k-mers that each have one weight.
+    #[inline(always)]
+    fn for_each_level(&self, mut kmers: Range<usize>, mut visit: impl FnMut(Weight, Range<usize>)) {
+        let mut level = self.level_starts.last_up_to(kmers.start);
+        while !kmers.is_empty() {
+            let end = kmers.end.min(self.levels[level + 1].first as usize);
+            visit(self.levels[level].weight, kmers.start..end);
+            (kmers.start, level) = (end, level + 1);
+        }
+    }
+}
 
 impl<const W: usize> KmerRuns<W> {
-    /// At least the number of k-mers that [`KmerRuns::sift`] would give.
-    pub fn solids_bound(&self, min_count: u64) -> usize {
-        let counts = self.rises[..self.len].iter().scan(0u64, |count, rise| {
-            *count = count.wrapping_add(*rise);
-            Some(*count)
-        });
-        let carried: usize = self.runs.iter().map(|run| run.carried.count_ones() as usize).sum();
-        self.len.min(carried + counts.filter(|&count| count >= min_count).count())
-    }
-
-    /// Empties the table. It adds every k-mer to the tally, and appends to `solids` those that are carried or were seen
-    /// at least `min_count` times. If `each_once` is given, it gets the records of [`Keep::RareCounts`](crate::Keep).
+    /// Finds the k-mers that are carried or were seen at least `min_count` times. No record can be added after that.
     #[inline(always)]
-    pub fn sift(
-        &mut self,
-        records: RecordSlice,
-        min_count: u64,
-        tallier: &mut Tallier<W>,
-        solids: &mut Vec<Solid<W>>,
-        each_once: Option<&mut Vec<u8>>,
-    ) {
-        let mut each_once = each_once.map(|out| StretchWriter::<W> { records, out, bases: 0..0, weight: 0 });
-        self.add_up(min_count, tallier);
-        for run in self.runs.drain(..) {
-            let counts = &self.rises[run.first_kmer as usize..][..run.kmers.into()];
-            let solid = run.bits_of(&self.marks, |marks| marks.frequent) | run.carried;
-            if let Some(writer) = &mut each_once {
-                writer.add_run(run, counts, solid, run.bits_of(&self.marks, |marks| marks.changed));
-            }
-            run.spell(records, solid, counts, solids);
-            let disowned = run.disowned::<W>(records);
-            tallier.take_back(counts[0], disowned[0]);
-            tallier.take_back(counts[counts.len() - 1], disowned[1]);
+    pub fn add_up(&mut self, records: RecordSlice, min_count: u64) {
+        self.find_levels(min_count);
+        let Sums { solid, foreign, disowned, forks, stretches, .. } = &mut self.sums;
+        [&mut *foreign, disowned, forks].into_iter().for_each(|bits| bits.reset(self.len));
+        for run in &self.runs {
+            let (first, last) = (run.first_junction as usize, run.first_junction as usize + usize::from(run.kmers) - 1);
+            foreign.set_if(run.foreign[0], first);
+            foreign.set_if(run.foreign[1], last + 1);
+            disowned.set_if(run.foreign[0] & !is_flipped::<W>(records, run.first_base as usize), first);
+            disowned.set_if(run.foreign[1] & is_flipped::<W>(records, run.first_base as usize + last - first), last);
         }
-        each_once.iter_mut().for_each(StretchWriter::flush);
-        self.rises[..std::mem::take(&mut self.len)].fill(0);
-        self.clear_buckets();
-    }
-
-    /// Turns the rises into counts, marks the k-mers, and tallies them all. Runs play no part in this, so its loops
-    /// have fixed lengths.
-    #[inline(always)]
-    fn add_up(&mut self, min_count: u64, tallier: &mut Tallier<W>) {
-        let bits = |block: &[u64; BLOCK], test: &dyn Fn(u64) -> bool| {
-            (0..BLOCK).fold(0, |bits, at| bits | u64::from(test(block[at])) << at)
-        };
-        let mut count = 0u64;
-        self.marks.clear();
-        for block in &mut self.rises.as_chunks_mut::<BLOCK>().0[..self.len / BLOCK + 1] {
-            let changed = bits(block, &|rise| rise != 0);
-            for rise in &mut *block {
-                count = count.wrapping_add(*rise);
-                *rise = count;
-            }
-            self.marks.push(Marks { frequent: bits(block, &|count| count >= min_count), changed });
-            tallier.add_singletons(bits(block, &|count| count == 1).count_ones().into());
-            let mut repeated = bits(block, &|count| count > 1);
-            while repeated != 0 {
-                tallier.add_count(block[repeated.trailing_zeros() as usize], true);
-                repeated &= repeated - 1;
-            }
+        for &Meeting { end, other } in &self.meetings {
+            forks.set_if(solid.window(end as usize - 1) & 3 != 0, other as usize);
         }
-        self.marks.push(Marks::default());
+        solid.list_stretches(Some(forks), stretches);
     }
-}
 
-/// Writes a record for each stretch of consecutive k-mers that are all solid, or that are rare and have the same count.
-struct StretchWriter<'a, const W: usize> {
-    records: RecordSlice<'a>,
-    out: &'a mut Vec<u8>,
-    /// Where the k-mers of the latest stretch begin. The next run may continue it.
-    bases: Range<usize>,
-    weight: u64,
-}
-
-impl<const W: usize> StretchWriter<'_, W> {
-    /// Takes a run, with a bit for each k-mer that is solid, and one for each whose count is not that of the one before.
+    /// Turns the rises into levels, which leaves them zero.
     #[inline(always)]
-    fn add_run(&mut self, run: KmerRun, counts: &[u64], solid: u32, changed: u32) {
-        let (first, end) = (run.first_base as usize, 1_u64 << run.kmers);
-        let (mut place, mut stops) = (0, u64::from((solid ^ solid << 1 | changed & !solid) & !1) | end);
-        while place < counts.len() {
-            let stop = stops.trailing_zeros() as usize;
-            let weight = if solid >> place & 1 == 1 { CARRIED } else { counts[place] };
-            let fits = first + stop <= self.bases.start + kmers_max(self.records.k);
-            if !((self.bases.end == first + place) & (self.weight == weight) & fits) {
-                self.flush();
-                (self.bases.start, self.weight) = (first + place, weight);
+    fn find_levels(&mut self, min_count: u64) {
+        let Sums { levels, level_starts, solid, rare, .. } = &mut self.sums;
+        [&mut level_starts.bits, solid, rare].into_iter().for_each(|bits| bits.reset(self.len));
+        let blocks = &mut self.rises.as_chunks_mut::<64>().0[..self.len.div_ceil(64)];
+        for (starts, block) in level_starts.bits.0.iter_mut().zip(&*blocks) {
+            *starts = (0..64).fold(0, |bits, at| bits | u64::from(block[at] != Weight::default()) << at);
+        }
+        // K-mers that are only carried have no weight, and must lie between two levels too.
+        [0, self.len - 1].into_iter().for_each(|junction| level_starts.bits.set_if(true, junction));
+        level_starts.finish();
+        levels.resize(level_starts.bits.count(), Level::default());
+        let (mut weight, mut levels, mut are_frequent, mut are_seen) = (Weight::default(), levels.iter_mut(), 0, 0);
+        for (at, (block, &(mut starts))) in blocks.iter_mut().zip(&level_starts.bits.0).enumerate() {
+            [are_frequent, are_seen] = [are_frequent, are_seen].map(|bits: u64| (bits as i64 >> 63) as u64);
+            while starts != 0 {
+                let (place, onwards) = (starts.trailing_zeros(), starts | starts.wrapping_neg());
+                weight += std::mem::take(&mut block[place as usize]);
+                *levels.next().expect("they were counted") = Level { weight, first: 64 * at as u32 + place };
+                are_frequent = are_frequent & !onwards | (onwards * u64::from(weight.count() >= min_count));
+                are_seen = are_seen & !onwards | (onwards * u64::from(weight.count() > 0));
+                starts &= starts - 1;
             }
-            (self.bases.end, place, stops) = (first + stop, stop, stops & (stops - 1));
+            solid.0[at] = are_frequent & are_seen | self.carried.0[at];
+            rare.0[at] = are_seen & !solid.0[at];
         }
     }
 
+    /// The number of solid k-mers.
     #[inline(always)]
-    fn flush(&mut self) {
-        if !self.bases.is_empty() {
-            let header = Header::new(self.bases.len(), [false; 2], 0);
-            let record = Record::<W>::untrimmed(self.records.padded, self.bases.start, header);
-            record.encode(self.weight, self.records.k, self.out);
+    pub fn solids(&self) -> usize {
+        self.sums.solid.count()
+    }
+
+    /// The number of stretches in which they lie.
+    pub fn stretches(&self) -> usize {
+        self.sums.stretches.len()
+    }
+
+    /// The position in the records of the first base of a junction.
+    #[inline(always)]
+    pub(super) fn position_of(&self, junction: usize) -> usize {
+        let run = &self.runs[self.run_starts.last_up_to(junction)];
+        run.first_base as usize + junction - run.first_junction as usize
+    }
+
+    /// Adds every k-mer that this partition owns to the spectrum.
+    #[inline(always)]
+    pub fn tally_counts(&self, tallier: &mut Tallier<W>) {
+        for [level, next] in self.sums.levels.array_windows() {
+            tallier.add_counts(level.weight.count(), (next.first - level.first).into());
+        }
+        for run in &self.runs {
+            let (first, last) = (run.first_junction as usize, run.first_junction as usize + usize::from(run.kmers) - 1);
+            tallier.take_back(self.sums.weight_of(first).count(), self.sums.disowned.get(first));
+            tallier.take_back(self.sums.weight_of(last).count(), self.sums.disowned.get(last) & (first != last));
         }
     }
-}
 
-impl KmerRun {
-    /// Whether the first and the last k-mer of the run are owned by another partition. That is so if the canonical form
-    /// of the k-mer begins with a foreign junction.
+    /// Lists the stretches of solid k-mers, and tallies those k-mers.
     #[inline(always)]
-    fn disowned<const W: usize>(&self, records: RecordSlice) -> [bool; 2] {
-        let (first, last) = (self.first_base as usize, self.first_base as usize + usize::from(self.kmers) - 1);
-        [self.foreign[0] & !is_flipped::<W>(records, first), self.foreign[1] & is_flipped::<W>(records, last)]
+    pub fn list_stretches(&self, records: RecordSlice, tallier: &mut Tallier<W>, out: &mut Vec<SolidStretch>) {
+        let (sums, k) = (&self.sums, records.k);
+        for kmers in &sums.stretches {
+            let (start, end) = (kmers.start as usize, kmers.end as usize);
+            let owned = start + usize::from(sums.disowned.get(start))..end - usize::from(sums.disowned.get(end - 1));
+            let first_base = self.position_of(start);
+            let (mut total, mut rarer, mut balanced) = (0, 0, 0);
+            tallier.add_checksum(
+                owned.len() as u64,
+                digest_sum::<W>(records, first_base + owned.start - start, owned.len()),
+            );
+            sums.for_each_level(
+                start..end,
+                #[inline(always)]
+                |weight, kmers| {
+                    let kmers = kmers.start.max(owned.start)..kmers.end.min(owned.end);
+                    total += weight.count() * kmers.len() as u64;
+                    rarer += weight.rarer_strand() * kmers.len() as u64;
+                    balanced = balanced_count(weight.count(), weight.rarer_strand()).max(balanced);
+                    if tallier.may_be_hot(weight.count()) {
+                        let kmer = |at| bases_at::<W>(records.padded, first_base + at - start, k).canonical(k);
+                        kmers.for_each(|at| tallier.add_hot(kmer(at), weight.count()));
+                    }
+                },
+            );
+            out.push(SolidStretch {
+                first_base: first_base as u32,
+                kmers: kmers.len() as u8,
+                foreign: [sums.foreign.get(start), sums.foreign.get(end)],
+                carried: self.carried.window(start) << (64 - kmers.len()) != 0,
+                total,
+                rarer,
+                balanced,
+            });
+        }
     }
 
-    /// One kind of mark, for each k-mer of the run.
+    /// Lists the solid k-mers one by one. Each is rolled on from the one before it in its stretch.
     #[inline(always)]
-    fn bits_of(&self, marks: &[Marks], kind: impl Fn(Marks) -> u64) -> u32 {
-        let (block, first) = (self.first_kmer as usize / BLOCK, self.first_kmer as usize % BLOCK);
-        let bits = u128::from(kind(marks[block])) | u128::from(kind(marks[block + 1])) << BLOCK;
-        (bits >> first) as u32 & u32::MAX >> (32 - self.kmers)
-    }
-
-    /// Appends the k-mers whose bits are set. Each is rolled on from the one before it, if that is among them.
-    #[inline(always)]
-    fn spell<const W: usize>(&self, records: RecordSlice, mut wanted: u32, counts: &[u64], solids: &mut Vec<Solid<W>>) {
-        let k = records.k;
-        while wanted != 0 {
-            let first = wanted.trailing_zeros() as usize;
-            let end = first + (wanted >> first).trailing_ones() as usize;
-            let mut forward = bases_at::<W>(records.padded, self.first_base as usize + first, k);
+    pub fn list_solids(&self, records: RecordSlice, solids: &mut Vec<Solid<W>>) {
+        let (sums, k) = (&self.sums, records.k);
+        for kmers in &sums.stretches {
+            let (start, end) = (kmers.start as usize, kmers.end as usize);
+            let (first_base, ends) = (self.position_of(start), [sums.foreign.get(start), sums.foreign.get(end)]);
+            let mut forward = bases_at::<W>(records.padded, first_base, k);
             let mut reverse = forward.reverse_complement(k);
-            let mut coming = bases_at::<1>(records.padded, self.first_base as usize + first + k, 32).0[0];
-            for (place, &count) in (first..end).zip(&counts[first..end]) {
-                let flipped = reverse.is_less_than(forward);
-                let kmer = forward.replaced_if(flipped, reverse);
-                let base = coming as u8 & 3;
-                (forward, reverse) = (forward.successor(base, k), reverse.predecessor(base ^ 3, k));
-                coming >>= 2;
-                let ends = [self.foreign[0] & (place == 0), self.foreign[1] & (place + 1 == counts.len())];
-                let foreign = [ends[0] & !flipped | ends[1] & flipped, ends[1] & !flipped | ends[0] & flipped];
-                solids.push(Solid {
-                    kmer,
-                    count,
-                    foreign,
-                    owned: !foreign[0],
-                    carried: self.carried >> place & 1 == 1,
-                });
-            }
-            wanted &= u32::MAX.unbounded_shl(end as u32);
+            let mut coming = bases_at::<2>(records.padded, first_base + k, 64);
+            sums.for_each_level(
+                start..end,
+                #[inline(always)]
+                |weight, kmers| {
+                    for at in kmers {
+                        let flipped = reverse.is_less_than(forward);
+                        let (kmer, base) = (forward.replaced_if(flipped, reverse), coming.base(0));
+                        (forward, reverse) = (forward.successor(base, k), reverse.predecessor(base ^ 3, k));
+                        coming = coming.suffix();
+                        let ends = [ends[0] & (at == start), ends[1] & (at + 1 == end)];
+                        let foreign = [ends[0] & !flipped | ends[1] & flipped, ends[1] & !flipped | ends[0] & flipped];
+                        solids.push(Solid {
+                            kmer,
+                            count: weight.count(),
+                            strand_excess: weight.strand_excess(),
+                            foreign,
+                            owned: !foreign[0],
+                            carried: self.carried.get(at),
+                        });
+                    }
+                },
+            );
         }
     }
 }

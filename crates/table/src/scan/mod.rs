@@ -7,7 +7,7 @@
 //! vectors. Positions at which no junction starts are then given the special home [`Layout::nowhere`].
 //!
 //! A run is written on the strand on which its minimizer is the lesser, so that reads from both strands give equal
-//! records. If a tie allows both strands, the two records are not merged, which costs time and changes no count.
+//! records, and its weight says which strand was read. If a tie allows both strands, the two records are not merged, which costs time and changes no count.
 
 mod kernel;
 mod runs;
@@ -32,6 +32,8 @@ const GAP_MAX: usize = 256;
 pub struct Run {
     pub home: u32,
     pub kmers: usize,
+    /// Whether its record is the reverse complement of the read.
+    pub is_reversed: bool,
     /// The place of the first k-mer in the [`Strands`].
     first: usize,
     /// The header of its record, without the number of k-mers.
@@ -138,8 +140,9 @@ impl Block {
     #[inline(always)]
     pub fn run(&self, number: usize) -> Run {
         let at = number % BLOCK;
-        let home = self.kernel.runs.marks[at + 1] >> 1;
-        Run { home, kmers: self.kmers[at] as usize, first: self.firsts[at] as usize, tag: self.tags[at] as u16 }
+        let mark = self.kernel.runs.marks[at + 1];
+        let (kmers, first, tag) = (self.kmers[at] as usize, self.firsts[at] as usize, self.tags[at] as u16);
+        Run { home: mark >> 1, kmers, is_reversed: mark & 1 == 1, first, tag }
     }
 
     /// The untrimmed record of a run that is short enough for one.
@@ -205,7 +208,7 @@ mod tests {
         let mut packed: Vec<u8> = (0..1000 + Stretches::PADDING).map(|_| rng.u8(..)).collect();
         packed[200..260].fill(0);
         let stretches = Stretches { packed: &packed, spans: &[1..151, 151..170, 170..321, 700..3301, 3302..4000] };
-        for k in (15..=127).step_by(2) {
+        for k in thresh_dna::all_ks() {
             for total_kmers in [0, 1 << rng.u32(20..36), 1 << 40] {
                 with_width!(k, W => check::<W>(Layout::new(k, total_kmers, 1), stretches));
             }

@@ -4,7 +4,7 @@ mod values;
 
 use std::collections::BTreeSet;
 use std::num::NonZeroU16;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -12,6 +12,7 @@ use clap::builder::{NonEmptyStringValueParser, PathBufValueParser, TypedValuePar
 use clap::{Args, ValueHint};
 use thresh_reads::{Lane, ReadFiles};
 use thresh_rules::evaluation::MOST_ASSEMBLIES;
+use thresh_rules::library::GivenAs;
 use thresh_rules::{Haplotypes, Options};
 
 use self::values::{
@@ -26,7 +27,7 @@ pub const MOST_NODES: usize = 4096;
 /// The files of reads.
 #[derive(Args)]
 struct Files {
-    /// FASTQ or FASTA, plain, gzip or zstd; `-` is standard input. Files named like mates, as R1 and R2, are paired
+    /// FASTQ or FASTA, plain or compressed, or BAM or CRAM; `-` is standard input. Files named like mates, as R1 and R2, are paired
     #[arg(value_name = "READS")]
     reads: Vec<PathBuf>,
 
@@ -46,6 +47,11 @@ struct Files {
     #[arg(short, long, value_name = "FILE", value_hint = ValueHint::FilePath)]
     #[arg(value_parser = PathBufValueParser::new().try_map(read_list))]
     list: Option<List>,
+
+    /// The genome with which CRAM files were written. It serves only to decode them
+    #[arg(long, value_name = "FASTA", value_hint = ValueHint::FilePath)]
+    #[arg(value_parser = PathBufValueParser::new().try_map(std::path::absolute))]
+    cram_reference: Option<PathBuf>,
 }
 
 /// The options that say what to assemble. The result depends on no others.
@@ -57,6 +63,10 @@ pub struct Assembly {
     /// The two files of one library of mate pairs, with inserts of 2 to 20 kb, for the scaffolds. Give it once for each library
     #[arg(long, value_name = "R1,R2", value_parser = parse_two_files)]
     mate_pairs: Vec<[PathBuf; 2]>,
+
+    /// HiFi or Nanopore reads of the same sample, separated by commas. They join the contigs, for which 3x to 7x is enough
+    #[arg(long, value_name = "FILES", value_delimiter = ',')]
+    long_reads: Vec<PathBuf>,
 
     // It accepts files whose mates are out of step; no gain in time was measured for it alone. It is off because pairs
     // make contigs far longer: the exact auNG of a wheat was 8,571 with short inserts, and 1,540 with this. Turn it on
@@ -118,7 +128,7 @@ pub struct Assembly {
     // measure. It is off so that a mistaken command costs no result. Turn it on when the new assembly is meant to take
     // the old one's place. See journal/users-files.md.
     /// Replace a finished assembly once the new one is complete, and start afresh if this job's state had other inputs.
-    /// Saved reads that cannot be read again are set aside, not deleted
+    /// Saved reads that cannot be read again are kept
     #[arg(long)]
     pub force: bool,
 }
@@ -153,7 +163,7 @@ pub struct Cluster {
     // It resumes a job without its pipes being written again; that gain was not measured. It is off because nothing
     // tells resuming from the same command for the next sample, which would get the last one's contigs. Turn it on only
     // if you know that the saved reads are the ones that you mean. See journal/other-samples.md.
-    /// Take each pipe among READS, and each --stream that has been closed, from the saved batches
+    /// Take each pipe among READS, each closed --stream and each file that is gone from the saved batches
     #[arg(long)]
     pub use_saved_pipes: bool,
 
@@ -173,7 +183,7 @@ pub struct Cluster {
     #[arg(long, value_name = "I", requires = "peers")]
     pub rank: Option<usize>,
 
-    /// Your word that these nodes, as in 2,5-7, are gone for good, so that a job is resumed without them
+    /// Your word that these nodes, as in 2,5-7, are gone for good, so that a job goes on without them
     #[arg(long, value_name = "RANKS", conflicts_with = "nodes", value_parser = parse_ranks)]
     pub gone: Option<BTreeSet<usize>>,
 
@@ -189,9 +199,16 @@ pub struct Cluster {
     #[arg(long, value_name = "NAME")]
     pub host: Option<String>,
 
-    /// This machine's rack: copies go to different ones
+    /// This machine's rack: copies go to different ones [default under srun: its switch]
     #[arg(long, value_name = "NAME")]
     pub rack: Option<String>,
+
+    // With 3, no two hosts can take a batch with them. It is 2 because a third copy sends and writes another 0.25 bytes
+    // for each base, a sixth of the job's traffic, while few pairs of hosts share a batch, and shared files can be read
+    // again. Give 3 for streams, pipes or hosts' own files, on hosts that are often lost. See journal/any-two-hosts.md.
+    /// Copies of the saved reads. With 3, any two hosts may be lost at once
+    #[arg(long, value_name = "2|3", default_value_t = 2, value_parser = clap::value_parser!(u8).range(2..=3))]
+    pub copies: u8,
 
     /// Also wait for the reads that `thresh submit --stream NAME` brings
     #[arg(long, value_name = "NAME")]
@@ -244,7 +261,7 @@ pub struct Job {
 
 #[derive(Args)]
 pub struct Evaluate {
-    /// The assembly: FASTA, plain, gzip or zstd. Give it twice for two haplotypes, or for contigs and alternates
+    /// The assembly: FASTA, plain or compressed. Give it twice for two haplotypes, or for contigs and alternates
     #[arg(long, value_name = "FASTA", required = true)]
     assembly: Vec<PathBuf>,
 
@@ -270,7 +287,7 @@ pub struct Evaluate {
     // As for an assembly, it saves clearing OUT by hand, and there is no gain to measure. It is off so that a mistaken
     // command costs no result. Turn it on to evaluate again into the same OUT. See journal/users-files.md.
     /// Replace a finished evaluation (not under --peers), and start afresh if this job's state had other reads.
-    /// Saved reads that cannot be read again are set aside, not deleted
+    /// Saved reads that cannot be read again are kept
     #[arg(long)]
     force: bool,
 
@@ -296,6 +313,7 @@ impl Evaluate {
             force,
             unitigs: true,
             mate_pairs: Vec::new(),
+            long_reads: Vec::new(),
             single: true,
             no_trim: true,
             min_contig_len,
@@ -318,8 +336,8 @@ pub struct Check {
     job: Job,
 }
 
-const NOT_FOR_EVALUATIONS: [&str; 8] =
-    ["mate_pairs", "single", "unitigs", "no_trim", "min_contig_len", "haplotypes", "prefix", "gfa"];
+const NOT_FOR_EVALUATIONS: [&str; 9] =
+    ["mate_pairs", "long_reads", "single", "unitigs", "no_trim", "min_contig_len", "haplotypes", "prefix", "gfa"];
 
 impl Check {
     /// Gives the job that is asked about.
@@ -382,9 +400,11 @@ impl Assembly {
         let paths: Vec<_> = self.paths()?.iter().map(|path| path.display().to_string()).collect();
         let (mates, interleaved) = (self.files.first_mates.len(), self.files.interleaved.len());
         let (mate_pairs, single) = (self.mate_pairs.len(), self.single);
-        Ok(
-            serde_json::json!({ "paths": paths, "mates": mates, "interleaved": interleaved, "mate_pairs": mate_pairs, "single": single }),
-        )
+        let mut reads = serde_json::json!({ "paths": paths, "mates": mates, "interleaved": interleaved, "mate_pairs": mate_pairs, "single": single });
+        if !self.long_reads.is_empty() {
+            reads["long_reads"] = self.long_reads.len().into();
+        }
+        Ok(reads)
     }
 
     /// Whether the user wants all reads to be taken as single reads.
@@ -392,9 +412,29 @@ impl Assembly {
         self.single || self.unitigs
     }
 
-    /// The number of libraries of mate pairs.
-    pub fn mate_libraries(&self) -> usize {
-        if self.pairs_nothing() { 0 } else { self.mate_pairs.len() }
+    /// The FASTA file by which CRAM is decoded.
+    pub fn cram_reference(&self) -> Option<&Path> {
+        self.files.cram_reference.as_deref()
+    }
+
+    /// Has this process decode CRAM by that.
+    pub fn use_cram_reference(&self) {
+        thresh_reads::alignments::set_cram_reference(self.cram_reference());
+    }
+
+    /// What the lane with this number among [`Self::lanes`] is given as.
+    pub fn given_as(&self, lane: usize, files: &ReadFiles) -> GivenAs {
+        if !self.unitigs
+            && self.long_reads.iter().any(|given| lanes::absolute(given).is_ok_and(|path| path == *files.first()))
+        {
+            return GivenAs::LongReads;
+        }
+        if lane < self.mate_pairs.len() && !self.pairs_nothing() { GivenAs::MatePairs } else { GivenAs::Ordinary }
+    }
+
+    /// The number of [`Self::paths`] that are given with --long-reads. They come last.
+    pub fn paths_of_long_reads(&self) -> usize {
+        if self.unitigs { 0 } else { self.long_reads.len() }
     }
 
     /// The number of lanes that are given with --mate-pairs, or with -1 and -2.
@@ -408,8 +448,8 @@ impl Assembly {
     }
 
     /// Groups [`Self::paths`] into lanes of pairs and of single reads. The libraries of mate pairs come first, and
-    /// then those given with -1 and -2.
-    pub fn lanes(&self) -> Result<Vec<ReadFiles>> {
+    /// then those given with -1 and -2. Index reads among those are refused, unless the lane's first file `is_settled`.
+    pub fn lanes(&self, is_settled: impl Fn(&Path) -> bool) -> Result<Vec<ReadFiles>> {
         let paths = self.paths()?;
         if self.pairs_nothing() {
             return Ok(paths.into_iter().map(Lane::Single).collect());
@@ -418,25 +458,34 @@ impl Assembly {
         let (firsts, rest) = rest.split_at(self.files.first_mates.len());
         let (seconds, rest) = rest.split_at(self.files.second_mates.len());
         let (interleaved, others) = rest.split_at(self.files.interleaved.len());
+        let (others, long) = others.split_at(others.len() - self.long_reads.len());
         let by_name = lanes::pair_by_name(others)?;
         for [first, second] in by_name.unrelated.iter().map(|files| files.each_ref().map(|file| file.display())) {
             tracing::warn!(
                 "{first} and {second} are named like mates, but their read names differ; taking them as single reads"
             );
         }
+        for index in &by_name.indexes {
+            tracing::info!("{} holds index reads or UMIs, and no mates", index.display());
+        }
+        let mut unsettled = firsts.iter().zip(seconds).filter(|(first, _)| !is_settled(first));
+        unsettled.try_for_each(|(first, second)| lanes::ensure_no_index([first, second]))?;
         let paired =
             libraries.as_chunks().0.iter().map(|[first, second]| (first, second)).chain(firsts.iter().zip(seconds));
         let paired = paired.map(|(first, second)| Lane::Paired(first.clone(), second.clone()));
-        Ok(paired.chain(interleaved.iter().cloned().map(Lane::Interleaved)).chain(by_name.lanes).collect())
+        let singles = by_name.lanes.into_iter().chain(long.iter().cloned().map(Lane::Single));
+        Ok(paired.chain(interleaved.iter().cloned().map(Lane::Interleaved)).chain(singles).collect())
     }
 
-    /// Returns every input: those of --mate-pairs, of -1, of -2, of --interleaved, and then the rest. The paths are
+    /// Returns every input: those of --mate-pairs, of -1, of -2, of --interleaved, the rest, and those of --long-reads. The paths are
     /// absolute, so that they mean the same to every node.
     pub fn paths(&self) -> Result<Vec<PathBuf>> {
         let (first, second) = (self.files.first_mates.len(), self.files.second_mates.len());
         ensure!(first == second, "-1 names {first} files and -2 names {second}; give unpaired files without either");
-        let Files { first_mates, second_mates, interleaved, reads, list } = &self.files;
+        let Files { first_mates, second_mates, interleaved, reads, list, cram_reference: _ } = &self.files;
         let others = [first_mates, second_mates, interleaved, reads].into_iter().chain(list.as_ref().map(|it| &it.0));
-        lanes::distinct_paths(self.mate_pairs.iter().flatten().chain(others.flatten()).map(PathBuf::as_path))
+        lanes::distinct_paths(
+            self.mate_pairs.iter().flatten().chain(others.flatten()).chain(&self.long_reads).map(PathBuf::as_path),
+        )
     }
 }

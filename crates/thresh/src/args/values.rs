@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
+use thresh_dna::{GREATEST_K, LEAST_K, all_ks};
 use thresh_rules::Haplotypes;
 
 /// The address that is listed for a node that was never started. Connections to it are refused at once.
@@ -22,10 +23,11 @@ pub struct List(pub Vec<PathBuf>);
 pub fn read_list(list: PathBuf) -> Result<List, String> {
     let text = thresh_reads::open_file(&list).and_then(std::io::read_to_string);
     let text = text.map_err(|error| format!("cannot read it as a list of paths, one on each line: {error}"))?;
+    let text = text.trim_start_matches('\u{feff}');
     if text.trim().is_empty() && !thresh_reads::is_regular_file(&list) {
         return Err("it names no files; check the command that writes it".to_owned());
     }
-    let paths = text.lines().map(str::trim).filter(|line| !line.is_empty() && !line.starts_with('#'));
+    let paths = text.split(['\n', '\r']).map(str::trim).filter(|line| !line.is_empty() && !line.starts_with('#'));
     Ok(List(paths.map(Into::into).collect()))
 }
 
@@ -63,11 +65,11 @@ pub fn parse_ranks(text: &str) -> Result<BTreeSet<usize>, &'static str> {
 
 pub fn parse_k(text: &str) -> Result<usize, String> {
     match text.parse::<usize>() {
-        Ok(k) if (15..=127).contains(&k) && k % 2 == 1 => Ok(k),
-        Ok(k) if (16..=128).contains(&k) => {
+        Ok(k) if all_ks().any(|it| it == k) => Ok(k),
+        Ok(k) if all_ks().any(|it| it + 1 == k) => {
             Err(format!("k must be odd, so that no k-mer is its own reverse complement; try {}", k - 1))
         }
-        _ => Err("k must be an odd number from 15 to 127".to_owned()),
+        _ => Err(format!("k must be an odd number from {LEAST_K} to {GREATEST_K}")),
     }
 }
 

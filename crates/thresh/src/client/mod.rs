@@ -24,7 +24,7 @@ use crate::args::peer_list;
 use crate::listing::Listing;
 use crate::lock::WHOLE;
 use crate::machine;
-use crate::state::{PEERS, SECRET, STATE};
+use crate::state::{PEERS, SECRET, STATE, StateDir};
 
 /// A script may start a client right after its job, before that has locked its state folder.
 const START_UP: Duration = Duration::from_secs(3);
@@ -95,7 +95,7 @@ impl Contact {
     }
 
     fn state(&self) -> Option<PathBuf> {
-        self.state_dir.clone().or_else(|| Some(self.out.as_ref()?.join(STATE)))
+        self.state_dir.as_deref().map(StateDir::named_by).or_else(|| Some(self.out.as_ref()?.join(STATE)))
     }
 
     fn in_state(&self, name: &str) -> PathBuf {

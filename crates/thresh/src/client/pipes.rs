@@ -1,12 +1,12 @@
 //! Submits the pipes that were named among the reads.
 //!
-//! A pipe that has been saved to its end gets a note with its checksum. When the job resumes, the pipe must bring the
+//! A pipe that has been saved to its end has its checksum in the manifest. When the job resumes, the pipe must bring the
 //! same reads again, because nothing else shows that this command means the same sample. That is settled before any
 //! node starts, since the job would not wait for it. With `--use-saved-pipes` the user vouches for it instead.
 //!
-//! A node of `--peers` may have the note of a job that has finished without it, which only the others know. So it joins
+//! A node of `--peers` may have the manifest of a job that has finished without it, which only the others know. So it joins
 //! them even with other reads. A job that has closed this stream then ends, and a new job gets the reads. If the node has lost
-//! its note, a job that is resumed waits until the pipe has been compared.
+//! its manifest, a job that is resumed waits until the pipe has been compared.
 //!
 //! Only the running job can tell whether it has lost batches of the pipe, so they are kept in a spool until it has. A
 //! pipe that is vouched for is left unread until then, unless its writer may have another pipe still to fill.
@@ -21,8 +21,8 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use thresh_cluster::{BatchDigests, Client, ClientError, Outcome, Phase, SourceChecksum, SourceId, Submission};
-use thresh_reads::{Batch, Lane, Stream};
+use thresh_cluster::{Client, ClientError, Outcome, Phase, Source, SourceChecksum, SourceId, Submission};
+use thresh_reads::{Batch, Lane, Reading, Stream};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::task::{AbortHandle, JoinSet};
@@ -31,7 +31,6 @@ use super::spool::Spool;
 use super::submit::{measure, submit_all};
 use crate::exit::Transient;
 use crate::inputs::Pipe;
-use crate::state::{NodeDir, read_json};
 
 /// How often a feeder that could restore lost batches asks whether the job needs them.
 const SPOOL_POLL: Duration = Duration::from_millis(500);
@@ -43,19 +42,20 @@ pub struct Pipes(Vec<Feeder>);
 
 struct Feeder {
     pipe: Pipe,
-    /// The folders of the nodes that this process runs. Each gets the note, so that it outlasts the loss of some.
-    folders: Vec<NodeDir>,
+    /// Where its spool goes.
+    folder: PathBuf,
     use_saved: bool,
     /// Set if the pipe has been opened early. Closing it would end the program that writes to it.
     opened: Option<Lane<Stream<'static>>>,
     /// The thread that is opening it early.
     opening: Option<JoinHandle<Option<Lane<Stream<'static>>>>>,
-    /// One of the folders that the job had before, if it is being resumed.
-    resumed_from: Option<PathBuf>,
+    is_resumed: bool,
+    /// The rules by which the job reads its streams.
+    reading: Reading,
     /// Whether another pipe has yet to be read, whose writer may be waiting to write to this one.
     may_hold_others_up: bool,
-    /// What the note says, if an earlier attempt has saved the whole pipe: as which source, and with which batches.
-    saved: Option<(SourceId, BatchDigests)>,
+    /// If an earlier attempt has saved the whole pipe: as which source, and with which checksum.
+    saved: Option<(SourceId, SourceChecksum)>,
     /// The pipe's batches, if it has been read only to compare it with the saved ones.
     spool: Option<Spooled>,
     /// The same, if they are not known to be those that this job has saved.
@@ -87,16 +87,17 @@ impl Spooled {
 
 impl Pipes {
     /// Opens nothing yet.
-    pub fn new(pipes: Vec<Pipe>, folders: Vec<NodeDir>, use_saved: bool) -> Self {
+    pub fn new(pipes: Vec<Pipe>, folder: &Path, use_saved: bool) -> Self {
         let feeder = |pipe| {
-            let (folders, is_confirmed) = (folders.clone(), Arc::default());
+            let (folder, is_confirmed) = (folder.to_owned(), Arc::default());
             Feeder {
                 pipe,
-                folders,
+                folder,
                 use_saved,
                 opened: None,
                 opening: None,
-                resumed_from: None,
+                is_resumed: false,
+                reading: Reading::default(),
                 may_hold_others_up: false,
                 saved: None,
                 spool: None,
@@ -112,7 +113,7 @@ impl Pipes {
         self.0.is_empty()
     }
 
-    /// The streams of the pipes whose reads no note vouches for.
+    /// The streams of the pipes that are not known to have been saved, and that the user does not vouch for.
     pub fn unread(&self) -> Vec<String> {
         self.0.iter().filter(|it| it.saved.is_none() && !it.use_saved).map(|it| it.pipe.stream.clone()).collect()
     }
@@ -136,12 +137,13 @@ impl Pipes {
         answers.iter().any(|has_reads| has_reads)
     }
 
-    /// Prepares to resume a job. `folders` are where the notes are for now.
-    pub fn read_notes(&mut self, folders: &[NodeDir]) {
+    /// Prepares to resume a job with these sources.
+    pub fn resume(&mut self, sources: &[Source], reading: Reading) {
         for feeder in &mut self.0 {
-            feeder.saved = folders.iter().find_map(|folder| read_json(folder.path(), &feeder.note()));
+            let source = sources.iter().find(|it| it.declared.name == feeder.pipe.stream);
+            (feeder.saved, feeder.is_resumed) = (source.and_then(|it| Some((it.id, it.closed?))), true);
+            feeder.reading = reading;
             feeder.is_confirmed.store(feeder.saved.is_some() && feeder.use_saved, Relaxed);
-            feeder.resumed_from = folders.first().map(|folder| folder.path().to_owned());
         }
         let is_any_unsaved = self.0.iter().any(|it| it.saved.is_none());
         let may_hold_others_up = is_any_unsaved && self.0.len() > 1;
@@ -152,7 +154,7 @@ impl Pipes {
         self.0.iter().any(|it| it.saved.is_some() && !it.use_saved)
     }
 
-    /// Fails if a pipe brings other reads than its note says, unless that job `may_have_finished`. If one has to be read
+    /// Fails if a pipe brings other reads than were saved, unless that job `may_have_finished`. If one has to be read
     /// for that, all are, side by side, because one program may be writing to all.
     pub fn compare(&mut self, may_have_finished: bool) -> Result<()> {
         if !self.must_be_compared() {
@@ -201,7 +203,7 @@ impl Pipes {
                 }
             }
         };
-        // A node that has lost its note and rejoins a running job finds its stream closed. The job does not wait for the
+        // A node that has lost its folder and rejoins a running job finds its stream closed. The job does not wait for the
         // pipe then, but this command may succeed only if the pipe brings the same reads.
         while matches!(outcome, Outcome::Published(_)) && !confirmations.iter().all(|it| it.load(Relaxed)) {
             let Some(fed) = tasks.join_next().await else { break };
@@ -227,18 +229,9 @@ fn transient_if_interrupted(client: &Client, error: anyhow::Error) -> anyhow::Er
     }
 }
 
-/// The name of the note that says that the pipe of this stream has been saved to its end.
-pub fn note_of(stream: &str) -> String {
-    format!("pipe-{:016x}.json", xxhash_rust::xxh3::xxh3_64(stream.as_bytes()))
-}
-
 impl Feeder {
     fn name(&self) -> String {
         self.pipe.files.to_string()
-    }
-
-    fn note(&self) -> String {
-        note_of(&self.pipe.stream)
     }
 
     fn open(&mut self) -> Result<Lane<Stream<'static>>> {
@@ -246,7 +239,11 @@ impl Feeder {
             self.opened = thread.join().expect("a panic ends the process");
         }
         let streams = self.opened.take().map_or_else(|| self.pipe.open(), Ok)?;
-        Ok(streams.map(|it| Stream { must_have_bytes: it.must_have_bytes && !self.pipe.is_only_input, ..it }))
+        Ok(streams.map(|it| Stream {
+            must_have_bytes: it.must_have_bytes && !self.pipe.is_only_input,
+            reading: self.reading,
+            ..it
+        }))
     }
 
     fn has_reads(&mut self) -> bool {
@@ -255,12 +252,11 @@ impl Feeder {
     }
 
     fn check(&mut self, may_have_finished: bool) -> Result<()> {
-        let folder = self.resumed_from.clone().expect("a pipe is compared only when its job is resumed");
-        let Some(saved) = self.saved.as_ref().map(|(_, digests)| digests.checksum()) else {
-            self.unsaved = self.read_through(&folder, |_, _| ())?;
+        let Some((_, saved)) = self.saved else {
+            self.unsaved = self.read_through(|_, _| ())?;
             return Ok(());
         };
-        if !self.confirm(saved, &folder, |_, _| ())? {
+        if !self.confirm(saved, |_, _| ())? {
             ensure!(may_have_finished, self.complaint());
             tracing::warn!("{} brings other reads than before, so only a new job can take them", self.name());
             self.saved = None;
@@ -268,13 +264,13 @@ impl Feeder {
         Ok(())
     }
 
-    /// Spools the pipe's batches in `folder`, if it brings any reads. It calls `offer` with each as it comes.
-    fn read_through(&mut self, folder: &Path, offer: impl Fn(u64, &Batch) + Sync) -> Result<Option<Spooled>> {
+    /// Spools the pipe's batches, if it brings any reads. It calls `offer` with each as it comes.
+    fn read_through(&mut self, offer: impl Fn(u64, &Batch) + Sync) -> Result<Option<Spooled>> {
         if !self.has_reads() {
             return Ok(None);
         }
         let (reads, batch_size) = (self.open()?, self.pipe.batch_size);
-        Spooled::of(batch_size, reads, folder, offer).map(Some)
+        Spooled::of(batch_size, reads, &self.folder, offer).map(Some)
     }
 
     /// What the pipe is if it is empty.
@@ -288,19 +284,19 @@ impl Feeder {
     }
 
     /// Gives whether the pipe brings the reads that have been saved from it. See [`Feeder::read_through`].
-    fn confirm(&mut self, saved: SourceChecksum, folder: &Path, offer: impl Fn(u64, &Batch) + Sync) -> Result<bool> {
+    fn confirm(&mut self, saved: SourceChecksum, offer: impl Fn(u64, &Batch) + Sync) -> Result<bool> {
         if !self.use_saved {
             let name = self.name();
             if self.unsaved.is_none() {
                 tracing::info!("{name} has been saved before; reading it to see that it brings the same reads");
-                self.unsaved = self.read_through(folder, &offer)?;
+                self.unsaved = self.read_through(&offer)?;
             }
             if self.unsaved.as_ref().is_some_and(|it| it.checksum != saved) {
                 return Ok(false);
             }
             let spooled = match self.unsaved.take() {
                 Some(spooled) => spooled,
-                None => Spooled::of(self.pipe.batch_size, self.nothing(), folder, &offer)?,
+                None => Spooled::of(self.pipe.batch_size, self.nothing(), &self.folder, &offer)?,
             };
             ensure!(
                 spooled.checksum == saved,
@@ -316,21 +312,22 @@ impl Feeder {
 
     fn feed(&mut self, runtime: &Handle, client: &Arc<Client>) -> Result<()> {
         let (stream, name) = (runtime.block_on(client.stream(&self.pipe.stream))?, self.name());
-        let source = stream.source();
-        if source.closed.is_none() && self.saved.take_if(|(id, _)| *id != source.id).is_some() {
-            self.unsaved = self.spool.take();
+        self.reading = stream.reading();
+        let (source, saved) = (stream.source(), self.saved.take());
+        if let Some(spooled) = self.spool.take() {
+            self.unsaved = Some(spooled);
         }
-        if let Some((_, saved)) = &self.saved {
-            self.is_unread = self.use_saved;
+        if let Some((_, saved)) = saved.filter(|&(id, _)| id == source.id && self.use_saved) {
+            self.is_unread = true;
             // The batch of an empty pipe can be sent again even if the pipe has not been read.
-            if measure(self.pipe.batch_size, self.nothing(), |_, _| Ok(()))?.checksum() == saved.checksum() {
-                submit_all(runtime, &stream, self.nothing(), None)?;
+            if measure(self.pipe.batch_size, self.nothing(), |_, _| Ok(()))?.checksum() == saved {
+                return Ok(runtime.block_on(stream.close(&submit_all(runtime, &stream, self.nothing(), None)?))?);
             }
-            return Ok(runtime.block_on(stream.close(saved))?);
+            // A leader that does not know of the closing yet will learn of it from the manifests.
+            return Ok(runtime.block_on(stream.report_comparison(true))?);
         }
         if let Some(closed) = source.closed {
-            let folder = self.folders[0].path().to_owned();
-            let is_same = offering(runtime, client, &stream, |offer| self.confirm(closed, &folder, offer));
+            let is_same = offering(runtime, client, &stream, |offer| self.confirm(closed, offer));
             let reported = runtime.block_on(stream.report_comparison(matches!(is_same, Ok(true))));
             return if is_same? { Ok(reported?) } else { bail!(self.complaint()) };
         }
@@ -340,17 +337,15 @@ impl Feeder {
                 .with_context(|| format!("cannot submit {name} from its copy in the state folder"))?
         } else {
             ensure!(
-                self.resumed_from.is_none() || self.has_reads(),
+                !self.is_resumed || self.has_reads(),
                 "the job was interrupted before it had saved all of {name}; supply those reads again, from their start"
             );
             ensure!(
-                self.resumed_from.is_some() || !self.use_saved || self.has_reads(),
+                self.is_resumed || !self.use_saved || self.has_reads(),
                 "{name} brings no reads, and none have been saved from it for --use-saved-pipes; check --state-dir"
             );
             submit_all(runtime, &stream, self.open()?, None)?
         };
-        // A folder may have been lost with its node, which must not end the job.
-        self.folders.iter().for_each(|folder| drop(folder.write_json(&self.note(), &(source.id, &digests))));
         self.is_confirmed.store(true, Relaxed);
         Ok(runtime.block_on(stream.close(&digests))?)
     }
@@ -359,9 +354,8 @@ impl Feeder {
     /// counts no others. It is closed again, since the job may have lost the list that tells them from any others.
     fn restore(&mut self, runtime: &Handle, client: &Arc<Client>) -> Result<()> {
         if self.is_unread && self.may_hold_others_up {
-            let (stream, folder) =
-                (runtime.block_on(client.stream(&self.pipe.stream))?, self.folders[0].path().to_owned());
-            self.spool = offering(runtime, client, &stream, |offer| self.read_through(&folder, offer))?;
+            let stream = runtime.block_on(client.stream(&self.pipe.stream))?;
+            self.spool = offering(runtime, client, &stream, |offer| self.read_through(offer))?;
         }
         loop {
             match runtime.block_on(client.status()) {

@@ -1,11 +1,11 @@
 //! `thresh query`, which prints the exact counts of k-mers from a job that was started with `--serve`.
 
-use std::io::{BufWriter, Write};
+use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use thresh_cluster::Client;
-use thresh_dna::{Kmer, with_width};
+use thresh_dna::{Kmer, base_of, spell_word, with_width};
 use tokio::runtime::Handle;
 
 use super::Contact;
@@ -39,14 +39,17 @@ pub fn run(args: &Args) -> Result<()> {
 }
 
 fn query<const W: usize>(args: &Args, client: &Client, k: usize) -> Result<()> {
-    let mut out = BufWriter::new(std::io::stdout().lock());
+    let (mut out, mut lines) = (std::io::stdout().lock(), Vec::new());
     let mut answer = |kmers: &mut Vec<Kmer<W>>| -> Result<()> {
         let counts = Handle::current().block_on(client.counts(kmers))?;
+        lines.clear();
         for (kmer, count) in kmers.drain(..).zip(counts) {
-            out.write_all(&kmer.letters(k))?;
-            writeln!(out, "\t{count}")?;
+            lines.extend_from_slice(&kmer.0.map(spell_word).as_flattened().as_flattened()[..k]);
+            lines.push(b'\t');
+            lines.extend_from_slice(itoa::Buffer::new().format(count).as_bytes());
+            lines.push(b'\n');
         }
-        Ok(out.flush()?)
+        Ok(out.write_all(&lines).and_then(|()| out.flush())?)
     };
     let mut kmers = Vec::new();
     for given in &args.kmers {
@@ -57,11 +60,20 @@ fn query<const W: usize>(args: &Args, client: &Client, k: usize) -> Result<()> {
     }
     if let Some(path) = &args.fasta {
         thresh_reads::for_each_record(path, |_, letters| {
-            letters.windows(k).filter_map(Kmer::from_letters).try_for_each(|kmer| {
+            kmers_of(letters, k).try_for_each(|kmer| {
                 kmers.push(kmer);
                 if kmers.len() < BATCH { Ok(()) } else { answer(&mut kmers) }
             })
         })?;
     }
     answer(&mut kmers)
+}
+
+/// The k-mers of some letters in order, without those that have any other than ACGT.
+fn kmers_of<const W: usize>(letters: &[u8], k: usize) -> impl Iterator<Item = Kmer<W>> {
+    let (mut kmer, mut bases) = (Kmer([0; W]), 0);
+    letters.iter().filter_map(move |&letter| {
+        (kmer, bases) = base_of(letter).map_or((kmer, 0), |base| (kmer.successor(base, k), bases + 1));
+        (bases >= k).then_some(kmer)
+    })
 }

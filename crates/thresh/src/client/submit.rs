@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use thresh_cluster::{BATCHES_IN_FLIGHT, BatchDigests, SavedBatch, Submission};
-use thresh_reads::{Batch, Input, InputError, Lane, ReadFiles, STANDARD_INPUT, Stream, open_file};
+use thresh_reads::{Batch, Input, InputError, Lane, ReadFiles, STANDARD_INPUT, SoundFile, Stream, open_file};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc, watch};
 
@@ -81,8 +81,9 @@ pub fn run(args: &Args) -> Result<()> {
     args.contact.with_client(async |client| {
         tokio::spawn(client.clone().keep_job_waiting());
         let (stream, runtime) = (client.stream(&args.stream).await?, Handle::current());
-        tokio::task::block_in_place(|| ensure_sound(&files))?;
+        let mut sound = tokio::task::block_in_place(|| ensure_sound(&files))?.into_iter();
         let reads = files.open(stream.source().declared.batch_size, Duration::from_secs(args.contact.timeout))?;
+        let reads = reads.map(|it| Stream { sound_file: sound.next().flatten(), ..it });
         let saved: Report = |batch| Ok(writeln!(stdout(), "saved {} {}", batch.ordinal, batch.reads)?);
         let digests = tokio::task::block_in_place(|| submit_all(&runtime, &stream, reads, Some(saved)))?;
         if !args.no_close {
@@ -95,12 +96,13 @@ pub fn run(args: &Args) -> Result<()> {
 
 /// A batch binds its stream, but the checksum that vouches for it comes only at the end of the file. So a compressed file is
 /// read through first, unless it can be read only once.
-fn ensure_sound(files: &ReadFiles) -> Result<(), InputError> {
+fn ensure_sound(files: &ReadFiles) -> Result<Vec<Option<SoundFile>>, InputError> {
     // Standard input may be a file too, unless it stands in the middle of that, or this user may not open it anew.
     let is_at_start = |path: &Path| open_file(path).and_then(|mut it| it.stream_position()).is_ok_and(|at| at == 0);
-    let regular = files.files().filter(|path| path.is_file() && File::open(path).is_ok() && is_at_start(path));
-    let regular = Vec::from_iter(regular);
-    regular.into_par_iter().try_for_each(|path| Input::open(path)?.ensure_sound())
+    let is_regular = |path: &Path| path.is_file() && File::open(path).is_ok() && is_at_start(path);
+    let threads = crate::machine::cores() / files.files().count();
+    let check = |path: &PathBuf| is_regular(path).then(|| SoundFile::new(Input::open(path)?, threads)).transpose();
+    Vec::from_iter(files.files()).into_par_iter().map(check).collect()
 }
 
 /// Counts what has been saved of a stream, for the log.
@@ -145,6 +147,7 @@ pub fn submit_all(
     report: Option<Report>,
 ) -> Result<BatchDigests> {
     let (source, began) = (stream.source(), Instant::now());
+    let reads = reads.map(|it| Stream { reading: stream.reading(), ..it });
     let (label, mut throughput) =
         (source.to_string(), Throughput { began, logged: began, batches: 0, reads: 0, bases: 0 });
     let ((sender, saved), failure) = (mpsc::unbounded_channel(), Notify::new());

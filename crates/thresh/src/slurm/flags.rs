@@ -5,29 +5,54 @@
 
 use std::thread::JoinHandle;
 
-use crate::allocation::scontrol;
+use crate::allocation::{scontrol, variable};
 use crate::machine;
 use crate::slurm_step::Step;
 
-/// A flag of Slurm that keeps the job alive after a fault: its two spellings, and the environment variable that sets it.
+/// An option of Slurm's that decides whether a job outlives a fault.
 struct Flag {
     long: &'static str,
     short: &'static str,
+    /// It counts if the option is not given.
     variable: &'static str,
+    /// Whether its value may be the next word.
+    needs_value: bool,
+    /// Whether this value, which is empty if none is given, keeps the job alive.
+    is_safe: fn(&str) -> bool,
+    advice: &'static str,
 }
 
-const SRUN_FLAGS: [Flag; 3] = [
-    Flag { long: "--no-kill", short: "-k", variable: "SLURM_NO_KILL" },
-    Flag { long: "--kill-on-bad-exit=0", short: "-K0", variable: "SLURM_KILL_BAD_EXIT" },
-    Flag { long: "--wait=0", short: "-W0", variable: "SLURM_WAIT" },
-];
-const SBATCH_FLAG: Flag = Flag { long: "--no-kill", short: "-k", variable: "SBATCH_NO_KILL" };
+const NO_KILL: Flag = Flag {
+    long: "--no-kill",
+    short: "-k",
+    variable: "SLURM_NO_KILL",
+    needs_value: false,
+    is_safe: |value| !["off", "no"].contains(&&*value.to_lowercase()),
+    advice: "--no-kill",
+};
+const KILL_ON_BAD_EXIT: Flag = Flag {
+    long: "--kill-on-bad-exit",
+    short: "-K",
+    variable: "SLURM_KILL_BAD_EXIT",
+    needs_value: false,
+    is_safe: |value| value.parse() == Ok(0),
+    advice: "--kill-on-bad-exit=0",
+};
+const WAIT: Flag = Flag {
+    long: "--wait",
+    short: "-W",
+    variable: "SLURM_WAIT",
+    needs_value: true,
+    advice: "--wait=0",
+    ..KILL_ON_BAD_EXIT
+};
+const SBATCH_NO_KILL: Flag = Flag { variable: "SBATCH_NO_KILL", ..NO_KILL };
 
 /// Logs a warning for each missing flag. It works in a thread of its own, since Slurm's controller can be slow to answer.
 pub fn warn_if_missing(step: &Step) -> JoinHandle<()> {
     let (job, step) = (step.job.to_string(), format!("{}.{}", step.job, step.number));
     std::thread::spawn(move || {
-        let missing = srun_arguments(&step).map_or(Vec::new(), |arguments| missing_from_srun(&arguments));
+        let missing = srun_arguments(&step).map_or(Vec::new(), |arguments| missing_from_srun(&arguments, variable));
         if !missing.is_empty() {
             tracing::warn!("Slurm may end this job when one task or node dies; give srun {}", missing.join(" "));
         }
@@ -45,22 +70,33 @@ fn srun_arguments(step: &str) -> Option<String> {
     Some(command_line.replace('\0', " "))
 }
 
-fn missing_from_srun(command_line: &str) -> Vec<&'static str> {
-    // Words after `assemble` are thresh's own options, among which `-k` means something else.
-    let words = command_line.split_whitespace().take_while(|&word| word != "assemble").collect::<Vec<_>>();
-    let joined = words.join(" ").replace("--wait 0", "--wait=0").replace("-W 0", "-W0");
-    SRUN_FLAGS.iter().filter(|flag| !flag.is_in(&joined)).map(|flag| flag.long).collect()
+fn missing_from_srun(command_line: &str, variable: impl Fn(&str) -> Option<String>) -> Vec<&'static str> {
+    // The words after its command are thresh's own options, among which `-k` means something else.
+    let is_command = |word: &&str| ["assemble", "evaluate", "node"].contains(word);
+    let words = Vec::from_iter(command_line.split_whitespace().take_while(|word| !is_command(word)));
+    let is_missing = |flag: &&Flag| {
+        let value = flag.value_in(&words).map(str::to_owned).or_else(|| variable(flag.variable));
+        !value.is_some_and(|value| (flag.is_safe)(&value))
+    };
+    [NO_KILL, KILL_ON_BAD_EXIT, WAIT].iter().filter(is_missing).map(|flag| flag.advice).collect()
 }
 
+/// For `sbatch`, a variable outranks the script.
 fn is_missing_from_script(script: &str) -> bool {
-    let directives: Vec<_> = script.lines().filter_map(|line| line.strip_prefix("#SBATCH")).collect();
-    script.starts_with("#!") && !SBATCH_FLAG.is_in(&directives.join(" "))
+    let directives = script.lines().filter_map(|line| line.strip_prefix("#SBATCH"));
+    let words = Vec::from_iter(directives.flat_map(str::split_whitespace));
+    let value = variable(SBATCH_NO_KILL.variable).or_else(|| SBATCH_NO_KILL.value_in(&words).map(str::to_owned));
+    script.starts_with("#!") && !value.is_some_and(|value: String| (SBATCH_NO_KILL.is_safe)(&value))
 }
 
 impl Flag {
-    fn is_in(&self, words: &str) -> bool {
-        let is_spelling = |word| word == self.long || word == self.short;
-        words.split_whitespace().any(is_spelling) || std::env::var_os(self.variable).is_some()
+    /// The value with which it is last given, if it is.
+    fn value_in<'a>(&self, words: &[&'a str]) -> Option<&'a str> {
+        words.iter().enumerate().rev().find_map(|(at, &word)| match word == self.long || word == self.short {
+            true if self.needs_value => words.get(at + 1).copied(),
+            true => Some(""),
+            false => word.strip_prefix(self.long).and_then(|it| it.strip_prefix('=')).or(word.strip_prefix(self.short)),
+        })
     }
 }
 
@@ -68,11 +104,29 @@ impl Flag {
 mod tests {
     use super::*;
 
+    const ALL: [&str; 3] = ["--no-kill", "--kill-on-bad-exit=0", "--wait=0"];
+
     #[test]
     fn only_the_flags_of_slurm_itself_count() {
-        assert_eq!(missing_from_srun("srun -k -K0 -W 0 thresh assemble"), [""; 0]);
-        assert_eq!(missing_from_srun("srun --wait=0 -K1 thresh assemble -k 31"), ["--no-kill", "--kill-on-bad-exit=0"]);
+        let missing = |command_line| missing_from_srun(command_line, |_| None);
+        assert_eq!(missing("srun -k -K0 -W 0 thresh assemble"), [""; 0]);
+        assert_eq!(missing("srun --wait=0 -K1 thresh assemble -k 31"), ALL[..2]);
+        assert_eq!(missing("srun --wait 0 -K thresh evaluate -k 31"), ALL[..2]);
+        assert_eq!(missing("srun -k -K0 -W0 --no-kill=off --kill-on-bad-exit --wait=9 thresh assemble"), ALL);
         assert!(is_missing_from_script("#!/bin/sh\n#SBATCH -N 4\nsrun --no-kill thresh assemble"));
         assert!(!is_missing_from_script("#!/bin/sh\n#SBATCH -N 4 --no-kill\nsrun thresh assemble"));
+    }
+
+    #[test]
+    fn a_variable_counts_by_its_value_unless_a_flag_outranks_it() {
+        let set = |values: [&'static str; 3]| {
+            let names = [NO_KILL, KILL_ON_BAD_EXIT, WAIT].map(|flag| flag.variable);
+            move |name: &str| Some(values[names.iter().position(|&it| it == name)?].to_owned())
+        };
+        let (safe, fatal) = (set(["1", "0", "0"]), set(["off", "1", "5"]));
+        assert_eq!(missing_from_srun("srun thresh assemble", safe), [""; 0]);
+        assert_eq!(missing_from_srun("srun thresh assemble", fatal), ALL);
+        assert_eq!(missing_from_srun("srun -k -K0 -W0 thresh assemble", fatal), [""; 0]);
+        assert_eq!(missing_from_srun("srun -koff -K1 -W5 thresh assemble", safe), ALL);
     }
 }

@@ -6,8 +6,6 @@
 //! It claims a folder that its host has, and the list of peers numbers the nodes to match.
 
 mod flags;
-mod lineage;
-pub mod namesakes;
 mod peer_list;
 mod rendezvous;
 
@@ -16,182 +14,234 @@ use std::path::{Path, PathBuf};
 use std::thread::JoinHandle;
 
 use anyhow::{Context, Result, bail, ensure};
+use thresh_cluster::{Config, Location};
 use thresh_files::Access;
 
-use self::lineage::Lineages;
-use self::peer_list::{Findings, Needs, PeerList, Registration};
+pub use self::peer_list::host_of;
+use self::peer_list::{Claim, Current, Findings, Folder, Needs, PeerList, Place, Registration};
 use self::rendezvous::Rendezvous;
 use crate::args::Job;
-use crate::discard::Cleanup;
 use crate::exit::Transient;
-use crate::lock::FolderLock;
+use crate::lock::{FolderLock, TIME_TO_DIE};
 use crate::node::{self, PlatformHook, StandaloneNode};
+use crate::record::{Attempt, Claims, Found, Launcher, NodeDisk, Refusal, Scope, Survey, upgrade};
 use crate::resources::Resources;
-use crate::resume::{self, Attempt};
 use crate::slurm_step::Step;
-use crate::state::{PEERS, STATE, StateDir, unless_hung};
-use crate::{inputs, machine, output, setup};
+use crate::state::{NodeDir, PEERS, STATE, StateDir, unless_hung};
+use crate::{allocation, inputs, machine};
 
 /// Runs this task's node until the job ends.
 pub fn run(job: &Job, step: &Step, hook: PlatformHook) -> Result<()> {
-    let published = own_result(job);
-    let forfeited = output::check_for_resumed_job(job, published)?;
-    let (out, shared) = (&job.assembly.out, StateDir::create(&job.assembly.out.join(STATE))?);
+    let (out, scope) = (&job.assembly.out, Scope::AtMost(step.tasks_here + 1));
+    let launcher = Launcher::Srun { home: std::path::absolute(out.join(STATE))?.to_string_lossy().into_owned() };
+    let claims = Claims::on_out(job, &launcher, scope, || own_state(job, &StateDir::existing(&out.join(STATE))?).ok())?;
+    let shared = StateDir::create(&out.join(STATE))?;
     let state = own_state(job, &shared)?;
     let locks: [FolderLock; 2] = [shared.lock(out, Access::Shared)?, state.lock(out, Access::Shared)?];
     shared.ensure_replaceable(&[PEERS])?;
-    let host_name = job.cluster.host.clone().unwrap_or_else(|| step.node_name.clone());
-    let examine = |lineages: &Lineages| -> Result<_> {
-        let found = lineages.choose_folder(step)?;
-        let own = (step.task..step.task + 1, Vec::from_iter(found.clone()));
-        let known = lineages.current().map_or(&[][..], |it| &it.inputs);
-        let attempt = Attempt::check_with(job, &state, lineages.mark, own, known, step.tasks, &host_name)?;
-        ensure!(
-            !attempt.has_pipes(),
-            "the tasks of srun cannot share a pipe; use --stream NAME, and `thresh submit` the reads"
-        );
-        Ok((found.filter(|_| attempt.is_resuming()), attempt))
-    };
-    let has_streams = !job.cluster.stream.is_empty();
-    let lacks_files = job.assembly.paths()?.iter().any(|path| inputs::is_gone(path));
-    let was_serving = job.cluster.serve && forfeited.is_some_and(|id| thresh_files::out::is_serving(out, id));
-    let needs = Needs {
-        tasks: step.tasks,
-        has_streams,
-        lacks_files,
-        wants_saved_reads: lacks_files || has_streams && job.cluster.use_saved_pipes,
-        may_have_published: published.is_some() || was_serving,
-    };
-    let (mut lineages, findings) = look_around(job, step, needs, &shared, &state)?;
-    // Only the other tasks can tell whether a file that is gone has been saved.
-    let examined = (lineages.current().is_some() || !lacks_files).then(|| examine(&lineages)).transpose()?;
-    if published.is_some() && lineages.current().is_none() {
-        // A finished result has been let pass for the sake of state that has turned out to be another job's.
-        output::check_for_job(job)?;
-    }
-    examined.iter().try_for_each(|(_, it)| state.ensure_room(&it.inputs, step.tasks_here, step.tasks))?;
-    // An earlier attempt has left its lineage in OUT, whatever has become of this host's disk. This one has yet to write it.
-    let knows_no_job = lineages.current().is_none();
+    [&shared, &state].into_iter().try_for_each(|it| upgrade::run(job, launcher.clone(), it, None))?;
+    let survey = Survey::take(job, &state, launcher, scope)?;
+    let task = Task { job, step, state: &state, survey: &survey, claims };
 
     let host = job.cluster.address.clone().unwrap_or_else(|| step.address());
     let listener = node::listen(&host, 0).with_context(|| format!("cannot listen on {host}; check --address"))?;
-    let address = format!("{host}:{}", listener.local_addr()?.port());
-    let disk = disk_name(job, step, &state);
-    let claim = examined.as_ref().and_then(|(found, _)| found.as_ref()).map(lineage::claim).transpose()?;
-    let registration = Registration { address, disk: disk.clone(), claim, findings };
     let secret_file = shared.secret_file(job)?;
-    let rendezvous = Rendezvous::new(&shared, resume::identity(job, &[b"rendezvous"]), step, job.cluster.pause_limit)?;
-    let list = rendezvous.join(&registration, |all| PeerList::of(all, lineages.current(), needs))?;
-    if let Some(refusal) = &list.refusal {
-        bail!("{refusal}");
-    }
-    // Whoever judges the job by the exit codes of its tasks must not hear of a success from one that knows of none.
-    let place = list.tasks.get(&step.task).filter(|it| list.peers[it.node] == registration.address);
-    let place = *place.ok_or_else(|| {
-        Transient(format!(
-            "task {} has started too late or a second time, and any others go on without it; if `thresh check` fails \
-             once they have ended, run srun again",
-            step.task
-        ))
-    })?;
+    let rendezvous = Rendezvous::new(&shared, Launcher::Local.mark(Some("rendezvous")), step, job.cluster.pause_limit)?;
+    let address = format!("{host}:{}", listener.local_addr()?.port());
+    let (list, place, attempt) = task.meet(&rendezvous, address.clone())?;
 
-    if published.is_some() && list.resumed.is_none() {
-        output::check_for_job(job)?;
-    }
-
-    let home = list.resumed.as_ref().map_or(shared.path(), |it| Path::new(&it.home));
-    let (found, mut attempt) = match examined {
-        Some(examined) if home == lineages.home && (list.resumed.is_some() || !lacks_files) => examined,
-        _ => {
-            lineages = Lineages::of(job, list.resumed.clone(), &shared, &state)?;
-            (None, examine(&lineages)?.1)
-        }
-    };
-
-    let (node_id, mark) = (place.node, lineages.mark);
-    resume::ensure_movable(&state.node(node_id), mark, job.assembly.force)?;
-    let folder = lineages.folder_of(list.lineage, node_id)?.or(found.filter(|_| place.brings_folder));
-    attempt.become_node(node_id, step.tasks, folder);
     let resources = Resources::of_one_node(job, step.cores.min(machine::cores()), step.tasks_here)?;
-    let mut config = setup::configure(job, list.peers.clone(), attempt.inputs.clone(), mark.job, &resources)?;
-    (config.location.host, config.forfeited, config.published) = (host_name, forfeited, published);
-    config.is_first_process = knows_no_job && list.resumed.is_none();
+    let mut config = Config { node: place.node, ..attempt.configure(job, claims, list.peers.clone(), &resources)? };
+    config.late_address = Some(address).filter(|_| !list.tasks.contains_key(&step.task));
+    config.location = Location { host: task.host_name(), rack: job.cluster.rack.clone().or_else(allocation::rack) };
+    // An earlier attempt has left its record in OUT, whatever has become of this host's disk.
+    config.is_first_process = survey.meant().is_none() && !list.is_resumed && config.late_address.is_none();
     tracing::debug!("task {} has {} threads and {} MiB", step.task, config.threads, config.memory >> 20);
 
-    let cleanup = Cleanup { is_resuming: list.resumed.is_some(), ..attempt.cleanup() };
-    let (_, no_pipes) = attempt.begin(&state)?;
-    if list.resumed.is_none() && !registration.findings.kept.is_empty() {
-        lineages.supersede(&registration.findings.kept)?;
-    }
-    lineages.join(list.lineage, node_id, &disk, config.inputs.clone())?;
+    let home = attempt.placement.record.launcher.home().filter(|&it| Some(it) != task.home());
+    let home = home.map_or_else(|| Ok(shared.clone()), |it| StateDir::create(Path::new(it)))?;
+    let (cleanup, node_lock) = (attempt.cleanup(), state.lock_node(place.node, TIME_TO_DIE)?);
+    task.begin(&attempt, place)?;
+    attempt.placement.create(&home, None)?.add_disk(&task.disk_name())?;
     let shows_progress = list.tasks.keys().next() == Some(&step.task);
     let warning = shows_progress.then(|| flags::warn_if_missing(step));
     // Each task writes the list, since any other may have died by now.
-    shared.write_peers(&config, node_id)?;
+    shared.write_peers(&config, &rendezvous.addresses(&list), place.node)?;
     if shows_progress {
+        cleanup.tidy_home(&shared, false);
         tracing::info!("tasks keep their state in {}", state.path().display());
         list.loss.iter().for_each(|loss| tracing::warn!("{loss}"));
     }
 
-    let node =
-        StandaloneNode { config, node_id, state: &state, listener, secret_file, shows_progress, finished_jobs: None };
-    let end = node.run(no_pipes, hook)?;
+    let disk = NodeDisk::open(&state, &attempt.placement, place.node)?;
+    let node = StandaloneNode { config, disk, listener, secret_file, shows_progress };
+    let end = node.run(attempt.pipes, hook)?;
     if cleanup.removes_state(&end.outcome) {
-        lineages.end(list.lineage);
+        [&shared, &home].into_iter().for_each(|it| cleanup.tidy_home(it, true));
     }
     cleanup.run(&state, &end.outcome, Some(&end));
     rendezvous.clear();
-    drop(locks);
+    drop((node_lock, locks));
     if cleanup.removes_state(&end.outcome) {
-        let other_home = (home != shared.path() && home.exists()).then(|| StateDir::create(home).ok()).flatten();
-        [&state, &shared].into_iter().chain(&other_home).for_each(StateDir::remove_if_unused);
+        [&state, &shared, &home].into_iter().for_each(StateDir::remove_if_unused);
     }
     // A short job, such as a first trial of a script, can end before a busy controller has answered.
     drop(warning.map(JoinHandle::join));
     end.into_result(job)
 }
 
-/// Finds the command's own job or, if that has not begun, the one job that has kept the same reads on this host.
-fn look_around<'a>(
-    job: &Job,
-    step: &Step,
-    needs: Needs,
-    shared: &StateDir,
+/// A task, and what it has found on its host.
+struct Task<'a> {
+    job: &'a Job,
+    step: &'a Step,
     state: &'a StateDir,
-) -> Result<(Lineages<'a>, Findings)> {
-    let (mut lineages, mut findings) = (Lineages::open(job, shared.path(), state)?, Findings::default());
-    if lineages.current().is_none() {
-        findings.kept = lineages.kept(job, needs)?;
-        let namesakes = [namesakes::of_srun(job)?, namesakes::local(job, shared)?, namesakes::local(job, state)?];
-        let kept_elsewhere = || lineages.kept_elsewhere(job).filter(|_| needs.wants_saved_reads);
-        findings.objection = namesakes.into_iter().flatten().next().or_else(kept_elsewhere);
-    }
-    if let [kept] = &findings.kept[..] {
-        lineages = Lineages::of(job, Some(kept.clone()), shared, state)?;
-    }
-    if needs.has_streams || needs.lacks_files {
-        findings.crowded = lineages.crowded(step)?;
-    }
-    Ok((lineages, findings))
+    survey: &'a Survey<'a>,
+    claims: Claims,
 }
 
-/// See [`resume::own_result`]. A host that is new to the job has nothing to go by, and leaves it to the others.
-fn own_result(job: &Job) -> Option<u64> {
-    let shared = job.assembly.out.join(STATE);
-    let found = resume::result_in_the_way(job).filter(|_| shared.is_dir())?;
-    let state = own_state(job, &StateDir::create(&shared).ok()?).ok()?;
-    unless_hung(job, || resume::has_published(job, &state, found)).unwrap_or(true).then_some(found)
+impl Task<'_> {
+    /// Tells the other tasks what it would do, and gives what they do together, and its own part in that.
+    fn meet(&self, rendezvous: &Rendezvous, address: String) -> Result<(PeerList, Place, Attempt)> {
+        let Self { job, step, survey, claims, .. } = *self;
+        let (command, own) = (&survey.command, survey.attempt(step.tasks, &self.host_name()));
+        let (own, refusal) = match own.map_err(|error| error.downcast::<Refusal>()) {
+            Ok(attempt) => (self.ensure_fit(&attempt).map(|()| Some(attempt))?, None),
+            Err(Ok(Refusal(reason))) => (None, Some(reason)),
+            // Only the other tasks can tell whether a file that is gone has been saved.
+            Err(Err(_)) if command.lacks_files && survey.meant().is_none() => (None, None),
+            Err(Err(error)) => return Err(error),
+        };
+        let is_serving = |id| job.cluster.serve && thresh_files::out::is_serving(&job.assembly.out, id);
+        let is_unchanged = |it: &Attempt| {
+            it.resumed.as_ref().is_some_and(|job| inputs::are_same(&job.record.inputs, &it.inputs, false))
+        };
+        let needs = Needs {
+            tasks: step.tasks,
+            has_same_files: own.as_ref().is_some_and(is_unchanged),
+            has_streams: command.has_streams,
+            lacks_files: command.lacks_files,
+            wants_saved_reads: command.wants_saved_reads(),
+            may_have_published: claims.published.is_some() || claims.forfeited.is_some_and(is_serving),
+            has_begun_it: survey.meant().is_some_and(|it| it.record.command == Some(command.identity.command)),
+        };
+        let current = survey.meant().filter(|it| it.record.launcher.home() == self.home()).map(Current::of);
+        let resumed = own.as_ref().and_then(|it| it.resumed.as_ref());
+        let findings = Findings {
+            kept: resumed.filter(|_| current.is_none()).map(Current::of),
+            // Other hosts may have another OUT's job that this command does mean.
+            refusal: refusal.map(|reason| (reason, current.is_some())),
+            crowded: resumed
+                .filter(|_| needs.has_streams || needs.lacks_files)
+                .map_or(Ok(Vec::new()), |it| self.crowded(it))?,
+        };
+        let claim = resumed.and_then(|it| self.folder_in(it)).map(|it| self.claim(it)).transpose()?;
+        let registration = Registration { address, disk: self.disk_name(), claim, findings };
+        let list = rendezvous.join(&registration, |all| PeerList::of(all, current.as_ref(), needs))?;
+        if let Some(refusal) = &list.refusal {
+            bail!("{refusal}");
+        }
+        let place = self.place_in(&list, &registration)?;
+        let is_agreed = |it: &Attempt| it.resumed.as_ref().map(|it| it.id) == list.is_resumed.then_some(list.id);
+        let mut attempt = own.filter(is_agreed).map_or_else(|| self.follow(&list), Ok)?;
+        attempt.placement.id = list.id;
+        Ok((list, place, attempt))
+    }
+
+    /// A late task takes a place that was kept for it. But nobody has seen to it that a folder of its host is read, so it
+    /// must not stand in for a node that may have saved streamed reads.
+    fn place_in(&self, list: &PeerList, registration: &Registration) -> Result<Place> {
+        let task = self.step.task;
+        let place = match (list.tasks.get(&task), &registration.findings.refusal) {
+            (Some(place), _) => Some(*place).filter(|it| list.peers[it.node] == registration.address),
+            (None, Some((refusal, true))) => bail!("{refusal}"),
+            (None, _) if list.is_resumed && self.survey.command.has_streams => None,
+            (None, _) => list.late_nodes().get(&task).map(|&node| Place { node, brings_folder: false }),
+        };
+        // Whoever judges the job by the exit codes of its tasks must not hear of a success from one that knows of none.
+        Ok(place.ok_or_else(|| {
+            Transient(format!(
+                "task {task} has started too late or a second time, and any others go on without it; if `thresh check` \
+                 fails once they have ended, run srun again"
+            ))
+        })?)
+    }
+
+    /// Does what the list says, though this task alone would have done otherwise.
+    fn follow(&self, list: &PeerList) -> Result<Attempt> {
+        let here = self.survey.jobs.iter().find(|it| it.id == list.id).cloned();
+        let in_home = || Found::in_home(Path::new(list.home.as_ref()?), list.id, &self.survey.command.identity);
+        let resumed = here.or_else(in_home);
+        if list.is_resumed && resumed.is_none() {
+            bail!(Transient(format!("cannot read the job's record in {}", list.home.as_deref().unwrap_or_default())));
+        }
+        let attempt = self.survey.follow(resumed.as_ref(), self.step.tasks, &self.host_name())?;
+        self.ensure_fit(&attempt).map(|()| attempt)
+    }
+
+    fn ensure_fit(&self, attempt: &Attempt) -> Result<()> {
+        ensure!(
+            attempt.pipes.is_empty(),
+            "the tasks of srun cannot share a pipe; use --stream NAME, and `thresh submit` the reads"
+        );
+        self.state.ensure_room(&attempt.inputs, self.step.tasks_here, self.step.tasks, self.job.cluster.copies)
+    }
+
+    /// Makes the node's folder. One that the task brings gets the node's number, unless this host has that node's too.
+    fn begin(&self, attempt: &Attempt, place: Place) -> Result<()> {
+        let brought = attempt.resumed.as_ref().and_then(|it| self.folder_in(it)).filter(|_| place.brings_folder);
+        let own = self.state.folder(attempt.placement.id, Some(place.node));
+        if let Some(brought) = brought
+            && own.mark()?.is_none()
+        {
+            brought.move_to(&own)?;
+        }
+        attempt.begin(self.state, place.node)
+    }
+
+    /// Chooses one of a job's folders, so that the tasks of a host between them choose all that it has.
+    fn folder_in<'a>(&self, Found { folders, .. }: &'a Found) -> Option<&'a NodeDir> {
+        // With more folders than tasks, the hosts probably share them.
+        let own = folders.iter().find(|it| folders.len() > self.step.tasks_here && it.node == Some(self.step.task));
+        own.or_else(|| folders.get(self.step.local_task.checked_rem(folders.len())?))
+    }
+
+    fn claim(&self, folder: &NodeDir) -> Result<Claim> {
+        let found = Found::read(folder, &self.survey.command.identity)?.context("a node's folder has just gone")?;
+        let (job, node, has_manifest) = (folder.id, folder.node.unwrap_or_default(), !found.manifests.is_empty());
+        Ok(Claim { job, node, folder: found.record.copy, has_manifest })
+    }
+
+    /// Gives all of a job's folders on this host if there are more than tasks. Only a host's first task looks.
+    fn crowded(&self, Found { folders, .. }: &Found) -> Result<Vec<Folder>> {
+        let describe = |it: &NodeDir| {
+            let has_saved_reads = it.list()?.iter().any(|name| name.starts_with(NodeDir::BATCHES));
+            Ok(Folder { node: it.node.unwrap_or_default(), path: it.path().display().to_string(), has_saved_reads })
+        };
+        folders
+            .iter()
+            .filter(|_| self.step.local_task == 0 && folders.len() > self.step.tasks_here)
+            .map(describe)
+            .collect()
+    }
+
+    fn home(&self) -> Option<&str> {
+        self.survey.command.identity.launcher.home()
+    }
+
+    fn host_name(&self) -> String {
+        self.job.cluster.host.clone().unwrap_or_else(|| self.step.node_name.clone())
+    }
+
+    /// See [`Registration::disk`]. Slurm gives each job another `SLURM_TMPDIR`, and removes the last.
+    fn disk_name(&self) -> String {
+        let is_slurms = self.job.cluster.state_dir.is_none() && std::env::var_os("SLURM_TMPDIR").is_some();
+        let path = if is_slurms { Path::new("") } else { self.state.path() };
+        format!("{}+{:x}", self.step.node_name, xxhash_rust::xxh3::xxh3_64(path.as_os_str().as_encoded_bytes()))
+    }
 }
 
 fn own_state(job: &Job, shared: &StateDir) -> Result<StateDir> {
-    unless_hung(job, || job.cluster.state_dir.as_deref().map_or_else(|| scratch(shared.path()), StateDir::create))
-}
-
-/// See [`Registration::disk`]. Slurm gives each job another `SLURM_TMPDIR`, and removes the last.
-fn disk_name(job: &Job, step: &Step, state: &StateDir) -> String {
-    let is_slurms = job.cluster.state_dir.is_none() && std::env::var_os("SLURM_TMPDIR").is_some();
-    let path = if is_slurms { Path::new("") } else { state.path() };
-    format!("{}+{:x}", step.node_name, xxhash_rust::xxh3::xxh3_64(path.as_os_str().as_encoded_bytes()))
+    if job.cluster.state_dir.is_some() { StateDir::of(job) } else { unless_hung(job, || scratch(shared.path())) }
 }
 
 /// A folder on this machine's own disk, named so that a later attempt at the same output finds it again.

@@ -1,43 +1,34 @@
-//! What the tasks of `srun` agree on: whether they resume a job, and which node each of them is.
+//! What the tasks of `srun` agree on: which node each of them is, and whether enough of a job's folders are in reach.
+//!
+//! Each task decides for itself, from the records that it sees. The job is resumed if any would resume it, and none refuses.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ffi::OsString;
 
 use serde::{Deserialize, Serialize};
-use thresh_cluster::Declared;
 
 use crate::args::NOWHERE;
+use crate::record::Found;
 
-/// A series of attempts, each of which has resumed the one before. The folders of any other are not used.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Lineage {
-    /// It is higher than that of the lineage which this one has replaced.
-    pub generation: u64,
-    /// A random number.
-    pub id: u64,
-    pub tasks: usize,
-    pub has_streams: bool,
-}
-
-/// The lineage that the job has had until now, and each [`Registration::disk`] that has taken part in it.
+/// What the tasks need to know of a job that they may resume.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Current {
-    pub lineage: Lineage,
+    pub id: u64,
+    pub has_streams: bool,
+    /// Each [`Registration::disk`] that has taken part in it.
     pub disks: BTreeSet<String>,
     /// The `OUT/state` that has its record.
-    pub home: OsString,
-    /// What it began with, if this command names the same reads. A task without a folder knows files that are gone by this.
-    pub inputs: Vec<Declared>,
+    pub home: String,
 }
 
 impl Current {
-    /// The hosts of those of its disks that `is_meant` accepts, as `--nodelist` takes them.
-    pub fn hosts(&self, is_meant: impl Fn(&String) -> bool) -> String {
-        Vec::from_iter(self.disks.iter().filter(|disk| is_meant(disk)).map(|disk| host_of(disk))).join(",")
+    pub fn of(job: &Found) -> Self {
+        let home = job.record.launcher.home().unwrap_or_default().to_owned();
+        Self { id: job.id, has_streams: job.has_stream(), disks: job.disks.clone().unwrap_or_default(), home }
     }
 }
 
-fn host_of(disk: &str) -> &str {
+/// The host of a [`Registration::disk`].
+pub fn host_of(disk: &str) -> &str {
     disk.rsplit_once('+').map_or(disk, |(host, _)| host)
 }
 
@@ -45,6 +36,8 @@ fn host_of(disk: &str) -> &str {
 #[derive(Clone, Copy)]
 pub struct Needs {
     pub tasks: usize,
+    /// Whether its files have not even been touched since the job that it means began.
+    pub has_same_files: bool,
     pub has_streams: bool,
     /// Whether it names files that are gone.
     pub lacks_files: bool,
@@ -52,6 +45,8 @@ pub struct Needs {
     pub wants_saved_reads: bool,
     /// Whether OUT holds a result whose job may not have ended. A new job could not take that for its own.
     pub may_have_published: bool,
+    /// Whether it has itself begun the job that it means.
+    pub has_begun_it: bool,
 }
 
 /// What one task tells the others.
@@ -66,11 +61,11 @@ pub struct Registration {
 /// What else a task has found on its host. Any task may be the one to draw up the list, so each has to know that of all.
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 pub struct Findings {
-    /// The jobs whose kept reads the command may mean, if OUT has no record of one.
-    pub kept: Vec<Current>,
-    /// Why no new job may begin, and the remedy.
-    pub objection: Option<String>,
-    /// If the host has more folders of the current lineage than tasks, all of them.
+    /// The job of another OUT whose kept reads it would use.
+    pub kept: Option<Current>,
+    /// Why it would not start, and whether that holds even if another task has found such a job.
+    pub refusal: Option<(String, bool)>,
+    /// If the host has more folders of the job than tasks, all of them.
     pub crowded: Vec<Folder>,
 }
 
@@ -82,9 +77,10 @@ pub struct Folder {
     pub has_saved_reads: bool,
 }
 
-/// A folder of the current lineage that a task would go on from. Several tasks may see and claim the same.
+/// A folder that a task would go on from. Several tasks may see and claim the same.
 #[derive(Clone, Copy)]
 pub struct Claim {
+    pub job: u64,
     pub node: usize,
     /// Tells it from the folder of a host that has once stood in for the same node.
     pub folder: u64,
@@ -104,9 +100,11 @@ pub struct PeerList {
     /// The address of each node. It is [`NOWHERE`] for as many as tasks have not arrived.
     pub peers: Vec<String>,
     pub tasks: BTreeMap<usize, Place>,
-    pub lineage: Lineage,
-    /// The rest of what is known of that, if it is resumed.
-    pub resumed: Option<Current>,
+    /// The number in the name of the job's folder.
+    pub id: u64,
+    pub is_resumed: bool,
+    /// See [`Current::home`]. It is given if there is an earlier job.
+    pub home: Option<String>,
     /// Why the job cannot start, and the remedy.
     pub refusal: Option<String>,
     /// What the user has to be told, if the job starts afresh without having been asked to.
@@ -115,15 +113,16 @@ pub struct PeerList {
 
 impl Registration {
     pub fn file_name(&self, task: usize) -> String {
-        let claim = self.claim.map(|it| format!("{}-{}-{}", it.node, it.folder, it.has_manifest));
+        let claim = self.claim.map(|it| format!("{:x}-{}-{}-{}", it.job, it.node, it.folder, it.has_manifest));
         format!("{task}@{}@{}@{}", self.address, self.disk, claim.unwrap_or_default())
     }
 
     pub fn from_file_name(name: &str) -> Option<(usize, Self)> {
         let [task, address, disk, claim] = Vec::from_iter(name.split('@'))[..] else { return None };
         let claim = || {
-            let [node, folder, has_manifest] = Vec::from_iter(claim.split('-'))[..] else { return None };
-            Some(Claim { node: node.parse().ok()?, folder: folder.parse().ok()?, has_manifest: has_manifest == "true" })
+            let [job, node, folder, has_manifest] = Vec::from_iter(claim.split('-'))[..] else { return None };
+            let (job, has_manifest) = (u64::from_str_radix(job, 16).ok()?, has_manifest == "true");
+            Some(Claim { job, node: node.parse().ok()?, folder: folder.parse().ok()?, has_manifest })
         };
         let (address, disk) = (address.to_owned(), disk.to_owned());
         Some((task.parse().ok()?, Self { address, disk, claim: claim(), findings: Findings::default() }))
@@ -132,33 +131,42 @@ impl Registration {
 
 impl PeerList {
     pub fn of(all: &BTreeMap<usize, Registration>, current: Option<&Current>, needs: Needs) -> Self {
-        let kept = BTreeMap::from_iter(all.values().flat_map(|it| &it.findings.kept).map(|it| (it.lineage, it)));
-        let current = kept.values().next().copied().or(current).filter(|_| kept.len() < 2);
-        let verdict = current.map_or(Ok(None), |current| resumed_lineage(all, current, needs));
-        let (resumed, refusal) = (verdict.clone().unwrap_or_default(), verdict.err());
-        let (generation, Needs { tasks, has_streams, .. }) = (current.map_or(0, |it| it.lineage.generation + 1), needs);
-        let lineage = resumed.unwrap_or_else(|| Lineage { generation, id: fastrand::u64(..), tasks, has_streams });
-        let loss = (resumed.is_none() && current.is_some_and(|it| it.lineage.has_streams))
+        let kept = BTreeMap::from_iter(all.values().flat_map(|it| &it.findings.kept).map(|it| (it.id, it)));
+        let earlier = current.or(kept.values().next().copied().filter(|_| kept.len() < 2));
+        let claims = all
+            .iter()
+            .filter_map(|(&task, it)| Some((task, it.claim.filter(|it| Some(it.job) == earlier.map(|it| it.id))?)));
+        let claims = Vec::from_iter(claims);
+        let verdict = earlier.map_or(Ok(false), |earlier| goes_on(all, &claims, earlier, needs));
+        let resumed = earlier.filter(|_| verdict == Ok(true));
+        let loss = (resumed.is_none() && earlier.is_some_and(|it| it.has_streams))
             .then(|| "the job starts afresh, so any reads that were submitted to it have to be sent again".to_owned());
 
-        let claims = all.iter().filter_map(|(&task, it)| Some((task, it.claim.filter(|_| resumed.is_some())?)));
-        let places = number_nodes(&Vec::from_iter(all.keys().copied()), claims.collect(), tasks);
-        let mut peers = vec![NOWHERE.to_owned(); tasks];
+        let claims = if resumed.is_some() { claims } else { Vec::new() };
+        let places = number_nodes(&Vec::from_iter(all.keys().copied()), claims, needs.tasks);
+        let mut peers = vec![NOWHERE.to_owned(); needs.tasks];
         places.iter().for_each(|(task, place)| peers[place.node].clone_from(&all[task].address));
-        let resumed = resumed.and(current).cloned();
-        let refusal = match (refusal, current) {
-            (Some(refusal), Some(it)) => Some(format!("{refusal}, or remove {} to start afresh", it.home.display())),
-            _ if kept.len() > 1 && needs.wants_saved_reads => Some(format!(
+        let mut refusals = all.values().filter_map(|it| it.findings.refusal.clone());
+        let refusal = refusals.find(|(_, is_final)| *is_final || kept.is_empty()).map(|(reason, _)| reason);
+        let home = earlier.map(|it| it.home.clone());
+        let refusal = refusal.or_else(|| match verdict {
+            Err(trouble) => Some(format!("{trouble}, or remove {} to start afresh", home.as_ref()?)),
+            _ if earlier.is_none() && kept.len() > 1 && needs.wants_saved_reads => Some(format!(
                 "several jobs have kept reads of these names, and have their records in {}; remove those of the jobs that \
                  you do not mean, and give each sample a --job-name from now on",
-                Vec::from_iter(kept.values().map(|it| it.home.to_string_lossy())).join(" and ")
+                Vec::from_iter(kept.values().map(|it| &*it.home)).join(" and ")
             )),
-            _ => match &resumed {
-                Some(resumed) => stranded_reads(all, &places, resumed),
-                None => all.values().find_map(|it| it.findings.objection.clone()),
-            },
-        };
-        Self { peers, tasks: places, lineage, resumed, refusal, loss }
+            _ => stranded_reads(all, &places, resumed?, needs.tasks),
+        });
+        let id = resumed.map_or_else(|| fastrand::u64(..), |it| it.id);
+        Self { peers, tasks: places, id, is_resumed: resumed.is_some(), home, refusal, loss }
+    }
+
+    /// The node that each task is to be that was too late for the list. It is that of its own number, if that is free.
+    pub fn late_nodes(&self) -> BTreeMap<usize, usize> {
+        let late = BTreeSet::from_iter((0..self.peers.len()).filter(|task| !self.tasks.contains_key(task)));
+        let free = BTreeSet::from_iter((0..self.peers.len()).filter(|&node| self.peers[node] == NOWHERE));
+        (&late - &free).into_iter().zip(&free - &late).chain(late.intersection(&free).map(|&it| (it, it))).collect()
     }
 }
 
@@ -170,6 +178,7 @@ fn stranded_reads(
     all: &BTreeMap<usize, Registration>,
     places: &BTreeMap<usize, Place>,
     current: &Current,
+    tasks: usize,
 ) -> Option<String> {
     let claimed = BTreeSet::from_iter(all.values().filter_map(|it| Some(it.claim?.node)));
     let placed = BTreeSet::from_iter(places.iter().map(|(task, place)| (&all[task].disk, place.node)));
@@ -180,52 +189,55 @@ fn stranded_reads(
     let unread = Vec::from_iter(seen.clone().filter(is_unread));
     let found = BTreeSet::from_iter(seen.map(|(_, it)| it.node).chain(claimed.iter().copied()));
     let (first, _) = unread.first()?;
-    let is_too_much = found.len() < current.lineage.tasks
+    let is_too_much = found.len() < tasks
         || unread.iter().any(|(disk, _)| disk != first)
         || current.disks.len() == 1 && unread.len() > 1;
     // The folder of a task that is absent is unread too, and the job itself waits for that node.
-    (is_too_much && all.len() == current.lineage.tasks).then(|| {
+    (is_too_much && all.len() == tasks).then(|| {
         let folders = Vec::from_iter(unread.iter().map(|(disk, it)| format!("{} on {}", it.path, host_of(disk))));
         format!(
             "the job has saved reads that cannot be read again, and no task is left to read {}; give each host as many \
              tasks as it had, with --ntasks-per-node, or remove {} to start afresh",
             folders.join(", "),
-            current.home.display()
+            current.home
         )
     })
 }
 
-/// Gives the current lineage if it goes on, or else the reason why it can neither go on nor be given up.
+/// Gives whether the folders that are claimed let a job go on, or else why it can neither go on nor be given up.
 ///
-/// With more than one folder lost, files must be read again anyway, so the job starts afresh, unless it may have
-/// published. Reads that cannot be read again are given up only if all tasks are here, on every host that may have had them,
+/// Any one folder will do if the files are the same, or the job may have published. Otherwise a job that has lost more than one
+/// starts afresh. Reads that cannot be read again are given up only if all tasks are here, on every host that may have had them,
 /// and none has them.
-fn resumed_lineage(
+fn goes_on(
     all: &BTreeMap<usize, Registration>,
+    claims: &[(usize, Claim)],
     current: &Current,
     needs: Needs,
-) -> Result<Option<Lineage>, String> {
-    let lineage = &current.lineage;
-    let (claims, tasks) = (all.values().filter_map(|it| it.claim), lineage.tasks);
-    let has_manifest = claims.clone().any(|it| it.has_manifest);
-    if !lineage.has_streams && !needs.lacks_files {
-        let folders = BTreeSet::from_iter(claims.map(|it| it.folder)).len();
-        let is_worth_it = folders + 1 >= tasks || needs.may_have_published && has_manifest;
-        return Ok(Some(*lineage).filter(|_| tasks == needs.tasks && !needs.has_streams && is_worth_it));
+) -> Result<bool, String> {
+    let has_manifest = claims.iter().any(|(_, it)| it.has_manifest);
+    if !current.has_streams && !needs.lacks_files {
+        let folders = BTreeSet::from_iter(claims.iter().map(|(_, it)| it.folder)).len();
+        // Without a manifest the nodes draw a new job, whose reads the record would pass off as those of its command.
+        let is_whole = folders + 1 >= needs.tasks && (has_manifest || needs.has_begun_it);
+        return Ok(
+            !needs.has_streams && (is_whole || (needs.has_same_files || needs.may_have_published) && has_manifest)
+        );
     }
     let here = BTreeSet::from_iter(all.values().map(|it| &it.disk));
-    let absent = current.hosts(|disk| !here.contains(disk));
-    // Without a manifest, only the note in a folder can say that a file which is gone has been saved.
-    let may_know_files = needs.lacks_files && claims.count() > 0;
+    let absent = Vec::from_iter(current.disks.iter().filter(|disk| !here.contains(disk)).map(|disk| host_of(disk)));
     let trouble = "the job may have saved reads that cannot be read again";
     match has_manifest {
-        false if absent.is_empty() && all.len() == needs.tasks && !may_know_files => Ok(None),
-        _ if tasks != needs.tasks => Err(format!("{trouble}, and began with {tasks} tasks; give it {tasks}")),
         false if !absent.is_empty() => Err(format!(
-            "{trouble}, and no task finds any; resume it on {absent} with the --state-dir or TMPDIR that it had"
+            "{trouble}, and no task finds any; resume it on {} with the --state-dir or TMPDIR that it had",
+            absent.join(",")
         )),
-        false if all.len() < tasks => Err(format!("{trouble}, and only absent tasks can have any; start them all")),
-        _ => Ok(Some(*lineage)),
+        false if all.len() < needs.tasks => {
+            Err(format!("{trouble}, and only absent tasks can have any; start them all"))
+        }
+        // Without a manifest, only the record in a folder can say that a file which is gone has been saved.
+        false => Ok(needs.lacks_files && !claims.is_empty()),
+        true => Ok(true),
     }
 }
 
@@ -251,22 +263,27 @@ fn number_nodes(present: &[usize], mut claims: Vec<(usize, Claim)>, nodes: usize
 mod tests {
     use super::*;
 
-    fn job(lineage: Lineage, disks: BTreeSet<String>) -> (Current, Needs) {
-        let Lineage { tasks, has_streams, .. } = lineage;
-        let needs =
-            Needs { tasks, has_streams, lacks_files: false, wants_saved_reads: false, may_have_published: false };
-        (Current { lineage, disks, home: OsString::new(), inputs: Vec::new() }, needs)
+    fn job(tasks: usize, has_streams: bool, disks: BTreeSet<String>) -> (Current, Needs) {
+        let needs = Needs {
+            tasks,
+            has_streams,
+            has_same_files: false,
+            lacks_files: false,
+            wants_saved_reads: false,
+            may_have_published: false,
+            has_begun_it: true,
+        };
+        (Current { id: 7, has_streams, disks, home: String::new() }, needs)
     }
 
     /// The list of tasks on these hosts, each of which may claim the folder `(node, id)` of a job on hosts 0 to 3.
     fn list(hosts: &[(usize, Option<(usize, u64)>)], has_streams: bool) -> PeerList {
         let register = |&(host, claim): &(usize, Option<_>)| {
-            let claim = claim.map(|(node, folder)| Claim { node, folder, has_manifest: true });
+            let claim = claim.map(|(node, folder)| Claim { job: 7, node, folder, has_manifest: true });
             Registration { address: format!("{host}:1"), disk: host.to_string(), claim, findings: Findings::default() }
         };
         let names = hosts.iter().map(register).enumerate().map(|(task, it)| it.file_name(task));
-        let lineage = Lineage { generation: 0, id: 7, tasks: 4, has_streams };
-        let (current, needs) = job(lineage, (0..4).map(|host| host.to_string()).collect());
+        let (current, needs) = job(4, has_streams, (0..4).map(|host| host.to_string()).collect());
         PeerList::of(&names.filter_map(|name| Registration::from_file_name(&name)).collect(), Some(&current), needs)
     }
 
@@ -274,7 +291,7 @@ mod tests {
     fn a_job_resumes_after_the_loss_of_two_state_folders_only_if_it_has_streams() {
         let resumes = |kept: &[bool], has_streams| {
             let hosts = kept.iter().enumerate().map(|(host, kept)| (host, kept.then_some((host, host as u64))));
-            list(&Vec::from_iter(hosts), has_streams).lineage.id == 7
+            list(&Vec::from_iter(hosts), has_streams).id == 7
         };
         assert!(resumes(&[false, false, true, true], true));
         let goes_on = |kept: &[bool]| resumes(kept, false);
@@ -287,8 +304,7 @@ mod tests {
 
     #[test]
     fn a_stream_is_not_given_up_while_a_task_is_absent_whose_host_is_here() {
-        let lineage = Lineage { generation: 0, id: 7, tasks: 3, has_streams: true };
-        let (current, needs) = job(lineage, ["host".to_owned()].into());
+        let (current, needs) = job(3, true, ["host".to_owned()].into());
         let refuses = |present: usize| {
             let blank = |task| Registration::from_file_name(&format!("{task}@@host@")).unwrap();
             PeerList::of(&(0..present).map(blank).collect(), Some(&current), needs).refusal.is_some()

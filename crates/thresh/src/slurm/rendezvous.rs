@@ -1,7 +1,7 @@
 //! How the tasks of `srun` learn each other's addresses, through a folder that they share.
 //!
 //! Each task registers its address there. Once all have, or most have and no more arrive, any task may write the list of
-//! peers. The list gets its name by a hard link, which fails if the name is taken, so all tasks read the same one.
+//! peers. Only the first list gets its name, so all tasks read the same one. It keeps a place for each task that is late.
 //!
 //! The folder is named for the Slurm job, the number of times that it has been requeued, and the step. So the addresses
 //! of an earlier attempt are never taken for current. A registration is an empty file whose name holds all of its data,
@@ -89,6 +89,16 @@ impl Rendezvous {
         }
     }
 
+    /// The addresses of the list, and of the tasks that have come since.
+    pub fn addresses(&self, list: &PeerList) -> Vec<String> {
+        let (mut addresses, late) = (list.peers.clone(), list.late_nodes());
+        let names = if late.is_empty() { Vec::new() } else { self.folder.list().unwrap_or_default() };
+        for (task, registration) in names.iter().filter_map(|name| Registration::from_file_name(name)) {
+            late.get(&task).into_iter().for_each(|&node| addresses[node].clone_from(&registration.address));
+        }
+        addresses
+    }
+
     /// It lists the folder anew, since a listing that shows a registration may have missed a file made just before that.
     fn read_findings(&self, registrations: &mut BTreeMap<usize, Registration>) -> Result<()> {
         for name in self.folder.list()? {
@@ -104,13 +114,13 @@ impl Rendezvous {
         let (draft, folder) = (format!("{PROPOSAL_PREFIX}{}", self.task), self.folder.path());
         let written = self.folder.write(&draft, &serde_json::to_vec(list)?);
         written.with_context(|| format!("cannot write in {}; make room, or choose another OUT", folder.display()))?;
-        let is_first = self.folder.link(&draft, PEER_LIST);
-        if !is_first.with_context(|| format!("cannot make a hard link in {}", folder.display()))? {
+        let is_first = self.folder.name_unless_taken(&draft, PEER_LIST);
+        if !is_first.with_context(|| format!("cannot write in {}; choose another OUT", folder.display()))? {
             return Ok(());
         }
         let absent: Vec<_> = (0..self.tasks).filter(|&task| !list.tasks.contains_key(&task)).collect();
         if !absent.is_empty() {
-            tracing::warn!("tasks {absent:?} have not started; going on without them");
+            tracing::warn!("tasks {absent:?} have not started; going on without them until they do");
         }
         Ok(())
     }

@@ -11,6 +11,8 @@
 //   LAST_UNLINK the process is killed once it has deleted a file whose path contains this
 //   UNREADABLE  no read at an offset succeeds in the file with this path
 //   HUNG        no folder whose path contains this is ever listed
+//   NO_LINKS    if this is set, no hard link can be made
+//   STALE       the first reads of files whose paths end in this fail, as they do on NFS while other hosts replace those
 
 #define _GNU_SOURCE
 #include <dirent.h>
@@ -74,6 +76,29 @@ int fdatasync(int file) { return fails() ? -1 : note_sync(file, REAL(fdatasync)(
 int rename(const char *from, const char *to) { return fails() ? -1 : REAL(rename)(from, to); }
 int unlink(const char *path) { return fails() ? -1 : note_unlink(path, REAL(unlink)(path)); }
 int rmdir(const char *path) { return fails() ? -1 : REAL(rmdir)(path); }
+
+int linkat(int from_folder, const char *from, int to_folder, const char *to, int flags) {
+    if (!getenv("NO_LINKS")) return REAL(linkat)(from_folder, from, to_folder, to, flags);
+    errno = EPERM;
+    return -1;
+}
+
+static int is_stale(int file) {
+    static atomic_long reads;
+    char link[32], path[4096], *ending = getenv("STALE");
+    if (!ending) return 0;
+    sprintf(link, "/proc/self/fd/%d", file);
+    long start = readlink(link, path, sizeof path) - strlen(ending);
+    return start >= 0 && memcmp(path + start, ending, strlen(ending)) == 0 && reads++ < 20;
+}
+
+ssize_t read(int file, void *bytes, size_t count) {
+    static typeof(read) *real;
+    if (!real) real = REAL(read);
+    if (!is_stale(file)) return real(file, bytes, count);
+    errno = ESTALE;
+    return -1;
+}
 
 DIR *opendir(const char *path) {
     while (getenv("HUNG") && strstr(path, getenv("HUNG"))) pause();

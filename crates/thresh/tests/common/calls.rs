@@ -55,8 +55,13 @@ impl Sandbox {
     pub fn copy_synced(&self, from: &str, to: &str) {
         drop(fs::remove_dir_all(self.path(to)));
         assert!(Command::new("cp").arg("-a").args([self.path(from), self.path(to)]).status().unwrap().success());
-        let notes = String::from_iter(self.files_in(to).into_iter().map(|(_, note)| note + "\n"));
-        self.write("synced", self.read("synced") + &notes);
+        self.take_for_synced(to);
+    }
+
+    /// Makes [`Sandbox::empty_unsynced_files`] spare the files that a folder has now.
+    pub fn take_for_synced(&self, folder: &str) {
+        let notes = String::from_iter(self.files_in(folder).into_iter().map(|(_, note)| note + "\n"));
+        self.write("synced", fs::read_to_string(self.path("synced")).unwrap_or_default() + &notes);
     }
 
     /// Does what a power cut may do to the files in a folder: those that were never synced keep only their names.

@@ -2,7 +2,9 @@
 
 #![allow(dead_code, reason = "each test binary uses its own part of this")]
 
+pub mod alignments;
 pub mod calls;
+pub mod layout;
 pub mod users;
 
 use std::fs;
@@ -57,8 +59,11 @@ impl Drop for Running {
 
 impl Sandbox {
     pub fn new() -> Self {
-        let (folder, (_watchdog, end)) = (tempfile::tempdir().unwrap(), mpsc::channel());
-        let path = folder.path().to_owned();
+        Self::in_folder(tempfile::tempdir().unwrap())
+    }
+
+    pub fn in_folder(folder: tempfile::TempDir) -> Self {
+        let (path, (_watchdog, end)) = (folder.path().to_owned(), mpsc::channel());
         std::thread::spawn(move || {
             while end.recv_timeout(LONGEST_TEST) == Err(RecvTimeoutError::Timeout) {
                 eprintln!("the test hangs, so its processes are killed");
@@ -69,8 +74,14 @@ impl Sandbox {
         Self { folder, users_thresh: None, _watchdog }
     }
 
+    /// The name may have `job-*` for the folder of a job.
     pub fn path(&self, name: &str) -> PathBuf {
-        self.folder.path().join(name)
+        layout::in_job(&self.folder.path().join(name))
+    }
+
+    /// The folders of all nodes of all jobs in a state folder.
+    pub fn node_folders(&self, state: &str) -> Vec<PathBuf> {
+        layout::node_folders(&self.path(state))
     }
 
     /// `thresh`, with arguments that are split at white space.
@@ -251,7 +262,7 @@ pub fn reverse_complement(letters: &str) -> String {
 }
 
 pub fn gzip(text: &[u8]) -> Vec<u8> {
-    let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
+    let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::new(2));
     encoder.write_all(text).unwrap();
     encoder.finish().unwrap()
 }

@@ -5,8 +5,8 @@ use std::fs;
 use thresh_cluster::{Phase, Role};
 use thresh_report::Run;
 
-use crate::harness::{Assembly, Job, SAMPLE, Setup};
-use crate::rig::{Event, Spot};
+use crate::harness::{Assembly, Job, SAMPLE, Setup, eventually};
+use crate::rig::{DiskFault, Event, Spot};
 
 in_every_phase!(a_node_is_lost_with_its_disk);
 fn a_node_is_lost_with_its_disk(spot: Spot) {
@@ -94,10 +94,13 @@ fn a_second_node_is_lost_while_second_copies_are_being_restored_from_files() {
     let mut job = Setup::nodes(5).without_stream().start();
     let [first, second, ..] = job.followers()[..] else { unreachable!() };
     let epoch = job.run_until([first], Spot::COUNT);
-    job.hold(second, Spot::new(Phase::INGEST, 1).after_epoch(epoch));
+    job.hold(second, Spot::SCATTER.after_epoch(epoch));
+    job.change(|script| script.disks = job.all().map(|node| (node, DiskFault::BatchWritesHang)).collect());
     job.destroy(first);
     job.await_hold(second);
+    eventually("a copy is on its way", || job.has_seen(&Event::DiskFailed(DiskFault::BatchWritesHang)).then_some(()));
     job.destroy(second);
+    job.change(|script| script.disks.clear());
     job.survives_losing(&[first, second]);
 }
 

@@ -98,7 +98,7 @@ fn a_write_that_outlasts_a_success_leaves_no_folder() {
     job.release_all();
     job.succeeds();
     assert!(job.has_seen(&Event::DiskFailed(DiskFault::WritesLinger)));
-    job.all().for_each(|node| assert!(!job.path(&format!("state/node-{node}")).exists(), "node {node} left a folder"));
+    job.all().for_each(|node| assert!(!job.disk(node).exists(), "node {node} left a folder"));
 }
 
 #[test]
@@ -167,13 +167,13 @@ fn a_job_resumes_from_a_folder_that_a_cleaner_has_emptied() {
     let resume_after_cleaning = |spared: &str| {
         let mut job = Setup { args: vec!["--stream", STREAM], ..Setup::nodes(2) }.run();
         let (stream, names) = (job.half_saved(), fs::read_dir(job.disk(0)).unwrap().flatten());
-        let note = fs::read(job.disk(0).join("inputs.json")).unwrap();
+        let note = fs::read(job.disk(0).join("record.json")).unwrap();
         let doomed = Vec::from_iter(names.filter(|it| !it.file_name().to_string_lossy().starts_with(spared)));
         doomed.iter().for_each(|file| fs::remove_file(file.path()).unwrap());
         eventually("they are back", || job.node(0).output().contains("are saved again").then_some(()));
         job.cut_power();
         job.wipe(1);
-        assert_eq!(fs::read(job.disk(0).join("inputs.json")).unwrap(), note);
+        assert_eq!(fs::read(job.disk(0).join("record.json")).unwrap(), note);
         job.start_all();
         assert_refused(stream.submit(1, &SAMPLE.batches[0]), "with other reads");
         stream.finish();

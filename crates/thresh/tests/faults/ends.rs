@@ -13,8 +13,9 @@ fn killed_after_publishing(setup: Setup, has_records: bool) -> Job {
     let mut job = setup.start();
     job.run_until(job.all(), Spot::new(Phase::PUBLISH, 0));
     job.kill(job.all());
+    // A record of the success is not written over.
     let copy = |job: &Job, paths: [&str; 2]| {
-        assert!(Command::new("cp").arg("-aT").args(paths).current_dir(job.path("")).status().unwrap().success());
+        assert!(Command::new("cp").arg("-aTu").args(paths).current_dir(job.path("")).status().unwrap().success());
     };
     copy(&job, ["state", "copy"]);
     job.all().for_each(|node| job.hold(node, Spot::START));
@@ -89,6 +90,17 @@ fn a_node_that_finds_its_jobs_result_and_no_other_node_neither_succeeds_nor_asks
     job.start_node(2);
     job.node(2).fails_saying(&["holds a finished result", "no retry can succeed"]);
     assert!(job.has_batches(2));
+}
+
+/// The node that has ended is refused, so the others can never be all.
+#[test]
+fn peers_that_were_killed_as_they_ended_ask_for_no_retry() {
+    let mut job = killed_after_publishing(Setup::nodes(3), false);
+    job.wipe(2);
+    job.setup.pause_limit = 3;
+    job.start_all();
+    job.all().for_each(|node| job.node(node).fails_saying(&["holds a finished"]));
+    SAMPLE.check(job.setup.assembly, |name| fs::read(job.out(0).join(name)).unwrap());
 }
 
 #[test]

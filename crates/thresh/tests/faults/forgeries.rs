@@ -113,15 +113,15 @@ fn a_stream_that_is_closed_while_other_reads_stand_in_for_a_batch_waits_for_the_
     job.succeeds();
 }
 
-/// Nodes 5 and 6 do not vote.
+/// Nodes 5 and 6 do not vote, and 2 is a partner of 5.
 #[test]
 fn acknowledged_batches_outlast_other_reads_though_three_nodes_are_away_and_one_comes_back_empty() {
     let mut job = Setup::nodes(7).run();
     let (stream, [first, _]) = (job.half_saved(), Stream::halves());
-    job.kill([4, 5, 6]);
-    let forged = forge(&job, &stream, first.clone(), &[4, 5, 6]);
+    job.kill([2, 5, 6]);
+    let forged = forge(&job, &stream, first.clone(), &[2, 5, 6]);
     job.wipe(5);
-    [5, 6, 4].into_iter().for_each(|node| job.start_node(node));
+    [5, 6, 2].into_iter().for_each(|node| job.start_node(node));
     await_team(&job, &Vec::from_iter(job.all()));
 
     closing_with_forgeries_is_refused(&stream, &forged);

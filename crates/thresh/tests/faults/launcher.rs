@@ -36,8 +36,10 @@ impl Workplace {
     }
 
     fn pid(&self, node: usize) -> Pid {
-        let file = self.0.path().join(format!("out/state/node-{node}/pid"));
-        eventually("the node has started", || Pid::from_raw(fs::read_to_string(&file).ok()?.parse().ok()?))
+        let file = self.0.path().join(format!("out/state/job-*/node-{node}/pid"));
+        eventually("the node has started", || {
+            Pid::from_raw(fs::read_to_string(crate::layout::in_job(&file)).ok()?.parse().ok()?)
+        })
     }
 
     fn kill(&self, nodes: impl IntoIterator<Item = usize>) {
@@ -119,8 +121,8 @@ fn a_node_that_the_launcher_has_restarted_does_not_speak_for_a_paused_one() {
     let paused = place.pid(3);
     kill_process(paused, Signal::STOP).unwrap();
     place.kill(0..3);
-    for folder in (0..3).map(|node| place.0.path().join(format!("out/state/node-{node}"))) {
-        eventually("the folder is gone", || fs::remove_dir_all(&folder).ok());
+    for folder in (0..3).map(|node| place.0.path().join(format!("out/state/job-*/node-{node}"))) {
+        eventually("the folder is gone", || fs::remove_dir_all(crate::layout::in_job(&folder)).ok());
     }
     let status = place.await_status("they wait or begin", |it| it.pause.is_some() || it.epoch > 0);
     assert!(status.pause.is_some_and(|pause| pause.reason.contains("nodes 3 have not")), "they have drawn a job");

@@ -198,12 +198,12 @@ fn a_second_host_that_gets_no_results_keeps_the_reads_of_the_stream() {
     job.release_all();
     job.succeeds();
     assert!(job.node(0).output().contains("copy the results from host-0"));
-    assert!((0..3).all(|node| !job.node(node).output().contains("has been moved to")));
+    assert!((0..3).all(|node| !job.node(node).output().contains("is kept, since")));
     let log = job.node(3).output();
-    let kept = log.split_once("has been moved to ").and_then(|it| it.1.split_once(';')).expect("the reads are kept").0;
+    let kept = log.split_once("with --state-dir ").and_then(|it| it.1.lines().next()).expect("the reads are kept");
 
     job.take_exits();
-    fs::rename(job.path(kept), job.disk(3)).unwrap();
+    job.named_folders.insert(3, kept.to_owned());
     fs::remove_dir_all(job.out(0)).unwrap();
     (0..3).for_each(|node| drop(fs::remove_dir_all(job.path(&job.state_dir(node)))));
     job.start_all();
@@ -248,7 +248,7 @@ fn a_part_that_is_edited_while_the_job_serves_stays_and_fails_no_job_that_has_an
         job.ends_well();
         check_edit();
         // The reads are the second copy now, and no host has all of them.
-        assert!(job.all().all(|node| job.node(node).output().contains("has been moved to")));
+        assert!(job.all().all(|node| job.node(node).output().contains("is kept, since")));
     }
 }
 
@@ -334,7 +334,7 @@ fn a_host_that_returns_without_room_for_its_copy_keeps_the_reads_and_fails_no_jo
     job.ends_well();
     check_results_on(&job, 1);
     let log = job.node(0).output();
-    assert!(log.contains("copy the results from host-1") && log.contains("has been moved to"), "{log}");
+    assert!(log.contains("copy the results from host-1") && log.contains("is kept, since"), "{log}");
 }
 
 /// The new parts have the names of the old ones, and are younger than the receipt that lists those.

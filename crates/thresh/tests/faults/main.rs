@@ -10,8 +10,8 @@
 //!
 //! | Promise | Tests |
 //! |---|---|
-//! | 1. An acknowledged batch is synced on two nodes | [`saving`], [`disks`], [`rejoining`], [`forgeries`] |
-//! | 2. Each read counts once | [`clients`], [`messages`], [`slices`], [`changed_files`] |
+//! | 1. An acknowledged batch is synced on two nodes | [`saving`], [`disks`], [`rejoining`], [`forgeries`], [`two_hosts`] |
+//! | 2. Each read counts once | [`clients`], [`messages`], [`slices`], [`alignments`], [`changed_files`] |
 //! | 3. Lookups see every insert | [`lookups`] |
 //! | 4. The contigs are the reference's | [`crashes`], [`stalls`], [`partitions`], [`resuming`], [`launcher`], [`evaluation`] |
 //! | 5. Too great a loss is loud | [`losses`], [`publishing`] |
@@ -19,17 +19,24 @@
 
 #[macro_use]
 mod harness;
+#[path = "../common/layout.rs"]
+mod layout;
 mod rig;
+#[path = "../common/alignments.rs"]
+mod sam;
 
+mod alignments;
 mod changed_files;
 mod clients;
 mod crashes;
 mod disks;
+mod elasticity;
 mod ends;
 mod evaluation;
 mod explanations;
 mod forgeries;
 mod launcher;
+mod long_reads;
 mod lookups;
 mod losses;
 mod lost_contigs;
@@ -50,5 +57,6 @@ mod slices;
 mod slow_disks;
 mod slurm;
 mod stalls;
+mod two_hosts;
 mod unreachable;
 mod without_folders;

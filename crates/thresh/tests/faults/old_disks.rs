@@ -60,7 +60,7 @@ fn a_closing_that_was_undone_is_restored_by_a_voter_that_was_cut_off() {
 #[test]
 fn a_closing_that_was_undone_is_restored_from_the_disk_of_a_node_that_comes_late() {
     let mut job = undo_closing(|job| {
-        let checksum = postcard::to_stdvec(&Stream::digests(SAMPLE.batches.len()).checksum()).unwrap();
+        let checksum = serde_json::to_vec(&Stream::digests(SAMPLE.batches.len()).checksum()).unwrap();
         eventually("node 0 has noted the closing", || job.snapshot(0).has_in_manifest(&checksum).then_some(()));
         job.kill([0]);
     });

@@ -55,6 +55,22 @@ fn a_client_does_not_go_on_with_the_counts_of_the_next_job_of_the_same_name() {
     assert!(matches!(answer, Err(ClientError::Refused(_))), "{answer:?}");
 }
 
+/// It has met the first job before that had any counts.
+#[test]
+fn a_client_that_waits_for_one_job_is_not_answered_by_the_next_of_the_same_name() {
+    let mut job = Setup { assembly: Assembly::Unitigs, ..Setup::nodes(3) }.with("--serve").run();
+    let client = job.client(Duration::from_secs(60));
+    assert!(job.block_on(async { tokio::time::timeout(Duration::from_secs(2), client.k()).await }).is_err());
+    job.kill(job.all());
+    job.all().for_each(|node| job.wipe(node));
+
+    job.setup.args = vec![FILE, "--serve"];
+    job.start_all();
+    job.await_status("the next job has published", |status| status.published);
+    let answer = job.block_on(client.k());
+    assert!(matches!(answer, Err(ClientError::Refused(_))), "{answer:?}");
+}
+
 /// A node is paused, so that the job cannot end, as it would within a second.
 #[test]
 fn a_job_that_has_been_stopped_takes_no_new_client_for_lookups() {
@@ -172,7 +188,9 @@ fn finished_without_a_node(is_after_closing: bool) -> Job {
 fn the_folder_of_a_node_that_missed_the_end_does_not_revive_the_job() {
     let mut job = finished_without_a_node(true);
     let left = state_of(&job, [0, 1]);
-    assert!(left.iter().all(|path| path.is_file() && fs::read(path).unwrap().is_empty()), "{left:?}");
+    let files = [0, 1].into_iter().flat_map(|node| fs::read_dir(job.disk(node)).into_iter().flatten().flatten());
+    let is_record = |it: fs::DirEntry| it.file_name() == "record.json" || it.metadata().unwrap().len() == 0;
+    assert!(left.len() <= 2 && left.iter().all(|path| path.is_dir()) && files.into_iter().all(is_record), "{left:?}");
 
     job.start_all();
     let status = job.await_status("there is a team", |status| status.epoch > 0);
@@ -208,7 +226,7 @@ fn the_folder_of_a_node_that_could_not_use_it_at_the_end_does_not_revive_the_job
 #[test]
 fn a_node_without_a_leader_does_not_take_the_assembly_that_it_is_to_replace_for_its_success() {
     let mut job = finished_without_a_node(false);
-    state_of(&job, [0, 1]).iter().for_each(|record| fs::remove_file(record).unwrap());
+    state_of(&job, [0, 1]).iter().for_each(|record| fs::remove_dir_all(record).unwrap());
     job.setup.pause_limit = 10;
     job.hold(0, Spot::START);
     job.start_all();

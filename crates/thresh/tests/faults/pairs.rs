@@ -8,8 +8,8 @@ use crate::rig::{Event, Spot};
 
 macro_rules! in_every_step {
     ($scenario:ident) => {
-        in_every_phase!($scenario: in_sample SAMPLE, in_count COUNT, while_placing_reads PLACE, while_recruiting RECRUIT,
-            while_extending EXTEND, while_threading THREAD, while_spelling SPELL, in_publish PUBLISH);
+        in_every_phase!($scenario: in_sample SAMPLE, while_piling PILE, in_count COUNT, while_placing_reads PLACE,
+            while_recruiting RECRUIT, while_extending EXTEND, while_threading THREAD, while_spelling SPELL, in_publish PUBLISH);
     };
 }
 
@@ -61,10 +61,36 @@ fn a_loss_among_the_pairs_does_not_undo_the_graph() {
     assert!(!job.events().iter().any(|(_, event)| is_redone(event)));
 }
 
-/// Every third wait to the end of the phase, so that losses fall before, within and after the saving of each pass.
+#[test]
+fn a_loss_while_sampling_does_not_undo_what_the_others_have_sampled() {
+    let mut job = start(4);
+    job.run_until(0..4, Spot { steps: 2, ..Spot::SAMPLE });
+    job.destroy(3);
+    job.release_all();
+    job.survives_losing(&[3]);
+    let logs =
+        String::from_iter((0..3).map(|node| std::fs::read_to_string(job.path(&format!("node-{node}.0.log"))).unwrap()));
+    let (before, _) = logs.split_once(" batches have been sampled already").expect("the sampling began afresh");
+    assert!(before.rsplit(' ').nth(2).unwrap().parse::<usize>().unwrap() >= 3 * 2, "{logs}");
+}
+
+#[test]
+fn a_loss_while_counting_does_not_undo_the_piles() {
+    let mut job = start(4);
+    let epoch = job.run_until([3], Spot::COUNT);
+    job.destroy(3);
+    assert_eq!(job.survives_losing(&[3]).rounds.len(), 1);
+    let epochs = job.events().into_iter().filter_map(|(_, event)| match event {
+        Event::Entered(at) if at.phase == Spot::PILE.phase => Some(at.epoch),
+        _ => None,
+    });
+    assert!(epochs.max().is_some_and(|last| last <= epoch));
+}
+
+/// Every second wait to the end of the phase, so that losses fall before, within and after each saving of the passes.
 #[test]
 fn a_node_is_lost_around_the_saving_of_each_pass() {
-    for steps in (4..).step_by(3) {
+    for steps in (4..).step_by(2) {
         let mut job = start(4);
         let victim = job.followers()[2];
         job.change(|script| script.holds = [(victim, Spot { steps, ..Spot::EXTEND })].into());
@@ -76,7 +102,7 @@ fn a_node_is_lost_around_the_saving_of_each_pass() {
             })
         });
         if !is_held {
-            assert!(steps > 28, "the phase has fewer than {steps} waits, which is too few for a second pass");
+            assert!(steps > 20, "the phase has fewer than {steps} waits, which is too few for a second pass");
             return assert_pairs_were_used(&job.succeeds());
         }
         job.destroy(victim);
@@ -119,6 +145,39 @@ fn a_node_is_lost_before_or_after_the_alleles_are_merged() {
         job.run_until([3], spot);
         job.destroy(3);
         assert_alleles_were_merged(&job.survives_losing(&[3]));
+    }
+}
+
+fn start_corrected() -> Job {
+    Setup { assembly: Assembly::CorrectedPairs, threads: 2, ..Setup::nodes(4) }.without_stream().start()
+}
+
+#[test]
+fn a_graph_that_is_built_again_takes_the_first_round_from_its_checkpoint() {
+    let mut job = start_corrected();
+    job.release_all();
+    job.succeeds();
+    let is_cleaning = |event: &Event| matches!(event, Event::Entered(at) if at.phase == Phase::CLEAN);
+    assert_eq!(job.events().iter().filter(|(node, event)| *node == 0 && is_cleaning(event)).count(), 3);
+}
+
+/// The victim is held in the first graph's last round, and then where it comes next, which is in the second graph or after it.
+#[test]
+fn a_node_or_the_power_is_lost_while_the_graph_is_built_again() {
+    let spots = [Spot::LINK, Spot::BEFORE_JOIN, Spot::PLACE, Spot::SPELL];
+    for (spot, cuts_power) in spots.into_iter().flat_map(|spot| [(spot, false), (spot, true)]) {
+        let mut job = start_corrected();
+        job.run_until([3], Spot::LATER_CLEAN);
+        job.run_until([3], spot);
+        let run = if cuts_power {
+            job.cut_power();
+            job.start_all();
+            job.succeeds()
+        } else {
+            job.destroy(3);
+            job.survives_losing(&[3])
+        };
+        assert_eq!(run.pairing.expect("there are pairs").merged_bubbles, 0, "the size keeps both haplotypes");
     }
 }
 

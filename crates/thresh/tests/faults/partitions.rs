@@ -65,6 +65,26 @@ fn the_leader_is_cut_off_with_a_minority(spot: Spot) {
     cut_and_heal(job, spot, leader, followers[1], both_ways(&[leader, followers[0]], &followers[1..]));
 }
 
+/// A full folder makes it fail. Deleted drafts do so only while the other side is publishing, which is too short to aim at.
+#[test]
+#[cfg(target_os = "linux")]
+fn a_majority_that_fails_to_publish_succeeds_if_the_other_side_has_published_in_its_out() {
+    use crate::rig::OutFault;
+
+    let mut job = Setup { pause_limit: 45, ..Setup::nodes(3) }.without_stream().start();
+    let epoch = job.run_until([0], Spot::SCATTER);
+    job.change(|script| {
+        script.cuts.extend(both_ways(&[0], &[1, 2]));
+        script.holds = [1, 2].map(|node| (node, Spot { steps: 0, ..Spot::PUBLISH }.after_epoch(epoch))).into();
+        script.outs.extend([1, 2].map(|node| (node, OutFault::Full)));
+    });
+    job.await_hold(1);
+    job.node(0).succeeds();
+    job.release_all();
+    job.succeeds();
+    assert!(job.has_seen(&Event::OutFailed(OutFault::Full)));
+}
+
 in_every_phase!(the_leader_hears_nothing: in_ingest INGEST, in_join JOIN);
 fn the_leader_hears_nothing(spot: Spot) {
     let (job, leader, followers) = four_nodes();
@@ -143,11 +163,18 @@ fn assert_acknowledge_nothing(job: &mut Job, nodes: &[usize]) {
     assert!(!stream.try_to_close_after(0));
 }
 
+/// Three of the five voters of a job of eight, and its other nodes. The voters are usually the first nodes, but a node that
+/// starts late is passed over.
+fn three_voters_and_the_others(job: &Job) -> ([usize; 3], [usize; 5]) {
+    let three: [usize; 3] = job.await_whole_raft_group().voters[..3].try_into().unwrap();
+    (three, Vec::from_iter(job.all().filter(|node| !three.contains(node))).try_into().unwrap())
+}
+
 /// On their disks the three are still most of the voters, and they cannot know that the others have gone on.
 #[test]
 fn three_voters_that_restart_cut_off_from_the_job_acknowledge_nothing() {
     let mut job = Setup { separate_outs: true, ..Setup::nodes(8) }.run();
-    let (three, others) = ([0, 1, 2], [3, 4, 5, 6, 7]);
+    let (three, others) = three_voters_and_the_others(&job);
     job.kill(three);
     job.await_status("the others carry on", |it| it.is_raft_group_whole && it.voters == others);
     job.change(|script| script.cuts.extend(both_ways(&three, &others)));
@@ -158,7 +185,7 @@ fn three_voters_that_restart_cut_off_from_the_job_acknowledge_nothing() {
     stream.save(0..SAMPLE.batches.len());
     stream.close();
     others.into_iter().for_each(|node| job.node(node).succeeds());
-    SAMPLE.check(job.setup.assembly, |name| std::fs::read(job.out(3).join(name)).unwrap());
+    SAMPLE.check(job.setup.assembly, |name| std::fs::read(job.out(others[0]).join(name)).unwrap());
     assert!(three.iter().all(|&host| !job.out(host).join(CONTIGS).exists()));
 }
 
@@ -166,7 +193,7 @@ fn three_voters_that_restart_cut_off_from_the_job_acknowledge_nothing() {
 #[test]
 fn three_voters_that_are_cut_off_from_most_of_the_team_acknowledge_nothing() {
     let mut job = Setup { separate_outs: true, ..Setup::nodes(8) }.run();
-    let (three, others) = ([0, 1, 2], [3, 4, 5, 6, 7]);
+    let (three, others) = three_voters_and_the_others(&job);
     job.change(|script| script.cuts.extend(both_ways(&three, &others)));
     job.await_pause("most of the team");
     let stream = job.stream_reaching(&three);
@@ -174,24 +201,28 @@ fn three_voters_that_are_cut_off_from_most_of_the_team_acknowledge_nothing() {
 
     job.kill(job.all());
     job.change(|script| script.cuts.clear());
-    job.setup.args.push("--gone=0-2");
+    job.setup.args.push(format!("--gone={}", three.map(|node| node.to_string()).join(",")).leak());
     others.into_iter().for_each(|node| job.start_node(node));
     let stream = job.stream_reaching(&others);
     stream.save(0..SAMPLE.batches.len());
     stream.close();
     job.ends_well();
-    SAMPLE.check(job.setup.assembly, |name| std::fs::read(job.out(3).join(name)).unwrap());
+    SAMPLE.check(job.setup.assembly, |name| std::fs::read(job.out(others[0]).join(name)).unwrap());
     assert!(three.iter().all(|&host| !job.out(host).join(CONTIGS).exists()));
 }
 
 /// Three voters may finish a job that has only files, and exit. To the others, that looks as if they had died.
-fn finish_with_most_voters_alone(part: impl FnOnce(&mut Job, [usize; 5]), rejoin: impl FnOnce(&mut Job, [usize; 5])) {
+fn finish_with_most_voters_alone(
+    part: impl FnOnce(&mut Job, [usize; 3], [usize; 5]),
+    rejoin: impl FnOnce(&mut Job, [usize; 5]),
+) {
     let mut job = Setup { separate_outs: true, ..Setup::nodes(8) }.without_stream().start();
-    let (three, others) = ([0, 1, 2], [3, 4, 5, 6, 7]);
-    part(&mut job, others);
+    let (three, others) = three_voters_and_the_others(&job);
+    part(&mut job, three, others);
     job.release_all();
     three.into_iter().for_each(|node| job.node(node).succeeds());
-    job.check_results();
+    SAMPLE.check(job.setup.assembly, |name| std::fs::read(job.out(three[0]).join(name)).unwrap());
+    serde_json::from_slice::<thresh_report::Run>(&std::fs::read(job.out(three[0]).join("run.json")).unwrap()).unwrap();
 
     rejoin(&mut job, others);
     let began = job.node(others[0]).output().len();
@@ -207,7 +238,7 @@ fn finish_with_most_voters_alone(part: impl FnOnce(&mut Job, [usize; 5]), rejoin
 #[test]
 fn nodes_that_were_cut_off_while_most_voters_finished_do_not_run_the_job_again() {
     finish_with_most_voters_alone(
-        |job, others| job.change(|script| script.cuts.extend(both_ways(&[0, 1, 2], &others))),
+        |job, three, others| job.change(|script| script.cuts.extend(both_ways(&three, &others))),
         |job, _| job.change(|script| script.cuts.clear()),
     );
 }
@@ -215,10 +246,10 @@ fn nodes_that_were_cut_off_while_most_voters_finished_do_not_run_the_job_again()
 #[test]
 fn nodes_that_were_paused_while_most_voters_finished_do_not_run_the_job_again() {
     finish_with_most_voters_alone(
-        |job, others| {
+        |job, three, others| {
             others.iter().for_each(|&node| job.node(node).signal(Signal::STOP));
             // The news of the end would otherwise wait for them in their sockets.
-            job.change(|script| script.cuts.extend(both_ways(&[0, 1, 2], &others)));
+            job.change(|script| script.cuts.extend(both_ways(&three, &others)));
         },
         |job, others| {
             job.change(|script| script.cuts.clear());
@@ -231,11 +262,12 @@ fn nodes_that_were_paused_while_most_voters_finished_do_not_run_the_job_again() 
 #[test]
 fn nodes_that_were_only_paused_while_most_voters_finished_do_not_run_the_job_again() {
     let mut job = Setup { separate_outs: true, ..Setup::nodes(8) }.without_stream().start();
-    (3..8).for_each(|node| job.node(node).signal(Signal::STOP));
+    let (three, others) = three_voters_and_the_others(&job);
+    others.into_iter().for_each(|node| job.node(node).signal(Signal::STOP));
     job.release_all();
-    (0..3).for_each(|node| job.node(node).succeeds());
-    let began = Vec::from_iter((3..8).map(|node| (node, job.node(node).output().len())));
-    (3..8).for_each(|node| job.node(node).signal(Signal::CONT));
+    three.into_iter().for_each(|node| job.node(node).succeeds());
+    let began = others.map(|node| (node, job.node(node).output().len()));
+    others.into_iter().for_each(|node| job.node(node).signal(Signal::CONT));
     for (node, began) in began {
         eventually("it succeeds, or has twice said that it finds no leader", || {
             let has_succeeded = job.node(node).exit().is_some_and(|exit| exit.success());
@@ -243,7 +275,7 @@ fn nodes_that_were_only_paused_while_most_voters_finished_do_not_run_the_job_aga
         });
     }
     let has_new_team =
-        |(node, event): &(usize, Event)| *node >= 3 && matches!(event, Event::Entered(at) if at.epoch > 1);
+        |(node, event): &(usize, Event)| others.contains(node) && matches!(event, Event::Entered(at) if at.epoch > 1);
     assert!(!job.events().iter().any(has_new_team));
-    assert!((3..8).all(|host| !job.out(host).join(CONTIGS).exists()));
+    assert!(others.iter().all(|&host| !job.out(host).join(CONTIGS).exists()));
 }

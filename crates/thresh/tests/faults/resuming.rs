@@ -8,11 +8,11 @@ use std::time::SystemTime;
 use flate2::Compression;
 use flate2::write::GzEncoder;
 use rustix::fs::{CWD, Mode, mkfifoat};
-use thresh_cluster::Phase;
+use thresh_cluster::{Phase, Role};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::harness::{FILE, Job, SAMPLE, STREAM, Setup, eventually};
-use crate::rig::Spot;
+use crate::rig::{Event, Spot};
 
 in_every_phase!(after_a_power_cut_with_other_threads_and_the_inputs_gone);
 fn after_a_power_cut_with_other_threads_and_the_inputs_gone(spot: Spot) {
@@ -59,6 +59,35 @@ fn with_a_pipe_and_a_node_that_never_comes_back() {
     (1..3).for_each(|node| job.start_node(node));
     job.setup.args.extend(["pipe", "--use-saved-pipes"]);
     job.start_node(0);
+    job.succeeds();
+}
+
+#[test]
+fn with_one_nodes_word_that_the_node_which_was_comparing_a_pipe_is_gone() {
+    let mut job = Setup { args: vec![FILE], ..Setup::nodes(3) }.prepare();
+    let pipe = job.path("pipe");
+    mkfifoat(CWD, &pipe, Mode::RWXU).unwrap();
+    std::thread::spawn(|| fs::write(pipe, SAMPLE.text(STREAM)));
+    let start = |job: &mut Job| {
+        job.setup.args.push("pipe");
+        job.start_node(0);
+        job.setup.args.pop();
+        (1..3).for_each(|node| job.start_node(node));
+    };
+    start(&mut job);
+    job.await_first_team();
+    job.run_until(job.all(), Spot::SCATTER);
+    job.kill(job.all());
+    job.wipe(0);
+
+    let _silent_writer = File::options().read(true).write(true).open(job.path("pipe")).unwrap();
+    start(&mut job);
+    job.await_status("it compares", |it| it.nodes.iter().all(|node| node.phase == Some(Phase::INGEST)));
+    job.kill([0]);
+    job.await_role(0, Role::Absent);
+    job.kill([2]);
+    job.setup.args.push("--gone=0");
+    job.start_node(2);
     job.succeeds();
 }
 
@@ -141,10 +170,10 @@ fn a_command_that_names_fewer_files_is_refused() {
 #[test]
 fn reading_past_the_saved_batches_of_a_compressed_file_counts_as_progress() {
     let mut job = Setup::nodes(1).without_stream().prepare();
-    let mut compressed = GzEncoder::new(File::create(job.path(FILE)).unwrap(), Compression::fast());
+    let mut compressed = GzEncoder::new(File::create(job.path(FILE)).unwrap(), Compression::new(2));
     compressed.write_all(SAMPLE.text(FILE)).and_then(|()| compressed.finish()).unwrap();
     let segments = |job: &Job| {
-        let names = fs::read_dir(job.path("state/node-0")).unwrap().map(|entry| entry.unwrap().file_name());
+        let names = fs::read_dir(job.disk(0)).unwrap().map(|entry| entry.unwrap().file_name());
         names.filter(|name| name.to_string_lossy().starts_with("batches-")).count()
     };
     job.start_all();
@@ -176,7 +205,8 @@ fn phases_after_a_requeue(spot: Spot, returning: std::ops::Range<usize>) -> (Vec
 fn a_requeued_job_does_not_repeat_the_rounds_that_it_had_finished() {
     for returning in [0..3, 1..3] {
         let (ks, phases) = phases_after_a_requeue(Spot::LATER_CLEAN, returning);
-        assert!(phases.iter().all(|(k, _)| *k != ks[0]) && phases.contains(&(ks[1], "count".into())), "{phases:?}");
+        assert!(phases.iter().all(|(k, _)| *k != ks[0]) && phases.contains(&(ks[1], "clean".into())), "{phases:?}");
+        assert!(phases.contains(&(ks[2], "count".into())), "{phases:?}");
     }
 }
 
@@ -188,8 +218,21 @@ fn a_job_that_is_requeued_while_publishing_only_publishes() {
     }
 }
 
+#[test]
+fn a_host_that_is_lost_in_cleaning_repeats_neither_counting_nor_joining() {
+    let mut job = Setup::nodes(3).without_stream().start();
+    job.run_until([2], Spot::AMID_PASSES);
+    job.destroy(2);
+    job.survives_losing(&[2]);
+    let entered = |phase| {
+        let is_it = |event: &Event| matches!(event, Event::Entered(at) if at.phase == phase && at.round == 0);
+        job.events().iter().filter(|(node, event)| *node == 0 && is_it(event)).count()
+    };
+    assert_eq!([Phase::COUNT, Phase::JOIN, Phase::CLEAN].map(entered), [1, 1, 2]);
+}
+
 fn checkpoint_files(job: &Job, node: usize) -> Vec<std::path::PathBuf> {
-    let entries = fs::read_dir(job.path(&format!("state/node-{node}"))).unwrap().map(|entry| entry.unwrap());
+    let entries = fs::read_dir(job.disk(node)).unwrap().map(|entry| entry.unwrap());
     entries.filter(|entry| entry.file_name().to_string_lossy().starts_with("checkpoint-")).map(|it| it.path()).collect()
 }
 
@@ -218,17 +261,35 @@ fn superseded_checkpoints_are_deleted_and_a_damaged_one_is_computed_again() {
 /// The parts of a checkpoint have checksums of their own, but those are taken only as the parts are written.
 #[test]
 fn a_graph_that_was_damaged_before_it_was_saved_is_built_again() {
+    is_built_again(interrupted(Spot::PUBLISH), |body| {
+        // A part of the graph ends in two bytes beyond its words, and a list of kept unitigs in one.
+        if body.len() % 8 == 2 && body.len() > 2 {
+            // This is one base of the part's first unitig, beyond its first k-mer.
+            body[8 + 40] ^= 1;
+        }
+    });
+}
+
+/// The last word of a part begins with a base of its last unitig.
+#[test]
+fn unitigs_that_were_damaged_before_they_were_saved_are_built_again() {
+    let mut job = Setup::nodes(3).without_stream().start();
+    job.run_until([2], Spot::AMID_PASSES);
+    job.kill(job.all());
+    is_built_again(job, |body| body[body.len() - 8] ^= 1);
+}
+
+/// Damages each saved part of a killed job in a way that its own checksum does not show.
+fn is_built_again(mut job: Job, damage: fn(&mut [u8])) {
     const HEADER_BYTES: usize = 32;
-    let mut job = interrupted(Spot::PUBLISH);
     for path in job.all().flat_map(|node| checkpoint_files(&job, node)) {
         let mut bytes = fs::read(&path).unwrap();
         let mut rest = &mut bytes[..];
         while let Some(header) = rest.split_off_mut(..HEADER_BYTES) {
             let header: &mut [[u8; 8]] = header.as_chunks_mut().0;
             let body = rest.split_off_mut(..u64::from_le_bytes(header[1]) as usize).unwrap();
-            if u64::from_le_bytes(header[0]) != u64::MAX && !body.is_empty() {
-                // This is one base of the part's first unitig, beyond its first k-mer.
-                body[8 + 40] ^= 1;
+            if u64::from_le_bytes(header[0]) != u64::MAX {
+                damage(body);
                 header[2] = xxh3_64(body).to_le_bytes();
                 header[3] = xxh3_64(header[..3].as_flattened()).to_le_bytes();
             }

@@ -82,6 +82,7 @@ fn every_batch_is_in_two_racks_whether_read_streamed_or_restored() {
         assert_in_two_racks(&job);
         job.destroy(4);
         job.run_until([0], Spot::JOIN.after_epoch(epoch));
+        job.await_status("the copies are restored", |status| status.epoch > epoch && status.saved);
         assert_in_two_racks(&job);
         job.release_all();
         job.survives_losing(&[4]);

@@ -51,7 +51,7 @@ fn a_paused_job_waits_for_a_node_that_checks_its_batches() {
 fn nodes_whose_checks_of_their_batches_hang_give_up() {
     let mut job = interrupted(&[0, 1, 2], DiskFault::ReadsHang);
     job.start_all();
-    job.gives_up_saying(&["no progress for 10s", "state/node-", "--pause-limit"]);
+    job.gives_up_saying(&["no progress for 10s", "/node-", "--pause-limit"]);
 }
 
 /// A team that shows no progress for 20 s is given up.

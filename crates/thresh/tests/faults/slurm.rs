@@ -27,6 +27,113 @@ fn jobs_under_slurm() {
     a_job_that_loses_its_first_three_hosts_is_requeued(&Slurm::start());
 }
 
+#[test]
+#[ignore = "needs the Debian packages slurmctld, slurmd and slurm-client; .ci/run runs it"]
+fn slurm_as_people_use_it() {
+    let slurm = Slurm::start();
+    slurm.run("thresh simulate -o reads --genome-size 30k; cat reads/*.fq | split --lines=12000 -d - part");
+    slurm.run(&format!("thresh reference -o reference {ASSEMBLY} part00 part01"));
+    only_a_command_that_is_typed_into_a_terminal_runs_alone(&slurm);
+    a_batch_job_does_not_take_itself_for_the_step_that_has_submitted_it(&slurm);
+    a_job_has_its_own_memory_and_not_that_of_the_job_that_has_submitted_it(&slurm);
+    variables_that_end_a_step_draw_the_warning(&slurm);
+    the_example_resumes_a_job_that_has_lost_most_of_its_tasks(&slurm);
+    the_example_tries_three_times_unless_the_command_is_at_fault(&slurm);
+    the_example_goes_on_with_the_hosts_that_are_left(&slurm);
+}
+
+/// The command that assembles into `out`, and logs beside that.
+fn assemble(out: &str) -> String {
+    format!("thresh assemble --pause-limit 30 -o {out} {ASSEMBLY} part00 part01 2>> {out}.log")
+}
+
+#[track_caller]
+fn assert_assembled(slurm: &Slurm, out: &str, words: &str) {
+    assert!(slurm.log(out).contains(words), "{out}.log lacks {words:?}");
+    slurm.run(&format!("cmp {out}/contigs.fa reference/contigs.fa"));
+}
+
+fn only_a_command_that_is_typed_into_a_terminal_runs_alone(slurm: &Slurm) {
+    let in_terminal = |command: &str, typed: &str| {
+        slurm.run(&format!("echo '{typed}' | script -qec 'srun -N 1 -n 3 --mem=1G --pty {command}' /dev/null"));
+    };
+    in_terminal("bash --norc", &format!("{}; srun --overlap {}; exit", assemble("typed"), assemble("nested")));
+    assert_assembled(slurm, "typed", "all in this command");
+    assert_assembled(slurm, "nested", "nodes: 3, one in this command");
+    std::fs::write(slurm.path("by-all"), format!("{}; sleep 1", assemble("by-all-tasks"))).unwrap();
+    in_terminal("bash by-all", "");
+    assert_assembled(slurm, "by-all-tasks", "nodes: 3, one in this command");
+}
+
+/// Both have one task on each of two hosts, so that their variables agree.
+fn a_batch_job_does_not_take_itself_for_the_step_that_has_submitted_it(slurm: &Slurm) {
+    std::fs::write(slurm.path("inner"), format!("#!/bin/sh\n{}\nsrun {}", assemble("alone"), assemble("both")))
+        .unwrap();
+    slurm.run("srun -N 2 --mem=100M sh -c '[ $SLURM_PROCID = 1 ] || sbatch -W -Q -N 2 --mem=1G -o /dev/null inner'");
+    assert_assembled(slurm, "alone", "all in this command");
+    assert_assembled(slurm, "both", "nodes: 2, one in this command");
+}
+
+fn a_job_has_its_own_memory_and_not_that_of_the_job_that_has_submitted_it(slurm: &Slurm) {
+    for (out, outer, inner) in [("a", "--mem=100M", "--mem-per-cpu=500M"), ("b", "--mem-per-cpu=100M", "--mem=1000M")] {
+        std::fs::write(slurm.path("inner"), format!("#!/bin/sh\n{}", assemble(out))).unwrap();
+        slurm.run(&format!("sbatch -W -Q {outer} -o /dev/null --wrap 'sbatch -W -Q -c 2 {inner} -o /dev/null inner'"));
+        assert_assembled(slurm, out, "memory: 900M");
+    }
+    let job = Job::submit_example(slurm, "inherited", "SLURM_MEM_PER_CPU=100", "part00 part01");
+    job.succeeds();
+    assert_assembled(slurm, "inherited", "memory: 450M");
+}
+
+fn variables_that_end_a_step_draw_the_warning(slurm: &Slurm) {
+    slurm.run(&format!("SLURM_KILL_BAD_EXIT=1 SLURM_WAIT=500 srun -k -N 2 --mem=1G {}", assemble("fatal")));
+    assert_assembled(slurm, "fatal", "give srun --kill-on-bad-exit=0 --wait=0\n");
+}
+
+fn the_example_resumes_a_job_that_has_lost_most_of_its_tasks(slurm: &Slurm) {
+    let args = "--job-name again --pause-limit 10 --stream early --stream late";
+    let job = Job::start_example(slurm, "again", "", args);
+    job.submit("early part00");
+    slurm.run("kill -KILL $(find scratch -name pid -exec awk 1 {} + | tail -n 5)");
+    slurm.await_output("cat again.log", |log| log.contains("attempt 2 of 3"));
+    job.await_members(6);
+    job.submit("late part01");
+    job.succeeds();
+}
+
+/// Submits the example with a `thresh` that runs these shell commands before each task of `assemble`.
+fn submit_with_prelude<'a>(slurm: &'a Slurm, out: &'a str, prelude: &str) -> Job<'a> {
+    let script = format!(
+        "#!/bin/bash\n[ $1 != assemble ] || {{ {prelude}; }}\nexec {} \"$@\"\n",
+        slurm.run("command -v thresh")
+    );
+    std::fs::write(slurm.path("prelude"), script).unwrap();
+    slurm.run("install -D prelude bin/thresh");
+    Job::submit_example(slurm, out, "PATH=$PWD/bin:$PATH", "part00 part01")
+}
+
+fn the_example_tries_three_times_unless_the_command_is_at_fault(slurm: &Slurm) {
+    for (code, steps) in [(75, "3"), (1, "1")] {
+        let job = submit_with_prelude(slurm, "failed", &format!("echo $SLURM_STEP_ID >> steps-{code}; exit {code}"));
+        slurm.await_output(&format!("squeue -h -j {}", job.id), str::is_empty);
+        assert!(slurm.run(&format!("scontrol show job {}", job.id)).contains(&format!(" ExitCode={code}:0")));
+        assert_eq!(slurm.run(&format!("sort -u steps-{code} | wc -l")), steps);
+    }
+}
+
+/// This leaves a host down.
+fn the_example_goes_on_with_the_hosts_that_are_left(slurm: &Slurm) {
+    let job = submit_with_prelude(
+        slurm,
+        "shrunk",
+        "((SLURM_STEP_NUM_TASKS == 4)) || { touch running; until [ -e lost ]; do sleep 0.1; done; exit 75; }",
+    );
+    slurm.await_output("ls", |names| names.contains("running"));
+    let node = slurm.run(&format!("scontrol show hostnames $(squeue -h -j {} -o %N) | tail -n 1", job.id));
+    slurm.run(&format!("scontrol update NodeName={node} State=DOWN Reason=test; touch lost"));
+    job.succeeds();
+}
+
 fn a_job_that_is_requeued_on_shifted_hosts_keeps_its_closed_stream(slurm: &Slurm) {
     let job = Job::start_example(slurm, "shifted", "", "--job-name shifted --stream early --stream late");
     job.submit("early part00");
@@ -48,7 +155,7 @@ fn a_stream_is_vouched_for_though_sbatch_exports_only_a_list(slurm: &Slurm) {
 fn a_job_outlives_a_task_and_then_a_node(slurm: &Slurm) {
     let job = Job::start_example(slurm, "killed", "THRESH_LOG=debug", "part00 --stream late");
     job.submit("late --no-close part01");
-    slurm.run("kill -KILL $(cat scratch/*/thresh-*/node-0/pid)");
+    slurm.run("kill -KILL $(cat scratch/*/thresh-*/job-*/node-0/pid)");
     job.await_members(5);
     let node = slurm.run(&format!("scontrol show hostnames $(squeue -h -j {} -o %N) | tail -n 1", job.id));
     slurm.run(&format!("scontrol update NodeName={node} State=DOWN Reason=test"));
@@ -65,7 +172,7 @@ fn a_job_outlives_a_task_and_then_a_node(slurm: &Slurm) {
 
 fn a_requeued_job_reads_its_files_again_if_the_scratch_is_wiped(slurm: &Slurm) {
     for (out, wipe) in
-        [("all-wiped", "rm -r scratch/*/thresh-*"), ("most-wiped", "rm -r scratch/*/thresh-*/node-[0-3]")]
+        [("all-wiped", "rm -r scratch/*/thresh-*"), ("most-wiped", "rm -r scratch/*/thresh-*/job-*/node-[0-3]")]
     {
         let job = Job::start_example(slurm, out, "", "part00 --stream late");
         job.submit("late --no-close part01");
@@ -186,11 +293,16 @@ struct Job<'a> {
 }
 
 impl<'a> Job<'a> {
-    /// Submits the script that is shipped, as six tasks on three nodes, and waits for them all to join.
-    fn start_example(slurm: &'a Slurm, out: &'a str, environment: &str, args: &str) -> Self {
+    /// Submits the script that is shipped, as six tasks on three nodes.
+    fn submit_example(slurm: &'a Slurm, out: &'a str, environment: &str, args: &str) -> Self {
         let sbatch = "sbatch --parsable --nodes=3 --ntasks-per-node=2 --cpus-per-task=2 --mem=1000M";
         let script = format!("'{EXAMPLE}' {out} {args} {ASSEMBLY} --batch-size 64K");
-        let job = Self { slurm, out, id: slurm.run(&format!("{environment} {sbatch} --output={out}.log {script}")) };
+        Self { slurm, out, id: slurm.run(&format!("{environment} {sbatch} --output={out}.log {script}")) }
+    }
+
+    /// The same, and waits for them all to join.
+    fn start_example(slurm: &'a Slurm, out: &'a str, environment: &str, args: &str) -> Self {
+        let job = Self::submit_example(slurm, out, environment, args);
         job.await_members(6);
         job
     }

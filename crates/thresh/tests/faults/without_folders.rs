@@ -333,7 +333,7 @@ fn a_full_disk_keeps_the_batches_that_could_not_be_read_at_the_start() {
 #[test]
 fn a_folder_whose_batches_could_not_be_read_at_the_start_is_set_aside() {
     let mut job = succeed_without_reading(DiskFault::BatchesFail);
-    assert!(job.node(2).output().contains("has been moved to") && job.path(&job.state_dir(2)).exists());
+    assert!(job.node(2).output().contains("is kept, since") && job.path(&job.state_dir(2)).exists());
 }
 
 #[test]
@@ -393,5 +393,5 @@ fn a_folder_of_another_rank_that_the_job_has_not_read_is_set_aside() {
     [0, 1].into_iter().for_each(|node| job.start_node(node));
     job.half_saved().finish();
     job.succeeds();
-    assert!(job.node(0).output().contains("has been moved to") && job.path(&job.state_dir(0)).exists());
+    assert!(job.node(0).output().contains("is kept, since") && job.path(&job.state_dir(0)).exists());
 }

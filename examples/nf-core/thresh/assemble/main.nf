@@ -33,6 +33,7 @@ process THRESH_ASSEMBLE {
     """
     thresh assemble \\
         ${args} \\
+        --job-name ${prefix} \\
         --threads ${task.cpus} \\
         ${memory} \\
         -o out/${prefix} \\

@@ -31,7 +31,12 @@ pub(super) fn check_newcomer(
     let is_over = is_for_next_run || adoption.is_finished(roster.manifest().job);
     // A host that was given up may wake. It would push out the process that has replaced it, and be pushed out in turn.
     let replacement = roster.replacement_of(node, incarnation, report);
-    if report.job.is_none() && is_over || replacement.is_some_and(|it| roster.knows(node, it) || roster.stays(node)) {
+    // So would two hosts that are both running with one rank.
+    let is_taken = roster.followers.get(&node).is_some_and(|it| it.address != heartbeat.address);
+    if report.job.is_none() && is_over
+        || is_taken
+        || replacement.is_some_and(|it| roster.knows(node, it) || roster.stays(node))
+    {
         return Err(Rejection::Early);
     }
     Ok(())

@@ -116,6 +116,11 @@ impl Adoption {
             && !self.is_last_team_here(roster)
     }
 
+    /// Nodes that come together should cost a running team only one epoch.
+    pub fn are_more_arriving(&self, roster: &Roster) -> bool {
+        roster.followers.len() < roster.nodes() && roster.now < self.last_arrival + GATHERING / 5
+    }
+
     /// Whether this node, and all but at most one of its last team, are here and still run their job, and no other
     /// process has come. Then only the leader has changed, as after an election, however small the team has become.
     fn is_last_team_here(&self, roster: &Roster) -> bool {
@@ -149,6 +154,7 @@ impl Adoption {
                 Err(format!("the nodes' state folders belong to two different jobs; {remedy}"))
             }
             [.., first] if is_superseded(roster, first) => new_job(roster).map(Command::Adopt),
+            [.., first] if is_resized(roster, first) => resize(roster, first),
             [.., first] => {
                 // A new command must not succeed with the old reads of a node that is only late.
                 let is_any_new = roster.followers.values().any(|it| it.report.epoch == 0);
@@ -233,6 +239,33 @@ fn is_being_resumed(roster: &Roster) -> bool {
     2 * new > roster.followers.len()
 }
 
+/// Whether a job of `--peers` is being resumed with another number of them.
+fn is_resized(roster: &Roster, manifest: &JobManifest) -> bool {
+    roster.config.spec.own_inputs
+        && manifest.view.epoch > 0
+        && manifest.arguments.naming_nodes != roster.nodes()
+        && is_being_resumed(roster)
+}
+
+/// Such a job goes on if they name its inputs between them, and no others. If not, they mean a new job.
+fn resize(roster: &Roster, manifest: &JobManifest) -> Result<Command, String> {
+    let (named, mut resized) = (job_of_commands(roster, manifest.job)?.arguments, manifest.clone());
+    if named.namers.keys().eq(manifest.arguments.namers.keys()) {
+        succession::await_absent(roster, manifest)?;
+        let arguments = Arc::make_mut(&mut resized.arguments);
+        (arguments.naming_nodes, arguments.namers) = (named.naming_nodes, named.namers.clone());
+        resumption(roster, &resized)
+    } else if manifest.has_stream() {
+        Ok(Command::End(Outcome::Refused(format!(
+            "the job may have saved the reads of a stream, and had {} peers, which named other inputs than these do; give \
+             those, or remove the state folder on every host to start afresh",
+            manifest.arguments.naming_nodes
+        ))))
+    } else {
+        new_job(roster).map(Command::Adopt)
+    }
+}
+
 /// The manifest with the files that the new commands have mended.
 fn mended(roster: &Roster, manifest: &JobManifest) -> JobManifest {
     let mut mended = manifest.clone();
@@ -308,6 +341,13 @@ fn resumption(roster: &Roster, manifest: &JobManifest) -> Result<Command, String
     }
 }
 
+/// Ends the wait for a pipe whose reader is said to be gone.
+pub(super) fn forsaken_pipe(roster: &Roster) -> Option<Command> {
+    let is_gone = |node| !roster.followers.contains_key(node) && !succession::unaccounted_for(roster).contains(node);
+    let (&id, _) = roster.manifest().arguments.awaited_pipes.iter().find(|(_, reader)| is_gone(reader))?;
+    Some(Command::Close(id, roster.manifest().source(id)?.closed?))
+}
+
 /// The manifest with the inputs that the new commands have yet to compare with their saved reads.
 fn with_doubts(roster: &Roster, manifest: &JobManifest) -> JobManifest {
     let mut resumed = manifest.clone();
@@ -347,6 +387,23 @@ fn has_touched_file(roster: &Roster, manifest: &JobManifest) -> bool {
 }
 
 fn new_job(roster: &Roster) -> Result<JobManifest, String> {
+    job_of_commands(roster, hash_of(&roster.config.incarnation).max(1))
+}
+
+/// The inputs that nodes which are said to be gone are taken to have named. That takes the same files on all of the others.
+fn shared_files(roster: &Roster) -> Option<&Vec<Arc<Declared>>> {
+    let ids = |inputs: &[Arc<Declared>]| BTreeSet::from_iter(inputs.iter().map(|input| input.id(0)));
+    let first = &roster.followers.values().next()?.hello.inputs;
+    let are_shared = succession::unaccounted_for(roster).is_empty()
+        && roster.followers.len() > 1
+        && !first.is_empty()
+        && first.iter().all(|input| input.kind != SourceKind::Stream)
+        && roster.followers.values().all(|it| ids(&it.hello.inputs) == ids(first));
+    are_shared.then_some(first)
+}
+
+/// The job with this id that has all that the nodes name.
+fn job_of_commands(roster: &Roster, job: u64) -> Result<JobManifest, String> {
     let spec = &roster.config.spec;
     let is_usable = |it: &Follower| it.report.job.is_none() && it.absent_file().is_none();
     let present = || roster.followers.iter().filter(|(_, it)| is_usable(it));
@@ -356,18 +413,22 @@ fn new_job(roster: &Roster) -> Result<JobManifest, String> {
 
     let missing = (0..roster.nodes()).filter(|&node| !is_here(node));
     let missing = list_numbers(missing.map(|node| node as u64));
-    if present().count() < if spec.own_inputs { roster.nodes() } else { spec.copies() } {
-        Err(format!("nodes {missing} have not joined and named their inputs; start them"))
+    let of_gone = (spec.own_inputs && roster.followers.len() < roster.nodes()).then(|| shared_files(roster)).flatten();
+    let naming_nodes = if of_gone.is_some() { roster.followers.len() } else { roster.nodes() };
+    if present().count() < if spec.own_inputs { naming_nodes } else { spec.copies() } {
+        let other_way =
+            if spec.own_inputs { ", or if all nodes name the same files, start the others with --gone" } else { "" };
+        Err(format!("nodes {missing} have not joined and named their inputs; start them{other_way}"))
     } else if !succession::may_begin(roster, is_here) {
         Err(format!("nodes {missing} have not joined, and a job needs most nodes to begin; start them"))
     } else {
         if has_stream {
             succession::await_absent(roster, &JobManifest::default())?;
         }
-        let job = hash_of(&roster.config.incarnation).max(1);
-        let inputs = named().map(|(&node, it)| {
-            (roster.naming_node(node), it.hello.inputs.iter().map(|input| roster.inputs.as_first_named(input)))
-        });
+        let mut inputs = BTreeMap::from_iter(named().map(|(&node, it)| (roster.naming_node(node), &it.hello.inputs)));
+        inputs.extend(roster.unheard_nodes().into_iter().filter_map(|node| Some((node, of_gone?))));
+        let inputs =
+            inputs.into_iter().map(|(node, all)| (node, all.iter().map(|it| roster.inputs.as_first_named(it))));
         let new = JobManifest::new(job, inputs);
         // Its first team would have to wait for the same nodes, and one of those may bring the job that has published.
         if spec.serve {

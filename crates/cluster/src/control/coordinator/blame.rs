@@ -123,7 +123,9 @@ pub(super) fn blame(roster: &Roster, slow_links: &mut SlowLinks, passed: f32) ->
             blame.lost.extend((lost > 0.0).then_some((cause, lost)));
         }
         // Nor does a lossy host move four times as much as the others, as one does that gets all of a client's batches.
-        let beyond_doubt = hard_work.max(excuse(host.speed / (8.0 * usual_traffic)));
+        // While reads are saved it moves no more than the others at all, but a host with busy partners does.
+        let lead = if report.phase == Phase::INGEST { 1.5 } else { 4.0 };
+        let beyond_doubt = hard_work.max(excuse(host.speed / (2.0 * lead * usual_traffic)));
         blame.excused_links = (slow * others_waiting - (others_waiting - left)).max(0.0) * (1.0 - beyond_doubt);
         most_excused = most_excused.max(blame.waited.min(others_waiting) - (others_waiting - left));
         blames.insert(node, blame);

@@ -22,7 +22,7 @@ use thresh_report::Fault;
 use super::events::{Effect, Order};
 use super::quarantine::Quarantine;
 use super::roster::Roster;
-use crate::protocol::job_state::{Outcome, Stop};
+use crate::protocol::job_state::{Outcome, STOPPED, Stop};
 use crate::protocol::messages::{LATELY, Reach, Report, Saved, State};
 use crate::protocol::status::Pause;
 use crate::source::list_numbers;
@@ -101,16 +101,19 @@ impl Deadline {
         }
     }
 
-    /// Notes what keeps the job from going on, if anything does. It gives a warning if that is a new pause.
+    /// Notes what keeps the job from going on, if anything does. It gives a warning of at most three lines if that is a new pause.
     pub fn note_trouble(&mut self, roster: &Roster, pause: Option<String>, faults: &[Fault]) -> Option<String> {
         if pause.is_some() || !faults.is_empty() {
             self.troubled_since.get_or_insert(roster.now);
         }
-        if let Some(reason) = &pause {
-            self.latest_pause = Some((reason.clone(), roster.now));
-        }
-        let is_new = std::mem::replace(&mut self.pause, pause) != self.pause;
-        self.pause(roster).filter(|_| is_new).map(|it| format!("paused for up to {} s: {}", it.seconds_left, it.reason))
+        let is_new = pause.as_ref().is_some_and(|reason| {
+            let last = self.latest_pause.replace((reason.clone(), roster.now));
+            last.is_none_or(|(last, held)| last != *reason || Some(held) < self.troubled_since)
+        });
+        self.pause = pause;
+        let warn =
+            |it: Pause| format!("paused for up to {} s: {}", it.seconds_left, it.reason.replacen("; ", ";\n    ", 2));
+        self.pause(roster).filter(|_| is_new).map(warn)
     }
 
     /// Doubles a limit for each time that the team has changed in vain.
@@ -217,9 +220,19 @@ impl Deadline {
         });
         // It is no use to try again with a file that has changed, unless the job may take it for mended.
         let is_final = roster.reports().any(|(_, it)| it.has_met_damage) && !roster.manifest().has_stream();
-        let end = if is_final { Outcome::Refused } else { Outcome::Failed };
+        // Nor is it to wait again for peers that have seen the job through, and are now refused for the sake of its result.
+        let has_published = roster.followers.values().any(|it| it.hello.has_published);
+        let is_over = has_published && roster.config.spec.own_inputs && roster.manifest().job == 0;
+        let end = |reason| match is_over {
+            true => Outcome::Refused(format!(
+                "OUT holds a finished result, which `thresh check` can confirm, and the nodes that have seen its job end do \
+                 not start again; if that is so, remove the state folder on every host. If not, {reason}"
+            )),
+            false if is_final => Outcome::Refused(reason),
+            false => Outcome::Failed(reason),
+        };
         let is_stopped = roster.state.stop == Some(Stop::WithoutContigs);
-        let stopped = is_stopped.then(|| Outcome::Refused("stopped by a client".to_owned()));
+        let stopped = is_stopped.then(|| Outcome::Refused(STOPPED.to_owned()));
         reached.or(stopped).or_else(|| self.failure.clone()).or_else(|| self.exhaustion(roster, latest_fault).map(end))
     }
 

@@ -27,6 +27,8 @@ use crate::source::list_numbers;
 const SETTLING: Duration = Duration::from_millis(300);
 /// The time-out of a link grows to at most this many times its least value.
 const MOST_SLOWDOWN: u32 = 4;
+/// A suspect's links to one member in each of this many parts of the team are checked.
+const PARTS_CHECKED: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Links {
@@ -90,6 +92,13 @@ impl Links {
 
     pub fn watch(&mut self, roster: &Roster, liveness: &Liveness, quarantine: &Quarantine) -> Vec<Order> {
         let (now, limit) = (roster.now, liveness.check_limit());
+        // The links of a member that keeps falling silent would be checked anew for ever.
+        let lately = self.complained.unwrap_or(now).saturating_sub(roster.manifest().view.link_timeout);
+        let is_flapping =
+            |node| liveness.alone_keeps_returning_since(node, lately) && self.can_do_without(roster, &[node]);
+        if let Some(&node) = self.accused.iter().find(|&&it| roster.is_whole() && is_flapping(it)) {
+            return vec![Order::Evict(node, "it keeps falling silent".to_owned(), None)];
+        }
         let are_members = |(a, b): &Link| roster.members.contains(a) && roster.members.contains(b);
         let in_team = BTreeSet::from_iter(self.broken.iter().copied().filter(are_members));
         // A heartbeat that comes just after a complaint proves little, since its sender may have died meanwhile.
@@ -109,7 +118,7 @@ impl Links {
             }
             // A node that was out of reach of all may be back by the time that it is heard, so its links are checked anew.
             (Some(since), (ordered, answered)) if ordered <= since || answered.is_some() && was_end_away(ordered) => {
-                in_team.into_iter().chain(accusations(roster)).collect()
+                in_team.into_iter().chain(accusations(roster)).chain(links_of_suspects(roster)).collect()
             }
             (Some(_), (_, Some(answered))) if are_ends_alive(answered) => {
                 return self.judge(roster, quarantine, in_team);
@@ -156,8 +165,9 @@ impl Links {
         };
         let reporter = own.iter().map(|it| &it.0).chain(&roster.members).find(|&&it| roster.complaint_of(it).is_some());
         let rebuild = reporter.map(|&node| Order::Rebuild(format!("node {node} reports: {}", cause_of(node))));
-        let fewest = vertex_cover(guilty.clone(), |node| !view.suppliers.contains(&node), preference);
-        let other_ends = vertex_cover(guilty, |node| !fewest.contains(&node), preference);
+        let fewest =
+            vertex_cover(guilty.clone(), |it| roster.host_of(it), |node| !view.suppliers.contains(&node), preference);
+        let other_ends = vertex_cover(guilty, |it| roster.host_of(it), |node| !fewest.contains(&node), preference);
         let cover = [&fewest, &other_ends].into_iter().find(|it| self.can_do_without(roster, it)).unwrap_or(&fewest);
         cover.iter().copied().map(evict).chain(rebuild).collect()
     }
@@ -181,18 +191,37 @@ fn accusations(roster: &Roster) -> impl Iterator<Item = Link> {
     })
 }
 
-/// Greedily chooses few nodes that include an end of every link: first those that can be spared, then those with the
-/// most links, and then by preference.
-fn vertex_cover<P: Ord>(
+/// Some links of every member of a host that has several, and has been complained of. Complaints seldom name all of its
+/// nodes, and those may all complain of one sound node.
+fn links_of_suspects(roster: &Roster) -> Vec<Link> {
+    let (members, is_far) = (Vec::from_iter(&roster.members), |&(a, b): &Link| roster.host_of(a) != roster.host_of(b));
+    let ends = accusations(roster).filter(is_far).flat_map(|(a, b)| [a, b]);
+    let mut places = BTreeMap::from_iter(ends.map(|end| (roster.host_of(end), Vec::new())));
+    (0..members.len()).for_each(|at| _ = places.entry(roster.host_of(*members[at])).and_modify(|it| it.push(at)));
+    let link_of = |at: usize, part: usize| {
+        link(*members[at], *members[(at + part * members.len() / PARTS_CHECKED) % members.len()])
+    };
+    let suspects = places.into_values().filter(|it| it.len() > 1).flatten();
+    suspects.flat_map(|at| (1..PARTS_CHECKED).map(move |part| link_of(at, part))).filter(is_far).collect()
+}
+
+/// Greedily chooses few nodes that include an end of every link: first those that can be spared, then those whose host has
+/// links to the most hosts, then those with the most links, and then by preference.
+fn vertex_cover<H: Ord, P: Ord>(
     mut links: BTreeSet<Link>,
+    host_of: impl Fn(usize) -> H,
     can_spare: impl Fn(usize) -> bool,
     preference: impl Fn(usize) -> P,
 ) -> Vec<usize> {
     let mut cover = Vec::new();
     loop {
-        let mut degrees = BTreeMap::<usize, usize>::new();
-        links.iter().flat_map(|&(a, b)| [a, b]).for_each(|node| *degrees.entry(node).or_default() += 1);
-        let worst = degrees.into_iter().max_by_key(|&(node, degree)| (can_spare(node), degree, preference(node)));
+        let (mut degrees, mut hosts) = (BTreeMap::<usize, usize>::new(), BTreeMap::<_, BTreeSet<_>>::new());
+        for (node, other) in links.iter().flat_map(|&(a, b)| [(a, b), (b, a)]) {
+            *degrees.entry(node).or_default() += 1;
+            hosts.entry(host_of(node)).or_default().insert(host_of(other));
+        }
+        let rank = |&(node, degree): &_| (can_spare(node), hosts[&host_of(node)].len(), degree, preference(node));
+        let worst = degrees.into_iter().max_by_key(rank);
         let Some((node, _)) = worst else { return cover };
         links.retain(|&(a, b)| a != node && b != node);
         cover.push(node);
@@ -206,7 +235,7 @@ mod tests {
     #[test]
     fn a_node_that_is_cut_off_from_several_is_left_out_alone_unless_it_is_needed() {
         let links = BTreeSet::from([(1, 3), (2, 3), (3, 4)]);
-        assert_eq!(vertex_cover(links.clone(), |_| true, |node| node != 3), [3]);
-        assert_eq!(vertex_cover(links, |node| node != 3, |_| ()), [4, 2, 1]);
+        assert_eq!(vertex_cover(links.clone(), |it| it, |_| true, |node| node != 3), [3]);
+        assert_eq!(vertex_cover(links, |it| it, |node| node != 3, |_| ()), [4, 2, 1]);
     }
 }

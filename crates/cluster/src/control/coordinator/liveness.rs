@@ -16,8 +16,8 @@ const TIMEOUTS_IN_DOUBT: u32 = 4;
 
 pub(super) struct Liveness {
     heard: BTreeMap<usize, Duration>,
-    /// When each node was last heard after a silence of over [`Liveness::check_limit`].
-    returned: BTreeMap<usize, Duration>,
+    /// When each node was last heard after a silence of over [`Liveness::check_limit`], and the time before that.
+    returned: BTreeMap<usize, [Duration; 2]>,
     least_timeout: Duration,
     worst_gap: Duration,
     ticked: Duration,
@@ -61,7 +61,8 @@ impl Liveness {
                 tracing::debug!("node {node} is heard again after {:.1?}", now - before);
             }
             if now.saturating_sub(before) > self.check_limit() {
-                self.returned.insert(node, now);
+                let returned = self.returned.entry(node).or_default();
+                *returned = [now, returned[0]];
             }
             // One node that was stopped for an hour says little about the others.
             self.worst_gap = self.worst_gap.max(now.saturating_sub(before).min(self.timeout() / 2));
@@ -77,7 +78,16 @@ impl Liveness {
     }
 
     pub fn has_returned_since(&self, node: usize, since: Duration) -> bool {
-        self.returned.get(&node).is_some_and(|&returned| returned > since)
+        self.returned.get(&node).is_some_and(|returned| returned[0] > since)
+    }
+
+    /// Whether a node has returned twice, and no other has at all.
+    pub fn alone_keeps_returning_since(&self, node: usize, since: Duration) -> bool {
+        self.returned.contains_key(&node)
+            && self
+                .returned
+                .iter()
+                .all(|(&other, times)| if other == node { times[1] > since } else { times[0] <= since })
     }
 
     /// A leader that has not run for so long shows that others may not either.

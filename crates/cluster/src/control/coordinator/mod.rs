@@ -137,7 +137,7 @@ impl Coordinator {
             self.liveness.expect(node, now);
             // A thin link falls silent when it is used, and drains when it is not. The team gets time to work without it.
             if heartbeat.report.epoch > 0 && self.roster.has_relapsed(node) {
-                self.quarantine.begin(now, node, String::new(), None);
+                self.quarantine.begin((now, now), node, String::new(), None);
             }
         } else if let Some(hello) = heartbeat.hello.take() {
             self.roster.followers.entry(node).and_modify(|it| it.hello.past = hello.past);
@@ -162,6 +162,13 @@ impl Coordinator {
             let has_changed = before.state != latest.state;
             if let Some(State::CannotCopy(why)) = self.roster.report_of(node).map(|it| &it.state) {
                 self.roster.break_down(format!("no further copies of the results can be made: {why}"));
+            }
+            match self.roster.report_of(node).filter(|it| it.is_leaving) {
+                Some(_) if !self.roster.manifest().view.suppliers.contains(&node) => {
+                    self.roster.break_down(format!("node {node} has been asked to leave"))
+                }
+                Some(it) if it.has_handed_over => self.roster.leave_out(node, "it has left"),
+                _ => {}
             }
             if has_changed || is_new && self.roster.followers.len() == self.roster.nodes() {
                 self.decide();
@@ -218,7 +225,7 @@ impl Coordinator {
                         self.deadline.note_finding();
                     }
                     self.roster.leave_out(node, &why);
-                    self.quarantine.begin(self.roster.now, node, why, cost);
+                    self.quarantine.begin((self.roster.epoch_began, self.roster.now), node, why, cost);
                 }
                 Order::Rebuild(why) => self.roster.break_down(why),
                 Order::Do(effect) => self.effects.push(effect),
@@ -301,7 +308,7 @@ impl Coordinator {
             return self.effects.push(Effect::Propose(command));
         }
         let has_job = roster.manifest().job != 0;
-        let next = match adoption.forgotten_command(roster) {
+        let next = match adoption.forgotten_command(roster).or_else(|| adoption::forsaken_pipe(roster)) {
             Some(command) => Ok(command),
             None if (!has_job || roster.is_cold_start()) && adoption.is_gathering(roster) => Err(None),
             None if has_job => self.view_change().map(Box::new).map(Command::ChangeView),

@@ -36,10 +36,10 @@ impl Quarantine {
         self.0.get(&node)?.1.sickness.as_deref()
     }
 
-    /// A node that has kept the others waiting is sick, and comes with the `cost` of an epoch.
-    pub fn begin(&mut self, now: Duration, node: usize, why: String, cost: Option<Duration>) {
+    /// A node that has kept the others waiting is sick, and comes with the `cost` of an epoch. It has been `back` since then.
+    pub fn begin(&mut self, (back, now): (Duration, Duration), node: usize, why: String, cost: Option<Duration>) {
         let first_length = cost.map_or(FIRST_QUARANTINE, |cost| cost.saturating_mul(COSTS_IN_QUARANTINE));
-        let served = self.0.get(&node).map_or(0, |(_, stay)| stay.served + u32::from(!self.holds(now, node, false)));
+        let served = self.0.get(&node).map_or(0, |(_, stay)| stay.served + u32::from(!self.holds(back, node, false)));
         let length = first_length.saturating_mul(2u32.saturating_pow(served));
         let stay = Stay { times: self.times(node) + 1, served, length, sickness: cost.and(Some(why)) };
         self.0.insert(node, (now, stay));
@@ -51,7 +51,7 @@ impl Quarantine {
 
     pub fn holds(&self, now: Duration, node: usize, is_job_paused: bool) -> bool {
         let length = |stay: &Stay| if is_job_paused { FIRST_QUARANTINE / 5 } else { stay.length };
-        self.0.get(&node).is_some_and(|(since, stay)| now - *since < length(stay))
+        self.0.get(&node).is_some_and(|(since, stay)| now < since.saturating_add(length(stay)))
     }
 }
 
@@ -63,7 +63,7 @@ mod tests {
     fn a_hopeless_node_stays_out_for_ever_longer_unless_the_job_is_paused() {
         let mut quarantine = Quarantine::default();
         let hours = |count: u64| Duration::from_secs(3600 * count);
-        (0..10).for_each(|hour| quarantine.begin(hours(hour), 1, String::new(), None));
+        (0..10).for_each(|hour| quarantine.begin((hours(hour), hours(hour)), 1, String::new(), None));
         assert!(quarantine.holds(hours(9) + Duration::from_secs(2000), 1, false));
         assert!(!quarantine.holds(hours(9) + Duration::from_secs(6), 1, true));
     }
@@ -71,7 +71,10 @@ mod tests {
     #[test]
     fn stays_that_were_cut_short_do_not_lengthen_the_next() {
         let mut quarantine = Quarantine::default();
-        (0..10).for_each(|second| quarantine.begin(Duration::from_secs(second), 1, String::new(), None));
+        let [back, now] = [10, 60].map(Duration::from_secs);
+        (0..10).map(Duration::from_secs).for_each(|now| quarantine.begin((now, now), 1, String::new(), None));
         assert!(!quarantine.holds(Duration::from_secs(9) + FIRST_QUARANTINE, 1, false));
+        quarantine.begin((back, now), 1, String::new(), None);
+        assert!(!quarantine.holds(now + FIRST_QUARANTINE, 1, false));
     }
 }

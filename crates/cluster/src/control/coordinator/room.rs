@@ -30,8 +30,10 @@ fn shortage(roster: &Roster) -> Option<String> {
     }
     // A node keeps no batch twice, so more room than for one copy is of no use.
     let one_copy: u64 = packed_by_content.values().sum();
-    let (needed, usable) =
-        (one_copy * roster.config.spec.copies() as u64, free.iter().map(|&it| it.min(one_copy)).sum());
+    let (needed, usable) = (
+        one_copy * roster.config.spec.most_copies.min(free.len()) as u64,
+        free.iter().map(|&it| it.min(one_copy)).sum(),
+    );
     (usable < needed && free.len() == roster.nodes()).then(|| {
         format!(
             "the saved reads need about {} in the nodes' state folders, but of that only {} is free; make room, or choose \

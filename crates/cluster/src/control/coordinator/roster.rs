@@ -18,6 +18,7 @@ const OWN_STALL: Duration = Duration::from_millis(500);
 /// A process that is alive, as far as the leader knows.
 pub(super) struct Follower {
     pub incarnation: u64,
+    pub address: String,
     /// Its manifest has been taken out, for the adoption of a job. Its inputs are [shared](Inputs::share).
     pub hello: Hello,
     /// The job of that manifest.
@@ -137,6 +138,7 @@ impl Roster {
         let (manifest_job, report) = (manifest.as_ref().map(|it| it.job), report.clone());
         let follower = Follower {
             incarnation,
+            address: heartbeat.address.clone(),
             hello,
             manifest_job,
             misfit,
@@ -179,7 +181,9 @@ impl Roster {
             if listed.is_none_or(|it| it.incarnation != incarnation) {
                 let since = if listed.is_none() && follower.hello.past == Past::None { 0 } else { epoch };
                 let mut moves = listed.map(|it| it.moves.clone()).unwrap_or_default();
-                moves.extend(listed.filter(|it| it.host != host).map(|it| (epoch, it.host)));
+                // A node that was not in the first team has had no host until now.
+                let former = listed.map(|it| it.host).or((self.manifest().view.epoch > 0).then_some(0));
+                moves.extend(former.filter(|&it| it != host).map(|it| (epoch, it)));
                 let has_returned = follower.report.job.is_some();
                 processes.insert(node, Process { since, incarnation, has_returned, host, moves });
             }

@@ -63,7 +63,9 @@ impl SlowLinks {
         for (&(a, b), busy) in &named {
             [a, b].into_iter().for_each(|end| *self.0.entry(end).or_default() += busy * busy * passed);
         }
-        let carried = |host| hosts[&host].iter().flat_map(Effort::links).map(|link| link.speed).sum::<f32>();
+        // The copies that a host is sent are in its speed, and in none of its links.
+        let carried_by = |it: &Effort| it.links().map(|link| link.speed).sum::<f32>().max(it.speed);
+        let carried = |host| hosts[&host].iter().map(carried_by).sum::<f32>();
         for (&(a, b), &busy) in &named {
             let suspicion =
                 |end, other| self.0[&end] * (1.0 + BENEFIT * carried(other) / (carried(a) + carried(b) + 1.0));

@@ -94,7 +94,8 @@ impl Coordinator {
         let candidates = roster
             .followers
             .iter()
-            .map(|(&node, it)| (VoterId { node, incarnation: it.incarnation }, &*it.hello.location.host));
+            .filter(|&(&node, it)| !it.report.is_leaving || node == roster.config.node)
+            .map(|(&node, it)| (VoterId { node, incarnation: it.incarnation }, &it.hello.location));
         let mut candidates: Vec<_> = candidates.collect();
         candidates.sort_by_key(|(id, _)| {
             (id.node != roster.config.node, !roster.members.contains(&id.node), !present.contains(id))
@@ -103,15 +104,16 @@ impl Coordinator {
         Some(voters::choose(&candidates).unwrap_or_else(|| present.clone()))
     }
 
-    /// The voter that should lead instead, if this node has been left out of the team for being sick or cut off.
+    /// The voter that should lead instead, if this node has been left out of the team for being sick or cut off, or is leaving.
     pub fn successor(&self, voters: &BTreeSet<VoterId>) -> Option<VoterId> {
         let roster = &self.roster;
         let own = roster.config.node;
-        let is_left_out =
-            !roster.members.contains(&own) && self.quarantine.times(own) > 0 && roster.state.outcome.is_none();
+        let is_unfit =
+            self.quarantine.times(own) > 0 || roster.followers.get(&own).is_some_and(|it| it.report.is_leaving);
+        let is_left_out = !roster.members.contains(&own) && is_unfit && roster.state.outcome.is_none();
         let is_suitable = |id: &&VoterId| {
             roster.knows(id.node, id.incarnation)
-                && roster.report_of(id.node).is_some()
+                && roster.report_of(id.node).is_some_and(|it| !it.is_leaving)
                 && self.links.cut_off_from(own).all(|it| it != id.node)
         };
         voters.iter().filter(|_| is_left_out).find(is_suitable).copied()
@@ -158,15 +160,13 @@ impl Coordinator {
             leader: roster.config.node,
             voters,
             view: manifest.view.clone(),
-            admitted: false,
-            debtor: None,
-            trouble: None,
             sources_version,
             sources: Some(manifest.sources.clone()),
             arguments: Some(manifest.arguments.clone()),
             faults: manifest.faults.clone(),
             stop: state.stop,
             outcome: state.outcome.clone(),
+            ..JobUpdate::default()
         }
     }
 
@@ -183,10 +183,12 @@ impl Coordinator {
             // Until the first team has formed, its processes could still join another job.
             let is_forming = epoch == 1 && follower.is_some_and(|it| it.report.job.is_none());
             let is_member = roster.stays(node) && !is_forming;
+            let other_role =
+                if follower.is_some_and(|it| !it.report.is_leaving) { Role::Standby } else { Role::Absent };
             NodeStatus {
                 node,
                 host: follower.map(|follower| follower.hello.location.host.clone()),
-                role: if is_member { Role::Member } else { follower.map_or(Role::Absent, |_| Role::Standby) },
+                role: if is_member { Role::Member } else { other_role },
                 phase: roster.report_of(node).map(|report| report.phase),
             }
         };

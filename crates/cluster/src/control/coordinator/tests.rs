@@ -33,11 +33,13 @@ fn config() -> Config {
         routing: Routing::Direct,
         group_shards: None,
         work_stealing_from: 0,
+        most_copies: 2,
     };
     Config {
         spec,
         node: 0,
         incarnation: 0,
+        late_address: None,
         is_first_process: false,
         lacks_folder: false,
         is_folder_unread: false,
@@ -50,6 +52,7 @@ fn config() -> Config {
         inputs: Vec::new(),
         out: Default::default(),
         spill_dir: Default::default(),
+        cram_reference: None,
         input_warnings: Vec::new(),
         threads: 1,
         memory: 0,
@@ -113,6 +116,8 @@ impl Leader {
         Heartbeat {
             node,
             incarnation,
+            address: format!("host{node}:1"),
+            addresses: 0,
             number,
             hello,
             hello_bytes: 0,

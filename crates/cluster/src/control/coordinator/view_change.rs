@@ -3,7 +3,7 @@
 //! The team changes when it has lost a member, when it has broken down, and when nodes on standby are worth the restart
 //! that admitting them costs. A live node that was left out stays in quarantine for a while, and after that for as
 //! long as it is unfit. But a job that is paused has nothing to lose, and takes such nodes back as *suppliers*: they may
-//! have reads that no other node has.
+//! have reads that no other node has. A member that has been asked to leave becomes one too, and exits once it has supplied those.
 //!
 //! Raft needs only most of the voters, and those may be a small part of the team. If the rest take them for dead, they
 //! found a group of their own. With files both groups would give the same bytes, but clients could send them different
@@ -18,9 +18,12 @@ use super::admission::{doubt_under_force, refusal};
 use super::{Coordinator, succession};
 use crate::config::host_part;
 use crate::protocol::job_state::ViewChange;
-use crate::protocol::messages::State;
+use crate::protocol::messages::{Phase, State};
 use crate::protocol::view::{Spread, View, next_epoch};
 use crate::source::list_numbers;
+
+/// A few newcomers interrupt the saving of the reads if the job is likely to end this much sooner with them.
+const SECONDS_WORTH_AN_EPOCH: f64 = 10.0;
 
 impl Coordinator {
     /// Whether a follower may join a team that has these members so far.
@@ -33,7 +36,7 @@ impl Coordinator {
     }
 
     fn is_fit(&self, node: usize, is_member: impl Fn(usize) -> bool) -> bool {
-        let is_stuck = self.roster.followers.get(&node).is_some_and(|follower| follower.report.is_stuck);
+        let is_stuck = self.roster.followers.get(&node).is_some_and(|it| it.report.is_stuck || it.report.is_leaving);
         !is_stuck && self.links.cut_off_from(node).all(|other| !is_member(other))
     }
 
@@ -67,6 +70,10 @@ impl Coordinator {
                 || losses(node) > 1 && roster.followers[&node].report.job.is_some()
         };
         let untried = team.keys().filter(|&&node| !roster.members.contains(&node) && !is_doubtful(node));
+        // While the reads are being saved, little is repeated, and the rest of the job takes several times as long again.
+        let seconds_left = if roster.reached.1 == Phase::INGEST { 4.0 * roster.job_seconds() } else { 0.0 };
+        let untried = untried.count();
+        let would_pay = untried > kept / 3 || untried as f64 * seconds_left > kept as f64 * SECONDS_WORTH_AN_EPOCH;
         // Even an idle team first gets over the last loss of that node, or the job's trouble would never end.
         let must_settle = !is_paused
             && self.deadline.trouble(now).is_some()
@@ -78,7 +85,7 @@ impl Coordinator {
         // Safer copies of a stream are worth another try with a doubtful node, once the job has got over its loss.
         let may_hold_copies = |node| !is_doubtful(node) || !is_flapping(node) && self.deadline.trouble(now).is_none();
         let is_worth_admitting = newcomers > 0 && !must_settle && (is_idle || has_slow_link && brings_third_host())
-            || untried.count() > kept / 3
+            || would_pay && !self.adoption.are_more_arriving(roster)
             || team.keys().any(|&node| !roster.stays(node) && may_hold_copies(node) && self.spreads_copies(node));
         // A follower that has heard of a later epoch, from another group, ignores this one.
         let latest = self.adoption.latest_epoch().max(old.epoch);
@@ -113,7 +120,9 @@ impl Coordinator {
 
         let is_suspect = |node| is_paused && self.quarantine.times(node) > 0;
         let is_supplier = |&node: &usize| {
-            (!roster.stays(node) || old.suppliers.contains(&node))
+            (!roster.stays(node)
+                || old.suppliers.contains(&node)
+                || roster.report_of(node).is_some_and(|it| it.is_leaving))
                 && (!self.is_fit(node, |it| team.contains_key(&it))
                     || is_suspect(node)
                     || self.quarantine.holds(now, node, false))
@@ -163,7 +172,8 @@ impl Coordinator {
     fn want_of_batches(&self) -> Option<String> {
         self.roster.reports().find_map(|(_, report)| match &report.state {
             State::Paused(what) if self.roster.members.len() < self.roster.nodes() => {
-                Some(format!("{what}; {}", self.missing()))
+                let (lack, remedy) = what.split_at(what.find("; ").unwrap_or(what.len()));
+                Some(format!("{lack}; {}{remedy}", self.missing()))
             }
             State::Paused(what) => Some(what.clone()),
             _ => None,

@@ -1,8 +1,8 @@
-//! Chooses which nodes are voters: five or three, spread so that the loss of one host leaves a majority.
+//! Chooses which nodes are voters: five or three, spread so that the loss of one rack or host leaves a majority.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::config::host_part;
+use crate::config::{Location, host_part};
 use crate::protocol::raft::VoterId;
 use crate::source::hash_of;
 
@@ -27,20 +27,20 @@ pub(crate) fn founders(nodes: usize) -> Vec<usize> {
     order
 }
 
-/// The best voters among live processes, which are given with their hosts and in order of preference.
+/// The best voters among live processes, which are given with their places and in order of preference.
 ///
-/// The first is always chosen. Surviving the loss of a host comes before size. Four voters are no safer than three, so
+/// The first is always chosen. Surviving the loss of a rack or a host comes before size. Four voters are no safer than three, so
 /// there are never four. With fewer than three candidates, the answer is `None`.
-pub(crate) fn choose(candidates: &[(VoterId, &str)]) -> Option<BTreeSet<VoterId>> {
-    let pick = |size: usize, most_on_a_host: usize| {
-        let mut on_host = BTreeMap::new();
-        let has_room = |(_, host): &&(VoterId, &str)| {
-            *on_host.entry(host.to_string()).and_modify(|count| *count += 1).or_insert(1) <= most_on_a_host
-        };
-        let picked: BTreeSet<_> = candidates.iter().filter(has_room).take(size).map(|&(id, _)| id).collect();
-        (picked.len() == size).then_some(picked)
-    };
-    [(5, 2), (3, 1), (5, 5), (3, 3)].into_iter().find_map(|(size, most_on_a_host)| pick(size, most_on_a_host))
+pub(crate) fn choose(candidates: &[(VoterId, &Location)]) -> Option<BTreeSet<VoterId>> {
+    // Voters that are less than this distance apart may be lost together, and must then be under half.
+    [(5, 2), (3, 2), (5, 1), (3, 1), (5, 0), (3, 0)].into_iter().find_map(|(size, distance)| {
+        let mut picked = BTreeMap::<_, &Location>::new();
+        for &(id, place) in candidates {
+            let near = picked.values().filter(|other| other.distance(place) < distance).count();
+            picked.extend((picked.len() < size && near < size / 2).then_some((id, place)));
+        }
+        (picked.len() == size).then(|| picked.into_keys().collect())
+    })
 }
 
 #[cfg(test)]
@@ -48,7 +48,16 @@ mod tests {
     use super::*;
 
     fn chosen(hosts: &str) -> Option<Vec<usize>> {
-        let candidate = |node| (VoterId { node, incarnation: 0 }, &hosts[node..=node]);
+        chosen_in_racks(hosts, "")
+    }
+
+    fn chosen_in_racks(hosts: &str, racks: &str) -> Option<Vec<usize>> {
+        let place = |(node, host): (usize, char)| Location {
+            host: host.into(),
+            rack: racks.chars().nth(node).map(String::from),
+        };
+        let places = Vec::from_iter(hosts.char_indices().map(place));
+        let candidate = |node| (VoterId { node, incarnation: 0 }, &places[node]);
         let candidates: Vec<_> = (0..hosts.len()).map(candidate).collect();
         choose(&candidates).map(|voters| voters.iter().map(|id| id.node).collect())
     }
@@ -57,6 +66,13 @@ mod tests {
     fn no_host_holds_a_majority_when_there_are_three() {
         assert_eq!(chosen("aaabbc"), Some(vec![0, 1, 3, 4, 5]));
         assert_eq!(chosen("aaabc"), Some(vec![0, 3, 4]));
+    }
+
+    #[test]
+    fn no_rack_holds_a_majority_when_there_are_three() {
+        assert_eq!(chosen_in_racks("abcdefghi", "xxxyyyzzz"), Some(vec![0, 1, 3, 4, 6]));
+        assert_eq!(chosen_in_racks("abcdef", "xxxxyz"), Some(vec![0, 4, 5]));
+        assert_eq!(chosen_in_racks("aaabcd", "xxxxyy"), Some(vec![0, 1, 3, 4, 5]));
     }
 
     #[test]

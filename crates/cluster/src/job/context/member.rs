@@ -9,7 +9,7 @@ use crate::config::{Config, Location};
 use crate::protocol::view::View;
 use crate::source::hash_of;
 use crate::store::Store;
-use crate::store::replicator::{fit_partners, partners};
+use crate::store::placement::{Origin, Placement};
 
 pub(crate) struct Member {
     pub team: Arc<Team>,
@@ -18,8 +18,10 @@ pub(crate) struct Member {
     pub nodes: Vec<usize>,
     /// Where each rank runs.
     pub locations: Vec<Location>,
-    /// The ranks that hold this member's second copies. There are none if it is alone.
-    pub partners: Vec<usize>,
+    /// Where the further copies of this member's checkpoints, parts and batches of files go.
+    pub placement: Placement,
+    /// How many copies each batch is to have, if the team has as many nodes.
+    pub copies: usize,
     /// A number that differs for every process and epoch.
     pub unique_id: u64,
     /// Whether all members began the epoch with the same bindings of streams and the same known epochs, as they mostly do.
@@ -37,9 +39,11 @@ impl Member {
         let own = (config.location.clone(), hash_of(&store.bindings()) ^ epochs ^ distinction);
         let (locations, digests): (Vec<_>, Vec<u64>) = team.all_gather(own)?.into_iter().unzip();
         let are_bindings_alike = digests.iter().all(|&digest| digest == digests[0]);
-        let partners = fit_partners(team.rank(), &locations, |rank| view.suppliers.contains(&nodes[rank]));
+        let suppliers = ranks_of(&view.suppliers, &nodes);
+        let placement = Placement::new(team.rank(), &nodes, &locations, &suppliers, Origin::Files);
+        let copies = config.spec.most_copies;
         let unique_id = hash_of(&(config.incarnation, view.epoch));
-        Ok(Self { team, view, nodes, locations, partners, unique_id, are_bindings_alike })
+        Ok(Self { team, view, nodes, locations, placement, copies, unique_id, are_bindings_alike })
     }
 
     pub fn rank(&self) -> usize {
@@ -57,7 +61,7 @@ impl Member {
 
     /// The ranks that are in the team only for reads that no other node has.
     pub fn suppliers(&self) -> Vec<usize> {
-        self.view.suppliers.iter().filter_map(|node| self.nodes.binary_search(node).ok()).collect()
+        ranks_of(&self.view.suppliers, &self.nodes)
     }
 
     /// Whether the job has two hosts, and this team has one.
@@ -71,12 +75,26 @@ impl Member {
         fit.map(|(_, it)| it.clone()).collect()
     }
 
-    /// The ranks that hold the second copies of what clients send this member. They are suppliers if only those are in a second rack.
-    pub fn partners_for_clients(&self) -> Vec<usize> {
+    /// Where the further copies go of the files that this member reads alone, if those are the shares of so many members.
+    pub fn placement_for_reader(&self, shares: usize) -> Placement {
+        self.place(&self.suppliers(), Origin::Files).over_hosts(shares)
+    }
+
+    /// Where the lost copies of streams' batches are restored.
+    pub fn placement_for_streams(&self) -> Placement {
+        self.place(&self.suppliers(), Origin::Streams)
+    }
+
+    /// Where the further copies go of what clients send this member. Suppliers get them if only those are in a second rack.
+    pub fn placement_for_clients(&self) -> Placement {
         match self.view.lacks_second_rack(&self.fit_locations()) {
-            true => partners(self.rank(), &self.locations),
-            false => self.partners.clone(),
+            true => self.place(&[], Origin::Streams),
+            false => self.placement_for_streams(),
         }
+    }
+
+    fn place(&self, unfit: &[usize], origin: Origin) -> Placement {
+        Placement::new(self.rank(), &self.nodes, &self.locations, unfit, origin)
     }
 
     /// Whether this member only supplies reads, and the others are enough to keep what must be on two nodes, hosts or racks.
@@ -94,4 +112,9 @@ impl Member {
     pub fn pause(&self) -> Result<()> {
         self.team.wait(async { tokio::time::sleep(Duration::from_millis(500)).await })
     }
+}
+
+/// The ranks of those of some nodes that are among the `members`.
+fn ranks_of(nodes: &[usize], members: &[usize]) -> Vec<usize> {
+    nodes.iter().filter_map(|node| members.binary_search(node).ok()).collect()
 }

@@ -18,6 +18,7 @@ use crate::control::manifest::ManifestFile;
 use crate::platform::{Disk, Network, Observer};
 use crate::protocol::messages::JobUpdate;
 use crate::provenance::ComparedFiles;
+use crate::rpc::RpcClient;
 use crate::source::Source;
 use crate::store::Store;
 use crate::store::replicator::Traffic;
@@ -31,6 +32,7 @@ pub(crate) struct NodeContext {
     /// The node's folder, which holds the checkpoints.
     pub disk: Arc<dyn Disk>,
     pub network: Arc<dyn Network>,
+    pub rpc: Arc<RpcClient>,
     pub job_update: watch::Receiver<JobUpdate>,
     pub gauges: Arc<Gauges>,
     pub traffic: Arc<Traffic>,

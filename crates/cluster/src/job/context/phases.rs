@@ -6,7 +6,7 @@ use thresh_assembly::Progress;
 use super::member::Member;
 use super::run_stats::{RunStats, Usage, resources_used};
 use crate::control::progress::Reporter;
-use crate::platform::{Network, Observer};
+use crate::platform::Network;
 use crate::protocol::job_state::Outcome;
 use crate::protocol::messages::Phase;
 use crate::protocol::view::epoch_counter;
@@ -17,7 +17,6 @@ pub(crate) struct Phases<'a> {
     pub reporter: &'a Reporter,
     pub run_stats: &'a Mutex<RunStats>,
     pub network: &'a dyn Network,
-    pub observer: &'a dyn Observer,
 }
 
 impl Phases<'_> {
@@ -58,10 +57,6 @@ impl Progress for Phases<'_> {
 
     fn fail(&self, message: String) {
         self.reporter.fail(Outcome::Failed(message));
-    }
-
-    fn note_room(&self, room: thresh_assembly::Room) {
-        self.observer.note_room(room);
     }
 
     fn note_scatter(&self, received_bytes: u64, sent_frames: u64, sent_bytes: u64) {

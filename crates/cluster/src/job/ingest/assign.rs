@@ -36,6 +36,8 @@ pub(super) struct Assignment {
     pub sliced: Vec<(usize, Vec<usize>)>,
     /// For each rank, what it reads alone.
     pub tasks: Vec<Vec<ReadTask>>,
+    /// For each rank, how many times an even share of all sources that is, rounded up.
+    pub shares: Vec<usize>,
 }
 
 /// The team that is to read.
@@ -100,7 +102,10 @@ impl Assignment {
             loads = share_out(&alone, members.count);
         }
         let sliced = sliced.into_iter().map(|file| (file.index, file.readers)).collect();
-        Self { sliced, tasks: loads.into_iter().map(|load| load.tasks).collect() }
+        let all: u64 = sources.iter().filter_map(Source::facts).map(|facts| 1 + facts.likely_text_bytes).sum();
+        let shares =
+            loads.iter().map(|it| (it.text_bytes * members.count as u64).div_ceil(all.max(1)) as usize).collect();
+        Self { sliced, shares, tasks: loads.into_iter().map(|load| load.tasks).collect() }
     }
 
     pub fn is_empty(&self) -> bool {

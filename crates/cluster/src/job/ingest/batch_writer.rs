@@ -8,11 +8,13 @@ use thresh_exchange::{Interrupted, Result};
 use thresh_reads::{Batch, Stamp};
 use tokio::sync::Semaphore;
 
+use super::reconcile::Lacking;
 use crate::control::progress::Reporter;
 use crate::job::context::Member;
 use crate::protocol::Durability;
-use crate::source::{BatchId, BatchVersion, Source};
+use crate::source::{BatchId, BatchVersion};
 use crate::store::Store;
+use crate::store::placement::Placement;
 use crate::store::replicator::Replicator;
 
 const IN_FLIGHT_BYTES_PER_THREAD: usize = 3 << 20;
@@ -41,24 +43,24 @@ impl<'a> BatchWriter<'a> {
         Self { member, store, replicator, reporter, window: Arc::new(Semaphore::new(window_bytes)), window_bytes }
     }
 
-    /// Sends a second replica of batches that this member holds. A stream cannot be read again, so its batches are synced.
-    pub fn restore(self, versions: &[BatchVersion], sources: &[Source]) -> Result<()> {
-        self.reporter.expect(versions.len());
-        self.member.team.map(versions.to_vec(), |version| {
-            let is_streamed = sources.iter().any(|source| source.id == version.id.source && source.is_stream());
+    /// Sends further replicas of batches that this member holds. A stream cannot be read again, so its batches are synced.
+    pub fn restore(self, lacking: Vec<Lacking>) -> Result<()> {
+        self.reporter.expect(lacking.len());
+        self.member.team.map(lacking, |Lacking { version, targets, is_streamed, .. }| {
             let durability = if is_streamed { Durability::Sync } else { Durability::Write };
-            self.replicate(version, self.store.get_version(version)?, durability)
+            self.replicate(targets, version, self.store.get_version(version)?, durability)
         })?;
         self.finish()
     }
 
-    /// Writes the first replica here, and sends the second. Neither is synced yet.
+    /// Writes the first replica here, and sends the others. None is synced yet.
     ///
-    /// A supplier's own disk may be full or slow, so it only sends the batch. Its holder then makes the second replica.
-    pub fn save(&self, id: BatchId, origin: Stamp, batch: Batch) -> Result<()> {
+    /// A supplier's own disk may be full or slow, so it only sends the batch. A holder then makes the last replica.
+    pub fn save(&self, placement: &Placement, id: BatchId, origin: Stamp, batch: Batch) -> Result<()> {
         let epoch = self.member.view.epoch;
         let version = BatchVersion { id, digest: batch.digest(), epoch, origin };
-        self.replicate(version, batch.clone(), Durability::Write)?;
+        let targets = placement.first_targets(self.member.copies, self.replicator.turns.take(id.source));
+        self.replicate(targets, version, batch.clone(), Durability::Write)?;
         if self.member.view.only_supplies(self.member.node(), self.member.nodes.len()) {
             return Ok(());
         }
@@ -66,12 +68,21 @@ impl<'a> BatchWriter<'a> {
         is_in_time.then_some(()).ok_or(Interrupted::Dissolved)
     }
 
-    fn replicate(&self, version: BatchVersion, batch: Batch, durability: Durability) -> Result<()> {
-        let bytes = batch.bytes().len().clamp(self.window_bytes / MOST_IN_FLIGHT, self.window_bytes);
+    fn replicate(
+        &self,
+        targets: Vec<usize>,
+        version: BatchVersion,
+        batch: Batch,
+        durability: Durability,
+    ) -> Result<()> {
+        let bytes = (targets.len() * batch.bytes().len()).clamp(self.window_bytes / MOST_IN_FLIGHT, self.window_bytes);
         let permits = self.member.team.wait(self.window.clone().acquire_many_owned(bytes as u32))?;
         let (replicator, interrupter) = (self.replicator.clone(), self.member.team.interrupter());
         self.member.team.spawn(async move {
-            replicator.replicate(version, &batch, durability).await.unwrap_or_else(|it| interrupter.interrupt(it));
+            replicator
+                .replicate(&targets, version, &batch, durability)
+                .await
+                .unwrap_or_else(|it| interrupter.interrupt(it));
             drop(permits);
         });
         self.reporter.advance();

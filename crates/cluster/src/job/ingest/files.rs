@@ -18,6 +18,7 @@ use crate::control::progress::Reporter;
 use crate::job::context::Member;
 use crate::platform::Observer;
 use crate::source::{BatchId, Declared, Source, SourceId, SourceKind};
+use crate::store::placement::Placement;
 
 /// The sources, and the means of saving their batches. A source is given by its index.
 pub(super) struct FileReader<'a> {
@@ -34,6 +35,8 @@ pub(super) struct FileReader<'a> {
     pub tails: &'a TailCache,
     pub read_failures: &'a ReadFailures,
     pub writer: BatchWriter<'a>,
+    /// Where the further replicas go of what it reads alone.
+    pub placement: Placement,
 }
 
 impl FileReader<'_> {
@@ -58,7 +61,8 @@ impl FileReader<'_> {
         let tasks: Vec<_> = sliced.iter().map(task).collect();
         let sliced: &[usize] = &sliced.iter().map(|&(index, _)| index).collect::<Vec<_>>();
         let own_share = |&index: &usize| {
-            let missing = estimate_batches(&self.sources[index]).saturating_sub(self.inventories[index].held_count());
+            let missing = estimate_batches(&self.sources[index], team.size())
+                .saturating_sub(self.inventories[index].held_count());
             Ok(missing as usize / team.size())
         };
         let own_shares = team.map(sliced.iter().collect(), own_share)?;
@@ -99,8 +103,9 @@ impl FileReader<'_> {
                 ReadTask::Batch { source, ordinal } => batches.push((source, ordinal)),
             }
         }
-        let save =
-            |source, ordinal, batch| self.ensure_unmodified(source).and_then(|()| self.save(source, ordinal, batch));
+        let save = |source, ordinal, batch| {
+            self.ensure_unmodified(source).and_then(|()| self.save(&self.placement, source, ordinal, batch))
+        };
 
         let inflating = self.config.workload(0).inflating_threads(self.config.memory);
         let threads = inflating.div_ceil(wholes.len().max(1)).max(1);
@@ -135,12 +140,12 @@ impl FileReader<'_> {
         self.writer.finish()
     }
 
-    fn save(&self, source: usize, ordinal: u64, batch: Batch) -> Result<()> {
+    fn save(&self, placement: &Placement, source: usize, ordinal: u64, batch: Batch) -> Result<()> {
         let origin = self.inventories[source].stamp_to_read().expect("a file that is being read has readers");
-        self.writer.save(BatchId { source: self.sources[source].id, ordinal }, origin, batch.clone())?;
+        self.writer.save(placement, BatchId { source: self.sources[source].id, ordinal }, origin, batch.clone())?;
         self.observer.note_batch(batch.bytes().len());
         if self.config.spec.options.trim {
-            self.tails.prepare(&batch, self.sources[source].declared.pairing.has_mate_pairs(), self.config.memory);
+            self.tails.prepare(&batch, self.sources[source].declared.pairing.given_as(), self.config.memory);
         }
         Ok(())
     }
@@ -195,6 +200,6 @@ impl thresh_slices::Node for SliceNode<'_> {
     }
 
     fn save(&self, lane: usize, ordinal: u64, batch: Batch) -> Result<()> {
-        self.reader.save(self.sliced[lane], ordinal, batch)
+        self.reader.save(&self.reader.member.placement, self.sliced[lane], ordinal, batch)
     }
 }

@@ -157,6 +157,11 @@ impl BatchInventory {
         self.earliest_unseen.is_some_and(|saved| self.sound_since.is_none_or(|since| saved < since))
     }
 
+    /// Whether some batches were saved by a release that read text by other rules.
+    pub fn has_unknown_origin(&self) -> bool {
+        self.origins.contains(&Stamp::UNKNOWN)
+    }
+
     /// Whether all batches that are held were read from files with this stamp.
     fn is_origin(&self, stamp: Stamp) -> bool {
         self.origins.iter().all(|&origin| origin == stamp)
@@ -182,14 +187,9 @@ impl BatchInventory {
         !(self.is_complete() || !self.readers.is_empty() || source.is_stream() && self.closed.is_none())
     }
 
-    /// Returns a message that says which batches those are, and what the user can do about it.
-    pub fn shortfall(&self, source: &Source, has_job_a_stream: bool) -> Option<String> {
-        if !self.is_short(source) {
-            return None;
-        }
-        let batches =
-            if self.known_batches().is_some() { format!(" {}", list_numbers(self.missing())) } else { String::new() };
-        let remedy = if source.is_stream() {
+    /// Says what the user can do about those, other than bring back their holders.
+    fn remedy(&self, source: &Source, has_job_a_stream: bool) -> &'static str {
+        if source.is_stream() {
             "submit the stream again, or supply a pipe's reads again"
         } else if self.has_changed && has_job_a_stream {
             "restore the file, which has changed since the job began; if it has only been completed, resume the job"
@@ -197,10 +197,25 @@ impl BatchInventory {
             "restore the file, which has changed since the job began; or else start afresh with --force"
         } else {
             "let a node read the file, as it was when the job began"
-        };
-        let error = self.read_error.as_ref().map(|error| format!(" ({error})")).unwrap_or_default();
-        Some(format!(
-            "batches{batches} of {source} are on no live node: bring back the nodes that held them, or {remedy}{error}"
-        ))
+        }
     }
+}
+
+/// Says which batches the team lacks and cannot make, and what to do. It is one sentence, however many sources they are of.
+pub(super) fn shortfall(sources: &[Source], inventories: &[BatchInventory]) -> Option<String> {
+    let short = Vec::from_iter(inventories.iter().zip(sources).filter(|(it, source)| it.is_short(source)));
+    let ((first, source), others) = short.split_first()?;
+    let batches = first.known_batches().map(|_| format!(" {}", list_numbers(first.missing()))).unwrap_or_default();
+    let more = match others {
+        [] => String::new(),
+        [(_, second)] => format!(", and some of {second},"),
+        _ => format!(", and some of {} more inputs,", others.len()),
+    };
+    let has_stream = sources.iter().any(Source::is_stream);
+    let remedies = BTreeSet::from_iter(short.iter().map(|(it, source)| it.remedy(source, has_stream)));
+    let error = short.iter().find_map(|(it, _)| Some(format!(" ({})", it.read_error.as_ref()?))).unwrap_or_default();
+    Some(format!(
+        "batches{batches} of {source}{more} are on no live node; bring back the nodes that held them, or {}{error}",
+        Vec::from_iter(remedies).join(", and ")
+    ))
 }

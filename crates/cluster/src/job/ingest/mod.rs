@@ -1,20 +1,23 @@
-//! Gets every batch of every source onto two members.
+//! Gets every batch of every source onto two members, or three if the job asks for that.
 //!
 //! The team takes an inventory of the batches that it holds, reads those that are missing and can be read, and waits for
 //! those that only clients or lost nodes can bring. It repeats that until nothing is missing.
 //!
 //! A batch from a client is synced before it is acknowledged. A batch from a file can be made again, so the job goes on
-//! while it is being synced, and only publishing waits for the sync.
+//! while it is being synced, and only publishing waits for the sync. Nor does the job wait while lost replicas of such batches
+//! are restored.
 
 mod assign;
 mod batch_writer;
 mod compare;
+mod division;
 mod files;
 mod inventory;
 mod numbering;
 mod read_failures;
 mod reconcile;
 mod repeats;
+mod restore;
 mod streams;
 mod whole;
 
@@ -32,11 +35,11 @@ use self::assign::{Assignment, Members};
 use self::batch_writer::BatchWriter;
 use self::compare::{Unchanged, find_uncompared_file};
 use self::files::FileReader;
-use self::inventory::BatchInventory;
+use self::inventory::{BatchInventory, shortfall};
 pub(super) use self::numbering::Reads;
 use self::numbering::{number_batches, provenance, read_lane};
 use self::read_failures::ReadFailures;
-use self::reconcile::{Reconciled, reconcile_replicas};
+use self::reconcile::{Lacking, Reconciled, reconcile_replicas};
 pub(crate) use self::streams::StreamBindings;
 use self::whole::WholeReader;
 use crate::config::Config;
@@ -51,8 +54,6 @@ use crate::store::replicator::Replicator;
 use crate::store::submit::SubmitHandler;
 use crate::store::{Replica, Store};
 
-const MOST_SHORTFALLS_NAMED: usize = 8;
-
 /// What a node remembers of the files from one epoch to the next, so that it need not read them again.
 #[derive(Default)]
 pub(super) struct FileCache {
@@ -62,6 +63,9 @@ pub(super) struct FileCache {
     access_points: AccessPoints,
     read_failures: ReadFailures,
 }
+
+/// See [`Ingest::take_inventory`].
+type Stock = (Vec<Replica>, Vec<BatchInventory>, Members);
 
 /// What a member needs to save its part of the reads.
 pub(super) struct Ingest<'a> {
@@ -83,15 +87,15 @@ impl Ingest<'_> {
     /// Returns once every source is complete, however long that takes. The whole team must call this.
     pub fn run(&self, bindings: StreamBindings, cache: &mut FileCache, tails: &TailCache) -> Result<Reads> {
         let (mut files, mut bindings, mut is_checked) = (self.config.inputs.clone(), Some(bindings), false);
-        let own = (self.member.team.threads(), cache.read_failures.places());
-        let (threads, failed_places) = self.member.team.all_reduce(own, |a, b| (a.0.min(b.0), &a.1 | &b.1))?;
-        cache.read_failures.extend(failed_places);
-        let members = Members { count: self.member.team.size(), threads, suppliers: self.member.suppliers() };
         let team = &*self.member.team;
         let (mut unsliceable, mut compared) = (BTreeSet::new(), BTreeSet::new());
+        // The replicas that are left to be restored once nothing is being read.
+        let mut lacking = Vec::new();
         loop {
             let sources = self.updates.sources();
-            let (replicas, inventories) = self.take_inventory(&sources, &mut files, cache)?;
+            let Some((replicas, inventories, members)) = self.take_inventory(&sources, &mut files, cache)? else {
+                continue;
+            };
             if self.share_digests(&sources, &inventories)? {
                 continue;
             }
@@ -107,7 +111,7 @@ impl Ingest<'_> {
                 complete().any(|(source, it)| it.doubted().next().is_some() && !compared.contains(&source.id));
             // Replicas are reconciled before anything is added to them, and again once nothing is missing.
             if is_complete || !is_checked || would_mix || has_other_copies {
-                let reconciled = self.reconcile(&sources, &inventories, &replicas)?;
+                let mut reconciled = self.reconcile(&sources, &inventories, &replicas)?;
                 if let Some(bindings) = bindings.take() {
                     self.serve_streams(bindings);
                 }
@@ -116,9 +120,16 @@ impl Ingest<'_> {
                 if ambiguity.is_none() {
                     self.reporter.set_state(State::Working);
                 }
-                self.batch_writer().restore(&reconciled.to_replicate, &sources)?;
+                let unreadable = sources.iter().zip(&inventories).filter(|(_, it)| it.readers().next().is_none());
+                let unreadable = BTreeSet::from_iter(unreadable.map(|(source, _)| source.id));
+                let is_urgent = |it: &mut Lacking| {
+                    it.is_streamed || it.would_be_lost || !is_complete && unreadable.contains(&it.version.id.source)
+                };
+                lacking = std::mem::take(&mut reconciled.to_replicate);
+                self.batch_writer().restore(lacking.extract_if(.., is_urgent).collect())?;
                 if reconciled.totals.has_forgotten || self.compare_files(&sources, &inventories, &reconciled, cache)? {
                     // The inventory counted replicas that have since been dropped.
+                    is_checked = false;
                     continue;
                 }
                 is_checked = true;
@@ -127,13 +138,18 @@ impl Ingest<'_> {
                 self.compared_files.lock().extend(seen.filter_map(|(source, it)| read_lane(source, it, &reconciled)));
                 if is_complete && ambiguity.is_none() {
                     self.refuse_repeated_pipes(&sources, &replicas, &reconciled)?;
+                    self.manifest.sealed.send_replace(Some(reconciled.totals.checksums.clone()));
                     let pairs_nothing = self.config.spec.options.single;
                     let provenance = provenance(&sources, &inventories, &reconciled, self.updates, pairs_nothing);
-                    return number_batches(team, &sources, &replicas, reconciled, provenance)
-                        .inspect(|_| self.start_sync());
+                    self.finish_saving(lacking, replicas.iter().map(|it| it.bytes).max().unwrap_or(0));
+                    return Ok(number_batches(&sources, &replicas, reconciled, provenance));
                 }
             }
             let assignment = Assignment::new(&sources, &inventories, &unsliceable, &members);
+            let mut readers = assignment.sliced.iter().flat_map(|(_, readers)| readers);
+            if assignment.tasks[team.rank()].is_empty() && readers.all(|&reader| reader != team.rank()) {
+                self.reporter.hand_over(false);
+            }
             if !assignment.is_empty() {
                 self.reporter.set_state(State::Working);
                 let readable = sources.iter().zip(&inventories).filter(|(_, it)| it.stamp_to_read().is_some());
@@ -153,6 +169,7 @@ impl Ingest<'_> {
                     tails,
                     read_failures: &cache.read_failures,
                     writer: self.batch_writer(),
+                    placement: self.member.placement_for_reader(assignment.shares[team.rank()]),
                 };
                 for source in reader.read_together(&assignment.sliced, &mut cache.access_points)? {
                     cache.under_way.remove(&source);
@@ -160,7 +177,12 @@ impl Ingest<'_> {
                 }
                 reader.read_alone(&assignment.tasks[self.member.team.rank()])?;
                 reader.finish()?;
+                // Each reader lists what it has read in the next inventory, unless it is a supplier that keeps none of it.
+                if members.suppliers.is_empty() {
+                    continue;
+                }
             } else {
+                self.batch_writer().restore(std::mem::take(&mut lacking))?;
                 self.await_rest(&sources, &inventories, ambiguity)?;
             }
             self.member.barrier()?;
@@ -177,16 +199,13 @@ impl Ingest<'_> {
         if !sources.iter().any(Source::is_stream) && inventories.iter().all(BatchInventory::is_blank) {
             return Ok(Reconciled::default());
         }
-        reconcile_replicas(self.member, self.store, sources, replicas)
+        let batches = inventories.iter().map(BatchInventory::held_count).sum();
+        reconcile_replicas(self.member, self.store, sources, replicas, batches)
     }
 
-    /// Looks at this node's `files` again. Returns the replicas that it holds, and the team's inventory of each source.
-    fn take_inventory(
-        &self,
-        sources: &[Source],
-        files: &mut [Declared],
-        cache: &FileCache,
-    ) -> Result<(Vec<Replica>, Vec<BatchInventory>)> {
+    /// Looks at this node's `files` again. Returns the replicas that it holds, the team's inventory of each source, and
+    /// who is there to read. It returns nothing if some member has only now heard of a place at which reading has failed.
+    fn take_inventory(&self, sources: &[Source], files: &mut [Declared], cache: &FileCache) -> Result<Option<Stock>> {
         let (team, store, job, mut seen) = (&self.member.team, self.store, self.updates.job(), BTreeMap::new());
         let (mut changed, arguments) = (BTreeSet::new(), self.updates.arguments());
         for (file, named) in files.iter_mut().zip(&self.config.inputs).filter(|(it, _)| it.kind != SourceKind::Stream) {
@@ -221,19 +240,26 @@ impl Ingest<'_> {
             own.push(inventory);
             replicas.extend(held);
         }
-        let all = team.all_reduce(own, |a, b| a.into_iter().zip(b).map(|(a, b)| a.merge(b)).collect())?;
-        Ok((replicas, all))
+        let places = cache.read_failures.places();
+        let (all, threads, fewest_places, places) =
+            team.all_reduce((own, team.threads(), places.len(), places), |a, b| {
+                let all = a.0.into_iter().zip(b.0).map(|(a, b)| a.merge(b)).collect();
+                (all, a.1.min(b.1), a.2.min(b.2), &a.3 | &b.3)
+            })?;
+        if places.len() > fewest_places {
+            cache.read_failures.extend(places);
+            return Ok(None);
+        }
+        // Others may have been reading until now. What has been dropped meanwhile stays, since the inventory has counted it.
+        replicas.extend(sources.iter().filter(|it| !it.is_stream()).flat_map(|it| store.replicas(it.id)));
+        replicas.sort_by_key(|it| (it.version.id, it.version.digest));
+        replicas.dedup_by_key(|it| (it.version.id, it.version.digest));
+        Ok(Some((replicas, all, Members { count: team.size(), threads, suppliers: self.member.suppliers() })))
     }
 
     /// With nothing left to read, either pauses for what is lost or waits for clients to close their streams.
     fn await_rest(&self, sources: &[Source], inventories: &[BatchInventory], ambiguity: Option<String>) -> Result<()> {
-        let has_stream = sources.iter().any(Source::is_stream);
-        let shortfall = |(inventory, source): (&BatchInventory, _)| inventory.shortfall(source, has_stream);
-        let mut shortfalls: Vec<String> = inventories.iter().zip(sources).filter_map(shortfall).collect();
-        if shortfalls.len() > MOST_SHORTFALLS_NAMED {
-            let more = shortfalls.drain(MOST_SHORTFALLS_NAMED..).count();
-            shortfalls.push(format!("and so for {more} more sources"));
-        }
+        let mut shortfalls = Vec::from_iter(shortfall(sources, inventories));
         let needs_client =
             sources.iter().zip(inventories).any(|(source, inventory)| source.is_stream() && !inventory.is_complete());
         shortfalls.extend(self.hindrance_to_streams().filter(|_| needs_client).into_iter().chain(ambiguity));
@@ -247,12 +273,6 @@ impl Ingest<'_> {
                 && latest.arguments.iter().all(|it| it.awaited_pipes.is_empty())
         };
         self.updates.wait_for(&self.member.team, are_closed)
-    }
-
-    /// Syncs the saved batches in the background. A failure is met again by the sync that publishing waits for.
-    fn start_sync(&self) {
-        let (store, reporter) = (self.store.clone(), self.reporter.clone());
-        self.member.team.spawn(async move { drop(store.sync().await.inspect(|()| reporter.all_saved())) });
     }
 
     fn batch_writer(&self) -> BatchWriter<'_> {

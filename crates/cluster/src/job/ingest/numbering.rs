@@ -1,10 +1,10 @@
 //! Describes the complete input for the stages, which know a batch by its number among all batches of the job.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use thresh_assembly::{Lane, MateLibrary};
-use thresh_exchange::{Result, Team};
+use thresh_assembly::Lane;
 use thresh_reads::Summary;
+use thresh_rules::library::GivenAs;
 
 use super::inventory::BatchInventory;
 use super::reconcile::Reconciled;
@@ -14,6 +14,7 @@ use crate::source::{BatchId, Source, hash_of};
 use crate::store::Replica;
 
 /// The complete reads of the job, as one member sees it.
+#[derive(Clone)]
 pub(in crate::job) struct Reads {
     /// A digest of all of it. Whatever is computed from it is tagged with this.
     pub manifest: u64,
@@ -25,10 +26,6 @@ pub(in crate::job) struct Reads {
     pub largest_batch: u64,
     /// The sources, in the order of their batches.
     pub lanes: Vec<Lane>,
-    /// The sources that are libraries of mate pairs.
-    pub mate_libraries: Vec<MateLibrary>,
-    /// The number of pairs in those.
-    pub mate_pairs: u64,
     /// This member's share.
     pub to_scan: Vec<NumberedBatch>,
     /// Batches of other members' shares that it holds too, each with the rank that scans it.
@@ -44,7 +41,11 @@ impl Reads {
     pub fn unpaired(mut self) -> Self {
         if self.summary.pairs > 0 {
             (self.manifest, self.is_unpaired) = (hash_of(&(self.manifest, "unpaired")), true);
-            (self.summary.pairs, self.mate_pairs, self.mate_libraries) = (0, 0, Vec::new());
+            self.summary.pairs = 0;
+            self.lanes
+                .iter_mut()
+                .filter(|lane| lane.given_as == GivenAs::MatePairs)
+                .for_each(|lane| lane.given_as = GivenAs::Ordinary);
         }
         self
     }
@@ -57,60 +58,44 @@ pub(in crate::job) struct NumberedBatch {
     pub id: BatchId,
 }
 
-/// Numbers the batches of the complete input, and adds up their totals. The whole team must call this.
+/// Numbers the batches of the complete input.
 pub(super) fn number_batches(
-    team: &Team,
     sources: &[Source],
     replicas: &[Replica],
     reconciled: Reconciled,
     provenance: Provenance,
-) -> Result<Reads> {
-    let libraries = || sources.iter().filter(|source| source.declared.pairing.has_mate_pairs());
-    let (library_ids, mut summary, mut mate_pairs) =
-        (BTreeSet::from_iter(libraries().map(|it| it.id)), Summary::default(), 0);
-    let scanned = replicas.iter().filter(|held| reconciled.to_scan.binary_search(&held.version.id).is_ok());
-    for held in scanned {
-        summary.merge(&held.summary);
-        mate_pairs += if library_ids.contains(&held.version.id.source) { held.summary.pairs } else { 0 };
-    }
-    let (summary, mate_pairs) = team.all_reduce((summary, mate_pairs), |mut all, more| {
-        all.0.merge(&more.0);
-        (all.0, all.1 + more.1)
-    })?;
-
-    let (mut first_numbers, mut batches) = (BTreeMap::new(), 0);
-    for (&source, checksum) in &reconciled.totals.checksums {
-        first_numbers.insert(source, batches);
+) -> Reads {
+    let places: BTreeMap<_, _> = sources.iter().enumerate().map(|(place, source)| (source.id, place)).collect();
+    let (mut lanes, mut first_numbers, mut batches) = (Vec::new(), BTreeMap::new(), 0);
+    for (&id, checksum) in &reconciled.totals.checksums {
+        let (place, first) = (places[&id], batches);
+        first_numbers.insert(id, first);
         batches += checksum.batches as usize;
+        let Source { declared, .. } = &sources[place];
+        lanes.push(Lane {
+            name: sources[place].to_string(),
+            files: declared.paths().files().map(|path| path.to_string()).collect(),
+            place,
+            given_as: declared.pairing.given_as(),
+            batches: first..batches,
+        });
     }
-    let names: BTreeMap<_, _> = sources.iter().map(|source| (source.id, source.to_string())).collect();
-    let lane = |(source, &first_batch)| Lane { name: names.get(source).cloned().unwrap_or_default(), first_batch };
-    let lanes = first_numbers.iter().map(lane).collect();
-    let library = |source: &Source| {
-        let (&first, checksum) = first_numbers.get(&source.id).zip(reconciled.totals.checksums.get(&source.id))?;
-        Some(MateLibrary {
-            name: source.declared.files().to_string(),
-            batches: first..first + checksum.batches as usize,
-        })
-    };
-    let mate_libraries = libraries().filter_map(library).collect();
     let numbered = |id: BatchId| NumberedBatch { number: first_numbers[&id.source] + id.ordinal as usize, id };
     let to_scan = reconciled.to_scan.into_iter().map(numbered).collect();
     let to_assist = reconciled.to_assist.into_iter().map(|(id, scanner)| (numbered(id), scanner)).collect();
-    let manifest = hash_of(&(&reconciled.totals.checksums, library_ids));
-    Ok(Reads {
+    let others = lanes.iter().filter(|lane| lane.given_as != GivenAs::Ordinary).map(|lane| sources[lane.place].id);
+    let manifest = hash_of(&(&reconciled.totals.checksums, Vec::from_iter(others)));
+    Reads {
         manifest,
-        summary,
+        summary: reconciled.totals.summary,
         batches,
         largest_batch: replicas.iter().map(|held| held.summary.bases).max().unwrap_or(0),
         lanes,
-        mate_libraries,
-        mate_pairs,
         to_scan,
         to_assist,
         provenance,
         is_unpaired: false,
-    })
+    }
 }
 
 /// Describes the complete input, every copy of which has been compared with its batches.
@@ -128,6 +113,7 @@ pub(super) fn provenance(
     Provenance {
         files: sources.iter().zip(inventories).filter_map(lane).collect(),
         streams: sources.iter().filter(|it| it.is_stream()).map(|it| it.declared.name.clone()).collect(),
+        closings: sources.iter().filter_map(|it| it.closed).collect(),
         names: (0..arguments.naming_nodes).map(|node| (node, digest(node))).collect(),
         assemblies: Vec::new(),
     }

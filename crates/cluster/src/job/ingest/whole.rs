@@ -31,7 +31,7 @@ impl WholeReader<'_> {
         stop: impl FnOnce(InputError) -> Interrupted,
         take: impl Fn(u64, Batch) -> Result<ControlFlow<()>> + Sync,
     ) -> Result<()> {
-        self.reporter.expect(estimate_batches(source) as usize);
+        self.reporter.expect(estimate_batches(source, 1) as usize);
         let take = |ordinal, batch| match self.team.check().and_then(|()| take(ordinal, batch)) {
             Ok(ControlFlow::Continue(())) => Ok(()),
             Ok(ControlFlow::Break(())) => Err(ReadError::Enough),
@@ -83,10 +83,12 @@ impl WholeReader<'_> {
     }
 }
 
-/// Improves on [`guess_batches`] for a large file, by measuring how well its start is compressed.
-pub(super) fn estimate_batches(source: &Source) -> u64 {
+/// Improves on [`guess_batches`] for a large file, by measuring how well its start is compressed. So many members
+/// do that.
+pub(super) fn estimate_batches(source: &Source, members: usize) -> u64 {
     let (guess, batch_size) = (guess_batches(source), source.declared.batch_size);
-    let sampled = (guess * batch_size >= SAMPLED_FROM_BYTES).then(|| Input::open(&source.declared.name).ok());
+    let sampled =
+        (guess * batch_size >= SAMPLED_FROM_BYTES * members as u64).then(|| Input::open(&source.declared.name).ok());
     sampled
         .flatten()
         .map_or(guess, |input| input.estimated_text_bytes().div_ceil(source.declared.files().batch_span(batch_size)))

@@ -1,13 +1,12 @@
 //! Computes the CRC-32 of a file whose pieces are written, and read back, by many threads and nodes.
 
 use std::fs::File;
+use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
 use crc32fast::Hasher;
-use thresh_exchange::Result;
-
-use super::folder::OutFolder;
+use thresh_exchange::{Result, Team};
 
 /// The bytes that one thread reads at a time. Such a block is still in the second-level cache when it is summed.
 const BLOCK_BYTES: u64 = 256 << 10;
@@ -19,18 +18,19 @@ pub(super) fn combined(pieces: impl Iterator<Item = (u32, u64)>) -> u32 {
     whole.finalize()
 }
 
-/// The CRC-32 of a range of a file, which is read on all of this node's threads.
-pub(super) fn of_range(out: &OutFolder, file: &File, range: Range<u64>) -> Result<u32> {
+/// The CRC-32 of a range of a file, which is read on all of this node's threads. The inner error is the file's.
+pub(super) fn of_range(team: &Team, file: &File, range: Range<u64>) -> Result<io::Result<u32>> {
     let blocks = (range.end - range.start).div_ceil(BLOCK_BYTES) as usize;
-    let sums = out.member.team.for_each(blocks, <(Vec<u8>, Vec<_>)>::default, |(buffer, sums), block| {
+    let sums = team.for_each(blocks, <(Vec<u8>, Vec<_>)>::default, |(buffer, sums), block| {
         let start = range.start + block as u64 * BLOCK_BYTES;
         let bytes = BLOCK_BYTES.min(range.end - start);
         buffer.resize(bytes as usize, 0);
-        file.read_exact_at(buffer, start).map_err(|error| out.cannot_write(error))?;
-        sums.push((block, (crc32fast::hash(buffer), bytes)));
+        if sums.last().is_none_or(|(_, sum): &(_, io::Result<_>)| sum.is_ok()) {
+            sums.push((block, file.read_exact_at(buffer, start).map(|()| (crc32fast::hash(buffer), bytes))));
+        }
         Ok(())
     })?;
     let mut sums: Vec<_> = sums.into_iter().flat_map(|(_, sums)| sums).collect();
-    sums.sort_unstable();
-    Ok(combined(sums.into_iter().map(|(_, sum)| sum)))
+    sums.sort_unstable_by_key(|&(block, _)| block);
+    Ok(sums.into_iter().map(|(_, sum)| sum).collect::<io::Result<Vec<_>>>().map(|sums| combined(sums.into_iter())))
 }

@@ -92,16 +92,18 @@ pub(super) fn confirm(out: &OutFolder, own: &Mutex<Option<Publication>>) -> Resu
         let name = if config.spec.parts { MANIFEST } else { config.spec.last_file() };
         (out::describe_place(config, &config.out.join(name)), config.location.host.clone())
     };
+    // A team that has published has made what copies it could. If any is amiss since, that is the user's doing.
+    let has_tried = epoch == member.view.epoch || out.reporter.has_failed_to_copy();
     let share = |own: &FixedBitSet| {
-        let own_sightings = (own.clone(), own.contains(0).then(describe), own_parts);
-        team.all_reduce(own_sightings, |a, b| (&a.0 | &b.0, a.1.or(b.1), a.2 + b.2))
+        let own_sightings = (own.clone(), own.contains(0).then(describe), own_parts, has_tried);
+        team.all_reduce(own_sightings, |a, b| (&a.0 | &b.0, a.1.or(b.1), a.2 + b.2, a.3 || b.3))
     };
     let mut own_seen = FixedBitSet::from_iter(seen.iter().map(|file| file.number));
-    let (mut seen, mut place, copies_seen) = share(&own_seen)?;
+    let (mut seen, mut place, copies_seen, has_tried) = share(&own_seen)?;
     if let Some(manifest) = manifest.filter(|_| seen.count_ones(..) < file_count) {
         let is_listing = |text: &[u8]| hash_of(&text) == manifest;
         own_seen.extend(out.drafts().sound_parts(is_listing, &config.location.host, |number| !seen.contains(number)));
-        (seen, place, _) = share(&own_seen)?;
+        (seen, place, ..) = share(&own_seen)?;
     }
     let is_here = own_seen.contains(0);
     let Some((place, host)) = place.filter(|_| seen.count_ones(..) == file_count) else {
@@ -116,8 +118,6 @@ pub(super) fn confirm(out: &OutFolder, own: &Mutex<Option<Publication>>) -> Resu
     let is_at_risk = (config.spec.parts || has_streams && config.spec.own_inputs)
         && member.view.spans_hosts()
         && !(spans_hosts && copies_seen == part_copies);
-    // A team that has published has made what copies it could. If any is amiss since, that is the user's doing.
-    let has_tried = team.all_reduce(epoch == member.view.epoch || out.reporter.has_failed_to_copy(), Ord::max)?;
     let may_get_copies = is_at_risk && !has_tried && Location::span_hosts(&member.locations);
     let only_host = (is_at_risk && has_streams && config.spec.own_inputs).then_some(host);
     let success = Success { place, reads: Some(reads), files, assemblies, only_host };

@@ -84,7 +84,7 @@ impl OutFolder<'_> {
         };
         let mut reports = Vec::from_iter(small.reports.iter().map(|(name, text)| (name.to_string(), text.clone())));
         if parts && folders.are_several() || folders.second.is_some() {
-            reports = team.all_reduce(reports, |a, b| if a.is_empty() { b } else { a })?;
+            reports = share_reports(team, &reports)?;
         }
         let files =
             if publishes { draft_small_files(config, drafts, manifest, small, &reports) } else { Ok(Vec::new()) };
@@ -104,7 +104,9 @@ impl OutFolder<'_> {
         };
 
         // The swap looks at this again, but by then parts or the results of rank 0 have their names.
-        step(changes_folder && (parts || rank != 0), &|| drafts.ensure_publishable(&files, &results, forfeited))?;
+        if parts || folders.are_several() {
+            step(changes_folder && (parts || rank != 0), &|| drafts.ensure_publishable(&files, &results, forfeited))?;
+        }
         if parts {
             step(true, &|| {
                 let own = parts_of(&|holder| holder == rank).into_iter().map(|(name, crc32)| drafts.entry(name, crc32));
@@ -165,6 +167,13 @@ impl OutFolder<'_> {
         }
         self.reporter.fail(Outcome::Failed(format!("{complaint}; once that is put right, run the same command again")))
     }
+}
+
+/// Gives every node the reports of rank 0. They travel compressed, since a few links carry them many times over.
+fn share_reports(team: &thresh_exchange::Team, own: &[(String, String)]) -> Result<Vec<(String, String)>> {
+    let encoded = postcard::to_stdvec(own).expect("text can be encoded");
+    let compressed = team.all_reduce(zstd::encode_all(&encoded[..], 0)?, |first, _| first)?;
+    Ok(postcard::from_bytes(&zstd::decode_all(&compressed[..])?).expect("a member encoded it"))
 }
 
 /// Drafts the spectrum, the reports and the manifest. Gives all files that this member publishes, in their order.

@@ -13,6 +13,7 @@ mod folder;
 mod folders;
 mod manifest;
 mod packing;
+mod reading_back;
 mod record;
 mod routes;
 mod writing;
@@ -66,13 +67,14 @@ impl Publisher<'_> {
         let (drafts, config, team) = (self.begin(finished.graph.k(), reads), self.out.config, &*self.out.member.team);
         let texts = texts(team, &config.spec.options, finished)?;
         let folders = Folders::survey(&self.out, &drafts)?;
-        let (manifest, measured) = self.write((&drafts, &folders), &texts, || record::measure(team, finished))?;
+        let (manifest, measured) =
+            self.write((&drafts, &folders), &texts, || record::measure(team, finished, reads))?;
         let (run, measurements) =
             self.recorder.describe(reads, trimming, finished, measured, manifest[CONTIGS].crc32)?;
         if run.contigs == 0 {
             return Err(self.fail_without_contigs(&run));
         }
-        let render = || thresh_report::render(&config.out, &run, &measurements);
+        let render = || thresh_report::render(&config.out, config.spec.job_name.as_deref(), &run, &measurements);
         let small = SmallFiles {
             tables: vec![(SPECTRUM, spectrum_tsv(&measurements.spectrum))],
             reports: if team.rank() == 0 { render() } else { Vec::new() },

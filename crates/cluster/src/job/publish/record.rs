@@ -12,10 +12,10 @@ use tokio::time::Instant;
 
 use crate::SourceKind;
 use crate::config::Config;
-use crate::greeting::VERSION;
 use crate::job::context::{JobUpdates, Member, Phases, resources_used};
 use crate::job::ingest::Reads;
 use crate::store::Store;
+use crate::version::version;
 
 /// What the sequences of all members are like.
 pub(super) struct Measured {
@@ -25,10 +25,9 @@ pub(super) struct Measured {
 }
 
 /// The whole team must call this.
-pub(super) fn measure(team: &Team, Finished { sequences, statistics, .. }: &Finished) -> Result<Measured> {
-    let (lengths, measurements) =
-        thresh_assembly::measure(team, &sequences.contigs, sequences.alternates.as_ref(), statistics)?;
-    let scaffolds = sequences.scaffolds.as_ref().map(|it| thresh_assembly::lengths(team, it)).transpose()?;
+pub(super) fn measure(team: &Team, finished: &Finished, reads: &Reads) -> Result<Measured> {
+    let (lengths, measurements) = thresh_assembly::measure(team, finished, reads.summary.reads)?;
+    let scaffolds = finished.sequences.scaffolds.as_ref().map(|it| thresh_assembly::lengths(team, it)).transpose()?;
     Ok(Measured { lengths, scaffolds, measurements })
 }
 
@@ -73,7 +72,9 @@ impl Recorder<'_> {
             rounds: statistics.rounds.clone(),
             lookup_k: statistics.lookup_k,
             pairing: statistics.pairing.clone(),
-            mate_pairs: statistics.mate_pairs.clone(),
+            mate_pairs: thresh_report::MatePairs::among(&statistics.libraries),
+            long_reads: statistics.long_reads,
+            libraries: statistics.libraries.clone(),
             warnings: [&self.config.input_warnings[..], &statistics.warnings].concat(),
             contigs: lengths.values().sum(),
             contig_bases: lengths.iter().map(|(length, contigs)| length * contigs).sum(),
@@ -109,7 +110,7 @@ impl Recorder<'_> {
 
         let run_stats = self.phases.run_stats.lock();
         Ok(Job {
-            version: VERSION.to_owned(),
+            version: version().to_owned(),
             sources: self
                 .updates
                 .sources()
@@ -118,7 +119,7 @@ impl Recorder<'_> {
                 .collect(),
             nodes: spec.peers.len(),
             hosts: self.member.locations.iter().map(|location| &location.host).collect::<BTreeSet<_>>().len(),
-            copies: spec.copies().min(self.member.nodes.len()),
+            copies: spec.most_copies.min(self.member.nodes.len()),
             reads: reads.summary.reads,
             pairs: reads.summary.pairs,
             bases: reads.summary.bases,

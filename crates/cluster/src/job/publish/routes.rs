@@ -22,6 +22,8 @@ pub(super) struct Route {
     pub range: Range<u64>,
     /// The draft, if this member writes into it by itself, and the offsets at which it does.
     pub direct: Option<(Arc<File>, Range<u64>)>,
+    /// The writer and the inode of the draft that rank 0 has made, unless the results are left in parts.
+    pub first_draft: Option<(u64, u64)>,
     /// The ranks that are sent all the rest.
     pub holders: Vec<usize>,
     /// The drafts that this member has made, by the rank whose text they take.
@@ -57,6 +59,7 @@ pub(super) fn to_whole(
         Route {
             range: start..end,
             direct: draft.map(|draft| (Arc::new(draft), direct)),
+            first_draft: Some((*first_writer, inodes[number])),
             holders: holders.clone(),
             made: (0..team.size()).filter_map(|rank| Some((rank, made.clone()?))).collect(),
             copies: vec![Vec::new(); team.size()],
@@ -69,7 +72,8 @@ pub(super) fn to_whole(
 /// different partners, since each link's text is written by one thread.
 pub(super) fn to_parts(out: &OutFolder, drafts: &Drafts, texts: &[(&'static str, Text)]) -> Result<Vec<Route>> {
     let team = &*out.member.team;
-    let partners = team.all_gather(Vec::from_iter(out.member.partners.iter().copied().cycle().take(texts.len())))?;
+    let partners =
+        team.all_gather(Vec::from_iter(out.member.placement.partners().iter().copied().cycle().take(texts.len())))?;
     let route = |(number, (name, text)): (usize, &(&str, Text))| {
         let holders_of = |rank: usize| Vec::from_iter([rank].into_iter().chain(partners[rank].get(number).copied()));
         let (mut made, mut copies) = (BTreeMap::new(), vec![Vec::new(); team.size()]);
@@ -82,7 +86,14 @@ pub(super) fn to_parts(out: &OutFolder, drafts: &Drafts, texts: &[(&'static str,
                 copies.push(Copy { holder, host: out.member.locations[holder].host.clone(), file });
             }
         }
-        Ok(Route { range: 0..text.sizes.iter().sum(), direct: None, holders: holders_of(team.rank()), made, copies })
+        Ok(Route {
+            range: 0..text.sizes.iter().sum(),
+            direct: None,
+            first_draft: None,
+            holders: holders_of(team.rank()),
+            made,
+            copies,
+        })
     };
     texts.iter().enumerate().map(route).collect()
 }

@@ -1,24 +1,20 @@
 //! Writes the large results as synced drafts. Each member of the team holds one contiguous range of the text of each.
-//!
-//! The member that has made a draft then reads all of it back and compares it with its checksum, since only that shows
-//! what the file that it will publish has received. Those reads may come from the page cache, and then do not test the disk.
 
 use std::fs::File;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rustix::fs::{SeekFrom, seek};
-use serde::{Deserialize, Serialize};
 use thresh_exchange::{Interrupted, Result, Scheduler};
 use thresh_files::Drafts;
 use thresh_graph::Text;
 
-use super::checksum::{self, combined};
+use super::checksum::combined;
 use super::delivery::deliver;
 use super::folder::OutFolder;
 use super::folders::Folders;
 use super::manifest::{Document, Manifest, Part};
+use super::reading_back::{Written, read_back};
 use super::routes::{self, Route};
 use crate::platform::File as _;
 use crate::stopwatch::unless_still;
@@ -26,13 +22,6 @@ use crate::store::Store;
 
 /// A sync that is slower than this is taken to hang.
 const SYNCED_BYTES_PER_SECOND_MIN: u64 = 4 << 20;
-
-/// What a member tells the others of its range of one result, once all that it has written is synced.
-#[derive(Clone, Serialize, Deserialize)]
-struct Written {
-    bytes: u64,
-    crc32: u32,
-}
 
 pub(super) struct DraftWriter<'a> {
     pub out: &'a OutFolder<'a>,
@@ -64,13 +53,18 @@ impl DraftWriter<'_> {
         to_sync.extend(routes.iter().filter(|_| is_remote).filter_map(|route| Some(route.direct.as_ref()?.0.clone())));
         let done_meanwhile = self.sync(to_sync, meanwhile)?;
 
-        let describe = |(route, crc32): (&Route, u32)| Written { bytes: route.range.end - route.range.start, crc32 };
+        let describe = |(route, crc32): (&Route, u32)| Written {
+            bytes: route.range.end - route.range.start,
+            crc32,
+            is_direct: route.direct.is_some(),
+        };
         let written = self.out.member.team.all_gather(Vec::from_iter(routes.iter().zip(checksums).map(describe)))?;
+
+        read_back(self.out, drafts, texts, &routes, &written)?;
 
         let mut manifest = Manifest::new();
         for (number, (route, &(name, _))) in routes.into_iter().zip(texts).enumerate() {
             let ranges: Vec<&Written> = written.iter().map(|of_rank| &of_rank[number]).collect();
-            self.read_back(name, &route, &ranges)?;
             let crc32 = combined(ranges.iter().map(|range| (range.crc32, range.bytes)));
             let parts =
                 ranges.iter().zip(route.copies).map(|(it, copies)| Part { bytes: it.bytes, crc32: it.crc32, copies });
@@ -107,38 +101,11 @@ impl DraftWriter<'_> {
         synced.ok_or_else(hung)?.map_err(|error| self.out.cannot_write(error))?;
         Ok(done_meanwhile)
     }
-
-    /// Checks the drafts of one result that this member has made.
-    fn read_back(&self, name: &str, route: &Route, ranges: &[&Written]) -> Result<()> {
-        let verify = |draft: &File, ranges: &[&Written], advice: &str| {
-            let bytes = ranges.iter().map(|range| range.bytes).sum();
-            ensure_filled(draft, bytes).map_err(|error| self.out.cannot_write(error))?;
-            if checksum::of_range(self.out, draft, 0..bytes)? == combined(ranges.iter().map(|it| (it.crc32, it.bytes)))
-            {
-                return Ok(());
-            }
-            let damage = format!("a draft of {name} does not hold what was written{advice}");
-            Err(self.out.cannot_write(io::Error::other(damage)))
-        };
-        if self.out.config.spec.parts {
-            return route.made.iter().try_for_each(|(&rank, part)| verify(part, &ranges[rank..=rank], ""));
-        }
-        let advice = " (if its filesystem lets only one host write a file, use --parts)";
-        route.made.get(&0).map_or(Ok(()), |draft| verify(draft, ranges, advice))
-    }
 }
 
 /// A user who allows a long pause may know that OUT is slow. Half of it is left for going on without this node.
 fn sync_limit(bytes: u64, disk_timeout: Duration, pause_limit: Duration) -> Duration {
     (2 * disk_timeout + Duration::from_secs(bytes / SYNCED_BYTES_PER_SECOND_MIN)).max(pause_limit / 2)
-}
-
-/// Fails if a draft has another length than its text, or has a hole where a range is missing.
-fn ensure_filled(draft: &File, expected: u64) -> io::Result<()> {
-    // An empty file has no hole to seek, and some filesystems cannot seek one.
-    let filled = seek(draft, SeekFrom::Hole(0)).or_else(|_| draft.metadata().map(|it| it.len()))?;
-    let damage = || io::Error::other(format!("a draft breaks off after {filled} of {expected} bytes"));
-    (filled == expected).then_some(()).ok_or_else(damage)
 }
 
 #[cfg(test)]

@@ -4,6 +4,7 @@
 //! The job has one stream, and waits for it while the script runs. Most scripts save half of it first, and their client
 //! never sends that half again.
 
+mod elasticity;
 mod endurance;
 mod latency;
 mod leaders;
@@ -28,6 +29,18 @@ macro_rules! scenarios {
 }
 
 scenarios! {
+    elasticity::an_open_stream_outlives_any_rack_that_is_under_half_of_the_hosts: 16,
+    elasticity::any_survivors_that_can_read_the_files_finish: 24,
+    elasticity::the_smaller_of_two_racks_finishes_with_its_copies: 8,
+    elasticity::a_few_that_have_gone_on_alone_give_way_to_the_many: 8,
+    elasticity::a_node_that_has_gone_on_alone_sees_the_success_of_the_many: 4,
+    elasticity::most_of_a_large_team_find_their_new_leader_though_all_voters_are_silent: 1,
+    elasticity::late_tasks_join_at_once: 8,
+    elasticity::every_node_may_be_replaced_at_a_new_address_in_turn: 8,
+    elasticity::replacements_at_new_addresses_end_a_want_of_leader: 12,
+    elasticity::hosts_that_leave_together_hand_over_both_copies: 24,
+    elasticity::all_hosts_leave_soon_if_all_are_asked_to: 12,
+    elasticity::a_job_resumes_on_any_number_of_hosts: 40,
     endurance::an_old_disk_catches_up_before_it_votes: 18,
     endurance::whatever_old_disks_undo_the_nodes_come_to_agree: 24,
     endurance::bursts_of_faults_lose_nothing: 12,
@@ -58,7 +71,7 @@ scenarios! {
     other_jobs::a_stranger_that_is_there_from_the_start_turns_nobody_away: 12,
     partitions::a_node_that_was_cut_off_while_its_job_ended_does_not_lead_the_next: 15,
     partitions::a_group_that_is_founded_as_a_partition_heals_is_not_slow: 12,
-    partitions::only_one_side_of_a_partition_has_a_leader: 12,
+    partitions::only_one_side_of_a_partition_has_a_team: 12,
     partitions::a_minority_of_the_last_team_founds_no_second_group: 12,
     partitions::most_voters_form_no_team_without_most_of_the_last: 24,
     partitions::two_groups_that_are_founded_at_the_start_draw_one_job: 12,
@@ -67,6 +80,7 @@ scenarios! {
     partitions::a_leader_that_cannot_reach_two_nodes_is_left_out_and_hands_over: 12,
     partitions::a_broken_link_costs_one_of_its_ends_within_seconds: 12,
     partitions::a_host_that_loses_large_packets_is_left_out_soon: 4,
+    partitions::a_host_of_several_nodes_that_loses_large_packets_is_left_out_whole: 8,
     partitions::a_host_is_not_taken_back_while_it_loses_large_packets: 3,
     partitions::a_client_goes_round_a_node_that_loses_its_large_packets: 2,
     partitions::a_client_that_reaches_only_one_node_goes_through_that: 6,
@@ -122,6 +136,7 @@ scenarios! {
     splits::a_node_that_changes_sides_ends_no_doubt_while_its_last_team_may_go_on: 12,
     splits::a_stop_fails_while_the_first_of_a_team_of_two_serves_on: 3,
     splits::a_stop_fails_on_a_host_that_has_come_back_blank_and_cut_off: 3,
+    splits::a_paused_side_that_is_stopped_too_finds_the_success_in_its_out: 4,
     splits::a_stop_reaches_both_sides_as_a_partition_heals: 16,
     splits::a_job_that_serves_keeps_the_end_of_broken_links_that_it_needs: 12,
     splits::nodes_soon_find_a_new_leader_after_all_voters_have_died: 1,

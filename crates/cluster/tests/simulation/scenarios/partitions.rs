@@ -39,9 +39,9 @@ pub fn a_group_that_is_founded_as_a_partition_heals_is_not_slow() -> Script {
     job
 }
 
-pub fn only_one_side_of_a_partition_has_a_leader() -> Script {
+/// Most voters are on the smaller side. The larger one first waits for them, and then goes on, unless its nodes are restarted.
+pub fn only_one_side_of_a_partition_has_a_team() -> Script {
     let mut job = Script::half_saved(&Vec::from_iter(0..9));
-    // Most voters are on the smaller side. The larger one must not found a group, even if its nodes are restarted.
     let (minority, restarts) = (job.status().voters[..3].to_vec(), one_in(2));
     job.partition(&minority);
     if restarts {
@@ -49,10 +49,16 @@ pub fn only_one_side_of_a_partition_has_a_leader() -> Script {
         job.start_all();
     }
     job.wait(seconds(5));
-    for _ in 0..30 {
+    for second in 6..=55 {
         job.wait(seconds(1));
-        assert!(job.leaders().iter().all(|leader| minority.contains(leader)), "{:?} lead", job.leaders());
+        assert!(
+            second >= 30 || job.leaders().iter().all(|leader| minority.contains(leader)),
+            "{:?} lead",
+            job.leaders()
+        );
+        assert!(minority.iter().all(|&node| job.epoch_at_work(node) == Some(1)), "the smaller side has gone on");
     }
+    assert!(job.others(&minority).iter().all(|&node| (job.epoch_at_work(node) > Some(1)) != restarts));
     job.heal();
     job
 }
@@ -209,6 +215,20 @@ pub fn a_host_that_loses_large_packets_is_left_out_soon() -> Script {
     job.trouble(vec![Trouble::SmallPacketsOnly(job.others(&[host]), vec![host])]);
     let (status, time) = job.assemble();
     assert!(time < seconds(40), "it took {time:?}: {:?}", status.faults);
+    job.abandon()
+}
+
+pub fn a_host_of_several_nodes_that_loses_large_packets_is_left_out_whole() -> Script {
+    let sizes = pick(&[&[2, 1, 2][..], &[2, 1, 2], &[4; 3], &[3; 8]]);
+    let hosts = Vec::from_iter(sizes.iter().enumerate().flat_map(|(host, &size)| vec![host; size]));
+    let (mut job, host) = (Script::half_saved(&hosts), pick(&[0, 2]));
+    let nodes = Vec::from_iter((0..hosts.len()).filter(|&node| hosts[node] == host));
+    job.save_rest();
+    job.close_and_end_ingest();
+    job.trouble(vec![Trouble::SmallPacketsOnly(job.others(&nodes), nodes.clone())]);
+    let (status, time) = job.assemble();
+    let is_just = status.faults.iter().all(|fault| fault.node.is_none_or(|node| nodes.contains(&node)));
+    assert!(time < seconds(40) && is_just, "it took {time:?}: {:?}", status.faults);
     job.abandon()
 }
 

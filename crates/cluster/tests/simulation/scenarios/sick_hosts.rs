@@ -25,6 +25,9 @@ fn loaded() -> (Script, usize) {
     job.load();
     job.wait(seconds(1));
     let sick = pick(&[job.status().leader, 7]);
+    // A load of one or two batches reaches only their primaries and the partners of those. Another host would hold nobody up.
+    let has_load = |&node: &usize| job.judge().holds_acknowledged(node);
+    let sick = [sick].into_iter().chain(job.others(&[])).find(has_load).unwrap();
     (job, sick)
 }
 
@@ -144,7 +147,7 @@ pub fn no_sound_host_is_left_out_while_most_have_a_slow_network() -> Script {
     job.await_status("there is a leader", |_| true);
     let faults = job.status().faults;
     assert!(faults.iter().filter_map(|fault| fault.node).all(|node| slow.contains(&node)), "{slow:?}: {faults:?}");
-    job.end_load();
+    job.end_load_that_may_have_given_up();
     job
 }
 

@@ -312,7 +312,10 @@ pub fn the_second_of_two_hosts_publishes_alone_though_a_part_of_the_first_return
 
 /// Gives a job that serves lookups, and has published with all of its nodes.
 fn serving(hosts: &[usize]) -> Script {
-    let mut workload = Workload::streamed(hosts);
+    serving_as(Workload::streamed(hosts))
+}
+
+fn serving_as(mut workload: Workload) -> Script {
     workload.spec.own_inputs = true;
     workload.serve();
     let mut job = Script::of(workload);
@@ -320,7 +323,8 @@ fn serving(hosts: &[usize]) -> Script {
     job.await_whole_team();
     job.save_rest();
     job.close_and_end_ingest();
-    await_published(&mut job, &Vec::from_iter(0..hosts.len()));
+    let all = job.others(&[]);
+    await_published(&mut job, &all);
     job
 }
 
@@ -372,6 +376,24 @@ pub fn a_stop_fails_while_the_first_of_a_team_of_two_serves_on() -> Script {
     job.await_exit(1).unwrap_err();
     assert!(job.answers_lookups_at(&[0]));
     job.stop_at(&[0]).unwrap();
+    job
+}
+
+pub fn a_paused_side_that_is_stopped_too_finds_the_success_in_its_out() -> Script {
+    let mut workload = Workload::streamed(&[0, 1, 2]);
+    workload.has_shared_out = true;
+    workload.outs().iter().for_each(|out| std::fs::create_dir_all(out).unwrap());
+    let mut job = serving_as(workload);
+    job.kill([2]);
+    await_published(&mut job, &[0, 1]);
+    job.partition(&[0]);
+    await_published(&mut job, &[0]);
+    job.wait_until("the other member is paused", |job| job.status_at(&[1]).is_some_and(|it| it.pause.is_some()));
+    job.cut_links(&[0], &[1, 3]);
+    job.start_to_stop();
+    job.wait(seconds(2));
+    job.partition(&[0]);
+    job.await_exit(1).unwrap();
     job
 }
 

@@ -6,11 +6,13 @@ use bytemuck::cast;
 
 use crate::layout::{HOME_FACTOR, Layout, MMER_HASH_FACTOR, MMER_HASH_SALT};
 use crate::scan::runs::Runs;
-use crate::scan::strands::Strands;
+use crate::scan::strands::{BLOCK, Strands};
 
 pub const LANES: usize = 16;
 /// The windows that start in one vector reach at most this many positions from its first.
-const OVERHANG: usize = 128 + LANES;
+const OVERHANG: usize = WINDOW_BOUND + LANES;
+/// No window has so many m-mers. It is a power of two, so that a remainder is cheap and spares the checks of bounds.
+const WINDOW_BOUND: usize = thresh_dna::GREATEST_K.next_power_of_two();
 
 type Lanes = [u32; LANES];
 
@@ -23,10 +25,21 @@ pub fn find_runs<const N: usize>(
     strands: &Strands,
     junctions: &[u16],
 ) {
-    least_of_sixteen(layout, strands, &mut hashes.as_chunks_mut().0[..junctions.len()]);
-    let (nowhere, one, last) = (splat(layout.nowhere() << 1), splat(1), (layout.window() - LANES) % 128);
-    let (mut len, mut previous, mut positions) = (1, nowhere, multiples(1));
+    let least = &mut hashes.as_chunks_mut().0[..junctions.len()];
+    match layout.graded_bits() {
+        0 => least_of_sixteen::<false>(layout, strands, least),
+        _ => least_of_sixteen::<true>(layout, strands, least),
+    }
+    // With a large k, no junction starts in half of the vectors. Those are passed over, but for the first after a read's last.
+    let (mut groups, mut wanted, mut before) = ([0u8; BLOCK / LANES], 0, 0);
     for (group, &junctions) in junctions.iter().enumerate() {
+        groups[wanted % groups.len()] = group as u8;
+        (wanted, before) = (wanted + usize::from(junctions | before != 0), junctions >> (LANES - 1));
+    }
+    let (nowhere, one, last) = (splat(layout.nowhere() << 1), splat(1), (layout.window() - LANES) % WINDOW_BOUND);
+    let (mut len, mut previous) = (1, nowhere);
+    for group in groups[..wanted].iter().map(|&group| usize::from(group)) {
+        let (junctions, positions) = (junctions[group], _mm512_add_epi32(multiples(1), splat((group * LANES) as u32)));
         let hashes: &[u32; OVERHANG] = hashes[group * LANES..].first_chunk().expect("there is an overhang");
         let load =
             |at: usize| -> __m512i { bytemuck::pod_read_unaligned(bytemuck::cast_slice(&hashes[at..at + LANES])) };
@@ -43,7 +56,6 @@ pub fn find_runs<const N: usize>(
         let kept: [Lanes; 2] = [positions, marks].map(|all| cast(_mm512_maskz_compress_epi32(changed, all)));
         runs.starts[len..len + LANES].copy_from_slice(&kept[0]);
         runs.marks[len..len + LANES].copy_from_slice(&kept[1]);
-        positions = _mm512_add_epi32(positions, splat(LANES as u32));
         (len, previous) = (len + changed.count_ones() as usize, marks);
     }
     runs.len = len;
@@ -52,7 +64,7 @@ pub fn find_runs<const N: usize>(
 /// Gives each position the least hash of the sixteen m-mers that start there. It goes through the block backwards, so
 /// that the results for the following positions are still in registers.
 #[target_feature(enable = "avx512vbmi2")]
-fn least_of_sixteen(layout: Layout, strands: &Strands, least: &mut [Lanes]) {
+fn least_of_sixteen<const IS_GRADED: bool>(layout: Layout, strands: &Strands, least: &mut [Lanes]) {
     // The sixteen bases beyond the block are not each other's reverse complement, but no junction reaches them.
     let places = [Strands::forward(0), strands.reverse((least.len() + 1) * LANES)];
     let [forward, reverse] = places.map(|place| &strands.from(place).as_chunks::<4>().0[..=least.len()]);
@@ -69,7 +81,7 @@ fn least_of_sixteen(layout: Layout, strands: &Strands, least: &mut [Lanes]) {
         let hashes = _mm512_srlv_epi32(_mm512_mullo_epi32(salted, splat(MMER_HASH_FACTOR)), splat(layout.hash_shift()));
         let graded = [mmers, others].map(|strand| _mm512_and_si512(strand, splat(layout.graded_bits())));
         let grades = _mm512_sllv_epi32(_mm512_add_epi32(graded[0], graded[1]), splat(layout.grade_shift()));
-        let even = _mm512_or_si512(grades, _mm512_andnot_si512(splat(1), hashes));
+        let even = _mm512_or_si512(if IS_GRADED { grades } else { splat(0) }, _mm512_andnot_si512(splat(1), hashes));
         let of_1 = _mm512_mask_or_epi32(even, _mm512_cmplt_epu32_mask(others, mmers), even, splat(1));
         let of_2 = _mm512_min_epu32(of_1, _mm512_alignr_epi32::<1>(later[0], of_1));
         let of_4 = _mm512_min_epu32(of_2, _mm512_alignr_epi32::<2>(later[1], of_2));

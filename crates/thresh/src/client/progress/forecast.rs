@@ -12,7 +12,7 @@ use thresh_cluster::{Course, Phase};
 
 /// Each phase's usual percentage of the time, as measured with pairs on 1 to 240 hosts. A phase that is not listed
 /// counts as a part of the one before it.
-const PREPARING: [(&str, f64); 4] = [("start", 0.0), ("ingest", 17.0), ("trim", 1.0), ("sample", 1.0)];
+const PREPARING: [(&str, f64); 5] = [("start", 0.0), ("ingest", 17.0), ("trim", 1.0), ("sample", 1.0), ("pile", 3.0)];
 const COUNTING: [(&str, f64); 4] = [("scatter", 20.0), ("count", 12.0), ("link", 2.0), ("join", 3.0)];
 const CLEANING: [(&str, f64); 1] = [("clean", 9.0)];
 const PAIRING: [(&str, f64); 4] = [("anchor", 9.0), ("recruit", 5.0), ("extend", 13.0), ("spell", 5.0)];

@@ -49,7 +49,10 @@ pub async fn show(client: &Client, mut observe: impl FnMut(&Status)) -> Infallib
 
 /// What the job is doing or waiting for, in one line.
 pub fn headline(status: &Status) -> String {
-    Narrator::default().tell(status.clone(), Duration::ZERO).0
+    match &status.pause {
+        Some(pause) => format!("paused, and fails in {} s: {}", pause.seconds_left, pause.reason),
+        None => Narrator::default().tell(status.clone(), Duration::ZERO).0,
+    }
 }
 
 /// Work is counted afresh whenever the epoch, k or phase changes, or the job publishes.
@@ -95,8 +98,12 @@ impl Narrator {
         let worked = then.filter(|_| status.pause.is_none()).map_or(Duration::ZERO, |then| now - then);
         self.forecast.observe(Place { course: &status.course, k: status.k, phase: status.phase, counted }, worked);
 
-        let is_new_wait = last.is_some_and(|last| !status.waiting_for.iter().all(|it| last.waiting_for.contains(it)));
+        let is_new_wait = last.is_some_and(|last| {
+            last.pause.is_some() != status.pause.is_some()
+                || !status.waiting_for.iter().all(|it| last.waiting_for.contains(it))
+        });
         let interval = ((now - self.step_began.0) / LOG_INTERVALS_IN_PHASE).clamp(LOG_INTERVAL, LONGEST_LOG_INTERVAL);
+        let interval = if status.pause.is_some() { LONGEST_LOG_INTERVAL } else { interval };
         let is_news = is_new_step || is_new_wait || !status.published && now - self.logged >= interval;
         if is_news {
             self.logged = now;
@@ -108,7 +115,10 @@ impl Narrator {
 
     fn describe(&self, status: &Status, now: Duration) -> String {
         if let Some(pause) = &status.pause {
-            return format!("paused, and fails in {} s: {}", pause.seconds_left, pause.reason);
+            return format!(
+                "paused, and fails in {} s; node {} has said why, and `thresh status` does",
+                pause.seconds_left, status.leader
+            );
         }
         if status.published {
             return "published".to_owned();

@@ -98,6 +98,8 @@ impl Setup {
 pub struct Job {
     /// A change to this applies to the nodes that are started afterwards.
     pub setup: Setup,
+    /// The nodes whose `--state-dir` is the folder of one job.
+    pub named_folders: BTreeMap<usize, String>,
     nodes: BTreeMap<usize, Process>,
     submitter: Option<Process>,
     /// Processes that have ended are kept, so that their logs can be shown.
@@ -122,6 +124,7 @@ impl Drop for Job {
 
 impl Job {
     fn new(setup: Setup) -> Self {
+        thresh_cluster::declare_version(thresh_version::VERSION);
         let folder = tempfile::tempdir().unwrap();
         SAMPLE.write_into(folder.path(), setup.assembly);
         let (subnet, _claim) = claim_subnet();
@@ -129,6 +132,7 @@ impl Job {
         Self {
             peers: setup.hosts.iter().enumerate().map(address).collect(),
             setup,
+            named_folders: BTreeMap::new(),
             nodes: BTreeMap::new(),
             submitter: None,
             killed: Vec::new(),
@@ -149,6 +153,19 @@ impl Job {
 
     pub fn peers(&self) -> &[String] {
         &self.peers
+    }
+
+    /// Gives a node an address that no host has had. Only processes that start afterwards are told of it.
+    pub fn move_node(&mut self, node: usize) {
+        let subnet = self.peers[0].rsplit_once('.').unwrap().0;
+        self.peers[node] = format!("{subnet}.{}:{}", node + 101, FIRST_PORT + node);
+    }
+
+    /// Changes the number of nodes, each on a host of its own, and all of their addresses. None may be running.
+    pub fn resize(&mut self, nodes: usize) {
+        self.setup.hosts = Vec::from_iter(0..nodes);
+        self.peers.resize(nodes, String::new());
+        (0..nodes).for_each(|node| self.move_node(node));
     }
 
     /// Hosts share an output folder, unless the setup says otherwise or the output is left in parts.
@@ -188,7 +205,7 @@ impl Job {
             if *assembly == Assembly::Evaluation { "evaluate" } else { "node" },
             self.peers.join(","),
             hosts[node],
-            self.state_dir(node),
+            self.named_folders.get(&node).cloned().unwrap_or_else(|| self.state_dir(node)),
         );
         let out = self.out(hosts[node]);
         let rest = out.to_str().into_iter().chain(assembly.args().iter().chain(args).copied());

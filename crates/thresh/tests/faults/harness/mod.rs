@@ -39,8 +39,8 @@ pub fn eventually<T>(what: &str, mut look: impl FnMut() -> Option<T>) -> T {
 macro_rules! in_every_phase {
     ($scenario:ident) => {
         in_every_phase!($scenario: in_ingest INGEST, in_trim TRIM, in_scatter SCATTER, in_count COUNT, in_link LINK,
-            in_join JOIN, in_clean CLEAN, in_a_later_scatter LATER_SCATTER, in_a_later_clean LATER_CLEAN,
-            in_publish PUBLISH);
+            in_join JOIN, in_clean CLEAN, amid_the_passes AMID_PASSES, in_a_later_scatter LATER_SCATTER,
+            in_a_later_clean LATER_CLEAN, in_publish PUBLISH);
     };
     ($scenario:ident: $($test:ident $spot:ident),*) => {
         mod $scenario {

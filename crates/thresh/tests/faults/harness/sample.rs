@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 
 use parking_lot::Mutex;
@@ -35,8 +35,12 @@ pub enum Assembly {
     Pairs,
     /// The same with the reads of a heterozygous genome in those files, so that alleles are merged.
     HeterozygousPairs,
+    /// The same with the size of both haplotypes, which refutes the early guess, so that the graph is built twice.
+    CorrectedPairs,
     /// [`Self::Pairs`] with a library of mate pairs besides.
     MatePairs,
+    /// [`Self::Pairs`] with long reads besides.
+    LongReads,
     /// No assembly is made, but the [`ASSEMBLIES`] are evaluated.
     Evaluation,
 }
@@ -46,7 +50,9 @@ impl Assembly {
         match self {
             Self::Contigs => &["--gfa", "--single"],
             Self::Pairs | Self::HeterozygousPairs => &["--gfa"],
+            Self::CorrectedPairs => &["--gfa", "--genome-size", "30k"],
             Self::MatePairs => &["--gfa", "--mate-pairs", "mates_1.fq,mates_2.fq"],
+            Self::LongReads => &["--gfa", "--long-reads", LONG],
             Self::UntrimmedContigs => &["--gfa", "--single", "--no-trim"],
             Self::Unitigs => &["--gfa", "--unitigs", "-k", "31", "--min-count", "2"],
             Self::Evaluation => &["--assembly", ASSEMBLIES[0], "--assembly", ASSEMBLIES[1]],
@@ -58,78 +64,130 @@ pub struct Sample {
     texts: BTreeMap<&'static str, Vec<u8>>,
     heterozygous_texts: BTreeMap<&'static str, Vec<u8>>,
     mate_texts: BTreeMap<&'static str, Vec<u8>>,
+    long_text: Vec<u8>,
     assemblies: [Vec<u8>; 2],
-    answers: BTreeMap<(Assembly, &'static str), Vec<u8>>,
+    answers: BTreeMap<(Assembly, String), Vec<u8>>,
     /// The batches into which a client packs [`STREAM`].
     pub batches: Vec<Batch>,
 }
 
+/// Each test is a process of its own. So the first makes the files, and the others of that build only read them.
 pub static SAMPLE: LazyLock<Sample> = LazyLock::new(|| {
-    let folder = tempfile::tempdir().unwrap();
-    let at = |name: &str| folder.path().join(name);
-    let run = |command, args: &[&str]| {
-        Process::start(thresh(command).args(args).current_dir(&folder), &at("log")).succeeds();
-    };
-    run("simulate", &["-o", "mates", "--genome-size", "30k", "--seed", "3", "--mate-pairs", "2k", "--coverage", "15"]);
-    let mate_texts =
-        BTreeMap::from([("mates_1.fq", "mates/L1_R1.fq"), ("mates_2.fq", "mates/L1_R2.fq")].map(|(name, made)| {
-            fs::rename(at(made), at(name)).unwrap();
-            (name, fs::read(at(name)).unwrap())
-        }));
-    let mut answers = BTreeMap::new();
-    let mut simulate = |profile, assemblies: &[Assembly]| {
-        run("simulate", &["-o", ".", "--profile", profile, "--genome-size", "30k", "--seed", "3"]);
-        for &assembly in assemblies {
-            run("reference", &[assembly.args(), &["--force", "-t", "2", "-o", ".", FILE, STREAM]].concat());
-            answers.extend(RESULTS.map(|name| ((assembly, name), fs::read(at(name)).unwrap())));
-            answers.extend(OTHER_RESULTS.into_iter().filter_map(|it| Some(((assembly, it), fs::read(at(it)).ok()?))));
-        }
-        BTreeMap::from([FILE, STREAM].map(|name| (name, fs::read(at(name)).unwrap())))
-    };
-    let heterozygous_texts = simulate("diploid", &[Assembly::HeterozygousPairs]);
-    let texts = simulate(
-        "wheat",
-        &[Assembly::Contigs, Assembly::UntrimmedContigs, Assembly::Unitigs, Assembly::Pairs, Assembly::MatePairs],
-    );
-    let gapped = [fs::read(at("genome.fa")).unwrap(), b">gap\n".to_vec(), vec![b'N'; 400_000]].concat();
-    let assemblies = [gapped, answers[&(Assembly::HeterozygousPairs, "contigs.fa")].clone()];
-    ASSEMBLIES.iter().zip(&assemblies).for_each(|(name, text)| fs::write(at(name), text).unwrap());
-    let records = |name| thresh_reference::records(&at(name)).unwrap();
-    let reads = Vec::from_iter([FILE, STREAM].into_iter().flat_map(records).map(|(_, letters)| letters));
-    let evaluation = thresh_reference::evaluate(&reads, &ASSEMBLIES.map(records), &thresh_rules::Options::DEFAULT);
-    answers.extend(evaluation.texts().map(|(name, text)| ((Assembly::Evaluation, name), text.to_vec())));
-    let batches = Mutex::new(BTreeMap::new());
-    let keep = |ordinal, batch| {
-        batches.lock().insert(ordinal, batch);
-        Ok::<_, InputError>(())
-    };
-    thresh_reads::for_each_batch(at(STREAM), BATCH_BYTES, 1, keep).unwrap();
-    Sample {
-        texts,
-        heterozygous_texts,
-        mate_texts,
-        assemblies,
-        answers,
-        batches: batches.into_inner().into_values().collect(),
+    let folder = Path::new(env!("CARGO_TARGET_TMPDIR")).join("fault-sample");
+    let lock = fs::File::create(folder.with_extension("lock")).unwrap();
+    lock.lock().unwrap();
+    let programs = [env!("CARGO_BIN_EXE_thresh").into(), std::env::current_exe().unwrap()];
+    let build = format!("{:?}", programs.map(|program| program.metadata().unwrap().modified().unwrap()));
+    if fs::read_to_string(folder.join("build")).ok().as_ref() != Some(&build) {
+        _ = fs::remove_dir_all(&folder);
+        make_files(&folder);
+        fs::write(folder.join("build"), build).unwrap();
     }
+    Sample::read(&folder)
 });
 
+const LONG: &str = "long.fq";
+const MATES: [&str; 2] = ["mates_1.fq", "mates_2.fq"];
+/// The profiles that are simulated, each into a folder of its name, and the assemblies that are made of their reads.
+const PROFILES: [(&str, &[Assembly]); 2] = [
+    ("diploid", &[Assembly::HeterozygousPairs, Assembly::CorrectedPairs]),
+    (
+        "wheat",
+        &[
+            Assembly::Contigs,
+            Assembly::UntrimmedContigs,
+            Assembly::Unitigs,
+            Assembly::Pairs,
+            Assembly::MatePairs,
+            Assembly::LongReads,
+        ],
+    ),
+];
+
+fn answers_in(folder: &Path, assembly: Assembly) -> PathBuf {
+    folder.join(format!("{assembly:?}"))
+}
+
+fn make_files(folder: &Path) {
+    let at = |name: &str| folder.join(name);
+    let run = |place: &str, command, args: &[&str]| {
+        fs::create_dir_all(at(place)).unwrap();
+        Process::start(thresh(command).args(args).current_dir(at(place)), &at("log")).succeeds();
+    };
+    let genome = ["-o", ".", "--genome-size", "30k", "--seed", "3"];
+    run("mates", "simulate", &[&genome[..], &["--mate-pairs", "2k", "--coverage", "15"]].concat());
+    for (profile, assemblies) in PROFILES {
+        run(profile, "simulate", &[&genome[..], &["--profile", profile, "--long-reads", "hifi"]].concat());
+        for (name, made) in MATES.into_iter().zip(["mates/L1_R1.fq", "mates/L1_R2.fq"]) {
+            fs::copy(at(made), at(profile).join(name)).unwrap();
+        }
+        for &assembly in assemblies {
+            let out = answers_in(folder, assembly).display().to_string();
+            run(profile, "reference", &[assembly.args(), &["-t", "2", "-o", &out, FILE, STREAM]].concat());
+        }
+    }
+    let gapped = [fs::read(at("wheat/genome.fa")).unwrap(), b">gap\n".to_vec(), vec![b'N'; 400_000]].concat();
+    fs::write(at(ASSEMBLIES[0]), gapped).unwrap();
+    fs::copy(answers_in(folder, Assembly::HeterozygousPairs).join("contigs.fa"), at(ASSEMBLIES[1])).unwrap();
+    let records = |path: PathBuf| thresh_reference::records(&path).unwrap();
+    let reads = [FILE, STREAM].into_iter().flat_map(|name| records(at("wheat").join(name))).map(|(_, letters)| letters);
+    let assemblies = ASSEMBLIES.map(|name| records(at(name)));
+    let evaluation = thresh_reference::evaluate(&Vec::from_iter(reads), &assemblies, &thresh_rules::Options::DEFAULT);
+    let out = answers_in(folder, Assembly::Evaluation);
+    fs::create_dir(&out).unwrap();
+    evaluation.texts().into_iter().for_each(|(name, text)| fs::write(out.join(name), text).unwrap());
+}
+
 impl Sample {
+    fn read(folder: &Path) -> Self {
+        let read = |path: PathBuf| fs::read(path).unwrap();
+        let texts = |profile, names: [&'static str; 2]| {
+            BTreeMap::from(names.map(|name| (name, read(folder.join(profile).join(name)))))
+        };
+        let mut answers = BTreeMap::new();
+        for &assembly in PROFILES.iter().flat_map(|(_, assemblies)| *assemblies) {
+            let out = answers_in(folder, assembly);
+            for name in RESULTS.into_iter().chain(OTHER_RESULTS.into_iter().filter(|name| out.join(name).exists())) {
+                answers.insert((assembly, name.to_owned()), read(out.join(name)));
+            }
+        }
+        for file in answers_in(folder, Assembly::Evaluation).read_dir().unwrap().map(Result::unwrap) {
+            answers.insert((Assembly::Evaluation, file.file_name().into_string().unwrap()), read(file.path()));
+        }
+        let batches = Mutex::new(BTreeMap::new());
+        let keep = |ordinal, batch| {
+            batches.lock().insert(ordinal, batch);
+            Ok::<_, InputError>(())
+        };
+        thresh_reads::for_each_batch(folder.join("wheat").join(STREAM), BATCH_BYTES, 1, keep).unwrap();
+        Self {
+            texts: texts("wheat", [FILE, STREAM]),
+            heterozygous_texts: texts("diploid", [FILE, STREAM]),
+            mate_texts: texts("wheat", MATES),
+            long_text: read(folder.join("wheat").join(LONG)),
+            assemblies: ASSEMBLIES.map(|name| read(folder.join(name))),
+            answers,
+            batches: batches.into_inner().into_values().collect(),
+        }
+    }
+
     pub fn text(&self, name: &str) -> &[u8] {
         &self.texts[name]
     }
 
     pub fn answer(&self, assembly: Assembly, name: &'static str) -> &[u8] {
-        &self.answers[&(assembly, name)]
+        &self.answers[&(assembly, name.to_owned())]
     }
 
     pub fn write_into(&self, folder: &Path, assembly: Assembly) {
-        let texts = if assembly == Assembly::HeterozygousPairs { &self.heterozygous_texts } else { &self.texts };
+        let is_heterozygous = matches!(assembly, Assembly::HeterozygousPairs | Assembly::CorrectedPairs);
+        let texts = if is_heterozygous { &self.heterozygous_texts } else { &self.texts };
         let mates = self.mate_texts.iter().filter(|_| assembly == Assembly::MatePairs);
         let assemblies = ASSEMBLIES.iter().zip(&self.assemblies).filter(|_| assembly == Assembly::Evaluation);
         texts
             .iter()
             .chain(mates)
+            .chain((assembly == Assembly::LongReads).then_some((&LONG, &self.long_text)))
             .chain(assemblies)
             .for_each(|(name, text)| fs::write(folder.join(name), text).unwrap());
     }

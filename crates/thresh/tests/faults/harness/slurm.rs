@@ -42,11 +42,14 @@ PartitionName=all Nodes=ALL Default=YES State=UP";
 pub struct Slurm {
     daemons: Vec<Process>,
     folder: TempDir,
+    /// The clusters of one process have the same ports.
+    _turn: parking_lot::MutexGuard<'static, ()>,
 }
 
 impl Slurm {
     pub fn start() -> Self {
-        let mut slurm = Self { daemons: Vec::new(), folder: tempfile::tempdir().unwrap() };
+        static PORTS: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
+        let mut slurm = Self { daemons: Vec::new(), folder: tempfile::tempdir().unwrap(), _turn: PORTS.lock() };
         slurm.run("mkdir -p scratch/n{1,2,3,4} slurm/{controller,n1,n2,n3,n4}");
         // Each host has a TMPDIR of its own, as real hosts have.
         let prolog = format!("#!/bin/sh\necho export TMPDIR={}/$SLURMD_NODENAME\n", slurm.path("scratch").display());

@@ -22,7 +22,7 @@ impl Snapshot {
 
 impl Job {
     pub fn disk(&self, node: usize) -> PathBuf {
-        self.path(&format!("{}/node-{node}", self.state_dir(node)))
+        crate::layout::in_job(&self.path(&format!("{}/job-*/node-{node}", self.state_dir(node))))
     }
 
     pub fn wipe(&self, node: usize) {
@@ -35,9 +35,10 @@ impl Job {
     }
 
     pub fn replace_disk(&self, node: usize, snapshot: &Snapshot) {
+        let disk = self.disk(node);
         self.wipe(node);
-        fs::DirBuilder::new().mode(0o700).create(self.disk(node)).unwrap();
-        snapshot.0.iter().for_each(|(name, bytes)| fs::write(self.disk(node).join(name), bytes).unwrap());
+        fs::DirBuilder::new().mode(0o700).create(&disk).unwrap();
+        snapshot.0.iter().for_each(|(name, bytes)| fs::write(disk.join(name), bytes).unwrap());
     }
 
     /// Kills every node at once, and truncates each file of batches to the size at which it was last synced.

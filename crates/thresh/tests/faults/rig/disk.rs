@@ -74,6 +74,10 @@ impl Disk for Unreliable {
     fn restore_notes(&self) -> io::Result<bool> {
         self.0.restore_notes()
     }
+
+    fn begin_anew(&self, other_job: u64) -> io::Result<bool> {
+        self.0.begin_anew(other_job)
+    }
 }
 
 impl File for UnreliableFile {
@@ -102,6 +106,9 @@ impl File for UnreliableFile {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        if self.name.starts_with("batches-") {
+            hang_while(DiskFault::BatchWritesHang);
+        }
         let room = unless(DiskFault::Full);
         self.sound.write_at(offset, if room.is_ok() { bytes } else { &bytes[..bytes.len() / 2] }).and(room)
     }

@@ -44,7 +44,7 @@ impl Unreliable {
 impl Network for Unreliable {
     fn dial<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>> {
         Box::pin(async move {
-            let peer = RIG.peers.iter().position(|peer| peer == address).unwrap();
+            let peer = RIG.peers.iter().position(|peer| peer.rsplit(':').next() == address.rsplit(':').next()).unwrap();
             let (out, back) = (Route { from: RIG.node, to: peer }, Route { from: peer, to: RIG.node });
             out.await_open().await;
             back.await_open().await;

@@ -33,7 +33,10 @@ impl Spot {
     pub const LINK: Self = Self::new(Phase::LINK, 1);
     pub const JOIN: Self = Self::new(Phase::JOIN, 3);
     pub const CLEAN: Self = Self::new(Phase::CLEAN, 3);
+    /// The unitigs have been saved, and the passes of cleaning have begun.
+    pub const AMID_PASSES: Self = Self::new(Phase::CLEAN, 8);
     pub const SAMPLE: Self = Self::new(Phase::named("sample"), 1);
+    pub const PILE: Self = Self::new(Phase::named("pile"), 2);
     /// Some of the node's batches have been looked up in the anchors.
     pub const PLACE: Self = Self::new(Phase::named("anchor"), 2);
     /// Some have been sent to the ends that recruit them.
@@ -41,6 +44,7 @@ impl Spot {
     pub const EXTEND: Self = Self::new(Phase::named("extend"), 1);
     pub const THREAD: Self = Self::new(Phase::named("extend"), 12);
     pub const SPELL: Self = Self::new(Phase::named("spell"), 3);
+    pub const SPAN: Self = Self::new(Phase::named("span"), 3);
     pub const COMPARE: Self = Self::new(Phase::named("compare"), 2);
     pub const LATER_SCATTER: Self = Self { round: 1, ..Self::SCATTER };
     pub const LATER_CLEAN: Self = Self { round: 1, ..Self::CLEAN };
@@ -83,6 +87,7 @@ pub enum DiskFault {
     WritesLinger,
     /// Each read of a saved batch takes a tenth of a second.
     ReadsCrawl,
+    BatchWritesHang,
     /// Reads of saved batches hang.
     ReadsHang,
     SpilledReadsHang,

@@ -80,7 +80,7 @@ impl Scheduler for Stepper {
 
 /// These phases report no units of work, or none for some of their exchanges, so their steps are the waits for other nodes.
 fn is_all_waits(phase: Phase) -> bool {
-    matches!(phase.name(), "link" | "join" | "clean" | "extend" | "spell" | "compare")
+    matches!(phase.name(), "link" | "join" | "clean" | "extend" | "spell" | "span" | "compare")
 }
 
 fn step() {

@@ -1,0 +1,255 @@
+//! Counts the marks of one bucket, and answers each list of them with their levels.
+//!
+//! A *list* has the marks that one batch sends to one bucket, and its *answer* has four bits for each, in the same order. So
+//! neither says where a mark lies.
+
+use thresh_dna::prefetch;
+use thresh_exchange::{Result, Team};
+use thresh_graph::shuffle::{Record, RecordBuckets, Word};
+use thresh_pool::Reservation;
+use thresh_rules::piles::Piling;
+
+use super::marks::Entry;
+
+const LEVELS_PER_WORD: usize = 16;
+const LEAST_SLOTS: usize = 1 << 12;
+/// The tables of all threads take at most one part in so many of the pool.
+const POOL_DIVISOR: usize = 4;
+/// All counts from this one on have the same level.
+const DEEPEST_COUNT: usize = 1 << 11;
+
+/// The first word of a list or of an answer.
+#[derive(Clone, Copy)]
+pub(super) struct Header {
+    /// In a list this is the rank of its sender, and in an answer the id of the bucket.
+    pub origin: usize,
+    /// The position of the batch in its node's share.
+    pub batch: usize,
+    /// The number of marks.
+    len: usize,
+    /// Whether each mark comes once, with its count. Otherwise a satellite would flood the owners of its few marks.
+    is_counted: bool,
+}
+
+impl Record<'_> for Header {
+    fn write(&self, out: &mut Vec<Word>) {
+        let Self { origin, batch, len, is_counted } = *self;
+        assert!(origin < 1 << 12 && batch < 1 << 27 && len < 1 << 24, "a header has room for any list");
+        (((batch as u64) << 12 | origin as u64) << 25 | (len as u64) << 1 | u64::from(is_counted)).write(out);
+    }
+
+    fn take(words: &mut &[Word]) -> Self {
+        let word = u64::take(words) as usize;
+        Self { origin: word >> 25 & 0xfff, batch: word >> 37, len: word >> 1 & 0xff_ffff, is_counted: word & 1 == 1 }
+    }
+}
+
+/// Appends the list of some entries, which are sorted if they are to be counted.
+pub(super) fn write_list(origin: usize, batch: usize, (entries, is_counted): (&[Entry], bool), out: &mut Vec<Word>) {
+    let word = |low: u32, high: u32| (u64::from(high) << 32 | u64::from(low)).to_le_bytes();
+    if is_counted {
+        let marks = entries.chunk_by(|a, b| a.key == b.key);
+        Header { origin, batch, len: marks.clone().count(), is_counted }.write(out);
+        out.extend(marks.map(|same| word(same[0].key, same.len() as u32)));
+    } else {
+        let (pairs, rest) = entries.as_chunks();
+        Header { origin, batch, len: entries.len(), is_counted }.write(out);
+        out.extend(pairs.iter().map(|[a, b]| word(a.key, b.key)).chain(rest.iter().map(|it| word(it.key, 0))));
+    }
+}
+
+/// A list as it is read, in halves of words.
+#[derive(Clone, Copy)]
+struct List<'a>(Header, &'a [[u8; 4]]);
+
+impl<'a> List<'a> {
+    fn read_all(mut words: &'a [Word]) -> impl Iterator<Item = Self> {
+        std::iter::from_fn(move || {
+            let header = (!words.is_empty()).then(|| Header::take(&mut words))?;
+            let halves = header.len << usize::from(header.is_counted);
+            Some(Self(header, &words.split_off(..halves.div_ceil(2))?.as_flattened().as_chunks().0[..halves]))
+        })
+    }
+
+    /// Visits the position, the key and the count of each mark.
+    #[inline(always)]
+    fn for_each(self, mut visit: impl FnMut(usize, u32, u32)) {
+        let number = u32::from_le_bytes;
+        match self.0.is_counted {
+            true => {
+                (0..).zip(self.1.as_chunks().0).for_each(|(at, &[key, count])| visit(at, number(key), number(count)))
+            }
+            false => (0..).zip(self.1).for_each(|(at, &key)| visit(at, number(key), 1)),
+        }
+    }
+}
+
+/// The levels of the marks of one list. Each pass gives an answer of its own, which has zero for the marks of the others.
+pub(super) struct Answer<'a>(pub Header, &'a [Word]);
+
+impl Answer<'_> {
+    /// Notes the level of each of the entries that the list was made of, under its number.
+    pub fn apply(&self, entries: &[Entry], levels: &mut [u8]) {
+        let level = |at: usize| self.1.as_flattened()[at / 2] >> (at % 2 * 4) & 15;
+        if self.0.is_counted {
+            for (at, same) in entries.chunk_by(|a, b| a.key == b.key).enumerate() {
+                same.iter().for_each(|entry| levels[entry.number as usize] |= level(at));
+            }
+        } else {
+            entries.iter().enumerate().for_each(|(at, entry)| levels[entry.number as usize] |= level(at));
+        }
+    }
+}
+
+impl<'a> Record<'a> for Answer<'a> {
+    fn write(&self, out: &mut Vec<Word>) {
+        self.0.write(out);
+        out.extend_from_slice(self.1);
+    }
+
+    fn take(words: &mut &'a [Word]) -> Self {
+        let header = Header::take(words);
+        Self(header, words.split_off(..header.len.div_ceil(LEVELS_PER_WORD)).expect("a record is never cut short"))
+    }
+}
+
+/// One thread's hash table. If the marks of a bucket do not fit into it, they are counted in several passes.
+pub(super) struct Counter<'a> {
+    team: &'a Team,
+    /// Each has a key and its count, which is zero if the slot is free.
+    slots: Vec<[u32; 2]>,
+    reservation: Option<Reservation>,
+    most_slots: usize,
+    /// Their number is a power of two. The low bits of a key say in which it is counted.
+    passes: u32,
+    levels: Vec<u8>,
+}
+
+impl<'a> Counter<'a> {
+    pub fn new(team: &'a Team, piling: Piling) -> Self {
+        let most_slots = team.pool().limit() as usize / POOL_DIVISOR / team.threads() / size_of::<[u32; 2]>();
+        let levels = (0..=DEEPEST_COUNT as u64).map(|count| piling.level(count)).collect();
+        Self { team, slots: vec![[0; 2]; LEAST_SLOTS], reservation: None, most_slots, passes: 1, levels }
+    }
+
+    /// Empties a bucket of lists, and visits their answers. These still have the headers of the lists.
+    pub fn answer(
+        &mut self,
+        lists: &RecordBuckets,
+        bucket: usize,
+        mut visit: impl FnMut(Answer) -> Result<()>,
+    ) -> Result<()> {
+        let _reserved = self.team.pool().reserve(2 * lists.words_in(bucket))?;
+        let (mut answers, mut pass) = (Vec::new(), 0);
+        while pass < self.passes {
+            self.slots.fill([0; 2]);
+            let mut room = self.slots.len() / 2;
+            lists.scan(bucket, |words| List::read_all(words).for_each(|list| self.add(list, pass, &mut room)))?;
+            if room == 0 {
+                self.make_room()?;
+                pass = 0;
+                continue;
+            }
+            answers.clear();
+            lists.scan(bucket, |words| List::read_all(words).for_each(|it| self.look_up(it, pass, &mut answers)))?;
+            Answer::read_all(&answers).try_for_each(&mut visit)?;
+            pass += 1;
+        }
+        lists.drain(bucket, |_| Ok(()))
+    }
+
+    fn make_room(&mut self) -> Result<()> {
+        let slots = 2 * self.slots.len();
+        if slots > self.most_slots {
+            self.passes *= 2;
+        } else {
+            (self.slots, self.reservation) = (Vec::new(), None);
+            self.reservation = Some(self.team.pool().reserve(slots * size_of::<[u32; 2]>())?);
+            self.slots = vec![[0; 2]; slots];
+        }
+        Ok(())
+    }
+
+    /// Counts the marks of a list that belong to one pass, for as long as there is room for new ones.
+    fn add(&mut self, list: List, pass: u32, room: &mut usize) {
+        let (slots, mask, mut left) = (&mut self.slots[..], self.passes - 1, *room);
+        if left == 0 {
+            return;
+        }
+        list.for_each(|_, key, _| prefetch(&slots[home(slots, key)]));
+        list.for_each(|_, key, count| {
+            if key & mask == pass && left > 0 {
+                let slot = &mut slots[place(slots, key)];
+                left -= usize::from(slot[1] == 0);
+                *slot = [key, slot[1].saturating_add(count)];
+            }
+        });
+        *room = left;
+    }
+
+    /// Appends the answer for those marks.
+    fn look_up(&self, list: List, pass: u32, answers: &mut Vec<Word>) {
+        list.0.write(answers);
+        let (slots, mask, start) = (&self.slots[..], self.passes - 1, answers.len());
+        answers.resize(start + list.0.len.div_ceil(LEVELS_PER_WORD), Word::default());
+        let levels = answers[start..].as_flattened_mut();
+        list.for_each(|_, key, _| prefetch(&slots[home(slots, key)]));
+        list.for_each(|at, key, _| {
+            if key & mask == pass {
+                levels[at / 2] |= self.levels[DEEPEST_COUNT.min(slots[place(slots, key)][1] as usize)] << (at % 2 * 4);
+            }
+        });
+    }
+}
+
+#[inline(always)]
+fn home(slots: &[[u32; 2]], key: u32) -> usize {
+    ((u64::from(key.wrapping_mul(0x9e37_79b1)) * slots.len() as u64) >> 32) as usize
+}
+
+/// The slot that has a key, or else the free one in which it belongs.
+#[inline(always)]
+fn place(slots: &[[u32; 2]], key: u32) -> usize {
+    let mut at = home(slots, key);
+    while (slots[at][0] ^ key).min(slots[at][1]) != 0 {
+        at = (at + 1) & (slots.len() - 1);
+    }
+    at
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashMap;
+
+    use thresh_dna::{Spectrum, mix};
+
+    use super::*;
+
+    #[test]
+    fn the_levels_are_the_same_in_any_number_of_passes() {
+        let (mut rng, piling, mut counts) =
+            (fastrand::Rng::with_seed(1), Piling::new(&Spectrum::default(), 1), HashMap::new());
+        let mut entry = |number| Entry { key: mix(rng.u64(..1 << 16) >> rng.u32(..16)) as u32, number };
+        let mut batches = Vec::from_iter((0..100).map(|len| Vec::from_iter((0..=11 * len).map(&mut entry))));
+        batches.iter_mut().step_by(2).for_each(|entries| entries.sort_unstable());
+        batches.iter().flatten().for_each(|entry| *counts.entry(entry.key).or_default() += 1);
+        Team::run_in_memory(1, 1, |team| {
+            for most_slots in [LEAST_SLOTS, usize::MAX] {
+                let (lists, mut words) = (RecordBuckets::new(1, team.pool()), Vec::new());
+                (0..).zip(&batches).for_each(|(at, entries)| write_list(0, at, (entries, at % 2 == 0), &mut words));
+                lists.append(0, &words).unwrap();
+                let mut levels = Vec::from_iter(batches.iter().map(|entries| vec![0; entries.len()]));
+                let mut counter = Counter { most_slots, ..Counter::new(team, piling) };
+                let apply = |answer: Answer| {
+                    answer.apply(&batches[answer.0.batch], &mut levels[answer.0.batch]);
+                    Ok(())
+                };
+                counter.answer(&lists, 0, apply).unwrap();
+                assert_eq!(counter.passes > 1, most_slots == LEAST_SLOTS);
+                for (entries, levels) in batches.iter().zip(levels) {
+                    assert!(entries.iter().all(|it| levels[it.number as usize] == piling.level(counts[&it.key])));
+                }
+            }
+        });
+    }
+}

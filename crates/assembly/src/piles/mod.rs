@@ -1,0 +1,189 @@
+//! The stage that spells the thinly read stretches, as [`thresh_rules::piles`] defines it. It takes three exchanges.
+//!
+//! 1. Each node sends the fingerprints of the marks in its reads to the buckets that count them.
+//! 2. The buckets answer with their levels.
+//! 3. Each node finds its marks again, which costs less than keeping them. It sends the reads of the thin ones to their piles.
+//!
+//! The piles are spelt while they are saved.
+
+mod counter;
+mod marks;
+
+use thresh_dna::{Instructions, LETTERS, Stretches};
+use thresh_exchange::{Result, Team};
+use thresh_graph::shuffle::{BucketLayout, Inbox, Outbox, Record, Word, all_to_all};
+use thresh_reads::{Batch, BatchBuilder};
+use thresh_rules::piles::{Arm, FINGERPRINT_BITS, MARK_LENGTH, MARK_REACH, PiledRead, Piling, bases_of, fingerprint};
+
+use self::counter::{Answer, Counter, write_list};
+use self::marks::{Marks, arms};
+use crate::context::Context;
+use crate::progress::Phase;
+
+const PILE: Phase = Phase::named("pile");
+/// The team has at least so many buckets of marks, so that 32 bits of a fingerprint tell it from the others in its bucket.
+const LEAST_BUCKETS: u64 = 1 << (FINGERPRINT_BITS - 32);
+/// With more, each would get so few marks from a batch that the headers would count.
+const MOST_BUCKETS: u64 = 1024;
+/// The table for so many marks fits in a thread's cache.
+const MARKS_PER_BUCKET: u64 = 100_000;
+/// The reads of the piles of so many marks take at most about a megabyte.
+const MARKS_PER_PART: u64 = 200_000;
+
+/// This node's piles, in buckets.
+pub(crate) struct Piles {
+    reads: Inbox,
+    piling: Piling,
+    k: usize,
+}
+
+/// Gathers the piles for a round at `k`. The whole team must call this.
+pub(crate) fn gather(context: &Context, piling: Piling, k: usize) -> Result<Piles> {
+    context.enter(0, PILE);
+    let (team, reads, nodes) = (context.team, &context.reads, context.team.size());
+    context.progress.expect(2 * reads.share.len());
+    let expected = reads.summary.kmers(MARK_LENGTH) / (2 * MARK_REACH as u64 + 1);
+    let layout = |buckets: u64| BucketLayout::with_buckets(team, (buckets as usize).div_ceil(nodes));
+    let of_marks = layout((expected / MARKS_PER_BUCKET).clamp(LEAST_BUCKETS, MOST_BUCKETS));
+    let of_batches = layout((reads.batches as u64).min(MOST_BUCKETS * nodes as u64));
+    let buckets = of_marks.buckets_per_node * nodes;
+
+    let batches = Vec::from_iter(0..reads.share.len());
+    let lists = shuffle(team, of_marks, batches, <(Marks, Vec<_>)>::default, |(marks, spans), batch, outbox| {
+        marks.find(reads.store.get(reads.share[batch])?.stretches(spans), buckets, Instructions::best());
+        context.progress.advance();
+        let mut filled = (0..).zip(marks.buckets()).filter(|(_, (entries, _))| !entries.is_empty());
+        filled.try_for_each(|(id, entries)| outbox.send_written(id, |out| write_list(team.rank(), batch, entries, out)))
+    })?;
+
+    lists.buckets().seal();
+    let answers = shuffle(
+        team,
+        of_batches,
+        lists.non_empty(),
+        || Counter::new(team, piling),
+        |counter, bucket, outbox| {
+            counter.answer(lists.buckets(), bucket, |mut answer| {
+                let rank = std::mem::replace(&mut answer.0.origin, of_marks.bucket_id(team.rank(), bucket) as usize);
+                outbox.send(of_batches.bucket_id(rank, answer.0.batch % of_batches.buckets_per_node), &answer)
+            })
+        },
+    )?;
+
+    let (of_piles, tools) = (layout(expected / MARKS_PER_PART), <(Marks, Vec<_>, Vec<_>)>::default);
+    let piled = shuffle(team, of_piles, answers.non_empty(), tools, |(marks, spans, levels), bucket, outbox| {
+        let bucket = answers.take(bucket)?;
+        let mut answers = Vec::from_iter(bucket.records::<Answer>());
+        answers.sort_unstable_by_key(|it| it.0.batch);
+        answers.chunk_by(|a, b| a.0.batch == b.0.batch).try_for_each(|answers| {
+            let batch = reads.store.get(reads.share[answers[0].0.batch])?;
+            let stretches = batch.stretches(spans);
+            marks.find(stretches, buckets, Instructions::best());
+            levels.clear();
+            levels.resize(marks.middles.len(), 0);
+            answers.iter().for_each(|answer| answer.apply(marks.bucket(answer.0.origin).0, levels));
+            context.progress.advance();
+            send_thin(stretches, &marks.middles, levels, piling, outbox)
+        })
+    })?;
+    Ok(Piles { reads: piled, piling, k })
+}
+
+/// Like [`all_to_all`], but each thread has some tools, which it uses for all of its items.
+fn shuffle<T: Send>(
+    team: &Team,
+    layout: BucketLayout,
+    items: Vec<usize>,
+    new_tools: impl Fn() -> T + Sync,
+    produce: impl Fn(&mut T, usize, &mut Outbox) -> Result<()> + Sync,
+) -> Result<Inbox> {
+    let idle = parking_lot::Mutex::new(Vec::new());
+    let (_, inbox) = all_to_all(team, layout, items, |item, outbox| {
+        let used = idle.lock().pop();
+        let mut tools = used.unwrap_or_else(&new_tools);
+        produce(&mut tools, item, outbox).inspect(|()| idle.lock().push(tools))
+    })?;
+    Ok(inbox)
+}
+
+/// Sends the reads of a batch to the piles that they join, given the middle and the level of each of its marks.
+fn send_thin(stretches: Stretches, middles: &[u32], levels: &[u8], piling: Piling, outbox: &mut Outbox) -> Result<()> {
+    let mut spans = stretches.spans;
+    for (mark, &level) in levels.iter().enumerate().filter(|&(_, &level)| piling.joins([level; 2])) {
+        while spans[0].end <= middles[mark] {
+            spans = &spans[1..];
+        }
+        let is_in_read = |&other: &usize| spans[0].contains(&middles[other]);
+        let of_read = (0..mark).rev().take_while(is_in_read).chain((mark..middles.len()).take_while(is_in_read));
+        let levels = [level, of_read.clone().fold(level, |deepest, other| deepest.max(levels[other]))];
+        if piling.joins(levels) {
+            let read = Sent(PiledRead::new(arms(stretches.packed, &spans[0], middles[mark]), levels, of_read.count()));
+            outbox.send_by_hash(read.mark() << (u64::BITS - FINGERPRINT_BITS), &read)?;
+        }
+    }
+    Ok(())
+}
+
+impl Piles {
+    /// The number of this node's buckets.
+    pub fn buckets(&self) -> usize {
+        self.reads.buckets().count()
+    }
+
+    /// What the piles of one bucket spell, as far as it holds a k-mer.
+    pub fn spell(&self, bucket: usize) -> Result<Batch> {
+        let (mut reads, mut pile, mut letters) = (Vec::new(), Vec::new(), Vec::new());
+        self.reads.buckets().scan(bucket, |words| reads.extend(Sent::read_all(words)))?;
+        let mut order = Vec::from_iter(reads.iter().map(|read| (read.mark(), &read.0)));
+        order.sort_unstable_by_key(|it| it.0);
+        let mut builder = BatchBuilder::default();
+        for same in order.chunk_by(|a, b| a.0 == b.0) {
+            pile.clear();
+            pile.extend(same.iter().map(|it| it.1));
+            self.piling.spell(&mut pile, |arms| {
+                if arms[0].len + arms[1].len > self.k {
+                    letters.clear();
+                    letters.extend(bases_of(arms).map(|base| LETTERS[usize::from(base)]));
+                    builder.push(&letters);
+                }
+            });
+        }
+        Ok(builder.finish(false))
+    }
+}
+
+/// A read on its way to a pile. It is a word for its small fields, and then the words that its arms fill.
+struct Sent(PiledRead);
+
+impl Sent {
+    fn mark(&self) -> u64 {
+        fingerprint(self.0.arms.each_ref().map(Arm::of_mark))
+    }
+}
+
+impl Record<'_> for Sent {
+    fn write(&self, out: &mut Vec<Word>) {
+        let PiledRead { arms, is_forward, levels, other_marks } = &self.0;
+        out.push([
+            arms[0].len as u8,
+            arms[1].len as u8,
+            u8::from(*is_forward),
+            levels[0],
+            levels[1],
+            *other_marks,
+            0,
+            0,
+        ]);
+        arms.iter().for_each(|arm| out.extend(arm.words[..arm.len.div_ceil(32)].iter().map(|it| it.to_le_bytes())));
+    }
+
+    fn take(words: &mut &[Word]) -> Self {
+        let [first, second, is_forward, own, deepest, other_marks, ..] = u64::take(words).to_le_bytes();
+        let arms = [first, second].map(|len| {
+            let mut arm = Arm { len: len.into(), ..Arm::default() };
+            arm.words[..arm.len.div_ceil(32)].fill_with(|| u64::take(words));
+            arm
+        });
+        Self(PiledRead { arms, is_forward: is_forward == 1, levels: [own, deepest], other_marks })
+    }
+}

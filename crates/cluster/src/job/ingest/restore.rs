@@ -1,0 +1,43 @@
+//! Restores the replicas of files' batches while the team goes on with the assembly.
+
+use std::sync::Arc;
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use thresh_exchange::Result;
+
+use super::Ingest;
+use super::reconcile::Lacking;
+use crate::store::Store;
+use crate::store::replicator::Replicator;
+
+/// About this many bytes are on their way at once, which leaves the job most of the network and all of its memory.
+const IN_FLIGHT_BYTES: u64 = 2 << 20;
+const MOST_IN_FLIGHT: u64 = 64;
+
+impl Ingest<'_> {
+    /// Sends the lacking replicas, of which none is larger than `bytes`, and syncs the saved batches, all in the background.
+    ///
+    /// A replica that cannot be sent ends the epoch. A sync that fails is met again by the one that publishing waits for.
+    pub(super) fn finish_saving(&self, lacking: Vec<Lacking>, bytes: u64) {
+        let (store, replicator) = (self.store.clone(), self.replicator.clone());
+        let (team, reporter) = (self.member.team.clone(), self.reporter.clone());
+        let at_once = (IN_FLIGHT_BYTES / bytes.max(1)).clamp(1, MOST_IN_FLIGHT) as usize;
+        self.member.team.spawn(async move {
+            let restore = |lacking| restore(store.clone(), replicator.clone(), lacking);
+            let restoring = stream::iter(lacking).map(Ok).try_for_each_concurrent(at_once, restore);
+            let restored = async move {
+                let restored =
+                    tokio::select! { biased; done = restoring => done, cause = team.interruption() => Err(cause) };
+                restored.map_err(|cause| team.interrupter().interrupt(cause))
+            };
+            if let (Ok(()), Ok(())) = tokio::join!(biased; restored, store.sync()) {
+                reporter.all_saved();
+            }
+        });
+    }
+}
+
+async fn restore(store: Arc<Store>, replicator: Arc<Replicator>, lacking: Lacking) -> Result<()> {
+    let batch = store.fetch(lacking.version).await?;
+    replicator.replicate_in_background(&lacking.targets, lacking.version, &batch).await
+}

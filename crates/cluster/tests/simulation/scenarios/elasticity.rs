@@ -1,0 +1,196 @@
+//! Racks are lost, and hosts come, go and move.
+
+use thresh_cluster::Phase;
+
+use crate::disk::Ailment;
+use crate::entropy::{millis, one_in, pick};
+use crate::network::Port;
+use crate::script::{Script, seconds};
+use crate::workload::Workload;
+
+/// A job with a name, and one node on each host. None is started.
+fn job_of(hosts: usize, change: impl FnOnce(&mut Workload)) -> Script {
+    let mut workload = Workload::streamed(&Vec::from_iter(0..hosts));
+    (workload.spec.job_name, workload.spec.own_inputs) = (Some("job".to_owned()), one_in(2));
+    change(&mut workload);
+    workload.outs().iter().for_each(|out| std::fs::create_dir_all(out).unwrap());
+    Script::of(workload)
+}
+
+fn half_saved(hosts: usize, change: impl FnOnce(&mut Workload)) -> Script {
+    let mut job = job_of(hosts, change);
+    job.start_all();
+    job.await_whole_team();
+    job.save_half();
+    job
+}
+
+/// A job of a shared file, all of whose nodes have begun to read that.
+fn reading(hosts: usize, change: impl FnOnce(&mut Workload)) -> Script {
+    let mut job = job_of(hosts, |workload| {
+        workload.share_file();
+        change(workload);
+    });
+    job.start_all();
+    job.wait_until("all are at work", |job| (0..hosts).all(|node| job.epoch_at_work(node).is_some()));
+    job
+}
+
+fn some_of(hosts: usize, count: usize) -> Vec<Port> {
+    fastrand::choose_multiple(0..hosts, count)
+}
+
+pub fn an_open_stream_outlives_any_rack_that_is_under_half_of_the_hosts() -> Script {
+    let sizes = pick(&[&[3, 3, 3][..], &[4, 4, 2, 2], &[5, 3, 3]]);
+    let racks = Vec::from_iter(sizes.iter().enumerate().flat_map(|(rack, &size)| vec![rack; size]));
+    let (lost, mut job) = (pick(&[0, 0, 1, 2]), half_saved(racks.len(), |it| it.racks = racks.clone()));
+    job.cut_power((0..racks.len()).filter(|&node| racks[node] == lost));
+    assert!(job.await_whole_team() < seconds(15));
+    job
+}
+
+pub fn any_survivors_that_can_read_the_files_finish() -> Script {
+    let hosts = pick(&[3, 8, 12]);
+    let mut job = reading(hosts, |_| ());
+    let lost = job.others(&some_of(hosts, pick(&[1, 1, 2, hosts / 2])));
+    if one_in(3) {
+        job.destroy(lost)
+    } else {
+        job.cut_power(lost)
+    }
+    job
+}
+
+pub fn the_smaller_of_two_racks_finishes_with_its_copies() -> Script {
+    let mut job = half_saved(7, |it| it.racks = vec![0, 0, 0, 0, 1, 1, 1]);
+    job.save_rest();
+    job.close_and_end_ingest();
+    job.cut_power(0..4);
+    job
+}
+
+/// Gives a job whose disks are too slow for it to end, once these nodes are cut off and have a leader of their own.
+fn split(few: &[Port]) -> Script {
+    let mut job = reading(8, |it| (it.has_shared_out, it.spec.parts, it.pause_limit) = (true, false, seconds(30)));
+    job.afflict(0..8, Some(Ailment::Slow(6000)));
+    job.partition(few);
+    job.wait_until("the few are a team", |job| job.status_at(few).is_some_and(|it| Script::members_of(&it) == few));
+    job
+}
+
+pub fn a_few_that_have_gone_on_alone_give_way_to_the_many() -> Script {
+    let few = pick(&[&[7][..], &[0], &[0, 1], &[5, 6, 7]]);
+    let mut job = split(few);
+    let leader = job.status_at(&job.others(few)).expect("the many are not done").leader;
+    job.heal();
+    job.wait_until("there is one leader", |job| job.leaders().len() == 1);
+    assert_eq!(job.leaders(), [leader]);
+    job.afflict(0..8, None);
+    job
+}
+
+pub fn a_node_that_has_gone_on_alone_sees_the_success_of_the_many() -> Script {
+    let mut job = split(&[7]);
+    job.afflict(0..7, None);
+    job.await_exit(0).unwrap();
+    assert!(job.wait_until("it exits", |job| !job.is_running(7)) < seconds(20));
+    job
+}
+
+pub fn most_of_a_large_team_find_their_new_leader_though_all_voters_are_silent() -> Script {
+    let mut job = Script::running(&Vec::from_iter(0..96));
+    job.cut_power(0..16);
+    assert!(job.await_whole_team() < seconds(45));
+    assert_eq!(job.status().epoch, 2);
+    job.abandon()
+}
+
+pub fn late_tasks_join_at_once() -> Script {
+    let (mut job, late) = (job_of(9, |it| it.spec.own_inputs = false), some_of(9, 4));
+    late.iter().for_each(|&node| job.network().move_port(node));
+    job.start(job.others(&late));
+    job.await_whole_team();
+    job.save_half();
+    job.start(late);
+    assert!(job.await_whole_team() < seconds(5));
+    job
+}
+
+/// Each replacement knows only the addresses that there were when it began. In the end, no first address is left.
+pub fn every_node_may_be_replaced_at_a_new_address_in_turn() -> Script {
+    let hosts = pick(&[2, 3, 7]);
+    let (mut job, mut order) = (half_saved(hosts, |it| it.spec.own_inputs = true), Vec::from_iter(0..hosts));
+    fastrand::shuffle(&mut order);
+    for node in order {
+        replace(&mut job, &[node]);
+        assert!(job.await_whole_team() < seconds(15));
+    }
+    job
+}
+
+pub fn replacements_at_new_addresses_end_a_want_of_leader() -> Script {
+    let mut job = half_saved(8, |it| (it.spec.own_inputs, it.racks) = (true, vec![0, 0, 0, 0, 0, 1, 1, 1]));
+    replace(&mut job, &[0, 1, 2, 3, 4]);
+    assert!(job.await_whole_team() < seconds(15));
+    job
+}
+
+fn replace(job: &mut Script, nodes: &[Port]) {
+    job.cut_power(nodes.to_vec());
+    job.destroy(nodes.to_vec());
+    nodes.iter().for_each(|&node| job.network().move_port(node));
+    job.wait(pick(&[millis(0..=100), millis(0..=20_000)]));
+    job.start(nodes.to_vec());
+}
+
+/// They fall silent, their disks go with them, and the client sends nothing again.
+pub fn hosts_that_leave_together_hand_over_both_copies() -> Script {
+    let (mut job, leaving) = (half_saved(7, |_| ()), some_of(7, pick(&[1, 2, 3])));
+    job.save_rest();
+    for &node in &leaving {
+        job.terminate([node]);
+        job.wait(pick(&[millis(0..=0), millis(0..=500)]));
+    }
+    let took = job.wait_until("they have left", |job| leaving.iter().all(|&node| !job.is_running(node)));
+    job.cut_power(leaving.clone());
+    job.destroy(leaving);
+    assert!(!job.judge().has_lost_batch());
+    let took = took + job.await_whole_team();
+    assert!(took < seconds(5), "it took {took:?}");
+    assert!(job.status().faults.iter().all(|fault| !fault.what.contains("silent")), "{:?}", job.status().faults);
+    job
+}
+
+pub fn all_hosts_leave_soon_if_all_are_asked_to() -> Script {
+    let hosts = pick(&[2, 3, 8]);
+    let mut job = half_saved(hosts, |_| ());
+    job.terminate(0..hosts);
+    assert!(job.wait_until("all have left", |job| (0..hosts).all(|node| !job.is_running(node))) < seconds(3));
+    job.start_crashed();
+    job
+}
+
+/// An open stream may only gain hosts. Some disks of a job of files are new.
+pub fn a_job_resumes_on_any_number_of_hosts() -> Script {
+    let (has_stream, mut sizes) = (one_in(2), [(); 3].map(|()| fastrand::usize(2..=9)));
+    let mut job = job_of(9, |it| {
+        if !has_stream {
+            it.share_file()
+        }
+    });
+    if has_stream {
+        sizes.sort_unstable();
+    }
+    for (run, size) in sizes.into_iter().enumerate() {
+        job.restart_with(size);
+        job.wait_until("all are at work", |job| (0..size).all(|node| job.epoch_at_work(node) > Some(run as u64)));
+        match (has_stream, run) {
+            (true, 0) => job.save_half(),
+            (true, 1) => job.save_rest(),
+            (false, 0) => drop(job.wait_until("it counts", |job| job.phase_of(0) == Some(Phase::COUNT))),
+            (false, 1) => job.destroy((1..9).filter(|_| one_in(3))),
+            _ => {}
+        }
+    }
+    job
+}

@@ -1,0 +1,133 @@
+//! The entry that a junction table has for an end of a unitig, and the record from which it is made.
+
+use bytemuck::{Pod, Zeroable};
+use thresh_dna::Kmer;
+use thresh_exchange::Result;
+
+use super::message::{Address, Edge, EndId, Path};
+use crate::junction::JunctionSide;
+use crate::piece::{Counts, Piece};
+use crate::sequence::gc_bases_in;
+use crate::shuffle::{BucketId, Compact, Outbox, Record, Word};
+
+/// The lowest two bits of an end's flags are the first base of the unitig beyond the junction.
+pub(super) const BASE: u8 = 3;
+/// These two say on which [side](JunctionSide) of the junction it is.
+pub(super) const ENTERS: u8 = 1 << 2;
+pub(super) const PALINDROME: u8 = 1 << 3;
+const CARRIED: u8 = 1 << 4;
+/// It is the first entry of its junction.
+pub(super) const FIRST: u8 = 1 << 5;
+/// Its unitig has been removed, or now runs through the junction.
+pub(super) const GONE: u8 = 1 << 6;
+/// It is gone, and stands for the cycle that it lies on.
+pub(super) const CYCLE: u8 = 1 << 7;
+
+/// The usual length of a record in words, beside its junction.
+pub(super) const RECORD_WORDS: usize = 3;
+
+/// An end takes 28 bytes. If its edge has changed or does not fit, `kmers` is zero, and `total` is the position of the edge
+/// in a list of the table.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+pub(super) struct End {
+    pub id: EndId,
+    far_table: BucketId,
+    total: u32,
+    kmers: u16,
+    gc_bases: u16,
+    rarer: u16,
+    balanced: u16,
+    pub flags: u8,
+    /// The G and C in the junction.
+    pub junction_gc: u8,
+    /// The [codes](super::message::KINDS) of its own kind, and of that of the far end.
+    pub kinds: [u8; 2],
+}
+
+impl End {
+    #[inline]
+    pub fn has(&self, flag: u8) -> bool {
+        self.flags & flag != 0
+    }
+
+    /// Whether a path can pass from this end to another at its junction.
+    #[inline]
+    pub fn faces(&self, other: &Self) -> bool {
+        self.has(PALINDROME) || self.has(ENTERS) != other.has(ENTERS)
+    }
+
+    #[inline]
+    pub fn edge(&self, listed: &[Edge]) -> Edge {
+        if self.kmers == 0 {
+            return listed[self.total as usize];
+        }
+        let (total, rarer, balanced) = (self.total.into(), self.rarer.into(), self.balanced.into());
+        let counts = Counts { total, rarer, balanced, is_carried: self.has(CARRIED) };
+        Edge { path: Path { kmers: self.kmers.into(), gc_bases: self.gc_bases.into(), counts }, far: self.first_far() }
+    }
+
+    #[inline]
+    fn first_far(&self) -> Address {
+        Address { table: self.far_table, id: EndId { number: self.id.number ^ 1, ..self.id } }
+    }
+
+    pub fn set_edge(&mut self, edge: Edge, listed: &mut Vec<Edge>) {
+        if self.kmers == 0 {
+            listed[self.total as usize] = edge;
+        } else {
+            (self.kmers, self.total) = (0, listed.len() as u32);
+            listed.push(edge);
+        }
+    }
+
+    /// Sends the records of both ends of a unitig to the tables of their junctions, given the id of its first end.
+    #[inline]
+    pub fn announce<const W: usize>(unitig: &Piece, k: usize, first: EndId, outbox: &mut Outbox) -> Result<()> {
+        let sides = [JunctionSide::<W>::at_end(unitig.sequence, 0, k), JunctionSide::at_end(unitig.sequence, 1, k)];
+        let tables = [outbox.bucket_of(sides[0].junction.digest()), outbox.bucket_of(sides[1].junction.digest())];
+        let (len, counts, all_gc) = (unitig.sequence.len(), unitig.counts, unitig.sequence.gc_bases());
+        let bases = [unitig.sequence.base(k - 1), unitig.sequence.base(len - k) ^ 3];
+        for (end, JunctionSide { junction, enters, palindrome }) in sides.into_iter().enumerate() {
+            let flags = [(enters, ENTERS), (palindrome, PALINDROME), (counts.is_carried, CARRIED)];
+            let flags = flags.into_iter().fold(bases[end], |all, (is_set, flag)| all | (u8::from(is_set) * flag));
+            let head = EndId { number: first.number + end as u32, ..first }.with(flags.into());
+            let path = Path { kmers: (len + 1 - k) as u64, gc_bases: all_gc - gc_bases_in(junction.0), counts };
+            let (short, far) =
+                ([counts.balanced.into(), counts.rarer, path.gc_bases, path.kmers], tables[end ^ 1].into());
+            outbox.send_written(tables[end], |out| {
+                if short.into_iter().fold(counts.total >> 16, |all, number| all | number) >> 16 == 0 {
+                    let short = short.into_iter().fold(0, |all, number| all << 16 | number);
+                    ([head, counts.total << 32 | far, short], junction).write(out);
+                } else {
+                    ([head, far, 0], junction, Compact(path)).write(out);
+                }
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Reads such a record, and also gives the junction.
+    #[inline]
+    pub fn take<const W: usize>(words: &mut &[Word], listed: &mut Vec<Edge>) -> (Self, Kmer<W>) {
+        let ([head, wide, short], junction): ([u64; RECORD_WORDS], Kmer<W>) = Record::take(words);
+        let (id, flags) = EndId::split(head);
+        let mut end = Self {
+            id,
+            far_table: wide as BucketId,
+            total: (wide >> 32) as u32,
+            kmers: short as u16,
+            gc_bases: (short >> 16) as u16,
+            rarer: (short >> 32) as u16,
+            balanced: (short >> 48) as u16,
+            flags: flags as u8,
+            junction_gc: gc_bases_in(junction.0) as u8,
+            kinds: [0; 2],
+        };
+        if end.kmers == 0 {
+            end.total = listed.len() as u32;
+            listed.push(Edge { path: Compact::take(words).0, far: end.first_far() });
+        }
+        (end, junction)
+    }
+}

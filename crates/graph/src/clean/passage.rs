@@ -1,0 +1,153 @@
+//! Tells the ends of a new unitig of each other, by pointer doubling.
+//!
+//! A *passage* is a junction that has been left with one end on either side, so that a unitig now runs through it. It has an edge
+//! to each side. In every round it offers each edge to the junction at the far end of the other, which adds it to its own. So
+//! the edges double in length, and a row of n passages is spanned in log2(n + 1) rounds.
+//!
+//! An edge is *mutual* while the junction at its far end has an edge that leads back here. Only such a junction is offered
+//! anything. It makes an offer in return unless it is no passage, and a passage with no mutual edge has done its part.
+//!
+//! On a cycle all edges stay mutual. Each therefore remembers the least passage on its way. An edge that meets that one again has
+//! gone round, and the least passage reports the cycle.
+
+use serde::{Deserialize, Serialize};
+
+use super::message::{Address, Edge, EndId, Path};
+
+/// An edge of a passage.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Side {
+    pub edge: Edge,
+    is_mutual: bool,
+    /// The least passage that the edge begins at or runs through, and the path up to there.
+    least: (EndId, Option<Path>),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Passage {
+    /// The lesser id names the passage.
+    ends: [Address; 2],
+    sides: [Side; 2],
+    round: u8,
+}
+
+/// What lies beyond the edge of an end.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Offer {
+    pub to: Address,
+    /// Offers of several rounds must be taken in order.
+    pub round: u8,
+    pub side: Side,
+    /// If this is set, the edge is the whole of a cycle that begins at that end.
+    pub is_cycle: bool,
+}
+
+impl Passage {
+    /// Takes the two ends of a junction, and their edges.
+    pub fn new(ends: [Address; 2], edges: [Edge; 2]) -> Self {
+        let least = (ends[0].id.min(ends[1].id), None);
+        Self { ends, sides: edges.map(|edge| Side { edge, is_mutual: true, least }), round: 0 }
+    }
+
+    /// Its offers in the present round.
+    pub fn offers(&self) -> impl Iterator<Item = Offer> {
+        let offer = |at: usize| Offer {
+            to: self.sides[at].edge.far,
+            round: self.round,
+            side: self.sides[at ^ 1],
+            is_cycle: false,
+        };
+        (0..2).filter(|&at| self.sides[at].is_mutual).map(offer)
+    }
+
+    /// Ends a round, given the offer that each end has had. Says whether it takes part in the next.
+    fn accept(&mut self, offers: [Option<Side>; 2], cycles: &mut Vec<Offer>) -> bool {
+        self.round += 1;
+        let mut has_gone_round = false;
+        for ((side, end), offer) in self.sides.iter_mut().zip(self.ends).zip(offers) {
+            let Some(offer) = offer else {
+                side.is_mutual = false;
+                continue;
+            };
+            let to_least = side.edge.path + offer.least.1.unwrap_or_default();
+            if offer.least.0 == side.least.0 {
+                let cycle = Side { edge: Edge { path: to_least, far: end }, ..offer };
+                cycles.extend((side.least.0 == end.id).then_some(Offer {
+                    to: end,
+                    round: 0,
+                    side: cycle,
+                    is_cycle: true,
+                }));
+                has_gone_round = true;
+            } else if offer.least.0 < side.least.0 {
+                side.least = (offer.least.0, Some(to_least));
+            }
+            (side.edge, side.is_mutual) =
+                (Edge { path: side.edge.path + offer.edge.path, ..offer.edge }, offer.is_mutual);
+        }
+        !has_gone_round && self.sides.iter().any(|side| side.is_mutual)
+    }
+}
+
+/// Ends a round for some passages, and keeps those that go on. Gives the offers that were for other junctions, and for the tables
+/// those that report a cycle.
+pub(super) fn end_round(passages: &mut Vec<Passage>, offers: Vec<Offer>) -> Vec<Offer> {
+    let mut order = Vec::from_iter(offers.iter().map(|offer| offer.to.id.with(0)).zip(0_u32..));
+    order.sort_unstable_by_key(|&(id, _)| id);
+    let (mut offers, mut left) = (Vec::from_iter(offers.into_iter().map(Some)), Vec::new());
+    let mut take = |end: Address| {
+        let at = order.binary_search_by_key(&end.id.with(0), |&(id, _)| id).ok()?;
+        offers[order[at].1 as usize].take().map(|offer| offer.side)
+    };
+    passages.retain_mut(|passage| passage.accept(passage.ends.map(&mut take), &mut left));
+    left.extend(offers.into_iter().flatten());
+    left
+}
+
+/// Runs all rounds that are left, given the passages of the whole team. Visits the offers for the tables.
+pub(super) fn finish_alone<E>(
+    mut passages: Vec<Passage>,
+    mut visit: impl FnMut(Offer) -> Result<(), E>,
+) -> Result<(), E> {
+    while !passages.is_empty() {
+        let offers = passages.iter().flat_map(Passage::offers).collect();
+        end_round(&mut passages, offers).into_iter().try_for_each(&mut visit)?;
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Unitig `i` has `i + 1` k-mers. The names and the strands are drawn at random.
+    #[test]
+    fn a_row_is_spanned_in_few_rounds_and_a_cycle_is_reported_once() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        for (unitigs, is_cycle) in (2..70).flat_map(|count| [(count, false), (count, true)].repeat(10)) {
+            let mut names = Vec::from_iter((0..unitigs as u32).map(|at| 2 * at + rng.u32(..2)));
+            rng.shuffle(&mut names);
+            let end = |at: usize, side| Address { table: 0, id: EndId { store: 0, number: names[at] ^ side } };
+            let edge = |at, side| Edge { path: Path { kmers: at as u64 + 1, ..Path::default() }, far: end(at, side) };
+            let passages = (usize::from(!is_cycle)..unitigs).map(|after| {
+                let mut ends = [((after + unitigs - 1) % unitigs, 1), (after, 0)];
+                rng.shuffle(&mut ends);
+                Passage::new(ends.map(|(at, side)| end(at, side)), ends.map(|(at, side)| edge(at, side ^ 1)))
+            });
+            let (mut offers, kmers) = (Vec::new(), (unitigs * (unitigs + 1) / 2) as u64);
+            let Ok(()) = finish_alone::<std::convert::Infallible>(passages.collect(), |offer| {
+                offers.push(offer);
+                Ok(())
+            });
+            let cycles = offers.iter().filter(|it| it.is_cycle).map(|it| it.side.edge.path.kmers);
+            assert!(cycles.eq(is_cycle.then_some(kmers)));
+            let outer = [(0, 0), (unitigs - 1, 1)];
+            for ((at, side), far) in outer.into_iter().zip(outer.into_iter().rev()).filter(|_| !is_cycle) {
+                let own = Vec::from_iter(offers.iter().filter(|it| it.to == end(at, side)).map(|it| it.side.edge));
+                assert_eq!(own.len() as u32, unitigs.next_power_of_two().ilog2());
+                assert_eq!(own.iter().map(|it| it.path.kmers).sum::<u64>() + at as u64 + 1, kmers);
+                assert_eq!(own[own.len() - 1].far, end(far.0, far.1));
+            }
+        }
+    }
+}

@@ -1,0 +1,78 @@
+//! Joins the contigs of the short reads by a few long reads. [`thresh_rules::long_reads`] has the rules and explains the words.
+//! This crate moves the data, and [`join`] lists the steps.
+//!
+//! | Module | Who does the work | What travels |
+//! |---|---|---|
+//! | `anchors` | The owner of each seed's hash | 16 bytes for every twelfth base of the contigs and of the reads, and as many back for each hit |
+//! | `placing` | The node that holds each read, and the owner of each contig | A few words for each chain, there and back |
+//! | `joins` | The same | A few words for each placement, and a bit for each piece |
+//! | `gaps` | The owner of each gap | The parts of the reads that lie in it, and the ends of its two pieces |
+//! | `polish` | The owner of each tile's seed | 32 bytes for each tile, and 80 for each seed of a gap |
+//! | `spell` | The owner of each chain of pieces | Each piece and each fill once |
+//!
+//! Every function that takes a [`Team`] is collective. All that grows with the input is in the node's pool, but for the bit that
+//! says whether a piece is set aside. Deep contigs have no anchors, so an organelle draws no reads to its node. Nothing is saved:
+//! after a fault, the stage is done again from the contigs.
+
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
+
+mod anchors;
+mod bases;
+mod gaps;
+mod joins;
+mod placing;
+mod polish;
+mod reads;
+mod spell;
+
+use thresh_exchange::{Result, Team};
+use thresh_graph::{Contigs, StoredContigs, UnitigGraph};
+use thresh_pool::Reservation;
+use thresh_rules::long_reads::Survey;
+use thresh_rules::long_reads::spelling::Figures;
+use thresh_rules::long_reads::tiles::Tiling;
+use thresh_rules::pairs::PairRules;
+
+use crate::joins::{Joins, Pieces};
+pub use crate::reads::Collector;
+use crate::reads::ReadLists;
+
+/// What the long reads have made of the contigs.
+pub struct Joined {
+    /// This node's share of the new ones.
+    pub lists: Vec<StoredContigs>,
+    /// What the reads of all nodes have shown.
+    pub survey: Survey,
+    /// What they have done.
+    pub figures: Figures,
+    /// Room in the pool for the longest contigs, which should be kept until they are written.
+    pub room: Option<Reservation>,
+}
+
+/// Joins the contigs in the `lists` of all nodes. If the survey finds that the reads cannot be used, the contigs stay as they were.
+pub fn join(
+    team: &Team,
+    graph: &UnitigGraph,
+    rules: &PairRules,
+    lists: Vec<StoredContigs>,
+    reads: Vec<Collector>,
+) -> Result<Joined> {
+    let (contigs, reads) = (Contigs::sorted(team, rules.k, lists)?, ReadLists::new(team, reads)?);
+    let found = anchors::look_up(team, rules, &contigs, &reads)?;
+    let (placements, [of_chains, mut own]) = placing::place(team, &contigs, &reads, &found)?;
+    let (pieces, passages) = Pieces::cut(team, &contigs, found.anchors, placements, &reads, &mut own)?;
+    let survey = of_chains.merge(team.all_reduce(own, Survey::merge)?);
+    if survey.verdict().is_err() {
+        return Ok(Joined {
+            lists: spell::unchanged(team, &contigs)?,
+            survey,
+            figures: Figures::default(),
+            room: None,
+        });
+    }
+    let joins = Joins::choose(team, &pieces, passages)?;
+    let drafts = gaps::draft(team, &pieces, &joins, reads)?;
+    let drafts = polish::polish(team, graph, Tiling::new(rules.k, &survey), drafts)?;
+    let (lists, figures, room) = spell::spell(team, rules, &pieces, &joins, drafts)?;
+    Ok(Joined { lists, survey, figures, room: Some(room) })
+}

@@ -1,0 +1,192 @@
+//! Keeps the reads whose mates are not in their own span, until all spans have been read.
+//!
+//! They are sorted by the hashes of their names, in runs that go to a scratch file. A group is a range of hashes, so taking
+//! the groups in order reads each run once from its start to its end.
+
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, Cursor, Read, Write};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
+use super::Positioned;
+use super::records::{Mate, Records};
+use crate::batch::Batch;
+use crate::error::Cause;
+use crate::limits;
+use crate::read::PackedRead;
+
+const RUN_BYTES: usize = 4 << 20;
+/// The memory that this takes: a run while it is sorted, or the buffers of all runs while they are read.
+pub const MEMORY_BYTES: u64 = 4 * RUN_BYTES as u64;
+/// The hash, the mate, the length of the low-quality tail and that of the read. They are big-endian, so that bytes sort as numbers.
+const HEADER_BYTES: usize = 16 + 1 + 2 + 4;
+
+pub struct Leftover<'a> {
+    pub key: u128,
+    pub mate: Mate,
+    pub low_quality_tail: usize,
+    pub letters: &'a [u8],
+}
+
+impl<'a> Leftover<'a> {
+    pub fn encode((key, mate): (u128, Mate), read: &PackedRead, bytes: &mut Vec<u8>) {
+        bytes.extend(key.to_be_bytes());
+        bytes.push(mate);
+        bytes.extend((read.low_quality_tail() as u16).to_be_bytes());
+        bytes.extend((read.len() as u32).to_be_bytes());
+        bytes.extend(read.letters());
+    }
+
+    fn decode(bytes: &'a [u8]) -> Self {
+        let (&[key @ .., mate, high, low, _, _, _, _], letters) =
+            bytes.split_first_chunk::<HEADER_BYTES>().expect("it has a header");
+        Self { key: u128::from_be_bytes(key), mate, low_quality_tail: u16::from_be_bytes([high, low]).into(), letters }
+    }
+}
+
+fn letters_after(&[.., a, b, c, d]: &[u8; HEADER_BYTES]) -> usize {
+    u32::from_be_bytes([a, b, c, d]) as usize
+}
+
+/// Splits encoded reads, and sorts them.
+fn sorted<'a>(parts: impl IntoIterator<Item = &'a [u8]>) -> Vec<&'a [u8]> {
+    let mut reads = Vec::new();
+    for mut rest in parts {
+        while let Some(header) = rest.first_chunk() {
+            reads.push(rest.split_off(..HEADER_BYTES + letters_after(header)).expect("the read is whole"));
+        }
+    }
+    reads.sort_unstable();
+    reads
+}
+
+/// The leftovers of the spans that one process has read.
+#[derive(Default)]
+pub struct Leftovers {
+    bytes: u64,
+    unsorted: Vec<u8>,
+    file: Option<Arc<File>>,
+    /// Where each run ends in the file.
+    ends: Vec<u64>,
+    /// Once groups are being taken: what is left of each run.
+    runs: Option<Vec<Run>>,
+}
+
+struct Run {
+    /// The header of its next read, if there is one.
+    header: Option<[u8; HEADER_BYTES]>,
+    rest: Box<dyn BufRead + Send>,
+}
+
+impl Run {
+    fn advance(&mut self) -> io::Result<()> {
+        let mut header = [0; HEADER_BYTES];
+        self.header = if self.rest.fill_buf()?.is_empty() {
+            None
+        } else {
+            self.rest.read_exact(&mut header).map(|()| Some(header))?
+        };
+        Ok(())
+    }
+}
+
+impl Leftovers {
+    /// Their size.
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    pub(super) fn add(&mut self, encoded: &[u8]) -> io::Result<()> {
+        self.bytes += encoded.len() as u64;
+        self.unsorted.extend_from_slice(encoded);
+        if self.unsorted.len() >= RUN_BYTES {
+            let run = self.sort();
+            let file = match &mut self.file {
+                Some(file) => file,
+                none => none.insert(limits::scratch_file()?.into()),
+            };
+            file.as_ref().write_all(&run)?;
+            self.ends.push(self.ends.last().unwrap_or(&0) + run.len() as u64);
+        }
+        Ok(())
+    }
+
+    fn sort(&mut self) -> Vec<u8> {
+        sorted([&std::mem::take(&mut self.unsorted)[..]]).concat()
+    }
+
+    /// Removes the reads of a group, and returns them encoded. Every group must be taken, in ascending order.
+    pub fn take(&mut self, groups: Groups, group: u64) -> io::Result<Vec<u8>> {
+        let mut runs = self.runs.take().map_or_else(|| self.open_runs(), Ok)?;
+        let mut reads = Vec::new();
+        for run in &mut runs {
+            while let Some(header) = run.header.filter(|header| groups.of(Leftover::decode(header).key) <= group) {
+                reads.extend(header);
+                let start = reads.len();
+                reads.resize(start + letters_after(&header), 0);
+                run.rest.read_exact(&mut reads[start..])?;
+                run.advance()?;
+            }
+        }
+        self.runs = Some(runs);
+        Ok(reads)
+    }
+
+    fn open_runs(&mut self) -> io::Result<Vec<Run>> {
+        let mut runs = vec![Run { header: None, rest: Box::new(Cursor::new(self.sort())) }];
+        if let Some(file) = &self.file {
+            let buffer_bytes = (2 * RUN_BYTES / self.ends.len()).clamp(256, 256 << 10);
+            for (start, &end) in [0].iter().chain(&self.ends).copied().zip(&self.ends) {
+                let bytes = Positioned::new(file.clone(), start).take(end - start);
+                runs.push(Run { header: None, rest: Box::new(BufReader::with_capacity(buffer_bytes, bytes)) });
+            }
+        }
+        runs.iter_mut().try_for_each(Run::advance)?;
+        Ok(runs)
+    }
+}
+
+/// How all leftovers of a file are divided.
+#[derive(Clone, Copy)]
+pub struct Groups {
+    spans: u64,
+    count: u64,
+}
+
+impl Groups {
+    /// Takes the number of the file's spans, and the [size](Leftovers::bytes) of the leftovers of all.
+    pub fn new(spans: u64, leftover_bytes: u64, batch_bytes: u64) -> Self {
+        Self { spans, count: leftover_bytes.div_ceil(batch_bytes.div_ceil(4)).max(1) }
+    }
+
+    /// Their number.
+    pub fn count(self) -> u64 {
+        self.count
+    }
+
+    /// The ordinals of a group's batches.
+    pub fn ordinals(self, group: u64) -> [u64; 2] {
+        [0, 1].map(|it| self.spans + 2 * group + it)
+    }
+
+    fn of(self, key: u128) -> u64 {
+        (((key >> 64) * u128::from(self.count)) >> 64) as u64
+    }
+
+    /// Makes the batches of a group, each with its ordinal, from what each process has [taken](Leftovers::take) of it.
+    /// The reads whose mates the file lacks are added to `orphans`.
+    pub fn batches(
+        self,
+        group: u64,
+        parts: &[impl AsRef<[u8]>],
+        orphans: &AtomicU64,
+    ) -> Result<[(u64, Batch); 2], Cause> {
+        let mut records = Records::default();
+        sorted(parts.iter().map(AsRef::as_ref))
+            .into_iter()
+            .for_each(|read| records.add_leftover(&Leftover::decode(read)));
+        let ([first, second], [pairs, singles]) =
+            (self.ordinals(group), records.into_group(group + 1 == self.count, orphans)?);
+        Ok([(first, pairs), (second, singles)])
+    }
+}

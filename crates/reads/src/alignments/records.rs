@@ -1,0 +1,161 @@
+//! Collects the primary records of a span or of a group, and brings the mates among them together.
+
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+use std::io;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use noodles_sam::alignment::record::Flags;
+use noodles_sam::alignment::record::data::field::Value;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
+
+use super::leftovers::Leftover;
+use crate::batch::Batch;
+use crate::builder::BatchBuilder;
+use crate::error::{AlignmentError, Cause};
+use crate::names::Template;
+use crate::parse::Sink;
+use crate::quality::{PHRED_33, SCORES_SEARCHED, low_quality_tail};
+use crate::read::PackedRead;
+
+/// What a read is of its fragment. It is 0 or 1 for the first or the second mate.
+pub type Mate = u8;
+pub const SINGLE: Mate = 2;
+const NAME_BITS: u32 = 32;
+
+/// A record as it is stored: on the strand of the reference, and with scores that have no offset.
+pub struct Record<'a> {
+    pub name: Option<&'a [u8]>,
+    pub read_group: Option<Value<'a>>,
+    pub flags: Flags,
+    pub letters: &'a mut [u8],
+    pub scores: &'a [u8],
+}
+
+impl Record<'_> {
+    pub fn is_primary(flags: Flags) -> bool {
+        !flags.is_secondary() && !flags.is_supplementary()
+    }
+
+    /// Gives a hash that only its mate shares, and which mate it is. Merged runs may use the same names, each in its own read group.
+    ///
+    /// All but its last [`NAME_BITS`] are of the name without any mate's number, so reads such as `x.1` and `x.2` meet in one group.
+    fn key(&self) -> (u128, Mate) {
+        let Some(name) = self.name else { return (xxh3_128_with_seed(self.letters, 0), SINGLE) };
+        let group = if let Some(Value::String(group)) = self.read_group { xxh3_64(group) } else { 0 };
+        let name = if let [shared @ .., b'/', b'1' | b'2'] = name { shared } else { name };
+        let (is_first, is_second) = (self.flags.is_first_segment(), self.flags.is_last_segment());
+        let key = Template::of(name).long_hash(group) << NAME_BITS | u128::from(xxh3_64(name) as u32);
+        (key, if is_first == is_second { SINGLE } else { is_second.into() })
+    }
+}
+
+#[derive(Default)]
+pub struct Records {
+    reads: BatchBuilder,
+    keys: Vec<(u128, Mate)>,
+    qualities: Vec<u8>,
+}
+
+impl Records {
+    /// Adds a record as it was sequenced, unless it is not primary.
+    pub fn add(&mut self, record: Record) -> io::Result<()> {
+        if !Record::is_primary(record.flags) {
+            return Ok(());
+        }
+        if memchr::memchr(b'=', record.letters).is_some() {
+            return Err(io::Error::other(Cause::from(AlignmentError::BasesOfReference)));
+        }
+        self.keys.push(record.key());
+        let Record { letters, scores, flags, .. } = record;
+        // Missing scores are all 255, and stay all the same.
+        let (as_text, searched) = (|score: &u8| score.saturating_add(PHRED_33), scores.len().min(SCORES_SEARCHED));
+        self.qualities.clear();
+        if flags.is_reverse_complemented() {
+            letters.reverse();
+            letters.iter_mut().for_each(|letter| *letter = complement(*letter));
+            self.qualities.extend(scores[..searched].iter().rev().map(as_text));
+        } else {
+            self.qualities.extend(scores[scores.len() - searched..].iter().map(as_text));
+        }
+        if let Err(crate::Damage::TooLong { most }) = self.reads.take(letters) {
+            return Err(io::Error::other(Cause::from(AlignmentError::TooLong { most })));
+        }
+        self.reads.end_read(low_quality_tail(&self.qualities).min(letters.len()));
+        Ok(())
+    }
+
+    pub fn add_leftover(&mut self, read: &Leftover) {
+        self.keys.push((read.key, read.mate));
+        self.reads.extend(read.letters);
+        self.reads.end_read(read.low_quality_tail);
+    }
+
+    /// Gives the batch of a span, and its leftovers, encoded.
+    pub fn into_span(mut self) -> Result<(Batch, Vec<u8>), Cause> {
+        let (all, mut rest) = (self.reads.finish(false), Vec::new());
+        let reads = Vec::from_iter(all.packed_reads());
+        let mut leave = |at: usize| Leftover::encode(self.keys[at], &reads[at], &mut rest);
+        if 2 * self.keys.iter().filter(|(_, mate)| *mate == SINGLE).count() > reads.len() {
+            for (at, &(_, mate)) in self.keys.iter().enumerate() {
+                if mate == SINGLE { self.reads.push_read(reads[at]) } else { leave(at) }
+            }
+            return Ok((self.reads.finish(false), rest));
+        }
+        pair_up(&self.keys, &reads, &mut self.reads)?.into_iter().for_each(leave);
+        Ok((self.reads.finish_pairs(false), rest))
+    }
+
+    /// Gives the batches of a group: that of its pairs, and that of its other reads. The reads must be sorted by their keys.
+    ///
+    /// Those that were sequenced with a mate, and have none here, are added to `orphans`.
+    pub fn into_group(mut self, is_last: bool, orphans: &AtomicU64) -> Result<[Batch; 2], Cause> {
+        let all = self.reads.finish(false);
+        let reads = Vec::from_iter(all.packed_reads());
+        let (others, mut singles) = (pair_up(&self.keys, &reads, &mut self.reads)?, Vec::new());
+        // Mates should have the same name, but some mappers leave their numbers on. Equal names come first, since `SRR1.1` and
+        // `SRR1.2` may as well be two fragments.
+        for alike in others.chunk_by(|&a, &b| self.keys[a].0 >> NAME_BITS == self.keys[b].0 >> NAME_BITS) {
+            let mate = |mate: Mate| alike.iter().find(|&&at| self.keys[at].1 == mate);
+            match (alike.len(), mate(0), mate(1)) {
+                (2, Some(&first), Some(&second)) => {
+                    [first, second].iter().for_each(|&at| self.reads.push_read(reads[at]))
+                }
+                _ => singles.extend_from_slice(alike),
+            }
+        }
+        let pairs = self.reads.finish_pairs(false);
+        orphans.fetch_add(singles.iter().filter(|&&at| self.keys[at].1 != SINGLE).count() as u64, Relaxed);
+        singles.into_iter().for_each(|at| self.reads.push_read(reads[at]));
+        Ok([pairs, self.reads.finish(is_last)])
+    }
+}
+
+/// Adds each pair to `pairs` once its later read comes. Returns the numbers of all other reads, ascending.
+fn pair_up(keys: &[(u128, Mate)], reads: &[PackedRead], pairs: &mut BatchBuilder) -> Result<Vec<usize>, Cause> {
+    let (mut waiting, mut others) = (HashMap::<u128, usize>::new(), Vec::new());
+    for (at, &(key, mate)) in keys.iter().enumerate() {
+        match waiting.entry(key) {
+            _ if mate == SINGLE => others.push(at),
+            Entry::Vacant(entry) => drop(entry.insert(at)),
+            Entry::Occupied(entry) if keys[*entry.get()].1 == mate => return Err(AlignmentError::SharedName.into()),
+            Entry::Occupied(entry) => {
+                let earlier = entry.remove();
+                let [first, second] = if mate == 0 { [at, earlier] } else { [earlier, at] };
+                pairs.push_read(reads[first]);
+                pairs.push_read(reads[second]);
+            }
+        }
+    }
+    others.extend(waiting.into_values());
+    others.sort_unstable();
+    Ok(others)
+}
+
+/// Any other letter stays unknown. This has no branch, so that loops over it are vectorised.
+#[inline]
+fn complement(letter: u8) -> u8 {
+    let upper = letter & !0x20;
+    let if_is = |known: u8, other: u8| if upper == known { other ^ b'N' } else { 0 };
+    b'N' ^ if_is(b'A', b'T') ^ if_is(b'C', b'G') ^ if_is(b'G', b'C') ^ if_is(b'T', b'A')
+}

@@ -1,0 +1,333 @@
+//! BAM and CRAM, as samtools writes them, give the reads and the pairs that were sequenced.
+
+use std::io::Read;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use fastrand::Rng;
+use parking_lot::Mutex;
+use tempfile::TempDir;
+use thresh_reads::alignments::{estimate, set_cram_reference};
+use thresh_reads::{Batch, Input, PackedRead, for_each_batch, low_quality_tail};
+
+use crate::texts::*;
+
+/// The reference is set for a whole process.
+static TURN: Mutex<()> = Mutex::new(());
+
+/// The letters and the low-quality tail of a single read, or of each mate.
+type Fragment = Vec<(Vec<u8>, usize)>;
+
+/// A folder with `genome.fa` and `reads.sam`, and the fragments that were sequenced, sorted.
+struct Run {
+    folder: TempDir,
+    fragments: Vec<Fragment>,
+}
+
+fn reverse_complement(letters: &[u8]) -> Vec<u8> {
+    letters
+        .iter()
+        .rev()
+        .map(|letter| b"ACGT".iter().position(|it| it == letter).map_or(b'N', |at| b"TGCA"[at]))
+        .collect()
+}
+
+/// Gives a read's line of SAM from its flags on, and the read as it was sequenced. It may be unmapped, clipped or beyond its sequence's end.
+fn record(
+    random: &mut Rng,
+    genome: &[Vec<u8>],
+    (chromosome, at): (usize, usize),
+    flags: u16,
+) -> (String, (Vec<u8>, usize)) {
+    let (length, clipped) = (random.usize(40..=150), [0, 0, 7][random.usize(..3)]);
+    let mut letters =
+        [pick(random, b"ACGTN", clipped), genome[chromosome][at..].iter().take(length).copied().collect()].concat();
+    letters.make_ascii_uppercase();
+    letters.resize(clipped + length, b'C');
+    letters[random.usize(..length)] = pick(random, b"ACGTN", 1)[0];
+    let tail = random.usize(..30);
+    let mut scores = [pick(random, b"FF:,", letters.len() - tail), pick(random, b"#,", tail)].concat();
+    let (is_mapped, is_reversed, has_scores) = (random.u8(..20) > 0, random.bool(), random.u8(..50) > 0);
+    let sequenced = if is_reversed { reverse_complement(&letters) } else { letters.clone() };
+    let read = (folded(&sequenced), if has_scores { low_quality_tail(&scores) } else { 0 });
+    if is_reversed {
+        scores.reverse();
+    }
+    let flags = flags | u16::from(!is_mapped) << 2 | u16::from(is_reversed) << 4 | u16::from(random.u8(..9) == 0) << 10;
+    let cigar = if clipped > 0 { format!("{clipped}S{length}M") } else { format!("{length}M") };
+    let place = if is_mapped { format!("chr{chromosome}\t{}\t60\t{cigar}", at + 1) } else { "*\t0\t0\t*".into() };
+    let [letters, scores] =
+        [letters, if has_scores { scores } else { b"*".into() }].map(|it| String::from_utf8(it).unwrap());
+    (format!("{flags}\t{place}\t*\t0\t0\t{letters}\t{scores}"), read)
+}
+
+impl Run {
+    /// One fragment in `single_in` is a single read. Two read groups use the same names.
+    fn new(seed: u64, fragments: usize, single_in: u8) -> Self {
+        let (random, folder) = (&mut Rng::with_seed(seed), tempfile::tempdir().unwrap());
+        let genome = [30_000, 400, 500, 20_000].map(|length| pick(random, b"ACGTACGTacgt", length));
+        let (mut fasta, mut sam) = (String::new(), "@RG\tID:a\n@RG\tID:b\n".to_owned());
+        for (number, letters) in genome.iter().enumerate() {
+            let lines = String::from_iter(letters.chunks(60).map(|line| format!("{}\n", line.escape_ascii())));
+            fasta += &format!(">chr{number} a comment\n{lines}");
+            sam += &format!("@SQ\tSN:chr{number}\tLN:{}\n", letters.len());
+        }
+        let mut sequence = |number: usize| {
+            let anywhere = |random: &mut Rng| {
+                let chromosome = [0, 0, 0, 3, 3, random.usize(..4)][random.usize(..6)];
+                (chromosome, random.usize(..genome[chromosome].len()))
+            };
+            let mates: &[u16] = match random.u8(..single_in) {
+                0 => [&[0][..], &[0], &[0x41], &[0x81]][random.usize(..4)],
+                _ => &[0x41, 0x81],
+            };
+            let (first, mut fragment) = (anywhere(random), Fragment::new());
+            for &flags in mates {
+                let place = if random.u8(..10) == 0 {
+                    anywhere(random)
+                } else {
+                    (first.0, first.1.saturating_sub(random.usize(..300)))
+                };
+                let mut lines = vec![record(random, &genome, place, flags)];
+                if random.u8(..20) == 0 {
+                    let (elsewhere, kind) = (anywhere(random), [0x100, 0x800][random.usize(..2)]);
+                    lines.push(record(random, &genome, elsewhere, flags | kind));
+                }
+                for (line, _) in &lines {
+                    sam += &format!("V35L1C001R{:07}\t{line}\tNM:i:1\tRG:Z:{}\n", number / 2, ["a", "b"][number % 2]);
+                }
+                fragment.push(lines.swap_remove(0).1);
+            }
+            fragment
+        };
+        let mut fragments = Vec::from_iter((0..fragments).map(&mut sequence));
+        fragments.sort();
+        std::fs::write(folder.path().join("genome.fa"), fasta).unwrap();
+        std::fs::write(folder.path().join("reads.sam"), sam).unwrap();
+        Self { folder, fragments }
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.folder.path().join(name)
+    }
+
+    /// Runs samtools on `reads.sam`, and gives the file that it has written.
+    fn convert(&self, arguments: &str) -> PathBuf {
+        let mut command = Command::new("samtools");
+        command.args(arguments.split(' ')).args(["--reference", "genome.fa", "-o", "converted", "reads.sam"]);
+        let output = command.current_dir(&self.folder).output().expect("these tests need samtools");
+        assert!(output.status.success(), "{arguments}: {}", output.stderr.escape_ascii());
+        self.path("converted")
+    }
+
+    fn assert_read(&self, path: &Path, what: &str) {
+        for batch_bytes in [30_000, 500_000, 8 << 20] {
+            let batches = batches_of(path, batch_bytes, 1).unwrap_or_else(|error| panic!("{what}: {error}"));
+            assert_eq!(batches_of(path, batch_bytes, 3).unwrap(), batches, "{what}");
+            let mut fragments = Vec::new();
+            for batch in &batches {
+                let reads =
+                    Vec::from_iter(batch.packed_reads().map(|it: PackedRead| (it.letters(), it.low_quality_tail())));
+                fragments.extend(reads.chunks(if Batch::is_paired(batch) { 2 } else { 1 }).map(Vec::from));
+            }
+            fragments.sort();
+            assert!(fragments == self.fragments, "{what} in batches of {batch_bytes}");
+        }
+    }
+}
+
+fn batches_of(path: &Path, batch_bytes: u64, threads: usize) -> Outcome {
+    gather(|deliver| for_each_batch(path, batch_bytes, threads, deliver))
+}
+
+fn complaint(path: &Path) -> String {
+    let error = batches_of(path, 500_000, 2).unwrap_err();
+    assert!(error.is_bad_content(), "{error}");
+    error.to_string()
+}
+
+/// Writes BAM again in blocks that end anywhere within the records, as those of Picard do.
+fn reblocked(bam: &[u8], block_bytes: usize, edit: impl FnOnce(&mut Vec<u8>)) -> Vec<u8> {
+    let mut text = Vec::new();
+    flate2::read::MultiGzDecoder::new(bam).read_to_end(&mut text).unwrap();
+    edit(&mut text);
+    [&bgzf(&text, block_bytes), &bam[bam.len() - 28..]].concat()
+}
+
+#[test]
+fn bam_gives_the_sequenced_reads_in_any_order_and_any_blocks() {
+    for (seed, fragments, single_in) in [(1, 4000, 10), (2, 3000, 1), (3, 1, 100), (4, 0, 1)] {
+        let run = Run::new(seed, fragments, single_in);
+        for arguments in ["view -b", "view -u", "sort -n -O bam", "sort -O bam"] {
+            run.assert_read(&run.convert(arguments), arguments);
+        }
+        for block_bytes in [100, 5000] {
+            let bam = reblocked(&std::fs::read(run.path("converted")).unwrap(), block_bytes, |_| ());
+            run.assert_read(file(&bam).path(), &format!("blocks of {block_bytes}"));
+        }
+    }
+}
+
+#[test]
+fn mates_that_are_all_far_apart_meet_through_the_scratch_file() {
+    let run = Run::new(5, 60_000, 30);
+    let sam = std::fs::read_to_string(run.path("reads.sam")).unwrap();
+    let mut lines = Vec::from_iter(sam.split_inclusive('\n'));
+    Rng::with_seed(1).shuffle(&mut lines[6..]);
+    std::fs::write(run.path("reads.sam"), lines.concat()).unwrap();
+    let bam = run.convert("view -b");
+    run.assert_read(&bam, "shuffled");
+
+    let [reads, bases] = estimate(&Input::open(&bam).unwrap()).unwrap();
+    let lengths = Vec::from_iter(run.fragments.iter().flatten().map(|(letters, _)| letters.len() as u64));
+    assert!(reads.abs_diff(lengths.len() as u64) < reads / 10 && bases.abs_diff(lengths.iter().sum()) < bases / 10);
+}
+
+#[test]
+fn cram_gives_the_sequenced_reads_however_it_was_written() {
+    let (_turn, run) = (TURN.lock(), Run::new(6, 4000, 10));
+    let with_reference = [
+        "sort -O cram",
+        "view -O cram,seqs_per_slice=300",
+        "sort -O cram,seqs_per_slice=200,slices_per_container=3",
+        "sort -O cram,seqs_per_slice=200,multi_seq_per_slice=1",
+        "sort -O cram,use_bzip2=1,use_lzma=1",
+        "sort -O cram,version=3.1",
+        "sort -O cram,version=3.1,archive",
+    ];
+    set_cram_reference(Some(&run.path("genome.fa")));
+    with_reference.iter().for_each(|arguments| run.assert_read(&run.convert(arguments), arguments));
+
+    let genome = std::fs::read(run.path("genome.fa")).unwrap();
+    for copy in [gzip(&genome), genome] {
+        let copy = file(&copy);
+        set_cram_reference(Some(copy.path()));
+        run.assert_read(&run.path("converted"), "a reference without an index");
+    }
+    set_cram_reference(None);
+    for arguments in ["view -O cram,no_ref=1", "sort -O cram,embed_ref=1,seqs_per_slice=500"] {
+        run.assert_read(&run.convert(arguments), arguments);
+    }
+}
+
+#[test]
+fn a_missing_or_wrong_reference_is_refused_by_name() {
+    let (_turn, run) = (TURN.lock(), Run::new(7, 500, 10));
+    let genome = std::fs::read_to_string(run.path("genome.fa")).unwrap();
+    let other = run.path("other.fa");
+    for arguments in ["sort -O cram", "view -O cram,multi_seq_per_slice=1"] {
+        let cram = run.convert(arguments);
+        set_cram_reference(None);
+        assert!(complaint(&cram).contains("Name that with --cram-reference"));
+        set_cram_reference(Some(&run.path("gone.fa")));
+        assert!(complaint(&cram).contains("gone.fa: cannot be read"));
+        set_cram_reference(Some(&other));
+        let cases = [
+            (genome.replace("chr3", "3"), "it has no sequence \"chr3\""),
+            (genome.replacen("ACG", "AG", 1), "does not have 30000 bases"),
+            (genome.replacen("ACG", "ATG", 1), "has other bases"),
+        ];
+        for (text, words) in cases {
+            std::fs::write(&other, text).unwrap();
+            let complaint = complaint(&cram);
+            assert!(complaint.contains("other.fa is not the reference") && complaint.contains(words), "{complaint}");
+        }
+    }
+    assert!(complaint(&run.convert("sort -O cram,version=2.1")).contains("version=3.0"));
+}
+
+#[test]
+fn a_cut_or_damaged_file_never_gives_other_reads() {
+    let (_turn, run, random) = (TURN.lock(), Run::new(8, 1500, 10), &mut Rng::with_seed(1));
+    set_cram_reference(Some(&run.path("genome.fa")));
+    for (arguments, end_mark) in [("sort -O bam", 28), ("sort -O cram,seqs_per_slice=300", 38)] {
+        let whole = std::fs::read(run.convert(arguments)).unwrap();
+        let expected = from_file(&whole, 100_000, 1).unwrap();
+        for kept in [whole.len() - end_mark, whole.len() - 1, whole.len() / 2] {
+            assert!(complaint(file(&whole[..kept]).path()).contains("cut short"), "{arguments}");
+        }
+        let mut refused = 0;
+        for _ in 0..300 {
+            let (mut bytes, at) = (whole.clone(), random.usize(2000..whole.len()));
+            let end = bytes.len().min(at + random.usize(1..40_000));
+            match random.u8(..3) {
+                0 => bytes[at] ^= 1 << random.u8(..8),
+                1 => bytes[at..end].fill(0),
+                _ => drop(bytes.drain(at..end)),
+            }
+            match from_file(&bytes, 100_000, 2) {
+                Ok(batches) => assert!(batches == expected, "{arguments}: {at}..{end}"),
+                Err(error) => refused += usize::from(error.is_bad_content()),
+            }
+        }
+        assert!(refused > 280, "{arguments}: {refused}");
+    }
+}
+
+#[test]
+fn damage_within_sound_blocks_of_bam_gives_every_batch_size_the_same_verdict() {
+    let (run, random) = (Run::new(9, 300, 10), &mut Rng::with_seed(1));
+    let whole = std::fs::read(run.convert("sort -O bam")).unwrap();
+    for _ in 0..300 {
+        let bam = reblocked(&whole, 3000, |text| {
+            let at = random.usize(..text.len());
+            text.splice(at..text.len().min(at + random.usize(..3)), (0..random.usize(..3)).map(|_| random.u8(..)));
+        });
+        let reads =
+            |batch_bytes| Some(from_file(&bam, batch_bytes, 1).ok()?.iter().map(Batch::read_count).sum::<u64>());
+        let in_spans = reads(20_000);
+        assert!(in_spans.is_none() || in_spans == reads(8 << 20));
+    }
+}
+
+#[test]
+fn runs_that_were_merged_with_the_same_names_are_refused() {
+    let run = Run::new(10, 500, 10);
+    let sam = std::fs::read_to_string(run.path("reads.sam")).unwrap();
+    std::fs::write(run.path("reads.sam"), sam.replace("RG:Z:b", "RG:Z:a")).unwrap();
+    assert!(complaint(&run.convert("sort -O bam")).contains("samtools merge -r"));
+}
+
+#[test]
+fn bases_that_are_given_only_as_those_of_the_reference_are_refused() {
+    let run = Run::new(13, 0, 1);
+    let sam = "@SQ\tSN:chr0\tLN:30000\nr\t0\tchr0\t1\t60\t8M\t*\t0\t0\t===A====\tFFFFFFFF\n";
+    std::fs::write(run.path("reads.sam"), sam).unwrap();
+    for arguments in ["view -b", "view -O cram,no_ref=1"] {
+        assert!(complaint(&run.convert(arguments)).contains("samtools calmd -e"), "{arguments}");
+    }
+}
+
+/// Reads without errors and with equal scores take a hundredth of a byte for each base.
+#[test]
+fn a_file_that_is_compressed_very_well_has_batches_of_the_usual_size() {
+    let run = Run::new(11, 0, 1);
+    let record = |read| format!("r{read}\t4\t*\t0\t0\t*\t*\t0\t0\t{}\t{}\n", "ACGTC".repeat(30), "F".repeat(150));
+    std::fs::write(run.path("reads.sam"), String::from_iter((0..40_000).map(record))).unwrap();
+    for arguments in ["view -b", "view -O cram,seqs_per_slice=1000"] {
+        let batches = batches_of(&run.convert(arguments), 1 << 20, 2).unwrap();
+        assert!(batches.iter().all(|batch| batch.summary().bases < 1 << 20), "{arguments}");
+        assert_eq!(batches.iter().map(Batch::read_count).sum::<u64>(), 40_000);
+    }
+}
+
+#[test]
+fn mates_meet_although_their_names_have_kept_their_numbers() {
+    let run = Run::new(12, 1000, 10);
+    let sam = std::fs::read_to_string(run.path("reads.sam")).unwrap();
+    // In the last style, the first fragments are named like each other's mates.
+    for style in [["#/1", "#/2"], ["#.1", "#.3"], ["#/1:ACGT", "#/2:ACGT"], ["#", "#"]] {
+        let rename = |line: &str| {
+            let Some((number, rest)) = line.strip_prefix("V35L1C001R").and_then(|it| it.split_once('\t')) else {
+                return line.to_owned();
+            };
+            let is_second = rest.split('\t').next().unwrap().parse::<u16>().unwrap() & 0x80 != 0;
+            format!(
+                "SRR1.{}\t{rest}",
+                style[usize::from(is_second)].replace('#', &number.parse::<u32>().unwrap().to_string())
+            )
+        };
+        std::fs::write(run.path("reads.sam"), String::from_iter(sam.split_inclusive('\n').map(rename))).unwrap();
+        run.assert_read(&run.convert("sort -O bam"), style[0]);
+    }
+}

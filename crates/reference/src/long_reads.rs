@@ -1,0 +1,183 @@
+//! Joins contigs by long reads, step by step as [`thresh_rules::long_reads`] describes it.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use rayon::prelude::*;
+use thresh_dna::with_width;
+use thresh_rules::long_reads::draft::{Draft, FLANK_BASES, Fill, Flank};
+use thresh_rules::long_reads::joins::{self, ASIDE_ROUNDS, Excerpt, Exit};
+use thresh_rules::long_reads::placing::{self, Chain, Hit, Placement, Read, SHORTEST_READ};
+use thresh_rules::long_reads::spelling::{Piece, Spelling};
+use thresh_rules::long_reads::tiles::{Tile, Tiling, Trie};
+use thresh_rules::long_reads::{POLISHING_ROUNDS, Survey, may_be_joined, pieces, reverse_complement, seeds};
+use thresh_rules::pairs::PairRules;
+use thresh_rules::{Coverage, UnitigEnd};
+
+use crate::contigs::{Contig, Sequences, sorted};
+use crate::graph::UnitigGraph;
+
+/// A piece with its bases, and whether it is a whole circle.
+type Part<'a> = (Piece, &'a [u8], bool);
+/// For each joined end, its partner and what lies on the way there.
+type Gaps = BTreeMap<UnitigEnd, (UnitigEnd, Fill, Vec<u8>)>;
+
+impl Sequences {
+    /// Cuts and joins the contigs by long reads, if there are any.
+    pub(crate) fn joined_by(self, reads: &[Vec<u8>], graph: &UnitigGraph, rules: impl FnOnce() -> PairRules) -> Self {
+        if reads.is_empty() {
+            return self;
+        }
+        Self {
+            contigs: join(with_width!(self.k, W => sorted::<W>(self.contigs, self.k)), graph, &rules(), reads),
+            ..self
+        }
+    }
+}
+
+/// Takes sorted contigs, and gives those that the reads make of them, in no particular order.
+fn join(contigs: Vec<Contig>, graph: &UnitigGraph, rules: &PairRules, reads: &[Vec<u8>]) -> Vec<Contig> {
+    let (anchors, placements, mut survey) = place(&contigs, rules, reads);
+    let (mut parts, mut passages) = (Vec::<Part>::new(), vec![Vec::new(); reads.len()]);
+    for ((contig, anchors), placements) in contigs.iter().zip(anchors).zip(placements) {
+        let (ranges, found) = pieces::cut(contig.bases.len(), &anchors, &placements, &mut survey);
+        found.iter().for_each(|it| passages[it.read.address as usize].push(it.numbered_from(parts.len() as u64)));
+        for (number, range) in ranges.iter().cloned().enumerate() {
+            let piece = Piece::new(&ranges, number, coverage(contig, rules.k), contig.visits.iter().copied());
+            parts.push((piece, &contig.bases[range], contig.is_circular));
+        }
+    }
+    if survey.verdict().is_err() {
+        return contigs;
+    }
+    let mut exits = BTreeMap::<UnitigEnd, Vec<Exit>>::new();
+    passages.iter_mut().flat_map(|it| joins::exits(it)).for_each(|exit| exits.entry(exit.end).or_default().push(exit));
+
+    let mut aside = BTreeSet::new();
+    for round in 0..ASIDE_ROUNDS {
+        let doubtful = exits.values().flat_map(|exits| joins::doubtful(exits, |piece| aside.contains(&piece), round));
+        aside.extend(Vec::from_iter(doubtful));
+    }
+    let is_aside = |piece| aside.contains(&piece);
+    let choice = |end| joins::choice(exits.get(&end)?, is_aside);
+    let joined =
+        exits.keys().filter_map(|&end| Some([end, choice(end).filter(|&it| end < it && choice(it) == Some(end))?]));
+
+    let (mut covered, mut unfilled) = (BTreeSet::new(), Vec::new());
+    for ends in joined {
+        let mut versions = Vec::new();
+        let flanks = [0, 1].map(|side| {
+            let given = joins::contribution(&exits[&ends[side]], ends[1 - side], is_aside);
+            covered.extend(given.covered);
+            for Excerpt { bases, is_reversed, source } in given.excerpts {
+                versions.push((source, turned(&reads[source.read.address as usize][bases], is_reversed)));
+            }
+            let bases = turned(parts[ends[side].unitig() as usize].1, !ends[side].is_last());
+            Flank { bases: bases[bases.len().saturating_sub(given.tip + FLANK_BASES)..].to_vec(), tip: given.tip }
+        });
+        unfilled.push((ends, flanks, versions));
+    }
+    let tiling = Tiling::new(rules.k, &survey);
+    let (tiles, mut gaps) = (all_tiles(graph, tiling), Gaps::new());
+    let fill = |(ends, flanks, versions)| (ends, polished(Draft::new(flanks, versions).0, &tiles, tiling));
+    for ([lesser, greater], draft) in
+        unfilled.into_par_iter().map(fill).filter(|it| !it.1.is_refuted).collect::<Vec<_>>()
+    {
+        let (fill, bases) = draft.finish();
+        gaps.insert(greater, (lesser, fill.clone().reversed_if(true), turned(bases, true)));
+        gaps.insert(lesser, (greater, fill, bases.to_vec()));
+    }
+    spell(rules, &parts, &gaps, covered)
+}
+
+fn turned(bases: &[u8], reverse: bool) -> Vec<u8> {
+    if reverse { reverse_complement(bases) } else { bases.to_vec() }
+}
+
+fn coverage(contig: &Contig, k: usize) -> Coverage {
+    Coverage::new((contig.bases.len() + 1 - k) as u64, contig.total_count)
+}
+
+/// Gives the positions of the anchors in each contig, and the reads that lie in it.
+fn place(contigs: &[Contig], rules: &PairRules, reads: &[Vec<u8>]) -> (Vec<Vec<i32>>, Vec<Vec<Placement>>, Survey) {
+    let (mut index, mut survey) = (HashMap::new(), Survey::default());
+    for (name, contig) in contigs.iter().enumerate() {
+        let gc_bases = contig.bases.iter().filter(|&&base| base == 1 || base == 2).count() as u64;
+        let is_joinable = may_be_joined(rules, coverage(contig, rules.k), gc_bases, contig.is_circular);
+        survey.contig_bases += if is_joinable { contig.bases.len() as u64 } else { 0 };
+        for seed in seeds::anchors(&contig.bases) {
+            index.entry(seed.key).and_modify(|it| *it = None).or_insert(is_joinable.then_some((name, seed)));
+        }
+    }
+    let mut anchors = vec![Vec::new(); contigs.len()];
+    index.values().flatten().for_each(|&(name, seed)| anchors[name].push(seed.centre as i32));
+    anchors.iter_mut().for_each(|positions| positions.sort_unstable());
+
+    let chains_of = |(address, bases): (usize, &Vec<u8>)| {
+        let mut hits = Vec::from_iter(seeds::of_read(bases).into_iter().filter_map(|seed| {
+            let (name, anchor) = (*index.get(&seed.key)?)?;
+            let entry = UnitigEnd::both(name as u64)[usize::from(seed.is_reversed != anchor.is_reversed)];
+            Some(Hit { entry, in_read: seed.centre as i32, in_contig: anchor.centre as i32 })
+        }));
+        let with_expected = |chain: Chain| {
+            let expected = chain.extent(bases.len()).expected(&anchors[chain.entry.unitig() as usize]);
+            (chain, expected)
+        };
+        (Read::new(bases, address as u64), Vec::from_iter(placing::chains(&mut hits).into_iter().map(with_expected)))
+    };
+    let chained: Vec<_> =
+        reads.par_iter().enumerate().filter(|it| it.1.len() >= SHORTEST_READ).map(chains_of).collect();
+    chained.iter().for_each(|(_, chains)| survey.add_chains(chains));
+    let mut placements = vec![Vec::new(); contigs.len()];
+    for (read, chains) in &chained {
+        let found = placing::place(*read, chains, &survey);
+        survey.read_bases += read.len as u64;
+        survey.add_placements(&found);
+        found.into_iter().for_each(|it| placements[it.entry.unitig() as usize].push(it));
+    }
+    (anchors, placements, survey)
+}
+
+fn all_tiles(graph: &UnitigGraph, tiling: Tiling) -> Vec<Tile> {
+    let (k, mut all) = (graph.k, Vec::new());
+    for (_, unitig) in graph.all_kept().filter(|&(own, _)| own == k) {
+        all.extend(tiling.tiles(&unitig.bases, unitig.total_count / (unitig.bases.len() + 1 - k) as u64));
+    }
+    all.par_sort_unstable();
+    all
+}
+
+fn polished(mut draft: Draft, tiles: &[Tile], tiling: Tiling) -> Draft {
+    for _ in 0..POLISHING_ROUNDS {
+        let (seeds, mut answers) = (draft.seeds(tiling), Vec::new());
+        for (&seed, question) in seeds.iter().zip(draft.questions(&seeds)) {
+            let [start, end] = [seed.key, seed.key + 1].map(|key| tiles.partition_point(|tile| tile.seed < key));
+            let best = (start < end).then(|| Trie::new(&tiles[start..end], tiling).answer(&question)).flatten();
+            answers.extend(best.map(|answer| (seed, answer)));
+        }
+        draft.polish(tiling, &answers);
+    }
+    draft
+}
+
+fn spell(rules: &PairRules, parts: &[Part], gaps: &Gaps, covered: BTreeSet<u64>) -> Vec<Contig> {
+    let (mut contigs, mut done) = (Vec::new(), covered);
+    let ends = || (0..parts.len() as u64).flat_map(UnitigEnd::both);
+    // What no walk from an open end reaches is a circle.
+    for first in ends().filter(|end| !gaps.contains_key(end)).chain(ends()) {
+        let (mut spelling, mut bases, mut next) = (Spelling::default(), Vec::new(), Some(first));
+        while let Some(entry) = next.filter(|entry| done.insert(entry.unitig())) {
+            let ((piece, own, _), after) = (&parts[entry.unitig() as usize], gaps.get(&entry.opposite()));
+            let before = gaps.get(&entry).map(|it| it.1.clone().reversed_if(true));
+            let kept = spelling.add(rules.k, piece, entry.is_last(), [before.as_ref(), after.map(|it| &it.1)]);
+            bases.extend(&turned(own, entry.is_last())[kept]);
+            bases.extend(after.iter().flat_map(|it| &it.2));
+            next = after.map(|it| it.0);
+        }
+        if let Some(total_count) = spelling.finish(rules.k, rules.min_contig_len) {
+            let is_circular = gaps.contains_key(&first) || parts[first.unitig() as usize].2;
+            let Spelling { visits, lower_case, .. } = spelling;
+            contigs.push(Contig { bases, total_count, visits, is_circular, lower_case, ..Contig::default() });
+        }
+    }
+    contigs
+}

@@ -1,0 +1,140 @@
+//! Checks the [early guess](crate::Guess) of one copy's depth against the cleaned graph, and against a given genome size.
+//!
+//! The graph shows more than a spectrum does. It is free of the errors of deep molecules, and the length of a unitig tells what
+//! it belongs to. Alleles, subgenomes and repeats cut each other into short unitigs, while a contaminant or an organelle has long
+//! ones. But at a great k the peaks are thin and run together, so a guess stands unless the graph clearly refutes it.
+
+use libm::{exp2, log, pow};
+use serde::{Deserialize, Serialize};
+use thresh_dna::Spectrum;
+
+use crate::Coverage;
+use crate::depths::{Depths, LEAST_PEAK, MOST_COPIES};
+
+/// Two depths that differ by this factor are of different peaks.
+pub(crate) const LEAST_RATIO_OF_PEAKS: f64 = 1.4;
+/// Similar copies seldom leave a unitig of so many k-mers uncut.
+const LEAST_LONG_KMERS: u64 = 4000;
+/// The last k is chosen to leave the genome less than this depth, if the reads are long enough.
+const AMPLE_DEPTH: f64 = 16.0;
+/// Two copies that differ at a greater share of their bases are taken for subgenomes. A great k sees fewer of the differences that
+/// crowd together, so this is lower than the limit of the guess.
+const GREATEST_HETEROZYGOSITY: f64 = 0.009;
+/// A guess that takes them for haplotypes stands up to this share.
+const GREATEST_GUESSED_HETEROZYGOSITY: f64 = 0.02;
+/// So does a given size up to this one.
+const GREATEST_GIVEN_HETEROZYGOSITY: f64 = 0.03;
+/// A unitig of half a k-mer's length that is so many copies deep is of an organelle or a plasmid. The variants of a repeat
+/// would have cut it.
+const LEAST_MOLECULE_COPIES: f64 = 8.0;
+/// The size that follows from a depth, divided by the given size, must be in this range.
+const SIZE_TOLERANCE: std::ops::Range<f64> = 0.72..1.45;
+
+/// The k-mers in the unitigs of a graph, by the mean count of their unitig in tenths. There is one histogram for the unitigs
+/// of fewer than k/2 k-mers, one for the other short ones, and one for the long ones.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct UnitigDepths([Spectrum; 3]);
+
+impl UnitigDepths {
+    /// Adds a unitig of a graph of k-mers of length `k`.
+    pub fn add(&mut self, unitig: Coverage, k: usize) {
+        // Six leading bits of each depth are enough, and keep small what every node sends.
+        let tenths = unitig.mean_tenths();
+        let step = 1 << (u64::BITS - tenths.leading_zeros()).saturating_sub(6);
+        let length = usize::from(2 * unitig.kmers >= k as u64) + usize::from(unitig.kmers >= LEAST_LONG_KMERS);
+        self.0[length].add(tenths / step * step + step / 2, unitig.kmers);
+    }
+
+    /// Adds other unitigs of the same graph.
+    pub fn merge(&mut self, other: &Self) {
+        self.0.iter_mut().zip(&other.0).for_each(|(own, more)| own.merge(more));
+    }
+
+    /// The number of k-mers in the graph.
+    pub(crate) fn kmers(&self) -> u64 {
+        self.0.iter().map(|it| it.at_least(0)).sum()
+    }
+
+    /// The depth of one copy, in tenths. That is the guessed one, unless the graph or the size shows it to be of another peak.
+    pub fn copy_tenths(&self, k: usize, guessed_tenths: Option<u64>, genome_size: Option<u64>) -> u64 {
+        let guessed = guessed_tenths.map(|tenths| tenths as f64 / 10.0);
+        let own = self.own_depth(k, guessed).or(guessed).unwrap_or(1.0);
+        let depth = genome_size.and_then(|size| self.depth_for_size(k, own, size as f64)).unwrap_or(own);
+        let is_same_peak = |guessed: &f64| is_same_peak(*guessed, depth);
+        ((10.0 * guessed.filter(is_same_peak).unwrap_or(depth)).round() as u64).max(1)
+    }
+
+    /// The depths of the unitigs of some of the three lengths.
+    fn of(&self, lengths: std::ops::Range<usize>) -> Depths {
+        let mut all = Spectrum::default();
+        self.0[lengths].iter().for_each(|it| all.merge(it));
+        Depths::new(&all, 10)
+    }
+
+    /// Whether the genome is cut into short unitigs. It is then known by those, and the long ones may be of something else.
+    fn is_cut(&self, guessed: Option<f64>) -> bool {
+        // The variants of a molecule cut it too.
+        let ample = guessed.map_or(LEAST_PEAK, |depth| AMPLE_DEPTH.min(2.0 * depth));
+        let weight = |depths: Depths| depths.heaviest(ample).map_or(0.0, |(_, weight)| weight);
+        2.0 * weight(self.of(0..2)) >= weight(self.of(2..3))
+    }
+
+    fn own_depth(&self, k: usize, guessed: Option<f64>) -> Option<f64> {
+        let (genome, others) =
+            if self.is_cut(guessed) { (self.of(0..2), self.of(2..3)) } else { (self.of(0..3), self.of(0..0)) };
+        // Where the sample has no peak, repeats could outweigh a thin genome.
+        let fullest = genome.fullest(if guessed.is_some() { AMPLE_DEPTH } else { LEAST_PEAK })?;
+        // Foreign k-mers may have made the alleles of a genome outnumber the rest in the sample.
+        let stands = |&guessed: &f64| match is_same_peak(guessed, fullest) {
+            true => 4.0 * others.near(guessed, |_| 1.0) <= genome.near(guessed, |_| 1.0),
+            false => could_share(&genome, k, [fullest, guessed], GREATEST_GUESSED_HETEROZYGOSITY),
+        };
+        let is_of_alleles = could_share(&genome, k, [fullest, 2.0 * fullest], GREATEST_HETEROZYGOSITY);
+        Some(guessed.filter(stands).unwrap_or(if is_of_alleles { 2.0 * fullest } else { fullest }))
+    }
+
+    /// The size of the genome for any depth of one copy, given the graph's own.
+    fn size_by_depth(&self, own: f64) -> impl Fn(f64) -> f64 {
+        let (shortest, first_other) = (self.of(0..1), if self.is_cut(Some(own)) { 2 } else { 3 });
+        let (longer, others) = (self.of(1..first_other), self.of(first_other..3));
+        move |copy| {
+            let copies = |depth: f64| if 2.0 * MOST_COPIES * depth < copy { 0.0 } else { depth / copy };
+            shortest.sum(copies)
+                + longer.sum(|depth| if depth > LEAST_MOLECULE_COPIES * copy { 1.0 } else { copies(depth) })
+                + others.sum(|depth| (LEAST_RATIO_OF_PEAKS * depth > copy).into())
+        }
+    }
+
+    /// The depth that gives the size most nearly, if any that the graph allows gives it at all.
+    fn depth_for_size(&self, k: usize, own: f64, size: f64) -> Option<f64> {
+        let (all, size_at) = (self.of(0..3), self.size_by_depth(own));
+        let nearest = |depths: &mut dyn Iterator<Item = f64>| {
+            let fits = depths.map(|it| (it, size_at(it) / size)).filter(|it| SIZE_TOLERANCE.contains(&it.1));
+            fits.min_by(|a, b| log(a.1).abs().total_cmp(&log(b.1).abs())).map(|(depth, _)| depth)
+        };
+        let has_share = |depth: f64, share: f64| all.occurrences_near(depth) > share * all.occurrences_near(own);
+        // The copies that have the graph's own depth may be haplotypes after all, or several subgenomes may share it.
+        let haplotypes = [2.0, 3.0, 4.0].into_iter().map(|copies| copies * own);
+        let haplotypes = haplotypes.filter(|&it| could_share(&all, k, [own, it], GREATEST_GIVEN_HETEROZYGOSITY));
+        let is_subgenome =
+            |&it: &f64| (own / MOST_COPIES..own / LEAST_RATIO_OF_PEAKS).contains(&it) && has_share(it, 0.1);
+        let subgenomes = all.peaks(|depth| depth).into_iter().map(|it| it.0).filter(is_subgenome);
+        // Otherwise the size is of another genome, or the peak of one copy has run into that of its alleles or of two copies.
+        let others = self.of(2..3).peaks(|_| 1.0).into_iter().map(|it| it.0).filter(|&it| !is_same_peak(it, own));
+        let between = (-8..=8).map(|step| own * exp2(f64::from(step) / 8.0));
+        let between = between.chain([own / 3.0, own / 4.0]).filter(|&it| has_share(it, 0.3));
+        nearest(&mut haplotypes.chain(subgenomes).chain([own])).or_else(|| nearest(&mut others.chain(between)))
+    }
+}
+
+/// Whether two depths are too near each other to be of different numbers of copies.
+pub(crate) fn is_same_peak(one: f64, other: f64) -> bool {
+    one.max(other) < LEAST_RATIO_OF_PEAKS * one.min(other)
+}
+
+/// Whether the k-mers at the depth `shared` could be those that the copies at the depth `own` have in common, if they differ at
+/// no more than a given share of their bases.
+fn could_share(depths: &Depths, k: usize, [own, shared]: [f64; 2], divergence: f64) -> bool {
+    let [apart, common] = [own, shared].map(|depth| depths.occurrences_near(depth));
+    (own..MOST_COPIES * own).contains(&shared) && common > pow(1.0 - divergence, k as f64) * (apart + common)
+}

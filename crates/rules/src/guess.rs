@@ -1,0 +1,193 @@
+//! Guesses the depth of one copy of the genome from the [sampled](crate::Sampling) k-mers, before any is assembled.
+//!
+//! It is the depth that most 31-mers have, unless those are alleles. The reads of a diploid are like those of an inbred tetraploid
+//! of twice its size, so two copies are taken for haplotypes up to a divergence of about 1.4%, and for subgenomes beyond that.
+//!
+//! The guess chooses the [rounds](crate::Series), and the last graph [checks](crate::UnitigDepths) it. No reported figure comes
+//! from it.
+
+use std::ops::Range;
+
+use libm::pow;
+use serde::{Deserialize, Serialize};
+use thresh_dna::Spectrum;
+
+use crate::MateLengths;
+use crate::depths::{Depths, LEAST_PEAK};
+use crate::peak::{AMPLE_COUNT, LEAST_MIN_COUNT, SpectrumPeak, Totals};
+
+/// The second k serves reads that are too short or too thin for a peak at the first.
+const KS: [usize; 2] = [31, 21];
+/// Two copies that seem to differ at a greater share of their bases are taken for subgenomes.
+const GREATEST_HETEROZYGOSITY: f64 = 0.015;
+/// Deeper k-mers may be an organelle's, which has no alleles.
+const MOST_REPEAT_COPIES: f64 = 50.0;
+/// Most rarer k-mers are errors, however uneven the coverage is.
+const LEAST_THIN_COUNT: u64 = 4;
+
+/// What is known of the reads before their k-mers are counted.
+pub struct ReadFacts<'a> {
+    /// The number of reads.
+    pub reads: u64,
+    /// The number of pairs among them. Each is two reads.
+    pub pairs: u64,
+    /// The lengths of their mates.
+    pub mates: MateLengths,
+    /// The exact number of k-mer occurrences in the reads, at a given k.
+    pub occurrences: &'a dyn Fn(usize) -> u64,
+    /// The spectrum of the [sampled](crate::Sampling) k-mers, at a given k. Its counts are exact, so it has the shape of
+    /// the whole spectrum, with fewer k-mers. It may be called only if [`crate::Options::needs_sample`].
+    pub sampled_spectrum: &'a dyn Fn(usize) -> Spectrum,
+}
+
+impl ReadFacts<'_> {
+    /// The mean number of k-mers in the reads that have any, or zero if none has.
+    pub fn kmers_per_read(occurrences: impl Fn(usize) -> u64, k: usize) -> u64 {
+        // Each such read has one k-mer more than it has (k+1)-mers.
+        occurrences(k).checked_div(occurrences(k) - occurrences(k + 1)).unwrap_or(0)
+    }
+
+    /// How often most reads were given. If it is twice, more errors have a count of two than of one, which chance cannot do.
+    pub(crate) fn times_given(&self) -> u64 {
+        let spectrum = (self.sampled_spectrum)(KS[1]);
+        1 + u64::from(spectrum.at(2) > spectrum.at(1).max(4 * spectrum.at(3) + 40))
+    }
+
+    /// The sampled spectrum that there would be if each read had been given once.
+    pub(crate) fn spectrum(&self, k: usize) -> Spectrum {
+        let (mut spectrum, times) = (Spectrum::default(), self.times_given());
+        (self.sampled_spectrum)(k).rows().for_each(|(count, kmers)| spectrum.add(count.div_ceil(times), kmers));
+        spectrum
+    }
+
+    /// The share of the occurrences that are of k-mers from more than one read. Nearly all others hold an error.
+    pub(crate) fn sound_share(&self, k: usize) -> f64 {
+        let spectrum = self.spectrum(k);
+        1.0 - spectrum.at(1) as f64 / (spectrum.occurrences() + 1) as f64
+    }
+
+    /// The number of those occurrences. The depth of any sequence is in proportion to it at every k, however long the reads
+    /// are and wherever their errors lie.
+    fn sound_occurrences(&self, k: usize) -> f64 {
+        self.sound_share(k) * (self.occurrences)(k) as f64 / self.times_given() as f64
+    }
+}
+
+/// The depth of one copy at every k, as it would be if each read had been given once.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Guess {
+    /// The bases that the reads would cover at that depth. It counts each copy of an organelle, and any contaminant.
+    pub size: f64,
+}
+
+impl Guess {
+    /// Gives `None` if no peak stands clear of the errors, as at very low coverage.
+    pub fn of(facts: &ReadFacts) -> Option<Self> {
+        KS.into_iter().find_map(|k| Some(Self::at(facts, k, Self::depth_in(&facts.spectrum(k), k)?)))
+    }
+
+    /// The depth of one copy in a spectrum at a small k.
+    pub fn depth_in(spectrum: &Spectrum, k: usize) -> Option<f64> {
+        let depths = Depths::new(spectrum, 1);
+        // Greater counts lie closer together by their ratio, which moves the peak of a Poisson distribution up by a half.
+        let fullest = Some(depths.fullest(AMPLE_COUNT as f64)? - 0.5).filter(|&depth| depth > LEAST_PEAK)?;
+        // The occurrences of the fullest peak itself are most at a count that is greater by one and a half.
+        let twice = depths.peaks(|depth| depth).into_iter().find(|it| (1.2..2.4).contains(&((it.0 - 1.5) / fullest)));
+        let shared = twice.map(|(depth, occurrences)| occurrences / depths.near(depth, |_| 1.0));
+        Some(shared.filter(|&it| per_base(shared_kmers(&depths, it), k) < GREATEST_HETEROZYGOSITY).unwrap_or(fullest))
+    }
+
+    /// The guess by which one copy has this depth at `k`.
+    pub(crate) fn at(facts: &ReadFacts, k: usize, depth: f64) -> Self {
+        Self { size: facts.sound_occurrences(k) / depth }
+    }
+
+    /// The mean count of a k-mer of one copy. In a heterozygous sample, this is that of a k-mer that both haplotypes have.
+    pub(crate) fn depth(self, facts: &ReadFacts, k: usize) -> f64 {
+        facts.sound_occurrences(k) / self.size
+    }
+
+    /// Gives a small k at which the genome has a peak, a figure of the sampled k-mers there, and that at 2k + 1 if the reads are
+    /// deep enough for it. Uneven coverage and contaminants can pass for similar copies at one k, but only those change with k.
+    fn at_two_ks<T>(self, facts: &ReadFacts, figure: impl Fn(&Depths, f64) -> T) -> (usize, T, Option<T>) {
+        let k = KS[usize::from(self.depth(facts, KS[0]) < LEAST_PEAK)];
+        let at = |k| figure(&Depths::new(&facts.spectrum(k), 1), self.depth(facts, k));
+        (k, at(k), (self.depth(facts, 2 * k + 1) >= 2.0 * LEAST_PEAK).then(|| at(2 * k + 1)))
+    }
+
+    /// Whether half of the genome has one copy at a small k, and it has no subgenomes that share much of the rest.
+    pub(crate) fn is_mostly_unique(self, facts: &ReadFacts) -> bool {
+        let by_copies = |depths: &Depths, copy| [0.25..1.6, 1.6..3.5, 3.5..1e9].map(|it| occurrences(depths, copy, it));
+        let (_, [one, few, many], longer) = self.at_two_ks(facts, by_copies);
+        let has_subgenomes = 4.0 * few > one && longer.is_none_or(|it| it[1] / it[0] < 0.75 * few / one);
+        one >= few + many && !has_subgenomes
+    }
+
+    /// Roughly, the share of the bases at which two haplotypes differ.
+    pub fn heterozygosity(self, facts: &ReadFacts) -> f64 {
+        let (k, shared, longer) = self.at_two_ks(facts, shared_kmers);
+        per_base(shared, k).min(longer.map_or(1.0, |it| per_base((it / shared).min(1.0), k + 1)))
+    }
+
+    /// The genome's peak at some k. A contaminant or the errors of a deep molecule fill the valley before it or move that, so it
+    /// is put where a clean sample of this coverage has it.
+    pub(crate) fn peak(self, facts: &ReadFacts, k: usize) -> SpectrumPeak {
+        let (spectrum, depth) = (facts.spectrum(k), self.depth(facts, k));
+        let kmers = Totals::of(&spectrum, least_count(&spectrum, depth)..=(2.0 * depth + 1.5) as u64);
+        let coverage_tenths =
+            (10 * kmers.occurrences).checked_div(kmers.kmers).map_or((10.0 * depth) as u64, |it| it as u64);
+        SpectrumPeak { valley: ((coverage_tenths + 20) / 40).min((coverage_tenths / 10).isqrt()), coverage_tenths }
+    }
+
+    /// The coverage of the thinner part of that peak, in tenths, if it is wider than chance alone would make it. That is so
+    /// if many k-mers belong to one haplotype, or if coverage is uneven, and it is those k-mers that leave gaps.
+    pub(crate) fn thinner_tenths(self, facts: &ReadFacts, k: usize) -> u64 {
+        let (spectrum, depth) = (facts.spectrum(k), self.depth(facts, k));
+        // A sixth of the k-mers of one peak lie more than a standard deviation below its mean, and the variance of a
+        // count is its mean. Each count stands for the tenths that round to it.
+        let of_counts_from = |least| {
+            let (sixth, mut passed) = (spectrum.at_least(least) / 6, 0);
+            let low = spectrum.rows_in(least..).find_map(|(count, kmers)| {
+                passed += kmers;
+                (passed > sixth).then(|| 10 * count + 5 - 10 * (passed - sixth) / kmers)
+            });
+            low.map_or(u64::MAX, |tenths| tenths + (10 * tenths).isqrt() + 5)
+        };
+        let valley = least_count(&spectrum, depth);
+        let of_peak = self.peak(facts, k).coverage_tenths.min(of_counts_from(valley));
+        // If errors recur this often, they also reach the counts before the valley.
+        if 4 * spectrum.at(LEAST_MIN_COUNT) > spectrum.at_least(valley) {
+            return of_peak;
+        }
+        // Thin stretches and GC bias put more k-mers before the valley. So does a contaminant, which must not lower k by much.
+        let with_thin = of_counts_from(valley.min(LEAST_THIN_COUNT.max((0.15 * depth) as u64)));
+        with_thin.clamp(3 * of_peak / 4, of_peak)
+    }
+}
+
+/// The occurrences of the k-mers that have so many times the depth of one copy. A count stands for the depths that round to it.
+fn occurrences(depths: &Depths, copy: f64, copies: Range<f64>) -> f64 {
+    depths.sum(|count| count * ((count + 0.5).min(copies.end * copy) - (count - 0.5).max(copies.start * copy)).max(0.0))
+}
+
+/// The share of a haplotype's k-mers that the other has too, if one copy has this depth. Where a k-mer is heterozygous in unique sequence, both of its
+/// alleles have half of the depth. In a repeat only the new allele has, since other copies share the old one.
+fn shared_kmers(depths: &Depths, copy: f64) -> f64 {
+    let [lowest, unique, all] = [0.5, 1.45, MOST_REPEAT_COPIES].map(|most| occurrences(depths, copy, 0.25..most));
+    // The upper half of the peak of the alleles runs into the next one, so the lower half stands for both.
+    let alleles = unique.min(2.3 * lowest);
+    let refine = |share: f64, _| (2.0 * alleles / (1.0 + all + all.min((unique - alleles) / (1.0 - share)))).min(0.99);
+    1.0 - (0..10).fold(0.0, refine)
+}
+
+/// The rate of differences for each base that leaves this share of the k-mers untouched.
+fn per_base(shared: f64, k: usize) -> f64 {
+    1.0 - pow(shared, 1.0 / k as f64)
+}
+
+/// The count at which a spectrum is lowest below the peak of a genome. Most rarer k-mers are errors or foreign.
+fn least_count(spectrum: &Spectrum, depth: f64) -> u64 {
+    let [first, last] = [0.15 * depth, 0.65 * depth - 1.0].map(|count| LEAST_MIN_COUNT.max(count as u64));
+    let height = |count: u64| Totals::of(spectrum, count..=count + count / 4).kmers / u128::from(count / 4 + 1);
+    (first..=last).step_by(1 + first as usize / 8).min_by_key(|&count| height(count)).unwrap_or(first)
+}

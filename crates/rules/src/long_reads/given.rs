@@ -1,0 +1,35 @@
+//! Says which of a job's reads are its long reads.
+
+use crate::library::GivenAs;
+use crate::pairs::LONGEST_INSERT;
+
+/// The long reads are those that were [given as such](GivenAs::LongReads), and the long ones among the single reads of a job
+/// that also has pairs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LongReads {
+    /// The least length of an ordinary single read that is one, if any are.
+    least_ordinary: Option<usize>,
+}
+
+impl LongReads {
+    /// Only those that were given as such.
+    pub const AS_GIVEN: Self = Self { least_ordinary: None };
+
+    /// Decides by the totals of the reads that were not given as long ones. `long_runs` are the number and the bases of their runs
+    /// of over 512 letters of ACGT.
+    pub fn among(pairs: u64, singles: u64, (long_runs, their_bases): (u64, u64)) -> Self {
+        let are_present = pairs > 0 && singles > 0 && their_bases > long_runs * LONGEST_INSERT as u64;
+        // The few short reads of a library of long ones are as noisy as the rest.
+        let least = if 2 * long_runs > singles { 0 } else { LONGEST_INSERT + 1 };
+        Self { least_ordinary: are_present.then_some(least) }
+    }
+
+    /// The least length from which single or paired reads are long reads, if any are.
+    pub fn least_len(self, given_as: GivenAs, are_paired: bool) -> Option<usize> {
+        match given_as {
+            GivenAs::Ordinary => self.least_ordinary.filter(|_| !are_paired),
+            GivenAs::MatePairs => None,
+            GivenAs::LongReads => Some(0),
+        }
+    }
+}

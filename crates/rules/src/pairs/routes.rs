@@ -1,0 +1,105 @@
+//! Where the branches of a fork lead, which tells alleles from the copies of a repeat, and says which allele stays.
+//!
+//! Among repeats, the two haplotypes seldom make simple bubbles. Each has anchors of its own, some of which are dead ends. A
+//! choice that looked only at the next anchor would often take such a dead end, or another allele than the fork at the far side.
+//!
+//! So each end has a [`Route`]: the next few anchors beyond it, by the branches that are chosen there. In one *hop*, each anchor tells
+//! the neighbours of each of its ends the route beyond the other end, all at once. An end keeps the route that each neighbour has told
+//! it last. Where two branches meet again, the fork takes the cheaper way. Costs are the same in both directions, so the two forks
+//! of a bubble agree.
+
+use std::cmp::{Ordering, Reverse};
+
+use thresh_dna::mix;
+
+use super::{Connection, Depth, PairRules, Position};
+use crate::UnitigEnd;
+
+/// The hops that are taken once the extensions are final. Repeats are set aside between each two of these runs.
+pub const ROUTING_HOPS: [usize; 3] = [4, 2, 1];
+/// The anchors of a route that a neighbour is told.
+pub const TOLD_ANCHORS: usize = 4;
+/// A branch whose route has fewer anchors than this is a dead end.
+const LEAST_ANCHORS_OF_A_WAY: usize = 3;
+/// An inexact connection costs as much as so many further bases.
+const INEXACT_BASES: i32 = 30;
+/// An anchor that is thinner than this may be an error. Each 32nd of a copy that it lacks costs so many bases.
+const THIN_DEPTH: Depth = Depth::percent(50);
+const THIN_BASES: i32 = 4;
+/// The lowest bits of a cost, in which hashes of the connections add up. They decide between ways of equal length.
+const TIE_BITS: u32 = 15;
+const COST_BITS: u32 = 30;
+const _: () = assert!(2 * Position::MOST_UNITIGS < 1 << (u64::BITS - COST_BITS));
+
+/// Up to `N` anchors, in order. Each word has the end by which one is entered, above the cost of the way through it. The words after
+/// the last are zero.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Route<const N: usize = TOLD_ANCHORS>(pub [u64; N]);
+
+/// A neighbour, and the route that it has told.
+pub(super) type Branch = Route<{ 1 + TOLD_ANCHORS }>;
+
+impl Route {
+    /// The route of a dead end.
+    pub const NONE: Self = Self([0; _]);
+}
+
+/// How two branches of a fork go on.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Course {
+    /// They lead to the same anchor.
+    Meeting,
+    /// One is a dead end, as far as is known.
+    DeadEnd,
+    /// They lead to different places.
+    Parting,
+}
+
+impl Branch {
+    fn anchors(&self) -> &[u64] {
+        &self.0[..self.0.iter().take_while(|&&word| word != 0).count()]
+    }
+
+    /// The words that the two have for the first anchor of both.
+    fn meeting(&self, other: &Self) -> Option<[u64; 2]> {
+        let in_other = |own: u64| other.anchors().iter().find(|&word| word >> COST_BITS == own >> COST_BITS);
+        self.anchors().iter().find_map(|&own| Some([own, *in_other(own)?]))
+    }
+
+    pub(super) fn course(&self, other: &Self) -> Course {
+        match self.meeting(other) {
+            Some(_) => Course::Meeting,
+            None if self.anchors().len().min(other.anchors().len()) < LEAST_ANCHORS_OF_A_WAY => Course::DeadEnd,
+            None => Course::Parting,
+        }
+    }
+
+    /// The lesser branch is preferred. It is the cheaper way to where they meet, or else the one with more anchors, or the nearer.
+    pub(super) fn compare(&self, other: &Self) -> Ordering {
+        let key = |it: &Self| (Reverse(it.anchors().len()), it.0[0] % (1 << COST_BITS));
+        self.meeting(other).map_or_else(|| key(self).cmp(&key(other)), |[own, others]| own.cmp(&others))
+    }
+}
+
+impl PairRules {
+    /// The branch that a connection of `end` leads into, given the route that its neighbour has told.
+    #[inline]
+    pub(super) fn branch(&self, end: UnitigEnd, by: &Connection, beyond: Route) -> Branch {
+        let lacking = i32::from(THIN_DEPTH.0.saturating_sub(by.depth.0));
+        let doubt = INEXACT_BASES * i32::from(by.is_inexact) + THIN_BASES * lacking;
+        let bases = by.gap + i32::from(by.kmers) + self.k as i32 - 1 + doubt;
+        let tie = mix(end.number() + by.neighbour.number()) % ((1 << TIE_BITS) / (1 + TOLD_ANCHORS as u64));
+        let cost = (bases.max(1) as u64) << TIE_BITS | tie;
+        Route(std::array::from_fn(|at| match at.checked_sub(1).map(|at| beyond.0[at]) {
+            None => by.neighbour.number() << COST_BITS | cost,
+            Some(0) => 0,
+            Some(word) => word + cost,
+        }))
+    }
+
+    /// The route of an end that has [chosen](super::Verdict::choice) this connection, given what its neighbour has told.
+    #[inline]
+    pub fn route(&self, end: UnitigEnd, by: &Connection, beyond: Route) -> Route {
+        Route(*self.branch(end, by, beyond).0.first_chunk().expect("a branch is longer than a route"))
+    }
+}

@@ -1,0 +1,193 @@
+//! The one place where a node's folder is deleted.
+//!
+//! Saved batches may be the only copy of their reads: those of a stream or a pipe, or of a file that is gone or has
+//! changed. Only success deletes such batches, and only those of the job that has published, and not if its results are
+//! on just one other host. A job that is replaced keeps them where they are.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use rayon::prelude::*;
+use thresh_cluster::{Declared, Outcome, SourceKind};
+use thresh_reads::{Input, Stamp};
+
+use super::{Found, Identity, Launcher, Record, Stage};
+use crate::end::End;
+use crate::lock::TIME_TO_DIE;
+use crate::state::{NodeDir, StateDir};
+
+/// Deals with the folders of a command's job, and of the others with its name.
+#[derive(Clone)]
+pub struct Cleanup {
+    pub identity: Identity,
+    /// The [`Found::id`] of the folder that the command has used, if any.
+    pub id: Option<u64>,
+    pub keep_state: bool,
+    pub is_resuming: bool,
+}
+
+impl Cleanup {
+    /// Gives up the other jobs' folders of this node, or of all nodes of a local job.
+    pub(super) fn replace_others(&self, state: &StateDir, own: usize) -> Result<()> {
+        let is_local = self.identity.launcher == Launcher::Local;
+        let mut ends = Vec::new();
+        for folder in state.folders()?.into_iter().filter(|it| Some(it.id) != self.id) {
+            let Some(node) = folder.node.filter(|&node| is_local || node == own) else { continue };
+            let _lock = is_local.then(|| state.lock_node(node, TIME_TO_DIE)).transpose()?;
+            let Some(found) = self.read(&folder)? else { continue };
+            ends.extend(found.is_spent().then(|| (folder.clone(), found.record.clone())));
+            self.give_up(&folder, found)?;
+        }
+        // The record of a job's end can go once a later one has taken it over.
+        while let Some(index) = ends.iter().position(|(_, end)| ends.iter().any(|(_, later)| takes_over(later, end))) {
+            ends.remove(index).0.remove()?;
+        }
+        Ok(())
+    }
+
+    /// Does the same in the home of a job of `srun`, and removes the job's own record there if it `has_ended`. Other tasks
+    /// do so at the same time. A record that stays by mistake is outranked by those of later jobs.
+    pub fn tidy_home(&self, home: &StateDir, has_ended: bool) {
+        let (own, others): (Vec<_>, Vec<_>) =
+            home.folders().into_iter().flatten().filter(|it| it.node.is_none()).partition(|it| Some(it.id) == self.id);
+        for (folder, found) in others.iter().filter_map(|folder| Some((folder, self.read(folder).ok()??))) {
+            let may_be_resumed = found.record.command.is_some_and(|it| it != self.identity.command);
+            let _ = match may_be_resumed && !found.record.inputs.iter().all(can_be_read_again) {
+                true if found.record.is_replaced => Ok(()),
+                true => folder.write_record(&Record { is_replaced: true, ..found.record }),
+                false => folder.remove(),
+            };
+        }
+        own.iter().filter(|_| has_ended).for_each(|folder| drop(folder.remove()));
+    }
+
+    pub fn removes_state(&self, outcome: &Outcome) -> bool {
+        match outcome {
+            Outcome::Published(_) => !self.keep_state,
+            Outcome::BadInput(_) => !self.keep_state && !self.is_resuming,
+            Outcome::Refused(_) | Outcome::Failed(_) => false,
+        }
+    }
+
+    /// Removes the job's folders unless they are of further use. That includes those of nodes that have died here, but
+    /// not those of nodes that are still running. `end` is given if this process has been a node, whose lock it still holds.
+    pub fn run(&self, state: &StateDir, outcome: &Outcome, end: Option<&End>) {
+        if !self.removes_state(outcome) && !matches!(outcome, Outcome::Published(_)) {
+            return;
+        }
+        let warn = |error: anyhow::Error| tracing::warn!("{error:#}");
+        let folders = state.folders().map_err(warn).unwrap_or_default();
+        let mut own = folders.iter().filter(|it| Some(it.id) == self.id && self.identity.launcher != Launcher::Peers);
+        let job = end.and_then(|it| it.job_id).or_else(|| Some(own.find_map(|it| it.saved_job().ok()?)?.id));
+        let tidy = |node: usize| {
+            let lock = (end.is_none_or(|it| it.node != node)).then(|| state.lock_node(node, Duration::ZERO));
+            let mut of_node =
+                Vec::from_iter(folders.iter().filter(|it| it.node == Some(node) && !matches!(lock, Some(Err(_)))));
+            // Other nodes delete their records of earlier jobs too, so this one's manifest must have gone first.
+            of_node.sort_by_key(|it| Some(it.id) != self.id);
+            // Where locks do not reach other hosts, several may tidy one folder at once.
+            let is_left =
+                |it: &NodeDir| it.list().is_ok_and(|names| names.iter().any(|it| it.starts_with(NodeDir::BATCHES)));
+            let tidy =
+                |it| self.tidy(it, job, outcome, end).or_else(|error| if is_left(it) { Err(error) } else { Ok(()) });
+            of_node.into_iter().try_for_each(tidy).unwrap_or_else(warn);
+        };
+        std::collections::BTreeSet::from_iter(folders.iter().filter_map(|it| it.node)).into_par_iter().for_each(tidy);
+    }
+
+    fn tidy(&self, folder: &NodeDir, job: Option<u64>, outcome: &Outcome, end: Option<&End>) -> Result<()> {
+        let Some(mut found) = Found::read(folder, &self.identity)? else { return Ok(()) };
+        // Two jobs of `--peers` can have one folder, and a node that could not write still has its last job's.
+        let is_peer = self.identity.launcher == Launcher::Peers;
+        let own_end = end.filter(|it| Some(it.node) == folder.node);
+        let saved = found.manifests.first().filter(|it| Some(it.id) == job).cloned();
+        let is_of_job = saved.is_some() || Some(folder.id) == self.id && (!is_peer || own_end.is_some());
+        if !is_of_job && (self.keep_state || !self.identity.concerns(&found.record)) {
+            return Ok(());
+        } else if self.keep_state {
+            let kept = Record { stage: Stage::Kept, spent_job: None, taken_up_by: None, ..found.record };
+            return folder.write_record(&kept);
+        }
+        // The job may have read no folder of another rank. A node notes for itself whether it could read its own.
+        let is_stranded =
+            own_end.is_none() && saved.as_ref().zip(end).is_some_and(|(it, end)| end.may_have_forgotten(it));
+        if is_of_job && found.has_batches && (found.record.was_unread || is_stranded) {
+            (found.record.command, found.record.spent_job) = (None, None);
+            return keep(folder, found, &self.identity);
+        }
+        // A job with a stream blames its input only if that holds no reads.
+        let spent = saved.filter(|it| match outcome {
+            Outcome::Published(success) => success.only_host.is_none(),
+            _ => it.has_stream(),
+        });
+        let is_known_to_all =
+            matches!(outcome, Outcome::Published(_)) && own_end.is_some_and(|it| !it.must_keep_record);
+        match spent {
+            Some(_) if found.is_spent() && own_end.is_some() && !is_known_to_all => self.give_up(folder, found),
+            Some(saved) => {
+                // Once the manifests have gone, only this shows that the batches may go too. A full disk is no reason to keep them.
+                if !found.is_spent() {
+                    spend(&mut found.record, saved.id, &self.identity);
+                    let _ = folder.write_record(&found.record);
+                }
+                folder.remove()
+            }
+            None if found.is_spent() && is_known_to_all => folder.remove(),
+            None if is_peer && !is_of_job && own_end.is_none() && (found.has_batches || found.is_spent()) => Ok(()),
+            None => self.give_up(folder, found),
+        }
+    }
+
+    fn read(&self, folder: &NodeDir) -> Result<Option<Found>> {
+        Ok(Found::read(folder, &self.identity)?.filter(|it| self.identity.concerns(&it.record)))
+    }
+
+    /// Deletes a folder of which `found` has been read, but for what cannot be made again. The caller holds its node's lock.
+    fn give_up(&self, folder: &NodeDir, found: Found) -> Result<()> {
+        let is_peer = found.record.launcher == Launcher::Peers;
+        let are_all_known = !found.manifests.is_empty() || !is_peer && !found.record.inputs.is_empty();
+        match found.is_spent() {
+            true if is_peer => folder.remove_all_but_record(),
+            true => folder.remove(),
+            false if !found.has_batches => folder.remove(),
+            false if are_all_known && found.sources().iter().all(|it| can_be_read_again(&it.declared)) => {
+                folder.remove()
+            }
+            false => keep(folder, found, &self.identity),
+        }
+    }
+}
+
+fn takes_over(later: &Record, end: &Record) -> bool {
+    end.spent_job.is_some_and(|job| later.earlier_jobs.contains(&job))
+}
+
+/// Notes that this command has seen the job with this id succeed, and may delete its reads.
+pub(super) fn spend(record: &mut Record, job: u64, identity: &Identity) {
+    (record.stage, record.spent_job, record.taken_up_by) = (Stage::Spent, Some(job), Some(identity.command));
+}
+
+/// Notes that a folder stays only for its reads, and says so. If this very command has begun its job, it now means another.
+pub(super) fn keep(folder: &NodeDir, found: Found, identity: &Identity) -> Result<()> {
+    let command = found.record.command.filter(|&it| it != identity.command);
+    let record = Record { command, taken_up_by: None, is_replaced: true, ..found.record };
+    if folder.record()?.as_ref() == Some(&record) {
+        return Ok(());
+    }
+    folder.write_record(&record)?;
+    let other_way = match command {
+        _ if found.manifests.is_empty() => ". Their job's manifest is lost".to_owned(),
+        Some(_) => ", or run their job's command again".to_owned(),
+        None => format!(", or resume their job with --state-dir {}", found.path.display()),
+    };
+    let place = folder.path().display();
+    tracing::warn!(
+        "{place} is kept, since its reads may be the only copy; remove it if they are not needed{other_way}"
+    );
+    Ok(())
+}
+
+pub(super) fn can_be_read_again(declared: &Declared) -> bool {
+    let (SourceKind::File(then), files) = (&declared.kind, declared.files()) else { return false };
+    then.are_current(&files, Stamp::of) && files.files().all(|path| Input::open(path).is_ok())
+}

@@ -1,0 +1,189 @@
+//! Reads the records of the jobs that have a command's name, and puts the copies of each together.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use thresh_cluster::{SavedJob, Source, SourceKind};
+
+use super::{Identity, Launcher, Record, Stage};
+use crate::args::Job;
+use crate::state::{NodeDir, STATE, StateDir};
+
+/// A job, as far as this host sees it.
+#[derive(Clone)]
+pub struct Found {
+    /// The number in the name of its folder.
+    pub id: u64,
+    pub path: PathBuf,
+    pub record: Record,
+    pub folders: Vec<NodeDir>,
+    /// The sound manifests in those.
+    pub manifests: Vec<SavedJob>,
+    pub has_batches: bool,
+    /// Under `srun`, the disks that have taken part in it. It is `None` if its home does not know it.
+    pub disks: Option<BTreeSet<String>>,
+    /// Whether the command's own OUT is that home, by whatever path.
+    pub is_at_home: bool,
+}
+
+/// Which of a job's folders are read. A thousand nodes may share one state folder.
+#[derive(Clone, Copy)]
+pub enum Scope {
+    Node(usize),
+    AtMost(usize),
+}
+
+impl Found {
+    /// Gives the jobs in `state`, and those that other launchers have recorded in the OUTs which the command names.
+    pub fn all(job: &Job, identity: &Identity, state: Option<&StateDir>, scope: Scope) -> Result<Vec<Self>> {
+        let (mut jobs, own_home) = (BTreeMap::<u64, Self>::new(), job.assembly.out.join(STATE));
+        let mut add = |folder: NodeDir, is_at_home: bool| {
+            match (jobs.get_mut(&folder.id), scope) {
+                (_, Scope::Node(own)) if folder.node != Some(own) => {}
+                (Some(known), Scope::AtMost(most)) if folder.node.is_some() && known.folders.len() >= most => {
+                    known.folders.push(folder);
+                }
+                (known, _) => match (known, Self::read(&folder, identity)?.map(|it| Self { is_at_home, ..it })) {
+                    (Some(known), Some(copy)) => known.merge(copy),
+                    (_, copy) => jobs.extend(copy.map(|it| (it.id, it))),
+                },
+            }
+            anyhow::Ok(())
+        };
+        for folder in state.map_or(Ok(Vec::new()), StateDir::folders)?.into_iter().filter(|it| it.node.is_some()) {
+            add(folder, false)?;
+        }
+        for folder in StateDir::existing(&own_home).map_or(Ok(Vec::new()), |it| it.folders())? {
+            let is_elsewhere = state.is_none_or(|it| !it.contains(&folder));
+            if folder.node.is_none() || is_elsewhere && folder.mark()? != Some(identity.mark()) {
+                add(folder, true)?;
+            }
+        }
+        // The assemblies may be anybody's, and so may a home that a folder names.
+        let homes = job.evaluated.iter().filter_map(|path| StateDir::existing(&path.parent()?.join(STATE)));
+        let beside = homes.flat_map(|home| home.folders().unwrap_or_default()).filter(|it| it.node.is_none());
+        beside.for_each(|folder| drop(add(folder, false)));
+        for found in jobs.values_mut().filter(|it| it.disks.is_none() && identity.concerns(&it.record)) {
+            let home = found.record.launcher.home().and_then(|home| Self::in_home(Path::new(home), found.id, identity));
+            home.into_iter().for_each(|copy| found.merge(copy));
+        }
+        Ok(jobs.into_values().collect())
+    }
+
+    /// What the home of a job of `srun` knows of it.
+    pub fn in_home(home: &Path, id: u64, identity: &Identity) -> Option<Self> {
+        Self::read(&StateDir::existing(home)?.folder(id, None), identity).ok()?
+    }
+
+    /// Reads one folder, if it is of a job with the command's name. A record that is lost is made up from the manifest.
+    pub fn read(folder: &NodeDir, identity: &Identity) -> Result<Option<Self>> {
+        let Some(mark) = folder.mark()? else { return Ok(None) };
+        let kinds = [identity.launcher.clone(), Launcher::Local, Launcher::Peers, Launcher::Srun { home: "".into() }];
+        let Some(launcher) = kinds.into_iter().find(|it| it.mark(identity.name.as_deref()).job == mark.job) else {
+            return Ok(None);
+        };
+        let (record, manifest, names) = (folder.record()?, folder.saved_job()?, folder.list()?);
+        let mut record = record.unwrap_or_else(|| {
+            let sources = manifest.iter().filter(|_| launcher != Launcher::Peers).flat_map(|it| it.sources.iter());
+            let inputs = sources.map(|it| it.declared.clone()).collect();
+            let copy = folder.node.unwrap_or_default() as u64;
+            Record { launcher, command: None, copy, ..identity.record(0, None, inputs) }
+        });
+        // The node may have joined another job since, or hold batches that the job has forgotten.
+        if record.stage == Stage::Spent
+            && (record.was_unread || manifest.iter().any(|it| Some(it.id) != record.spent_job))
+        {
+            record.stage = Stage::Open;
+        }
+        let disks = names.iter().filter_map(|name| Some(name.strip_prefix(NodeDir::DISK)?.to_owned()));
+        Ok(Some(Self {
+            id: folder.id,
+            path: folder.job_folder().0,
+            record,
+            folders: Vec::from_iter(folder.node.map(|_| folder.clone())),
+            manifests: Vec::from_iter(manifest),
+            has_batches: names.iter().any(|name| name.starts_with(NodeDir::BATCHES)),
+            disks: Some(BTreeSet::from_iter(disks)).filter(|it| !it.is_empty()),
+            is_at_home: false,
+        }))
+    }
+
+    /// Any copy may have missed a change, or may have been made up.
+    fn merge(&mut self, mut other: Self) {
+        let age = |it: &Record| (it.nodes.is_some(), it.stage, it.is_replaced, it.taken_up_by.is_some());
+        // While its home was elsewhere, the same command may have begun another job on the hosts.
+        let in_home = [&*self, &other].into_iter().find(|it| it.disks.is_some()).and_then(|it| it.record.command);
+        if age(&other.record) > age(&self.record) {
+            std::mem::swap(&mut self.record, &mut other.record);
+        }
+        self.record.command = self.record.command.or(in_home);
+        self.record.checksums.append(&mut other.record.checksums);
+        self.folders.append(&mut other.folders);
+        self.manifests.append(&mut other.manifests);
+        self.disks = self.disks.take().or(other.disks);
+        self.has_batches |= other.has_batches;
+        self.is_at_home |= other.is_at_home;
+    }
+
+    /// The sources of all of its nodes, with every closing that is known here. Without a manifest, they have no ids.
+    pub fn sources(&self) -> Vec<Source> {
+        let Some(first) = self.manifests.first() else {
+            let source =
+                |declared: &thresh_cluster::Declared| Source { id: 0, declared: declared.clone(), closed: None };
+            return self.record.inputs.iter().map(source).collect();
+        };
+        let all = self.manifests.iter().flat_map(|it| it.sources.iter());
+        let closings = BTreeMap::from_iter(all.filter_map(|it| Some((it.id, it.closed?))));
+        first.sources.iter().map(|it| Source { closed: closings.get(&it.id).copied(), ..it.clone() }).collect()
+    }
+
+    /// Whether any of its reads come from a client or a pipe.
+    pub fn has_stream(&self) -> bool {
+        self.manifests.iter().any(SavedJob::has_stream)
+            || self.record.inputs.iter().any(|input| input.kind == SourceKind::Stream)
+    }
+
+    /// The number of nodes that it has last had. If every record is lost, the folders of a local job still show that.
+    pub fn nodes(&self) -> Option<usize> {
+        let is_whole = self.record.launcher == Launcher::Local && self.folders.len() > 1;
+        let last = self.manifests.iter().map(|it| it.nodes).filter(|&nodes| nodes > 0).max();
+        last.filter(|_| self.record.launcher != Launcher::Local).or(self.record.nodes).or(self
+            .folders
+            .iter()
+            .filter_map(|it| Some(it.node? + 1))
+            .max()
+            .filter(|_| is_whole))
+    }
+
+    /// The hosts that it has had under `srun`, as `--nodelist` takes them.
+    pub fn hosts(&self) -> String {
+        Vec::from_iter(self.disks.iter().flatten().map(|disk| crate::slurm::host_of(disk))).join(",")
+    }
+
+    /// Whether the batches here are those of a job that has no more use for them.
+    pub fn is_spent(&self) -> bool {
+        self.record.stage == Stage::Spent
+    }
+}
+
+/// See [`thresh_cluster::Config::jobs_beside`]. The other nodes may be making or deleting their folders, so one that cannot
+/// be read is passed over.
+pub fn jobs_beside(
+    identity: &Identity,
+    state: &StateDir,
+    (own, resumed): (usize, Option<&Found>),
+) -> Result<BTreeMap<(u64, usize), String>> {
+    if resumed.is_some_and(|it| it.manifests.iter().any(|it| !it.has_open_stream())) {
+        return Ok(BTreeMap::new());
+    }
+    let streamed = |folder: NodeDir| {
+        let node = folder.node.filter(|&node| node != own)?;
+        let found = Found::read(&folder, identity).ok()??;
+        let is_meant = !found.record.is_replaced || found.record.command == Some(identity.command);
+        let is_at_stake = is_meant && identity.concerns(&found.record) && found.has_batches && !found.is_spent();
+        let saved = found.manifests.first().filter(|it| is_at_stake && it.has_stream())?;
+        Some(((saved.id, node), folder.path().display().to_string()))
+    };
+    Ok(state.folders()?.into_iter().filter_map(streamed).collect())
+}

@@ -1,0 +1,208 @@
+//! The record of a job: which job it is, what it has read, and how far it has come.
+//!
+//! A job has one folder, `STATE/job-ID`, and each of its nodes keeps a copy of the [`Record`] in its own folder there. So
+//! a job is known for as long as any of its disks is. What the nodes agree on while they run, such as the team and the
+//! closings of streams, is in the manifest beside it.
+//!
+//! | Module | What it does |
+//! |---|---|
+//! | `found` | Reads the records that a command may mean |
+//! | `results` | Reads which reads the results were made of that it names |
+//! | `decide` | Turns those into resume, begin or refuse. It does no I/O |
+//! | `attempt` | Carries that out, for any launcher |
+//! | `disk` | Keeps the record of a running node up to date |
+//! | `discard` | Deletes the folders that are of no more use |
+//! | `upgrade` | Gives the folders of the first release their records |
+
+mod attempt;
+mod decide;
+mod discard;
+mod disk;
+mod found;
+mod results;
+pub mod upgrade;
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+use thresh_cluster::{Declared, SourceChecksum, SourceId};
+use thresh_files::Mark;
+use xxhash_rust::xxh3::xxh3_64;
+
+pub use self::attempt::{Attempt, Claims, Refusal, Survey};
+pub use self::discard::Cleanup;
+pub use self::disk::{NodeDisk, Placement};
+pub use self::found::{Found, Scope, jobs_beside};
+use crate::args::Job;
+
+/// The format of a job's folder and of its record. The first release had neither.
+pub const FORMAT: u64 = 2;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Record {
+    pub format: u64,
+    pub name: Option<String>,
+    pub launcher: Launcher,
+    /// It is higher than that of any other job of this name that the first command saw.
+    pub generation: u64,
+    /// The [`Identity::command`] that began the job. It is `None` if that is not known, or has begun another job since.
+    pub command: Option<u64>,
+    /// That command's [`Identity::names`] and [`Identity::evaluated`].
+    pub names: u64,
+    pub evaluated: u64,
+    /// The number of nodes that its saved batches are spread over, if that is known.
+    pub nodes: Option<usize>,
+    /// What that command named. Under `--peers`, other nodes may have named more.
+    pub inputs: Vec<Declared>,
+    /// The checksum of each source, once the job is sealed.
+    pub checksums: BTreeMap<SourceId, SourceChecksum>,
+    pub stage: Stage,
+    /// The id that its nodes have drawn for it, once it is spent.
+    pub spent_job: Option<u64>,
+    /// Those of the spent jobs of this name before it, so that their records need not pile up.
+    pub earlier_jobs: Vec<u64>,
+    /// The command that is using the reads of a finished job again, or is deleting them.
+    pub taken_up_by: Option<u64>,
+    /// Whether a later job has its name. It then stays only for reads that cannot be read again.
+    pub is_replaced: bool,
+    /// Whether the job went on without reading this node's folder whole, and may have forgotten acknowledged batches.
+    pub was_unread: bool,
+    /// A random number. It tells this node's folder from that of a host which has stood in for the same node.
+    pub copy: u64,
+}
+
+/// How far a job has come. Where the copies of a record differ, the greatest counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Stage {
+    /// It is still taking in reads.
+    Open,
+    /// It has all of its reads.
+    Sealed,
+    /// It has finished, and keeps its reads because of `--keep-state`.
+    Kept,
+    /// It has finished, and its reads may go. Under `--peers` the record outlasts them if a node may have missed the
+    /// end, since the next job of this name would otherwise take that node's folder for its own.
+    Spent,
+}
+
+/// How a job's nodes were started. Only a command that starts them in the same way can find all of its folders.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Launcher {
+    Local,
+    Peers,
+    /// Any hosts may run its tasks, and each keeps the folders of jobs that were cancelled or ended without it. So such a
+    /// job exists only while `home`, the `OUT/state` that it began with, has a copy of the record that lists its hosts.
+    Srun {
+        home: String,
+    },
+}
+
+impl Launcher {
+    /// The mark on the folders of the jobs with this name. It also seeds the checksums of their manifests.
+    pub fn mark(&self, name: Option<&str>) -> Mark {
+        let kind = match self {
+            Self::Local => "local",
+            Self::Peers => "peers",
+            Self::Srun { .. } => "slurm",
+        };
+        let digests = [kind, name.unwrap_or_default()].map(|part| xxh3_64(part.as_bytes()).to_le_bytes());
+        Mark { build: FORMAT, job: xxh3_64(digests.as_flattened()) }
+    }
+
+    pub fn home(&self) -> Option<&str> {
+        if let Self::Srun { home } = self { Some(home) } else { None }
+    }
+}
+
+/// What a command line says of the job that it means. Neither the addresses nor the number of its nodes are part of that.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Identity {
+    pub name: Option<String>,
+    pub launcher: Launcher,
+    /// A digest of the names of its reads.
+    pub names: u64,
+    /// A digest of those and of its OUT.
+    pub command: u64,
+    /// A digest of the paths and stamps of the assemblies that it evaluates.
+    pub evaluated: u64,
+}
+
+fn digest(value: &dyn std::fmt::Debug) -> u64 {
+    xxh3_64(format!("{value:?}").as_bytes())
+}
+
+impl Identity {
+    pub fn of(job: &Job, launcher: Launcher) -> Result<Self> {
+        let (mut paths, mut streams, out) = (job.assembly.paths()?, job.cluster.stream.clone(), &job.assembly.out);
+        paths.sort();
+        streams.sort();
+        let names = digest(&(paths, streams));
+        // The hosts of `srun` may reach one path by different links.
+        let real_out = out.canonicalize().ok().filter(|_| launcher.home().is_none());
+        let command = digest(&(real_out.map_or_else(|| std::path::absolute(out), Ok)?, names));
+        let evaluated = Self::evaluating(&job.evaluated);
+        Ok(Self { name: job.cluster.job_name.clone(), launcher, names, command, evaluated })
+    }
+
+    fn evaluating(assemblies: &[std::path::PathBuf]) -> u64 {
+        digest(&Vec::from_iter(assemblies.iter().map(|path| (path, thresh_reads::Stamp::of(path).ok()))))
+    }
+
+    pub fn mark(&self) -> Mark {
+        self.launcher.mark(self.name.as_deref())
+    }
+
+    /// Whether the command resumes or replaces that job of its name, as opposed to leaving it alone. Jobs of `srun` with
+    /// other OUTs often share a scratch folder, so those count only once they have finished, and if they name the same reads.
+    pub fn concerns(&self, record: &Record) -> bool {
+        let is_of_srun = self.launcher.home().is_some() && record.launcher.home().is_some();
+        self.launcher == record.launcher || is_of_srun && record.stage == Stage::Kept && record.names == self.names
+    }
+
+    /// The record of a job that the command begins.
+    pub fn record(&self, generation: u64, nodes: Option<usize>, inputs: Vec<Declared>) -> Record {
+        Record {
+            format: FORMAT,
+            name: self.name.clone(),
+            launcher: self.launcher.clone(),
+            generation,
+            command: Some(self.command),
+            names: self.names,
+            evaluated: self.evaluated,
+            nodes,
+            inputs,
+            checksums: BTreeMap::new(),
+            stage: Stage::Open,
+            spent_job: None,
+            earlier_jobs: Vec::new(),
+            taken_up_by: None,
+            is_replaced: false,
+            was_unread: false,
+            copy: 0,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Users have such records. A field may be added with a default, and any other change needs a new [`FORMAT`] and an upgrade.
+    #[test]
+    fn the_format_is_pinned() {
+        let text = r#"{"format":2,"name":"a","launcher":{"Srun":{"home":"/out/state"}},"generation":1,"command":2,"names":3,
+            "evaluated":4,"nodes":5,"inputs":[],"checksums":{"6":{"batches":7,"digest":8}},"stage":"Kept","spent_job":9,
+            "earlier_jobs":[10],"taken_up_by":11,"is_replaced":true,"was_unread":false,"copy":12}"#;
+        let record: Record = serde_json::from_str(text).unwrap();
+        assert_eq!(serde_json::to_string(&record).unwrap(), String::from_iter(text.split_whitespace()));
+        let stages = serde_json::to_string(&[Stage::Open, Stage::Sealed, Stage::Kept, Stage::Spent]).unwrap();
+        assert_eq!(stages, r#"["Open","Sealed","Kept","Spent"]"#);
+        let launchers = [Launcher::Local, Launcher::Peers, record.launcher];
+        assert_eq!(serde_json::to_string(&launchers[..2]).unwrap(), r#"["Local","Peers"]"#);
+        assert_eq!(
+            launchers.map(|it| it.mark(Some("a")).job),
+            [6902228643160094592, 1055500760631559702, 10111284958292045426]
+        );
+    }
+}

@@ -1,0 +1,108 @@
+//! Says which reads a finished result was made of.
+//!
+//! Samples are often staged at one path in turn. Once a file is gone or a stream is closed, its name no longer says which
+//! reads a command means, but the receipt of a result that the command names does.
+
+use std::path::{Path, PathBuf};
+
+use serde::Deserialize;
+use thresh_cluster::{Source, SourceChecksum, SourceKind};
+use thresh_reads::{Lane, Stamp};
+
+use super::Found;
+use crate::args::Job;
+
+/// What a receipt says of the reads. It does not matter what has become of the result's files.
+#[derive(Clone)]
+pub struct Receipt {
+    pub out: PathBuf,
+    /// It is `None` if the receipt cannot be read or trusted, and so may speak against any reads.
+    pub reads: Option<Reads>,
+    /// The id of its result.
+    pub id: u64,
+    /// Whether the command names only a file that lies beside that result, and may have come from anywhere.
+    pub is_only_beside: bool,
+}
+
+/// The part of a [`thresh_cluster::Provenance`] that tells samples apart.
+#[derive(Clone, Default, Deserialize)]
+pub struct Reads {
+    pub files: Vec<ReadFiles>,
+    pub streams: Vec<String>,
+    #[serde(default)]
+    pub closings: Vec<SourceChecksum>,
+}
+
+#[derive(Clone, Deserialize)]
+pub struct ReadFiles {
+    pub paths: Lane<String>,
+    pub checksum: SourceChecksum,
+    pub stamps: Vec<Stamp>,
+}
+
+impl Receipt {
+    /// Those of the assemblies that a command evaluates or, if it assembles, of the one that it would replace.
+    pub fn named_by(job: &Job) -> Vec<Self> {
+        if job.evaluated.is_empty() {
+            return Vec::from_iter(Self::of(&job.assembly.out));
+        }
+        let around = |path: &PathBuf| {
+            let path = path.canonicalize().unwrap_or_else(|_| path.clone());
+            let (out, name) = (path.parent()?, path.file_name()?.to_string_lossy());
+            // Compressing adds one ending.
+            let names = [&*name, name.rsplit_once('.').map_or(&*name, |(stem, _)| stem)];
+            let is_listed = thresh_files::out::held_names(out).iter().any(|it| names.contains(&it.as_str()));
+            Some(Self { is_only_beside: !is_listed, ..Self::of(out)? })
+        };
+        job.evaluated.iter().filter_map(around).collect()
+    }
+
+    /// `thresh reference` does not say what it has read, so its result counts as none.
+    pub fn of(out: &Path) -> Option<Self> {
+        let (id, reads) = match thresh_files::out::held_request(out).transpose()? {
+            Ok((id, request)) => (id, Some(Reads::deserialize(&request["reads"]).ok()?)),
+            Err(_) => (0, None),
+        };
+        Some(Self { out: out.to_owned(), reads, id, is_only_beside: false })
+    }
+
+    /// Gives `true` if the result was made of all that the job has saved, and `false` if it was made of other reads under
+    /// any of their names.
+    pub fn is_of(&self, job: &Found) -> Option<bool> {
+        let Some(reads) = &self.reads else { return Some(false) };
+        let mut sources = job.sources();
+        sources.retain(|it| it.closed.is_some() || matches!(it.declared.kind, SourceKind::File(_)));
+        // The first release did not list the closings. Its ids show them, but only to the job that has made the result.
+        let is_its_own = || job.manifests.iter().any(|it| it.has_closings_of(self.id));
+        let compare = |source: &Source| match source.closed {
+            Some(closing) if reads.closings.contains(&closing) => Some(true),
+            Some(_) => reads.streams.contains(&source.declared.name).then(is_its_own),
+            None => reads.compare_file(source, job.record.checksums.get(&source.id), &sources),
+        };
+        let answers = Vec::from_iter(sources.iter().map(compare));
+        if answers.contains(&Some(false)) {
+            Some(false)
+        } else {
+            answers.into_iter().min()?.filter(|_| !self.is_only_beside)
+        }
+    }
+}
+
+impl Reads {
+    /// A checksum depends on how a file is paired and cut, so equal stamps count too.
+    fn compare_file(&self, source: &Source, checksum: Option<&SourceChecksum>, all: &[Source]) -> Option<bool> {
+        let stamp =
+            |source: &Source| if let SourceKind::File(it) = source.declared.kind { Some(it.stamp) } else { None };
+        let stamp_at = |path: &String| stamp(all.iter().find(|it| it.declared.name == *path)?);
+        let has_its_name =
+            |lane: &ReadFiles| lane.paths.files().any(|it| source.declared.files().files().any(|own| own == it));
+        let is_same = |lane: &ReadFiles| {
+            // An evaluation saves two files of mates as two sources.
+            let as_mate = || Some(stamp_at(lane.paths.first())?.with(stamp_at(lane.paths.second()?)?));
+            Some(&lane.checksum) == checksum
+                || stamp(source).is_some_and(|it| lane.stamps.contains(&it))
+                || has_its_name(lane) && as_mate().is_some_and(|it| lane.stamps.contains(&it))
+        };
+        if self.files.iter().any(is_same) { Some(true) } else { self.files.iter().any(has_its_name).then_some(false) }
+    }
+}

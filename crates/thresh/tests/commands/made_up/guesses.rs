@@ -1,0 +1,178 @@
+//! The rounds suit the lengths of all reads, and the graph corrects a wrong guess of the depth of one copy.
+
+use serde_json::Value;
+
+use super::Sample;
+
+impl Sample {
+    /// Pieces of 3 kb between the copies of a repeat that only pairs can cross.
+    fn pieces_between_repeats(&mut self) -> String {
+        let repeat = self.random(250);
+        Vec::from_iter((0..20).map(|_| self.random(3000))).join(&repeat)
+    }
+
+    /// Adds pairs whose mates are cut to these lengths. The `coverage` is what they would have had whole.
+    fn read_with_lengths(&mut self, genome: &str, coverage: usize, lengths: [usize; 2]) {
+        let before = self.mates.each_ref().map(String::len);
+        self.read(genome, coverage);
+        for ((mates, before), len) in self.mates.iter_mut().zip(before).zip(lengths) {
+            let added = mates.split_off(before);
+            mates.extend(added.lines().map(|line| format!("{}\n", &line[..len.min(line.len())])));
+        }
+    }
+
+    /// Gives `run.json`, and whether the graph was built again.
+    fn assemble_and_tell(&self, options: &str) -> (Value, bool) {
+        self.write_reads();
+        let command = format!("assemble --nodes 3 -t 3 --force -o out {options} reads_1.fa reads_2.fa");
+        let log = String::from_utf8(self.sandbox.command(&command).output().unwrap().stderr).unwrap();
+        self.assert_same_as_reference(options);
+        (self.sandbox.json("out/run.json"), log.contains("the graph is built again"))
+    }
+}
+
+fn last_k(run: &Value) -> u64 {
+    run["rounds"].as_array().unwrap().last().unwrap()["k"].as_u64().unwrap()
+}
+
+#[track_caller]
+fn assert_near(run: &Value, figure: &str, expected: usize, tolerance: f64) {
+    let found = run[figure].as_f64().unwrap();
+    assert!((found / expected as f64 - 1.0).abs() < tolerance, "{figure} is {found}, not {expected}");
+}
+
+#[test]
+fn a_library_of_short_reads_neither_holds_k_back_nor_falsifies_a_figure() {
+    let mut sample = Sample::new(1);
+    let genome = sample.pieces_between_repeats();
+    sample.read(&genome, 30);
+    let alone = sample.assemble("");
+    sample.read_with_lengths(&genome, 60, [50, 50]);
+    let (run, is_redone) = sample.assemble_and_tell("");
+    assert!(!is_redone && last_k(&run).abs_diff(last_k(&alone)) <= 6, "{} and {}", run["rounds"], alone["rounds"]);
+    assert_eq!(run["warnings"].to_string(), "[]");
+    assert_near(&run, "estimated_genome_size", genome.len(), 0.05);
+    assert_near(&run, "n50", genome.len(), 0.02);
+}
+
+#[test]
+fn k_leaves_room_for_the_shorter_mate_of_most_pairs() {
+    // The second read is short in all pairs, in two thirds of them, or in a quarter.
+    for (whole, cut, len, ks) in
+        [(0, 60, 90, 79..=87), (0, 60, 50, 41..=47), (20, 40, 60, 51..=57), (45, 15, 60, 95..=127)]
+    {
+        let mut sample = Sample::new(2);
+        let genome = sample.pieces_between_repeats();
+        sample.read(&genome, whole);
+        sample.read_with_lengths(&genome, cut, [150, len]);
+        let (run, _) = sample.assemble_and_tell("");
+        assert!(ks.contains(&last_k(&run)), "{len}: {}", run["rounds"]);
+        assert_near(&run, "n50", genome.len(), 0.02);
+    }
+}
+
+#[test]
+fn a_hexaploid_is_counted_though_its_alleles_and_a_contaminant_outnumber_its_other_kmers() {
+    let mut sample = Sample::new(3);
+    let ancestor = sample.random(100_000);
+    for _ in 0..3 {
+        let subgenome = sample.mutated(&ancestor, 62);
+        for _ in 0..2 {
+            let haplotype = sample.mutated(&subgenome, 250);
+            sample.read(&haplotype, 15);
+        }
+    }
+    let contaminant = sample.random(120_000);
+    sample.read(&contaminant, 12);
+    let (run, _) = sample.assemble_and_tell("");
+    assert_near(&run, "estimated_genome_size", 300_000, 0.1);
+    assert_eq!(run["pairing"]["collapsed_alleles"], true);
+}
+
+#[test]
+fn a_contaminant_with_more_kmers_than_the_genome_is_found_out_by_the_graph() {
+    let mut sample = Sample::new(4);
+    let (genome, contaminant) = (sample.blocks_of_repeats(6).concat(), sample.random(150_000));
+    sample.read(&genome, 50);
+    let (alone, is_redone) = sample.assemble_and_tell("");
+    assert!(!is_redone);
+    sample.read(&contaminant, 17);
+    let (run, is_redone) = sample.assemble_and_tell("");
+    assert!(is_redone);
+    assert_near(&run, "estimated_coverage", alone["estimated_coverage"].as_f64().unwrap() as usize, 0.1);
+    assert!(last_k(&run) + 20 > last_k(&alone), "{} and {}", run["rounds"], alone["rounds"]);
+}
+
+#[test]
+fn its_size_keeps_a_close_tetraploid_apart_beside_a_plastid_with_half_of_the_reads() {
+    let mut sample = Sample::new(5);
+    let (one, circle) = (sample.random(100_000), sample.random(4000));
+    for subgenome in [sample.mutated(&one, 120), one] {
+        sample.read(&subgenome, 25);
+    }
+    sample.read_circle(&circle, 1250);
+    let (collapsed, is_redone) = sample.assemble_and_tell("");
+    assert!(!is_redone);
+    assert_near(&collapsed, "contig_bases", 104_000, 0.1);
+    let (run, is_redone) = sample.assemble_and_tell("--genome-size 200k");
+    assert!(is_redone && run["pairing"]["merged_bubbles"] == 0);
+    assert_near(&run, "contig_bases", 204_000, 0.2);
+    assert!(!sample.assemble_and_tell("--genome-size 100k").1);
+}
+
+#[test]
+fn an_inbred_hexaploid_with_gc_bias_has_no_alleles_to_collapse() {
+    let sandbox = Sample::new(6).sandbox;
+    for (heterozygosity, is_collapsed) in [(0.0, false), (0.002, true)] {
+        let recipe = format!("--profile plant --genome-size 1M --gc-bias 10 --heterozygosity {heterozygosity}");
+        let reads = sandbox.simulate(&recipe).join(" ");
+        sandbox.run(&format!("assemble --nodes 1 -t 3 --force -o out {reads}"));
+        assert_eq!(sandbox.json("out/run.json")["pairing"]["collapsed_alleles"], is_collapsed);
+        std::fs::remove_dir_all(sandbox.path("reads")).unwrap();
+    }
+}
+
+#[test]
+fn a_few_variants_of_repeats_where_a_bacterium_is_read_thinly_do_not_make_it_heterozygous() {
+    let mut sample = Sample::new(8);
+    let repeat = sample.random(3000);
+    let thin = String::from_iter((0..4).map(|_| sample.random(15_000) + &sample.mutated(&repeat, 400)));
+    let rest = sample.random(600_000);
+    sample.read(&(rest.clone() + &thin), 15);
+    sample.read(&rest, 15);
+    let run = sample.assemble("");
+    assert!(
+        run["pairing"]["half_depth_substitutions"].as_u64() >= Some(8),
+        "{}",
+        run["pairing"]["half_depth_substitutions"]
+    );
+    assert_eq!(run["pairing"]["collapsed_alleles"], false);
+    assert_near(&run, "contig_bases", rest.len() + thin.len(), 0.02);
+}
+
+#[test]
+fn uneven_coverage_does_not_pass_for_subgenomes_whose_first_k_is_greater() {
+    let first_k = |sample: &Sample| sample.assemble("")["rounds"][0]["k"].as_u64().unwrap();
+    let (mut uneven, mut tetraploid) = (Sample::new(9), Sample::new(9));
+    for coverage in [25, 30, 35, 40, 40, 45, 55, 70, 85] {
+        let part = uneven.random(15_000);
+        uneven.read(&part, coverage);
+        for subgenome in [tetraploid.mutated(&part, 35), part] {
+            tetraploid.read(&subgenome, 40);
+        }
+    }
+    assert_eq!(first_k(&uneven), 25);
+    assert!(first_k(&tetraploid) > 45);
+}
+
+#[test]
+fn a_repeat_rich_diploid_is_collapsed_up_to_the_documented_heterozygosity() {
+    for coverage in [30, 100] {
+        let sandbox = Sample::new(7).sandbox;
+        let recipe =
+            format!("--profile plant --ploidy 1 --genome-size 500k --heterozygosity 0.011 --coverage {coverage}");
+        let reads = sandbox.simulate(&recipe).join(" ");
+        sandbox.run(&format!("assemble --nodes 1 -t 3 -o out {reads}"));
+        assert_near(&sandbox.json("out/run.json"), "contig_bases", 500_000, 0.2);
+    }
+}

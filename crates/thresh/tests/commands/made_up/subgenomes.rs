@@ -1,0 +1,130 @@
+//! Where the reads cannot say whether copies are haplotypes or subgenomes, the doubt is stated and a given size settles it.
+
+use serde_json::Value;
+
+use super::{Sample, share_found};
+
+/// The length of one copy.
+const COPY: usize = 120_000;
+
+/// Related copies. In each stretch of 2 kb, each has one change in about the next of the `spacings`.
+fn copies(sample: &mut Sample, count: usize, spacings: &[usize]) -> Vec<String> {
+    let ancestor = Vec::from_iter((0..COPY / 2000).map(|_| sample.random(2000)));
+    let mut copy =
+        || ancestor.iter().zip(spacings.iter().cycle()).map(|(it, &one_in)| sample.mutated(it, one_in)).collect();
+    (0..count).map(|_| copy()).collect()
+}
+
+/// Two haplotypes of each copy, which differ in about one base in so many.
+fn heterozygous(sample: &mut Sample, copies: &[String], spacing: usize) -> Vec<String> {
+    copies.iter().flat_map(|it| [it, it]).map(|it| sample.mutated(it, 2 * spacing)).collect()
+}
+
+/// Draws each fragment from any of the chromosomes of a cell, until `COPY` bases are covered so many times.
+fn sequence(cell: &[String], coverage: usize) -> Sample {
+    let mut sample = Sample::new(1);
+    for _ in 0..COPY * coverage / 300 {
+        let chromosome = (sample.rng.f64() * cell.len() as f64) as usize;
+        sample.read_pair(&cell[chromosome], COPY - super::LONGEST_INSERT);
+    }
+    sample
+}
+
+/// The reads of a cell that has each copy once, as a haplotype. They are also those of an inbred cell that has each twice, as a subgenome.
+fn sequence_either(copies: &[String], coverage: usize) -> Sample {
+    let inbred = Vec::from_iter(copies.iter().flat_map(|it| [it.clone(), it.clone()]));
+    let sample = sequence(copies, coverage);
+    assert!(sample.mates == sequence(&inbred, coverage).mates);
+    sample
+}
+
+fn copies_written(run: &Value) -> f64 {
+    run["contig_bases"].as_f64().unwrap() / COPY as f64
+}
+
+#[track_caller]
+fn assert_doubt(run: &Value) {
+    let is_doubt =
+        |it: &Value| it.as_str().is_some_and(|it| it.contains("cannot tell") && it.contains("--genome-size"));
+    assert!(run["warnings"].as_array().unwrap().iter().any(is_doubt), "{}", run["warnings"]);
+}
+
+/// Checks that the size of so many copies leaves no doubt, and gives the number of copies that are then written.
+#[track_caller]
+fn settle(sample: &Sample, count: usize) -> f64 {
+    let run = sample.assemble(&format!("--genome-size {}", count * COPY));
+    let warnings = run["warnings"].to_string();
+    assert!(!warnings.contains("cannot tell") && !warnings.contains("fits no peak"), "{warnings}");
+    copies_written(&run)
+}
+
+#[test]
+fn the_same_reads_are_of_a_diploid_and_of_a_tetraploid_and_its_size_gives_each() {
+    // The copies are over 2% apart, ever more unevenly.
+    for spacings in [
+        &[10_000, 100, 660, 22, 180][..],
+        &[14, 100, 300, 2000, 2000, 500, 2000],
+        &[8, 600, 600, 600, 600, 600, 600, 600, 600, 600],
+    ] {
+        let sample = sequence_either(&copies(&mut Sample::new(2), 2, spacings), 50);
+        assert_doubt(&sample.assemble(""));
+        let [one, both] = [1, 2].map(|count| settle(&sample, count));
+        assert!(one < 1.25 && both > 1.5, "{spacings:?}: {one} and {both} copies");
+    }
+}
+
+#[test]
+fn a_heterozygous_sample_without_a_warning_has_the_doubt_in_its_log() {
+    let sample = sequence_either(&copies(&mut Sample::new(3), 2, &[400]), 50);
+    assert_eq!(sample.assemble("")["warnings"].to_string(), "[]");
+    let output = sample.sandbox.command("assemble -t 3 -o logged reads_1.fa reads_2.fa").output().unwrap();
+    let log = String::from_utf8(output.stderr).unwrap();
+    assert!(log.contains("if these are subgenomes, give --genome-size"), "{log}");
+}
+
+#[test]
+fn thin_reads_of_two_heterozygous_subgenomes_draw_the_warning_of_doubt() {
+    let mut maker = Sample::new(4);
+    let subgenomes = copies(&mut maker, 2, &[12, 200, 500, 2000, 2000, 500, 2000, 2000]);
+    let sample = sequence(&heterozygous(&mut maker, &subgenomes, 250), 20);
+    assert_doubt(&sample.assemble(""));
+}
+
+#[test]
+fn three_copies_that_differ_very_unevenly_lose_nothing_and_their_size_gives_each_reading() {
+    let copies = copies(&mut Sample::new(5), 3, &[7, 900, 900, 900, 900, 900, 900, 900, 900, 900]);
+    let sample = sequence_either(&copies, 90);
+    let run = sample.assemble("");
+    assert_doubt(&run);
+    assert!(!run["warnings"].to_string().contains("contamination"), "{}", run["warnings"]);
+    let found = share_found(&copies, &sample.written());
+    assert!(found > 0.99, "{found}");
+    sample.assert_same_as_reference("");
+    let [one, all] = [1, 3].map(|count| settle(&sample, count));
+    assert!(one < 1.5 && all > 2.0, "{one} and {all} copies");
+}
+
+#[test]
+fn a_contaminant_that_could_be_part_of_two_subgenomes_is_said_to_be_in_doubt() {
+    let mut spacings = [20_000; 10];
+    spacings[0] = 6;
+    let sample = sequence_either(&copies(&mut Sample::new(7), 2, &spacings), 120);
+    assert_doubt(&sample.assemble(""));
+    settle(&sample, 2);
+}
+
+#[test]
+fn a_given_size_keeps_close_heterozygous_subgenomes_apart_and_a_wrong_one_is_noticed() {
+    let mut maker = Sample::new(6);
+    let subgenomes = copies(&mut maker, 3, &[400, 130, 800, 200]);
+    let sample = sequence(&heterozygous(&mut maker, &subgenomes, 200), 60);
+    let written = settle(&sample, 3);
+    assert!(written > 2.0, "{written}");
+    sample.assert_same_as_reference(&format!("--genome-size {}", 3 * COPY));
+
+    let diploid = sequence(&subgenomes[..2], 60);
+    for (sample, count) in [(sample, 12), (diploid, 3)] {
+        let warnings = sample.assemble(&format!("--genome-size {}", count * COPY))["warnings"].to_string();
+        assert!(warnings.contains("fits no peak"), "{count}: {warnings}");
+    }
+}

@@ -1,0 +1,21 @@
+//! What the commands take, write and refuse, when no machine fails.
+
+#[path = "../common/mod.rs"]
+mod common;
+
+mod assembly;
+mod door;
+mod evaluate;
+mod libraries;
+mod long_reads;
+mod made_up;
+mod mate_pairs;
+mod memory;
+mod outputs;
+mod paired_input;
+mod peers;
+mod quality;
+mod samples;
+mod summary;
+mod trimming;
+mod usage;

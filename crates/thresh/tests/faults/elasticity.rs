@@ -1,0 +1,175 @@
+//! Racks are lost, and hosts come, go and move.
+
+use std::fs;
+use std::io::Write;
+use std::os::unix::process::ExitStatusExt;
+
+use rustix::fs::{CWD, Mode, mkfifoat};
+use rustix::process::Signal;
+use thresh_cluster::{Phase, Role};
+
+use crate::harness::{FILE, Job, SAMPLE, STREAM, Setup, eventually};
+use crate::rig::{Event, Spot};
+
+#[test]
+fn an_open_stream_outlives_the_first_rack() {
+    let mut job = Setup { racks: vec![0, 0, 0, 1, 1, 2, 2], ..Setup::nodes(7) }.run();
+    let stream = job.half_saved();
+    let voters = job.await_whole_raft_group().voters;
+    assert!(2 * voters.iter().filter(|&&voter| voter < 3).count() < voters.len(), "{voters:?}");
+    (0..3).for_each(|node| job.node(node).signal(Signal::STOP));
+    stream.finish();
+    (3..7).for_each(|node| job.node(node).succeeds());
+    job.kill(0..3);
+    job.survives_losing(&[0, 1, 2]);
+}
+
+#[test]
+fn the_last_survivor_finishes_from_the_files() {
+    let mut job = Setup::nodes(5).without_stream().start();
+    job.run_until([4], Spot::COUNT);
+    job.kill(0..4);
+    job.release_all();
+    job.succeeds();
+}
+
+#[test]
+fn replacements_at_new_addresses_end_a_pause() {
+    let mut job = Setup { racks: vec![0, 0, 0, 1, 1], ..Setup::nodes(5) }.run();
+    let stream = job.half_saved();
+    job.kill(0..3);
+    (0..3).for_each(|node| job.wipe(node));
+    for node in 0..3 {
+        job.move_node(node);
+        job.start_node(node);
+    }
+    job.all().for_each(|node| drop(job.await_role(node, Role::Member)));
+    stream.finish();
+    job.succeeds();
+}
+
+#[test]
+fn a_new_job_begins_without_a_node_that_is_gone_if_all_name_the_same_files() {
+    let mut job = Setup::nodes(4).without_stream().with("--gone=0").prepare();
+    job.release_all();
+    (1..4).for_each(|node| job.start_node(node));
+    job.succeeds();
+}
+
+#[test]
+fn it_waits_for_that_node_if_each_names_files_of_its_own() {
+    let mut job = Setup::nodes(3).prepare();
+    for (node, file) in [FILE, STREAM].into_iter().enumerate() {
+        job.setup.args = vec![file, "--gone=2"];
+        job.start_node(node);
+    }
+    job.await_pause("nodes 2 have not joined and named their inputs");
+}
+
+/// Nodes 3 and 4 share batches of every source.
+#[test]
+fn nodes_that_are_terminated_together_hand_over_both_copies() {
+    let mut job = Setup::nodes(5).run();
+    let stream = job.half_saved();
+    [3, 4].into_iter().for_each(|node| job.node(node).signal(Signal::TERM));
+    for node in [3, 4] {
+        assert_eq!(eventually("it has left", || job.node(node).exit()).signal(), Some(Signal::TERM.as_raw()));
+        job.destroy(node);
+    }
+    stream.finish();
+    job.succeeds();
+}
+
+/// The program that feeds the pipe gets the signal too, and ends between two records or within one.
+#[test]
+fn the_end_of_a_terminated_nodes_pipe_is_not_the_end_of_its_reads() {
+    let text = SAMPLE.text(STREAM);
+    let between = (0..text.len()).filter(|&at| text[at] == b'\n').nth(3999).unwrap() + 1;
+    for cut in [between, between + 20] {
+        let mut job = Setup { args: vec![FILE], ..Setup::nodes(3) }.prepare();
+        job.release_all();
+        mkfifoat(CWD, job.path("pipe"), Mode::RWXU).unwrap();
+        (0..2).for_each(|node| job.start_node(node));
+        job.setup.args.push("pipe");
+        job.start_node(2);
+        let mut pipe = fs::File::create(job.path("pipe")).unwrap();
+        pipe.write_all(&text[..cut]).unwrap();
+        job.await_role(2, Role::Member);
+        job.node(2).signal(Signal::TERM);
+        drop(pipe);
+        assert_eq!(eventually("it has left", || job.node(2).exit()).signal(), Some(Signal::TERM.as_raw()));
+        assert_eq!(job.await_role(2, Role::Absent).open_streams.len(), 1);
+        job.kill([2]);
+        job.start_node(2);
+        let pipe = job.path("pipe");
+        std::thread::spawn(|| fs::write(pipe, SAMPLE.text(STREAM)));
+        job.succeeds();
+    }
+}
+
+fn interrupt(job: &mut Job) {
+    job.run_until([1], Spot::PUBLISH);
+    job.kill(job.all());
+}
+
+#[test]
+fn a_job_of_files_resumes_on_more_or_fewer_hosts() {
+    for nodes in [2, 9] {
+        let mut job = Setup::nodes(4).without_stream().start();
+        interrupt(&mut job);
+        job.resize(nodes);
+        let before = job.events().len();
+        job.start_all();
+        assert_eq!(job.succeeds().job.nodes, nodes);
+        let counts = |(_, event): &(usize, Event)| matches!(event, Event::Entered(at) if at.phase == Phase::COUNT);
+        assert!(!job.events()[before..].iter().any(counts), "it has counted again on {nodes}");
+    }
+}
+
+#[test]
+fn the_reads_that_only_a_left_out_host_named_are_not_in_the_result() {
+    let mut job = Setup::nodes(3).without_stream().prepare();
+    fs::write(job.path("more.fa"), format!(">read\n{}\n", "ACGGTCATTGACCA".repeat(9)).repeat(9)).unwrap();
+    (0..2).for_each(|node| job.start_node(node));
+    job.setup.args.push("more.fa");
+    job.start_node(2);
+    job.await_first_team();
+    interrupt(&mut job);
+    job.setup.args.pop();
+    job.resize(2);
+    job.start_all();
+    assert_eq!(job.succeeds().job.sources.len(), 2);
+}
+
+#[test]
+fn an_open_stream_resumes_on_more_hosts_but_not_on_fewer() {
+    let mut job = Setup::nodes(3).run();
+    drop(job.half_saved());
+    job.cut_power();
+    job.resize(7);
+    job.start_all();
+    job.all().for_each(|node| drop(job.await_role(node, Role::Member)));
+    job.stream().save([0]);
+    job.cut_power();
+    job.resize(2);
+    job.start_all();
+    job.fails_saying(&["may have saved the reads of a stream"]);
+    job.resize(7);
+    job.start_all();
+    job.stream().finish();
+    job.succeeds();
+}
+
+#[test]
+fn a_pause_is_explained_in_three_lines() {
+    let mut job = Setup::nodes(5).start();
+    job.run_until([3], Spot::COUNT);
+    job.kill([3, 4]);
+    job.await_pause("nodes 3-4 are missing");
+    let leader = job.leader();
+    let log = eventually("it is logged", || Some(job.node(leader).output()).filter(|it| it.contains("are missing")));
+    let lines = Vec::from_iter(log[log.rfind("paused for up to").unwrap()..].lines());
+    assert!(lines[0].contains(STREAM) && lines[1].contains("nodes 3-4") && lines[2].contains("submit"), "{lines:?}");
+    assert!(lines.get(3).is_none_or(|line| !line.starts_with("    ")), "{lines:?}");
+    assert!(lines[..3].iter().all(|line| line.len() <= 200), "{lines:?}");
+}

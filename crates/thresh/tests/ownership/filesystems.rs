@@ -1,0 +1,43 @@
+//! Jobs in folders that behave unlike a local disk.
+
+use std::process::Command;
+
+use crate::common::Sandbox;
+
+const JOB: &str = "-k 31 --min-count 1 --unitigs 0.fq 1.fq";
+
+fn sandbox() -> Sandbox {
+    let sandbox = Sandbox::new();
+    sandbox.write_shares_of_reads(2);
+    sandbox.run(&format!("reference {JOB} -o expected"));
+    sandbox
+}
+
+/// Runs these commands together, with a variable of `calls.c`.
+fn assert_all_succeed(sandbox: &Sandbox, commands: Vec<Command>, (name, value): (&str, &str)) {
+    let start = |mut command| sandbox.spawn(sandbox.watch_syncs(&mut command).env(name, value));
+    let running = Vec::from_iter(commands.into_iter().map(start));
+    running.into_iter().for_each(|mut it| assert_eq!(it.0.wait().unwrap().code(), Some(0)));
+    sandbox.assert_same("out", "expected", name);
+}
+
+#[test]
+fn jobs_need_no_hard_links() {
+    let (sandbox, args) = (sandbox(), format!("assemble {JOB} -o out --force"));
+    for commands in
+        [vec![sandbox.command(&format!("{args} -t 3"))], sandbox.tasks(0, &[0, 1, 2, 3], &format!("{args} -t 1"))]
+    {
+        assert_all_succeed(&sandbox, commands, ("NO_LINKS", "1"));
+        assert!(!sandbox.path("out/state").exists());
+    }
+}
+
+/// The first step leaves the list, so that every task of the second has to read it.
+#[test]
+fn no_task_dies_since_others_replace_the_list_of_peers_while_it_reads_that() {
+    let (sandbox, args) = (sandbox(), format!("assemble {JOB} -o out -t 1 --force --keep-state"));
+    for step in 0..2 {
+        assert_all_succeed(&sandbox, sandbox.tasks(step, &[0, 1, 2, 3], &args), ("STALE", "/peers"));
+        assert!(sandbox.path("out/state/peers").exists());
+    }
+}

@@ -1,0 +1,16 @@
+//! Whose reads, state and results a command finds, and that it uses and deletes only its own.
+
+#[path = "../common/mod.rs"]
+mod common;
+
+mod filesystems;
+mod kept_reads;
+mod leftovers;
+mod named_reads;
+mod neighbours;
+mod safety;
+mod same_files;
+mod saved_reads;
+mod sequences;
+mod tasks;
+mod upgrade;
