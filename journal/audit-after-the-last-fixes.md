@@ -4,7 +4,7 @@ An independent tester ran the checker on a build of `be595aab` with overflow che
 
 | Promise | Schedules | What happened |
 |---|---|---|
-| P19 | 2 | A host with several nodes lost its large packets, and the job failed. That [is open](bugs/host-of-two-nodes-that-loses-large-packets-fails-the-job.md). |
+| P19 | 2 | A host with several nodes lost its large packets, and the job failed. That [has been mended since](bugs/host-of-two-nodes-that-loses-large-packets-fails-the-job.md). |
 | P27 | 1 | A node that was cut off exited with 75, which [is known](bugs/cut-off-node-asks-for-a-retry-that-cannot-work.md). |
 | P19, P31 | 2 | The harness cut off every host, or put an old disk back after the job had succeeded. |
 

@@ -1,6 +1,6 @@
 # Cleaning that keeps subgenomes apart
 
-**The rules stand, but their unitigs are no longer the contigs,** which are now [joined by the pairs](pairs.md). Cleaning now takes several passes, and removes [the errors of a deep molecule](bugs/deep-molecule-is-lost.md) too. Reads have since been [trimmed](trimming.md), and rescue [walks further](real-reads.md#the-census).
+**These rules are gone.** [Cleaning by the one test](setting-aside.md) has replaced them, and the unitigs are now [joined by the pairs](pairs.md). Reads have since been [trimmed](trimming.md), and rescue [walks further](real-reads.md#the-census).
 
 ## The problem
 

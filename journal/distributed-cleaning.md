@@ -1,6 +1,6 @@
 # Cleaning on the distributed graph
 
-**The walks no longer have exchanges of their own,** but [share those of joining](steps-of-the-graph.md). The junction tables remain.
+**The walks no longer have exchanges of their own,** but [share those of joining](steps-of-the-graph.md). The passes now [run among the junctions](cleaning-among-junctions.md).
 
 ## The problem
 

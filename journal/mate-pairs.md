@@ -1,5 +1,7 @@
 # Mate pairs
 
+**How mate pairs are found among ordinary reads has since been [widened to Hi-C](libraries.md#hi-c).**
+
 Contigs stop at repeats that are longer than an insert. Joining all neighbours within 2,500 bases would have made N50 eleven
 times as long, in *A. lyrata* and in inbred `plant` alike.
 

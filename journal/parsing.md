@@ -58,4 +58,4 @@ The seeded mutation tests, and 90 s of libFuzzer on each of the parser (349,000 
 ## What is not caught
 
 A file cut exactly between two records, or anywhere in FASTA, is a valid shorter file. So is a gzip file cut between
-members, unless it is [BGZF](bugs/truncated-bgzf-is-taken-as-complete.md). FASTQ whose sequences span several lines is refused.
+members, unless it is [BGZF](bugs/truncated-bgzf-is-taken-as-complete.md).

@@ -125,3 +125,22 @@ last column is computed from those rates.
 | `plant`, 4 Mb at 80x | 41.8 | 2.9 | 17.0 | 61.6 | 42.2 | 54 |
 | `plant`, 8 Mb at 20x | 21.0 | 6.1 | 0 | 27.1 | 21.1 | 32 |
 | `plant`, 8 Mb, `--unitigs` | 41.9 | 0 | 5.6 | 47.4 | 42.2 | 45 |
+
+## One round, and a plan without reads
+
+Since pairs mostly take [one round](piles.md), a mostly unique genome sends twice as much to owners as a polyploid does, and one rate cannot serve both. The plan now chooses the rounds from its
+sample as the job will, and adds a share for each earlier round. The rates were fitted to these runs, of four nodes of two threads with the planned memory. Figures are MB for each node.
+
+| Input | Rounds | Sent | Memory, planned / used | Disk used, with saved batches of |
+|---|---|---|---|---|
+| `plant`, 25 Mb | 85 | 360 | 324 / 272 | 139, 131 |
+| `plant`, 12 Mb at 80x | 105 | 269 | 256 / 224 | 126, 126 |
+| `wheat`, 25 Mb | 103 | 277 | 256 / 222 | 126, 126 |
+| The same as single reads | 63, 113, 127 | 457 | 256 / 223 | 168, 126 |
+| `haploid`, 20 Mb | 25, 103 | 383 | 224 / 194 | 110, 100 |
+| Inbred `plant`, 60 Mb at 13x | 59 | 378 | 411 / 300 | 124, 102 |
+
+The rates of memory stayed, since with three tenths less beyond the least, every sample of pairs spilled. At 13x the sample takes an inbred genome for 0.14% heterozygous, which puts the plan up to a fifth too
+high; `--heterozygosity` overrules it. At the least memory, `wheat` sent 29% more, which the plan does not foresee. The disk is planned up to two fifths too high, since it keeps room for checkpoints that these runs freed early.
+
+With `--genome-size` and `--coverage`, random reads stand in for the files, so that there is one model.

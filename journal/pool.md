@@ -1,5 +1,7 @@
 # One pool of memory, in which everything can spill
 
+**What this says of the allocator has been replaced** by [a heap of pages](heap-of-pages.md).
+
 ## The problem
 
 At `1e8ecc8` the k-mer table could spill and the graph could not ([memory.md](memory.md)). So a node had to predict the

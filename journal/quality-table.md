@@ -51,7 +51,7 @@ the hybrid's first parent, where MEGAHIT's cover 98.0%. Together with the altern
 
 ## The floors that were lowered
 
-[`quality.rs`](../crates/thresh/tests/quality.rs) fails when a figure falls. Five changes of the rules traded one figure for
+[`quality.rs`](../crates/thresh/tests/commands/quality.rs) fails when a figure falls. Five changes of the rules traded one figure for
 another, and lowered its floor. `f4c71ba` raised the floors to the present figures, which restored some of them.
 
 | Commit, and what it bought | Floor | Was | Became | Is |

@@ -1,5 +1,7 @@
 # Finding the right peak
 
+**The profile is gone.** The depth is now [guessed and checked](early-guess.md), and the figures are [measured in the graph](measuring-afterwards.md).
+
 ## The problem
 
 At `8f81d83` the depth of one copy was estimated three times: from the spectrum for the choice of k and the thresholds, from
@@ -10,7 +12,7 @@ that were given twice put the errors at a count of two, where they passed for th
 
 ## What is built
 
-There is now one estimate, [the profile](../crates/rules/src/profile/mod.rs). It is made from the [sample](kmer-sample.md) at k=31
+There is now one estimate, the profile. It is made from the [sample](kmer-sample.md) at k=31
 before anything is counted, and takes about 10 ms.
 
 - **The genome's peak** is the one with the most occurrences, where depth beyond 48 earns nothing. By k-mers alone a contaminant

@@ -1,6 +1,6 @@
 # Which values of k, and how the default compares
 
-**This series now serves only single reads.** Pairs take [two rounds](bugs/thin-stretches-dropped-yet-completeness-is-100.md), and all k are [chosen from a sample](kmer-sample.md).
+**This series now serves only single reads.** Pairs mostly take [one round](piles.md), and all k are [chosen from a sample](kmer-sample.md).
 
 ## The problem
 

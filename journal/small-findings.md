@@ -23,7 +23,7 @@ their list of known defects.
 | Item 23: a plain file that ends between two records looks whole | No reader can tell, and [the documents](../docs/promises.md#what-is-not-promised) now say so of files too |
 | Item 35: a neighbour can make a job fail, or delete results | Whoever may write to a folder can do that, whatever thresh does. `check` notices |
 | A `submit` that is running does not find a local job that is resumed on other ports | It is no bug. Both fail loudly, and the guide says to supply the reads again. A client that followed the folder could reach the next sample's job |
-| A requeued batch script that ends at its early `check` leaves saved reads in the hosts' `$TMPDIR` | [An open bug](bugs/requeued-script-leaves-the-state-of-its-finished-job.md). Nothing is lost, and the job's result is whole; the folders only take room |
+| A requeued batch script that ends at its early `check` leaves saved reads in the hosts' `$TMPDIR` | [A bug](bugs/requeued-script-leaves-the-state-of-its-finished-job.md). Nothing is lost, and the job's result is whole; the folders only take room |
 
 ## Suspicions of later testers
 

@@ -1,5 +1,7 @@
 # The steps after cleaning
 
+The anchors are now [laid out once](one-layout.md), so the history of layouts that this entry describes is gone.
+
 ## The problem
 
 On 240 hosts, all that follows cleaning took [41 s of 97](sixteen-gigabases.md), and the median host was busy for 17 of those. A trace of
@@ -23,7 +25,7 @@ Five of the six `plant` samples got more cuts. That is little, but I did not fin
 
 **The exact way** (`b01135e`) runs all rounds again, and sends only what differs from the same round of the layout before. An end keeps
 the connections of all rounds, each with a bit for the rounds in which it holds. A bucket keeps the findings and notices of each round, and
-sends one a second time to take it back ([`history.rs`](../crates/pairs/src/layout/history.rs)). An open end whose chain has not changed is not
+sends one a second time to take it back (`history.rs`). An open end whose chain has not changed is not
 extended again. The rules and the reference stayed as they were, and 500 random samples gave the reference's bytes. With shorter records,
 the layouts now send 74 MB and take 2.9 CPU seconds. They have as many steps as before, but the later ones carry next to nothing.
 

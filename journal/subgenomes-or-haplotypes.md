@@ -1,5 +1,7 @@
 # Subgenomes or haplotypes
 
+**The profile that is described here is gone.** [A simple guess and its check](early-guess.md) have replaced it.
+
 ## The problem
 
 At `9a3407d` the [profile](right-peak.md) looked for a second copy of the genome only above the peak with the most k-mers. If
@@ -9,7 +11,7 @@ copy, which is the depth of nothing.
 
 ## What is built
 
-[`profile/copies.rs`](../crates/rules/src/profile/copies.rs) also fits two, three and four copies below the shared peak. Each fit is a
+`profile/copies.rs` also fits two, three and four copies below the shared peak. Each fit is a
 reading that a given size can choose. Without a size, the divergence decides. It is measured by the k-mers that the copies do not share,
 and by the pairs of k-mers that differ in one base. The square of the first over the second is near the mean divergence, however
 uneven that is: 1.6% to 2.1% for tetraploids at 2%, where the first alone gives 0.65% to 1.9%.

@@ -1,6 +1,6 @@
 # Where the table's time goes
 
-**Above k=32, k-mers are no longer counted one by one,** but [in runs](default-speed.md#what-was-kept) and [in rounds](paced-waves.md#counting).
+**Above k=32, k-mers are no longer counted one by one,** but [in runs](default-speed.md#what-was-kept) and [in rounds](paced-waves.md#counting), and they are compacted [in stretches](counting-in-stretches.md).
 
 ## How it was measured
 

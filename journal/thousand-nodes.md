@@ -67,3 +67,18 @@ its reductions that decide nothing, and the rest are the next thing to reduce.
 
 The whole default assembly of `wheat` at 20 Mb gave the same contigs on 1,000 nodes as on 8. The heads of rows peaked at 40
 to 47 MiB, and node 0 at 88.
+
+## One round, and fewer wake-ups
+
+The aim was 3.5 times the time of 8 nodes, for the default assembly of `plant` at 100 Mb. **It is missed.** These ran in turn, with the state on a disk, and all gave the same files.
+The later build has [walks without barriers](cleaning-among-junctions.md), writes the frames of light steps from the program's own thread, and runs its nodes under `SCHED_BATCH`.
+
+| Seconds on 8 nodes, and on 1,000 | `296a15fa` | `6a65972a` |
+|---|---|---|
+| Other tenants took cores | 11.4, 58.7 and 8.7, 38.0 | 10.1, 55.9 |
+| A quiet host | 6.2, 25.4 | 5.8, 23.6 and 5.8, 21.7 |
+
+The quiet ratios are 4.1 and 3.7. A faster job will raise them, since most of what 1,000 nodes add is fixed. The walks gave 0.7 s. The other two were not timed apart there; on 196 nodes,
+`SCHED_BATCH` alone saved 7% of the CPU time in one run. The busiest node receives 1.39 times the mean, no send buffer exceeded 5.4 MiB, and the largest node took 86 MiB.
+
+Starting takes 3 s and ending 3 more. On 196 nodes, most of the ending was the clearing of their folders. An exchange that is not light costs 0.13 s even if it is empty, and a light one 17 ms.

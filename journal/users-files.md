@@ -1,5 +1,7 @@
 # Never destroying a user's file
 
+**Saved state is no longer refused by other builds:** see [saved reads outlive the build](upgrading.md). **Nor is another job's folder set aside:** see [the record](one-record.md). The rest holds.
+
 ## The problem
 
 Used as a newcomer would use it, `1e8ecc8` lost data and gave wrong results with exit 0. It deleted reads that lay in

@@ -1,14 +1,14 @@
 # The bugs
 
 One file for each bug: how it showed, what caused it, how it was fixed, which test shows it and what the fix costs.
-Each says who found it. About half were found at commit 9a3407d by reviewers, who read the code against [the forty promises](../../docs/forty-promises.md) and then
+Each says who found it. About half were found at commit 9a3407d by reviewers, who read the code against [the numbered promises](../../docs/numbered-promises.md) and then
 aimed at it. A name such as `inputs/list-from-a-pipe-is-dropped` is that of a reviewer's script. Those of the bugs that are fixed are
 not in this repository, since the tests have taken their place.
 
 - [A million pairs of one amplicon did not finish in the least memory, and exceeded it](amplicon-never-finishes-in-the-least-memory.md)
 - [The assembly of a named job was judged by the last sample's kept reads](assembly-of-a-named-job-is-judged-by-the-last-samples-reads.md)
 - [After `gzip contigs.fa`, the rest of an assembly was replaced without `--force`](assembly-without-contigs-fa-is-replaced-without-force.md)
-- [A bacterium that is four times as deep at its origin gets half of its size, and is called a mixture (open)](bacterium-that-is-deep-at-its-origin-gets-half-its-size.md)
+- [A bacterium that is four times as deep at its origin gets half of its size, and is called a mixture](bacterium-that-is-deep-at-its-origin-gets-half-its-size.md)
 - [Two bad sectors stopped a job with an open stream for good](bad-sectors-stop-a-job-with-an-open-stream.md)
 - [The example for Slurm was not requeued if its batch host was marked as down, or was lost with the next two](batch-host-that-is-marked-down-is-not-requeued.md)
 - [`submit` acknowledged batches that one node held, or none](batch-is-acknowledged-after-its-holders-have-died.md)
@@ -49,7 +49,8 @@ not in this repository, since the tests have taken their place.
 - [A closed stream acknowledged other reads while the only node that knew it was left out](closed-stream-acknowledges-other-reads.md)
 - [A closed stream acknowledged other reads while its list could not be read](closed-stream-says-saved-for-other-reads.md)
 - [Collapsing alleles lost sequence that only one haplotype has](collapsing-loses-sequence.md)
-- [A contaminant at nearly half of the genome's depth is counted as genome (open)](contaminant-near-half-depth-counts-as-genome.md)
+- [After `gzip contigs.fa`, another sample's kept reads replaced the result](compressed-contigs-let-another-samples-reads-in.md)
+- [A contaminant at nearly half of the genome's depth is counted as genome](contaminant-near-half-depth-counts-as-genome.md)
 - [After a rack's short absence, both copies of a batch stayed in the other](copies-stay-in-one-rack.md)
 - [Copies that differed in their middles passed as one file](copies-that-differ-on-two-hosts-pass-as-one.md)
 - [`submit` did not check a compressed file that was its standard input](corrupt-gzip-file-on-standard-input-spoils-the-stream.md)
@@ -71,7 +72,7 @@ not in this repository, since the tests have taken their place.
 - [An empty file beside its mates, or an empty pipe beside other reads, was accepted](empty-file-of-mates-is-accepted.md)
 - [An empty environment variable made every command fail](empty-variable-is-refused.md)
 - [The true ends of a linear plasmid were taken for errors, and left the contigs](ends-of-a-linear-plasmid-are-taken-for-errors.md)
-- [Frequent errors can still cut a deep molecule that has copies in the nucleus (open)](errors-in-over-a-sixteenth-of-the-reads-cut-a-molecule.md)
+- [Frequent errors cut a deep molecule that has copies in the nucleus](errors-in-over-a-sixteenth-of-the-reads-cut-a-molecule.md)
 - [Errors of a deep and noisy molecule could still make short contigs](errors-of-a-deep-molecule-still-make-short-contigs.md)
 - [Escapes in a file's name reached the terminal](escapes-reach-the-terminal.md)
 - [`evaluate` called a third of a true polyploid falsely duplicated](evaluate-calls-a-subgenome-falsely-duplicated.md)
@@ -84,7 +85,7 @@ not in this repository, since the tests have taken their place.
 - [`evaluate --force` into a used OUT judged by the last sample's kept reads](evaluate-into-a-used-out-takes-the-last-samples-reads.md)
 - [`evaluate` lowered its threshold to a trace of other DNA or into uneven errors, and lost a true warning](evaluate-lowered-its-threshold-to-a-trace.md)
 - [`evaluate` under `--peers` exceeded the least `--memory` by a tenth](evaluate-on-peers-exceeds-the-least-memory.md)
-- [`evaluate` still calls a molecule complete that lacks a small thin nucleus, even with the true size (open)](evaluate-still-calls-a-molecule-complete-with-the-true-size.md)
+- [`evaluate` still called a molecule complete that lacked a small thin nucleus, even with the true size](evaluate-still-calls-a-molecule-complete-with-the-true-size.md)
 - [Under srun, `evaluate` never used the reads that an assembly had kept](evaluate-under-srun-ignores-the-kept-reads.md)
 - [Under srun, `evaluate` did not find kept reads that another sample had set aside](evaluate-under-srun-misses-kept-reads-that-wait.md)
 - [Under srun, `evaluate` judged an assembly by an earlier sample's kept reads](evaluate-under-srun-takes-an-earlier-samples-kept-reads.md)
@@ -124,10 +125,11 @@ not in this repository, since the tests have taken their place.
 - [Once a forced job had lost a node for good, no other could be restarted, even with `--gone`](gone-does-not-let-a-forced-node-rejoin.md)
 - [A job was not resumed without one of two files that were only named like mates](gone-file-named-like-a-mate-is-not-resumed.md)
 - [`--gone` did not resume a job whose stream only the absent node had named](gone-node-takes-its-stream-along.md)
-- [`--gone` on one node does not end the wait for a lost node that was comparing its pipe (open)](gone-on-one-node-does-not-end-the-wait-for-a-pipe.md)
+- [After SIGTERM, a job assembled a pipe that had been cut short](sigterm-closed-a-pipe-that-was-cut-short.md)
+- [`--gone` on one node did not end the wait for a lost node that was comparing its pipe](gone-on-one-node-does-not-end-the-wait-for-a-pipe.md)
 - [Heterozygous polyploids were miscounted, some although their true size was given](heterozygous-polyploids-are-miscounted-despite-their-size.md)
 - [A host kept the contigs that its job had made of other reads](host-keeps-its-jobs-contigs-of-other-reads.md)
-- [A host with several nodes that loses large packets can still fail the job (open)](host-of-two-nodes-that-loses-large-packets-fails-the-job.md)
+- [A host with several nodes that lost large packets could still fail the job](host-of-two-nodes-that-loses-large-packets-fails-the-job.md)
 - [Restarting most nodes after a stream was closed failed the whole job](host-restart-after-closing-fails-the-job.md)
 - [A host that lost only large packets failed the job, and clients did not go round it](host-that-loses-large-packets-is-not-got-past.md)
 - [One of two hosts that had missed `stop` went on answering lookups](host-that-missed-the-stop-serves-on-alone.md)
@@ -147,7 +149,7 @@ not in this repository, since the tests have taken their place.
 - [Two junctions with one 64-bit hash were taken for one](junction-fingerprint-collision.md)
 - [Kept state with mate pairs served neither `evaluate` nor `--unitigs`](kept-mate-pairs-cannot-be-evaluated.md)
 - [Kept pairs from a pipe served neither `evaluate` nor `--unitigs` nor `--single`](kept-pairs-of-a-pipe-cannot-be-evaluated.md)
-- [`evaluate` can use the last sample's kept reads if it names other paths than the assembly did (open)](kept-reads-are-not-held-against-an-assembly-of-other-paths.md)
+- [`evaluate` could use the last sample's kept reads if it named other paths than the assembly did](kept-reads-are-not-held-against-an-assembly-of-other-paths.md)
 - [Under srun, one killed task or one new host hid the kept reads](kept-reads-under-srun-are-lost-to-one-killed-task.md)
 - [Kept state gave the contigs of single reads for files of mates that were gone](kept-state-drops-the-pairs.md)
 - [Kept state kept the k that was chosen for another `--haplotypes`](kept-state-ignores-haplotypes.md)
@@ -174,7 +176,7 @@ not in this repository, since the tests have taken their place.
 - [A job of one node acknowledged batches as saved](lone-node-acknowledges-batches-as-saved.md)
 - [A node waited up to 38 s for silent hosts, and not 30](lone-node-overstays-its-wait-for-silent-hosts.md)
 - [A long contig takes a node over `--memory` (open)](long-contig-exceeds-memory.md)
-- [Long dispersed repeats of ten copies are left out of the size (open)](long-dispersed-repeats-are-left-out-of-the-size.md)
+- [Long dispersed repeats of ten copies are left out of the size](long-dispersed-repeats-are-left-out-of-the-size.md)
 - [If the pairs proved unusable, no report had the k of lookups](lookups-are-at-another-k-if-the-pairs-are-unusable.md)
 - [The loss of the first of two hosts failed a job that had only files](loss-of-first-of-two-hosts-fails-job.md)
 - [The loss of the batch script's host was not requeued](loss-of-the-batch-host-is-not-requeued.md)
@@ -182,6 +184,7 @@ not in this repository, since the tests have taken their place.
 - [If a closing was lost, a client could close the stream with other reads](lost-closing-lets-another-in-unchecked.md)
 - [Under `--peers`, a lost or renewed secret stranded the acknowledged reads](lost-secret-strands-a-peers-jobs-acknowledged-reads.md)
 - [A machine that may bind any address took all peers of its name for its own](machine-that-may-bind-any-address-takes-all-peers-for-its-own.md)
+- [A majority that lost the race to publish exited with 75 beside the right contigs](majority-that-loses-the-race-to-publish-fails.md)
 - [`evaluate` exceeded its memory for many errors in a sequence with a long name](many-errors-under-a-long-name-exceed-memory.md)
 - [Mates in pipes, or on different nodes, were taken as single reads without a warning](mates-in-pipes-or-on-other-nodes-draw-no-warning.md)
 - [Two pipes of mates counted twice if one host paired them and another did not](mates-in-two-pipes-count-twice-if-one-host-pairs-them.md)
@@ -191,7 +194,7 @@ not in this repository, since the tests have taken their place.
 - [A job with a stream could not go on once a file that was cut short had been mended](mended-file-strands-a-streams-reads.md)
 - [Batches that were misread from a gzip file were assembled if their holder joined a later reading](misread-batches-return-with-a-late-holder.md)
 - [A node that may have missed the end gave up too soon, and asked for a retry that could not work](missed-end-asks-for-a-retry-that-cannot-work.md)
-- [Each copy of a deep molecule that is in short pieces can count towards the genome's size (open)](molecule-in-pieces-counts-towards-the-size.md)
+- [Each copy of a deep molecule that is in short pieces can count towards the genome's size](molecule-in-pieces-counts-towards-the-size.md)
 - [A molecule in two variants was partly lost again beside a genome with repeats](molecule-in-two-variants-is-lost-beside-repeats.md)
 - [A job with more files than a node may have descriptors failed](more-files-than-descriptors-fail-the-job.md)
 - [`--force` cleared away the state of a running job of an older build](new-build-deletes-the-state-of-a-running-9a3407d-job.md)
@@ -251,13 +254,14 @@ not in this repository, since the tests have taken their place.
 - [A job of `--peers` whose pipe took longer than the pause limit was never resumed](peers-cannot-resume-with-a-slow-pipe.md)
 - [`--peers` with the hosts in another order drew a new job beside the saved one](peers-in-another-order-draw-a-new-job-without-a-word.md)
 - [A job of `--peers` or `srun`, or an evaluation, that was killed just after publishing did not resume](peers-killed-after-publishing-do-not-resume.md)
+- [Peers that were killed as they ended asked for a retry that could not work](peers-killed-as-they-end-ask-for-a-useless-retry.md)
 - [Peers that share a disk are not refused at once if their copies cannot fit on it (open)](peers-that-share-a-disk-each-count-its-room.md)
 - [A pipe could not restore its lost batches if its own node had lost its disk](pipe-cannot-restore-once-its-own-node-has-lost-its-disk.md)
 - [A node with a pipe could give up after a firewall had forgotten all connections](pipe-gives-up-after-a-firewall-forgets-all-connections.md)
 - [A node with a pipe gave up while the nodes gathered](pipe-gives-up-while-the-nodes-gather.md)
 - [A pipe could not supply its lost batches again](pipe-with-lost-batches-cannot-be-supplied-again.md)
 - [A plasmid at about 280x was cut by its lone errors again](plasmid-at-280x-is-cut-by-its-lone-errors-again.md)
-- [A plasmid is taken for the errors of a deeper relative (open)](plasmid-is-taken-for-the-errors-of-a-deeper-relative.md)
+- [A plasmid was taken for the errors of a deeper relative](plasmid-is-taken-for-the-errors-of-a-deeper-relative.md)
 - [Half of a noisy plasmid of a few copies was in no file](plasmid-of-a-few-copies-is-in-no-file.md)
 - [A power cut soon after a success brought its saved reads back](power-cut-brings-back-the-state-of-a-success.md)
 - [A power cut could bring back the manifests of a finished job without its batches](power-cut-revives-a-job-that-is-being-cleared-away.md)
@@ -287,7 +291,7 @@ not in this repository, since the tests have taken their place.
 - [A job that Slurm requeued on shifted hosts found none of its acknowledged batches](requeue-on-shifted-hosts-loses-acknowledged-reads.md)
 - [A requeued job finished with the reads of one that had been cancelled](requeue-returns-to-the-reads-of-a-cancelled-job.md)
 - [With its tasks spread otherwise, a job of srun stranded its acknowledged reads](requeue-with-tasks-spread-otherwise-strands-acknowledged-reads.md)
-- [The example's batch script leaves the saved reads behind if it is requeued just after its job has published (open)](requeued-script-leaves-the-state-of-its-finished-job.md)
+- [The example's batch script left the saved reads behind if it was requeued just after its job had published (open)](requeued-script-leaves-the-state-of-its-finished-job.md)
 - [A serving job that the example script had requeued completed, and never served again](requeued-serving-job-completes-without-serving.md)
 - [A reader could not be interrupted while the serial gzip decoder caught up](rereading-cannot-be-interrupted.md)
 - [A command that was run again straight after exit 75 could meet the failing job, and exit with 75 again](rerun-meets-the-failure-of-its-last-run.md)
@@ -305,7 +309,7 @@ not in this repository, since the tests have taken their place.
 - [A rough `--genome-size` miscounted subgenomes that are close and heterozygous](rough-size-miscounts-close-heterozygous-subgenomes.md)
 - [The same piped reads did not resume a job once their node had lost its disk](same-pipe-does-not-resume-after-one-lost-disk.md)
 - [`--single` still called the same piped pairs other reads](same-piped-pairs-are-other-reads-to-single.md)
-- [The completeness without errors flatters a collapsed repeat whose errors are as frequent as its variants (open)](second-completeness-flatters-a-noisy-collapsed-repeat.md)
+- [The completeness without errors flattered a collapsed repeat whose errors are as frequent as its variants](second-completeness-flatters-a-noisy-collapsed-repeat.md)
 - [A stream's second copy could rot unseen, until one crash lost the batch](second-copy-rots-unseen.md)
 - [The second of two hosts published again after its serving job had succeeded](second-host-marks-a-stopped-jobs-result-as-serving.md)
 - [On NFS a second host deleted the reads of a running job, whose locks did not reach it](second-host-on-nfs-deletes-a-running-jobs-reads.md)
@@ -330,8 +334,8 @@ not in this repository, since the tests have taken their place.
 - [A long sync or check of the disk counted as no progress, though it advanced](slow-sync-that-advances-fails-the-job.md)
 - [A pipe in small batches exceeded `--memory` without bound](small-batches-of-a-pipe-exceed-memory.md)
 - [Five statements of the guide were false, and amounts that are too low were not labelled](small-false-statements-of-the-guide.md)
-- [Some polyploids that are contaminated, thin or very uneven are still miscounted (open)](some-polyploids-are-still-miscounted.md)
-- [Some variants of a deep molecule's copies are still lost (open)](some-variants-of-a-molecules-copies-are-still-lost.md)
+- [Some polyploids that are contaminated, thin or very uneven were still miscounted](some-polyploids-are-still-miscounted.md)
+- [Some variants of a deep molecule's copies were still lost](some-variants-of-a-molecules-copies-are-still-lost.md)
 - [Sound compressed files were called corrupt](sound-compressed-files-are-called-corrupt.md)
 - [A sound host was left out for its links to slow ones](sound-host-is-left-out-among-slow-ones.md)
 - [A sound node was left out for two others that came back during the check of its links](sound-node-is-blamed-for-nodes-that-return-during-a-check.md)
@@ -347,6 +351,8 @@ not in this repository, since the tests have taken their place.
 - [Standard input was opened anew](standard-input-is-opened-again.md)
 - [A file on standard input lost reads if it was reached by a link, or was also open as another descriptor](standard-input-loses-reads-to-a-look-at-its-names.md)
 - [A job whose `--memory` was accepted fails later if a pipe or a stream has very many batches (open)](started-job-with-a-pipe-stops-for-memory.md)
+- [Hosts that are lost faster than a scatter takes keep a job from finishing its graph (open)](steady-churn-keeps-a-job-in-the-scatter.md)
+- [A woken node answers after the stop](woken-node-answers-after-the-stop.md) (open)
 - [A serving job replaced a part that the user had edited, and exited with 0](stop-deletes-a-part-that-was-edited-while-serving.md)
 - [`stop` could not end a serving job that waited for a pipe to be compared](stop-fails-while-a-serving-job-awaits-a-pipe.md)
 - [`stop` failed at one side of a serving job, though it could have reached the other](stop-fails-while-a-serving-team-is-short.md)
@@ -381,8 +387,8 @@ not in this repository, since the tests have taken their place.
 - [A team in doubt waited for a node that had been left out before the doubt arose](team-in-doubt-waits-for-a-node-that-was-left-out-before.md)
 - [A damaged byte, or zeros, were published in `contigs.fa`](text-from-other-hosts-is-not-read-back.md)
 - [A host with a thin link held up the reading of gzip files without limit](thin-link-holds-up-ingest.md)
-- [Thin DNA that resembles a deep plasmid is partly lost (open)](thin-relative-of-a-plasmid-loses-more.md)
-- [Part of a stretch at 6x is lost in a polyploid (open)](thin-stretches-are-still-partly-lost.md)
+- [Thin DNA that resembles a deep plasmid was partly lost](thin-relative-of-a-plasmid-loses-more.md)
+- [Part of a stretch at 6x was lost in a polyploid](thin-stretches-are-still-partly-lost.md)
 - [Thinly read stretches were dropped, and the completeness did not show it](thin-stretches-dropped-yet-completeness-is-100.md)
 - [The times of the faults in `run.json` could go backwards](times-of-faults-go-backwards.md)
 - [A trace of other DNA cut a small, deep genome, or lost part of it](trace-of-other-dna-harms-a-small-deep-genome.md)
@@ -400,9 +406,10 @@ not in this repository, since the tests have taken their place.
 - [After an upgrade, a stream job of srun on shifted hosts began afresh](upgrade-and-shifted-hosts-start-a-stream-job-afresh.md)
 - [A local job could not restart its nodes once thresh had been installed anew](upgrade-during-a-local-job-makes-a-restart-fail.md)
 - [`--use-saved-pipes` took a shortened file for a mended one](use-saved-pipes-takes-a-shortened-file-for-mended.md)
-- [A variant that is no more frequent than a deep molecule's usual errors is lost (open)](variants-among-the-usual-errors-of-a-molecule-are-lost.md)
+- [A variant that is no more frequent than a deep molecule's usual errors is lost (a limit)](variants-among-the-usual-errors-of-a-molecule-are-lost.md)
 - [Where a molecule at 10,000x or more had most of the reads, the completeness and the estimates were false](very-deep-reads-give-false-figures.md)
 - [Subgenomes whose differences crowd together were collapsed with no warning of doubt, or with a false one](very-uneven-subgenomes-are-collapsed.md)
+- [A `query` that waited for one job was answered by the next of the same name](waiting-client-is-answered-by-the-next-job-of-its-name.md)
 - [A job that waited for folders of other ranks gave the blank nodes a manifest, and a retry then took other reads](waiting-job-gives-blank-nodes-a-manifest.md)
 - [In a job array, the example's watcher requeued the other samples too](watcher-requeues-a-whole-job-array.md)
 - [The example script requeued the task of an array that had submitted it](watcher-requeues-the-array-task-that-submitted-it.md)

@@ -10,7 +10,7 @@
 
 **Test.** `nor_does_it_if_the_assembly_was_made_under_a_job_name`, in which the evaluation succeeds without the fix.
 
-A result whose reads had other paths than the command names [is still not asked](kept-reads-are-not-held-against-an-assembly-of-other-paths.md).
+A result whose reads had other paths than the command names [was still not asked](kept-reads-are-not-held-against-an-assembly-of-other-paths.md).
 
 **Independent check.** The case that showed the bug is now refused. The guide's recipe with --keep-state still works with the files gone,
 for a single file under a --job-name and for paired files without one. One right command is newly refused: a second evaluation of a named

@@ -1,4 +1,4 @@
-# A bacterium that is four times as deep at its origin gets half of its size, and is called a mixture (open)
+# A bacterium that is four times as deep at its origin gets half of its size, and is called a mixture
 
 **Found by.** A tester of [the fix that knew a contaminant by its contigs](contaminant-near-half-depth-counts-as-genome.md). The bug is older than that.
 
@@ -9,4 +9,6 @@ and none of seven with a ratio of 3 or 3.5 did. The contigs are right.
 
 **What was tried.** No fix was tried. The contigs have every depth between the two, which could serve to withdraw the contaminant.
 
-**Test.** [Its script](../../tests/known/figures/bacterium-that-is-deep-at-its-origin-gets-half-its-size.py) is expected to fail.
+**Fix.** The genome is now [measured in the graph](../measuring-afterwards.md), which replaces all that is described above. A part of the graph that is linked to sequence of one copy is the genome's, and a unitig of 10 kb counts once. The script's genome gets 97% of its size.
+
+**Test.** `a_bacterium_that_is_four_times_as_deep_at_its_origin_is_one_genome`.

@@ -1,4 +1,4 @@
-# A contaminant at nearly half of the genome's depth is counted as genome (open)
+# A contaminant at nearly half of the genome's depth is counted as genome
 
 **Found by.** A reviewer of the figures, and again [the third sweep](../subgenomes-or-haplotypes.md#the-third-sweep).
 
@@ -28,8 +28,9 @@ a warning that doubts the ploidy instead. That would take a second profile after
 
 **Cost.** The doubt is also drawn by two of six samples of the rice hybrid, and by 5 of 18 bacteria that are three or four times as deep at the origin. Their sizes do not change.
 
-**Test.** [Its script](../../tests/known/figures/contaminant-near-half-depth-counts-as-genome.py) is expected to fail. It now demands the right size, where a warning was enough. `the_true_size_sets_apart_a_contaminant_whose_peak_runs_into_the_genomes` and
-`thin_contigs_draw_a_doubt_and_overrule_no_size` cover what is fixed.
+**Fix.** The genome is now [measured in the graph](../measuring-afterwards.md), which replaces all that is described above. Long unitigs beyond a valley of depth that are not linked to the genome are left out, and a warning gives the size with them. That is a convention, since an unpaired chromosome has the same reads. The script's genome gets 101% of its size.
+
+**Test.** `a_contaminant_at_nearly_half_of_the_depth_of_a_diploid_is_named_and_left_out_of_the_size`.
 
 **Independent check** of the first fix that was undone. Of 10 fresh diploids with a contaminant at 35% to 50% of their depth, 3 were mended and none was worse, and one,
 three and five nodes gave the same bytes. But clean genomes with uneven coverage are now called contaminated: 11 of 13 subsamples of the

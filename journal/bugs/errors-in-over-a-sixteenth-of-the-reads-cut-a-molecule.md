@@ -1,4 +1,7 @@
-# Frequent errors can still cut a deep molecule that has copies in the nucleus (open)
+# Frequent errors cut a deep molecule that has copies in the nucleus
+
+**Fixed** by [setting aside, and cleaning by the one test](../setting-aside.md), which knows such errors by their strand. The circle at 1,500x with a piece in the nucleus is whole, with no wrong contig.
+The test is `a_shallower_molecule_with_such_errors_is_whole_beside_a_piece_in_the_nucleus`. An error that is as frequent on both strands [cannot be told from a variant](../../docs/alternates.md#the-limit). The rest of this entry describes the rules before that.
 
 **Found by.** A developer, while mending other bugs.
 
@@ -51,7 +54,6 @@ which can help beside a young repeat, but not with pieces in the nucleus.
 **Test.** Without the fix, `a_molecule_is_whole_though_over_a_sixteenth_of_its_reads_share_some_errors` finds four pieces of its first circle, and an error in its second.
 `the_variants_of_a_tandem_array_are_not_taken_for_the_errors_of_a_molecule` guards the other side.
 `errors_that_lie_close_together_are_not_taken_for_the_flanks_of_a_repeat` finds five pieces without the third of the words, and `a_chain_of_frequent_errors_is_known_by_its_strand` a wrong contig without the strands.
-[The script](../../tests/known/figures/errors-in-over-a-sixteenth-of-the-reads-cut-a-molecule.py), whose first case passes now, has a circle at 1,500x with a piece in the nucleus, and is expected to fail.
 
 **Changed tests.** The first test now also has the case of the former script, a circle of 2 kb at 30,000x. Without pieces in the nucleus it judges every contig that the script did, and not only those of which a fifth is the circle's.
 

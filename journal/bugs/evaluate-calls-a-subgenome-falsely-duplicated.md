@@ -1,3 +1,5 @@
+*Its fix has been replaced by [evaluating with one test](../evaluating-by-one-test.md). Its tests remain.*
+
 # `evaluate` called a third of a true polyploid falsely duplicated
 
 **Found by.** A reviewer of commit 9a3407d.

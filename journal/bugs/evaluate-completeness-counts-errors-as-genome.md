@@ -1,3 +1,5 @@
+*Its fix has been replaced by [evaluating with one test](../evaluating-by-one-test.md). Its tests remain.*
+
 # `evaluate` called the true genome 20% complete if the reads were deep or noisy
 
 **Found by.** A reviewer of commit 9a3407d.

@@ -1,3 +1,5 @@
+*Its fix has been replaced by [evaluating with one test](../evaluating-by-one-test.md). Its tests remain.*
+
 # `evaluate` counted a deep molecule's errors as missing genome if they were as frequent as its k-mers
 
 **Found by.** A developer, while mending other bugs.

@@ -1,3 +1,5 @@
+*Its fix has been replaced by [evaluating with one test](../evaluating-by-one-test.md). Its tests remain.*
+
 # `evaluate` took the true variants of a young repeat for errors, and no longer counted them as missing
 
 **Found by.** A tester of [the fix](evaluate-counts-errors-that-are-as-deep-as-the-genome.md) that caused it, 5a7eda52.
@@ -13,7 +15,7 @@ and the corrected amounts stand beside it as `estimated_kmers_without_errors`.
 The tester's assembly now lacks 32,817 k-mers. In 24 fresh arrays of 60 to 1,000 copies, Merqury's figure was always what it had been before 5a7eda52. None of the 14 in which it was right got a second figure.
 In 20 samples with deep circles, the 12 whose old figure was wrong all got a second one, within 4 points of the truth.
 
-**What remains.** In four of the arrays, the errors were truly solid, and reached the count of a variant. Their second figure [is still too high](second-completeness-flatters-a-noisy-collapsed-repeat.md).
+**What remains.** In four of the arrays, the errors were truly solid, and reached the count of a variant. Their second figure [stayed too high for longer](second-completeness-flatters-a-noisy-collapsed-repeat.md).
 A collapsed repeat can still draw the older warning that the figures may be too pessimistic, which now names that exception.
 
 **Test.** `evaluate_does_not_take_the_variants_of_a_young_repeat_for_errors` fails without the fix.

@@ -1,3 +1,5 @@
+*Its fix has been replaced by [evaluating with one test](../evaluating-by-one-test.md). Its tests remain.*
+
 # `evaluate` called an assembly complete that lacked a thin nucleus, even if the size was given
 
 **Found by.** A developer, while mending [the opposite mistake](evaluate-lowered-its-threshold-to-a-trace.md).
@@ -8,7 +10,7 @@
 
 **Fix.** It also counts if a given size needs it. Without a size, the warning gives the completeness that the assembly has if that sequence is the genome's.
 Of eight fresh assemblies that had a molecule and a twentieth of a nucleus, six were called complete even with the true size. With it, all are now within about a point of the truth.
-The estimated size counts each copy of the molecule, so the true one still draws the warning that it fits no peak. For a nucleus of under about four times the molecule's length, [the bug is still open](evaluate-still-calls-a-molecule-complete-with-the-true-size.md).
+The estimated size counts each copy of the molecule, so the true one still draws the warning that it fits no peak. For a nucleus of under about four times the molecule's length, [the bug stayed open for longer](evaluate-still-calls-a-molecule-complete-with-the-true-size.md).
 
 **What the reads cannot decide.** The same reads and the same assembly are those of a whole virus beside a trace of its host, which is rightly complete. So no default is right for both, and the promises now say so.
 

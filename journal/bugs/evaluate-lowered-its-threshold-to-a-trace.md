@@ -1,3 +1,5 @@
+*Its fix has been replaced by [evaluating with one test](../evaluating-by-one-test.md). Its tests remain.*
+
 # `evaluate` lowered its threshold to a trace of other DNA or into uneven errors, and lost a true warning
 
 **Found by.** A tester of [the fix](evaluate-counts-errors-that-are-as-deep-as-the-genome.md) that caused it, 5a7eda52.

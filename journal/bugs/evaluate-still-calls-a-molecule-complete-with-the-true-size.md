@@ -1,4 +1,4 @@
-# `evaluate` still calls a molecule complete that lacks a small thin nucleus, even with the true size (open)
+# `evaluate` still called a molecule complete that lacked a small thin nucleus, even with the true size
 
 **Found by.** A tester of [the fix that let a given size count a thin nucleus](evaluate-ignored-the-size-of-a-thin-nucleus.md).
 
@@ -10,6 +10,7 @@ Besides, thin k-mers count only if they are over a tenth as many as the misread 
 
 **What was tried.** That tenth was no longer asked for if the thin k-mers are from half to twice as many as a given size lacks. This sample and another of its kind stayed 100% complete, so it was not kept.
 
-**What is left to try.** With a given size, the spectrum below the threshold could be profiled alone. That must not count a contaminant beside a genome whose repeats make its k-mers fewer than its size. It was not built.
+**Fix.** The genome is [measured on the assembly](../evaluating-by-one-test.md), once the errors are taken out. A given size may then choose the peak of what the assembly lacks, with each
+k-mer of the molecule counted once. The sample is 21% complete with the size, and without it a warning gives that figure.
 
-**Test.** [Its script](../../tests/known/figures/evaluate-still-calls-a-molecule-complete-with-the-true-size.py) is expected to fail.
+**Test.** `evaluate_counts_a_small_thin_nucleus_that_a_given_size_needs` replaces the script.

@@ -15,5 +15,5 @@ still open and that the rest of its reads should be submitted.
 contigs, while other reads were refused. `--gone` on only one node that restarts in the waiting job had no effect, and `stop` cannot end a
 serving job during that wait. If the node is lost before its pipe is closed, the others still say to submit the rest of the stream.
 
-**What is left.** That `--gone` on one node has no effect is [an open bug](gone-on-one-node-does-not-end-the-wait-for-a-pipe.md). `stop` has been mended since, as
+**What is left.** That `--gone` on one node had no effect is [another bug](gone-on-one-node-does-not-end-the-wait-for-a-pipe.md). `stop` has been mended since, as
 `a_serving_job_can_be_stopped_while_it_waits_for_a_pipe_that_is_being_compared` shows. A pipe that was not closed does lack the rest of its reads, and the message now adds that the same commands supply them.

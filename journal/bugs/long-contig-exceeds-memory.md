@@ -32,7 +32,7 @@ Two other ways were considered and not built. Refusing the job once such a conti
 Mapping large blocks to files would let the system page them out, but what it read back would pass no checksum, so a bad disk could change a contig.
 
 **Test.** [Its script](../../tests/known/disks/long-contig-exceeds-memory.py) is expected to fail. `a_long_sequence_is_never_held_whole_as_text` and
-`the_seeds_are_the_least_kmers_of_all_windows_on_either_strand` cover the work in pieces.
+`each_kmer_is_in_one_run_whose_hash_it_has_alone_and_on_either_strand` cover the work in pieces.
 
 **Independent check.** After the second attempt, six genomes whose one contig of 150 kb is indexed in parts gave the reference's files on
 three nodes, at k of 21, 31, and 63 with 95. Memory was not measured.

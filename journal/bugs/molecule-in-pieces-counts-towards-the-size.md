@@ -1,4 +1,4 @@
-# Each copy of a deep molecule that is in short pieces can count towards the genome's size (open)
+# Each copy of a deep molecule that is in short pieces can count towards the genome's size
 
 **Found by.** A tester of [the estimates beside a deep molecule](very-deep-reads-give-false-figures.md).
 
@@ -17,7 +17,9 @@ The other five genomes had about 40 contigs, so their molecules could be repeats
 
 **Cost.** A small genome with large tandem arrays draws the doubt too. Measuring takes one more pass over the lists of contigs and alternates.
 
-**Test.** [The script](../../tests/known/figures/molecule-in-pieces-counts-towards-the-size.py) is expected to fail. `a_deep_molecule_in_pieces_draws_a_doubt_with_the_size_without_it` covers the warning.
+**Fix.** The genome is now [measured in the graph](../measuring-afterwards.md), which replaces all that is described above. Deep unitigs that lead only into each other are a molecule, however short each is. The script's genome gets 99% of its size, and the doubt is gone.
+
+**Test.** `a_plasmid_that_its_own_repeat_cuts_into_pieces_is_left_out_of_a_genome_of_repeats`.
 
 **Independent check.** Of 35 fresh genomes beside a molecule in pieces, 13 had a better size and none a worse, though one was now a fifth
 too small. But six of ten small genomes with several tandem arrays fell to between 28% and 55% of their size, with the warning, and four of

@@ -8,7 +8,7 @@ next sample (`coordination/node-that-misses-the-end-blocks-the-next-job`).
 
 **Cause.** Success left no trace, so a node that had finished looked like one that had lost its disk. And the id in a receipt did not depend on what the streams were closed with.
 
-**Fix.** A node of `--peers` [records](../../crates/thresh/src/finished.rs) a success before it deletes anything, and deletes that record too once all nodes are
+**Fix.** A node of `--peers` [records](../one-record.md) a success before it deletes anything, and deletes that record too once all nodes are
 [known to have heard](../../crates/cluster/src/control/ending.rs). It tells each leader of its records, and their jobs are never adopted. Half of a receipt's id now stands for the closings. A node that
 was away at the closing goes by the other half, but never takes the assembly that its own command is to replace for its success.
 

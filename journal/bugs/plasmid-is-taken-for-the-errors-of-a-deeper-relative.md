@@ -1,4 +1,7 @@
-# A plasmid is taken for the errors of a deeper relative (open)
+# A plasmid was taken for the errors of a deeper relative
+
+**Fixed** by [setting aside, and cleaning by the one test](../setting-aside.md). From single reads, 96% of it is in the contigs instead of 72%, and the rest is in the alternates.
+The test is `a_plasmid_is_written_from_single_reads_beside_a_deeper_relative`. The rest of this entry describes the rules before that.
 
 **Found by.** A tester of [the fix](errors-in-over-a-sixteenth-of-the-reads-cut-a-molecule.md) for frequent errors.
 
@@ -29,7 +32,7 @@ Only strands in the table of k-mers could mend that, which would change its form
 **Why the old bug was worse.** The plasmid's sequence is in the alternates, and none is lost or wrong. Without the limit and without the strands, 24 noisy circles got 13 wrong contigs instead of 1. Without db68c71c's rule altogether, four circles
 of 60 kb had 65 wrong contigs.
 
-**Test.** `a_plasmid_is_not_taken_for_the_errors_of_a_deeper_relative` fails without either fix. Without the second, 66% of its plasmid is in the contigs. [The script](../../tests/known/figures/plasmid-is-taken-for-the-errors-of-a-deeper-relative.py) has single reads, and is expected to fail.
+**Test.** `a_plasmid_is_not_taken_for_the_errors_of_a_deeper_relative` fails without either fix. Without the second, 66% of its plasmid is in the contigs.
 
 **Independent check.** The original case now lacks 4.3% of the plasmid. Only that was run.
 

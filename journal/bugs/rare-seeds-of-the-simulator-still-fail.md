@@ -14,6 +14,7 @@
 | 13025370 | A serving job is paused for a failing disk when it is stopped. The stop is acknowledged, but a node fails with "stopped by a client". |
 
 **Cause.** By the log of 12015586, one node leads a later group that nobody follows, while it follows the other's earlier one. A leader gives way only to nodes that it does not hear.
-The others have not been traced, and no fix has been tried.
+In 12010009 and 13025370, `stop` reaches a paused side too. That now looks for the success in its OUT
+(`a_paused_side_that_is_stopped_too_finds_the_success_in_its_out`), and still fails if OUT is not shared. The others have not been traced.
 
 **Test.** `rare_seeds_are_expected_to_fail`.

@@ -1,11 +1,13 @@
-# The example's batch script leaves the saved reads behind if it is requeued just after its job has published (open)
+# The example's batch script left the saved reads behind if it was requeued just after its job had published
 
 **Found by.** A reviewer, as [a small finding](../small-findings.md).
 
 **How it showed.** The job was killed between publishing and clearing away. The requeued script exited with 0, and the result was whole, but the state folders stayed, though success is to leave none. They can be removed by hand.
 
-**Cause.** A requeued script ends as soon as `thresh check` passes, and only the nodes clear their folders away.
+**Cause.** A requeued script ended as soon as `thresh check` passed, and only the nodes clear their folders away.
 
-**Why it is open.** The script cannot see the folders of other hosts. If it always ran the nodes again, one with `--force` would assemble anew, or [wait for a stream](forced-stream-job-that-was-killed-after-publishing-waits.md), after its job had finished. No fix was tried.
+**Fix.** The script cannot see the folders of other hosts, but it can see [the job's record](../one-record.md) in `OUT/state`. While that is there, it runs the tasks, which succeed and clear their folders away.
 
-**Test.** [The script](../../tests/known/histories/requeued-script-leaves-the-state-of-its-finished-job.sh) is expected to fail.
+**What remains.** With both `--force` and a stream it still ends at once, since the tasks might [wait for a client](forced-stream-job-that-was-killed-after-publishing-waits.md). The next success in that OUT clears the folders on its hosts away.
+
+**Test.** `the_requeued_example_script_clears_away_the_state_that_a_kill_has_left`.

@@ -8,7 +8,7 @@ too low gave 379 kb. Both now give 537 kb. Even with the true size, the depth of
 **Cause.** The peaks run together, so [only the size said how many subgenomes there are](genome-size-does-not-settle-close-heterozygous-subgenomes.md), and a
 size within a quarter can fit two numbers. Besides, the fits could lower the depth until the shared peak passed for one of repeats, which swelled each size that the given one was compared with.
 
-**Fix.** Between two numbers that fit the size, the likelihood of [how the pairs of variants share their reads](../../crates/rules/src/profile/shares.rs) decides. The fit of three or four copies
+**Fix.** Between two numbers that fit the size, the likelihood of how the pairs of variants share their reads decides. The fit of three or four copies
 keeps its shared peak where it is, and two haplotypes have half the size of two subgenomes if the main fit has missed that peak. In [the third sweep](../subgenomes-or-haplotypes.md#the-third-sweep), a size
 that is a fifth too low is wrong for 12 of 214 polyploids, against 29. [Those are open.](some-polyploids-are-still-miscounted.md)
 

@@ -1,4 +1,4 @@
-# The completeness without errors flatters a collapsed repeat whose errors are as frequent as its variants (open)
+# The completeness without errors flattered a collapsed repeat whose errors are as frequent as its variants
 
 **Found by.** A developer, while mending [the same mistake where errors are rarer](evaluate-hid-the-missing-variants-of-a-young-repeat.md).
 
@@ -23,4 +23,7 @@ second figure from an assembly that has the whole array. So it was not kept.
 **What the reads cannot decide.** A variant that shares no fragment with another has the very reads of an error that is frequent at its place. What is left to try is for the others: true variants occur together in the same pairs, and errors do not.
 That takes a further pass over the reads with their mates, which `evaluate` does not have, and was not built.
 
-**Test.** [Its script](../../tests/known/figures/second-completeness-flatters-a-noisy-collapsed-repeat.py) is expected to fail.
+**Fix.** There is no second figure if many k-mers pass [the one test for errors](../evaluating-by-one-test.md) only narrowly, as the more frequent of such variants do.
+Of 96 assemblies of arrays, none got a figure that was over 4 points off, against 15.
+
+**Test.** `evaluate_gives_no_second_completeness_where_variants_lie_among_the_errors` replaces the script.

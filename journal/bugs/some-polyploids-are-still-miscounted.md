@@ -1,4 +1,6 @@
-# Some polyploids that are contaminated, thin or very uneven are still miscounted (open)
+# Some polyploids that are contaminated, thin or very uneven were still miscounted
+
+**Fixed** by [checking the guess against the graph](../early-guess.md), which replaced the profile that is described here. What short reads cannot decide is [a limit](../../docs/genome.md#what-short-reads-cannot-decide).
 
 **Found by.** A developer, in [the third sweep](../subgenomes-or-haplotypes.md#the-third-sweep) and while reviewing what is not promised.
 
@@ -48,7 +50,7 @@ One fix is left to try, and was not built: to profile again from the depths of a
 **Cost.** Of 400 triploids and autotetraploids beside a contaminant, 4 more have all of their haplotypes written, with the warning of doubt. That loses no sequence, which collapsing subgenomes does. Half of a polyploid's true size is believed for 249 of 300, against 230.
 
 **Test.** `three_subgenomes_stay_apart_beside_a_contaminant_that_reaches_their_lowest_peak` and `the_true_size_finds_a_genome_that_is_a_mere_shoulder_of_the_peak_of_its_alleles` fail without these fixes.
-[The script](../../tests/known/figures/some-polyploids-are-still-miscounted.py) now has a hexaploid whose size is wrong without a doubt, and is expected to fail.
+The hexaploid whose size was still wrong without a doubt is now in `a_hexaploid_is_counted_though_its_alleles_and_a_contaminant_outnumber_its_other_kmers`.
 
 **Independent check.** In 70 fresh samples of one to four copies, with and without a contaminant, no contig changed unless a wrong size was
 given, and no polyploid was mended either. With a half or three fifths of their true size, three hexaploids that used to stay apart were

@@ -1,4 +1,7 @@
-# Some variants of a deep molecule's copies are still lost (open)
+# Some variants of a deep molecule's copies were still lost
+
+**Fixed** by [setting aside, and cleaning by the one test](../setting-aside.md). All six indels are written.
+The test is `short_deletions_in_the_nuclear_copies_of_a_deep_molecule_are_written`. The rest of this entry describes the rules before that.
 
 **Found by.** A developer, while trying to break [the earlier fixes](nuclear-copies-of-a-deep-molecule-lose-their-variants.md).
 
@@ -27,7 +30,6 @@ One fix is left, and was not built: to keep those branches until the end, and to
 Strands cannot help the variants with mates on neither side, since the even errors of a large repeat are on both strands too.
 
 **Test.** Without the fix, `a_variant_whose_mates_agree_on_one_side_only_is_written` finds 17 of its 20 variants. With it, it finds 19, and so does another seed.
-[The script](../../tests/known/figures/some-variants-of-a-molecules-copies-are-still-lost.py), whose first case passes now, has the indels, and is expected to fail.
 
 **Changed tests.** That test now also has the case of the former script, at 4,000x, and there demands all twenty variants.
 

@@ -1,4 +1,7 @@
-# Thin DNA that resembles a deep plasmid is partly lost (open)
+# Thin DNA that resembles a deep plasmid was partly lost
+
+**Fixed** by [setting aside, and cleaning by the one test](../setting-aside.md). Now 40 of 24,000 31-mers are in no file, instead of 496, and 121 beside an unrelated plasmid.
+The test is `thin_dna_loses_next_to_nothing_beside_a_deep_relative`. The rest of this entry describes the rules before that.
 
 **Found by.** A tester of [the fix for noisy plasmids](plasmid-of-a-few-copies-is-in-no-file.md), which has made it worse.
 
@@ -8,5 +11,3 @@ an unrelated plasmid. A chromosome at 15x lost 4% to 5% beside a plasmid at 120x
 **Cause.** By reading, a short and thin branch of a deep molecule is taken for its errors, and the fix has widened the limits for that.
 
 **What was tried.** Nothing yet. The fix stays, since the old bug was worse: noisy plasmids had 67% to 100% of their sequence in no contig, and ten times as many wrong contigs.
-
-**Test.** [The script](../../tests/known/figures/thin-relative-of-a-plasmid-loses-more.py) is expected to fail.

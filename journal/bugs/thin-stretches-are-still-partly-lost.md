@@ -1,4 +1,7 @@
-# Part of a stretch at 6x is lost in a polyploid (open)
+# Part of a stretch at 6x was lost in a polyploid
+
+**Fixed** by [setting aside, and cleaning by the one test](../setting-aside.md). Over nine tenths are written, also from single reads. Pairs put over 82% into the contigs, and single reads over 70%.
+The test is `most_of_the_thin_stretches_of_a_hexaploid_is_written`. The rest of this entry describes the rules before that.
 
 **Found by.** An independent check of an earlier fix.
 
@@ -63,7 +66,7 @@ Sparing solid pieces too gave 85% from pairs, but wrote errors as contigs in thr
 
 Neither was kept. Every way that is known to reach nine tenths makes more false joins, which is worse than a loss that the completeness shows. No fix is left to try, though it is not shown that there is none.
 
-**Test.** [Its script](../../tests/known/figures/thin-stretches-are-still-partly-lost.py) is expected to fail. Without the fixes,
+**Test.** Without the fixes,
 `most_of_the_thin_stretches_of_a_hexaploid_is_written` found 29%, `thin_stretches_are_written_from_single_reads` 79%, and
 `the_completeness_shows_thin_kmers_whose_homoeologues_are_in_the_contigs` was given 88.8% for 85.3%.
 Without the second attempt, the first of those finds 80% from pairs and 65% from single reads, where it now demands 82% and 70%.

@@ -1,4 +1,6 @@
-# A variant that is no more frequent than a deep molecule's usual errors is lost (open)
+# A variant that is no more frequent than a deep molecule's usual errors is lost (a limit)
+
+**This is now [the stated limit](../../docs/alternates.md#the-limit)** of [the one test for errors](../setting-aside.md). One of the five bases is still lost, and a sample without it can give the same reads. The rest of this entry describes the rules before that.
 
 **Found by.** A developer, while mending other bugs.
 
@@ -33,7 +35,7 @@ Not all can be mended. One of the script's five bases is in 40 reads, while a me
 that variant can give the very same reads. The [strands that the pairs now look at](errors-in-over-a-sixteenth-of-the-reads-cut-a-molecule.md) do not change that, since the variant and such an error are both on two.
 So no fix is left to try.
 
-**Test.** `a_faint_branch_is_a_minor_variant_if_chance_cannot_make_an_error_so_frequent` pins the limit, and fails without it. [Its script](../../tests/known/figures/variants-among-the-usual-errors-of-a-molecule-are-lost.py) is expected to fail.
+**Test.** `a_faint_branch_is_a_minor_variant_if_chance_cannot_make_an_error_so_frequent` pins the limit, and fails without it.
 
 **Cost.** Where errors are uneven, a few more of them are alternates. The rules of a round have two more numbers.
 With uneven errors, a tester counted up to five times as many false alternates after db68c71c, which holds this fix and three others.

@@ -1,5 +1,7 @@
 # Where a molecule at 10,000x or more had most of the reads, the completeness and the estimates were false
 
+**The further sampling passes that are described here are gone.** [The graph now checks the guess](../early-guess.md).
+
 **Found by.** An independent check of an earlier fix.
 
 **How it showed.** In `figures/very-deep-reads-give-false-figures`, a circle is read alone at 20,000x. `evaluate` called it 2.2% complete, and
@@ -23,7 +25,7 @@ On fresh seeds, with 0.2% errors unless the row says otherwise:
 | 600 kb at 3x beside 10,000x | 49 | None, with the warning that there is no peak | None |
 
 **Test.** `a_genome_is_profiled_though_a_deep_molecule_has_nine_tenths_of_the_reads` found the warning of 6.2x without the fix, and
-`a_very_deep_molecule_that_is_read_alone_is_complete` a completeness of 0. Both also evaluate the true sequences, as does
+`a_very_deep_molecule_that_is_read_alone_is_complete_by_evaluation` a completeness of 0. Both also evaluate the true sequences, as does
 `evaluate_knows_the_errors_of_a_noisy_molecule_and_warns_if_they_are_as_deep_as_the_genome`.
 
 **Cost.** One more pass over the reads and a table of up to 4 MB on each node, if a quarter of the sample is very deep and there are under 34 Gb of reads. One or two more if it is a molecule's.

@@ -1,5 +1,7 @@
 # Subgenomes whose differences crowd together were collapsed with no warning of doubt, or with a false one
 
+**The rule that is described here is gone.** Such copies are again [taken for haplotypes](../early-guess.md#wrong-guesses-and-options-not-taken), with the doubt stated, but now lose no sequence.
+
 **Found by.** An independent check of an earlier fix.
 
 **How it showed.** In `figures/very-uneven-subgenomes-are-collapsed`, a tetraploid that is 2.1% apart and 0.4% heterozygous was collapsed at 10x, and only
