@@ -50,7 +50,7 @@ pub fn series(reads: &Reads, options: &Options) -> Series {
     sample::with_facts(reads, options, |facts| Series::choose(options, facts))
 }
 
-/// Assembles reads. Every k of `options` must be odd and from 15 to 127.
+/// Assembles reads. Every k of `options` must be one of [`thresh_dna::all_ks`].
 pub fn assemble(reads: &Reads, options: &Options) -> Assembly {
     let (given, trimmed) = (&reads.summary, options.trim.then(|| reads.trimmed()));
     let reads = trimmed.as_ref().unwrap_or(reads);

@@ -33,6 +33,8 @@ mod log;
 mod machine;
 mod memory;
 mod node;
+#[cfg(test)]
+mod options_page;
 mod output;
 mod peers;
 mod pipe_memory;
@@ -89,7 +91,7 @@ Mates count as single reads. It runs under srun and with --peers as `assemble` d
 the same --assembly, and one that can read it is enough. An assembly that was left in --parts is \
 named as if it were one file, as in out/contigs.fa.";
 
-/// Assembles short reads into contigs on a cluster, and gives the same bytes despite faults, or fails and says why.
+/// Assembles large and polyploid genomes from short reads, on one machine or on a cluster.
 #[derive(Parser)]
 #[command(version = thresh_version::VERSION, after_help = FIRST_STEPS, max_term_width = 120)]
 struct Cli {
@@ -103,7 +105,7 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Assemble reads, on nodes started here or as one node of a job that spans hosts
+    /// Assemble reads into contigs, on this machine or on a cluster
     #[command(after_help = WAYS_TO_ASSEMBLE)]
     Assemble(args::Job),
     /// Judge any assembly against the reads: its QV, its completeness, and where its errors are
@@ -113,14 +115,14 @@ enum Command {
     Check(args::Check),
     /// Estimate the nodes, memory, disk and network traffic that an assembly will need
     Plan(plan::Args),
-    /// Assemble reads in one process, plainly: the definition of the right answer
+    /// Assemble slowly in one process, to check that `assemble` gives the same contigs. It takes no reference genome
     Reference(args::Reference),
     /// Make a synthetic genome with known repeats and errors, and its reads
     Simulate(thresh_simulate::Args),
     /// Score contigs against a known genome: how much they cover, how long they are, and how often they are wrong
     Score(thresh_simulate::ScoreArgs),
     /// Run one node, for people who start nodes themselves
-    #[command(mut_arg("peers", |peers| peers.required(true)))]
+    #[command(hide = true, mut_arg("peers", |peers| peers.required(true)))]
     Node(args::Job),
     /// Stream reads into a running job
     Submit(client::submit::Args),
@@ -132,7 +134,10 @@ enum Command {
     Stop(client::Contact),
     /// Print a script that completes commands and options in your shell
     #[command(after_help = "Example:\n  thresh completions bash > ~/.local/share/bash-completion/completions/thresh")]
-    Completions { shell: clap_complete::Shell },
+    Completions {
+        /// The shell, such as bash, zsh or fish
+        shell: clap_complete::Shell,
+    },
     /// One of the nodes that `assemble` starts
     #[command(hide = true)]
     LaunchedNode(launch::ChildArgs),

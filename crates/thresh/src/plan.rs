@@ -41,13 +41,13 @@ Examples:
 #[derive(clap::Args)]
 #[command(mut_arg("out", |out| out.required(false).default_value(".").hide(true)))]
 #[command(mut_arg("force", |force| force.hide(true)))]
-#[command(mut_arg("reads", |reads| reads.help("FASTQ or FASTA files, plain, gzip or zstd; not pipes")))]
+#[command(mut_arg("reads", |reads| reads.help("The files of reads, as for `assemble`; not pipes")))]
 #[command(after_help = DETAILS)]
 pub struct Args {
     #[command(flatten)]
     assembly: Assembly,
 
-    /// Plan without reads, for pairs of 150 bases that cover --genome-size this often
+    /// Plan without reads, for 2x150 pairs at this depth. Needs --genome-size
     #[arg(long, value_name = "X", requires = "genome_size", value_parser = parse_coverage)]
     coverage: Option<f64>,
 

@@ -10,6 +10,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use clap::builder::{NonEmptyStringValueParser, PathBufValueParser, TypedValueParser};
 use clap::{Args, ValueHint};
+use thresh_dna::{GREATEST_K, LEAST_K};
 use thresh_reads::{Lane, ReadFiles};
 use thresh_rules::evaluation::MOST_ASSEMBLIES;
 use thresh_rules::library::GivenAs;
@@ -27,7 +28,7 @@ pub const MOST_NODES: usize = 4096;
 /// The files of reads.
 #[derive(Args)]
 struct Files {
-    /// FASTQ or FASTA, plain or compressed, or BAM or CRAM; `-` is standard input. Files named like mates, as R1 and R2, are paired
+    /// FASTQ or FASTA, plain or compressed, or BAM or CRAM; `-` is standard input. Files named like R1 and R2 are paired
     #[arg(value_name = "READS")]
     reads: Vec<PathBuf>,
 
@@ -35,7 +36,7 @@ struct Files {
     #[arg(short = '1', value_name = "FILES", value_delimiter = ',')]
     first_mates: Vec<PathBuf>,
 
-    /// Second mates, a file for each of -1
+    /// Second mates, in the same order
     #[arg(short = '2', value_name = "FILES", value_delimiter = ',')]
     second_mates: Vec<PathBuf>,
 
@@ -79,18 +80,18 @@ pub struct Assembly {
     #[arg(short, long, value_name = "OUT")]
     pub out: PathBuf,
 
-    /// The k-mer length, or an ascending series: odd, 15 to 127 [default: from the reads; 31 with --unitigs]
+    #[arg(help = format!("The k-mer length, or an ascending series: odd, {LEAST_K} to {GREATEST_K} [default: from the reads; 31 with --unitigs]"))]
     #[arg(short, value_name = "K[,K...]", value_delimiter = ',', value_parser = parse_k)]
     k: Vec<usize>,
 
-    /// The least count of a solid k-mer, or `auto` to take it from the spectrum
+    /// Take k-mers that were read fewer times than this for errors. `auto` chooses it from the reads
     #[arg(long, value_name = "N|auto", default_value = "auto", value_parser = parse_min_count)]
     min_count: MinCount,
 
     // It gives the exact graph of the reads, and at k=31 takes about a third of the time: 3.1 s against 8.9 at 100 Mb.
     // It is off because unitigs end at every fork, and keep solid errors. Turn it on for a spectrum, or for a tool that
     // takes unitigs. See journal/cost-of-the-fixes.md.
-    /// Write every maximal unitig of the solid k-mers, with no cleaning and no length filter
+    /// Instead of contigs, write all unitigs (unbranched stretches) of the k-mers that reach --min-count, with no cleaning
     #[arg(long)]
     unitigs: bool,
 
@@ -101,15 +102,15 @@ pub struct Assembly {
     #[arg(long)]
     no_trim: bool,
 
-    /// Leave out shorter contigs
+    /// The least length of a contig, in bases. Shorter pieces go to alternates.fa
     #[arg(long, value_name = "N", default_value_t = 200)]
     min_contig_len: usize,
 
-    /// Write one allele of each heterozygous site, or both; `auto` collapses them where the sample is heterozygous. Needs pairs
+    /// Write one allele of each heterozygous site (collapse) or both (keep). `auto` collapses a heterozygous sample. Needs pairs
     #[arg(long, value_name = "auto|collapse|keep", default_value = "auto", value_parser = parse_haplotypes)]
     haplotypes: Haplotypes,
 
-    /// The size of one haplotype with all its subgenomes, as in 16G. It decides which peak is single-copy [default: estimated]
+    /// The size of one haplotype with all its subgenomes, as in 16G. It tells subgenomes from alleles [default: estimated]
     #[arg(long, value_name = "BASES", value_parser = thresh_simulate::parse_bases)]
     genome_size: Option<u64>,
 
@@ -127,17 +128,17 @@ pub struct Assembly {
     // It saves clearing OUT by hand, and the old assembly stays until the new one is whole; there is no gain to
     // measure. It is off so that a mistaken command costs no result. Turn it on when the new assembly is meant to take
     // the old one's place. See journal/users-files.md.
-    /// Replace a finished assembly once the new one is complete, and start afresh if this job's state had other inputs.
+    /// Replace a finished assembly once the new one is complete, and start afresh if an interrupted job had other reads.
     /// Saved reads that cannot be read again are kept
     #[arg(long)]
     pub force: bool,
 }
 
-/// Where and how a job runs. None of this changes the result.
+/// Where and how a job runs. None of this changes the result, except that `--serve` turns trimming off.
 #[derive(Args)]
-#[command(next_help_heading = "Cluster")]
+#[command(next_help_heading = "Resources and clusters")]
 pub struct Cluster {
-    /// Nodes to start on this machine [default: one for every 4 threads, from 3 to 8, if threads and memory allow]
+    /// The nodes (processes) to start on this machine [default: one for every 4 threads, from 3 to 8, if threads and memory allow]
     #[arg(long, value_name = "N", conflicts_with = "peers", value_parser = clap::value_parser!(u16).range(1..=MOST_NODES as i64))]
     pub nodes: Option<u16>,
 
@@ -145,33 +146,33 @@ pub struct Cluster {
     #[arg(short, long, value_name = "T")]
     pub threads: Option<NonZeroU16>,
 
-    /// Memory for this command, as in 60G, shared likewise [default: 90% of the allocation, the cgroup or the machine]
+    /// Memory for this command, as in 60G. What does not fit goes to disk [default: 90% of the allocation, the cgroup or the machine]
     #[arg(short, long, value_name = "SIZE", value_parser = parse_size)]
     pub memory: Option<u64>,
 
-    /// Where nodes keep saved batches, each in a folder of its own [default: OUT/state; under srun, in $TMPDIR]
+    /// The scratch folder, for saved reads and all else that resuming needs [default: OUT/state; under srun, in $TMPDIR]
     #[arg(long, value_name = "DIR")]
     pub state_dir: Option<PathBuf>,
 
     // It spares a later run the reading and parsing of the input; that gain was not measured. It is off because two
     // copies of every batch then stay on the disks. Turn it on to try other options, or to evaluate the same reads
     // next. See journal/evaluating.md.
-    /// Keep the saved batches after success, so that a run with other options need not read the input
+    /// Keep the saved reads after success, so that a run with other options need not read the input
     #[arg(long)]
     pub keep_state: bool,
 
     // It resumes a job without its pipes being written again; that gain was not measured. It is off because nothing
     // tells resuming from the same command for the next sample, which would get the last one's contigs. Turn it on only
     // if you know that the saved reads are the ones that you mean. See journal/other-samples.md.
-    /// Take each pipe among READS, each closed --stream and each file that is gone from the saved batches
+    /// Use saved reads in place of each pipe, finished --stream and missing file. Give it only if they are this sample's
     #[arg(long)]
     pub use_saved_pipes: bool,
 
-    /// A name that no other job has. --peers needs one. Jobs with different names are never mixed
+    /// A name that no other job has, such as the sample's. --peers needs one
     #[arg(long, value_name = "NAME", env = "THRESH_JOB_NAME", value_parser = NonEmptyStringValueParser::new())]
     pub job_name: Option<String>,
 
-    /// Lets `check` with the same ID vouch for pipes and streams. A run with another ID still resumes the job
+    /// A label by which `check` recognises the result of a pipe or a stream. A run with another label still resumes the job
     #[arg(long, value_name = "ID", env = "THRESH_RUN_ID", value_parser = NonEmptyStringValueParser::new())]
     pub run_id: Option<String>,
 
@@ -183,11 +184,11 @@ pub struct Cluster {
     #[arg(long, value_name = "I", requires = "peers")]
     pub rank: Option<usize>,
 
-    /// Your word that these nodes, as in 2,5-7, are gone for good, so that a job goes on without them
+    /// Go on without the nodes of these ranks, as in 2,5-7. Give it only if they are not running
     #[arg(long, value_name = "RANKS", conflicts_with = "nodes", value_parser = parse_ranks)]
     pub gone: Option<BTreeSet<usize>>,
 
-    /// The job's secret, for hosts that share no folder [default: DIR/secret, made if it is not there]
+    /// A file with the job's secret, for hosts that share no folder [default: one that is made in the state folder]
     #[arg(long, value_name = "FILE")]
     pub secret_file: Option<PathBuf>,
 
@@ -195,11 +196,11 @@ pub struct Cluster {
     #[arg(long, value_name = "HOST", env = "THRESH_ADDRESS")]
     pub address: Option<String>,
 
-    /// This machine's name: copies go to different ones [default: the host name]
+    /// This machine's name. The copies of the saved reads go to different machines [default: the host name]
     #[arg(long, value_name = "NAME")]
     pub host: Option<String>,
 
-    /// This machine's rack: copies go to different ones [default under srun: its switch]
+    /// This machine's rack. The copies of the saved reads go to different racks [default under srun: its switch]
     #[arg(long, value_name = "NAME")]
     pub rack: Option<String>,
 
@@ -217,7 +218,7 @@ pub struct Cluster {
     // It answers exact counts of any k-mer. It is off because the job then holds its hosts until it is stopped, and
     // trims nothing. It also published a little later: after 54.1 s against 50.5 at 16 Gb, in one run each. Turn it on
     // to look up k-mers. See journal/separate-hosts.md.
-    /// Stay up for `thresh query` until `thresh stop`
+    /// Stay up for `thresh query` until `thresh stop`. This turns trimming off
     #[arg(long)]
     pub serve: bool,
 
@@ -228,11 +229,11 @@ pub struct Cluster {
     #[arg(long)]
     pub parts: bool,
 
-    /// How long to wait for what is missing before failing
+    /// Fail after this long without progress, as when a host is missing
     #[arg(long, value_name = "SECONDS", default_value_t = 120, value_parser = parse_seconds)]
     pub pause_limit: u64,
 
-    /// Bytes of input text in each batch
+    /// Reads are saved in batches of this much input text
     #[arg(long, value_name = "SIZE", default_value = "8M", value_parser = parse_size, hide_short_help = true)]
     pub batch_size: u64,
 
@@ -272,11 +273,11 @@ pub struct Evaluate {
     #[arg(short, long, value_name = "OUT")]
     out: PathBuf,
 
-    /// The k-mer length: odd, 15 to 127 [default: from the size of the assembly, as Merqury advises]
+    #[arg(help = format!("The k-mer length: odd, {LEAST_K} to {GREATEST_K} [default: from the size of the assembly, as Merqury advises]"))]
     #[arg(short, value_name = "K", value_parser = parse_k)]
     k: Option<usize>,
 
-    /// The least count of the k-mers that a complete assembly must have, or `auto` to take it from the spectrum
+    /// A complete assembly has every k-mer that was read this often. `auto` chooses it from the reads
     #[arg(long, value_name = "N|auto", default_value = "auto", value_parser = parse_min_count)]
     min_count: MinCount,
 
@@ -286,7 +287,7 @@ pub struct Evaluate {
 
     // As for an assembly, it saves clearing OUT by hand, and there is no gain to measure. It is off so that a mistaken
     // command costs no result. Turn it on to evaluate again into the same OUT. See journal/users-files.md.
-    /// Replace a finished evaluation (not under --peers), and start afresh if this job's state had other reads.
+    /// Replace a finished evaluation (not under --peers), and start afresh if an interrupted job had other reads.
     /// Saved reads that cannot be read again are kept
     #[arg(long)]
     force: bool,

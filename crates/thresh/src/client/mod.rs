@@ -42,27 +42,27 @@ struct Copied(PathBuf);
 #[derive(Clone, clap::Args)]
 #[command(next_help_heading = "The job")]
 pub struct Contact {
-    /// Its output folder. That is enough for a job under srun, or one that was given no --state-dir
+    /// The job's output folder. That is enough for a job under srun, or one that was given no --state-dir
     #[arg(short, long, value_name = "OUT")]
     out: Option<PathBuf>,
 
-    /// Its state folder, which holds its addresses and its secret
+    /// The job's state folder, which holds its addresses and its secret
     #[arg(long, value_name = "DIR")]
     state_dir: Option<PathBuf>,
 
-    /// Its nodes, as they were given to them
+    /// The job's list of --peers
     #[arg(long, value_name = "LIST")]
     peers: Option<String>,
 
-    /// Its name. No other job is talked to [default: the one in OUT or in the state folder]
+    /// The job's name [default: the one in OUT or in the state folder]
     #[arg(long, value_name = "NAME", env = "THRESH_JOB_NAME", value_parser = NonEmptyStringValueParser::new())]
     job_name: Option<String>,
 
-    /// Its secret
+    /// The file with the job's secret
     #[arg(long, value_name = "FILE")]
     secret_file: Option<PathBuf>,
 
-    /// How long to keep trying each request, unless the job is getting on with what must come first
+    /// Give up after this long without an answer or any progress of the job
     #[arg(long, value_name = "SECONDS", default_value_t = 120, value_parser = crate::args::parse_seconds)]
     timeout: u64,
 }
