@@ -8,7 +8,7 @@ simulator still fail: they cost time, or end one node with an error. They are li
 
 ## What is promised, and what checked it
 
-The promises are those of the README, [the guide](../docs/failures.md#when-something-fails) and [the list](../docs/promises.md).
+The promises are those of the README, [the guide](../tests/edge-cases/recovery.md#when-something-fails) and [the list](../tests/promises.md).
 `random`, `pairs` and `large` are [the black-box harness](../tests/README.md), which records what clients send and get back.
 
 | Promise | Checked by |

@@ -5,7 +5,7 @@ wrong count or a false success, or lost an acknowledged batch. Three small defec
 
 ## What is promised, and what checked it
 
-The promises are those of the README, [the guide](../docs/failures.md#when-something-fails) and [the list](../docs/promises.md).
+The promises are those of the README, [the guide](../tests/edge-cases/recovery.md#when-something-fails) and [the list](../tests/promises.md).
 The auditor's own driver shares no code with the project's harness, and is not in the repository. It records each command, exit
 code, acknowledgement and answer. It runs 3 to 64 nodes in up to 8 network namespaces, on paired gzip files of `plant` of 2 to 6 Mb,
 and on small samples with random traits and options. In each phase it kills, pauses, throttles or cuts off a node or a host, or

@@ -5,7 +5,7 @@ wrong byte, a wrong count or a false success, lost an acknowledged batch, or hun
 
 ## What is promised, and what checked it
 
-The promises are those of the README, [the guide](../docs/guide.md), [the list](../docs/promises.md) and `--help`. The auditor's driver shares
+The promises are those of the README, [the guide](../README.md#the-manual), [the list](../tests/promises.md) and `--help`. The auditor's driver shares
 no code with the project's harness, and is not in the repository. It records each command, exit code, acknowledgement and answer. It assembles
 paired gzip files of 0.4 to 10 Mb on 3 to 64 nodes, with a network namespace for each host. In any phase, and during recovery, it kills a node, a host or
 all, and brings back their own, an old, a damaged or an empty folder. It also stops them, and makes partitions (partial and one-way too) and lossy or slow hosts.

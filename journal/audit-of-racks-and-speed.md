@@ -1,7 +1,7 @@
 # An independent check of racks, elastic teams and the work on speed
 
 Coordination, the placing of copies, checkpoints, the rounds and the counting kernels were all redesigned in one afternoon, and long reads were added. This check is by a model
-that wrote none of it. It first listed what is new as [P41 to P58](../docs/numbered-promises.md).
+that wrote none of it. It first listed what is new as [P41 to P58](../tests/numbered-promises.md).
 
 **No acknowledged read was lost, and no job split. One plain history gave contigs of half the reads with exit 0. Reading the code found it, and no random schedule did. It is mended.
 P44 is broken: steady churn stops a job.**

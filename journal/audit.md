@@ -5,7 +5,7 @@
 
 **Problem.** The fault tests, the simulator and the checker all passed, on at most 12 nodes and tiny inputs, and nearly
 always on one job in clean folders. The auditor wrote none of the code. The promises are listed in
-[promises.md](../docs/promises.md), with their tests and their gaps.
+[promises.md](../tests/promises.md), with their tests and their gaps.
 
 **Method.** Two lines of attack. `checker/audit` runs 14 seeded scenarios on 64 nodes and 100 Mb at 40x, records
 acknowledgements, lookups and every `contigs.fa`, and judges the record; its true counts come from `grep` and Python. And

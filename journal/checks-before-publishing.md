@@ -1,6 +1,6 @@
 # Checks before publishing
 
-[The list of promises](../docs/promises.md) marked several things about the answer as untested, and said that a draft is
+[The list of promises](../tests/promises.md) marked several things about the answer as untested, and said that a draft is
 checked for gaps but not read back.
 
 ## Reading the draft back

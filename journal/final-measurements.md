@@ -6,6 +6,34 @@ Against [the baseline](baseline.md), commit `cfd9efd`, in turns, on fresh and ot
 are on tmpfs. They are the simulator's in the first section, and the yardstick's in the others, whose versions used no pairs. Times are from
 launch to exit, and every timed run that was made is here.
 
+## Long reads just before `50139cd7`
+
+The long reads are simulated, with 0.2% of errors for HiFi and 3% for Nanopore, and 0.5% of chimeras. The pairs are 2x150 at 40x. Each figure is one run.
+
+| Sample | Long reads | NGA50 of the pairs alone, kb | With long reads | Cuts a Mb | Genome covered, % | Long misjoins |
+|---|---|---|---|---|---|---|
+| Inbred | 3x HiFi | 24, 27 | 429, 320 | 4.6, 4.9 | 99.7, 99.6 | 0, 0 |
+| | 5x HiFi | | 2,005, 1,819 | 1.2, 1.2 | 99.9, 99.8 | 0, 0 |
+| | 10x HiFi | | Whole chromosomes | 0.5, 0.1 | 99.9, 99.9 | 0, 0 |
+| | 5x Nanopore | | 1,509, 1,009 | 21, 26 | 99.6, 99.6 | 0, 0 |
+| 0.5% heterozygous | 5x HiFi | 20, 23 | 966, 1,288 | 3.7, 4.3 | 99.8, 99.8 | 0, 0 |
+| | 5x Nanopore | | 792, 1,144 | 31, 41 | 99.7, 99.6 | 0, 0 |
+| The same with crowded repeats | 5x HiFi | 10 | 880 | 9.7 | 99.7 | 0 |
+| *A. lyrata*, 10 Mb | 5x HiFi | 223 | 2,464 | 0.7 | 99.4 | 1 |
+| | 5x Nanopore | | 2,499 | 5.7 | 99.4 | 0 |
+
+The samples are `thresh simulate --profile plant --genome-size 20M` with seeds 701 and 702, and `--genome-size 50M --families-per-mb 0.08` with seed 703. Cuts and coverage are those of
+`thresh score`. A misjoin is long if both sides have 5 kb. The long reads and NGA50 come from tools outside this repository; `thresh simulate --long-reads hifi` or `nanopore` makes similar reads.
+
+Haplotypes that differ in structure gain less. In 2 Mb of a rice hybrid, 5x HiFi took NG50 from 117 to 319 kb, and one contig had a stretch far from its place in the reference parent.
+
+At 60 Mb on 32 cores, 5x HiFi adds 0.27 CPU seconds for each megabase of the genome, and Nanopore 0.42. At 500 Mb on 64 nodes, HiFi adds 0.63, and takes N50 from 12 to 929 kb.
+
+## Other assemblers at 20 Mb of `wheat`
+
+At 20 Mb, on reads of the yardstick that cannot be made again, SPAdes did better, with k from 55 to 127. It covered 66.0% with an exact auNG of 3,172, ABySS 71.5% with 1,876, and MEGAHIT
+51.8% with 690. The thresh of that time had 94.5% and 17,846.
+
 ## At `e912bd9`
 
     bench/run versions assemblers --seed 3107 --inputs /dev/shm/inputs
@@ -67,6 +95,48 @@ In the next table a node that is not the leader gets SIGKILL and loses its folde
   [Real genomes](../docs/benchmarks.md#the-contigs) are the fairer test of quality, and the lead is smaller there.
 - A rehearsal at 2 Mb, with seed 7 and a slightly earlier commit, gave exact auNGs of 16,578, 5,991 and 452 for the three versions, and 685, 1,512 and 638
   for Minia, ABySS and SPAdes. MEGAHIT was stopped there after about half a minute.
+
+## `d6e08db` against `8f81d83`
+
+`d6e08db` and `8f81d83` ran in turn on one quiet machine of 32 AMD EPYC cores, as 8 nodes, from plain text on tmpfs, with a fresh seed. Each
+figure is the median of three runs, with the worst in brackets. `plant` is the profile of `thresh simulate`. Each version gave the same contigs
+in all its runs of an input, those of the second table included, and both gave the same unitigs.
+
+| Job | `8f81d83`, s | `d6e08db`, s | Ratio | CPU s, old and new | Our aim |
+|---|---|---|---|---|---|
+| `plant`, 100 Mb | 6.62 (6.69) | 4.31 (4.33) | 0.65 | 167, 103 | 0.85 |
+| `plant`, 500 Mb | 29.9 (31.9) | 18.3 (18.5) | 0.61 | 837, 507 | 0.85 |
+| `wheat`, 100 Mb | 4.74 (4.76) | 3.41 (3.41) | 0.72 | 113, 83 | 1 |
+| `deep`, 100 Mb | 4.87 (4.87) | 3.63 (3.70) | 0.75 | 118, 90 | 1 |
+| `wheat`, 100 Mb, `--unitigs -k 31` | 1.99 (2.06) | 2.02 (2.05) | 1.02 | 49, 52 | 1; within the noise, but with more CPU time |
+
+On 32 nodes, `plant` at 100 Mb sends 1.43 bytes for each base of the reads instead of 2.42. The aim was 1.6.
+
+| Three runs each, in turn with the ordinary job | Median s, ordinary and this | Times as long, run by run | Our aim |
+|---|---|---|---|
+| `plant` at 500 Mb, with one of 16 nodes killed late in cleaning, which was [the worst of four moments](default-recovery.md#at-500-mb) | 18.9, 22.7 | 1.18, 1.21, 1.17 | 1.2, with nothing to spare |
+| `plant` at 500 Mb on 1,000 nodes against 8; the largest takes 89 MiB | 17.7, 44.8 | 2.39, 2.56, 2.50 | 3 |
+| The same at 100 Mb; the largest takes 85 MiB | 4.18, 18.6 | 4.23, 4.44, 4.53 | 3, **missed** at this size |
+| `wheat` at 500 Mb in `--memory 4G` on a disk, where it [spills 19 GB](pool.md#at-500-mb) | 14.1, 33.2 | 2.34, 2.56, 2.19 | 2, **missed** |
+
+| On hosts of 4 cores, from gzip pairs, with `--parts` | `8f81d83`, s | `d6e08db`, s | Our aim |
+|---|---|---|---|
+| 2.56 Gb on 64 hosts; the two slower old runs had needless evictions | 45.4, 69.1, 85.0 | 25.0, 26.4, 27.3, 29.3, 27.3, 29.5 | 29.5 |
+| The same with a host frozen for good at the end of cleaning, which is the worst moment | | 41.4, 40.2 | 34.1, **missed** |
+| The same with one file, on hosts that share no filesystem | | 34.2 | |
+| 320 Mb on 8 hosts, the median of eight groups | 37.5 | 19.2 | |
+
+[The journal](sixteen-gigabases.md) accounts for those times. It also has the contigs of that version on
+[heterozygous samples](alleles.md) and on [real reads](real-reads.md), and its [scaffolds](scaffolds.md).
+
+| To repeat | Command |
+|---|---|
+| This checkout against earlier versions, and unitigs against Cuttlefish | `bench/run versions` |
+| Cost and quality beside Minia, MEGAHIT, ABySS and SPAdes | `bench/run assemblers` |
+| A lost node | `bench/run default_loss`, with `--reads` for other reads than `wheat` |
+| Little memory | `bench/run spill --megabases 500 --scratch DISK` |
+| 1,000 nodes | `thresh assemble --nodes 1000 --threads 1000` on the reads of `thresh simulate --profile plant --genome-size 500M` |
+| Separate hosts | `bench/run hosts` describes the steps. Give `make` the options `--profile plant --gzip`, and `run` the option `--parts` |
 
 ## At `a8e951e`
 

@@ -8,8 +8,8 @@ No run gave a wrong count, a wrong byte or a false success.
 
 ## What is promised, and what checked it
 
-The promises are those of the README, [the guide](../docs/failures.md#when-something-fails) and
-[the list](../docs/promises.md). All runs but the launcher's record what clients send and get back, and check that record.
+The promises are those of the README, [the guide](../tests/edge-cases/recovery.md#when-something-fails) and
+[the list](../tests/promises.md). All runs but the launcher's record what clients send and get back, and check that record.
 
 | Promise | Checked by |
 |---|---|

@@ -270,7 +270,7 @@ A run takes 0.18 s of processor time. Each seed that has been mended is a regres
 | 792710, pairs | With a slow disk left out, two hosts remained, and nothing could show which of them was lossy | Two hosts with a slow link take a third back, once its quarantine is over |
 | 821533 | After the leader had been mute, a sound node's heartbeats were late. It had lost its link to a dead node, and so was given up at the first time-out | A link to a member that is lost does not count |
 | 848079 | The network split 40 ms after the start, and [each side drew a job](one-assembly-for-each-job.md#two-groups-at-the-start), which only a job with streams was kept from. When they met, the six nodes of one side were refused as left over from an earlier job | Every job needs most nodes to be drawn. This came after the final measurements. With it, 64 hosts took 26.1 and 27.4 s, and 38.4 with a host frozen late in cleaning |
-| 895613 and 908342 | Two of three nodes came back with empty disks while the third was cut off, and began a new job. The third was then refused as left over | **They still fail.** Such a split is [not promised against](../docs/promises.md#what-is-not-promised), so the simulator seems to demand too much |
+| 895613 and 908342 | Two of three nodes came back with empty disks while the third was cut off, and began a new job. The third was then refused as left over | **They still fail.** Such a split is [not promised against](../tests/promises.md#what-is-not-promised), so the simulator seems to demand too much |
 | 936968, mate pairs | A host with a thin link held up ingest for 56 s and ran up no debt in that time, probably because it was excused as the reader of a source | **It still fails.** Without the limit of 60 s, the right result comes after 68 s |
 | 937213, mate pairs | One of two hosts has a slow disk, and the job has a stream of 228 batches, so that host must stay | **It still fails.** Without the limit, the right result comes after 131 s. The guide says that such a host stays, so the simulator seems to demand too much |
 | 939140, an evaluation | Seven of twelve hosts had a slow network, and a sound one was blamed for its links to them, and left out | **It still fails** |

@@ -45,7 +45,7 @@ The other assemblers were not run again. K-mer completeness, reported and true, 
 
 ## By QUAST, beside the others
 
-Later, all assemblers were run again by `bench/run genomes`, for [the README's table](../README.md#how-good-and-how-fast). Our figures were those above.
+Later, all assemblers were run again by `bench/run genomes`, for [the README's table](../docs/benchmarks.md#the-contigs). Our figures were those above.
 **By NGA50 we lose on *S. aureus* by more than the exact auNG shows:** 185,576, against 243,755 for SPAdes and 246,679 for ABySS. Our contigs also cover only 91.0% of
 the hybrid's first parent, where MEGAHIT's cover 98.0%. Together with the alternates they cover 97.3%.
 

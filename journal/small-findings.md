@@ -20,7 +20,7 @@ their list of known defects.
 | The log and `run.json` do not say that `evaluate`'s amounts are too low | [Fixed](bugs/small-false-statements-of-the-guide.md) |
 | A circle may repeat k or more of its first bases | The rule is sensible, and the guide now describes it |
 | No document says how to join `--parts` | The guide now gives the command |
-| Item 23: a plain file that ends between two records looks whole | No reader can tell, and [the documents](../docs/promises.md#what-is-not-promised) now say so of files too |
+| Item 23: a plain file that ends between two records looks whole | No reader can tell, and [the documents](../tests/promises.md#what-is-not-promised) now say so of files too |
 | Item 35: a neighbour can make a job fail, or delete results | Whoever may write to a folder can do that, whatever thresh does. `check` notices |
 | A `submit` that is running does not find a local job that is resumed on other ports | It is no bug. Both fail loudly, and the guide says to supply the reads again. A client that followed the folder could reach the next sample's job |
 | A requeued batch script that ends at its early `check` leaves saved reads in the hosts' `$TMPDIR` | [A bug](bugs/requeued-script-leaves-the-state-of-its-finished-job.md). Nothing is lost, and the job's result is whole; the folders only take room |

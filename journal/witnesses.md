@@ -57,4 +57,4 @@ refused. The checker passed 91 of 92 schedules. In the other, paused nodes got S
 
 **What it cannot do.** A disk that is damaged, or put back within one epoch, still has its note, and passes for a
 witness. And if the council itself is rolled back, so is the trusted epoch: when no node that is up was in the teams
-since, nothing shows that they ever were. [promises.md](../docs/promises.md) lists both.
+since, nothing shows that they ever were. [promises.md](../tests/promises.md) lists both.

@@ -1,7 +1,7 @@
 # The bugs
 
 One file for each bug: how it showed, what caused it, how it was fixed, which test shows it and what the fix costs.
-Each says who found it. About half were found at commit 9a3407d by reviewers, who read the code against [the numbered promises](../../docs/numbered-promises.md) and then
+Each says who found it. About half were found at commit 9a3407d by reviewers, who read the code against [the numbered promises](../../tests/numbered-promises.md) and then
 aimed at it. A name such as `inputs/list-from-a-pipe-is-dropped` is that of a reviewer's script. Those of the bugs that are fixed are
 not in this repository, since the tests have taken their place.
 

@@ -24,4 +24,4 @@ filled as `samtools` does and as `bgzip` does. All 40 files were refused. Two wh
 from a pipe. No real file of `bcl2fastq` was at hand for this check either.
 
 **What is left.** A whole file that ends with a full block is the very bytes of a longer one that was cut there, so no reader can take the one and refuse the other.
-It is refused, since cut input must be, and that is among [what is not promised](../../docs/promises.md#what-is-not-promised).
+It is refused, since cut input must be, and that is among [what is not promised](../../tests/promises.md#what-is-not-promised).

@@ -6,7 +6,7 @@
 The three sound nodes went on without it. Node 0 went on too, alone, and recorded that node 2 was silent. The judge stopped the run there, since a host without a fault was left out.
 
 **Cause.** The judge was wrong. Node 0 hears exactly what it would if nodes 1 and 3 had long been without power, and node 2 had just lost its own. That job must go on, since any one host may be
-lost. So no node can do the one and not the other. Both sides give the same bytes, as [the promises](../../docs/promises.md#what-is-not-promised) say. The judge allowed for that only if the
+lost. So no node can do the one and not the other. Both sides give the same bytes, as [the promises](../../tests/promises.md#what-is-not-promised) say. The judge allowed for that only if the
 whole job had one sound host.
 
 **Fix.** The product is unchanged. The judge also allows it if the leader's last team had one sound host, and the leader hears no sound host at all. As before, the job must have had all reads,

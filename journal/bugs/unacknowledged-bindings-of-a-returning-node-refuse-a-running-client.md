@@ -24,4 +24,4 @@ they are then the very bytes of acknowledged ones that old disks have made the o
 for the last acknowledged batch were refused. They were refused too after old disks had made two teams forget the batches and the only node
 that knew them returned.
 
-**What is left.** The refusal after `--gone` cannot be avoided without giving up acknowledged reads, as said above, and is among [what is not promised](../../docs/promises.md#what-is-not-promised).
+**What is left.** The refusal after `--gone` cannot be avoided without giving up acknowledged reads, as said above, and is among [what is not promised](../../tests/promises.md#what-is-not-promised).

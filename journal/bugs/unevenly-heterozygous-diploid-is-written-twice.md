@@ -16,7 +16,7 @@ then demands the warning, and one copy or both from `--genome-size` alone, at th
 
 **Cost.** None.
 
-**Changed tests.** That test replaces the script, and the case is now under [what is not promised](../../docs/promises.md#what-is-not-promised).
+**Changed tests.** That test replaces the script, and the case is now under [what is not promised](../../tests/promises.md#what-is-not-promised).
 
 **Independent check.** The proof holds, and the test is stricter than the script in all but the default, which cannot be right for both. Two copies made from rice, 2.1% apart, give 2.06 copies with the warning, and 1.02 or 2.06 with either size.
 But the guide had come to keep subgenomes apart "unless their reads are also those of a heterozygous sample", which is always so, and promised nothing. It now excepts only two subgenomes whose differences crowd together.

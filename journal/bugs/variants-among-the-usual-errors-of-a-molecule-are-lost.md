@@ -1,6 +1,6 @@
 # A variant that is no more frequent than a deep molecule's usual errors is lost (a limit)
 
-**This is now [the stated limit](../../docs/alternates.md#the-limit)** of [the one test for errors](../setting-aside.md). One of the five bases is still lost, and a sample without it can give the same reads. The rest of this entry describes the rules before that.
+**This is now [the stated limit](../../tests/edge-cases/results.md#the-test-for-errors)** of [the one test for errors](../setting-aside.md). One of the five bases is still lost, and a sample without it can give the same reads. The rest of this entry describes the rules before that.
 
 **Found by.** A developer, while mending other bugs.
 

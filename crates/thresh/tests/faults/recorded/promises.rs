@@ -1,4 +1,4 @@
-//! Checks a history against the five promises of `docs/promises.md`.
+//! Checks a history against the five promises of `tests/promises.md`.
 //!
 //! 1. An acknowledged batch is on two nodes, on two hosts, and survives the loss of any one.
 //! 2. Every count is exact, and each read counts once.
