@@ -70,10 +70,12 @@ impl Coordinator {
         self.deadline.is_advancing(&self.roster)
     }
 
-    /// Whether this job is known not to have been stopped. Members that have been lost may have gone on elsewhere, and been stopped there.
+    /// Whether this job is known not to have been stopped. A member that is lost, or that a new leader has yet to hear, may have
+    /// gone on elsewhere and been stopped there.
     pub fn is_serving(&self, job: u64) -> bool {
-        let state = &self.roster.state;
-        let is_alone = self.roster.lost.is_empty() && !succession::is_in_doubt(&self.roster, &state.manifest);
+        let (roster, state) = (&self.roster, &self.roster.state);
+        let is_here = |node| roster.followers.contains_key(node) && !roster.lost.contains(node);
+        let is_alone = roster.members.iter().all(is_here) && !succession::is_in_doubt(roster, &state.manifest);
         state.manifest.job == job && state.stop.is_none() && state.outcome.is_none() && is_alone
     }
 

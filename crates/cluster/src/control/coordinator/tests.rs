@@ -256,6 +256,19 @@ fn a_link_is_checked_again_if_its_end_was_silent_until_just_before_the_result() 
 }
 
 #[test]
+fn a_new_leader_allows_no_lookups_until_it_has_heard_every_member() {
+    let mut leader = Leader::in_first_epoch();
+    let state = Arc::new(leader.coordinator.state().clone());
+    let (job, epoch) = (state.manifest.job, state.manifest.view.epoch);
+    leader.coordinator = Coordinator::new(leader.now, Arc::new(config()), state, None, None, None);
+    for node in 0..NODES {
+        assert!(!leader.coordinator.is_serving(job), "node {node} may have been stopped");
+        leader.hear(node, Report { epoch, job: Some(job), ..Report::default() });
+    }
+    assert!(leader.coordinator.is_serving(job));
+}
+
+#[test]
 fn a_leader_that_was_stopped_blames_nobody() {
     let mut leader = Leader::in_first_epoch();
     leader.run(2, |_, _| Report::default());
