@@ -126,3 +126,10 @@ while a job advances, that took over 4 s, which is just when the leader rightly 
 aside before the harness could wipe it. A folder that has gone is now accepted there. What the test demands is unchanged.
 
 An independent reviewer judged both the test and the harness wrong, and both changes as strict. The second is shared by all tests that destroy a node, which no longer notice a folder that has gone too early.
+
+## Damage that left a whole checkpoint
+
+`superseded_checkpoints_are_deleted_and_a_damaged_one_is_computed_again` failed in a fresh clone: the resumed job went straight to publishing, and its contigs were right. The test
+spoils the second half of every file. With two copies of each part that had always cost some part. With three copies on three nodes, each node's own parts are the first third of its file,
+unless its partners' arrive sooner. If all three write their own first, the first halves add up to a whole, and the job is right to use it. The test now also spoils part 0 in every file.
+What it demands is unchanged.

@@ -236,6 +236,16 @@ fn checkpoint_files(job: &Job, node: usize) -> Vec<std::path::PathBuf> {
     entries.filter(|entry| entry.file_name().to_string_lossy().starts_with("checkpoint-")).map(|it| it.path()).collect()
 }
 
+/// The header and the body of each record in the file of a checkpoint. A header has the part's number, the length and the
+/// checksum of the body, and its own checksum.
+fn records_in(mut bytes: &mut [u8]) -> impl Iterator<Item = (&mut [[u8; 8]], &mut [u8])> {
+    std::iter::from_fn(move || {
+        let header: &mut [[u8; 8]] = bytes.split_off_mut(..32)?.as_chunks_mut().0;
+        let body = bytes.split_off_mut(..u64::from_le_bytes(header[1]) as usize).unwrap();
+        Some((header, body))
+    })
+}
+
 #[test]
 fn superseded_checkpoints_are_deleted_and_a_damaged_one_is_computed_again() {
     let mut job = interrupted(Spot::PUBLISH);
@@ -247,6 +257,8 @@ fn superseded_checkpoints_are_deleted_and_a_damaged_one_is_computed_again() {
         );
         for path in files {
             let mut bytes = fs::read(&path).unwrap();
+            // Each node has a copy of every part, in the order of arrival, so the first halves alone may add up to a whole.
+            records_in(&mut bytes).filter(|(header, _)| header[0] == [0; 8]).for_each(|(header, _)| header[2][0] ^= 2);
             let half = bytes.len() / 2;
             bytes[half..].iter_mut().for_each(|byte| *byte ^= 1);
             fs::write(path, bytes).unwrap();
@@ -281,13 +293,9 @@ fn unitigs_that_were_damaged_before_they_were_saved_are_built_again() {
 
 /// Damages each saved part of a killed job in a way that its own checksum does not show.
 fn is_built_again(mut job: Job, damage: fn(&mut [u8])) {
-    const HEADER_BYTES: usize = 32;
     for path in job.all().flat_map(|node| checkpoint_files(&job, node)) {
         let mut bytes = fs::read(&path).unwrap();
-        let mut rest = &mut bytes[..];
-        while let Some(header) = rest.split_off_mut(..HEADER_BYTES) {
-            let header: &mut [[u8; 8]] = header.as_chunks_mut().0;
-            let body = rest.split_off_mut(..u64::from_le_bytes(header[1]) as usize).unwrap();
+        for (header, body) in records_in(&mut bytes) {
             if u64::from_le_bytes(header[0]) != u64::MAX {
                 damage(body);
                 header[2] = xxh3_64(body).to_le_bytes();
