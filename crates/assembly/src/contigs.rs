@@ -9,6 +9,7 @@ use thresh_rules::Rules;
 use thresh_rules::measure::EarlierGraph;
 use thresh_rules::pairs::PairRules;
 use thresh_rules::table::DepthScale;
+use thresh_rules::warning::Warning;
 use thresh_table::Tally;
 
 use crate::checkpoint::{Checkpoint, Slot};
@@ -82,7 +83,7 @@ pub struct Statistics {
     /// The libraries of reads.
     pub libraries: Vec<Library>,
     /// What the user should know about the input.
-    pub warnings: Vec<String>,
+    pub warnings: Vec<Warning>,
     /// The sample of the k-mers. It is added after the last stage, so that checkpoints need not hold it.
     pub(crate) sample: Option<Sample>,
     /// The k of lookups, if they are served. It is added last too.

@@ -49,6 +49,7 @@ mod trim;
 
 use thresh_exchange::Result;
 use thresh_graph::Sequences;
+use thresh_rules::warning::Code;
 use thresh_rules::{Options, RoundSpec};
 
 use crate::carry::Carried;
@@ -87,7 +88,9 @@ pub fn assemble(context: &Context, sampled: &SampleMemo, tables: &Tables, memo: 
                 (finished.statistics.sample, finished.statistics.lookup_k) = (sample, lookup_k);
                 return Ok(finished);
             }
-            Err(unusable) => warnings.extend((context.reads.ordinary().pairs > 0).then(|| unusable.to_string())),
+            Err(unusable) => {
+                warnings.extend((context.reads.ordinary().pairs > 0).then(|| Code::UnusedPairs.saying(unusable)))
+            }
         }
     }
     context.progress.set_course(course(context.options, &series.without_pairs, false));

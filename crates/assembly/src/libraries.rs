@@ -6,6 +6,7 @@ use thresh_report::{Library, LibraryInserts, UsedFor};
 use thresh_rules::library::{GivenAs, Kind, ReadLengths};
 use thresh_rules::pairs::mate_pairs::{MateLibrary, NoMatePairs};
 use thresh_rules::pairs::{CoarseSample, Inserts, SHORT_MATE_SEED};
+use thresh_rules::warning::Code;
 
 use crate::contigs::Statistics;
 use crate::reads::{Lane, Reads};
@@ -77,7 +78,7 @@ impl<'a> Libraries<'a> {
         libraries.iter_mut().for_each(|library| library.lanes.sort_by_key(|lane| lane.place));
         libraries.sort_by_key(|library| (library.given_as(), library.lanes[0].place));
         for library in libraries {
-            statistics.warnings.extend(library.warning(has_joined));
+            statistics.warnings.extend(Code::UnusedPairs.if_any(library.warning(has_joined)));
             statistics.libraries.push(library.report(has_joined));
         }
     }

@@ -16,6 +16,7 @@ use thresh_rules::library::{GivenAs, Kind};
 use thresh_rules::long_reads::spelling::Figures;
 use thresh_rules::long_reads::{LongReads, Survey};
 use thresh_rules::pairs::PairRules;
+use thresh_rules::warning::Code;
 
 use crate::context::Context;
 use crate::contigs::Statistics;
@@ -139,7 +140,7 @@ impl<'a> SplitReads<'a> {
             inserts: None,
         });
         statistics.long_reads = Some(LongReadUse::new(reads, bases, &survey, figures));
-        statistics.warnings.extend(survey.verdict().err().map(|reason| reason.to_string()));
+        statistics.warnings.extend(Code::UnusedLongReads.if_any(survey.verdict().err()));
     }
 }
 

@@ -12,6 +12,7 @@ use thresh_pairs::{Batches, Figures, Hooks, Joined, LaneShare, Memo, PassStore, 
 use thresh_report::Pairing;
 use thresh_rules::library::{GivenAs, end_lengths};
 use thresh_rules::pairs::{PairRules, Unusable};
+use thresh_rules::warning::Code;
 use thresh_rules::{Haplotypes, Options};
 
 use crate::checkpoint::{Role, Slot};
@@ -141,7 +142,7 @@ pub(crate) fn run(
         joins: joined_ends / 2,
     };
     assembly.statistics.pairing = Some(pairing);
-    assembly.statistics.warnings.extend(distant.map(|pairs| pairs.to_string()));
+    assembly.statistics.warnings.extend(Code::DistantMates.if_any(distant));
     let mut libraries = Libraries::new(&context.reads, Some(lanes));
     libraries.add(&context.reads.lanes_given_as(GivenAs::MatePairs), mate_libraries);
     settle_doubts(context, &rules, &sequences, &mut libraries)?;

@@ -9,6 +9,7 @@ use thresh_assembly::Workload;
 use thresh_exchange::{Grid, Routing};
 use thresh_files::out::{CONTIGS, ERRORS, SEQUENCES, large_files_of_assembly};
 use thresh_rules::Options;
+use thresh_rules::warning::Warning;
 
 use crate::source::{Declared, hash_of};
 
@@ -176,7 +177,7 @@ pub struct Config {
     /// The files and streams that this node's command names.
     pub inputs: Vec<Declared>,
     /// Warnings about those inputs. Only those of the node that publishes get into the report.
-    pub input_warnings: Vec<String>,
+    pub input_warnings: Vec<Warning>,
     /// The streams among those inputs for which this command may mean other reads than an earlier run has saved. The
     /// job is not resumed if one of them is closed.
     pub unconfirmed_streams: Vec<String>,

@@ -1,5 +1,7 @@
 //! Judges a finished assembly: warns of what is poor about it and about its reads, with what to try.
 
+use thresh_rules::warning::{Code, Warning};
+
 use crate::sample_warnings::{has_thin_contaminant, sample_warnings};
 use crate::sampled_kmers::{completeness, has_minor_variants, unassembled_share, usual_count};
 use crate::text::{self, exact, percent, rounded};
@@ -47,36 +49,46 @@ impl Run {
         });
         // Exact unitigs are not meant to be an assembly of the genome.
         if self.options.unitigs {
-            self.warnings.extend((genome.is_none() && self.options.min_count.is_none()).then(|| {
-                "the k-mer spectrum has no peak, so --min-count auto took the least threshold, and errors that are seen twice \
-                 are in the unitigs; give --min-count if the reads are deep"
-                    .to_owned()
+            self.warn((genome.is_none() && self.options.min_count.is_none()).then(|| {
+                Code::NoPeak.saying(
+                    "the k-mer spectrum has no peak, so --min-count auto took the least threshold, and errors that are seen \
+                     twice are in the unitigs; give --min-count if the reads are deep",
+                )
             }));
             return;
         }
-        self.warnings.extend(rare_kmers.share_given_twice().map(given_twice));
-        if let (Some(genome), Some(estimate)) = (genome, &mut self.estimate) {
-            self.warnings.extend(sample_warnings(&genome, unassembled, estimate.coverage, &self.options));
+        self.warn(Code::RepeatedReads.if_any(rare_kmers.share_given_twice().map(given_twice)));
+        if let (Some(genome), Some(estimate)) = (genome, self.estimate) {
+            self.warn(sample_warnings(&genome, unassembled, estimate.coverage, &self.options));
             // The errors of noisy reads recur often enough to pass for such variants.
             if genome.error_rate <= GREATEST_GOOD_ERROR_RATE
                 && usual.is_some_and(|it| has_minor_variants(sampled_kmers, it))
             {
-                self.warnings.push(SECOND_INDIVIDUAL.to_owned());
+                self.warn([Code::MixedIndividuals.saying(SECOND_INDIVIDUAL)]);
             }
-            estimate.genome_size = self.options.genome_size.unwrap_or(estimate.genome_size);
+            let genome_size = self.options.genome_size.unwrap_or(estimate.genome_size);
+            self.estimate = Some(Estimate { genome_size, ..estimate });
         }
         let causes = [
-            self.long_reads(measurements.long_reads),
-            self.distant_mates(),
-            self.short_reads(),
-            self.noisy_reads(),
+            Code::UnusedLongReads.if_any(self.long_reads(measurements.long_reads)),
+            Code::DistantMates.if_any(self.distant_mates()),
+            Code::ShortReads.if_any(self.short_reads()),
+            Code::NoisyReads.if_any(self.noisy_reads()),
             self.low_coverage(),
-            self.unsuitable_k(),
-            self.high_min_count(),
+            Code::UnsuitableK.if_any(self.unsuitable_k()),
+            Code::UnsuitableMinCount.if_any(self.high_min_count()),
         ];
-        self.warnings.extend(causes.into_iter().flatten());
-        let effect = self.wrong_size().or_else(|| self.short_contigs());
-        self.warnings.extend(self.no_pairs(measurements.may_have_overlooked_mates).into_iter().chain(effect));
+        self.warn(causes.into_iter().flatten());
+        let effect = self.wrong_size().or_else(|| Code::ShortContigs.if_any(self.short_contigs()));
+        let no_pairs = Code::UnpairedReads.if_any(self.no_pairs(measurements.may_have_overlooked_mates));
+        self.warn(no_pairs.into_iter().chain(effect));
+    }
+
+    fn warn(&mut self, warnings: impl IntoIterator<Item = Warning>) {
+        for Warning { code, sentence } in warnings {
+            self.warning_codes.push(code);
+            self.warnings.push(sentence);
+        }
     }
 
     /// The count that a sampled k-mer of one copy usually has.
@@ -151,17 +163,17 @@ impl Run {
         })
     }
 
-    fn low_coverage(&self) -> Option<String> {
+    fn low_coverage(&self) -> Option<Warning> {
         let Some(Estimate { coverage, .. }) = self.estimate else {
             let cause = "the k-mer spectrum has no peak, so the coverage is too low (under about 6x) or very uneven, or the \
                          reads are very noisy; give more reads of one genome, 30x if you can";
-            return Some(cause.to_owned());
+            return Some(Code::NoPeak.saying(cause));
         };
         (coverage < LEAST_GOOD_COVERAGE).then(|| {
-            format!(
+            Code::LowCoverage.saying(format!(
                 "the coverage is low, at about {coverage:.1}x, so gaps between reads break the contigs; give more reads, 30x \
                  if you can"
-            )
+            ))
         })
     }
 
@@ -204,7 +216,7 @@ impl Run {
         })
     }
 
-    fn wrong_size(&self) -> Option<String> {
+    fn wrong_size(&self) -> Option<Warning> {
         let (estimate, share) = (self.estimate?, self.share_of_genome().filter(|it| !GOOD_SIZES.contains(it))?);
         let collapsed = self.pairing.as_ref().is_some_and(|pairing| pairing.collapsed_alleles);
         let advice = if share < 1.0 {
@@ -216,7 +228,13 @@ impl Run {
              which purge_dups or Redundans can remove"
         };
         let genome = text::bases(estimate.genome_size as f64);
-        Some(format!("the contigs add up to {} of the estimated genome of {genome}; {advice}", percent(share)))
+        let code = if share < 1.0 { Code::SmallAssembly } else { Code::LargeAssembly };
+        Some(
+            code.saying(format!(
+                "the contigs add up to {} of the estimated genome of {genome}; {advice}",
+                percent(share)
+            )),
+        )
     }
 
     fn short_contigs(&self) -> Option<String> {

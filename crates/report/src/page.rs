@@ -1,4 +1,4 @@
-//! Builds `report.html`. It begins with the verdict on the assembly, and comes to time and load last.
+//! Builds `report.html`. It begins with the verdict on the assembly. Time and load come last, and are folded away.
 
 use crate::html::element;
 use crate::text::{self, percent, plural};
@@ -9,35 +9,50 @@ pub fn page(sample: &str, run: &Run, measurements: &Measurements) -> String {
     let sections = [
         ("The assembly", assembly_cards::assembly(run, measurements)),
         ("The reads", assembly_cards::reads(run, measurements)),
-        ("Time", job_cards::time(&run.job)),
-        ("Load per node", job_cards::loads(&run.job)),
-        ("Details", job_cards::details(run)),
     ];
-    document(sample, &summary(run), &key_figures(run), &verdict(run), &sections)
+    document(
+        sample,
+        &summary(run),
+        &key_figures(run),
+        &verdict(run),
+        &(sections_of(&sections) + &folded(&run.job, job_cards::details(run))),
+    )
 }
 
-/// Puts a page together from its name, a sentence, the key figures, the markup of the verdict, and sections of cards.
+/// The markup of sections, each of which has a title and cards.
+pub fn sections_of(sections: &[(&str, String)]) -> String {
+    sections.iter().map(|(title, cards)| format!("<h2>{title}</h2><div class=\"cards\">{cards}</div>\n")).collect()
+}
+
+/// The sections on how the job ran, which open on a click.
+pub fn folded(job: &Job, details: String) -> String {
+    let sections = [("Time", job_cards::time(job)), ("Load per node", job_cards::loads(job)), ("Details", details)];
+    format!(
+        "<details><summary>How the job ran: time, memory and inputs</summary>\n{}</details>",
+        sections_of(&sections)
+    )
+}
+
+/// Puts a page together from its name, a sentence, the key figures, and the markup of the verdict and of the sections.
 pub fn document(
     name: &str,
     summary: &str,
     figures: &[(&str, Option<String>)],
     verdict: &str,
-    sections: &[(&str, String)],
+    sections: &str,
 ) -> String {
     let figure = |(name, value): &(&str, Option<String>)| {
         format!("<div>{}{}</div>", element("dt", name), element("dd", value.as_deref().unwrap_or("–")))
     };
-    let section = |(title, cards): &(&str, String)| format!("<h2>{title}</h2><div class=\"cards\">{cards}</div>\n");
     format!(
         "<!DOCTYPE html>\n<html lang=\"en\"><head><meta charset=\"utf-8\">\
          <meta name=\"viewport\" content=\"width=device-width, initial-scale=1\">{}\n<style>\n{}</style></head>\n\
-         <body><header>{}{}</header>\n<dl>{}</dl>\n{verdict}\n{}</body></html>",
+         <body><header>{}{}</header>\n<dl>{}</dl>\n{verdict}\n{sections}</body></html>",
         element("title", &format!("thresh: {name}")),
         include_str!("style.css"),
         element("h1", name),
         element("p", summary),
         figures.iter().map(figure).collect::<String>(),
-        sections.iter().map(section).collect::<String>(),
     )
 }
 
@@ -49,8 +64,14 @@ pub fn verdict_box(warnings: &[String], remark: &str, lines: impl Iterator<Item 
         return format!("<section class=\"verdict\">{title}{paragraphs}</section>");
     }
     let title = element("h3", &plural(warnings.len(), "warning"));
-    let warnings: String = warnings.iter().map(|warning| element("li", &text::sentence(warning))).collect();
+    let warnings: String = warnings.iter().map(|warning| finding_and_advice(warning)).collect();
     format!("<section class=\"verdict poor\">{title}<ul>{warnings}</ul>{paragraphs}</section>")
+}
+
+/// A warning says what was found, and then, after a semicolon, what follows and what to do.
+fn finding_and_advice(warning: &str) -> String {
+    let parts = ["strong", "div"].into_iter().zip(warning.splitn(2, "; "));
+    format!("<li>{}</li>", parts.map(|(tag, part)| element(tag, &text::sentence(part))).collect::<String>())
 }
 
 /// The end of a page's first sentence: how long the job took, where, and what it survived.
@@ -72,12 +93,14 @@ fn summary(run: &Run) -> String {
     )
 }
 
-fn key_figures(run: &Run) -> [(&'static str, Option<String>); 8] {
+fn key_figures(run: &Run) -> [(&'static str, Option<String>); 10] {
     let estimate = run.estimate;
     [
+        ("Contigs / genome", run.share_of_genome().map(percent)),
         ("Assembled", Some(text::bases(run.contig_bases as f64))),
-        ("Contigs", Some(text::count(run.contigs as f64))),
         ("N50", Some(text::bases(run.n50 as f64))),
+        ("Longest contig", Some(text::bases(run.longest_contig as f64))),
+        ("Contigs", Some(text::count(run.contigs as f64))),
         ("K-mers found", run.kmer_completeness.map(percent)),
         ("Est. genome size", estimate.map(|it| text::bases(it.genome_size as f64))),
         ("Heterozygosity", estimate.map(|it| format!("{:.2}%", 100.0 * it.heterozygosity))),

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use thresh_rules::Options;
+use thresh_rules::warning::Code;
 
 use crate::{Estimate, Job, Library, LongReadUse, MatePairs, Trimming};
 
@@ -35,6 +36,9 @@ pub struct Run {
     pub long_reads: Option<LongReadUse>,
     /// What the user should know about the input or the result. A healthy run has none.
     pub warnings: Vec<String>,
+    /// The code of each of those.
+    #[serde(default)]
+    pub warning_codes: Vec<Code>,
     /// Contigs written.
     pub contigs: u64,
     /// Their total length.

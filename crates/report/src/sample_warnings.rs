@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use thresh_rules::measure::{Foreign, Genome};
+use thresh_rules::warning::{Code, Warning};
 use thresh_rules::{Haplotypes, Options};
 
 use crate::text::{self, percent, rounded, size_option};
@@ -30,13 +31,14 @@ pub(crate) fn has_thin_contaminant(genome: &Genome, unassembled: f64) -> bool {
 }
 
 /// The warnings about a genome that has this coverage.
-pub(crate) fn sample_warnings(genome: &Genome, unassembled: f64, coverage: f64, options: &Options) -> Vec<String> {
+pub(crate) fn sample_warnings(genome: &Genome, unassembled: f64, coverage: f64, options: &Options) -> Vec<Warning> {
     let unlikely_size = options.genome_size.and_then(|size| unlikely_size(size as f64, genome));
     let settled_size = options.genome_size.filter(|_| unlikely_size.is_none());
     let ploidy = doubtful_ploidy(genome, coverage, options.haplotypes).filter(|_| settled_size.is_none());
     let contaminants =
         [thin_contaminant(genome, unassembled, coverage, settled_size), deep_contaminant(genome, coverage)];
-    contaminants.into_iter().chain([unlikely_size, ploidy]).flatten().collect()
+    let sizes = [Code::UnlikelyGenomeSize.if_any(unlikely_size), Code::DoubtfulPloidy.if_any(ploidy)];
+    contaminants.into_iter().map(|it| Code::Contamination.if_any(it)).chain(sizes).flatten().collect()
 }
 
 /// The depth of other sequence over that of one copy of the genome.

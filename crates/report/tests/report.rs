@@ -42,6 +42,7 @@ fn empty_run() -> Run {
         pairing: None,
         mate_pairs: Vec::new(),
         warnings: Vec::new(),
+        warning_codes: Vec::new(),
         options: options(),
         trimming: None,
         kmers_total: 0,
@@ -89,6 +90,7 @@ fn full_run(nodes: usize, name: &str) -> Run {
             ..empty_run().job
         },
         warnings: vec![name.into()],
+        warning_codes: vec![thresh_rules::warning::Code::LowCoverage],
         contigs: 5_000_000_017,
         n50: 5_100,
         longest_contig: 10_100,

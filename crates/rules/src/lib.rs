@@ -112,6 +112,7 @@ pub mod table;
 mod thresholds;
 pub mod trim;
 pub mod trusted;
+pub mod warning;
 
 use thresh_dna::Kmer;
 

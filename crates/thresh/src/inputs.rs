@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use thresh_cluster::{BEFORE_READER, Declared, FileFacts, FileIdentity, Pairing, SourceKind};
 use thresh_reads::{Input, InputError, Lane, ReadFiles, Stamp, Stream, is_pipe, is_regular_file};
+use thresh_rules::warning::{Code, Warning};
 
 use crate::args::{Assembly, Job};
 use crate::lanes::may_be_by_name;
@@ -204,12 +205,12 @@ fn declare_all(
 
 /// Logs and returns the warnings about files that seem to hold pairs, and are taken as single reads without the user
 /// having asked for that. Pipes cannot be looked at.
-pub fn warn_of_overlooked_mates(assembly: &Assembly, lanes: impl IntoIterator<Item = ReadFiles>) -> Vec<String> {
+pub fn warn_of_overlooked_mates(assembly: &Assembly, lanes: impl IntoIterator<Item = ReadFiles>) -> Vec<Warning> {
     let is_suspect = |lane: &ReadFiles| !lane.has_pairs() && is_regular_file(lane.first());
     let singles: Vec<_> = lanes.into_iter().filter(|lane| !assembly.pairs_nothing() && is_suspect(lane)).collect();
     let warnings = crate::lanes::overlooked_mates(singles.iter().map(|lane| lane.first().as_path()));
     warnings.iter().for_each(|warning| tracing::warn!("{warning}"));
-    warnings
+    warnings.into_iter().map(|it| Code::UnpairedReads.saying(it)).collect()
 }
 
 /// Refuses an assembly to evaluate that is plainly unusable, before any reads are read. Under `--peers` it may be on

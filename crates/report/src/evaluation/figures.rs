@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use thresh_rules::evaluation::{Comparison, Copies, MANY_COPIES, Support};
+use thresh_rules::warning::{self, Code, Warning};
 
 use super::discrepancies::{Discrepancies, most_copies};
 use crate::Job;
@@ -39,6 +40,9 @@ pub struct Evaluation {
     pub assemblies: Vec<EvaluatedAssembly>,
     /// What the user should know about the input or the figures. A healthy evaluation has none.
     pub warnings: Vec<String>,
+    /// The code of each of those.
+    #[serde(default)]
+    pub warning_codes: Vec<Code>,
     /// How the job ran.
     #[serde(flatten)]
     pub job: Job,
@@ -123,7 +127,7 @@ impl Figures {
 
 impl Evaluation {
     /// Works out the figures of the assemblies in these files.
-    pub fn new(job: Job, assembly_paths: &[String], comparison: &Comparison, input_warnings: Vec<String>) -> Self {
+    pub fn new(job: Job, assembly_paths: &[String], comparison: &Comparison, mut warnings: Vec<Warning>) -> Self {
         assert_eq!(assembly_paths.len(), comparison.assemblies.len(), "each assembly has one file");
         let (reads, mut support) = (comparison.copies.spectrum(|_| true), Support::default());
         comparison.assemblies.iter().for_each(|totals| support += totals.support);
@@ -153,10 +157,12 @@ impl Evaluation {
                 "k-mers with {MANY_COPIES} or more copies are not judged, so these amounts are too low in a genome of repeats"
             ),
             assemblies: assemblies.collect(),
-            warnings: input_warnings,
+            warnings: Vec::new(),
+            warning_codes: Vec::new(),
             job,
         };
-        evaluation.warnings.extend(evaluation.doubts(comparison));
+        warnings.extend(evaluation.doubts(comparison));
+        (evaluation.warnings, evaluation.warning_codes) = warning::listed(warnings);
         evaluation
     }
 

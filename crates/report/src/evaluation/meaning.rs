@@ -2,6 +2,7 @@
 
 use thresh_rules::evaluation::{Comparison, LEAST_BELIEVED_DIVERGENCE, MANY_COPIES, ORGANELLE_DEPTH};
 use thresh_rules::trusted::LEAST_TRUSTED_COUNT;
+use thresh_rules::warning::{Code, Warning};
 
 use super::discrepancies::{most_copies, usual_count};
 use super::{Discrepancies, EvaluatedAssembly, Evaluation};
@@ -18,27 +19,26 @@ const LEAST_THIN_SHARE: f64 = 0.25;
 
 impl Evaluation {
     /// The warnings that follow from the figures.
-    pub(super) fn doubts(&self, comparison: &Comparison) -> Vec<String> {
+    pub(super) fn doubts(&self, comparison: &Comparison) -> Vec<Warning> {
         let usual = usual_count(comparison).unwrap_or(0) as f64;
         let of_reads = match self.single_copy_depth {
-            Some(depth) if usual > MOST_RELATIVE_DEPTH * depth => Some(format!(
+            Some(depth) if usual > MOST_RELATIVE_DEPTH * depth => Some(Code::UnsuitableMinCount.saying(format!(
                 "a usual k-mer of the assembly is in {} reads, but the completeness and the amounts are of a genome whose \
                  k-mers are in {}; that is right for an organelle or a collapsed polyploid, but if the thinner k-mers are \
                  a contaminant's or errors that recur, give --min-count {} for the completeness",
                 rounded(usual),
                 rounded(depth),
                 (usual / 3.0).ceil(),
-            )),
-            None => Some(
+            ))),
+            None => Some(Code::NoPeak.saying(
                 "the k-mer spectrum of the reads has no clear peak, so the QV is probably too low and the completeness \
-                 means little; give whole-genome reads of one individual, with a coverage of 20 or more"
-                    .to_owned(),
-            ),
-            Some(depth @ ..LEAST_GOOD_DEPTH) => Some(format!(
+                 means little; give whole-genome reads of one individual, with a coverage of 20 or more",
+            )),
+            Some(depth @ ..LEAST_GOOD_DEPTH) => Some(Code::LowCoverage.saying(format!(
                 "a single-copy k-mer is in only {} reads, so some correct k-mers are in none and the QV is too low; the \
                  estimated amounts are rough too; give reads with a coverage of 20 or more",
                 rounded(depth),
-            )),
+            ))),
             Some(_) => None,
         };
         let of_assembly = |EvaluatedAssembly { path, sequences, figures, .. }: &EvaluatedAssembly| match figures.qv {
@@ -52,8 +52,12 @@ impl Evaluation {
             )),
             Some(_) => None,
         };
-        let of_kmers = [self.solid_errors(comparison), thin_sequence(comparison), self.unlikely_size(comparison)];
-        let of_assemblies = self.assemblies.iter().map(of_assembly);
+        let of_kmers = [
+            Code::FrequentErrors.if_any(self.solid_errors(comparison)),
+            Code::UnevenCoverage.if_any(thin_sequence(comparison)),
+            Code::UnlikelyGenomeSize.if_any(self.unlikely_size(comparison)),
+        ];
+        let of_assemblies = self.assemblies.iter().map(|it| Code::UnsupportedAssembly.if_any(of_assembly(it)));
         [of_reads.clone()].into_iter().chain(of_kmers).chain(of_assemblies).flatten().collect()
     }
 

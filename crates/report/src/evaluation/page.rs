@@ -7,7 +7,7 @@ use thresh_rules::evaluation::{Comparison, Copies, MANY_COPIES, SequenceRow, Tot
 use super::{Evaluation, Figures};
 use crate::chart::{Axis, Chart};
 use crate::html::{card, table};
-use crate::page::{document, time_and_place, verdict_box};
+use crate::page::{document, folded, sections_of, time_and_place, verdict_box};
 use crate::plots::{TALL, largest};
 use crate::{job_cards, text};
 
@@ -39,11 +39,8 @@ pub fn page(name: &str, evaluation: &Evaluation, comparison: &Comparison) -> Str
             "Sequences",
             (1..).zip(&comparison.assemblies).map(|(number, totals)| sequences(*k, number, totals)).collect(),
         ),
-        ("Time", job_cards::time(job)),
-        ("Load per node", job_cards::loads(job)),
-        ("Details", job_cards::sources(job)),
     ];
-    document(name, &summary, &key_figures, &verdict, &sections)
+    document(name, &summary, &key_figures, &verdict, &(sections_of(&sections) + &folded(job, job_cards::sources(job))))
 }
 
 /// The values under [`HEADS`].

@@ -45,6 +45,13 @@ fn pairs_that_are_not_mates_bring_a_warning() {
         assert!(log.lines().any(|line| line.contains("WARN") && line.contains("assembled as single reads")), "{log}");
     }
     assert!(sandbox.read("out/run.json").contains("assembled as single reads"));
+    assert!(sandbox.json("out/run.json")["warning_codes"].as_array().unwrap().contains(&"unused-pairs".into()));
+}
+
+#[test]
+fn a_pipeline_can_accept_low_coverage_by_its_code() {
+    let run = run_on("--genome-size 300k --profile haploid --coverage 12", "");
+    assert_eq!(run["warning_codes"], serde_json::json!(["low-coverage"]), "{:?}", warnings(&run));
 }
 
 /// Simulates reads, assembles them, and gives `run.json`. Its warnings must be in the log and in the report too.
@@ -53,10 +60,15 @@ fn run_on(simulation: &str, options: &str) -> Value {
     let files = sandbox.simulate(&format!("--files 2 {simulation}")).join(" ");
     let log = log_of(&sandbox, &format!("assemble -t 2 -o out {options} {files}"));
     let (run, page) = (sandbox.json("out/run.json"), sandbox.read("out/report.html"));
+    let (top, folded) = page.split_once("<details>").unwrap();
     for warning in warnings(&run) {
         assert!(log.lines().any(|line| line.contains("WARN") && line.contains(warning)), "{log}");
-        assert!(page.contains(&warning[1..].replace('\'', "&#39;")), "the report lacks {warning}");
+        for part in warning.splitn(2, "; ") {
+            assert!(top.contains(&part[1..].replace('\'', "&#39;")), "the report lacks {warning}");
+        }
     }
+    assert_eq!(run["warning_codes"].as_array().unwrap().len(), warnings(&run).len());
+    assert!(folded.contains("Load per node") && top.contains("Contig lengths"));
     assert_eq!(page.contains("No warnings"), warnings(&run).is_empty());
     run
 }

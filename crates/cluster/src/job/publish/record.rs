@@ -62,6 +62,8 @@ impl Recorder<'_> {
         let job = self.describe_job(reads)?;
         let spectrum = &statistics.tally.spectrum;
         let (nx, lx) = nx_and_lx(&lengths);
+        let (warnings, warning_codes) =
+            thresh_rules::warning::listed([&self.config.input_warnings[..], &statistics.warnings].concat());
         let mut run = Run {
             job,
             options: self.config.spec.options.clone(),
@@ -75,7 +77,8 @@ impl Recorder<'_> {
             mate_pairs: thresh_report::MatePairs::among(&statistics.libraries),
             long_reads: statistics.long_reads,
             libraries: statistics.libraries.clone(),
-            warnings: [&self.config.input_warnings[..], &statistics.warnings].concat(),
+            warnings,
+            warning_codes,
             contigs: lengths.values().sum(),
             contig_bases: lengths.iter().map(|(length, contigs)| length * contigs).sum(),
             alternates: sequences.alternates.as_ref().map_or(0, |alternates| alternates.names().total()),
