@@ -118,7 +118,7 @@ pub fn configure(folder: &Path) -> Config {
     Config {
         spec: JobSpec {
             most_copies: 2,
-            evaluation: None,
+            task: thresh_cluster::Task::Assemble,
             job_name: None,
             options: Options {
                 ks: vec![K],

@@ -7,11 +7,11 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use thresh_assembly::Workload;
 use thresh_exchange::{Grid, Routing};
-use thresh_files::out::{CONTIGS, ERRORS, SEQUENCES, large_files_of_assembly};
 use thresh_rules::Options;
 use thresh_rules::warning::Warning;
 
 use crate::source::{Declared, hash_of};
+use crate::task::Task;
 
 /// A node holds many copies of each path, so an input counts once more for so many bytes of its name.
 const NAME_BYTES_PER_INPUT: usize = 256;
@@ -23,9 +23,8 @@ pub struct JobSpec {
     pub job_name: Option<String>,
     /// What to assemble.
     pub options: Options,
-    /// If this is given, the job evaluates assemblies and makes none. Of the options, only k, the threshold and
-    /// the size of the genome then count.
-    pub evaluation: Option<EvaluationSpec>,
+    /// What the job makes.
+    pub task: Task,
     /// Every node's `host:port`, as this process was given it. A node's number is its place in this list. Nodes that name
     /// their own inputs need agree only on its length, so that a replacement can have another address.
     pub peers: Vec<String>,
@@ -56,17 +55,6 @@ pub struct DiskRoom {
     pub packed_per_byte: f64,
 }
 
-/// What `thresh evaluate` compares with the reads.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct EvaluationSpec {
-    /// The absolute path of each assembly. One node that can read it is enough.
-    pub assemblies: Vec<PathBuf>,
-    /// The most letters in one of their batches.
-    pub batch_letters: usize,
-    /// Tells this command's results from those of an earlier one, which may have found other sequences at these paths.
-    pub command: u64,
-}
-
 impl JobSpec {
     /// The name that nodes and clients greet each other with. A job that the user has not named has ports of its own.
     pub fn name(&self) -> String {
@@ -75,15 +63,12 @@ impl JobSpec {
 
     /// The large result that appears last, unless it is left in parts.
     pub(crate) fn last_file(&self) -> &'static str {
-        if self.evaluation.is_some() { ERRORS } else { CONTIGS }
+        self.large_files()[0]
     }
 
     /// All of the large results.
     pub(crate) fn large_files(&self) -> Vec<&'static str> {
-        match self.evaluation {
-            Some(_) => vec![ERRORS, SEQUENCES],
-            None => large_files_of_assembly(self.options.unitigs, self.options.gfa),
-        }
+        self.task.large_files(&self.options)
     }
 
     /// Each term as text, so that a difference can be named. The peers are cut down to a digest.
@@ -96,7 +81,9 @@ impl JobSpec {
         let digest = if self.own_inputs { String::new() } else { format!(" with digest {:x}", hash_of(&self.peers)) };
         spec["peers"] = format!("{} addresses{digest}", self.peers.len()).into();
         spec["routing"] = format!("{:?}", self.routing_on_hosts()).into();
-        spec.into_iter().map(|(name, value)| (name, value.to_string())).collect()
+        let mut terms = BTreeMap::from_iter(spec.into_iter().map(|(name, value)| (name, value.to_string())));
+        terms.insert("task".to_owned(), self.task.summary());
+        terms
     }
 
     /// The links of a team of so many of the job's nodes.

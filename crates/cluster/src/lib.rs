@@ -40,10 +40,11 @@ mod source;
 mod startup;
 mod stopwatch;
 mod store;
+mod task;
 mod version;
 
 pub use client::{BATCHES_IN_FLIGHT, Client, ClientError, SavedBatch, Submission};
-pub use config::{Config, DiskRoom, EvaluationSpec, JobSpec, Location, out_digest};
+pub use config::{Config, DiskRoom, JobSpec, Location, out_digest};
 pub use control::manifest::{SavedJob, reseed_manifest};
 pub use node::Node;
 pub use platform::{Disk, File, Network, Observer, Platform};
@@ -55,6 +56,7 @@ pub use source::{
     BatchDigests, Declared, FileFacts, Pairing, Source, SourceChecksum, SourceId, SourceKind, likely_text_bytes,
 };
 pub use startup::Startup;
+pub use task::{EvaluationSpec, Task};
 pub use thresh_assembly::{Course, LocalSample, Phase, Workload, mebibytes};
 pub use thresh_files::out::{CONTIGS, MANIFEST};
 pub use version::declare_version;

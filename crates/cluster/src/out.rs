@@ -5,12 +5,12 @@ use std::path::Path;
 
 use serde::Deserialize;
 use thresh_files::{Drafts, out};
-use thresh_rules::Options;
 
-use crate::config::{Config, EvaluationSpec};
+use crate::config::{Config, JobSpec};
 use crate::protocol::job_state::{JobKey, Outcome, Success};
 use crate::provenance::Provenance;
 use crate::source::hash_of;
+use crate::task::Task;
 
 /// The bits of an assembly's id that stand for the closings of its streams, and for the command of an evaluation.
 const CLOSINGS: u64 = u32::MAX as u64;
@@ -18,14 +18,17 @@ const CLOSINGS: u64 = u32::MAX as u64;
 /// The id that the receipt in OUT carries. Saved reads can be assembled again with other options, and an old disk can
 /// revive a job whose streams are then closed with other reads. Either is the same job, but another assembly.
 pub(crate) fn assembly_id(config: &Config, job: JobKey) -> u64 {
-    id_of(job, &config.spec.options, config.spec.evaluation.as_ref(), config.spec.parts)
+    id_of(job, &config.spec)
 }
 
 /// See [`assembly_id`].
-pub(crate) fn id_of(job: JobKey, options: &Options, evaluation: Option<&EvaluationSpec>, parts: bool) -> u64 {
-    let (assemblies, command) = evaluation.map(|it| (&it.assemblies, it.command)).unzip();
-    let variant = job.closings.unwrap_or(0) ^ command.unwrap_or(0);
-    hash_of(&(job.job, options, assemblies, parts)) & !CLOSINGS | variant & CLOSINGS
+pub(crate) fn id_of(job: JobKey, JobSpec { options, task, parts, .. }: &JobSpec) -> u64 {
+    let (id, command) = match task {
+        Task::Assemble => (hash_of(&(job.job, options, None::<()>, parts)), 0),
+        Task::Evaluate(it) => (hash_of(&(job.job, options, Some(&it.assemblies), parts)), it.command),
+        Task::Count { .. } | Task::Matrix(_) => (hash_of(&(job.job, options, task.summary(), parts)), 0),
+    };
+    id & !CLOSINGS | (job.closings.unwrap_or(0) ^ command) & CLOSINGS
 }
 
 /// Whether the assembly with the id `found` was made of these closed streams, by this job and with any options.
@@ -41,7 +44,8 @@ pub(crate) fn are_akin(a: u64, b: u64) -> bool {
 /// The result that `job` may replace. That includes an evaluation which it has published before it was killed, since the
 /// assemblies may have changed meanwhile.
 pub(crate) fn forfeited(config: &Config, job: JobKey) -> Option<u64> {
-    let is_outdated = |&found: &u64| config.spec.evaluation.is_some() && are_akin(found, assembly_id(config, job));
+    let is_outdated =
+        |&found: &u64| matches!(config.spec.task, Task::Evaluate(_)) && are_akin(found, assembly_id(config, job));
     config.forfeited.or(config.published.filter(is_outdated))
 }
 

@@ -1,7 +1,7 @@
 //! OUT, the folder of an assembly: what it holds, and whether another may be written there.
 //!
 //! An assembly is *finished* once its last file has got its name. That is `contigs.fa`, or `manifest.json` if the contigs
-//! are left in parts. An evaluation is kept like an assembly, with `errors.bed` as its last file. From then on OUT *holds*
+//! are left in parts. An evaluation, a table or a matrix is kept alike, with a last file of its own. From then on OUT *holds*
 //! it for as long as its receipt is there, even if the user compresses or moves some of its files. How one assembly takes
 //! the place of another is in the module `swap`.
 
@@ -49,7 +49,7 @@ pub fn held_request(out: &Path) -> io::Result<Option<(u64, Value)>> {
 /// The names that the files of that assembly were given. There are none if its receipt cannot be read.
 pub fn held_names(out: &Path) -> Vec<String> {
     let receipt = open(out).ok().flatten().and_then(|out| held_receipt(&out).ok()?);
-    receipt.into_iter().flat_map(|it| it.files.into_iter().map(|file| file.name).chain(it.parts)).collect()
+    receipt.map_or_else(Vec::new, Receipt::into_names)
 }
 
 /// Fails if `out` holds an assembly, unless `may_replace` accepts its id.
@@ -198,7 +198,7 @@ pub(crate) fn ensure_replaceable_in(
     remedy: &str,
 ) -> io::Result<()> {
     let Some(receipt) = held_receipt(out)?.filter(|receipt| !may_replace(receipt.id)) else { return Ok(()) };
-    let kind = if receipt.files.iter().any(|it| it.name == ERRORS) { "evaluation" } else { "assembly" };
+    let kind = kind_of(&receipt.into_names());
     Err(io::Error::new(ErrorKind::AlreadyExists, format!("{} holds a finished {kind}; {remedy}", out.path().display())))
 }
 

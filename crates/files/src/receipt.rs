@@ -59,6 +59,11 @@ impl Receipt {
         serde_json::from_slice(&text).ok().filter(is_sound).map(Some).ok_or_else(|| folder.refusal(name, REMEDY))
     }
 
+    /// The names of its files and parts.
+    pub fn into_names(self) -> Vec<String> {
+        self.files.into_iter().map(|file| file.name).chain(self.parts).collect()
+    }
+
     /// Whether the file of this name is there, and is as thresh wrote it.
     pub fn covers(&self, folder: &Folder, name: &str) -> io::Result<bool> {
         self.covers_as(folder, name, name)

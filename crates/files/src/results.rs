@@ -24,6 +24,16 @@ pub const SEQUENCES: &str = "sequences.tsv";
 pub const ERRORS: &str = "errors.bed";
 /// The k-mer spectrum, split by the copies in that assembly.
 pub const COPIES: &str = "copies.tsv";
+/// The k-mers of a table, with their counts. It is the last file of a count.
+pub const KMER_RECORDS: &str = "kmers.kmc_suf";
+/// The index of those.
+pub const KMER_INDEX: &str = "kmers.kmc_pre";
+/// The k-mers of a panel, with the samples that have each. It is the last file of a matrix.
+pub const MATRIX: &str = "kmers.table";
+/// The names of those samples.
+pub const SAMPLE_NAMES: &str = "kmers.names";
+/// The figures of any job. A table or a matrix is read by them.
+pub const RUN: &str = "run.json";
 /// The list of the files that thresh has written in OUT.
 pub const RECEIPT: &str = "thresh-assembly.json";
 
@@ -40,14 +50,22 @@ pub fn large_files_of_assembly(unitigs: bool, graph: bool) -> Vec<&'static str> 
     [CONTIGS].into_iter().chain(beside_contigs.iter().copied()).chain(graph.then_some(GRAPH)).collect()
 }
 
+/// What messages call the result that has files or parts with these names.
+pub fn kind_of(names: &[impl AsRef<str>]) -> &'static str {
+    let kinds = [(ERRORS, "evaluation"), (KMER_RECORDS, "table"), (MATRIX, "matrix")];
+    let found = kinds.into_iter().find(|(last, _)| names.iter().any(|name| name.as_ref().ends_with(last)));
+    found.map_or("assembly", |(_, kind)| kind)
+}
+
 /// Whether a result gets this name only when all of its other files are in place.
 pub(crate) fn is_last(name: &str) -> bool {
-    [CONTIGS, ERRORS, MANIFEST].contains(&name)
+    [CONTIGS, ERRORS, KMER_RECORDS, MATRIX, MANIFEST].contains(&name)
 }
 
 /// Whether a result has the same bytes in every attempt. The reports and the manifest do not.
 pub(crate) fn is_repeatable(name: &str) -> bool {
     [CONTIGS, ALTERNATES, TABLE, SCAFFOLDS, AGP, GRAPH, SPECTRUM, SEQUENCES, ERRORS, COPIES].contains(&name)
+        || [KMER_RECORDS, KMER_INDEX, MATRIX, SAMPLE_NAMES].contains(&name)
 }
 
 /// The id of the assembly that a file of this name is a part of.

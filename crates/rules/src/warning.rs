@@ -48,6 +48,10 @@ pub enum Code {
     UnevenCoverage,
     /// The reads do not support an assembly that is evaluated.
     UnsupportedAssembly,
+    /// Some samples of a matrix have far fewer or far more k-mers than the others.
+    OddSamples,
+    /// A matrix has no rows.
+    EmptyMatrix,
 }
 
 impl Code {

@@ -216,7 +216,7 @@ pub fn warn_of_overlooked_mates(assembly: &Assembly, lanes: impl IntoIterator<It
 /// Refuses an assembly to evaluate that is plainly unusable, before any reads are read. Under `--peers` it may be on
 /// another host.
 pub fn check_assemblies(job: &Job) -> Result<()> {
-    for path in &job.evaluated {
+    for path in job.task.evaluated() {
         if is_gone(path) && (job.cluster.peers.is_some() || thresh_files::parts::locate(path).is_some()) {
             continue;
         }
@@ -224,7 +224,7 @@ pub fn check_assemblies(job: &Job) -> Result<()> {
         ensure!(!is_pipe, "{} is not a regular file; give the assembly as one, compressed or not", path.display());
         Input::open(path)?.ensure_fasta()?;
     }
-    let files: Vec<_> = job.evaluated.iter().map(|path| path.canonicalize().unwrap_or(path.clone())).collect();
+    let files: Vec<_> = job.task.evaluated().iter().map(|path| path.canonicalize().unwrap_or(path.clone())).collect();
     ensure!(files.len() < 2 || files[0] != files[1], "{} is given twice; name it once", files[0].display());
     Ok(())
 }

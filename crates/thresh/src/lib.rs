@@ -91,6 +91,25 @@ Mates count as single reads. It runs under srun and with --peers as `assemble` d
 the same --assembly, and one that can read it is enough. An assembly that was left in --parts is \
 named as if it were one file, as in out/contigs.fa.";
 
+const WAYS_TO_COUNT: &str = "\
+Examples:
+  One sample:
+    thresh count -o tables/s1 s1_R1.fq.gz s1_R2.fq.gz
+  With the reads that `thresh assemble --keep-state -o out` has saved:
+    thresh count --state-dir out/state -o tables/s1 s1_R1.fq.gz s1_R2.fq.gz
+
+Reads are not trimmed. Other tools know the table as tables/s1/kmers. It runs under srun and with --peers as `assemble` does.";
+
+const WAYS_TO_MERGE: &str = "\
+Examples:
+  A panel:
+    thresh matrix --samples sheet.tsv -o panel
+  One more sample, and only the k-mers that an association study can use:
+    printf 'old\\tpanel\\ns65\\ttables/s65\\n' > more.tsv
+    thresh matrix --samples more.tsv --min-samples 5 -o gwas
+
+It runs under srun and with --peers as `assemble` does. Every host must see every table, at the same path.";
+
 /// Assembles large and polyploid genomes from short reads, on one machine or on a cluster.
 #[derive(Parser)]
 #[command(version = thresh_version::VERSION, after_help = FIRST_STEPS, max_term_width = 120)]
@@ -111,6 +130,14 @@ enum Command {
     /// Judge any assembly against the reads: its QV, its completeness, and where its errors are
     #[command(after_help = WAYS_TO_EVALUATE, mut_arg("serve", |serve| serve.hide(true)))]
     Evaluate(args::Evaluate),
+    /// Count the k-mers of reads exactly, and save them as a table that KMC's tools read
+    #[command(after_help = WAYS_TO_COUNT, mut_arg("serve", |serve| serve.hide(true)))]
+    Count(args::Count),
+    /// Merge the tables of many samples into a matrix of presence and absence, as kmersGWAS reads it
+    #[command(after_help = WAYS_TO_MERGE, mut_args(args::Matrix::hide_if_for_reads))]
+    Matrix(args::Matrix),
+    /// Print a table or a matrix as text: each k-mer, a tab, and its count or a 0 or 1 for each sample
+    Dump(args::Dump),
     /// Exit with 0 if OUT holds the result of `assemble` or `evaluate` with the same arguments, whole and unchanged
     Check(args::Check),
     /// Estimate the nodes, memory, disk and network traffic that an assembly will need
@@ -175,16 +202,23 @@ pub fn main(args: impl IntoIterator<Item = OsString>, hook: PlatformHook) -> ! {
 }
 
 fn run(command: Command, log: Level, hook: PlatformHook) -> Result<()> {
-    if matches!(command, Command::Assemble(_) | Command::Node(_) | Command::Evaluate(_) | Command::Reference(_)) {
+    let is_job = matches!(
+        command,
+        Command::Assemble(_) | Command::Node(_) | Command::Evaluate(_) | Command::Count(_) | Command::Matrix(_)
+    );
+    if is_job || matches!(command, Command::Reference(_)) {
         tracing::info!("thresh {}", thresh_version::VERSION);
     }
     // A job's command may be a node itself, and decides once it knows its memory.
-    if !matches!(command, Command::Assemble(_) | Command::Node(_) | Command::Evaluate(_)) {
+    if !is_job {
         memory::resume_huge_pages();
     }
     match command {
         Command::Assemble(job) | Command::Node(job) => run_job(&job, log, hook),
         Command::Evaluate(args) => run_job(&args.into_job()?, log, hook),
+        Command::Count(args) => run_job(&args.into_job()?, log, hook),
+        Command::Matrix(args) => run_job(&args.into_job()?, log, hook),
+        Command::Dump(args) => dump(&args),
         Command::LaunchedNode(args) => launch::run_child(&args, hook),
         Command::Check(args) => {
             output::check_result(&args.into_job().inspect(|job| job.assembly.use_cram_reference())?)
@@ -213,6 +247,18 @@ fn run_job(job: &args::Job, log: Level, hook: PlatformHook) -> Result<()> {
         Some(step) if job.cluster.nodes.is_none() => slurm::run(job, &step, hook),
         _ => launch::run(job, log),
     }
+}
+
+fn dump(args: &args::Dump) -> Result<()> {
+    let (saved, mut out) = (thresh_panel::Saved::at(&args.out)?, std::io::stdout().lock());
+    rayon::ThreadPoolBuilder::new().num_threads(machine::cores()).build_global().context(exit::NO_MORE_THREADS)?;
+    let result: Result<()> = match &args.seqs {
+        Some(sequences) => thresh_panel::dump_sequences(&saved, sequences, &mut out),
+        None => thresh_panel::dump(&saved, &mut out).map_err(Into::into),
+    };
+    // A reader such as `head` has had enough.
+    let is_unwanted = |error: &std::io::Error| error.kind() == std::io::ErrorKind::BrokenPipe;
+    result.or_else(|error| if error.downcast_ref().is_some_and(is_unwanted) { Ok(()) } else { Err(error) })
 }
 
 fn reference(args: &args::Reference) -> Result<()> {

@@ -6,9 +6,9 @@ use std::time::{Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
-use thresh_cluster::{AssemblyVersion, Provenance, ReadLane, digest_of_names};
+use thresh_cluster::{AssemblyVersion, Provenance, ReadLane, Task, digest_of_names};
 use thresh_files::Drafts;
-use thresh_files::out::{self, CONTIGS, COPIES, ERRORS, GRAPH, MANIFEST, SEQUENCES, SPECTRUM};
+use thresh_files::out::{self, CONTIGS, COPIES, GRAPH, MANIFEST, RUN, SAMPLE_NAMES, SPECTRUM};
 use thresh_reads::Stamp;
 use thresh_version::VERSION;
 
@@ -17,7 +17,8 @@ use crate::lock::TIME_TO_DIE;
 use crate::{inputs, machine};
 
 /// The terms of a [`request`] that all nodes of a job have in common.
-const COMMON_TERMS: [&str; 5] = ["version", "evaluated", "options", "parts", "job_name"];
+const COMMON_TERMS: [&str; 8] =
+    ["version", "evaluated", "max_count", "min_samples", "samples", "options", "parts", "job_name"];
 
 /// Makes sure that the results of `job` can and may be written. Gives the id of the assembly that `--force` gives up.
 ///
@@ -40,18 +41,35 @@ pub fn check_for_resumed_job(job: &Job, own: Option<u64>) -> Result<Option<u64>>
     // The assembly of a job that is still serving may be that of this very job. Its nodes find out as they join.
     let may_be_own = |id| if out::is_serving(&job.assembly.out, id) { job.cluster.serve } else { own == Some(id) };
     let parts = job.cluster.parts.then_some(MANIFEST);
-    if job.evaluated.is_empty() {
-        return check_for_assembly(&job.assembly, thresh_report::FILES.into_iter().chain(parts), may_be_own);
-    }
-    let (folder, place) = (&job.assembly.out, job.assembly.out.display());
+    let (small_files, inputs) = match &job.task {
+        Task::Assemble => {
+            return check_for_assembly(&job.assembly, thresh_report::FILES.into_iter().chain(parts), may_be_own);
+        }
+        Task::Evaluate(spec) => {
+            ([[COPIES, SPECTRUM], thresh_report::EVALUATION_FILES].concat(), spec.assemblies.clone())
+        }
+        Task::Count { .. } => (vec![SPECTRUM, RUN], Vec::new()),
+        Task::Matrix(panel) => (vec![SAMPLE_NAMES, RUN], panel.files()),
+    };
+    let (folder, place, files) = (&job.assembly.out, job.assembly.out.display(), job.task.large_files(&job.options()?));
     let has_contigs = out::replaceable(folder)?.iter().any(|path| path.to_string_lossy().ends_with(CONTIGS));
-    ensure!(!has_contigs, "{place} holds an assembly, which an evaluation never replaces; choose another OUT");
+    ensure_same_kind(folder, &if has_contigs { vec![CONTIGS.to_owned()] } else { out::held_names(folder) }, &files)?;
     ensure!(
-        job.cluster.peers.is_none() || out::held(folder)?.is_none_or(|id| own == Some(id)),
+        job.task.evaluated().is_empty()
+            || job.cluster.peers.is_none()
+            || out::held(folder)?.is_none_or(|id| own == Some(id)),
         "{place} holds a finished evaluation, which is not replaced under --peers; choose another OUT"
     );
-    let files = [ERRORS, SEQUENCES, COPIES, SPECTRUM].into_iter().chain(thresh_report::EVALUATION_FILES);
-    check(&job.assembly, files.chain(parts), &job.evaluated, may_be_own)
+    check(&job.assembly, files.into_iter().chain(small_files).chain(parts), &inputs, may_be_own)
+}
+
+/// `--force` gives up a result for a new one of its kind. Any other in OUT shows that the command has named the wrong folder.
+fn ensure_same_kind(folder: &Path, held: &[String], new: &[&str]) -> Result<()> {
+    let [old, new] = [out::kind_of(held), out::kind_of(new)]
+        .map(|kind| format!("{} {kind}", if kind.starts_with(['a', 'e']) { "an" } else { "a" }));
+    let place = folder.display();
+    ensure!(held.is_empty() || old == new, "{place} holds {old}, which {new} never replaces; choose another OUT");
+    Ok(())
 }
 
 /// The same for `thresh reference`, which writes no reports.
@@ -66,6 +84,11 @@ fn check_for_assembly(
     may_be_own: impl Fn(u64) -> bool,
 ) -> Result<Option<u64>> {
     let (folder, options) = (&assembly.out, assembly.options()?);
+    let held = out::held_names(folder);
+    // The first release let an assembly replace an evaluation.
+    if out::kind_of(&held) != "evaluation" {
+        ensure_same_kind(folder, &held, &[CONTIGS])?;
+    }
     let files = out::large_files_of_assembly(options.unitigs, options.gfa).into_iter().chain([SPECTRUM]);
     let forfeited = check(assembly, files.chain(other_files), &[], may_be_own)?;
     if !options.gfa && out::is_foreign(folder, GRAPH)? {
@@ -108,21 +131,29 @@ fn recover(folder: &Path) -> Result<()> {
 pub fn request(job: &Job) -> Result<Value> {
     let mut request = common_terms(job)?;
     (request["inputs"], request["streams"]) = (job.assembly.describe_reads()?, json!(job.cluster.stream));
-    if !job.evaluated.is_empty() {
+    if !job.task.evaluated().is_empty() {
         request["began"] = json!(SystemTime::now());
     }
     Ok(request)
 }
 
 fn common_terms(job: &Job) -> Result<Value> {
-    Ok(json!({
+    let mut terms = json!({
         "version": VERSION,
         "options": job.options()?,
-        "evaluated": job.evaluated,
+        "evaluated": job.task.evaluated(),
         "parts": job.cluster.parts,
         "job_name": job.cluster.job_name,
         "run_id": job.cluster.run_id,
-    }))
+    });
+    match &job.task {
+        Task::Assemble | Task::Evaluate(_) => {}
+        Task::Count { max_count } => terms["max_count"] = json!(max_count),
+        Task::Matrix(panel) => {
+            (terms["samples"], terms["min_samples"]) = (json!(panel.lines()), json!(panel.min_samples))
+        }
+    }
+    Ok(terms)
 }
 
 /// Whether the command has the name or the id of the run that made this request.
@@ -131,7 +162,7 @@ fn vouches_for(job: &Job, request: &Value) -> bool {
     is_same("job_name", &job.cluster.job_name) || is_same("run_id", &job.cluster.run_id)
 }
 
-/// `thresh check`: succeeds if OUT holds the whole, unchanged result of `assemble` or `evaluate` with these arguments.
+/// `thresh check`: succeeds if OUT holds the whole, unchanged result of the job with these arguments.
 pub fn check_result(job: &Job) -> Result<()> {
     recover(&job.assembly.out)?;
     let (found, wanted, place) = (out::verify(&job.assembly.out)?, request(job)?, job.assembly.out.display());
@@ -200,7 +231,7 @@ fn compare_assemblies(
     job: &Job,
 ) -> Result<Option<String>> {
     let mut unsure = None;
-    for (path, versions) in job.evaluated.iter().zip(versions) {
+    for (path, versions) in job.task.evaluated().iter().zip(versions) {
         let name = path.display();
         let unreadable = || format!("cannot read {name}; check the path");
         let found = AssemblyVersion::find(path, Stamp::of).with_context(unreadable)?;

@@ -75,7 +75,7 @@ impl Resources {
     /// threads do not divide evenly, the number is rounded up, and [`Resources::threads_of_nodes`] has the exact ones.
     pub fn assign(&self, config: &mut Config, send_buffer: Option<u64>, pipes: &PipeMemory) -> Result<()> {
         let bases = config.inputs.iter().map(|input| input.likely_bases()).sum();
-        let assemblies = || config.spec.evaluation.iter().flat_map(|it| &it.assemblies);
+        let assemblies = || config.spec.task.evaluated().iter();
         let letters = assemblies().map(|it| likely_letters(it)).sum();
         let windows = assemblies().map(|it| thresh_reads::long_window_bytes(it)).sum();
         let share = self.memory.saturating_sub(pipes.bytes()) / self.nodes as u64;

@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use thresh_cluster::{Config, Declared, EvaluationSpec, JobSpec, Location, SourceKind};
 use thresh_exchange::Routing;
 
-use crate::args::Job;
+use crate::args::{Cluster, Job};
 use crate::pipe_memory::PipeMemory;
 use crate::resources::{NODES_FOR_A_STREAM, Resources};
 use crate::slurm_step::Step;
@@ -95,7 +95,7 @@ pub fn spec(job: &Job, peers: Vec<String>) -> Result<JobSpec> {
     Ok(JobSpec {
         job_name: cluster.job_name.clone(),
         options: job.options()?,
-        evaluation: (!job.evaluated.is_empty()).then(|| evaluation(job)),
+        task: job.task.clone(),
         peers,
         own_inputs: cluster.peers.is_some(),
         serve: cluster.serve,
@@ -107,15 +107,16 @@ pub fn spec(job: &Job, peers: Vec<String>) -> Result<JobSpec> {
     })
 }
 
-fn evaluation(job: &Job) -> EvaluationSpec {
+/// What the nodes of an evaluation of these assemblies must agree on.
+pub fn evaluation(cluster: &Cluster, assemblies: Vec<PathBuf>) -> EvaluationSpec {
     // The commands of `--peers` have nothing in common that is new, so they never replace an evaluation.
     let command = match Step::current() {
-        _ if job.cluster.peers.is_some() => 0,
-        Some(step) if job.cluster.nodes.is_none() => {
+        _ if cluster.peers.is_some() => 0,
+        Some(step) if cluster.nodes.is_none() => {
             xxhash_rust::xxh3::xxh3_64(format!("{}.{}.{}", step.job, step.number, step.restarts).as_bytes())
         }
         _ => fastrand::u64(..),
     };
-    let batch_letters = (job.cluster.batch_size / BATCH_BYTES_PER_LETTER) as usize;
-    EvaluationSpec { assemblies: job.evaluated.clone(), batch_letters, command }
+    let batch_letters = (cluster.batch_size / BATCH_BYTES_PER_LETTER) as usize;
+    EvaluationSpec { assemblies, batch_letters, command }
 }

@@ -257,8 +257,8 @@ impl SavedJob {
     /// Whether this job, with these options, may have published the result whose receipt has the id `found`.
     pub fn may_have_published(&self, spec: &JobSpec, found: u64) -> bool {
         let key = JobKey::new(self.id, &self.sources);
-        let id = out::id_of(key, &spec.options, spec.evaluation.as_ref(), spec.parts);
-        id == found || (key.closings.is_none() || spec.evaluation.is_some()) && out::are_akin(id, found)
+        let id = out::id_of(key, spec);
+        id == found || (key.closings.is_none() || !spec.task.evaluated().is_empty()) && out::are_akin(id, found)
     }
 
     /// Whether this job has made the assembly whose receipt has the id `found`, of the streams that it has closed.

@@ -16,11 +16,11 @@ use thresh_reads::{InputError, Stamper};
 use super::context::Member;
 use super::ingest::Reads;
 use super::publish::Publisher;
-use crate::config::EvaluationSpec;
 use crate::control::progress::Reporter;
 use crate::protocol::job_state::Outcome;
 use crate::protocol::messages::State;
 use crate::provenance::{AssemblyVersion as Version, Provenance};
+use crate::task::EvaluationSpec;
 
 pub(super) struct Evaluator<'a> {
     pub member: &'a Member,

@@ -15,6 +15,7 @@ mod ingest;
 mod preflight;
 mod publish;
 mod reads;
+mod tables;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -34,6 +35,7 @@ use self::publish::{Confirmed, OutFolder, PUBLISHING_STAGE, Publisher};
 use crate::protocol::directory::Directory;
 use crate::protocol::job_state::{Outcome, Stop};
 use crate::protocol::messages::{Phase, State};
+use crate::task::Task;
 
 /// What a node keeps in memory from one epoch to the next. Losing it costs only time.
 #[derive(Default)]
@@ -74,12 +76,19 @@ fn run_steps(context: &EpochContext, bindings: StreamBindings, cache: &mut Cache
     let (saved_reads, checkpoints) = (context.saved_reads(&reads), DiskCheckpoints::open(member, &*node.disk)?);
     reporter.hand_over(true);
     let untrimmed = context.for_stages(&saved_reads, &checkpoints, &phases);
-    if let Some(spec) = &spec.evaluation {
-        let evaluator =
-            Evaluator { member, reporter, spec, stamper: node.stamper, has_compared: &node.has_compared_assemblies };
-        return finish(&publisher, || {
-            evaluator.run(&publisher, &reads, &untrimmed, &cache.tables, &mut cache.assemblies)
-        });
+    match &spec.task {
+        Task::Assemble => {}
+        Task::Evaluate(spec) => {
+            let (stamper, has_compared) = (node.stamper, &node.has_compared_assemblies);
+            let evaluator = Evaluator { member, reporter, spec, stamper, has_compared };
+            return finish(&publisher, || {
+                evaluator.run(&publisher, &reads, &untrimmed, &cache.tables, &mut cache.assemblies)
+            });
+        }
+        &Task::Count { max_count } => {
+            return finish(&publisher, || tables::count(&publisher, &reads, &untrimmed, &cache.tables, max_count));
+        }
+        Task::Matrix(panel) => return finish(&publisher, || tables::merge(&publisher, &reads, &untrimmed, panel)),
     }
     let split = SplitReads::new(&untrimmed)?;
     let short = split.context();

@@ -18,6 +18,11 @@ use crate::{duplicates, out};
 /// Ends the job if a file would count twice, or if OUT holds an assembly that it may not replace.
 pub(super) fn check(team: &Team, config: &Config, updates: &JobUpdates, reporter: &Reporter) -> Result<()> {
     let sources = updates.sources();
+    // A node that names no reads may join any job of its name, and success would delete the reads that this one has saved.
+    if matches!(config.spec.task, crate::Task::Matrix(_)) && !sources.is_empty() {
+        let complaint = "an unfinished job of this name has reads; give the matrix another --job-name";
+        return Err(reporter.fail(Outcome::Refused(complaint.to_owned())));
+    }
     let warnings = duplicates::check(sources.iter().map(|source| &source.declared));
     let warnings = warnings.map_err(|reason| reporter.fail(updates.outcome_of_bad_input(reason)))?;
     if team.rank() == 0 {

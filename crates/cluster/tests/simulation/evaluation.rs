@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::PathBuf;
 
-use thresh_cluster::{EvaluationSpec, Phase};
+use thresh_cluster::{EvaluationSpec, Phase, Task};
 use thresh_reference::Record;
 use thresh_rules::Options;
 
@@ -24,7 +24,7 @@ pub fn evaluate_instead(workload: &mut Workload, faults: &mut [Fault]) {
     }
     let spec = &mut workload.spec;
     spec.options = Options { ks: Vec::from_iter(k), min_count, unitigs: true, trim: false, ..Options::DEFAULT };
-    spec.evaluation = Some(EvaluationSpec { assemblies: paths, batch_letters: pick(&[20, 150, 5000]), command: 0 });
+    spec.task = Task::Evaluate(EvaluationSpec { assemblies: paths, batch_letters: pick(&[20, 150, 5000]), command: 0 });
     spec.serve = false;
     workload.evaluation = Some(thresh_reference::evaluate(&workload.reads, &assemblies, &workload.spec.options));
     for fault in faults {

@@ -131,7 +131,7 @@ impl Workload {
 
     fn on(hosts: Vec<usize>, is_one_stream: bool, has_adapters: bool) -> Self {
         let mut spec = JobSpec {
-            evaluation: None,
+            task: thresh_cluster::Task::Assemble,
             job_name: None,
             options: draw_options(),
             peers: hosts.iter().enumerate().map(|(node, host)| format!("host{host}:{node}")).collect(),

@@ -31,6 +31,11 @@ pub struct Text<'a> {
 }
 
 impl<'a> Text<'a> {
+    /// Pieces whose sizes are known.
+    pub fn sized(sizes: Vec<u64>, write_piece: impl Fn(usize, &mut Vec<u8>) -> Result<()> + Sync + 'a) -> Self {
+        Self { sizes, write_piece: Box::new(move |piece, out, _| write_piece(piece, out)) }
+    }
+
     /// Finds the sizes of some pieces by writing each of them once.
     pub fn measured(
         team: &Team,

@@ -1,5 +1,7 @@
 //! The options of the commands that assemble and evaluate.
 
+mod check;
+mod tables;
 mod values;
 
 use std::collections::BTreeSet;
@@ -10,12 +12,15 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use clap::builder::{NonEmptyStringValueParser, PathBufValueParser, TypedValueParser};
 use clap::{Args, ValueHint};
+use thresh_cluster::Task;
 use thresh_dna::{GREATEST_K, LEAST_K};
 use thresh_reads::{Lane, ReadFiles};
 use thresh_rules::evaluation::MOST_ASSEMBLIES;
 use thresh_rules::library::GivenAs;
 use thresh_rules::{Haplotypes, Options};
 
+pub use self::check::Check;
+pub use self::tables::{Count, Dump, Matrix};
 use self::values::{
     List, MinCount, parse_haplotypes, parse_k, parse_min_count, parse_prefix, parse_ranks, parse_two_files, read_list,
 };
@@ -26,7 +31,7 @@ use crate::{lanes, machine};
 pub const MOST_NODES: usize = 4096;
 
 /// The files of reads.
-#[derive(Args)]
+#[derive(Args, Default)]
 struct Files {
     /// FASTQ or FASTA, plain or compressed, or BAM or CRAM; `-` is standard input. Files named like R1 and R2 are paired
     #[arg(value_name = "READS")]
@@ -255,9 +260,8 @@ pub struct Job {
     pub assembly: Assembly,
     #[command(flatten)]
     pub cluster: Cluster,
-    /// The assemblies that the job evaluates. If there are none, it makes one.
     #[arg(skip)]
-    pub evaluated: Vec<PathBuf>,
+    pub task: Task,
 }
 
 #[derive(Args)]
@@ -297,59 +301,15 @@ pub struct Evaluate {
 }
 
 impl Evaluate {
-    /// The job counts the reads as `--unitigs` does: as they are given, and without pairing them.
     pub fn into_job(self) -> Result<Job> {
         let Self { assembly: evaluated, files, out, k, min_count, genome_size, force, cluster } = self;
         ensure!(evaluated.len() <= MOST_ASSEMBLIES, "give --assembly at most twice; join the files of one with `cat`");
-        ensure!(!cluster.serve, "only `thresh assemble` can stay up for lookups; leave out --serve");
         for path in &evaluated {
             ensure!(std::path::absolute(path)?.to_str().is_some(), "{} is not valid UTF-8; rename it", path.display());
         }
-        let Options { min_contig_len, haplotypes, prefix, .. } = Options::DEFAULT;
-        let assembly = Assembly {
-            files,
-            out,
-            k: k.into_iter().collect(),
-            min_count,
-            force,
-            unitigs: true,
-            mate_pairs: Vec::new(),
-            long_reads: Vec::new(),
-            single: true,
-            no_trim: true,
-            min_contig_len,
-            haplotypes,
-            genome_size,
-            prefix: prefix.into(),
-            gfa: false,
-        };
-        Ok(Job { assembly, cluster, evaluated: evaluated.iter().map(std::path::absolute).collect::<Result<_, _>>()? })
-    }
-}
-
-#[derive(Args)]
-pub struct Check {
-    /// Ask about the result of `evaluate` with this assembly
-    #[arg(long, value_name = "FASTA", conflicts_with_all = NOT_FOR_EVALUATIONS)]
-    assembly: Vec<PathBuf>,
-
-    #[command(flatten)]
-    job: Job,
-}
-
-const NOT_FOR_EVALUATIONS: [&str; 9] =
-    ["mate_pairs", "long_reads", "single", "unitigs", "no_trim", "min_contig_len", "haplotypes", "prefix", "gfa"];
-
-impl Check {
-    /// Gives the job that is asked about.
-    pub fn into_job(self) -> Result<Job> {
-        if self.assembly.is_empty() {
-            return Ok(self.job);
-        }
-        let Job { assembly: Assembly { files, out, k, min_count, genome_size, force, .. }, cluster, .. } = self.job;
-        ensure!(k.len() < 2, "an evaluation has one value of k; give that of `evaluate`");
-        Evaluate { assembly: self.assembly, files, out, k: k.first().copied(), min_count, genome_size, force, cluster }
-            .into_job()
+        let evaluated = evaluated.iter().map(std::path::absolute).collect::<Result<_, _>>()?;
+        let assembly = Assembly { genome_size, ..Assembly::counting(files, out, k, min_count, force) };
+        Job::without_contigs(Task::Evaluate(crate::setup::evaluation(&cluster, evaluated)), assembly, cluster)
     }
 }
 
@@ -364,6 +324,11 @@ pub struct Reference {
 }
 
 impl Job {
+    fn without_contigs(task: Task, assembly: Assembly, cluster: Cluster) -> Result<Self> {
+        ensure!(!cluster.serve, "only `thresh assemble` can stay up for lookups; leave out --serve");
+        Ok(Self { assembly, cluster, task })
+    }
+
     /// The assembly options. A job that serves lookups does not trim, so that its counts are those of the given reads.
     pub fn options(&self) -> Result<Options> {
         let options = self.assembly.options()?;
@@ -379,6 +344,28 @@ impl Job {
 }
 
 impl Assembly {
+    /// The options of a job that counts the reads as `--unitigs` does: as they are given, and without pairing them.
+    fn counting(files: Files, out: PathBuf, k: Option<usize>, min_count: MinCount, force: bool) -> Self {
+        let Options { min_contig_len, haplotypes, prefix, .. } = Options::DEFAULT;
+        Self {
+            files,
+            out,
+            k: k.into_iter().collect(),
+            min_count,
+            force,
+            unitigs: true,
+            mate_pairs: Vec::new(),
+            long_reads: Vec::new(),
+            single: true,
+            no_trim: true,
+            min_contig_len,
+            haplotypes,
+            genome_size: None,
+            prefix: prefix.into(),
+            gfa: false,
+        }
+    }
+
     pub fn options(&self) -> Result<Options> {
         ensure!(self.k.is_sorted_by(|a, b| a < b), "the values of k must ascend, as in -k 31,63,95");
         let Self { min_count: MinCount(min_count), unitigs, min_contig_len, gfa, .. } = *self;

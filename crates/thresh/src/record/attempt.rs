@@ -11,7 +11,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use thresh_cluster::{BEFORE_READER, Config, Declared, SourceKind};
+use thresh_cluster::{BEFORE_READER, Config, Declared, SourceKind, Task};
 use thresh_files::MarkedFolder;
 
 use super::decide::{self, Command, Decision, Inputs, decide};
@@ -54,7 +54,7 @@ impl Claims {
             };
             Some(Found::all(job, &identity, Some(&state()?), scope).ok()?.iter().any(may_have_published))
         };
-        let in_the_way = in_the_way.filter(|_| !job.assembly.force || !job.evaluated.is_empty());
+        let in_the_way = in_the_way.filter(|_| !job.assembly.force || !job.task.evaluated().is_empty());
         let published = in_the_way.filter(|result| unless_hung(job, || is_own(result)) == Some(true));
         Ok(Self { forfeited: output::check_for_resumed_job(job, published)?, published })
     }
@@ -148,7 +148,7 @@ impl<'a> Survey<'a> {
         let is_saved = |stream: &str| sources.iter().any(|it| it.closed.is_some() && it.declared.name == stream);
         let (declared, pipes) = inputs::declare(self.job, began_with, is_saved, &reader, host)?;
         ensure_none_in_state(&declared, &self.job.assembly.out)?;
-        if self.command.identity.launcher != Launcher::Peers {
+        if self.command.identity.launcher != Launcher::Peers && !matches!(self.job.task, Task::Matrix(_)) {
             inputs::ensure_any(&declared)?;
         }
         Ok((declared, Pipes::new(pipes, self.state.path(), self.job.cluster.use_saved_pipes)))

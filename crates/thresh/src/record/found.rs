@@ -61,7 +61,7 @@ impl Found {
             }
         }
         // The assemblies may be anybody's, and so may a home that a folder names.
-        let homes = job.evaluated.iter().filter_map(|path| StateDir::existing(&path.parent()?.join(STATE)));
+        let homes = job.task.evaluated().iter().filter_map(|path| StateDir::existing(&path.parent()?.join(STATE)));
         let beside = homes.flat_map(|home| home.folders().unwrap_or_default()).filter(|it| it.node.is_none());
         beside.for_each(|folder| drop(add(folder, false)));
         for found in jobs.values_mut().filter(|it| it.disks.is_none() && identity.concerns(&it.record)) {

@@ -141,7 +141,7 @@ impl Identity {
         // The hosts of `srun` may reach one path by different links.
         let real_out = out.canonicalize().ok().filter(|_| launcher.home().is_none());
         let command = digest(&(real_out.map_or_else(|| std::path::absolute(out), Ok)?, names));
-        let evaluated = Self::evaluating(&job.evaluated);
+        let evaluated = Self::evaluating(job.task.evaluated());
         Ok(Self { name: job.cluster.job_name.clone(), launcher, names, command, evaluated })
     }
 

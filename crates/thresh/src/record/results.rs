@@ -43,7 +43,7 @@ pub struct ReadFiles {
 impl Receipt {
     /// Those of the assemblies that a command evaluates or, if it assembles, of the one that it would replace.
     pub fn named_by(job: &Job) -> Vec<Self> {
-        if job.evaluated.is_empty() {
+        if job.task.evaluated().is_empty() {
             return Vec::from_iter(Self::of(&job.assembly.out));
         }
         let around = |path: &PathBuf| {
@@ -54,7 +54,7 @@ impl Receipt {
             let is_listed = thresh_files::out::held_names(out).iter().any(|it| names.contains(&it.as_str()));
             Some(Self { is_only_beside: !is_listed, ..Self::of(out)? })
         };
-        job.evaluated.iter().filter_map(around).collect()
+        job.task.evaluated().iter().filter_map(around).collect()
     }
 
     /// `thresh reference` does not say what it has read, so its result counts as none.

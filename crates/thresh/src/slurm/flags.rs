@@ -72,7 +72,7 @@ fn srun_arguments(step: &str) -> Option<String> {
 
 fn missing_from_srun(command_line: &str, variable: impl Fn(&str) -> Option<String>) -> Vec<&'static str> {
     // The words after its command are thresh's own options, among which `-k` means something else.
-    let is_command = |word: &&str| ["assemble", "evaluate", "node"].contains(word);
+    let is_command = |word: &&str| ["assemble", "evaluate", "count", "matrix", "node"].contains(word);
     let words = Vec::from_iter(command_line.split_whitespace().take_while(|word| !is_command(word)));
     let is_missing = |flag: &&Flag| {
         let value = flag.value_in(&words).map(str::to_owned).or_else(|| variable(flag.variable));

@@ -17,5 +17,6 @@ mod peers;
 mod quality;
 mod samples;
 mod summary;
+mod tables;
 mod trimming;
 mod usage;

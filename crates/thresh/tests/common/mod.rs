@@ -5,6 +5,7 @@
 pub mod alignments;
 pub mod calls;
 pub mod layout;
+pub mod tables;
 pub mod users;
 
 use std::fs;

@@ -13,7 +13,7 @@
 //! | 1. An acknowledged batch is synced on two nodes | [`saving`], [`disks`], [`rejoining`], [`forgeries`], [`two_hosts`] |
 //! | 2. Each read counts once | [`clients`], [`messages`], [`slices`], [`alignments`], [`changed_files`] |
 //! | 3. Lookups see every insert | [`lookups`] |
-//! | 4. The contigs are the reference's | [`crashes`], [`stalls`], [`partitions`], [`resuming`], [`launcher`], [`evaluation`] |
+//! | 4. The contigs are the reference's | [`crashes`], [`stalls`], [`partitions`], [`resuming`], [`launcher`], [`evaluation`], [`tables`] |
 //! | 5. Too great a loss is loud | [`losses`], [`publishing`] |
 //! | 6. Exit 0 is true | [`other_samples`], [`other_jobs`], [`lost_contigs`] |
 
@@ -57,6 +57,7 @@ mod slices;
 mod slow_disks;
 mod slurm;
 mod stalls;
+mod tables;
 mod two_hosts;
 mod unreachable;
 mod without_folders;

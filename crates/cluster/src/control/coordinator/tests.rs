@@ -15,7 +15,7 @@ const PAUSE_LIMIT: Duration = Duration::from_secs(100);
 
 fn config() -> Config {
     let spec = JobSpec {
-        evaluation: None,
+        task: crate::Task::Assemble,
         options: Options {
             ks: vec![31],
             min_count: None,

@@ -16,6 +16,7 @@ mod packing;
 mod reading_back;
 mod record;
 mod routes;
+mod tables;
 mod writing;
 
 use std::sync::Arc;
@@ -155,8 +156,12 @@ impl Publisher<'_> {
             (&run.rounds[0], &run.rounds[run.rounds.len() - 1]);
         let (reads, bases, kmers) = (run.job.reads, run.job.bases, run.kmers_total);
         let figures = NoContigs { reads, bases, k: *k, kmers, min_count: *min_count, solid: *solid, last_k: last.k };
+        self.fail_without_result(reads, figures.explain(&run.options))
+    }
+
+    /// Ends the job because so many reads have given nothing to publish.
+    pub fn fail_without_result(&self, reads: u64, reason: String) -> Interrupted {
         // Streamed reads are kept, since they may do with other options. Without any reads there is nothing to keep.
-        let reason = figures.explain(&run.options);
         self.out.reporter.fail(if reads > 0 {
             self.out.updates.outcome_of_bad_input(reason)
         } else {

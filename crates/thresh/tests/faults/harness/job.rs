@@ -202,7 +202,7 @@ impl Job {
         let common = format!(
             "thresh {} --rank {node} --peers {} --job-name {name} --host host-{} --threads {threads} --pause-limit {pause_limit} \
              --batch-size {BATCH_BYTES} --send-buffer 64K --secret-file secret --state-dir {} --log debug -o",
-            if *assembly == Assembly::Evaluation { "evaluate" } else { "node" },
+            assembly.command(),
             self.peers.join(","),
             hosts[node],
             self.named_folders.get(&node).cloned().unwrap_or_else(|| self.state_dir(node)),

@@ -43,9 +43,22 @@ pub enum Assembly {
     LongReads,
     /// No assembly is made, but the [`ASSEMBLIES`] are evaluated.
     Evaluation,
+    /// The table of the reads is saved.
+    Table,
+    /// The tables that the file `sheet` lists are merged.
+    Matrix,
 }
 
 impl Assembly {
+    pub fn command(self) -> &'static str {
+        match self {
+            Self::Evaluation => "evaluate",
+            Self::Table => "count",
+            Self::Matrix => "matrix",
+            _ => "node",
+        }
+    }
+
     pub fn args(self) -> &'static [&'static str] {
         match self {
             Self::Contigs => &["--gfa", "--single"],
@@ -56,6 +69,8 @@ impl Assembly {
             Self::UntrimmedContigs => &["--gfa", "--single", "--no-trim"],
             Self::Unitigs => &["--gfa", "--unitigs", "-k", "31", "--min-count", "2"],
             Self::Evaluation => &["--assembly", ASSEMBLIES[0], "--assembly", ASSEMBLIES[1]],
+            Self::Table => &[],
+            Self::Matrix => &["--samples", "sheet"],
         }
     }
 }

@@ -1,0 +1,63 @@
+//! What a job makes.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use thresh_files::out::{ERRORS, KMER_INDEX, KMER_RECORDS, MATRIX, SEQUENCES, large_files_of_assembly};
+use thresh_panel::Panel;
+use thresh_rules::Options;
+
+/// The kinds of job. Of the options, all but an assembly use only k, the threshold and the size of the genome.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Task {
+    /// Contigs of the reads.
+    #[default]
+    Assemble,
+    /// A comparison of assemblies with the reads.
+    Evaluate(EvaluationSpec),
+    /// The table of the reads' k-mers.
+    Count {
+        /// Any greater count is saved as this one.
+        max_count: u32,
+    },
+    /// The matrix of some tables. The job has no reads. The panel has the checksum of each table, so it stands for their content.
+    Matrix(Arc<Panel>),
+}
+
+/// What `thresh evaluate` compares with the reads.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EvaluationSpec {
+    /// The absolute path of each assembly. One node that can read it is enough.
+    pub assemblies: Vec<PathBuf>,
+    /// The most letters in one of their batches.
+    pub batch_letters: usize,
+    /// Tells this command's results from those of an earlier one, which may have found other sequences at these paths.
+    pub command: u64,
+}
+
+impl Task {
+    /// The assemblies that it evaluates, if any.
+    pub fn evaluated(&self) -> &[PathBuf] {
+        if let Self::Evaluate(spec) = self { &spec.assemblies } else { &[] }
+    }
+
+    /// Its large results. The first of them appears last, unless they are left in parts.
+    pub fn large_files(&self, options: &Options) -> Vec<&'static str> {
+        match self {
+            Self::Assemble => large_files_of_assembly(options.unitigs, options.gfa),
+            Self::Evaluate(_) => vec![ERRORS, SEQUENCES],
+            Self::Count { .. } => vec![KMER_RECORDS, KMER_INDEX],
+            Self::Matrix(_) => vec![MATRIX],
+        }
+    }
+
+    /// A short text that differs for any other task.
+    pub fn summary(&self) -> String {
+        let text = serde_json::to_string(self).expect("its paths are UTF-8");
+        let Self::Matrix(panel) = self else { return text };
+        let digest = crate::source::hash_of(&text);
+        format!("a matrix of {} samples whose names, tables and filter have the digest {digest:x}", panel.samples())
+    }
+}

@@ -1,0 +1,84 @@
+//! What the `run.json` beside a table or a matrix says of it.
+//!
+//! The formats of KMC and kmersGWAS have no room for a checksum, a threshold or a filter. With those, a description stands for the
+//! content wherever that is copied: nodes compare it, a receipt records it, and whoever reads all records checks them against it.
+
+use serde::{Deserialize, Serialize};
+
+/// Users keep tables for years. A field may be added with a default, and any other change needs a new number here.
+pub(crate) const FORMAT: u32 = 1;
+
+/// Describes a table or a matrix.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Description {
+    /// The version of this description, and of the checksum.
+    pub format: u32,
+    /// The length of a k-mer.
+    pub k: usize,
+    /// The number of records.
+    pub kmers: u64,
+    /// The sum of their hashes. It has only 32 bits, since many programs change greater numbers in JSON.
+    pub checksum: u32,
+    /// What a record says of its k-mer.
+    #[serde(flatten)]
+    pub contents: Contents,
+}
+
+impl Description {
+    /// A table has none.
+    pub(crate) fn samples(&self) -> &[Sample] {
+        if let Contents::Matrix { samples, .. } = &self.contents { samples } else { &[] }
+    }
+
+    /// The text of `kmers.names`.
+    pub fn names(&self) -> String {
+        self.samples().iter().flat_map(|sample| [&sample.name, "\n"]).collect()
+    }
+}
+
+/// Tells a table from a matrix.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "kind", rename_all = "lowercase")]
+pub enum Contents {
+    /// The counts of one sample.
+    Table {
+        /// K-mers with a lesser count are left out.
+        min_count: u64,
+        /// Any greater count is saved as this one.
+        max_count: u32,
+        /// The least count of a solid k-mer, by the sample's spectrum.
+        auto_min_count: u64,
+    },
+    /// A bit for each sample.
+    Matrix {
+        /// Each k-mer is present in so many samples, and absent from as many. It is 0 if no row was left out.
+        min_samples: usize,
+        /// The samples, in the order of their bits.
+        samples: Vec<Sample>,
+    },
+}
+
+/// One column of a matrix.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sample {
+    /// Its name in the sheet.
+    pub name: String,
+    /// The least count of a k-mer that is present in it.
+    pub min_count: u64,
+    /// The k-mers that are present in it, before any row is left out.
+    pub kmers: u64,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_format_is_pinned() {
+        let table = r#""kind":"table","min_count":2,"max_count":255,"auto_min_count":4"#;
+        let matrix = r#""kind":"matrix","min_samples":0,"samples":[{"name":"a","min_count":2,"kmers":7}]"#;
+        for text in [table, matrix].map(|it| format!(r#"{{"format":1,"k":31,"kmers":7,"checksum":9,{it}}}"#)) {
+            assert_eq!(serde_json::to_string(&serde_json::from_str::<Description>(&text).unwrap()).unwrap(), text);
+        }
+    }
+}

@@ -1,0 +1,169 @@
+//! Prints a table or a matrix as text.
+//!
+//! A line ends with a k-mer, a tab, and its count or a 0 or 1 for each sample. All threads make text, a megabyte or so each,
+//! and that is written in order.
+
+use std::io::{self, Write};
+use std::path::Path;
+
+use rayon::prelude::*;
+use thresh_dna::{Kmer, base_of, with_width};
+use thresh_reads::InputError;
+
+use crate::key::{Key, write_letters};
+use crate::reader::{Block, Reader, Saved, Totals};
+
+/// One task makes about so much text.
+const TEXT_BYTES: usize = 1 << 20;
+/// K-mers of sequences are gathered until their lines take about so many bytes. The more there are, the more share a read.
+const LOOKUP_BYTES: usize = 64 << 20;
+/// One task looks up so many of them.
+const LOOKUPS_PER_TASK: usize = 4 << 10;
+
+/// Prints every k-mer, in alphabetical order. Damage may show only at the end, when the checksum is known.
+pub fn dump(saved: &Saved, out: &mut impl Write) -> io::Result<()> {
+    with_width!(saved.description.k, W => dump_all::<W>(saved, out))
+}
+
+fn dump_all<const W: usize>(saved: &Saved, out: &mut impl Write) -> io::Result<()> {
+    let (reader, form, mut totals) = (saved.open()?, Form::of(saved), Totals::default());
+    let records = (TEXT_BYTES / form.line_bytes()).max(1 << 10) as u64;
+    let shares = saved.description.kmers.div_ceil(records);
+    let print = |block: &mut Block<W>, share| {
+        let (keys, mut text, mut totals) =
+            (reader.share(share, shares)?, Vec::with_capacity(TEXT_BYTES), Totals::default());
+        if reader.read_unless_over(&keys, 2 * records, block)?.is_some() {
+            return Err(saved.damage());
+        }
+        for (key, values) in block.within(&keys) {
+            totals += Totals::of(key, values);
+            key.write_letters(form.k, &mut text);
+            form.end_line(values, &mut text);
+        }
+        Ok((text, totals))
+    };
+    let at_once = 2 * rayon::current_num_threads();
+    for first in (0..shares).step_by(at_once) {
+        let printed = (first..shares.min(first + at_once as u64)).into_par_iter().map_init(Block::default, print);
+        for (text, more) in printed.collect::<io::Result<Vec<_>>>()? {
+            out.write_all(&text)?;
+            totals += more;
+        }
+    }
+    saved.verify(totals)
+}
+
+/// Prints each k-mer of the sequences in a file as it stands there, after the name of its sequence and its position from 1. One
+/// that was not saved has a count of 0, or is absent from all samples. Those with letters other than ACGT are left out.
+pub fn dump_sequences<E: From<InputError> + From<io::Error>>(
+    saved: &Saved,
+    sequences: &Path,
+    out: &mut impl Write,
+) -> Result<(), E> {
+    with_width!(saved.description.k, W => look_up_all::<W, E>(saved, sequences, out))
+}
+
+fn look_up_all<const W: usize, E: From<InputError> + From<io::Error>>(
+    saved: &Saved,
+    sequences: &Path,
+    out: &mut impl Write,
+) -> Result<(), E> {
+    let (reader, form, mut asked) = (saved.open()?, Form::of(saved), Lookups::<W>::default());
+    thresh_reads::for_each_record(sequences, |name, letters| {
+        let (mut kmer, mut bases) = (Kmer([0; W]), 0);
+        for (end, &letter) in (1..).zip(letters) {
+            (kmer, bases) = base_of(letter).map_or((kmer, 0), |base| (kmer.successor(base, form.k), bases + 1));
+            if bases < form.k {
+                continue;
+            }
+            if asked.names.last().is_none_or(|last| bases == form.k && last != name) {
+                asked.names.push(name.to_owned());
+            }
+            asked.kmers.push((asked.names.len() - 1, end + 1 - form.k, kmer));
+            asked.bytes += name.len() + form.line_bytes();
+            if asked.bytes >= LOOKUP_BYTES {
+                std::mem::take(&mut asked).answer(&reader, form, out)?;
+            }
+        }
+        Ok::<_, E>(())
+    })?;
+    Ok(asked.answer(&reader, form, out)?)
+}
+
+/// K-mers that are looked up together.
+#[derive(Default)]
+struct Lookups<const W: usize> {
+    names: Vec<String>,
+    /// Each with the number of its name and with its position.
+    kmers: Vec<(usize, usize, Kmer<W>)>,
+    /// About the size of their lines.
+    bytes: usize,
+}
+
+impl<const W: usize> Lookups<W> {
+    fn answer(self, reader: &Reader, form: Form, out: &mut impl Write) -> io::Result<()> {
+        let (Self { names, kmers, .. }, k, words) = (self, form.k, form.samples.map_or(1, |it| it.div_ceil(64)));
+        let mut sorted =
+            Vec::from_par_iter(kmers.par_iter().map(|it| Key::of(it.2.canonical(k), k)).zip(0..kmers.len()));
+        sorted.par_sort_unstable();
+        let (mut values, mut places) = (vec![0; kmers.len() * words], vec![0; kmers.len()]);
+        let tasks = sorted.par_chunks(LOOKUPS_PER_TASK).zip(values.par_chunks_mut(LOOKUPS_PER_TASK * words));
+        tasks.try_for_each_init(Block::default, |block, (keys, values)| {
+            for (&(key, _), values) in keys.iter().zip(values.chunks_mut(words)) {
+                if !block.spans(key) {
+                    reader.read_around(key, block)?;
+                }
+                block.get(key).inspect(|found| values.copy_from_slice(found));
+            }
+            io::Result::Ok(())
+        })?;
+        (0..).zip(&sorted).for_each(|(place, &(_, at))| places[at] = place);
+
+        let print = |(kmers, places): (&[(usize, usize, Kmer<W>)], &[usize])| {
+            let mut text = Vec::new();
+            for (&(name, position, kmer), place) in kmers.iter().zip(places) {
+                for field in [&names[name], itoa::Buffer::new().format(position)] {
+                    text.extend_from_slice(field.as_bytes());
+                    text.push(b'\t');
+                }
+                write_letters(kmer, k, &mut text);
+                form.end_line(&values[place * words..][..words], &mut text);
+            }
+            text
+        };
+        let texts =
+            Vec::from_par_iter(kmers.par_chunks(LOOKUPS_PER_TASK).zip(places.par_chunks(LOOKUPS_PER_TASK)).map(print));
+        texts.iter().try_for_each(|text| out.write_all(text))
+    }
+}
+
+/// What the lines are like.
+#[derive(Clone, Copy)]
+struct Form {
+    k: usize,
+    /// Only a matrix has any.
+    samples: Option<usize>,
+}
+
+impl Form {
+    fn of(Saved { description, .. }: &Saved) -> Self {
+        Self { k: description.k, samples: Some(description.samples().len()).filter(|&samples| samples > 0) }
+    }
+
+    fn line_bytes(self) -> usize {
+        self.k + self.samples.unwrap_or(0) + 8
+    }
+
+    #[inline]
+    fn end_line(self, values: &[u64], text: &mut Vec<u8>) {
+        text.push(b'\t');
+        match self.samples {
+            Some(samples) => text.extend((0..samples).map(|at| b'0' + (values[at / 64] >> (at % 64) & 1) as u8)),
+            None => text.extend_from_slice(itoa::Buffer::new().format(values[0]).as_bytes()),
+        }
+        text.push(b'\n');
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,221 @@
+//! Merges tables and unfiltered matrices into one matrix.
+//!
+//! The keys are cut into ranges that have equal shares of the largest input. Each node takes consecutive ranges, so no k-mer
+//! travels. A task reads its range of one input after another, and so has only two files open however many samples there are.
+//! If a range has more k-mers than a thread has room for, as where the samples are not alike, it is halved.
+//!
+//! Every record is read once, and each input is compared with its checksum before anything is published. After a fault the new
+//! team merges all ranges again.
+
+mod lists;
+
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+
+use parking_lot::Mutex;
+use thresh_assembly::{Phase, Progress};
+use thresh_dna::with_width;
+use thresh_exchange::{Interrupted, Result, Team};
+
+use self::lists::{Entry, Lists};
+use crate::description::{Contents, Description, FORMAT, Sample};
+use crate::key::Key;
+use crate::layout::matrix_head;
+use crate::reader::{Block, Totals};
+use crate::sheet::{Input, Panel};
+use crate::{Pieces, Refusal};
+
+const MERGE: Phase = Phase::named("merge");
+/// The list of one input in one range should have about so many bytes, so that a few are merged in the cache.
+const LIST_BYTES: usize = 256 << 10;
+/// The least and the most that a thread's lists may take. It has the least without asking the pool.
+const ROOM_BYTES: Range<usize> = 3 << 20..48 << 20;
+/// The lists of all threads get one part in so many of the pool. A union takes as much again for a moment.
+const POOL_PER_ROOM: usize = 4;
+/// The lists of 64 samples are expected to be at most so many times as long as that of one.
+const USUAL_GROWTH: usize = 8;
+/// No range needs to be halved for fewer records of one input.
+const LEAST_RECORDS: usize = 1 << 10;
+/// Rows are kept in pieces of about this size.
+const PIECE_BYTES: usize = 2 << 20;
+
+/// Gives the description of the whole matrix, and this node's range of its file. The whole team must call this. `refuse` ends the
+/// job because an input is damaged.
+pub fn merge(
+    team: &Team,
+    progress: &dyn Progress,
+    panel: &Panel,
+    refuse: impl Fn(Refusal) -> Interrupted + Sync,
+) -> Result<(Description, Pieces)> {
+    progress.enter(panel.k(), MERGE);
+    let own_room =
+        (team.pool().limit() as usize / team.threads() / POOL_PER_ROOM).clamp(ROOM_BYTES.start, ROOM_BYTES.end);
+    let room = team.all_reduce(own_room, usize::min)?;
+    let _room = team.pool().reserve(2 * (room - ROOM_BYTES.start) * team.threads())?;
+    merge_within(room, team, progress, panel, refuse)
+}
+
+/// Does that with so many bytes for the lists of each thread, which must be the same on every node.
+fn merge_within(
+    room: usize,
+    team: &Team,
+    progress: &dyn Progress,
+    panel: &Panel,
+    refuse: impl Fn(Refusal) -> Interrupted + Sync,
+) -> Result<(Description, Pieces)> {
+    let blame = |error: io::Error| match error.kind() {
+        ErrorKind::InvalidData => refuse(error.to_string()),
+        _ => Interrupted::Local(error.to_string()),
+    };
+    let merger = Merger { team, progress, panel, words: panel.samples().div_ceil(64), room, blame: &blame };
+    let (sums, rows) = with_width!(panel.k(), W => merger.merge_own_ranges::<W>())?;
+
+    let Sums { read, written: Totals { kmers, checksum } } = team.all_reduce(sums, Sums::plus)?;
+    let mut samples = Vec::new();
+    for (input, (totals, present)) in panel.inputs.iter().zip(read) {
+        input.saved.verify(totals).map_err(blame)?;
+        samples.extend(input.samples.iter().map(|sample| Sample { kmers: sample.kmers + present, ..sample.clone() }));
+    }
+    let rows = Pieces::of_file(team, &matrix_head(panel.k(), samples.len()), rows, &[])?;
+    let contents = Contents::Matrix { min_samples: panel.min_samples, samples };
+    Ok((Description { format: FORMAT, k: panel.k(), kmers, checksum, contents }, rows))
+}
+
+/// What some ranges have held.
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
+struct Sums {
+    /// For each input, its records. For a table, also the number of those that reach its threshold.
+    read: Vec<(Totals, u64)>,
+    written: Totals,
+}
+
+impl Sums {
+    fn plus(mut self, more: Self) -> Self {
+        self.add(&more);
+        self
+    }
+
+    fn add(&mut self, more: &Self) {
+        self.read.iter_mut().zip(&more.read).for_each(|(own, more)| *own = (own.0.plus(more.0), own.1 + more.1));
+        self.written += more.written;
+    }
+}
+
+struct Merger<'a> {
+    team: &'a Team,
+    progress: &'a dyn Progress,
+    panel: &'a Panel,
+    /// The words of bits in a row.
+    words: usize,
+    /// The bytes that the lists of one thread may take.
+    room: usize,
+    /// Tells the damage of an input from the trouble of this host.
+    blame: &'a (dyn Fn(io::Error) -> Interrupted + Sync),
+}
+
+/// What has come of reading a range.
+enum Reading<T, const W: usize> {
+    Done(T),
+    /// It has to be parted at this key.
+    TooLarge(Key<W>),
+}
+
+impl Merger<'_> {
+    fn merge_own_ranges<const W: usize>(&self) -> Result<(Sums, Vec<Pieces>)> {
+        let (team, inputs) = (self.team, &self.panel.inputs);
+        let largest =
+            inputs.iter().map(|it| &it.saved).max_by_key(|it| it.description.kmers).expect("there are inputs");
+        let entries = LIST_BYTES.min(self.room / self.words / USUAL_GROWTH).div_ceil(size_of::<Entry<W>>());
+        let own_ranges = largest.description.kmers.div_ceil((entries * team.size()) as u64).max(1);
+        self.progress.expect(own_ranges as usize * inputs.len());
+
+        let blank = Sums { read: vec![Default::default(); inputs.len()], written: Totals::default() };
+        let rows = Vec::from_iter((0..own_ranges).map(|_| Mutex::new(Pieces::default())));
+        let merge_range = |(block, sums): &mut (Block<W>, Sums), range: usize| {
+            let (number, ranges) = (team.rank() as u64 * own_ranges + range as u64, team.size() as u64 * own_ranges);
+            let mut pending = vec![largest.open().and_then(|it| it.share(number, ranges)).map_err(self.blame)?];
+            while let Some(keys) = pending.pop() {
+                match self.merge(&keys, block, &mut rows[range].lock())? {
+                    Reading::Done(more) => sums.add(&more),
+                    Reading::TooLarge(middle) => pending.extend([middle..keys.end, keys.start..middle]),
+                }
+            }
+            Ok(())
+        };
+        let of_threads = team.for_each(rows.len(), || (Block::default(), blank.clone()), merge_range)?;
+        let sums = of_threads.into_iter().map(|(_, sums)| sums).fold(blank, Sums::plus);
+        Ok((sums, rows.into_iter().map(Mutex::into_inner).collect()))
+    }
+
+    /// Appends the rows of a range, unless it is too large.
+    fn merge<const W: usize>(
+        &self,
+        keys: &Range<Key<W>>,
+        block: &mut Block<W>,
+        rows: &mut Pieces,
+    ) -> Result<Reading<Sums, W>> {
+        let (inputs, mut lists, mut read, mut column) = (&self.panel.inputs, Lists::new(self.words), Vec::new(), 0);
+        for input in inputs {
+            self.team.check()?;
+            match self.add(input, column, keys, block, &mut lists).map_err(self.blame)? {
+                Reading::Done(sums) => read.push(sums),
+                Reading::TooLarge(middle) => {
+                    self.progress.expect(read.len() + inputs.len());
+                    return Ok(Reading::TooLarge(middle));
+                }
+            }
+            column += input.samples.len();
+            self.progress.advance();
+        }
+
+        let (mut bytes, mut written, least) = (Vec::new(), Totals::default(), self.panel.min_samples);
+        lists.for_each_row(|key, row| {
+            let present = || row.iter().map(|word| word.count_ones() as usize).sum();
+            if least == 0 || (least..=column - least).contains(&present()) {
+                written += Totals::of(key, row);
+                key.0.0.iter().chain(row).for_each(|word| bytes.extend_from_slice(&word.to_le_bytes()));
+            }
+            let is_full = bytes.len() + 8 * (W + row.len()) > PIECE_BYTES;
+            if is_full { rows.push(self.team, std::mem::take(&mut bytes)) } else { Ok(()) }
+        })?;
+        rows.push(self.team, bytes)?;
+        Ok(Reading::Done(Sums { read, written }))
+    }
+
+    /// Adds a range of the input whose first sample has this column to the lists. Gives its part of [`Sums::read`].
+    fn add<const W: usize>(
+        &self,
+        Input { saved, samples }: &Input,
+        column: usize,
+        keys: &Range<Key<W>>,
+        block: &mut Block<W>,
+        lists: &mut Lists<W>,
+    ) -> io::Result<Reading<(Totals, u64), W>> {
+        // A record is held as bytes, as words and in lists.
+        let most_records = (self.room / (3 * size_of::<Entry<W>>() * samples.len().div_ceil(64))).max(LEAST_RECORDS);
+        let reader = saved.open()?;
+        if let Some(middle) = reader.read_unless_over(keys, most_records as u64, block)? {
+            return Ok(Reading::TooLarge(middle));
+        }
+        let totals =
+            block.within(keys).map(|(key, values)| Totals::of(key, values)).fold(Totals::default(), Totals::plus);
+        let (first_word, shift, mut present) = (column / 64, column as u32 % 64, 0);
+        if let Contents::Table { .. } = saved.description.contents {
+            let least = samples[0].min_count;
+            present =
+                lists.add(first_word, block.within(keys).map(|(key, it)| (key, u64::from(it[0] >= least) << shift)));
+        } else {
+            for word in 0..(shift as usize + samples.len()).div_ceil(64) {
+                let bits = |row: &[u64]| {
+                    let [before, own] = [word.wrapping_sub(1), word].map(|at| row.get(at).copied().unwrap_or(0));
+                    own << shift | before.unbounded_shr(64 - shift)
+                };
+                lists.add(first_word + word, block.within(keys).map(|(key, row)| (key, bits(row))));
+            }
+        }
+        Ok(lists.middle_if_over(self.room).map_or(Reading::Done((totals, present as u64)), Reading::TooLarge))
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,60 @@
+//! The options of `thresh check`, which takes those of any job.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use clap::{ArgGroup, Args};
+
+use super::tables::{USUAL_K, USUAL_MAX_COUNT, USUAL_MIN_COUNT};
+use super::{Assembly, Count, Evaluate, Job, Matrix};
+
+const ONLY_FOR_ASSEMBLIES: [&str; 9] =
+    ["mate_pairs", "long_reads", "single", "unitigs", "no_trim", "min_contig_len", "haplotypes", "prefix", "gfa"];
+
+#[derive(Args)]
+#[command(group(ArgGroup::new("task").conflicts_with_all(ONLY_FOR_ASSEMBLIES)))]
+#[command(mut_arg("min_count", |arg| arg.default_value_if("count", "true", USUAL_MIN_COUNT)))]
+pub struct Check {
+    /// Ask about the result of `evaluate` with this assembly
+    #[arg(long, value_name = "FASTA", group = "task")]
+    assembly: Vec<PathBuf>,
+
+    /// Ask about the result of `count`
+    #[arg(long, group = "task", conflicts_with = "genome_size")]
+    count: bool,
+
+    /// That of `count`
+    #[arg(long, value_name = "N", default_value_t = USUAL_MAX_COUNT, requires = "count")]
+    max_count: u32,
+
+    /// Ask about the result of `matrix` with this sheet
+    #[arg(long, value_name = "SHEET", group = "task", conflicts_with_all = ["genome_size", "k", "Files"])]
+    samples: Option<PathBuf>,
+
+    /// That of `matrix`
+    #[arg(long, value_name = "N", default_value_t = 0, requires = "samples")]
+    min_samples: usize,
+
+    #[command(flatten)]
+    job: Job,
+}
+
+impl Check {
+    /// Gives the job that is asked about.
+    pub fn into_job(self) -> Result<Job> {
+        let Self { assembly, count, max_count, samples, min_samples, job } = self;
+        if assembly.is_empty() && !count && samples.is_none() {
+            return Ok(job);
+        }
+        let Job { assembly: Assembly { files, out, k, min_count, genome_size, force, .. }, cluster, .. } = job;
+        ensure!(k.len() < 2, "an evaluation or a table has one value of k; give that of its command");
+        let k = k.first().copied();
+        match samples {
+            Some(samples) => Matrix { samples, out, min_count, min_samples, force, cluster }.into_job(),
+            None if count => {
+                Count { files, out, k: k.unwrap_or(USUAL_K), min_count, max_count, force, cluster }.into_job()
+            }
+            None => Evaluate { assembly, files, out, k, min_count, genome_size, force, cluster }.into_job(),
+        }
+    }
+}

@@ -1,0 +1,1 @@
+# Saved tables and the matrix of a panel
