@@ -57,6 +57,7 @@ mod stream;
 mod stream_file;
 mod summary;
 mod window;
+mod workers;
 
 pub use batch::{Batch, CorruptBatch};
 pub use builder::BatchBuilder;

@@ -13,7 +13,8 @@ use std::ops::{Add, AddAssign, Sub};
 
 use thresh_dna::STRANDED_COUNTS;
 
-use crate::hash_table::FLAG_BITS;
+/// The lowest bits of a weight are zero, so that a hash table can keep flags there.
+pub const FLAG_BITS: u32 = 3;
 
 const REVERSED_SHIFT: u32 = u64::BITS - STRANDED_COUNTS.ilog2();
 const REVERSED: u64 = u64::MAX << REVERSED_SHIFT;

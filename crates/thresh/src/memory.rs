@@ -48,7 +48,7 @@ impl AllocatorTuning {
             .clamp(memory / MEMORY_PER_LEAST_MARGIN_BYTE, memory / MEMORY_PER_MARGIN_BYTE);
         allocator::open_heap(memory, memory - margin, config.threads);
         if is_short(config) {
-            disable_huge_pages();
+            allocator::disable_huge_pages();
             set_purge_delay(SHORT_PURGE_DELAY_MILLISECONDS);
         } else {
             resume_huge_pages();
@@ -103,7 +103,7 @@ pub fn limit_reading(config: &Config) {
 /// Nodes that outnumber the cores do without, since the kernel takes longer to find so many than they save.
 pub fn prepare_children(config: &Config) {
     if is_short(config) || config.spec.peers.len() > machine::cores() {
-        disable_huge_pages();
+        allocator::disable_huge_pages();
     } else {
         resume_huge_pages();
     }
@@ -113,7 +113,7 @@ pub fn prepare_children(config: &Config) {
 /// resident. It must be called before the first allocation, and makes none.
 pub extern "C" fn postpone_huge_pages() {
     if rustix::thread::transparent_huge_pages_are_disabled() == Ok(false) {
-        disable_huge_pages();
+        allocator::disable_huge_pages();
         ARE_HUGE_PAGES_POSTPONED.store(true, Relaxed);
     }
 }
@@ -127,11 +127,6 @@ pub fn resume_huge_pages() {
 
 fn is_short(config: &Config) -> bool {
     config.memory < HUGE_PAGE_SLACK * config.workload(0).minimum()
-}
-
-pub fn disable_huge_pages() {
-    // If the kernel refuses, it has no huge pages to turn off.
-    let _ = rustix::thread::disable_transparent_huge_pages(true);
 }
 
 #[cfg(test)]

@@ -156,7 +156,7 @@ fn list_folders(job: &Job, identity: &Identity, node_id: usize) -> Option<Listin
     };
     let survey = Survey::take(job, &state, Launcher::Peers, Scope::Node(node_id)).ok()?;
     let beside = jobs_beside(identity, &state, (node_id, survey.meant())).ok()?;
-    Some(Listing { has_own: survey.meant().is_some() || upgrade::has_old_folders(&state).ok()?, beside })
+    Some(Listing { has_own: survey.meant().is_some() || state.has_old_folders().ok()?, beside })
 }
 
 /// Deleting takes no room. Only the manifests say which folders are of the job that has succeeded. A folder that the job

@@ -31,7 +31,8 @@ use crate::exit::{self, Transient};
 use crate::input_size::InputSize;
 use crate::listing::{Listing, place_of};
 use crate::lock::{self, FolderLock};
-use crate::record::{FORMAT, Record, Stage, upgrade};
+use crate::record::upgrade::first_release::may_be_old_folder;
+use crate::record::{FORMAT, Record, Stage};
 
 /// The name of the state folder in OUT, where it is unless the user says otherwise.
 pub const STATE: &str = "state";
@@ -231,7 +232,12 @@ impl StateDir {
             is_bare && matches!(it.record(), Ok(Some(record)) if record.stage == Stage::Spent)
         };
         Ok(self.folders()?.iter().any(|it| !it.folder.is_surely_unmarked() && !is_over(it))
-            || upgrade::has_old_folders(self)?)
+            || self.has_old_folders()?)
+    }
+
+    /// Whether a job of the first release may have folders here, under whatever name.
+    pub fn has_old_folders(&self) -> Result<bool> {
+        Ok(self.names()?.iter().any(|name| may_be_old_folder(self.path(), name)))
     }
 
     /// Removes the other files that thresh has made here, if it is certain that no job needs them. The caller must have
@@ -391,6 +397,11 @@ impl NodeDir {
 /// Gives `None` if the file is missing or damaged, or if another user could have written it.
 pub fn read_json<T: DeserializeOwned>(folder: &Path, name: &str) -> Option<T> {
     serde_json::from_slice(&thresh_files::read_own(folder, name).ok()?).ok()
+}
+
+/// The host of a disk of `srun`, whose name is that of the host, a `+`, and a hash of the path.
+pub fn host_of_disk(disk: &str) -> &str {
+    disk.rsplit_once('+').map_or(disk, |(host, _)| host)
 }
 
 fn is_absent(error: &io::Error) -> bool {

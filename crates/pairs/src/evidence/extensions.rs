@@ -30,6 +30,9 @@ pub(crate) struct Extension<B> {
     pub is_later: bool,
 }
 
+/// The record of an end with its new extension.
+pub(super) type NewExtension<'a> = (UnitigEnd, Extension<Sequence<'a>>);
+
 impl Extension<SequenceBuf> {
     pub fn len(&self) -> usize {
         self.bases.sequence().len()

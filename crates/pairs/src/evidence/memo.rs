@@ -7,7 +7,7 @@ use thresh_exchange::{Result, Team};
 use thresh_graph::shuffle::{Inbox, Record, RecordList, Word, all_to_all};
 use thresh_graph::{UnitigEnd, UnitigGraph};
 
-use super::paths::NewExtension;
+use super::extensions::NewExtension;
 use super::wanted::WantedEnds;
 use crate::setting::Setting;
 

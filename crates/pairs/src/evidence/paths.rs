@@ -6,11 +6,11 @@ use std::sync::Arc;
 
 use thresh_exchange::{Result, Team};
 use thresh_graph::shuffle::{Record, RecordList, Word};
-use thresh_graph::{Sequence, SequenceBuf, UnitigBucket, UnitigEnd};
+use thresh_graph::{SequenceBuf, UnitigBucket};
 use thresh_pool::{Priority, SpillCell};
 
 use super::extend::{Changes, Evidence};
-use super::extensions::{Extension, Path};
+use super::extensions::{Extension, NewExtension, Path};
 use super::memo::ExtensionMemo;
 use crate::end_lists::EndLists;
 use crate::placing::{AnchorIndex, ChosenKmers, Demand, Questions};
@@ -18,9 +18,6 @@ use crate::setting::Setting;
 
 /// About the number of k-mers of an extension that are looked up.
 const PROBES_PER_END: u64 = 16;
-
-/// The record of an end with its new extension.
-pub(super) type NewExtension<'a> = (UnitigEnd, Extension<Sequence<'a>>);
 
 impl Evidence<'_> {
     /// Runs a pass of extension, in which up to about so many `ends` get other bases on all nodes together. `extend` gives the

@@ -106,8 +106,9 @@ impl Connected<'_> {
     /// Judges an end, by the [routes](super::routes) of its bucket if there are any yet.
     #[inline]
     pub fn judge(&self, connected: ConnectedEnd, routes: Option<&EndLists>) -> Verdict {
-        let told =
-            |by: &Connection| routes.map_or(Route::NONE, |it| super::routes::told(it, connected.end, by.neighbour));
+        let told = |by: &Connection| {
+            routes.map_or(Route::NONE, |it| super::route_lists::told(it, connected.end, by.neighbour))
+        };
         self.rules.judge(connected, told)
     }
 }

@@ -12,6 +12,7 @@ mod connections;
 mod join;
 mod loops;
 mod open_ends;
+mod route_lists;
 mod routes;
 mod spell;
 

@@ -9,56 +9,15 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use super::Positioned;
-use super::records::{Mate, Records};
+use super::leftover::{HEADER_BYTES, Leftover, letters_after, sorted};
+use super::records::Records;
 use crate::batch::Batch;
 use crate::error::Cause;
 use crate::limits;
-use crate::read::PackedRead;
 
 const RUN_BYTES: usize = 4 << 20;
 /// The memory that this takes: a run while it is sorted, or the buffers of all runs while they are read.
 pub const MEMORY_BYTES: u64 = 4 * RUN_BYTES as u64;
-/// The hash, the mate, the length of the low-quality tail and that of the read. They are big-endian, so that bytes sort as numbers.
-const HEADER_BYTES: usize = 16 + 1 + 2 + 4;
-
-pub struct Leftover<'a> {
-    pub key: u128,
-    pub mate: Mate,
-    pub low_quality_tail: usize,
-    pub letters: &'a [u8],
-}
-
-impl<'a> Leftover<'a> {
-    pub fn encode((key, mate): (u128, Mate), read: &PackedRead, bytes: &mut Vec<u8>) {
-        bytes.extend(key.to_be_bytes());
-        bytes.push(mate);
-        bytes.extend((read.low_quality_tail() as u16).to_be_bytes());
-        bytes.extend((read.len() as u32).to_be_bytes());
-        bytes.extend(read.letters());
-    }
-
-    fn decode(bytes: &'a [u8]) -> Self {
-        let (&[key @ .., mate, high, low, _, _, _, _], letters) =
-            bytes.split_first_chunk::<HEADER_BYTES>().expect("it has a header");
-        Self { key: u128::from_be_bytes(key), mate, low_quality_tail: u16::from_be_bytes([high, low]).into(), letters }
-    }
-}
-
-fn letters_after(&[.., a, b, c, d]: &[u8; HEADER_BYTES]) -> usize {
-    u32::from_be_bytes([a, b, c, d]) as usize
-}
-
-/// Splits encoded reads, and sorts them.
-fn sorted<'a>(parts: impl IntoIterator<Item = &'a [u8]>) -> Vec<&'a [u8]> {
-    let mut reads = Vec::new();
-    for mut rest in parts {
-        while let Some(header) = rest.first_chunk() {
-            reads.push(rest.split_off(..HEADER_BYTES + letters_after(header)).expect("the read is whole"));
-        }
-    }
-    reads.sort_unstable();
-    reads
-}
 
 /// The leftovers of the spans that one process has read.
 #[derive(Default)]

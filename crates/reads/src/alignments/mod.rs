@@ -16,6 +16,7 @@
 
 mod bam;
 mod cram;
+mod leftover;
 mod leftovers;
 mod records;
 mod reference;
@@ -39,7 +40,7 @@ use crate::batch::Batch;
 use crate::compression::{COMPRESSED_BUFFER_BYTES, Raw, RawError};
 use crate::error::{AlignmentError, Cause, InputError};
 use crate::input::Input;
-use crate::stream::{deliver_all_but_last, share};
+use crate::workers::{deliver_all_but_last, share};
 
 /// The reads of a file are estimated from so many places. That decides its spans, so saved batches depend on these.
 const SAMPLED_PLACES: u64 = 8;

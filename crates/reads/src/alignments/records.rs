@@ -9,7 +9,7 @@ use noodles_sam::alignment::record::Flags;
 use noodles_sam::alignment::record::data::field::Value;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
-use super::leftovers::Leftover;
+use super::leftover::{Leftover, Mate, SINGLE};
 use crate::batch::Batch;
 use crate::builder::BatchBuilder;
 use crate::error::{AlignmentError, Cause};
@@ -18,9 +18,6 @@ use crate::parse::Sink;
 use crate::quality::{PHRED_33, SCORES_SEARCHED, low_quality_tail};
 use crate::read::PackedRead;
 
-/// What a read is of its fragment. It is 0 or 1 for the first or the second mate.
-pub type Mate = u8;
-pub const SINGLE: Mate = 2;
 const NAME_BITS: u32 = 32;
 
 /// A record as it is stored: on the strand of the reference, and with scores that have no offset.

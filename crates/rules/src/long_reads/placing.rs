@@ -10,7 +10,6 @@ use thresh_dna::mix;
 
 use super::Survey;
 use super::seeds::{ANCHOR_BASES, ANCHOR_SPACING};
-use super::survey::is_surveyed;
 use crate::UnitigEnd;
 
 /// A shorter read is not placed.
@@ -152,6 +151,11 @@ pub struct Placement {
     pub(super) strays: [usize; 2],
     /// The positions in the contig of those of its hits that are [surveyed](is_surveyed).
     pub(super) surveyed: Vec<i32>,
+}
+
+/// Whether the [survey](super::Survey) compares the reads at the anchor in this position.
+pub(super) fn is_surveyed(at: i32) -> bool {
+    at % 32 == 0
 }
 
 impl Placement {

@@ -5,7 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use super::pieces::TELLING_SPAN;
-use super::placing::{Chain, Expected, Placement, hits_and_anchors};
+use super::placing::{Chain, Expected, Placement, hits_and_anchors, is_surveyed};
 use super::seeds::ANCHOR_BASES;
 
 /// With less depth than this, in tenths, a chimera would seldom meet a read that contradicts it.
@@ -16,11 +16,6 @@ const BASES_PER_PLACED: u64 = 5;
 const PLACEMENTS_PER_CONTRADICTION: u64 = 8;
 /// Nor if their genome has fewer than this share of the anchors, as at 1.3% of divergence. Two haplotypes never give less than 88%.
 const LEAST_SHARED_PERCENT: u128 = 67;
-
-/// Whether the reads are compared at the anchor in this position.
-pub(super) fn is_surveyed(at: i32) -> bool {
-    at % 32 == 0
-}
 
 /// Totals over some reads and contigs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

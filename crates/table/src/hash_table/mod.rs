@@ -14,7 +14,7 @@ use bytemuck::{Pod, Zeroable};
 
 use self::dense::Dense;
 use self::inline::Inline;
-pub use self::slot::{CARRIED_FLAG, FLAG_BITS, State, hash, state_of, weight_of};
+pub use self::slot::{CARRIED_FLAG, State, hash, state_of, weight_of};
 use self::slot::{Slot, Staged};
 
 /// The most entries that are staged, which means that they wait for their slots to reach the cache.

@@ -3,11 +3,10 @@
 use bytemuck::{Pod, Zeroable};
 use thresh_dna::prefetch;
 
-use crate::weight::Weight;
+use crate::weight::{FLAG_BITS, Weight};
 
 /// The value of a key: its [`Weight`], with flags in the lowest [`FLAG_BITS`]. Zero marks an empty slot.
 pub type State = u64;
-pub const FLAG_BITS: u32 = 3;
 /// The flag of sequence that is carried over from the previous round. The two flags below it say whether the first and
 /// the last junction of a k-mer belong to another partition.
 pub const CARRIED_FLAG: State = 4;

@@ -148,6 +148,11 @@ pub fn open_heap(memory: u64, ceiling: u64, threads: usize) {
     }
 }
 
+pub fn disable_huge_pages() {
+    // If the kernel refuses, it has no huge pages to turn off.
+    let _ = rustix::thread::disable_transparent_huge_pages(true);
+}
+
 /// Touches a few more pages for later blocks, unless the heap has so many `bytes` of those. Says whether it did.
 pub fn warm_heap(bytes: usize) -> bool {
     const BLOCK_BYTES: usize = 8 << 20;
@@ -227,7 +232,7 @@ impl NodeHeap {
         let stays_full = room == 0 && {
             // The huge pages that it has stay. But the system must not fill the gaps that are made now, in order to make more.
             FIRST_TIME.call_once(|| {
-                crate::memory::disable_huge_pages();
+                disable_huge_pages();
                 self.with(|heap| heap.release_clean());
             });
             self.with(|heap| !self.release(heap, bytes))

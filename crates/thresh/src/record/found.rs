@@ -158,7 +158,7 @@ impl Found {
 
     /// The hosts that it has had under `srun`, as `--nodelist` takes them.
     pub fn hosts(&self) -> String {
-        Vec::from_iter(self.disks.iter().flatten().map(|disk| crate::slurm::host_of(disk))).join(",")
+        Vec::from_iter(self.disks.iter().flatten().map(|disk| crate::state::host_of_disk(disk))).join(",")
     }
 
     /// Whether the batches here are those of a job that has no more use for them.

@@ -17,7 +17,6 @@ use anyhow::{Context, Result, bail, ensure};
 use thresh_cluster::{Config, Location};
 use thresh_files::Access;
 
-pub use self::peer_list::host_of;
 use self::peer_list::{Claim, Current, Findings, Folder, Needs, PeerList, Place, Registration};
 use self::rendezvous::Rendezvous;
 use crate::args::Job;

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::args::NOWHERE;
 use crate::record::Found;
+use crate::state::host_of_disk;
 
 /// What the tasks need to know of a job that they may resume.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -25,11 +26,6 @@ impl Current {
         let home = job.record.launcher.home().unwrap_or_default().to_owned();
         Self { id: job.id, has_streams: job.has_stream(), disks: job.disks.clone().unwrap_or_default(), home }
     }
-}
-
-/// The host of a [`Registration::disk`].
-pub fn host_of(disk: &str) -> &str {
-    disk.rsplit_once('+').map_or(disk, |(host, _)| host)
 }
 
 /// What the command asks for.
@@ -194,7 +190,7 @@ fn stranded_reads(
         || current.disks.len() == 1 && unread.len() > 1;
     // The folder of a task that is absent is unread too, and the job itself waits for that node.
     (is_too_much && all.len() == tasks).then(|| {
-        let folders = Vec::from_iter(unread.iter().map(|(disk, it)| format!("{} on {}", it.path, host_of(disk))));
+        let folders = Vec::from_iter(unread.iter().map(|(disk, it)| format!("{} on {}", it.path, host_of_disk(disk))));
         format!(
             "the job has saved reads that cannot be read again, and no task is left to read {}; give each host as many \
              tasks as it had, with --ntasks-per-node, or remove {} to start afresh",
@@ -225,7 +221,8 @@ fn goes_on(
         );
     }
     let here = BTreeSet::from_iter(all.values().map(|it| &it.disk));
-    let absent = Vec::from_iter(current.disks.iter().filter(|disk| !here.contains(disk)).map(|disk| host_of(disk)));
+    let absent =
+        Vec::from_iter(current.disks.iter().filter(|disk| !here.contains(disk)).map(|disk| host_of_disk(disk)));
     let trouble = "the job may have saved reads that cannot be read again";
     match has_manifest {
         false if !absent.is_empty() => Err(format!(

@@ -1,80 +1,20 @@
-//! Finds out which members share an output folder, so that each folder has one publisher.
-//!
-//! Neither the names of hosts nor paths say that: hosts may share a file server, and one path may lead to many disks. So
-//! each member makes its private folder, and looks for those of the ranks before it.
+//! Which members share an output folder, and who publishes in each. A [survey](super::folder_survey) finds that out.
 
-use thresh_exchange::Result;
-use thresh_files::Drafts;
-
-use super::folder::OutFolder;
 use crate::config::Location;
-use crate::source::Source;
 
 pub(super) struct Folders {
     /// For each rank that has an output folder, the lowest rank that shares it. That is the folder's publisher.
-    publishers: Vec<Option<usize>>,
+    pub publishers: Vec<Option<usize>>,
     /// The publisher of a folder that gets a second copy of the whole results.
     ///
     /// Success deletes the saved reads, and those of a stream cannot be read again. So the results of such a job must
     /// outlast any one host, as its reads did.
     pub second: Option<usize>,
-    /// See [`OutFolder::has_stand_ins`].
-    has_stand_ins: bool,
+    /// See [`OutFolder::has_stand_ins`](super::OutFolder::has_stand_ins).
+    pub has_stand_ins: bool,
 }
 
 impl Folders {
-    /// The whole team must call this. Afterwards only the publishers have a private folder. Those are made before any
-    /// member goes on, so a later epoch is sure to find them and fence their writers off.
-    pub fn survey(out: &OutFolder, drafts: &Drafts) -> Result<Self> {
-        let (team, spec) = (&*out.member.team, &out.config.spec);
-        let is_needed = team.rank() == 0 || spec.parts;
-        if !spec.parts && !spec.own_inputs {
-            if is_needed {
-                drafts.make_private_folder().map_err(|error| out.cannot_write(error))?;
-            }
-            return Ok(Self { publishers: vec![Some(0); team.size()], second: None, has_stand_ins: false });
-        }
-        let made = drafts.make_private_folder();
-        let writers = team.all_gather(made.is_ok().then_some(out.config.incarnation))?;
-        // A member that cannot use its folder need not have one, and leaves everything to rank 0.
-        let unless_spared = |out: &OutFolder, error| if is_needed { Err(out.cannot_write(error)) } else { Ok(None) };
-        let find_publisher = || {
-            for (rank, writer) in writers[..team.rank()].iter().enumerate() {
-                if writer.map_or(Ok(false), |writer| drafts.shares_folder_with(writer))? {
-                    return Ok(Some(rank));
-                }
-            }
-            Ok(Some(team.rank()))
-        };
-        let publisher = match made {
-            Ok(()) => find_publisher().or_else(|error| unless_spared(out, error))?,
-            // Whoever has found room has another folder.
-            Err(error) => {
-                let has_stand_ins = are_enough(out, |rank| writers[rank].is_some());
-                unless_spared(&OutFolder { has_stand_ins, ..*out }, error)?
-            }
-        };
-        let has_streams = out.updates.sources().iter().any(Source::is_stream);
-        let (publishers, have_streams): (Vec<_>, Vec<_>) =
-            team.all_gather((publisher, has_streams))?.into_iter().unzip();
-        let second = second_of(&publishers, &out.member.locations).filter(|_| have_streams[0] && !spec.parts);
-        let has_stand_ins = are_enough(out, |rank| publishers[rank].is_some() && publishers[rank] != publisher);
-        let folders = Self { publishers, second, has_stand_ins };
-        if second == Some(team.rank()) {
-            out.reporter.become_publisher();
-        }
-        if !folders.is_publisher(team.rank()) {
-            // An empty folder that stays is in nobody's way.
-            let _ = drafts.withdraw();
-        }
-        Ok(folders)
-    }
-
-    /// Adds what the survey has shown of this member's folder.
-    pub fn describe<'a>(&self, out: OutFolder<'a>) -> OutFolder<'a> {
-        OutFolder { has_stand_ins: self.has_stand_ins, ..out }
-    }
-
     pub fn publisher_of(&self, rank: usize) -> Option<usize> {
         self.publishers[rank]
     }
@@ -93,17 +33,8 @@ impl Folders {
     }
 }
 
-/// Whether the members on other hosts that have another folder could keep the results. A team needs two nodes. Parts, and
-/// the results of a stream, need two hosts.
-fn are_enough(out: &OutFolder, has_other_folder: impl Fn(usize) -> bool) -> bool {
-    let (member, has_streams) = (out.member, out.updates.sources().iter().any(Source::is_stream));
-    let others = (0..member.team.size()).filter(|&rank| !member.shares_host_with(rank) && has_other_folder(rank));
-    let others = Vec::from_iter(others.map(|rank| member.locations[rank].clone()));
-    if out.config.spec.parts || has_streams { Location::span_hosts(&others) } else { others.len() >= 2 }
-}
-
 /// The first of the publishers that are farthest from rank 0, if the folder of rank 0 is seen from one host only.
-fn second_of(publishers: &[Option<usize>], locations: &[Location]) -> Option<usize> {
+pub(super) fn second_of(publishers: &[Option<usize>], locations: &[Location]) -> Option<usize> {
     let distance = |rank: usize| locations[0].distance(&locations[rank]);
     let elsewhere = (0..publishers.len()).rev().filter(|&rank| distance(rank) > 0 && publishers[rank] == Some(rank));
     elsewhere.max_by_key(|&rank| distance(rank)).filter(|_| !is_first_shared(publishers, locations))

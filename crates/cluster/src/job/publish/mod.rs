@@ -10,6 +10,7 @@ mod checksum;
 mod confirm;
 mod delivery;
 mod folder;
+mod folder_survey;
 mod folders;
 mod manifest;
 mod packing;

@@ -87,6 +87,12 @@ pub fn parse_folder_name(name: &str) -> Option<(usize, &str)> {
     Some((number.parse().ok().filter(|_| is_known)?, ending))
 }
 
+/// Whether this entry of a state folder may belong to a job of the first release.
+pub fn may_be_old_folder(state: &Path, name: &str) -> bool {
+    (parse_folder_name(name).is_some() || name.starts_with(LINEAGE_PREFIX))
+        && !MarkedFolder::at(state.join(name)).is_surely_unmarked()
+}
+
 /// Whether a folder with this ending served any command with its mark. Others served only the one that began their job.
 pub fn serves_any_command(ending: &str, mark: Mark) -> bool {
     ending.is_empty() || ending == format!(".of-{:016x}", mark.job ^ mark.build)

@@ -11,7 +11,7 @@
 //! 4. The old notes and checkpoints are deleted, and the mark is renamed.
 //! 5. The folder is moved. Only then does the rest of thresh see it.
 
-mod first_release;
+pub mod first_release;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -62,15 +62,6 @@ pub fn run(job: &Job, launcher: Launcher, state: &StateDir, own: Option<usize>) 
         upgrade.lineages(&home)?;
     }
     folders.iter().try_for_each(|old| unless_gone(&old.folder, || old.convert(state)))
-}
-
-/// Whether a job of the first release may have folders here, under whatever name.
-pub fn has_old_folders(state: &StateDir) -> Result<bool> {
-    let is_old = |name: &String| {
-        (parse_folder_name(name).is_some() || name.starts_with(LINEAGE_PREFIX))
-            && !MarkedFolder::at(state.path().join(name)).is_surely_unmarked()
-    };
-    Ok(state.names()?.iter().any(is_old))
 }
 
 /// On a filesystem without locks, another host may take the same steps at the same time, and be the first to finish.
