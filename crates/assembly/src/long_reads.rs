@@ -5,11 +5,9 @@
 use std::collections::BTreeMap;
 use std::io;
 
-use parking_lot::Mutex;
 use thresh_exchange::Result;
 use thresh_graph::{Sequences, StoredContigs, UnitigGraph};
 use thresh_long_reads::{Collector, Joined};
-use thresh_pool::Reservation;
 use thresh_reads::{Batch, Summary};
 use thresh_report::{Library, LongReadUse, UsedFor};
 use thresh_rules::library::{GivenAs, Kind};
@@ -34,8 +32,6 @@ pub struct SplitReads<'a> {
     /// The totals of the long reads in each lane that has any.
     long: BTreeMap<usize, Summary>,
     short: Summary,
-    /// Room for the contigs that they have made, which lasts until those are published.
-    room: Mutex<Option<Reservation>>,
 }
 
 /// What the long reads have shown and done.
@@ -46,8 +42,7 @@ impl<'a> SplitReads<'a> {
     /// Finds the long reads among those of `given`. The whole team must call this. It takes no step in a job that has none.
     pub fn new(given: &'a Context<'a>) -> Result<Self> {
         let (lanes, short) = (given.reads.lanes.to_vec(), given.reads.summary.clone());
-        let mut reads =
-            Self { given, rule: LongReads::AS_GIVEN, lanes, long: BTreeMap::new(), short, room: Mutex::default() };
+        let mut reads = Self { given, rule: LongReads::AS_GIVEN, lanes, long: BTreeMap::new(), short };
         if !given.options.unitigs {
             reads.take_from(GivenAs::LongReads)?;
             let Summary { reads: all, pairs, .. } = reads.short;
@@ -120,8 +115,7 @@ impl<'a> SplitReads<'a> {
         };
         let has_any = |number| self.long.contains_key(&reads.lane_of(number));
         let collectors = self.given.scan_reads(has_any, Collector::default, collect)?;
-        let Joined { lists, survey, figures, room } = thresh_long_reads::join(team, graph, rules, contigs, collectors)?;
-        *self.room.lock() = room;
+        let Joined { lists, survey, figures } = thresh_long_reads::join(team, graph, rules, contigs, collectors)?;
         Ok((Sequences::of_lists(team, graph, lists, alternates)?, Outcome(survey, figures)))
     }
 

@@ -2,12 +2,13 @@
 //! lengths, their depth and GC content, and which of the reads' k-mers they hold.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use thresh_dna::Stretches;
 use thresh_exchange::{Result, Team};
-use thresh_graph::{Contig, Contigs, UnitigGraph};
-use thresh_report::{ContigDepths, Measurements, SampledKmer};
+use thresh_graph::{Contig, Contigs, PAGE_BASES, UnitigGraph};
+use thresh_report::{COMPLETENESS_K, ContigDepths, Measurements, SampledKmer};
 use thresh_rules::measure::{EarlierGraph, Genome, Merged, Round, Survey};
 use thresh_rules::{Guess, Rules};
 use thresh_table::Window;
@@ -45,9 +46,9 @@ pub fn measure(team: &Team, finished: &Finished, reads: u64) -> Result<(Lengths,
     let relatives = sample.map(|it| it.sketch.relatives());
     let start = || (Tally::default(), vec![0; COMMON_LENGTHS]);
     let parts = team.for_each(contigs.chunks(), start, |(tally, common), chunk| {
-        contigs.for_each(chunk, |_, contig| {
+        contigs.try_for_each(chunk, |_, contig| {
             tally.add_length_and_depth(contig, contigs.k(), common);
-            relatives.iter().for_each(|relatives| tally.add_relatives(contig, contigs.k(), relatives));
+            relatives.iter().try_for_each(|relatives| tally.add_relatives(contig, contigs.k(), relatives))
         })?;
         sample.map_or(Ok(()), |sample| tally.add_kmers(contigs, chunk, sample))
     })?;
@@ -129,29 +130,40 @@ impl Tally {
         }
     }
 
-    fn add_relatives(&mut self, contig: Contig, k: usize, relatives: &Relatives) {
+    fn add_relatives(&mut self, contig: Contig, k: usize, relatives: &Relatives) -> Result<()> {
         let depth = (contig.total_count / (contig.sequence.len() + 1 - k) as u64).clamp(1, u32::MAX.into()) as u32;
-        relatives.find_all(contig.sequence, |kmer| {
-            self.add_found(kmer, (0, depth));
-        });
+        contig.sequence.for_each_window(COMPLETENESS_K, |_, window| {
+            relatives.find_all(window, |kmer| self.add_found(kmer, (0, depth)));
+            Ok(())
+        })
     }
 
     /// Samples the contigs in the same way as the reads were sampled.
     fn add_kmers(&mut self, contigs: &Contigs, chunk: usize, sample: &Sample) -> Result<()> {
         let (mut packed, mut spans) = (Vec::new(), Vec::new());
-        contigs.for_each(chunk, |_, contig| {
-            let start = 4 * packed.len() as u32;
-            spans.push(start..start + contig.sequence.len() as u32);
-            packed.extend_from_slice(contig.sequence.packed());
+        contigs.try_for_each(chunk, |_, contig| {
+            contig.sequence.for_each_window(COMPLETENESS_K, |_, window| {
+                let start = 4 * packed.len() as u32;
+                spans.push(start..start + window.len() as u32);
+                packed.extend_from_slice(window.packed());
+                if start as usize >= PAGE_BASES {
+                    self.add_stretches(std::mem::take(&mut packed), &std::mem::take(&mut spans), sample);
+                }
+                Ok(())
+            })
         })?;
+        self.add_stretches(packed, &spans, sample);
+        Ok(())
+    }
+
+    fn add_stretches(&mut self, mut packed: Vec<u8>, spans: &[Range<u32>], sample: &Sample) {
         packed.resize(packed.len() + Stretches::PADDING, 0);
-        let Ok(()) = Window::find_all(Stretches { packed: &packed, spans: &spans }, sample.sampling, |window| {
+        let Ok(()) = Window::find_all(Stretches { packed: &packed, spans }, sample.sampling, |window| {
             if let Some(kmer) = sample.sketch.find(&window) {
                 self.add_found(kmer, (1, 0));
             }
             Ok::<_, std::convert::Infallible>(())
         });
-        Ok(())
     }
 
     fn add_found(&mut self, kmer: usize, (copies, relative_depth): (u8, u32)) {

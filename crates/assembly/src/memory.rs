@@ -52,10 +52,6 @@ const LEAST_POOL_BYTES: u64 = 4 * MIB;
 const BASES_PER_LEAST_BYTE: u64 = 128;
 /// The same for its share of an assembly that is evaluated, whose k-mers fill a bucket for every 10,000 or 20,000.
 const LETTERS_PER_LEAST_BYTE: u64 = 2;
-/// A thread holds a contig whole, in about a byte for each base. Long reads can make one of a whole chromosome, so a job that has
-/// them must have so much for each thread, or a byte for so many of their bases if that is less.
-const LONG_CONTIG_BYTES: u64 = 48 * MIB;
-const LONG_BASES_PER_LEAST_BYTE: u64 = 4;
 
 const SEND_BYTES_PER_THREAD: usize = 2 << 20;
 const SEND_BYTES_PER_LINK: usize = 128 << 10;
@@ -66,8 +62,6 @@ const MOST_SEND_BYTES_FOR_THREADS: usize = 16 << 20;
 pub struct Workload {
     /// The bases in the reads of the whole job.
     pub bases: u64,
-    /// About those that were given as long reads.
-    pub long_read_bases: u64,
     /// About the most that the table and the graph hold at one time, for each of those bases.
     pub peak_bytes_per_base: f64,
     /// The files, pairs of files and streams of the whole job.
@@ -109,9 +103,7 @@ impl Workload {
 
     /// The least memory with which a node can assemble this input.
     pub fn minimum(&self) -> u64 {
-        let long_contigs =
-            (self.long_read_bases / LONG_BASES_PER_LEAST_BYTE).min(self.threads as u64 * LONG_CONTIG_BYTES);
-        self.overhead() + LEAST_POOL_BYTES + long_contigs + self.own_bases() / BASES_PER_LEAST_BYTE
+        self.overhead() + LEAST_POOL_BYTES + self.own_bases() / BASES_PER_LEAST_BYTE
     }
 
     /// The least memory with which a node can compare this input with assemblies of so many letters.

@@ -52,7 +52,10 @@ mod storage;
 pub use checksum::KmerChecksum;
 pub use clean::{Changes, EditableGraph, clean};
 pub use compact::Compactor;
-pub use contigs::{Contig, ContigList, Contigs, Sequences, StoredContigs, Text};
+pub use contigs::{
+    Bases, BasesBuf, Contig, ContigList, Contigs, PAGE_BASES, SentPages, Sequences, Shelf, StoredContigs, Text,
+    page_ranges,
+};
 pub use fragments::Fragments;
 pub use graph::{Unitig, UnitigBucket, UnitigGraph};
 pub use ids::{IdRanges, UnitigEnd, UnitigId};

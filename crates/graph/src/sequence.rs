@@ -79,7 +79,7 @@ impl<'a> Sequence<'a> {
     /// Copies some of the bases.
     #[inline]
     pub fn part(self, range: Range<usize>) -> SequenceBuf {
-        let mut part = SequenceBuf { words: Vec::with_capacity(range.len().div_ceil(32)), len: 0 };
+        let mut part = SequenceBuf::with_capacity(range.len());
         part.append(self, range);
         part
     }
@@ -133,7 +133,12 @@ impl<'a> Sequence<'a> {
 
     /// A hash of the bases on this strand.
     pub fn checksum(self) -> u64 {
-        self.words().fold(self.len as u64, |state, word| mix(state ^ word).wrapping_add(1))
+        self.continue_checksum(self.len as u64)
+    }
+
+    /// Adds these bases to the checksum of a longer sequence, in which whole words come before them.
+    pub(crate) fn continue_checksum(self, state: u64) -> u64 {
+        self.words().fold(state, |state, word| mix(state ^ word).wrapping_add(1))
     }
 
     /// Appends the sequence to `out` as letters of ACGT.
@@ -187,6 +192,12 @@ pub struct SequenceBuf {
 }
 
 impl SequenceBuf {
+    /// An empty sequence with room for so many bases.
+    #[inline]
+    pub(crate) fn with_capacity(bases: usize) -> Self {
+        Self { words: Vec::with_capacity(bases.div_ceil(32)), len: 0 }
+    }
+
     /// Packs bases that take a byte each. Tests make their sequences this way.
     pub fn from_bases(bases: &[u8]) -> Self {
         let pack = |bases: &[u8]| bases.iter().rev().fold(0, |word, &base| word << 2 | u64::from(base)).to_le_bytes();

@@ -131,7 +131,8 @@ impl Bucket {
         self.slices().for_each(|slice| out.extend_from_slice(slice));
     }
 
-    pub(crate) fn slices(&self) -> impl Iterator<Item = &[Word]> {
+    /// The words of the records, in slices that each hold whole ones.
+    pub fn slices(&self) -> impl Iterator<Item = &[Word]> {
         self.content.slices().map(|bytes| bytes.as_chunks().0)
     }
 }

@@ -97,14 +97,16 @@ fn send_contigs(rules: &PairRules, contigs: &Contigs, chunk: usize, outbox: &mut
         );
         let has_anchors = may_be_joined(rules, coverage(&contig), contig.sequence.gc_bases(), contig.is_circular);
         joinable += if has_anchors { contig.sequence.len() as u64 } else { 0 };
-        for (start, bases) in windows(contig.sequence, ANCHOR_BASES) {
-            for seed in seeds::anchors(&bases) {
-                let place =
-                    (name << CONTIG_BITS | (start as u64 + u64::from(seed.centre))) << 1 | u64::from(seed.is_reversed);
-                outbox.send_by_hash(mix(seed.key), &[mix(seed.key), if has_anchors { place } else { NOWHERE }])?;
+        contig.sequence.for_each_window(ANCHOR_BASES, |first, window| {
+            for (start, bases) in windows(window, ANCHOR_BASES) {
+                for seed in seeds::anchors(&bases) {
+                    let at = (first + start) as u64 + u64::from(seed.centre);
+                    let place = (name << CONTIG_BITS | at) << 1 | u64::from(seed.is_reversed);
+                    outbox.send_by_hash(mix(seed.key), &[mix(seed.key), if has_anchors { place } else { NOWHERE }])?;
+                }
             }
-        }
-        Ok(())
+            Ok(())
+        })
     })?;
     Ok(joinable)
 }

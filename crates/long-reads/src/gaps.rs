@@ -78,7 +78,8 @@ pub(crate) fn draft(team: &Team, pieces: &Pieces, joins: &Joins, reads: ReadList
             pieces.try_for_each(chunk, |id, contig, ranges, number| {
                 while let Some(side @ (own, name, _, tip)) = sides.next_if(|side| side.0.unitig() == id) {
                     let (Range { start, end }, len) = (&ranges[number], ranges[number].len().min(tip + FLANK_BASES));
-                    let bases = contig.sequence.part(if own.is_last() { end - len..*end } else { *start..start + len });
+                    let bases =
+                        contig.sequence.part(if own.is_last() { end - len..*end } else { *start..start + len })?;
                     outbox.send_by_hash(
                         mix(name.number()),
                         &(Compact(side), bases.sequence().reversed_if(!own.is_last())),

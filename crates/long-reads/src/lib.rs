@@ -23,11 +23,11 @@ mod joins;
 mod placing;
 mod polish;
 mod reads;
+mod segments;
 mod spell;
 
 use thresh_exchange::{Result, Team};
 use thresh_graph::{Contigs, StoredContigs, UnitigGraph};
-use thresh_pool::Reservation;
 use thresh_rules::long_reads::Survey;
 use thresh_rules::long_reads::spelling::Figures;
 use thresh_rules::long_reads::tiles::Tiling;
@@ -45,8 +45,6 @@ pub struct Joined {
     pub survey: Survey,
     /// What they have done.
     pub figures: Figures,
-    /// Room in the pool for the longest contigs, which should be kept until they are written.
-    pub room: Option<Reservation>,
 }
 
 /// Joins the contigs in the `lists` of all nodes. If the survey finds that the reads cannot be used, the contigs stay as they were.
@@ -63,16 +61,11 @@ pub fn join(
     let (pieces, passages) = Pieces::cut(team, &contigs, found.anchors, placements, &reads, &mut own)?;
     let survey = of_chains.merge(team.all_reduce(own, Survey::merge)?);
     if survey.verdict().is_err() {
-        return Ok(Joined {
-            lists: spell::unchanged(team, &contigs)?,
-            survey,
-            figures: Figures::default(),
-            room: None,
-        });
+        return Ok(Joined { lists: spell::unchanged(team, &contigs)?, survey, figures: Figures::default() });
     }
     let joins = Joins::choose(team, &pieces, passages)?;
     let drafts = gaps::draft(team, &pieces, &joins, reads)?;
     let drafts = polish::polish(team, graph, Tiling::new(rules.k, &survey), drafts)?;
-    let (lists, figures, room) = spell::spell(team, rules, &pieces, &joins, drafts)?;
-    Ok(Joined { lists, survey, figures, room: Some(room) })
+    let (lists, figures) = spell::spell(team, rules, &pieces, &joins, drafts)?;
+    Ok(Joined { lists, survey, figures })
 }

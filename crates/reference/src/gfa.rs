@@ -32,7 +32,11 @@ pub fn gfa(graph: &UnitigGraph, contigs: &[Contig], options: &Options) -> Vec<u8
         written.sort_unstable();
         written.iter().for_each(|link| link.write(&mut out, k, contigs.is_some()));
         for &(name, contig) in &paths_after[id] {
-            contig.header(name, k).write_path(&mut out, &names, &Vec::from_iter(contig.letters()), &contig.visits);
+            let letters = Vec::from_iter(contig.letters());
+            let Ok(()) = contig.header(name, k).write_path(&mut out, &names, &contig.visits, |range, out| {
+                out.extend_from_slice(&letters[range]);
+                Ok::<_, std::convert::Infallible>(())
+            });
         }
     }
     out

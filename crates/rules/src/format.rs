@@ -118,13 +118,19 @@ impl SequenceHeader {
 
     /// Appends the GFA segment line of a unitig.
     pub fn write_segment(&self, out: &mut Vec<u8>, letters: &[u8], has_paths: bool) {
-        self.write_segment_as(out, Segment::of_unitig(self.name, has_paths), letters);
+        self.write_segment_as(out, Segment::of_unitig(self.name, has_paths), |out| out.extend_from_slice(letters));
     }
 
     /// Appends the GFA path line of a contig, after the segments and links that only this path has. `visits` are in order
-    /// along the contig, and share no k-mer.
-    pub fn write_path(&self, out: &mut Vec<u8>, names: &Names, letters: &[u8], visits: &[Visit]) {
-        let (k, kmers) = (self.k, letters.len() + 1 - self.k);
+    /// along the contig, and share no k-mer. `write_letters` appends those of a stretch of the contig.
+    pub fn write_path<E>(
+        &self,
+        out: &mut Vec<u8>,
+        names: &Names,
+        visits: &[Visit],
+        mut write_letters: impl FnMut(Range<usize>, &mut Vec<u8>) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let (k, kmers) = (self.k, self.len as usize + 1 - self.k);
         let (mut steps, mut next_kmer) = (Vec::new(), 0);
         for visit in visits.iter().map(Some).chain([None]) {
             let start = visit.map_or(kmers, |visit| visit.start);
@@ -132,8 +138,9 @@ impl SequenceHeader {
                 let segment = Segment::OfContig { contig: names.first + self.name, step: steps.len() as u64 + 1 };
                 // Its k-mers are taken to have the contig's mean count.
                 let total_count = (u128::from(self.total_count) * (start - next_kmer) as u128 / kmers as u128) as u64;
-                let own = &letters[next_kmer..start + k - 1];
-                Self { len: own.len() as u64, total_count, ..*self }.write_segment_as(out, segment, own);
+                let own = next_kmer..start + k - 1;
+                Self { len: own.len() as u64, total_count, ..*self }
+                    .write_segment_as(out, segment, |out| write_letters(own, out))?;
                 steps.push((segment, false));
             }
             if let Some(visit) = visit {
@@ -157,13 +164,15 @@ impl SequenceHeader {
             out.push(b'M');
         }
         out.extend_from_slice(if steps.len() == 1 { b"\t*\n" } else { b"\n" });
+        Ok(())
     }
 
-    fn write_segment_as(&self, out: &mut Vec<u8>, segment: Segment, letters: &[u8]) {
+    fn write_segment_as<T>(&self, out: &mut Vec<u8>, segment: Segment, letters: impl FnOnce(&mut Vec<u8>) -> T) -> T {
         segment.write(out, b"S\t");
         out.push(b'\t');
-        out.extend_from_slice(letters);
+        let outcome = letters(out);
         self.write_tags(out, [b"\tLN:i:", b"\tKC:i:", b"\tDP:f:"]);
+        outcome
     }
 
     #[inline]

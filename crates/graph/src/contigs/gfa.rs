@@ -8,8 +8,9 @@ use thresh_rules::Options;
 use thresh_rules::format::{GFA_HEADER, Link, Names, SequenceHeader, lower};
 
 use super::list::Contig;
+use super::shelf::{SentPages, Shelf};
 use super::sorted::Contigs;
-use super::text::Text;
+use super::text::{Flush, Text, write_letters};
 use crate::UnitigEnd;
 use crate::graph::UnitigGraph;
 use crate::shuffle::{Record, RecordList, all_to_all};
@@ -18,15 +19,18 @@ impl<'a> Text<'a> {
     /// The text of `graph.gfa`. Unless the contigs are plain unitigs, each of them is written as a path.
     pub fn of_graph(team: &Team, graph: &'a UnitigGraph, contigs: &Contigs, options: &Options) -> Result<Self> {
         let (k, names, has_paths) = (graph.k(), Names::of_contigs(options), !options.unitigs);
-        let paths = if has_paths { deliver_paths(team, graph, contigs)? } else { Vec::new() };
+        let (paths, shelf) = if has_paths { deliver_paths(team, graph, contigs)? } else { Default::default() };
         let (links, is_first_node) = (graph.links(team)?, team.rank() == 0);
-        Self::measured(team, graph.buckets().len(), move |bucket, out| {
+        Self::measured_in_steps(team, graph.buckets().len(), move |bucket, out, flush| {
             if is_first_node && bucket == 0 {
                 out.extend_from_slice(GFA_HEADER);
             }
             let records = paths.get(bucket).map(RecordList::read).transpose()?;
-            let with_key = |(name, contig)| ((last_unitig(&contig), name), contig);
-            let mut paths: Vec<_> = records.iter().flat_map(|it| <(u64, Contig)>::read_all(it)).map(with_key).collect();
+            let (mut rest, mut paths) = (records.as_ref().map_or(&[][..], |it| it), Vec::new());
+            while !rest.is_empty() {
+                let (name, contig) = (u64::take(&mut rest), Contig::take(&mut rest, &shelf));
+                paths.push(((last_unitig(&contig), name), contig));
+            }
             paths.sort_unstable_by_key(|&(key, _)| key);
             let mut paths = paths.into_iter().peekable();
 
@@ -42,10 +46,7 @@ impl<'a> Text<'a> {
                     links.of(from).iter().map(link).filter(Link::is_written).for_each(|it| it.write(out, k, has_paths));
                 }
                 while let Some(((_, name), contig)) = paths.next_if(|&((last, _), _)| last == unitig.id) {
-                    letters.clear();
-                    contig.sequence.write_letters(&mut letters);
-                    lower(&mut letters, 0, contig.lower_case());
-                    contig.header(name).write_path(out, &names, &letters, &Vec::from_iter(contig.visits()));
+                    write_path(name, contig, &names, out, flush)?;
                 }
             }
             Ok(())
@@ -53,13 +54,29 @@ impl<'a> Text<'a> {
     }
 }
 
-/// Gives a list for each of the graph's buckets on this node, whose records are a name and a [`Contig`].
-fn deliver_paths(team: &Team, graph: &UnitigGraph, contigs: &Contigs) -> Result<Vec<RecordList>> {
-    let layout = graph.ids().layout(team, contigs.team_words());
+fn write_path(name: u64, contig: Contig, names: &Names, out: &mut Vec<u8>, flush: &mut Flush) -> Result<()> {
+    let mut lower_case = Vec::from_iter(contig.lower_case());
+    lower_case.sort_unstable_by_key(|stretch| stretch.start);
+    contig.header(name).write_path(out, names, &Vec::from_iter(contig.visits()), |range, out| {
+        write_letters(contig.sequence, range, out, flush, |start, letters| {
+            let (later, end) = (&lower_case[lower_case.partition_point(|it| it.end <= start)..], start + letters.len());
+            lower(letters, start, later.iter().take_while(|it| it.start < end).cloned());
+        })
+    })
+}
+
+/// Gives a list for each of the graph's buckets on this node, whose records are a name and a [`Contig`], and their shelf.
+fn deliver_paths(team: &Team, graph: &UnitigGraph, contigs: &Contigs) -> Result<(Vec<RecordList>, Shelf)> {
+    let (layout, pages) = (graph.ids().layout(team, contigs.team_words()), SentPages::default());
     let (_, inbox) = all_to_all(team, layout, (0..contigs.chunks()).collect(), |chunk, outbox| {
-        contigs.try_for_each(chunk, |name, it| outbox.send(graph.ids().bucket_of(last_unitig(&it)), &(name, it)))
+        contigs.try_for_each(chunk, |name, contig| {
+            pages.send(outbox, graph.ids().bucket_of(last_unitig(&contig)), contig.sequence, |out| {
+                name.write(out);
+                contig.write(out);
+            })
+        })
     })?;
-    inbox.into_lists(team)
+    Ok((inbox.into_lists(team)?, pages.deliver(team, layout, contigs.any_is_long())?))
 }
 
 /// A contig that long reads have cut may visit none. Its path then refers to no other line, and follows the first unitig.

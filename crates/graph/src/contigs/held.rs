@@ -47,8 +47,13 @@ pub(super) fn ask(contig: &Contig, source: Source, index: u32, cutter: &mut Cutt
     }
     let longest = contig.visits().max_by_key(|visit| visit.len);
     let offset = longest.map_or((sequence.len() - k) / 2, |visit| visit.start + (visit.len - k) / 2);
-    outbox.send_written(outbox.bucket_of(cutter.hash_of(sequence, offset)), |out| {
-        Run::write_part(Run { source: Source { kind: Kind::Question, ..source }, sequence }, offset..offset + k, out);
+    let kmer = sequence.part(offset..offset + k)?;
+    outbox.send_written(outbox.bucket_of(cutter.hash_of(kmer.sequence(), 0)), |out| {
+        Run::write_part(
+            Run { source: Source { kind: Kind::Question, ..source }, sequence: kmer.sequence() },
+            0..k,
+            out,
+        );
         Question { list: source.list, index, len: sequence.len(), offset, checksum: sequence.checksum() }.write(out);
     })
 }
@@ -59,18 +64,18 @@ pub(super) fn answer(list: &StoredContigs, k: usize, questions: &Bucket, outbox:
     let mut questions = Vec::from_iter(questions.records::<(u64, Question)>());
     questions.sort_unstable_by_key(|&(kmer, _)| kmer);
     let (mut questions, mut before) = (questions.into_iter().peekable(), 0);
-    for Contig { sequence, .. } in Contig::read_all(&list.records.read()?) {
+    for Contig { sequence, .. } in Contig::read_all(&list.records.read()?, &list.shelf) {
         let kmers = (sequence.len() + 1 - k) as u64;
         while let Some((kmer, question)) = questions.next_if(|&(kmer, _)| kmer < before + kmers) {
-            let holds = |(is_reversed, at): (bool, u64)| {
-                let start =
-                    (at as usize).checked_sub(question.offset).filter(|start| start + question.len <= sequence.len());
-                let part = start.map(|start| sequence.reversed_if(is_reversed).part(start..start + question.len));
-                part.is_some_and(|part| part.sequence().checksum() == question.checksum)
-            };
-            let strands = [(false, kmer - before), (true, before + kmers - 1 - kmer)];
-            if question.len < sequence.len() && strands.into_iter().any(holds) {
-                outbox.send(question.list, &u64::from(question.index))?;
+            for (is_reversed, at) in [(false, kmer - before), (true, before + kmers - 1 - kmer)] {
+                if let Some(start) = (at as usize).checked_sub(question.offset)
+                    && question.len < sequence.len()
+                    && start + question.len <= sequence.len()
+                    && sequence.reversed_if(is_reversed).checksum_of(start..start + question.len)? == question.checksum
+                {
+                    outbox.send(question.list, &u64::from(question.index))?;
+                    break;
+                }
             }
         }
         before += kmers;

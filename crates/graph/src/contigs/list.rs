@@ -8,15 +8,19 @@ use thresh_rules::alternates::{KEY_BASES, Origin};
 use thresh_rules::format::{SequenceHeader, Visit};
 use thresh_rules::sort_key;
 
+use super::bases::{Bases, BasesBuf};
+use super::shelf::Shelf;
 use crate::record::{Record, Word, take_words};
-use crate::sequence::Sequence;
+use crate::sequence::{Sequence, SequenceBuf};
 use crate::storage::RecordList;
 
+const NO_PAGES: &str = "only a page can fail to be read";
+
 /// A contig or an alternate, on its canonical strand.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy)]
 pub struct Contig<'a> {
     /// Its bases.
-    pub sequence: Sequence<'a>,
+    pub sequence: Bases<'a>,
     /// The length of the k-mers that it is a path of. An alternate may be of an earlier round than the contigs.
     pub k: usize,
     /// The sum of the counts of its k-mers.
@@ -33,7 +37,7 @@ pub struct Contig<'a> {
 
 impl<'a> Contig<'a> {
     /// A contig of which nothing is known but its bases and counts.
-    pub(super) fn bare(sequence: Sequence<'a>, k: usize, total_count: u64) -> Self {
+    pub(super) fn bare(sequence: Bases<'a>, k: usize, total_count: u64) -> Self {
         Self { sequence, k, total_count, is_circular: false, visits: &[], lower_case: &[], origins: [None; 2] }
     }
 
@@ -58,14 +62,14 @@ impl<'a> Contig<'a> {
         let rest = [self.k as u64, self.total_count, self.is_circular.into()].into_iter().chain(origins).chain(visits);
         rest.fold(self.sequence.checksum(), |state, word| mix(state ^ word).wrapping_add(1))
     }
-}
 
-impl<'a> Record<'a> for Contig<'a> {
-    fn write(&self, out: &mut Vec<Word>) {
+    /// Appends its record.
+    pub(super) fn write(&self, out: &mut Vec<Word>) {
         let flags =
             [self.is_circular, self.origins[0].is_some(), self.origins[1].is_some(), !self.lower_case.is_empty()];
         let head = flags.iter().rfold(self.visits.len() as u64, |word, &flag| word << 1 | u64::from(flag));
-        (head << 8 | self.k as u64, self.total_count, self.sequence).write(out);
+        [head << 8 | self.k as u64, self.total_count].write(out);
+        self.sequence.write(out);
         out.extend_from_slice(self.visits);
         self.origins.iter().flatten().for_each(|origin| origin.write(out));
         if !self.lower_case.is_empty() {
@@ -73,8 +77,15 @@ impl<'a> Record<'a> for Contig<'a> {
         }
     }
 
-    fn take(words: &mut &'a [Word]) -> Self {
-        let (head, total_count, sequence): (u64, _, _) = Record::take(words);
+    /// Reads records that follow one another.
+    pub(super) fn read_all(mut words: &'a [Word], shelf: &'a Shelf) -> impl Iterator<Item = Self> {
+        std::iter::from_fn(move || (!words.is_empty()).then(|| Self::take(&mut words, shelf)))
+    }
+
+    /// Reads the record at the start of `words`, and advances `words` past it.
+    #[inline]
+    pub(super) fn take(words: &mut &'a [Word], shelf: &'a Shelf) -> Self {
+        let ([head, total_count], sequence) = (Record::take(words), shelf.take(words));
         let (k, head) = (head as u8 as usize, head >> 8);
         let visits = take_words(words, head as usize >> 4);
         let origins = [2, 4].map(|bit| (head & bit != 0).then(|| Origin::take(words)));
@@ -123,6 +134,9 @@ impl Record<'_> for Origin {
 pub struct ContigList {
     k: usize,
     records: Vec<Word>,
+    shelf: Shelf,
+    /// The long sequences that were given whole, and have yet to be put on the shelf.
+    unpaged: Vec<SequenceBuf>,
     checksum: u64,
     sizes: ListSizes,
 }
@@ -139,6 +153,7 @@ pub(super) struct ListSizes {
 /// A [`ContigList`] that is complete, and that may have been spilled to disk.
 pub struct StoredContigs {
     pub(super) records: RecordList,
+    pub(super) shelf: Shelf,
     /// The sum of the checksums of the contigs, as they were added.
     pub(super) checksum: u64,
     pub(super) sizes: ListSizes,
@@ -147,25 +162,26 @@ pub struct StoredContigs {
 impl ContigList {
     /// Makes an empty list for paths of k-mers of length `k`.
     pub fn new(k: usize) -> Self {
-        Self { k, records: Vec::new(), checksum: 0, sizes: ListSizes::default() }
+        let (records, shelf, unpaged, sizes) = Default::default();
+        Self { k, records, shelf, unpaged, checksum: 0, sizes }
     }
 
     /// Adds a contig of at least k bases, on either strand, with the unitigs that it visits from its first base on.
     pub fn push(&mut self, sequence: Sequence, total_count: u64, visits: &[Visit], is_circular: bool) {
-        self.push_with_case(sequence, total_count, visits, is_circular, &[]);
+        self.push_with_case(Bases::Whole(sequence), total_count, visits, is_circular, &[]).expect(NO_PAGES);
     }
 
-    /// The same for a contig that has some stretches in lower case.
+    /// The same for a contig that may be in pages, and may have some stretches in lower case.
     pub fn push_with_case(
         &mut self,
-        sequence: Sequence,
+        sequence: Bases,
         total_count: u64,
         visits: &[Visit],
         is_circular: bool,
         lower_case: &[Range<usize>],
-    ) {
+    ) -> Result<()> {
         let (reverse, mut words) =
-            (self.is_other_strand_canonical(sequence, self.k), Vec::with_capacity(2 * visits.len()));
+            (self.is_other_strand_canonical(sequence, self.k)?, Vec::with_capacity(2 * visits.len()));
         if reverse {
             visits.iter().rev().for_each(|visit| visit.on_other_strand(sequence.len()).write(&mut words));
         } else {
@@ -180,22 +196,25 @@ impl ContigList {
             lower_case,
             ..Contig::bare(sequence.reversed_if(reverse), self.k, total_count)
         });
+        Ok(())
     }
 
     /// Adds an alternate of at least k bases, on either strand, with what its first and its last end face.
     pub fn push_alternate(&mut self, sequence: Sequence, total_count: u64, mut origins: [Option<Origin>; 2]) {
-        let reverse = self.is_other_strand_canonical(sequence, KEY_BASES);
+        let sequence = Bases::Whole(sequence);
+        let reverse = self.is_other_strand_canonical(sequence, KEY_BASES).expect(NO_PAGES);
         origins.rotate_left(reverse.into());
         self.add(Contig { origins, ..Contig::bare(sequence.reversed_if(reverse), self.k, total_count) });
     }
 
     /// The strands are compared by their first `k` bases.
-    fn is_other_strand_canonical(&self, sequence: Sequence, k: usize) -> bool {
+    fn is_other_strand_canonical(&self, sequence: Bases, k: usize) -> Result<bool> {
         let other = sequence.reversed_if(true);
         assert!(sequence.len() >= self.k, "a contig holds at least one k-mer");
-        let by_first_kmer = with_width!(k, W => sort_key::<W>(other.kmer(0, k)).cmp(&sort_key(sequence.kmer(0, k))));
+        let by_first_kmer =
+            with_width!(k, W => sort_key::<W>(other.head().kmer(0, k)).cmp(&sort_key(sequence.head().kmer(0, k))));
         // Both strands begin with the same k-mer if the contig begins and ends in an inverted repeat.
-        by_first_kmer.then_with(|| other.bases().cmp(sequence.bases())).is_lt()
+        Ok(if by_first_kmer.is_eq() { other.compare(sequence)? } else { by_first_kmer }.is_lt())
     }
 
     fn add(&mut self, contig: Contig) {
@@ -204,11 +223,23 @@ impl ContigList {
         self.sizes.visited_kmers += contig.visits().map(|visit| (visit.len + 1 - self.k) as u64).sum::<u64>();
         self.sizes.any_without_visits |= contig.visits.is_empty();
         contig.write(&mut self.records);
+        match contig.sequence {
+            Bases::Whole(long) if contig.sequence.paged_words() > 0 => self.unpaged.push(long.part(0..long.len())),
+            other => self.shelf.keep(other),
+        }
     }
 
     /// Hands the list to the node's pool of memory. Each task should do this with its own list before it ends.
     pub fn store(self, team: &Team) -> Result<StoredContigs> {
-        let Self { records, checksum, sizes, .. } = self;
-        Ok(StoredContigs { records: RecordList::new(records, team.pool())?, checksum, sizes })
+        let Self { records, mut shelf, unpaged, checksum, sizes, .. } = self;
+        for whole in unpaged {
+            let mut pages = BasesBuf::new(team.pool());
+            pages.append(Bases::Whole(whole.sequence()), 0..whole.sequence().len())?;
+            pages.finish(|bases| {
+                shelf.keep(bases);
+                Ok(())
+            })?;
+        }
+        Ok(StoredContigs { records: RecordList::new(records, team.pool())?, shelf, checksum, sizes })
     }
 }

@@ -4,6 +4,7 @@
 //! But no contig equals another or is part of one, on either strand. Between the lists in which they are spelt and the
 //! files, their bases are sent once, to the node that writes them.
 
+mod bases;
 mod gfa;
 mod held;
 mod list;
@@ -13,6 +14,7 @@ mod order;
 mod places;
 mod runs;
 mod search;
+mod shelf;
 mod sorted;
 mod text;
 
@@ -20,7 +22,9 @@ use thresh_exchange::{Result, Team};
 use thresh_rules::alternates::KEY_BASES;
 use thresh_rules::format::Visit;
 
+pub use self::bases::{Bases, BasesBuf, PAGE_BASES, page_ranges};
 pub use self::list::{Contig, ContigList, StoredContigs};
+pub use self::shelf::{SentPages, Shelf};
 use self::sorted::Chunks;
 pub use self::sorted::Contigs;
 pub use self::text::Text;

@@ -12,11 +12,13 @@ use thresh_dna::with_width;
 use thresh_exchange::{Result, Team};
 use thresh_rules::sort_key;
 
+use super::bases::PAGE_BASES;
 use super::list::{Contig, StoredContigs};
+use super::shelf::{SentPages, Shelf};
 use super::sorted::{Chunks, Contigs};
 use crate::checksum::KmerChecksum;
 use crate::ids::IdRanges;
-use crate::shuffle::{BucketLayout, Channel, Inbox, Record, RecordList, together};
+use crate::shuffle::{BucketLayout, Channel, Inbox, RecordList, together};
 use crate::sorted::bucket_hash;
 
 /// Each length below this is a class of its own. Very many contigs can have one such length, as alleles do.
@@ -56,9 +58,10 @@ impl Histogram {
             let mut rest = &records[..];
             for index in 0.. {
                 let before = rest.len();
-                let Some(contig) = (before > 0).then(|| Contig::take(&mut rest)) else { break };
+                let Some(contig) = (before > 0).then(|| Contig::take(&mut rest, &list.shelf)) else { break };
                 if held.binary_search(&index).is_err() {
-                    words[kind * CLASSES + class_of(contig.sequence.len()).0] += (before - rest.len()) as u64;
+                    words[kind * CLASSES + class_of(contig.sequence.len()).0] +=
+                        (before - rest.len() + contig.sequence.paged_words()) as u64;
                 }
             }
             Ok(())
@@ -75,6 +78,10 @@ impl Histogram {
 
     fn words(&self) -> u64 {
         self.0[0]
+    }
+
+    fn any_is_long(&self) -> bool {
+        self.0[class_of(PAGE_BASES).0] > 0
     }
 
     /// About what share of all words comes before a sequence, as a fraction of 2^64. This keeps the order.
@@ -117,16 +124,20 @@ pub(super) fn sort<const KINDS: usize>(
 ) -> Result<([Sorted; KINDS], KmerChecksum)> {
     let (histograms, mut checksums) = (Histogram::of_team(team, &kinds)?, Vec::new());
     let layouts: [_; KINDS] = std::array::from_fn(|kind| BucketLayout::for_words(team, histograms[kind].words()));
+    let pages: [SentPages; KINDS] = std::array::from_fn(|_| SentPages::default());
     let (inboxes, [kmers, checksum]) = together(team, layouts, |channels| {
         for (kind, (lists, key)) in kinds.into_iter().zip(key_bases).enumerate() {
-            checksums.push(with_width!(key, W => send::<W>(key, lists, &histograms[kind], &channels[kind]))?);
+            let (histogram, channel, pages) = (&histograms[kind], &channels[kind], &pages[kind]);
+            checksums.push(with_width!(key, W => send::<W>(key, lists, histogram, channel, pages))?);
         }
         Ok([kmers.kmers, kmers.checksum])
     })?;
     let (mut ranges, mut summaries) = (Vec::new(), Vec::new());
-    for (kind, (inbox, key)) in inboxes.into_iter().zip(key_bases).enumerate() {
-        let (chunks, summary) = with_width!(key, W => sort_buckets::<W>(team, key, inbox, checksums[kind]))?;
-        ranges.push((layouts[kind], Chunks::Listed(chunks, histograms[kind].words())));
+    for (kind, ((inbox, pages), key)) in inboxes.into_iter().zip(pages).zip(key_bases).enumerate() {
+        let (team_words, any_is_long) = (histograms[kind].words(), histograms[kind].any_is_long());
+        let shelf = pages.deliver(team, layouts[kind], any_is_long)?;
+        let (lists, summary) = with_width!(key, W => sort_buckets::<W>(team, key, inbox, &shelf, checksums[kind]))?;
+        ranges.push((layouts[kind], Chunks::Listed { lists, shelf, team_words, any_is_long }));
         summaries.push(summary);
     }
     let (summaries, mut ranges) = (team.all_gather(summaries)?, ranges.into_iter());
@@ -146,16 +157,22 @@ pub(super) fn sort<const KINDS: usize>(
 }
 
 /// Gives the checksum of all sequences in the lists, and that of those that are left out.
-fn send<const W: usize>(k: usize, lists: Lists, histogram: &Histogram, channel: &Channel) -> Result<[u64; 2]> {
+fn send<const W: usize>(
+    k: usize,
+    lists: Lists,
+    histogram: &Histogram,
+    channel: &Channel,
+    pages: &SentPages,
+) -> Result<[u64; 2]> {
     let listed = lists.iter().map(|(list, _)| list.checksum).fold(0, u64::wrapping_add);
     let left_out = channel.map(lists, |(list, held), outbox| {
         let mut left_out = 0_u64;
-        for (index, contig) in Contig::read_all(&list.records.read()?).enumerate() {
+        for (index, contig) in Contig::read_all(&list.records.read()?, &list.shelf).enumerate() {
             if held.binary_search(&index).is_ok() {
                 left_out = left_out.wrapping_add(contig.checksum());
             } else {
-                let share = histogram.share_before(contig.sequence.len(), bucket_hash::<W>(contig.sequence, k));
-                outbox.send_by_hash(share, &contig)?;
+                let share = histogram.share_before(contig.sequence.len(), bucket_hash::<W>(contig.sequence.head(), k));
+                pages.send(outbox, outbox.bucket_of(share), contig.sequence, |out| contig.write(out))?;
             }
         }
         Ok(left_out)
@@ -168,19 +185,27 @@ fn sort_buckets<const W: usize>(
     team: &Team,
     k: usize,
     inbox: Inbox,
+    shelf: &Shelf,
     [listed, left_out]: [u64; 2],
 ) -> Result<(Vec<RecordList>, Summary)> {
     let buckets = inbox.map(team, |bucket| {
-        let key = |contig: Contig| (Reverse(contig.sequence.len()), sort_key::<W>(contig.sequence.kmer(0, k)));
-        let mut contigs: Vec<_> = bucket.records().map(|contig| (key(contig), contig)).collect();
-        contigs.sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| break_tie(&a.1, &b.1)));
+        let key = |contig: Contig| (Reverse(contig.sequence.len()), sort_key::<W>(contig.sequence.head().kmer(0, k)));
+        let mut contigs =
+            Vec::from_iter(bucket.slices().flat_map(|it| Contig::read_all(it, shelf)).map(|it| (key(it), it)));
+        contigs.sort_unstable_by_key(|it| it.0);
         let (mut records, mut count, mut bases, mut checksum) = (Vec::with_capacity(bucket.words()), 0, 0, 0_u64);
-        for equal in contigs.chunk_by(|a, b| a.0 == b.0 && a.1.sequence.words().eq(b.1.sequence.words())) {
-            equal[0].1.write(&mut records);
-            (count, bases) = (count + 1, bases + equal[0].1.sequence.len() as u64);
-            checksum = equal[1..].iter().fold(checksum, |sum, (_, duplicate)| sum.wrapping_add(duplicate.checksum()));
+        for tied in contigs.chunk_by_mut(|a, b| a.0 == b.0) {
+            sort_tied(tied)?;
+            for (at, (_, contig)) in tied.iter().enumerate() {
+                if at > 0 && tied[at - 1].1.sequence.compare(contig.sequence)?.is_eq() {
+                    checksum = checksum.wrapping_add(contig.checksum());
+                } else {
+                    contig.write(&mut records);
+                    (count, bases) = (count + 1, bases + contig.sequence.len() as u64);
+                }
+            }
         }
-        checksum = Contig::read_all(&records).fold(checksum, |sum, kept| sum.wrapping_add(kept.checksum()));
+        checksum = Contig::read_all(&records, shelf).fold(checksum, |sum, kept| sum.wrapping_add(kept.checksum()));
         Ok((RecordList::new(records, team.pool())?, count, bases, checksum))
     })?;
     let summary = Summary {
@@ -192,10 +217,24 @@ fn sort_buckets<const W: usize>(
     Ok((buckets.into_iter().map(|bucket| bucket.0).collect(), summary))
 }
 
-/// Orders contigs of one length that begin with the same k-mer. Of those that are equal, the one that is kept is first.
-fn break_tie(one: &Contig, other: &Contig) -> Ordering {
+/// Sorts contigs of one length that begin with the same k-mer. A comparison may fail to read a page, which the library's sorts
+/// cannot pass on, so each is inserted by a binary search.
+fn sort_tied<K>(tied: &mut [(K, Contig)]) -> Result<()> {
+    for at in 1..tied.len() {
+        let mut outcome = Ok(());
+        let place = tied[..at].partition_point(|earlier| {
+            break_tie(&earlier.1, &tied[at].1).map_err(|error| outcome = Err(error)).is_ok_and(Ordering::is_lt)
+        });
+        outcome?;
+        tied[place..=at].rotate_right(1);
+    }
+    Ok(())
+}
+
+/// Orders two of those. If they are equal, the one that is kept is first.
+fn break_tie(one: &Contig, other: &Contig) -> Result<Ordering> {
     let rest = |it: &Contig| (Reverse(it.total_count), Vec::from_iter(it.visits()), it.is_circular, it.origins);
-    one.sequence.bases().cmp(other.sequence.bases()).then_with(|| rest(one).cmp(&rest(other)))
+    Ok(one.sequence.compare(other.sequence)?.then_with(|| rest(one).cmp(&rest(other))))
 }
 
 #[cfg(test)]

@@ -73,7 +73,7 @@ fn unvisited(team: &Team, graph: &UnitigGraph, contigs: &[StoredContigs]) -> Res
     let (k, ids) = (graph.k(), graph.ids());
     let (_, visits) = all_to_all(team, ids.layout(team, ids.total()), contigs.iter().collect(), |list, outbox| {
         let records = list.records.read()?;
-        let mut visits = Contig::read_all(&records).flat_map(|contig| contig.visits());
+        let mut visits = Contig::read_all(&records, &list.shelf).flat_map(|contig| contig.visits());
         visits.try_for_each(|visit| outbox.send(ids.bucket_of(visit.unitig), &visit.unitig))
     })?;
     let parts = team.map(graph.buckets(), |bucket| {
@@ -168,17 +168,22 @@ impl Join<'_> {
 
     fn send_written(&self, list: &StoredContigs, mut source: Source, outbox: &mut Outbox) -> Result<()> {
         let (k, mut cutter) = (self.k, Cutter::new(self.k));
-        for (index, contig @ Contig { sequence, .. }) in (0..).zip(Contig::read_all(&list.records.read()?)) {
-            let (mut first, kmers) = (0, sequence.len() + 1 - k);
-            for visit in contig.visits().filter(|_| self.skips_visits) {
-                cutter.send(Run { source, sequence }, first..visit.start, outbox)?;
-                first = visit.start + visit.len + 1 - k;
-            }
-            cutter.send(Run { source, sequence }, first..kmers, outbox)?;
+        for (index, contig @ Contig { sequence, .. }) in (0..).zip(Contig::read_all(&list.records.read()?, &list.shelf))
+        {
+            let (mut visits, mut first) = (contig.visits().filter(|_| self.skips_visits).peekable(), 0_usize);
+            sequence.for_each_window(k, |start, sequence| {
+                let end = start + sequence.len() + 1 - k;
+                let window = Run { source: Source { first: source.first + start, ..source }, sequence };
+                while let Some(visit) = visits.next_if(|visit| visit.start < end) {
+                    cutter.send(window, first.saturating_sub(start)..visit.start - start, outbox)?;
+                    first = visit.start + visit.len + 1 - k;
+                }
+                cutter.send(window, first.saturating_sub(start)..end - start, outbox)
+            })?;
             if self.asks {
                 held::ask(&contig, source, index, &mut cutter, outbox)?;
             }
-            source.first += kmers;
+            source.first += sequence.len() + 1 - k;
         }
         Ok(())
     }

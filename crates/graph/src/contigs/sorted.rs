@@ -4,11 +4,13 @@ use std::sync::Arc;
 
 use thresh_exchange::{Result, Team};
 
+use super::bases::Bases;
 use super::list::{Contig, StoredContigs};
 use super::order;
+use super::shelf::Shelf;
 use crate::graph::UnitigBucket;
 use crate::ids::IdRanges;
-use crate::shuffle::{Record, RecordList};
+use crate::shuffle::RecordList;
 use crate::sorted::SortedSequences;
 
 /// One node's contiguous range of the sorted contigs or alternates. Each is named by its position in the order.
@@ -21,8 +23,14 @@ pub struct Contigs {
 pub(super) enum Chunks {
     /// The unitigs of a graph, in its order.
     Unitigs(Arc<SortedSequences>),
-    /// Records of [`Contig`]s, and the words that those of all nodes take at most.
-    Listed(Vec<RecordList>, u64),
+    Listed {
+        /// Records of [`Contig`]s.
+        lists: Vec<RecordList>,
+        shelf: Shelf,
+        /// The words that the records and the pages of all nodes take at most.
+        team_words: u64,
+        any_is_long: bool,
+    },
 }
 
 impl Contigs {
@@ -61,11 +69,11 @@ impl Contigs {
     #[inline]
     pub fn try_for_each(&self, chunk: usize, mut visit: impl FnMut(u64, Contig) -> Result<()>) -> Result<()> {
         match &self.chunks {
-            Chunks::Unitigs(unitigs) => UnitigBucket::load(unitigs, chunk)?
-                .iter()
-                .try_for_each(|unitig| visit(unitig.id, Contig::bare(unitig.sequence, self.k, unitig.total_count))),
-            Chunks::Listed(lists, _) => {
-                (self.names.of_local_bucket(chunk).zip(Contig::read_all(&lists[chunk].read()?)))
+            Chunks::Unitigs(unitigs) => UnitigBucket::load(unitigs, chunk)?.iter().try_for_each(|unitig| {
+                visit(unitig.id, Contig::bare(Bases::Whole(unitig.sequence), self.k, unitig.total_count))
+            }),
+            Chunks::Listed { lists, shelf, .. } => {
+                (self.names.of_local_bucket(chunk).zip(Contig::read_all(&lists[chunk].read()?, shelf)))
                     .try_for_each(|(name, contig)| visit(name, contig))
             }
         }
@@ -73,6 +81,11 @@ impl Contigs {
 
     /// At least the words in all nodes' records of contigs. Plain unitigs have none.
     pub fn team_words(&self) -> u64 {
-        if let Chunks::Listed(_, words) = self.chunks { words } else { 0 }
+        if let Chunks::Listed { team_words, .. } = self.chunks { team_words } else { 0 }
+    }
+
+    /// Whether any node has a contig in [pages](Bases::Paged).
+    pub fn any_is_long(&self) -> bool {
+        matches!(self.chunks, Chunks::Listed { any_is_long: true, .. })
     }
 }

@@ -12,15 +12,13 @@ use thresh_rules::agp::{AGP_HEADER, ScaffoldWriter};
 use thresh_rules::format::{Names, lower};
 use thresh_rules::table::{DepthScale, Row, TABLE_HEADER};
 
+use super::bases::{Bases, PAGE_BASES, page_ranges};
 use super::list::Contig;
 use super::places::Places;
 use super::sorted::Contigs;
 
-/// The most letters of one sequence that are held as text.
-const LETTERS_AT_ONCE: usize = 1 << 20;
-
 /// Passes on the text that has been written so far, and empties its buffer.
-type Flush<'a> = dyn FnMut(&mut Vec<u8>) -> Result<()> + 'a;
+pub(super) type Flush<'a> = dyn FnMut(&mut Vec<u8>) -> Result<()> + 'a;
 type WritePiece<'a> = dyn Fn(usize, &mut Vec<u8>, &mut Flush) -> Result<()> + Sync + 'a;
 
 /// One node's range of a file.
@@ -94,13 +92,12 @@ impl<'a> Text<'a> {
     pub fn of_alternates(team: &Team, alternates: &'a Contigs, contigs: &Contigs, options: &Options) -> Result<Self> {
         let (names, contig_names) = (Names::of_alternates(options), Names::of_contigs(options));
         let places = Places::find(team, contigs, alternates)?;
-        Self::measured(team, alternates.chunks(), move |chunk, out| {
+        Self::measured_in_steps(team, alternates.chunks(), move |chunk, out, flush| {
             let place_of = places.of_chunk(chunk)?;
-            alternates.for_each(chunk, |name, alternate| {
+            alternates.try_for_each(chunk, |name, alternate| {
                 let place = place_of(name, alternate.origins);
                 alternate.header(name).write_alternate_header(out, &names, place, &contig_names);
-                alternate.sequence.write_letters(out);
-                out.push(b'\n');
+                write_line(alternate, &[], out, flush)
             })
         })
     }
@@ -170,23 +167,37 @@ fn write_in_steps(
 
 /// Appends the line of a sequence's letters, with N in its gaps.
 fn write_line(contig: Contig, gaps: &[Range<usize>], out: &mut Vec<u8>, flush: &mut Flush) -> Result<()> {
-    let sequence = contig.sequence;
-    for start in (0..sequence.len()).step_by(LETTERS_AT_ONCE) {
-        let (end, first) = (sequence.len().min(start + LETTERS_AT_ONCE), out.len());
-        if end - start == sequence.len() {
-            sequence.write_letters(out);
-        } else {
-            sequence.part(start..end).sequence().write_letters(out);
-        }
-        lower(&mut out[first..], start, contig.lower_case());
+    write_letters(contig.sequence, 0..contig.sequence.len(), out, flush, |start, letters| {
+        let end = start + letters.len();
+        lower(letters, start, contig.lower_case());
         for gap in gaps.iter().filter(|gap| gap.start < end && start < gap.end) {
-            out[first..][gap.start.max(start) - start..gap.end.min(end) - start].fill(b'N');
+            letters[gap.start.max(start) - start..gap.end.min(end) - start].fill(b'N');
         }
-        if end < sequence.len() {
+    })?;
+    out.push(b'\n');
+    Ok(())
+}
+
+/// Appends some letters of a sequence, and passes the text on before it holds much more than two pages of them. `mark` may change
+/// the letters of each step, and is given the position of the first.
+pub(super) fn write_letters(
+    sequence: Bases,
+    range: Range<usize>,
+    out: &mut Vec<u8>,
+    flush: &mut Flush,
+    mark: impl Fn(usize, &mut [u8]),
+) -> Result<()> {
+    for range in page_ranges(range) {
+        if sequence.len() >= PAGE_BASES && out.len() >= PAGE_BASES {
             flush(out)?;
         }
+        let first = out.len();
+        match sequence {
+            Bases::Whole(whole) if range.len() == whole.len() => whole.write_letters(out),
+            _ => sequence.part(range.clone())?.sequence().write_letters(out),
+        }
+        mark(range.start, &mut out[first..]);
     }
-    out.push(b'\n');
     Ok(())
 }
 
@@ -198,19 +209,19 @@ mod tests {
     #[test]
     fn a_long_sequence_is_never_held_whole_as_text() {
         let mut rng = fastrand::Rng::with_seed(1);
-        let bases: SequenceBuf = (0..2 * LETTERS_AT_ONCE + 5).map(|_| rng.u8(..4)).collect();
-        let (sequence, gaps) = (bases.sequence().reversed_if(true), [7..9, LETTERS_AT_ONCE - 3..LETTERS_AT_ONCE + 4]);
+        let bases: SequenceBuf = (0..2 * PAGE_BASES + 5).map(|_| rng.u8(..4)).collect();
+        let (sequence, gaps) = (bases.sequence().reversed_if(true), [7..9, PAGE_BASES - 3..PAGE_BASES + 4]);
         let (mut expected, mut found) = (Vec::new(), Vec::new());
         sequence.write_letters(&mut expected);
         gaps.iter().for_each(|gap| expected[gap.clone()].fill(b'N'));
         expected.push(b'\n');
         let take = |offset, step: &[u8]| {
-            assert!(offset == found.len() as u64 && step.len() <= LETTERS_AT_ONCE);
+            assert!(offset == found.len() as u64 && step.len() <= PAGE_BASES);
             found.extend_from_slice(step);
             Ok(())
         };
         write_in_steps(
-            &|_, out, flush| write_line(Contig::bare(sequence, 31, 0), &gaps, out, flush),
+            &|_, out, flush| write_line(Contig::bare(Bases::Whole(sequence), 31, 0), &gaps, out, flush),
             0,
             &mut Vec::new(),
             take,

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use fastrand::Rng;
 use thresh_dna::base_of;
 use thresh_exchange::Team;
-use thresh_graph::{ContigList, Sequence, SequenceBuf, Sequences, StoredContigs, Text, UnitigGraph};
+use thresh_graph::{ContigList, PAGE_BASES, Sequence, SequenceBuf, Sequences, StoredContigs, Text, UnitigGraph};
 use thresh_reference::Contig;
 use thresh_rules::{LEAST_HELD_KMERS, Options};
 
@@ -114,6 +114,22 @@ fn a_contig_is_left_out_only_if_a_longer_one_holds_every_letter() {
         let given = Vec::from_iter((0..150).map(&mut letters));
         assert_writes_the_maximal(rng, k, &given);
     }
+}
+
+#[test]
+fn contigs_of_several_pages_are_compared_in_every_page() {
+    let rng = &mut Rng::with_seed(1);
+    let (end, middle) = (random_letters(rng, PAGE_BASES + 100), random_letters(rng, 5000));
+    // Both strands of each begin alike for more than a page, and so do all of them.
+    let with = |middle: &[u8]| [&end[..], middle, &reverse_complement(&end)].concat();
+    let mut given = vec![with(&middle), with(&middle), with(&random_letters(rng, 5000))];
+    for len in [300, PAGE_BASES - 1, PAGE_BASES, PAGE_BASES + 300] {
+        let mut part = given[0][PAGE_BASES - 150..][..len].to_vec();
+        given.push(part.clone());
+        part[len - 1] = if part[len - 1] == b'A' { b'C' } else { b'A' };
+        given.push(part);
+    }
+    assert_writes_the_maximal(rng, 31, &given);
 }
 
 #[test]

@@ -93,7 +93,9 @@ impl AnchorIndex {
             |chunk, entries| {
                 contigs.try_for_each(chunk, |name, contig| {
                     let position = seeds.positions(name, contig.sequence.len(), contig.total_count, contig.visits());
-                    entries.add(contig.sequence, position)
+                    contig
+                        .sequence
+                        .for_each_window(seeds.len, |start, window| entries.add(window, |at| position(start + at)))
                 })
             },
         )

@@ -33,6 +33,8 @@ const RIVAL_RATIO: usize = 3;
 const LEAST_INSERTS: usize = 2;
 /// Neighbours may overlap by so many bases, since both may have been extended over the same ones.
 const MOST_OVERLAP: i32 = LONGEST_INSERT as i32;
+/// So many bases of each end are searched for an overlap.
+pub const SEARCHED_BASES: usize = 2 * MOST_OVERLAP as usize;
 /// Shorter overlaps than this are not even looked at.
 const CHANCE_OVERLAP: usize = 24;
 /// An overlap is written once only if it has at least so many bases.
@@ -252,8 +254,8 @@ impl ScaffoldRules {
         if !self.has_mate_pairs() {
             return written;
         }
-        let searched = 2 * MOST_OVERLAP as usize;
-        let (mut before, after) = (Vec::from_iter(before.take(searched)), Vec::from_iter(after.take(searched)));
+        let (mut before, after) =
+            (Vec::from_iter(before.take(SEARCHED_BASES)), Vec::from_iter(after.take(SEARCHED_BASES)));
         before.reverse();
         let mut overlaps =
             (CHANCE_OVERLAP..before.len().min(after.len())).filter(|&len| before.ends_with(&after[..len]));
