@@ -55,6 +55,8 @@ pub enum Run {
     Planted(Plant),
     /// Like `AimedAtPairs`, with short mates, merged mates and Hi-C.
     Libraries,
+    /// Like `Paired`, with long reads too, and with faults aimed at their phase.
+    LongReads,
     /// Like `Random`, in racks, and with hosts that leave, move and are replaced.
     Elastic,
     /// Run the scenario of this name.
@@ -147,6 +149,7 @@ fn simulate(seed: u64, how: Run) -> Verdict {
     if let Run::Libraries = how {
         crate::lanes::pair_up_with_libraries(&mut workload);
     }
+    let is_spanned = matches!(how, Run::LongReads) && crate::lanes::pair_up_with_long_reads(&mut workload);
     if let Run::GroupedShards = how {
         workload.spec.group_shards = Some(4);
     }
@@ -156,13 +159,17 @@ fn simulate(seed: u64, how: Run) -> Verdict {
     | Run::AimedAtPairs
     | Run::MatePairs
     | Run::Libraries
+    | Run::LongReads
     | Run::Evaluation = how
     {
         schedule::add_partial_faults(&mut schedule);
         workload.draw_threads();
     }
     if let Run::AimedAtPairs | Run::MatePairs | Run::Libraries = how {
-        schedule::aim_at_pairs(&mut schedule);
+        schedule::aim_at(&schedule::PHASES_OF_PAIRS, &mut schedule);
+    }
+    if let Run::LongReads = how {
+        schedule::aim_at(&[thresh_cluster::Phase::named("span")], &mut schedule);
     }
     if let Run::Elastic = how {
         workload.spec.job_name = Some("elastic".to_owned());
@@ -195,6 +202,7 @@ fn simulate(seed: u64, how: Run) -> Verdict {
     let has_gaps = expected.scaffolds.as_ref().is_some_and(|[fasta, _]| fasta.windows(4).any(|it| it == b"NNNN"));
     judge.count("jobs that mate pairs scaffold", usize::from(has_gaps && !expected.mate_libraries.is_empty()));
     judge.count("jobs with mate pairs among the ordinary ones", usize::from(expected.distant.is_some()));
+    judge.count("jobs that long reads make one contig of", usize::from(is_spanned));
     judge.count("simulated seconds", judge.now().as_secs() as usize);
     Verdict { digest, tally: judge.tally() }
 }

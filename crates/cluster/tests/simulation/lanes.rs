@@ -106,6 +106,43 @@ pub fn pair_up_with_libraries(workload: &mut Workload) {
     workload.reads = lanes.iter().flat_map(|(pairs, _)| pairs.concat()).collect();
 }
 
+/// Gives the workload a lane of pairs, and one or two of long reads that span a repeat and a stretch which no pair has. Those in
+/// a stream, and some in files, are not declared as long reads. Says whether they make one contig of the genome.
+pub fn pair_up_with_long_reads(workload: &mut Workload) -> bool {
+    let (repeat, stretch) = (bases(400), || bases(fastrand::usize(1200..1600)));
+    let genome = [stretch(), repeat.clone(), stretch(), repeat, stretch(), stretch()].concat();
+    let hole = genome.len() - 1300;
+    let pair = |_| {
+        let (len, start) = (fastrand::usize(220..280), fastrand::usize(..genome.len() - 280));
+        let insert = &genome[start..][..len];
+        (start + len < hole || start > hole + 100)
+            .then(|| [insert[..80].to_vec(), reverse_complement(insert)[..80].to_vec()])
+    };
+    let long_read = |()| {
+        let len = fastrand::usize(1500..2500);
+        let mut read = genome[fastrand::usize(..=genome.len() - len)..][..len].to_vec();
+        read.iter_mut().filter(|_| one_in(400)).for_each(|letter| *letter = pick(b"ACGT"));
+        read.retain(|_| !one_in(600));
+        if one_in(2) { reverse_complement(&read) } else { read }
+    };
+    let pairs = Vec::from_iter((0..900).filter_map(pair));
+    workload.spec.options.unitigs = false;
+    (workload.inputs, workload.reads) = (vec![draw_lane(0, &pairs, true, &workload.spec)], pairs.concat());
+    let mut reads = Reads::from_pairs(pairs);
+    for number in 1..=fastrand::usize(1..=2) {
+        let long = Vec::from_iter((0..10).map(|_| [(); 2].map(long_read)));
+        let mut input = draw_lane(number, &long, false, &workload.spec);
+        if input.declared.kind != SourceKind::Stream && !one_in(4) {
+            input.declared.pairing = Pairing::LongReads;
+        }
+        workload.inputs.push(input);
+        reads.add_long_reads(long.concat());
+    }
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
+    workload.expected = pool.install(|| thresh_reference::assemble(&reads, &workload.spec.options));
+    workload.expected.contigs.split(|&letter| letter == b'\n').any(|line| 10 * line.len() > 9 * genome.len())
+}
+
 /// Gives the workload one gzip file, which has its reads so many times over.
 pub fn compress(workload: &mut Workload, times: usize) {
     let reads = Vec::from_iter((0..times * workload.reads.len()).map(|_| pick(&workload.reads)));

@@ -113,6 +113,15 @@ fn seeds_with_several_libraries_keep_every_promise() {
 }
 
 #[test]
+fn seeds_with_long_reads_keep_every_promise() {
+    let seeds = campaign::chosen_seeds().unwrap_or(0..100);
+    let tally = campaign::run_all(seeds.clone().collect(), &Run::LongReads);
+    for what in ["jobs that long reads make one contig of", "faults in phase span"] {
+        assert!(seeds.clone().count() < 100 || tally.get(what).is_some_and(|&times| times > 15), "few {what}");
+    }
+}
+
+#[test]
 fn evaluations_keep_every_promise() {
     let seeds = campaign::chosen_seeds().unwrap_or(3000..3100);
     let tally = campaign::run_all(seeds.clone().collect(), &Run::Evaluation);

@@ -200,14 +200,14 @@ pub fn make_elastic(faults: &mut Vec<Fault>, may_move: bool) {
     }
 }
 
-/// Moves half of the faults that wait for a phase after ingest to one in which pairs join the unitigs.
-pub fn aim_at_pairs(faults: &mut [Fault]) {
+/// Moves half of the faults that wait for a phase after ingest to one of these.
+pub fn aim_at(phases: &[Phase], faults: &mut [Fault]) {
     for fault in faults {
         if let Trigger::During { phase, .. } = &mut fault.trigger
             && *phase != Phase::INGEST
             && one_in(2)
         {
-            *phase = pick(&PHASES_OF_PAIRS);
+            *phase = pick(phases);
         }
     }
 }
