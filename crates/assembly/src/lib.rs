@@ -49,8 +49,8 @@ mod trim;
 
 use thresh_exchange::Result;
 use thresh_graph::Sequences;
+use thresh_rules::RoundSpec;
 use thresh_rules::warning::Code;
-use thresh_rules::{Options, RoundSpec};
 
 use crate::carry::Carried;
 pub use crate::checkpoint::{Checkpoint, Checkpoints, Role};
@@ -80,7 +80,7 @@ pub fn assemble(context: &Context, sampled: &SampleMemo, tables: &Tables, memo: 
     let ((series, sample), mut warnings) = (series::choose(context, sampled)?, Vec::new());
     let lookup_k = tables.served_round().map(|round| round.k);
     if let Some(rounds) = &series.with_pairs {
-        context.progress.set_course(course(context.options, rounds, true));
+        context.progress.set_course(course(context, rounds, true));
         let graph = build_graph(context, tables, rounds, sample.as_ref(), Use::Pairs(context.options.haplotypes));
         let join = |graph, key| pairs::run(context, memo, graph, key);
         match graph.then_with_key("pairs", pairs::options(context.options), join).run()? {
@@ -93,7 +93,7 @@ pub fn assemble(context: &Context, sampled: &SampleMemo, tables: &Tables, memo: 
             }
         }
     }
-    context.progress.set_course(course(context.options, &series.without_pairs, false));
+    context.progress.set_course(course(context, &series.without_pairs, false));
     let mut assembly = build_graph(context, tables, &series.without_pairs, sample.as_ref(), Use::Contigs).run()?;
     assembly.statistics.warnings.extend(warnings);
     (assembly.statistics.sample, assembly.statistics.lookup_k) = (sample, lookup_k);
@@ -104,8 +104,14 @@ pub fn assemble(context: &Context, sampled: &SampleMemo, tables: &Tables, memo: 
     assembly.finish(context, sequences)
 }
 
-fn course(options: &Options, rounds: &[RoundSpec], uses_pairs: bool) -> Course {
-    Course { ks: rounds.iter().map(|round| round.k).collect(), cleans: !options.unitigs, uses_pairs, compares: false }
+fn course(context: &Context, rounds: &[RoundSpec], uses_pairs: bool) -> Course {
+    Course {
+        ks: rounds.iter().map(|round| round.k).collect(),
+        cleans: !context.options.unitigs,
+        uses_pairs,
+        long_per_mille: context.long_reads.map_or(0, SplitReads::per_mille),
+        compares: false,
+    }
 }
 
 /// The stages that build the graph for one use, from the rounds that the `sample` has chosen.
@@ -132,7 +138,7 @@ fn build_graph<'a>(
                 "one copy has a depth of {depth:.1} at k={k}, unlike the early guess, so the graph is built again"
             );
         }
-        context.progress.set_course(course(context.options, &rounds, has_pairs));
+        context.progress.set_course(course(context, &rounds, has_pairs));
         run_rounds(context, tables, &rounds, used).run()
     };
     graph

@@ -71,6 +71,11 @@ impl<'a> SplitReads<'a> {
         Context { reads, long_reads, node: self.given.node.clone(), ..*self.given }
     }
 
+    /// The bases of the long reads for each thousand of the others.
+    pub(crate) fn per_mille(&self) -> u64 {
+        (1000 * self.long.values().map(|it| it.bases).sum::<u64>()).div_ceil(self.short.bases.max(1))
+    }
+
     /// Moves the long reads in the lanes that were given as one thing from the totals of the others to their own.
     fn take_from(&mut self, given_as: GivenAs) -> Result<()> {
         let reads = &self.given.reads;

@@ -16,6 +16,8 @@ const PREPARING: [(&str, f64); 5] = [("start", 0.0), ("ingest", 17.0), ("trim", 
 const COUNTING: [(&str, f64); 4] = [("scatter", 20.0), ("count", 12.0), ("link", 2.0), ("join", 3.0)];
 const CLEANING: [(&str, f64); 1] = [("clean", 9.0)];
 const PAIRING: [(&str, f64); 4] = [("anchor", 9.0), ("recruit", 5.0), ("extend", 13.0), ("spell", 5.0)];
+/// The long reads take so much for each thousandth of the other bases that they have, which makes 25 for 5x beside 40x.
+const SPANNING: (&str, f64) = ("span", 0.2);
 const COMPARING: [(&str, f64); 1] = [("compare", 15.0)];
 const PUBLISHING: [(&str, f64); 1] = [("publish", 3.0)];
 
@@ -45,11 +47,12 @@ struct Span {
 impl Place<'_> {
     fn span(&self) -> Option<Span> {
         // The course is not known at first, so what comes before the rounds has the same share in every job.
-        let usual = Course { ks: vec![self.k], cleans: true, uses_pairs: true, compares: false };
+        let usual = Course { ks: vec![self.k], cleans: true, uses_pairs: true, ..Course::default() };
         let course = if self.course.ks.is_empty() { &usual } else { self.course };
         let round = COUNTING.iter().chain(CLEANING.iter().filter(|_| course.cleans));
         let rounds = course.ks.iter().flat_map(|&k| round.clone().map(move |&(name, share)| (Some(k), name, share)));
-        let ending = PAIRING.iter().filter(|_| course.uses_pairs);
+        let spanning = (course.long_per_mille > 0).then_some((SPANNING.0, SPANNING.1 * course.long_per_mille as f64));
+        let ending = PAIRING.iter().filter(|_| course.uses_pairs).chain(&spanning);
         let ending = ending.chain(COMPARING.iter().filter(|_| course.compares)).chain(&PUBLISHING);
         let rest: Vec<_> = rounds.chain(ending.map(|&(name, share)| (None, name, share))).collect();
         let preparing = PREPARING.map(|(name, share)| (None, name, share / 100.0));
@@ -177,7 +180,7 @@ mod tests {
     ];
 
     fn with_pairs() -> Course {
-        Course { ks: vec![83], cleans: true, uses_pairs: true, compares: false }
+        Course { ks: vec![83], cleans: true, uses_pairs: true, ..Course::default() }
     }
 
     fn at<'a>(course: &'a Course, k: usize, name: &str) -> Place<'a> {
@@ -226,8 +229,16 @@ mod tests {
     }
 
     #[test]
+    fn long_reads_have_a_share_that_grows_with_their_bases() {
+        let span = |long_per_mille, name| at(&Course { long_per_mille, ..with_pairs() }, 83, name).span();
+        let [few, many, last] = [span(125, "span"), span(500, "span"), span(125, "publish")].map(Option::unwrap);
+        assert!(span(0, "span").is_none() && (0.15..0.25).contains(&few.length) && many.length > 2.0 * few.length);
+        assert!((few.before + few.length - last.before).abs() < 1e-9);
+    }
+
+    #[test]
     fn each_round_has_its_own_share_and_the_last_phase_ends_the_job() {
-        let course = Course { ks: vec![31, 63], cleans: false, uses_pairs: false, compares: false };
+        let course = Course { ks: vec![31, 63], ..Course::default() };
         let span = |k, name| at(&course, k, name).span().unwrap();
         for (first, next) in [(span(31, "join"), span(63, "scatter").before), (span(63, "publish"), 1.0)] {
             assert!((first.before + first.length - next).abs() < 1e-9);
