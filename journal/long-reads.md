@@ -100,5 +100,4 @@ Packing a seed and a hit into half their 16 bytes, and sending no tiles from the
 
 ## Memory
 
-A contig is still held whole. In the least memory, of 59 MiB a node, contigs of up to 18 Mb that long reads had made took 59 MiB. The pool now makes room for the longest, and `--long-reads`
-adds up to 48 MiB for each thread to the least memory. A contig of 25 Mb then took 94 of 108. That is an allowance and no cure: [the bug](bugs/long-contig-exceeds-memory.md) stays open.
+At first a contig was held whole, and `--long-reads` added up to 48 MiB for each thread to the least memory. A contig of 25 Mb then took 94 of 108 MiB. [Pages](long-contigs.md) have replaced that allowance.

@@ -175,7 +175,7 @@ not in this repository, since the tests have taken their place.
 - [A log could go on after the line that says how the command ended](log-goes-on-after-the-error.md)
 - [A job of one node acknowledged batches as saved](lone-node-acknowledges-batches-as-saved.md)
 - [A node waited up to 38 s for silent hosts, and not 30](lone-node-overstays-its-wait-for-silent-hosts.md)
-- [A long contig takes a node over `--memory` (open)](long-contig-exceeds-memory.md)
+- [A long contig takes a node over `--memory` (open for a unitig of tens of megabases)](long-contig-exceeds-memory.md)
 - [Long dispersed repeats of ten copies are left out of the size](long-dispersed-repeats-are-left-out-of-the-size.md)
 - [If the pairs proved unusable, no report had the k of lookups](lookups-are-at-another-k-if-the-pairs-are-unusable.md)
 - [The loss of the first of two hosts failed a job that had only files](loss-of-first-of-two-hosts-fails-job.md)

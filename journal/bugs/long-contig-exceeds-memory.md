@@ -1,4 +1,4 @@
-# A long contig takes a node over `--memory` (open)
+# A long contig takes a node over `--memory` (open for a unitig of tens of megabases)
 
 **Found by.** A reviewer of commit 9a3407d.
 
@@ -31,7 +31,11 @@ about 25M of the peak is the program's code. Nor can the least memory allow for 
 Two other ways were considered and not built. Refusing the job once such a contig appears would break the promise that a job which has started never stops for lack of memory, and would fail jobs that succeed today.
 Mapping large blocks to files would let the system page them out, but what it read back would pass no checksum, so a bad disk could change a contig.
 
-**Test.** [Its script](../../tests/known/disks/long-contig-exceeds-memory.py) is expected to fail. `a_long_sequence_is_never_held_whole_as_text` and
+**Fixed for what long reads and mate pairs join.** Contigs and scaffolds are now [in pages](../long-contigs.md) from the moment that they are listed. The case above is a single unitig, which the graph
+still holds whole. It takes 69M of 58M.
+
+**Test.** `a_chromosome_that_long_reads_make_one_contig_of_keeps_within_the_least_memory` and `contigs_of_several_pages_are_compared_in_every_page` cover the pages.
+[The script](../../tests/known/disks/long-contig-exceeds-memory.py) allows a quarter more than the limit, so it may pass although the limit is not kept. `a_long_sequence_is_never_held_whole_as_text` and
 `each_kmer_is_in_one_run_whose_hash_it_has_alone_and_on_either_strand` cover the work in pieces.
 
 **Independent check.** After the second attempt, six genomes whose one contig of 150 kb is indexed in parts gave the reference's files on
