@@ -34,3 +34,9 @@ No test has real reads, so nothing had noticed. `bench/run genomes --tools thres
 
 [The table of libraries](../docs/recipes.md#which-library-to-order) was new. At 13x, 0.5% of heterozygosity cut the N50 from 7.1 to 1.0 kb, against a fifth at 40x. And 2x150 pairs covered
 94.7% of the inbred genome with inserts of 550, against 97.5% with 400. Each is one run, and neither cause was looked for.
+
+## Circles of imports
+
+Twelve groups of files imported each other. Nine were opened by moving an item or two, with no change of behaviour. Those of `pairs/src/placing` and of
+`assembly`'s `Context` remain. So does that of `reads/src/input.rs` with `alignments`, which is a true recursion: the reference of a CRAM file is opened as an input.
+A search for repeated runs of six lines found, outside the tests, only signatures, lists of constants and sums of fields among the longest forty.

@@ -113,6 +113,15 @@ struct Summary {
     accounted_for: u64,
 }
 
+impl Contigs {
+    /// Sorts and names the contigs in the lists of all nodes, for a stage that goes on to make others of them.
+    pub fn sorted(team: &Team, k: usize, lists: Vec<StoredContigs>) -> Result<Self> {
+        let lists = lists.into_iter().map(|list| (list, Vec::new())).collect();
+        let ([sorted], _) = sort(team, k, [k], [lists], Default::default())?;
+        Ok(sorted.contigs)
+    }
+}
+
 /// Sorts the sequences of all nodes, each kind by itself, in the same three steps. Each has so many `key_bases`, by which
 /// sequences of one length are ordered. The nodes' checksums of `kmers` are added up on the way.
 pub(super) fn sort<const KINDS: usize>(

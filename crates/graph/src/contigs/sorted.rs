@@ -2,11 +2,10 @@
 
 use std::sync::Arc;
 
-use thresh_exchange::{Result, Team};
+use thresh_exchange::Result;
 
 use super::bases::Bases;
-use super::list::{Contig, StoredContigs};
-use super::order;
+use super::list::Contig;
 use super::shelf::Shelf;
 use crate::graph::UnitigBucket;
 use crate::ids::IdRanges;
@@ -34,13 +33,6 @@ pub(super) enum Chunks {
 }
 
 impl Contigs {
-    /// Sorts and names the contigs in the lists of all nodes, for a stage that goes on to make others of them.
-    pub fn sorted(team: &Team, k: usize, lists: Vec<StoredContigs>) -> Result<Self> {
-        let lists = lists.into_iter().map(|list| (list, Vec::new())).collect();
-        let ([sorted], _) = order::sort(team, k, [k], [lists], Default::default())?;
-        Ok(sorted.contigs)
-    }
-
     /// The k of the last round.
     pub fn k(&self) -> usize {
         self.k
