@@ -47,6 +47,9 @@ mod sketch;
 mod stage;
 mod trim;
 
+use std::sync::Arc;
+
+use thresh_dna::Spectrum;
 use thresh_exchange::Result;
 use thresh_graph::Sequences;
 use thresh_rules::RoundSpec;
@@ -57,7 +60,7 @@ pub use crate::checkpoint::{Checkpoint, Checkpoints, Role};
 pub use crate::context::{Context, Node, Tuning};
 use crate::contigs::Assembly;
 pub use crate::contigs::{Finished, Statistics};
-pub use crate::count::{CountedReads, ServedShards, Tables};
+pub use crate::count::{CountedReads, KmerList, ServedShards, Tables};
 pub use crate::long_reads::SplitReads;
 pub use crate::measure::{Lengths, lengths, measure};
 pub use crate::memory::{Workload, mebibytes};
@@ -189,4 +192,10 @@ pub fn count_for_lookups(context: &Context, sampled: &SampleMemo, tables: &Table
 /// that the team has changed. Only the shards that no member holds are counted again.
 pub fn count_for_comparison(context: &Context, tables: &Tables, k: usize, kmers: u64) -> Result<CountedReads> {
     tables.count_for_comparison(context, k, kmers)
+}
+
+/// Counts the reads at one k. Gives the spectrum of all, and this node's k-mers that reach the threshold of the options, or the least
+/// threshold if that is not given. The whole team must call this, and again counts only the shards that no member holds.
+pub fn count_for_saving(context: &Context, tables: &Tables, k: usize) -> Result<(Spectrum, Vec<Arc<KmerList>>)> {
+    tables.count_for_saving(context, k)
 }

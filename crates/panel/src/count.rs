@@ -9,8 +9,9 @@
 
 use std::io;
 use std::ops::Range;
+use std::sync::Arc;
 
-use thresh_assembly::{Context, CountedReads, Course, Phase, Tables};
+use thresh_assembly::{Context, Course, KmerList, Phase, Tables};
 use thresh_dna::{Kmer, Spectrum, with_width};
 use thresh_exchange::{Result, Team};
 use thresh_graph::shuffle::{self, BucketId, BucketLayout, Inbox};
@@ -46,12 +47,12 @@ pub struct Counted {
 pub fn count(context: &Context, tables: &Tables, max_count: u32) -> Result<Result<Counted, Refusal>> {
     let (team, k) = (context.team, context.options.ks[0]);
     context.progress.set_course(Course { ks: vec![k], compares: true, ..Course::default() });
-    let table = thresh_assembly::count_for_comparison(context, tables, k, 0)?;
-    let auto_min_count = Rules::new(&Options::DEFAULT, k, &table.spectrum).min_count;
+    let (spectrum, lists) = thresh_assembly::count_for_saving(context, tables, k)?;
+    let auto_min_count = Rules::new(&Options::DEFAULT, k, &spectrum).min_count;
     let min_count = context.options.min_count.unwrap_or(auto_min_count);
-    let kmers = table.spectrum.at_least(min_count);
+    let kmers = spectrum.at_least(min_count);
     if kmers == 0 {
-        return Ok(Err(match (context.reads.summary.reads, table.spectrum.at_least(1)) {
+        return Ok(Err(match (context.reads.summary.reads, spectrum.at_least(1)) {
             (0, _) => "the input has no reads; check the files".to_owned(),
             (_, 0) => format!("no read has {k} letters of ACGT in a row; check the files, or lower -k"),
             _ => format!("no k-mer is in the reads {min_count} times; give more reads, or lower --min-count"),
@@ -62,41 +63,22 @@ pub fn count(context: &Context, tables: &Tables, max_count: u32) -> Result<Resul
     }
 
     context.enter(k, SORT);
-    let (layout, solids) = (Layout::of_table(k, kmers, max_count), Solids { table: &table, min_count, max_count });
+    let (layout, solids) = (Layout::of_table(k, kmers, max_count), Solids { lists, min_count, max_count });
     let (totals, index, records) = with_width!(k, W => sort::<W>(context, &solids, layout, kmers))?;
     let contents = Contents::Table { min_count, max_count, auto_min_count };
     Ok(Ok(Counted {
         description: Description { format: FORMAT, k, kmers, checksum: totals.checksum, contents },
-        spectrum: table.spectrum,
+        spectrum,
         index: Pieces::of_file(team, INDEX_MARK, index, &layout.index_tail(kmers, min_count, max_count))?,
         records: Pieces::of_file(team, RECORDS_MARK, records, RECORDS_MARK)?,
     }))
 }
 
-/// This node's k-mers that go into the table.
-struct Solids<'a> {
-    table: &'a CountedReads,
+/// This node's k-mers, of which those with such counts go into the table.
+struct Solids {
+    lists: Vec<Arc<KmerList>>,
     min_count: u64,
     max_count: u32,
-}
-
-impl Solids<'_> {
-    fn shards(&self) -> Vec<u32> {
-        self.table.shards.keys().copied().collect()
-    }
-
-    /// Visits those of one shard, each with its capped count.
-    fn for_each<const W: usize>(&self, shard: u32, mut visit: impl FnMut(Kmer<W>, u64) -> Result<()>) -> Result<()> {
-        let mut outcome = Ok(());
-        self.table.shards[&shard].solids(self.min_count, |solids| {
-            let mut owned = solids.iter().filter(|solid| solid.owned);
-            if outcome.is_ok() {
-                outcome = owned.try_for_each(|solid| visit(solid.kmer, solid.count.min(self.max_count.into())));
-            }
-            Ok(())
-        })?;
-        outcome
-    }
 }
 
 /// Gives the totals of the whole table, and the index and the records of each of this node's buckets.
@@ -108,14 +90,17 @@ fn sort<const W: usize>(
 ) -> Result<(Totals, Vec<Pieces>, Vec<Pieces>)> {
     let team = context.team;
     let own_buckets = ((kmers * 8 * (W as u64 + 1) / BUCKET_BYTES) as usize).div_ceil(team.size()).max(1);
-    context.progress.expect(2 * solids.shards().len() + own_buckets);
-    let bounds = Bounds::<W>::sample(context, solids, layout, own_buckets * team.size(), kmers)?;
+    context.progress.expect(solids.lists.len() + own_buckets);
+    let bounds = Bounds::<W>::sample(team, solids, layout, own_buckets * team.size(), kmers)?;
 
     let buckets = BucketLayout::with_buckets(team, own_buckets);
-    let (sent, inbox) = shuffle::all_to_all(team, buckets, solids.shards(), |shard, outbox| {
+    let (sent, inbox) = shuffle::all_to_all(team, buckets, solids.lists.clone(), |list, outbox| {
         let mut sent = Totals::default();
-        solids.for_each(shard, |kmer, count| {
-            let key = Key::of(kmer, layout.k);
+        list.for_each(|kmer, count| {
+            if count < solids.min_count {
+                return Ok(());
+            }
+            let (key, count) = (Key::of(kmer, layout.k), count.min(solids.max_count.into()));
             sent += Totals::of(key, &[count]);
             outbox.send(bounds.bucket_of(key), &(key.0, count))
         })?;
@@ -157,13 +142,9 @@ fn encode_records<const W: usize>(
     layout: Layout,
     entries: &[(Key<W>, u64)],
 ) -> io::Result<(Totals, Pieces)> {
-    let (mut totals, mut pieces) = <(Totals, Pieces)>::default();
-    let mut bytes = Vec::with_capacity(entries.len() * layout.record_bytes());
-    for &(key, count) in entries {
-        totals += Totals::of(key, &[count]);
-        layout.write_count(key, count, &mut bytes);
-    }
-    pieces.push(team, bytes).map(|()| (totals, pieces))
+    let (totals, mut pieces) = (entries.iter().map(|&(key, count)| Totals::of(key, &[count])), Pieces::default());
+    pieces.push(team, layout.encode_counts(entries))?;
+    Ok((totals.fold(Totals::default(), Totals::plus), pieces))
 }
 
 /// A bucket has the entries of the prefixes whose least possible key is among its `keys`.
@@ -197,22 +178,11 @@ struct Bounds<const W: usize> {
 }
 
 impl<const W: usize> Bounds<W> {
-    fn sample(context: &Context, solids: &Solids, layout: Layout, buckets: usize, kmers: u64) -> Result<Self> {
-        let stride = (kmers / buckets as u64 / SAMPLES_PER_BUCKET).max(1);
-        let samples = context.team.map(solids.shards(), |shard| {
-            // A shard may have fewer k-mers than a stride.
-            let (mut words, mut skipped) = (Vec::new(), thresh_dna::mix(shard.into()) % stride);
-            solids.for_each::<W>(shard, |kmer, _| {
-                skipped += 1;
-                if skipped == stride {
-                    skipped = 0;
-                    words.extend(Key::of(kmer, layout.k).0.0);
-                }
-                Ok(())
-            })?;
-            context.progress.advance();
-            Ok(words)
-        })?;
+    fn sample(team: &Team, solids: &Solids, layout: Layout, buckets: usize, kmers: u64) -> Result<Self> {
+        let stride = (kmers / KmerList::SAMPLED / SAMPLES_PER_BUCKET) as usize / buckets;
+        let own =
+            solids.lists.iter().flat_map(|list| list.sample::<W>()).filter(|&(_, count)| count >= solids.min_count);
+        let own = Vec::from_iter(own.step_by(stride.max(1)).flat_map(|(kmer, _)| Key::of(kmer, layout.k).0.0));
         let keys_of = |words: Vec<u64>| Vec::from_iter(words.as_chunks().0.iter().map(|&it| Key::<W>(Kmer(it))));
         let quantiles = |words| {
             let mut sample = keys_of(words);
@@ -220,7 +190,7 @@ impl<const W: usize> Bounds<W> {
             let bound = |bucket| sample.get(bucket * sample.len() / buckets).unwrap_or(&Key::END).0.0;
             Vec::from_iter([0; W].into_iter().chain((1..=buckets).flat_map(bound)))
         };
-        let words = context.team.reduce_and_finish(samples.concat(), |a, b| [a, b].concat(), quantiles)?;
+        let words = team.reduce_and_finish(own, |a, b| [a, b].concat(), quantiles)?;
         Ok(Self::new(keys_of(words), layout))
     }
 

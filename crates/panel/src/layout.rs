@@ -81,12 +81,18 @@ impl Layout {
         Key::shifted(prefix, 2 * (self.k - self.prefix_bases))
     }
 
-    /// Appends a record of a table.
-    #[inline]
-    pub fn write_count<const W: usize>(self, key: Key<W>, count: u64, out: &mut Vec<u8>) {
-        let words: [_; W] = std::array::from_fn(|at| key.0.0[W - 1 - at].to_be_bytes());
-        out.extend_from_slice(&words.as_flattened()[8 * W - self.key_bytes..]);
-        out.extend_from_slice(&count.to_le_bytes()[..self.value_bytes]);
+    /// Gives the records of a table for some keys and counts.
+    pub fn encode_counts<const W: usize>(self, entries: &[(Key<W>, u64)]) -> Vec<u8> {
+        // Whole words are stored, from the last to the first, so that each covers what the one before has put beyond its field.
+        let mut bytes = vec![0; 8 * W + entries.len() * self.record_bytes()];
+        for (record, &(key, count)) in entries.iter().enumerate().rev() {
+            let end = 8 * W + (record + 1) * self.record_bytes();
+            bytes[end - 8..end].copy_from_slice(&(count << (64 - 8 * self.value_bytes)).to_le_bytes());
+            let words: [_; W] = std::array::from_fn(|at| key.0.0[W - 1 - at].to_be_bytes());
+            bytes[end - self.value_bytes - 8 * W..][..8 * W].copy_from_slice(words.as_flattened());
+        }
+        bytes.drain(..8 * W);
+        bytes
     }
 
     /// Gives a function that reads a record of a table, given the first key of its prefix. The bytes begin `8 * W` before the

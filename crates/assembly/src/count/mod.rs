@@ -13,6 +13,7 @@
 
 mod inbox;
 mod input;
+mod list;
 mod notes;
 mod pace;
 mod placement;
@@ -24,5 +25,6 @@ mod tables;
 mod waves;
 
 pub(crate) use self::input::Input;
+pub use self::list::KmerList;
 pub(crate) use self::table::{Counted, Table};
 pub use self::tables::{CountedReads, ServedShards, Tables};

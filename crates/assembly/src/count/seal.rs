@@ -16,6 +16,8 @@ use thresh_pool::Pool;
 use thresh_rules::{LEAST_MIN_COUNT, Options, Rules};
 use thresh_table::{Bins, Counter, Keep, Shard, Tally};
 
+use super::list::KmerList;
+
 /// A counted shard.
 pub(super) struct Sealed {
     pub tally: Tally,
@@ -25,6 +27,8 @@ pub(super) struct Sealed {
     pub is_settled: bool,
     /// Kept only if there will be lookups, by clients or by later steps.
     pub resident: Option<Arc<Shard>>,
+    /// Kept only if the k-mers will be saved as a table.
+    pub listed: Option<Arc<KmerList>>,
 }
 
 /// How one member seals its shards in one round.
@@ -35,6 +39,7 @@ pub(super) struct Sealer<'a> {
     /// What is needed of a shard after it has been compacted.
     keep: Keep,
     builds_graph: bool,
+    lists_kmers: bool,
     /// Of the shards sealed so far, if there are any.
     seen: Mutex<Option<Spectrum>>,
 }
@@ -46,12 +51,17 @@ impl<'a> Sealer<'a> {
             (false, false) => Keep::ForWalks,
             (false, true) => Keep::Nothing,
         };
-        Self { options, k, pool, keep, builds_graph: true, seen: Mutex::default() }
+        Self { options, k, pool, keep, builds_graph: true, lists_kmers: false, seen: Mutex::default() }
     }
 
     /// One that keeps every count, and compacts nothing.
     pub fn without_graph(options: &'a Options, k: usize, pool: &'a Arc<Pool>) -> Self {
         Self { builds_graph: false, ..Self::new(options, k, pool, true) }
+    }
+
+    /// One that keeps only a list of the solid k-mers.
+    pub fn for_lists(options: &'a Options, k: usize, pool: &'a Arc<Pool>) -> Self {
+        Self { lists_kmers: true, keep: Keep::Nothing, ..Self::without_graph(options, k, pool) }
     }
 
     /// The threshold of the fragments, if it is known beforehand.
@@ -65,6 +75,9 @@ impl<'a> Sealer<'a> {
         bins: &Bins,
         shard: u32,
     ) -> io::Result<Sealed> {
+        if self.lists_kmers {
+            return self.list(counter, bins, shard);
+        }
         let is_settled = self.options.min_count.is_some() || !self.builds_graph;
         let (keep, compacts) = match self.expects_least_threshold() {
             _ if is_settled => (self.keep, self.builds_graph),
@@ -79,7 +92,14 @@ impl<'a> Sealer<'a> {
         if !is_settled {
             self.seen.lock().get_or_insert_default().merge(&counted.tally.spectrum);
         }
-        Ok(Sealed { tally: counted.tally, fragments, is_settled, resident: counted.kept.map(Arc::new) })
+        Ok(Sealed { tally: counted.tally, fragments, is_settled, resident: counted.kept.map(Arc::new), listed: None })
+    }
+
+    fn list<const W: usize>(&self, counter: &mut Counter<W>, bins: &Bins, shard: u32) -> io::Result<Sealed> {
+        let (mut list, min_count) = (KmerList::new(self.k, shard), self.options.min_count.unwrap_or(LEAST_MIN_COUNT));
+        let tally = counter.count(bins, shard, min_count, self.keep, |solids| list.extend(solids, self.pool))?.tally;
+        list.close_chunk(self.pool)?;
+        Ok(Sealed { tally, fragments: None, is_settled: true, resident: None, listed: Some(Arc::new(list)) })
     }
 
     /// Compacts a shard unless that was done on the right guess, and drops what was kept only for that.

@@ -16,6 +16,7 @@ use tokio::time::Instant;
 
 use super::inbox::Inbox;
 use super::input::Input;
+use super::list::KmerList;
 use super::notes::Notes;
 use super::placement::{self, FULL_SHARE, InboxInventory, Inventory, ShardSource};
 use super::scatter::{self, Deliveries};
@@ -58,6 +59,13 @@ impl Table {
     pub(super) fn count_without_graph(&mut self, input: &Input, k: usize) -> Result<(Tally, Vec<usize>)> {
         let sealer = Sealer::without_graph(input.context.options, k, input.context.team.pool());
         with_width!(k, W => self.count_and_check::<W>(input, k, &sealer))
+    }
+
+    /// Does the same for a table that is only to be saved. Gives the totals, and the k-mers of this node's shards.
+    pub(super) fn count_into_lists(&mut self, input: &Input, k: usize) -> Result<(Tally, Vec<Arc<KmerList>>)> {
+        let sealer = Sealer::for_lists(input.context.options, k, input.context.team.pool());
+        let (tally, _) = with_width!(k, W => self.count_and_check::<W>(input, k, &sealer))?;
+        Ok((tally, self.sealed.values().map(|sealed| sealed.listed.clone().expect("it was listed")).collect()))
     }
 
     fn count_and_check<const W: usize>(

@@ -10,6 +10,7 @@ use thresh_rules::RoundSpec;
 use thresh_table::{Plan, Shard};
 
 use super::input::Input;
+use super::list::KmerList;
 use super::table::Table;
 use crate::context::Context;
 use crate::stage::digest;
@@ -87,6 +88,13 @@ impl Tables {
             owners: counted.owners.iter().map(|&rank| context.node.ids[rank] as u32).collect(),
             shards: table.residents(),
         })
+    }
+
+    /// See [`crate::count_for_saving`].
+    pub(crate) fn count_for_saving(&self, context: &Context, k: usize) -> Result<(Spectrum, Vec<Arc<KmerList>>)> {
+        let input = Input { context, carried: None, least_kmers: 0, is_served: false };
+        let (tally, lists) = self.current.borrow_mut().count_into_lists(&input, k)?;
+        Ok((tally.spectrum, lists))
     }
 
     /// Counts whatever the team lacks of a table in which about `kmers` k-mers will be looked up.
