@@ -36,7 +36,7 @@ pub struct Course {
     pub uses_pairs: bool,
     /// The bases of the long reads that then join the contigs, for each thousand of the others.
     pub long_per_mille: u64,
-    /// Whether the counts are compared with an assembly, and no graph is built.
+    /// Whether the counts are compared with an assembly or are saved, and no graph is built.
     pub compares: bool,
 }
 

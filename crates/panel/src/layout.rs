@@ -57,10 +57,12 @@ impl Layout {
         }
     }
 
+    #[inline]
     pub fn record_bytes(self) -> usize {
         self.key_bytes + self.value_bytes
     }
 
+    #[inline]
     pub fn prefixes(self) -> u64 {
         1 << (2 * self.prefix_bases)
     }
@@ -98,7 +100,7 @@ impl Layout {
     /// Gives a function that reads a record of a table, given the first key of its prefix. The bytes begin `8 * W` before the
     /// end of the suffix, and go on for four after that.
     #[inline]
-    pub fn count_reader<const W: usize>(self) -> impl Fn(Key<W>, &[u8]) -> (Key<W>, u64) {
+    pub fn count_reader<const W: usize>(self) -> impl Copy + Fn(Key<W>, &[u8]) -> (Key<W>, u64) {
         let (of_key, of_count) = (Key::<W>::mask(8 * self.key_bytes).0.0, u32::MAX >> (32 - 8 * self.value_bytes));
         move |first, bytes| {
             let (words, count) = bytes[..8 * W + 4].as_chunks();

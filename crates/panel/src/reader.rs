@@ -19,6 +19,8 @@ use crate::layout::{INDEX_MARK, Layout, RECORDS_MARK, matrix_head};
 
 /// A search ends once so few records are left, since reading those costs less than another call.
 const NEAR_RECORDS: u64 = 128;
+/// A range with fewer records cannot be parted, since its ends are known only that nearly.
+pub(crate) const LEAST_RECORDS: usize = 8 * NEAR_RECORDS as usize;
 /// The most entries of an index that are read at once.
 const INDEX_ENTRIES: u64 = 8 << 10;
 
@@ -42,6 +44,7 @@ impl Totals {
         Self { kmers: 1, checksum: key.digest(values) as u32 }
     }
 
+    #[inline]
     pub fn plus(mut self, more: Self) -> Self {
         self += more;
         self
@@ -225,7 +228,7 @@ impl Reader<'_> {
     }
 
     /// Fills a block with the records of a range, and with a few beyond its ends. If those are more than `most`, which must be
-    /// a thousand at least, it gives a key that parts them about evenly instead.
+    /// [`LEAST_RECORDS`] at least, it gives a key that parts them about evenly instead.
     pub fn read_unless_over<const W: usize>(
         &self,
         keys: &Range<Key<W>>,
@@ -327,10 +330,11 @@ impl Reader<'_> {
     #[inline]
     fn decode<const W: usize>(&self, prefix: u64, records: usize, block: &mut Block<W>) {
         let (layout, Block { keys, values, bytes, .. }) = (self.layout, block);
-        let offsets = (keys.len()..records).map(|record| record * layout.record_bytes());
+        let offsets = (keys.len()..records).map(move |record| record * layout.record_bytes());
         if self.index.is_some() {
             let (first, read) = (layout.first_key(prefix), layout.count_reader());
-            let decoded = offsets.map(|offset| read(first, &bytes[offset + layout.key_bytes..]));
+            let bytes = &bytes[layout.key_bytes..];
+            let decoded = offsets.map(move |offset| read(first, &bytes[offset..]));
             keys.extend(decoded.clone().map(|(key, _)| key));
             values.extend(decoded.map(|(_, count)| count));
         } else {

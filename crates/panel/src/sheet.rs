@@ -1,13 +1,14 @@
 //! Reads the sheet of a panel, and refuses whatever cannot be merged before any merging begins.
 //!
 //! Each line has a name and a folder. The sheet may have been saved by a spreadsheet: with commas or semicolons for its tabs,
-//! with quotes, in UTF-16, with a header, or with further columns.
+//! with quotes, in UTF-16, with a title and a header, or with further columns.
 
 use std::collections::BTreeMap;
 use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
+use thresh_files::out::RUN;
 
 use crate::Refusal;
 use crate::description::{Contents, Sample};
@@ -15,8 +16,9 @@ use crate::reader::Saved;
 
 /// A sheet of 100,000 samples is smaller. A larger file is something else, such as reads.
 const MOST_SHEET_BYTES: u64 = 16 << 20;
-/// What the first field of a header begins with.
-const HEADINGS: [&str; 4] = ["sample", "name", "accession", "id"];
+/// The heading of the names has only these words, and that of the folders has one of those.
+const NAME_WORDS: [&str; 4] = ["sample", "name", "accession", "id"];
+const FOLDER_WORDS: [&str; 6] = ["table", "folder", "path", "dir", "directory", "out"];
 
 /// What a matrix is made of.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -150,38 +152,47 @@ fn rows(bytes: &[u8]) -> Result<Vec<Row>, String> {
     let is_filler = |letter: char| letter.is_whitespace() || ",;\"".contains(letter);
     let is_row = |(_, line): &(usize, &str)| !line.trim_matches(is_filler).is_empty() && !line.starts_with("# ");
     let lines = Vec::from_iter((1..).zip(text.split(['\n', '\r'])).filter(is_row));
-    let first = lines.first().map_or("", |&(_, text)| text);
     // A name with a comma is not quoted if the sheet has tabs or semicolons.
-    let delimiter = b"\t;,".iter().copied().find(|&it| fields(first, it).len() > 1).unwrap_or(b'\t');
-
-    let mut rows = Vec::new();
-    for (at, &(line, text)) in lines.iter().enumerate() {
-        let mut fields = fields(text, delimiter).into_iter().map(|field| Some(field).filter(|it| !it.is_empty()));
-        let (Some(name), Some(folder)) = (fields.next().flatten(), fields.next().flatten()) else {
+    let delimiter_of = |text| b"\t;,".iter().copied().find(|&it| fields(text, it).iter().flatten().count() > 1);
+    let first = lines.iter().enumerate().find_map(|(at, &(_, text))| Some((at, delimiter_of(text)?)));
+    let (first, delimiter) = first.unwrap_or((0, b'\t'));
+    // Only what stands above a header is known to be a title.
+    let header = lines.get(first).and_then(|&(_, text)| columns_of_header(&fields(text, delimiter)));
+    let (columns, body) = header.map_or(([0, 1], &lines[..]), |columns| (columns, &lines[first + 1..]));
+    let row = |&(line, text): &(usize, &str)| {
+        let mut fields = fields(text, delimiter);
+        let [Some(name), Some(folder)] = columns.map(|column| fields.get_mut(column)?.take()) else {
             return Err(format!(", line {line}: a name or a folder is missing; {FORM}"));
         };
         if name.contains(char::is_control) {
             return Err(format!(", line {line}: the name has a tab or another control character; remove that"));
         }
-        if at > 0 || !is_header(&name, &folder) {
-            rows.push(Row { line, name, folder });
-        }
-    }
-    if rows.is_empty() { Err(format!(" lists no samples; {FORM}")) } else { Ok(rows) }
+        Ok(Row { line, name, folder })
+    };
+    if body.is_empty() { Err(format!(" lists no samples; {FORM}")) } else { body.iter().map(row).collect() }
 }
 
-fn fields(line: &str, delimiter: u8) -> Vec<String> {
+/// Gives `None` for an empty field.
+fn fields(line: &str, delimiter: u8) -> Vec<Option<String>> {
     let mut builder = csv::ReaderBuilder::new();
     let mut records = builder.has_headers(false).delimiter(delimiter).from_reader(line.as_bytes()).into_records();
     let record = records.next().and_then(Result::ok).unwrap_or_default();
-    record.iter().map(|field| field.trim().to_owned()).collect()
+    record.iter().map(|field| Some(field.trim().to_owned()).filter(|it| !it.is_empty())).collect()
 }
 
-/// A sample whose folder is mistyped must not be taken for a header, even if it is called `sample1`.
-fn is_header(name: &str, folder: &str) -> bool {
-    let name = name.to_lowercase();
-    let words = name.split([' ', '_', '-', '.']).map(|word| word.trim_end_matches('s'));
-    words.into_iter().all(|word| HEADINGS.contains(&word)) && !folder.contains('/') && !Path::new(folder).exists()
+/// Gives the columns of the names and of the folders, if these fields are a header. A sample whose folder is mistyped must not be
+/// taken for one, even if it is called `sample1`.
+fn columns_of_header(fields: &[Option<String>]) -> Option<[usize; 2]> {
+    let headings = || (0..).zip(fields).filter_map(|(column, field)| Some((column, field.as_ref()?.to_lowercase())));
+    let find = |words: &[&str], heading: &str| {
+        Vec::from_iter(heading.split([' ', '_', '-', '.']).map(|word| words.contains(&word.trim_end_matches('s'))))
+    };
+    let (names, _) = headings().find(|(_, heading)| !find(&NAME_WORDS, heading).contains(&false))?;
+    let mut others = headings().filter(|&(column, _)| column != names);
+    let (folders, _) =
+        others.clone().find(|(_, heading)| find(&FOLDER_WORDS, heading).contains(&true)).or(others.next())?;
+    let is_folder = |field: &String| field.contains('/') || Path::new(field).join(RUN).exists();
+    (![1, folders].iter().any(|&column| fields[column].as_ref().is_some_and(is_folder))).then_some([names, folders])
 }
 
 #[cfg(test)]
@@ -224,6 +235,14 @@ mod tests {
             };
             assert_eq!(pairs(&bytes), expected, "seed {seed}: {text:?}");
         }
+    }
+
+    #[test]
+    fn a_header_says_where_the_columns_are_and_may_follow_a_title() {
+        for text in ["Path;Origin;Sample\nb;x;a", "Panel 1,,\n\nid,,kmers\na,,b", "sep=;\nname;note;table\na;x;b"] {
+            assert_eq!(pairs(text.as_bytes()), [["a", "b"]], "{text}");
+        }
+        assert!(rows(b"c d\na\tb").unwrap_err().starts_with(", line 1"));
     }
 
     #[test]

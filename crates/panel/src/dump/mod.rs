@@ -11,7 +11,7 @@ use thresh_dna::{Kmer, base_of, with_width};
 use thresh_reads::InputError;
 
 use crate::key::{Key, write_letters};
-use crate::reader::{Block, Reader, Saved, Totals};
+use crate::reader::{Block, LEAST_RECORDS, Saved, Totals};
 
 /// One task makes about so much text.
 const TEXT_BYTES: usize = 1 << 20;
@@ -19,6 +19,9 @@ const TEXT_BYTES: usize = 1 << 20;
 const LOOKUP_BYTES: usize = 64 << 20;
 /// One task looks up so many of them.
 const LOOKUPS_PER_TASK: usize = 4 << 10;
+/// So many keys share one read if the records between them have at most so many words. Otherwise each is searched for.
+const KEYS_PER_READ: usize = 256;
+const WORDS_PER_READ: usize = 128 << 10;
 
 /// Prints every k-mer, in alphabetical order. Damage may show only at the end, when the checksum is known.
 pub fn dump(saved: &Saved, out: &mut impl Write) -> io::Result<()> {
@@ -27,7 +30,7 @@ pub fn dump(saved: &Saved, out: &mut impl Write) -> io::Result<()> {
 
 fn dump_all<const W: usize>(saved: &Saved, out: &mut impl Write) -> io::Result<()> {
     let (reader, form, mut totals) = (saved.open()?, Form::of(saved), Totals::default());
-    let records = (TEXT_BYTES / form.line_bytes()).max(1 << 10) as u64;
+    let records = (TEXT_BYTES / form.line_bytes()).max(LEAST_RECORDS) as u64;
     let shares = saved.description.kmers.div_ceil(records);
     let print = |block: &mut Block<W>, share| {
         let (keys, mut text, mut totals) =
@@ -68,7 +71,7 @@ fn look_up_all<const W: usize, E: From<InputError> + From<io::Error>>(
     sequences: &Path,
     out: &mut impl Write,
 ) -> Result<(), E> {
-    let (reader, form, mut asked) = (saved.open()?, Form::of(saved), Lookups::<W>::default());
+    let (form, mut asked) = (Form::of(saved), Lookups::<W>::default());
     thresh_reads::for_each_record(sequences, |name, letters| {
         let (mut kmer, mut bases) = (Kmer([0; W]), 0);
         for (end, &letter) in (1..).zip(letters) {
@@ -82,12 +85,12 @@ fn look_up_all<const W: usize, E: From<InputError> + From<io::Error>>(
             asked.kmers.push((asked.names.len() - 1, end + 1 - form.k, kmer));
             asked.bytes += name.len() + form.line_bytes();
             if asked.bytes >= LOOKUP_BYTES {
-                std::mem::take(&mut asked).answer(&reader, form, out)?;
+                std::mem::take(&mut asked).answer(saved, out)?;
             }
         }
         Ok::<_, E>(())
     })?;
-    Ok(asked.answer(&reader, form, out)?)
+    Ok(asked.answer(saved, out)?)
 }
 
 /// K-mers that are looked up together.
@@ -101,7 +104,8 @@ struct Lookups<const W: usize> {
 }
 
 impl<const W: usize> Lookups<W> {
-    fn answer(self, reader: &Reader, form: Form, out: &mut impl Write) -> io::Result<()> {
+    fn answer(self, saved: &Saved, out: &mut impl Write) -> io::Result<()> {
+        let form = Form::of(saved);
         let (Self { names, kmers, .. }, k, words) = (self, form.k, form.samples.map_or(1, |it| it.div_ceil(64)));
         let mut sorted =
             Vec::from_par_iter(kmers.par_iter().map(|it| Key::of(it.2.canonical(k), k)).zip(0..kmers.len()));
@@ -109,7 +113,17 @@ impl<const W: usize> Lookups<W> {
         let (mut values, mut places) = (vec![0; kmers.len() * words], vec![0; kmers.len()]);
         let tasks = sorted.par_chunks(LOOKUPS_PER_TASK).zip(values.par_chunks_mut(LOOKUPS_PER_TASK * words));
         tasks.try_for_each_init(Block::default, |block, (keys, values)| {
-            for (&(key, _), values) in keys.iter().zip(values.chunks_mut(words)) {
+            // Threads that share a descriptor contend for it in the kernel.
+            let reader = saved.open()?;
+            for (at, (&(key, _), values)) in keys.iter().zip(values.chunks_mut(words)).enumerate() {
+                if at % KEYS_PER_READ == 0 {
+                    let last = keys[keys.len().min(at + KEYS_PER_READ) - 1].0;
+                    reader.read_unless_over(
+                        &(key..last),
+                        (WORDS_PER_READ / (W + words)).max(LEAST_RECORDS) as u64,
+                        block,
+                    )?;
+                }
                 if !block.spans(key) {
                     reader.read_around(key, block)?;
                 }

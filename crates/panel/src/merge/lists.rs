@@ -4,6 +4,8 @@
 //! their k-mers, so each level has about half the entries of the one before, and a k-mer of the input costs about one step. That
 //! needs no hashing, no sorting and no branch that depends on a key. The words are joined into rows only as those are written.
 
+use std::hint::select_unpredictable;
+
 use crate::key::Key;
 
 /// A key, and the samples of one word that have it.
@@ -59,7 +61,7 @@ impl<const W: usize> Lists<W> {
             let mut next = Key::END;
             for (rest, word) in rests.iter_mut().zip(&mut row) {
                 let has_key = !key.0.is_less_than(rest[0].0.0);
-                (*word, *rest) = (rest[0].1 & all_if(has_key), &rest[usize::from(has_key)..]);
+                (*word, *rest) = (select_unpredictable(has_key, rest[0].1, 0), &rest[usize::from(has_key)..]);
                 next = least(next, rest[0].0);
             }
             visit(key, &row)?;
@@ -70,12 +72,14 @@ impl<const W: usize> Lists<W> {
 }
 
 fn union<const W: usize>(a: &[Entry<W>], b: &[Entry<W>]) -> List<W> {
-    let (mut both, mut in_a, mut in_b) = (Vec::with_capacity(a.len() + b.len()), 0, 0);
+    let (mut both, mut in_a, mut in_b, mut len) = (vec![(Key::END, 0); a.len() + b.len()], 0, 0, 0);
     while let (Some(&(key_a, bits_a)), Some(&(key_b, bits_b))) = (a.get(in_a), b.get(in_b)) {
         let (takes_a, takes_b) = (!key_b.0.is_less_than(key_a.0), !key_a.0.is_less_than(key_b.0));
-        both.push((least(key_a, key_b), bits_a & all_if(takes_a) | bits_b & all_if(takes_b)));
-        (in_a, in_b) = (in_a + usize::from(takes_a), in_b + usize::from(takes_b));
+        let bits = select_unpredictable(takes_a, bits_a, bits_b) | select_unpredictable(takes_b, bits_b, bits_a);
+        both[len] = (least(key_a, key_b), bits);
+        (in_a, in_b, len) = (in_a + usize::from(takes_a), in_b + usize::from(takes_b), len + 1);
     }
+    both.truncate(len);
     both.shrink_to_fit();
     both
 }
@@ -83,9 +87,4 @@ fn union<const W: usize>(a: &[Entry<W>], b: &[Entry<W>]) -> List<W> {
 #[inline(always)]
 fn least<const W: usize>(a: Key<W>, b: Key<W>) -> Key<W> {
     Key(a.0.replaced_if(b.0.is_less_than(a.0), b.0))
-}
-
-#[inline(always)]
-fn all_if(condition: bool) -> u64 {
-    std::hint::select_unpredictable(condition, u64::MAX, 0)
 }

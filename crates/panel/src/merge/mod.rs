@@ -21,7 +21,7 @@ use self::lists::{Entry, Lists};
 use crate::description::{Contents, Description, FORMAT, Sample};
 use crate::key::Key;
 use crate::layout::matrix_head;
-use crate::reader::{Block, Totals};
+use crate::reader::{Block, LEAST_RECORDS, Totals};
 use crate::sheet::{Input, Panel};
 use crate::{Pieces, Refusal};
 
@@ -34,8 +34,6 @@ const ROOM_BYTES: Range<usize> = 3 << 20..48 << 20;
 const POOL_PER_ROOM: usize = 4;
 /// The lists of 64 samples are expected to be at most so many times as long as that of one.
 const USUAL_GROWTH: usize = 8;
-/// No range needs to be halved for fewer records of one input.
-const LEAST_RECORDS: usize = 1 << 10;
 /// Rows are kept in pieces of about this size.
 const PIECE_BYTES: usize = 2 << 20;
 

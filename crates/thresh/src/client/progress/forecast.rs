@@ -20,6 +20,8 @@ const PAIRING: [(&str, f64); 4] = [("anchor", 9.0), ("recruit", 5.0), ("extend",
 const SPANNING: (&str, f64) = ("span", 0.2);
 const COMPARING: [(&str, f64); 1] = [("compare", 15.0)];
 const PUBLISHING: [(&str, f64); 1] = [("publish", 3.0)];
+/// A matrix has only one phase before it is published.
+const MERGING: Span = Span { before: 0.01, length: 0.9 };
 
 /// No time is forecast until the pace rests on this much of the job. The scatter alone is a poor guide to the rest.
 const LEAST_TIMED: f64 = 0.3;
@@ -46,6 +48,12 @@ struct Span {
 
 impl Place<'_> {
     fn span(&self) -> Option<Span> {
+        let phase = match self.phase.name() {
+            "merge" => return Some(MERGING),
+            // A count sorts where an evaluation compares, and for about as long.
+            "sort" => COMPARING[0].0,
+            name => name,
+        };
         // The course is not known at first, so what comes before the rounds has the same share in every job.
         let usual = Course { ks: vec![self.k], cleans: true, uses_pairs: true, ..Course::default() };
         let course = if self.course.ks.is_empty() { &usual } else { self.course };
@@ -60,7 +68,7 @@ impl Place<'_> {
 
         let mut before = 0.0;
         for (k, name, length) in preparing.into_iter().chain(rest.into_iter().map(|it| (it.0, it.1, it.2 * scale))) {
-            if name == self.phase.name() && k.is_none_or(|k| k == self.k) {
+            if name == phase && k.is_none_or(|k| k == self.k) {
                 return Some(Span { before, length });
             }
             before += length;
