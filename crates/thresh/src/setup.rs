@@ -4,19 +4,16 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use thresh_cluster::{Config, Declared, EvaluationSpec, JobSpec, Location, SourceKind};
+use thresh_cluster::{Config, Declared, JobSpec, Location, SourceKind};
 use thresh_exchange::Routing;
 
-use crate::args::{Cluster, Job};
+use crate::args::Job;
 use crate::pipe_memory::PipeMemory;
 use crate::resources::{NODES_FOR_A_STREAM, Resources};
-use crate::slurm_step::Step;
 use crate::{machine, memory, output};
 
 /// Work stealing is used from this many batches for each node. With fewer, its messages cost more time than it saves.
 const WORK_STEALING_FROM_BATCHES: usize = 64;
-/// What is known of a letter of an assembly takes several bytes, so its batches are smaller than those of the reads.
-const BATCH_BYTES_PER_LETTER: u64 = 8;
 const SEND_BUFFER_RANGE: std::ops::RangeInclusive<u64> = 4 << 10..=1 << 30;
 
 /// The name of this machine. Copies of a batch go to nodes that differ in it.
@@ -105,18 +102,4 @@ pub fn spec(job: &Job, peers: Vec<String>) -> Result<JobSpec> {
         group_shards: None,
         work_stealing_from: WORK_STEALING_FROM_BATCHES,
     })
-}
-
-/// What the nodes of an evaluation of these assemblies must agree on.
-pub fn evaluation(cluster: &Cluster, assemblies: Vec<PathBuf>) -> EvaluationSpec {
-    // The commands of `--peers` have nothing in common that is new, so they never replace an evaluation.
-    let command = match Step::current() {
-        _ if cluster.peers.is_some() => 0,
-        Some(step) if cluster.nodes.is_none() => {
-            xxhash_rust::xxh3::xxh3_64(format!("{}.{}.{}", step.job, step.number, step.restarts).as_bytes())
-        }
-        _ => fastrand::u64(..),
-    };
-    let batch_letters = (cluster.batch_size / BATCH_BYTES_PER_LETTER) as usize;
-    EvaluationSpec { assemblies, batch_letters, command }
 }

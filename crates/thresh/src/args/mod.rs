@@ -1,6 +1,7 @@
 //! The options of the commands that assemble and evaluate.
 
 mod check;
+mod evaluation;
 mod tables;
 mod values;
 
@@ -309,7 +310,7 @@ impl Evaluate {
         }
         let evaluated = evaluated.iter().map(std::path::absolute).collect::<Result<_, _>>()?;
         let assembly = Assembly { genome_size, ..Assembly::counting(files, out, k, min_count, force) };
-        Job::without_contigs(Task::Evaluate(crate::setup::evaluation(&cluster, evaluated)), assembly, cluster)
+        Job::without_contigs(Task::Evaluate(evaluation::spec(&cluster, evaluated)), assembly, cluster)
     }
 }
 

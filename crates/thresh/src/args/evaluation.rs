@@ -1,0 +1,25 @@
+//! Turns the options of `evaluate` into its task.
+
+use std::path::PathBuf;
+
+use thresh_cluster::EvaluationSpec;
+
+use super::Cluster;
+use crate::slurm_step::Step;
+
+/// What is known of a letter of an assembly takes several bytes, so its batches are smaller than those of the reads.
+const BATCH_BYTES_PER_LETTER: u64 = 8;
+
+/// What the nodes of an evaluation of these assemblies must agree on.
+pub fn spec(cluster: &Cluster, assemblies: Vec<PathBuf>) -> EvaluationSpec {
+    // The commands of `--peers` have nothing in common that is new, so they never replace an evaluation.
+    let command = match Step::current() {
+        _ if cluster.peers.is_some() => 0,
+        Some(step) if cluster.nodes.is_none() => {
+            xxhash_rust::xxh3::xxh3_64(format!("{}.{}.{}", step.job, step.number, step.restarts).as_bytes())
+        }
+        _ => fastrand::u64(..),
+    };
+    let batch_letters = (cluster.batch_size / BATCH_BYTES_PER_LETTER) as usize;
+    EvaluationSpec { assemblies, batch_letters, command }
+}
