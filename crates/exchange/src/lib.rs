@@ -1,11 +1,12 @@
 //! The collective operations by which the nodes of a job move data, in the style of MPI.
 //!
 //! A [`Team`] is a fixed set of nodes that run the same blocking program, like an MPI communicator. Each node has a
-//! *rank* in the team. The program takes one collective *step* after another, and there are four kinds.
+//! *rank* in the team. The program takes one collective *step* after another, and there are five kinds.
 //!
 //! - In an [exchange](Team::exchange), every node sends messages to any others. It ends like a barrier, and can add up
 //!   a few [numbers](Sums) on the way.
 //! - In an [all-reduce](Team::all_reduce), one value from each node is merged along a tree, and all get the result.
+//! - In a [gathering](Team::gather_and_scatter), one node gets all values along that tree, and answers each node.
 //! - A [light exchange](Team::exchange_light) sends a few small messages through a few nodes, which takes fewer
 //!   frames.
 //! - In a [conversation](Team::converse), each message is handled as it comes, and may cause others.
@@ -18,7 +19,7 @@
 //! - A step that returns has delivered every message for this node exactly once, and delivers none afterwards.
 //! - The messages that wait to be written never take more than [`Setup::send_budget`], however many peers there are.
 //!   Those of a light exchange are bounded by its caller instead.
-//! - Nothing queues at a receiver, except in a conversation. It holds one frame for each link, and stops reading a link whose sender has run
+//! - Nothing queues at a receiver, except in a conversation. It holds one frame for each link, or for every second thread if those are more, and stops reading a link whose sender has run
 //!   ahead to a later step. The connection's own flow control then holds the sender back.
 //! - Back-pressure cannot deadlock. Relaying waits only for room on second hops, which have a budget of their own and
 //!   wait only for a [`Sink`]. On each link, all frames of a step precede those of the next.

@@ -39,7 +39,7 @@ pub fn link<'a, const W: usize>(
 ) -> Result<Linked<'a, W>> {
     let mut groups: Vec<_> = shards.iter().flat_map(|shard| shard.groups()).collect();
     // The walks in the partition of a deep repeat can take one thread as long as this whole step, so those begin first.
-    groups.sort_by_key(|[open, whole]| Reverse(open.words() + whole.words()));
+    groups.sort_by_cached_key(|[open, whole]| Reverse(open.words() + whole.words()));
     let (open, whole): (Vec<_>, Vec<_>) = groups.iter().map(|&[open, whole]| (open, whole)).unzip();
     let own = [&open, &whole].map(|sources| sources.iter().map(|source| source.words() as u64).sum::<u64>());
     let [open_words, whole_words] = team.all_reduce(own, |a, b| [a[0] + b[0], a[1] + b[1]])?;

@@ -33,6 +33,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
+use serde::{Serialize, de::DeserializeOwned};
 use thresh_exchange::{Result, Shares, Sink, Sums, Team, Volume};
 
 use crate::outbox::Sender;
@@ -76,11 +77,6 @@ impl BucketLayout {
     /// records in memory, so it is not chosen on such a guess.
     pub(crate) fn with_guessed_volume(self, team: &Team, words: u64) -> Self {
         Self { volume: self.with_volume(team, words).volume.max(self.volume.min(Volume::Small)), ..self }
-    }
-
-    /// Keeps the kind of exchange, and has one bucket on each node, whose id is the node's rank.
-    pub fn with_one_bucket(self) -> Self {
-        Self { buckets_per_node: 1, ..self }
     }
 
     /// The id of one of the buckets of the node with this rank.
@@ -242,28 +238,70 @@ pub fn together<const SHUFFLES: usize, const NUMBERS: usize>(
     layouts: [BucketLayout; SHUFFLES],
     produce: impl FnOnce(&[Channel; SHUFFLES]) -> Result<[u64; NUMBERS]>,
 ) -> Result<([Inbox; SHUFFLES], [u64; NUMBERS])> {
-    const { assert!(SHUFFLES + NUMBERS <= Sums::COUNT) };
-    let mut inboxes = layouts.map(|layout| Inbox::new(team, layout));
-    let stagings = Arc::new(Stagings(inboxes.iter().map(|inbox| Staging::new(inbox.buckets.clone())).collect()));
+    let inboxes = layouts.map(|layout| Inbox::new(team, layout));
+    let stagings = Arc::new(Stagings::of(&inboxes));
     let volume = layouts.iter().map(|layout| layout.volume).fold(Volume::Light, Volume::max);
-    let ((), Sums(sums)) = team.exchange_summing(volume, stagings.clone(), |post| {
-        let bytes = &[(); SHUFFLES].map(|()| AtomicU64::new(0));
-        let senders: [_; SHUFFLES] = std::array::from_fn(|at| {
-            move |rank, message: &[u8]| {
-                bytes[at].fetch_add(message.len() as u64, Relaxed);
-                post.send(rank, at as u64, message)
-            }
-        });
-        let channels =
-            std::array::from_fn(|at| Channel { team, layout: layouts[at], send: &senders[at], idle: Mutex::default() });
-        let numbers = produce(&channels)?;
-        channels.iter().try_for_each(Channel::flush)?;
-        post.add(Sums::of(bytes.iter().map(|bytes| bytes.load(Relaxed)).chain(numbers)));
-        Ok(())
+    let ((), sums) = team.exchange_summing(volume, stagings.clone(), |post| {
+        fill(team, layouts, &|rank, tag, message| post.send(rank, tag, message), produce).map(|sums| post.add(sums))
     })?;
-    stagings.0.iter().try_for_each(Staging::finish)?;
-    inboxes.iter_mut().zip(sums).for_each(|(inbox, bytes)| inbox.team_bytes = bytes);
-    Ok((inboxes, std::array::from_fn(|at| sums[SHUFFLES + at])))
+    stagings.finish(inboxes, sums)
+}
+
+/// Like [`together`], for a remainder of work that is [small enough](Team::gatherer) for one node. `produce` also adds this node's
+/// items to a list. One node gets those of all, in no particular order, and what it sends in `finish` arrives in the same step.
+#[track_caller]
+pub fn through_one<T: Serialize + DeserializeOwned, const SHUFFLES: usize, const NUMBERS: usize>(
+    team: &Team,
+    layouts: [BucketLayout; SHUFFLES],
+    produce: impl FnOnce(&[Channel; SHUFFLES], &Mutex<Vec<T>>) -> Result<[u64; NUMBERS]>,
+    finish: impl FnOnce(&[Channel; SHUFFLES], Vec<T>) -> Result<()>,
+) -> Result<([Inbox; SHUFFLES], [u64; NUMBERS])> {
+    let (items, sent) = (Mutex::default(), Mutex::new(Vec::new()));
+    let send = |rank: usize, tag: u64, message: &[u8]| {
+        sent.lock().push((rank, (tag, message.to_vec())));
+        Ok(())
+    };
+    let Sums(sums) = fill(team, layouts, &send, |channels| produce(channels, &items))?;
+    let own = (items.into_inner(), std::mem::take(&mut *sent.lock()), sums);
+    let (messages, sums) = team.gather_and_scatter(own, |all| {
+        let (mut all_items, mut all_sums) = (Vec::new(), Sums::default());
+        for (items, messages, sums) in all {
+            all_items.extend(items);
+            sent.lock().extend(messages);
+            all_sums += Sums(sums);
+        }
+        all_sums += fill(team, layouts, &send, |channels| finish(channels, all_items).map(|()| []))?;
+        let mut results = vec![(Vec::new(), all_sums.0); team.size()];
+        sent.lock().drain(..).for_each(|(rank, message)| results[rank].0.push(message));
+        Ok(results)
+    })?;
+    let inboxes = layouts.map(|layout| Inbox::new(team, layout));
+    let stagings = Stagings::of(&inboxes);
+    messages.iter().try_for_each(|(tag, message)| stagings.accept(team.rank(), *tag, message))?;
+    stagings.finish(inboxes, Sums(sums))
+}
+
+/// Lends `produce` a channel for each layout, whose position is the tag of its messages. Gives the bytes that each has sent, and
+/// then the numbers.
+fn fill<const SHUFFLES: usize, const NUMBERS: usize>(
+    team: &Team,
+    layouts: [BucketLayout; SHUFFLES],
+    send: &(impl Fn(usize, u64, &[u8]) -> Result<()> + Sync),
+    produce: impl FnOnce(&[Channel; SHUFFLES]) -> Result<[u64; NUMBERS]>,
+) -> Result<Sums> {
+    const { assert!(SHUFFLES + NUMBERS <= Sums::COUNT) };
+    let bytes = &[(); SHUFFLES].map(|()| AtomicU64::new(0));
+    let senders: [_; SHUFFLES] = std::array::from_fn(|at| {
+        move |rank, message: &[u8]| {
+            bytes[at].fetch_add(message.len() as u64, Relaxed);
+            send(rank, at as u64, message)
+        }
+    });
+    let channels =
+        std::array::from_fn(|at| Channel { team, layout: layouts[at], send: &senders[at], idle: Mutex::default() });
+    let numbers = produce(&channels)?;
+    channels.iter().try_for_each(Channel::flush)?;
+    Ok(Sums::of(bytes.iter().map(|bytes| bytes.load(Relaxed)).chain(numbers)))
 }
 
 /// Handles the buckets of an inbox, and then those of the records that this sends, until the team has none left. All that takes
@@ -291,6 +329,23 @@ pub(crate) fn until_quiet(
 
 /// Hands each message to the shuffle that its tag names.
 struct Stagings(Vec<Staging>);
+
+impl Stagings {
+    fn of(inboxes: &[Inbox]) -> Self {
+        Self(inboxes.iter().map(|inbox| Staging::new(inbox.buckets.clone())).collect())
+    }
+
+    /// Completes the inboxes, and takes the team's sums of what [`fill`] has given apart.
+    fn finish<const SHUFFLES: usize, const NUMBERS: usize>(
+        &self,
+        mut inboxes: [Inbox; SHUFFLES],
+        Sums(sums): Sums,
+    ) -> Result<([Inbox; SHUFFLES], [u64; NUMBERS])> {
+        self.0.iter().try_for_each(Staging::finish)?;
+        inboxes.iter_mut().zip(sums).for_each(|(inbox, bytes)| inbox.team_bytes = bytes);
+        Ok((inboxes, std::array::from_fn(|at| sums[SHUFFLES + at])))
+    }
+}
 
 impl Sink for Stagings {
     fn accept(&self, from: usize, tag: u64, message: &[u8]) -> io::Result<()> {

@@ -4,9 +4,10 @@
 //! neighbours. In each round it sends to either side its label and its pointer to the other side, so the distance that
 //! the pointers span doubles. While some anchor lacks the least id, the one at exactly that distance from it gets it, so
 //! a round that changes no label is the last. That takes a logarithmic number of rounds, for circles as for chains.
+//! Once few anchors have a pointer left, one node labels those in a single step.
 
 use thresh_exchange::{Result, Team};
-use thresh_graph::shuffle::{Record, RecordList, Word, all_to_all};
+use thresh_graph::shuffle::{Record, RecordList, Word, all_to_all, through_one};
 use thresh_graph::{IdRanges, UnitigEnd, UnitigId};
 
 /// An anchor that is joined to another.
@@ -70,6 +71,9 @@ pub fn label(
     let (mut words, mut words_before) = (2 * JUMP_WORDS * ids.total(), u64::MAX);
 
     while words > 0 {
+        if team.gatherer(words * size_of::<Word>() as u64).is_some() {
+            return label_rest(team, ids, buckets);
+        }
         let layout = ids.layout(team, words);
         let (_, inbox) = all_to_all(team, layout, buckets.iter().collect(), |anchors, outbox| {
             for Labelled { label, pointers: [first, last], .. } in Labelled::read_all(&anchors.read()?) {
@@ -103,6 +107,59 @@ pub fn label(
         }
     }
     Ok(buckets)
+}
+
+/// Has one node finish the labels of the anchors that still have a pointer.
+fn label_rest(team: &Team, ids: &IdRanges, buckets: Vec<RecordList>) -> Result<Vec<RecordList>> {
+    let ([inbox], []) = through_one(
+        team,
+        [ids.layout(team, 0)],
+        |_, all| {
+            team.map(buckets.iter().collect(), |anchors| {
+                let anchors = anchors.read()?;
+                let left = Labelled::read_all(&anchors).filter(|it| it.pointers != [None; 2]);
+                let reached = |it: &Labelled| it.pointers.map(|end| end.map_or(it.id, UnitigEnd::unitig));
+                let left = Vec::from_iter(left.map(|it| (it.id, it.label, reached(&it))));
+                all.lock().extend(left);
+                Ok(())
+            })?;
+            Ok([])
+        },
+        |[labels], all| {
+            labels.with_outbox(|outbox| least_labels(all).try_for_each(|it| outbox.send(ids.bucket_of(it.0), &it)))
+        },
+    )?;
+    team.map(buckets.into_iter().enumerate().collect(), |(bucket, stored)| {
+        if inbox.buckets().words_in(bucket) == 0 {
+            return Ok(stored);
+        }
+        let mut anchors = Vec::from_iter(Labelled::read_all(&stored.read()?));
+        for (id, label) in inbox.take(bucket)?.records::<(UnitigId, UnitigId)>() {
+            let place = anchors.binary_search_by_key(&id, |it| it.id).expect("it came from here");
+            anchors[place].label = label;
+        }
+        store(team, anchors.into_iter())
+    })
+}
+
+/// Takes the id and the label of some anchors, and the ids that their pointers lead to. Gives each id with the least label that it
+/// can reach. That is the least id of its chain, since each label covers all anchors up to the ones that are pointed at.
+fn least_labels(mut anchors: Vec<(UnitigId, UnitigId, [UnitigId; 2])>) -> impl Iterator<Item = (UnitigId, UnitigId)> {
+    anchors.sort_unstable_by_key(|it| it.0);
+    let (mut order, mut least) = (Vec::from_iter(0..anchors.len()), vec![None; anchors.len()]);
+    order.sort_unstable_by_key(|&place| anchors[place].1);
+    let mut reached = Vec::new();
+    for first in order {
+        reached.push(first);
+        while let Some(place) = reached.pop() {
+            if least[place].is_none() {
+                least[place] = Some(anchors[first].1);
+                let place_of = |id| anchors.binary_search_by_key(&id, |it| it.0).expect("pointers are mutual");
+                reached.extend(anchors[place].2.map(place_of));
+            }
+        }
+    }
+    anchors.into_iter().map(|it| it.0).zip(least.into_iter().flatten())
 }
 
 /// Puts the anchors of one bucket into the pool.

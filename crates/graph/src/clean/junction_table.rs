@@ -170,13 +170,12 @@ impl JunctionTable {
     }
 
     /// Takes what other junctions have sent in one step.
-    pub fn receive(&mut self, kinds: &Bucket, mut offers: Vec<Offer>, rules: &Rules, outcome: &mut Outcome) {
+    pub fn receive(&mut self, kinds: &Bucket, offers: Vec<Offer>, rules: &Rules, outcome: &mut Outcome) {
         for FarKind(id, code) in kinds.records() {
             let at = self.position_of(id);
             self.ends[at].kinds[1] = code;
             self.check(at, rules);
         }
-        offers.sort_by_key(|offer| offer.round);
         let mut changed = Vec::new();
         for Offer { to, side, is_cycle, .. } in offers {
             let at = self.position_of(to.id);

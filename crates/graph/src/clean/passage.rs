@@ -10,6 +10,9 @@
 //! On a cycle all edges stay mutual. Each therefore remembers the least passage on its way. An edge that meets that one again has
 //! gone round, and the least passage reports the cycle.
 
+use std::collections::HashMap;
+
+use foldhash::fast::FixedState;
 use serde::{Deserialize, Serialize};
 
 use super::message::{Address, Edge, EndId, Path};
@@ -28,15 +31,12 @@ pub(super) struct Passage {
     /// The lesser id names the passage.
     ends: [Address; 2],
     sides: [Side; 2],
-    round: u8,
 }
 
 /// What lies beyond the edge of an end.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Offer {
     pub to: Address,
-    /// Offers of several rounds must be taken in order.
-    pub round: u8,
     pub side: Side,
     /// If this is set, the edge is the whole of a cycle that begins at that end.
     pub is_cycle: bool,
@@ -46,23 +46,17 @@ impl Passage {
     /// Takes the two ends of a junction, and their edges.
     pub fn new(ends: [Address; 2], edges: [Edge; 2]) -> Self {
         let least = (ends[0].id.min(ends[1].id), None);
-        Self { ends, sides: edges.map(|edge| Side { edge, is_mutual: true, least }), round: 0 }
+        Self { ends, sides: edges.map(|edge| Side { edge, is_mutual: true, least }) }
     }
 
     /// Its offers in the present round.
     pub fn offers(&self) -> impl Iterator<Item = Offer> {
-        let offer = |at: usize| Offer {
-            to: self.sides[at].edge.far,
-            round: self.round,
-            side: self.sides[at ^ 1],
-            is_cycle: false,
-        };
+        let offer = |at: usize| Offer { to: self.sides[at].edge.far, side: self.sides[at ^ 1], is_cycle: false };
         (0..2).filter(|&at| self.sides[at].is_mutual).map(offer)
     }
 
     /// Ends a round, given the offer that each end has had. Says whether it takes part in the next.
     fn accept(&mut self, offers: [Option<Side>; 2], cycles: &mut Vec<Offer>) -> bool {
-        self.round += 1;
         let mut has_gone_round = false;
         for ((side, end), offer) in self.sides.iter_mut().zip(self.ends).zip(offers) {
             let Some(offer) = offer else {
@@ -72,12 +66,7 @@ impl Passage {
             let to_least = side.edge.path + offer.least.1.unwrap_or_default();
             if offer.least.0 == side.least.0 {
                 let cycle = Side { edge: Edge { path: to_least, far: end }, ..offer };
-                cycles.extend((side.least.0 == end.id).then_some(Offer {
-                    to: end,
-                    round: 0,
-                    side: cycle,
-                    is_cycle: true,
-                }));
+                cycles.extend((side.least.0 == end.id).then_some(Offer { to: end, side: cycle, is_cycle: true }));
                 has_gone_round = true;
             } else if offer.least.0 < side.least.0 {
                 side.least = (offer.least.0, Some(to_least));
@@ -104,11 +93,26 @@ pub(super) fn end_round(passages: &mut Vec<Passage>, offers: Vec<Offer>) -> Vec<
     left
 }
 
-/// Runs all rounds that are left, given the passages of the whole team. Visits the offers for the tables.
-pub(super) fn finish_alone<E>(
-    mut passages: Vec<Passage>,
-    mut visit: impl FnMut(Offer) -> Result<(), E>,
-) -> Result<(), E> {
+/// Does the work of all rounds that are left, given the passages of the whole team. Visits the offers for the tables.
+///
+/// It walks along the mutual edges from each passage at which they begin. Only cycles are left to doubling.
+pub(super) fn finish_alone<E>(passages: Vec<Passage>, mut visit: impl FnMut(Offer) -> Result<(), E>) -> Result<(), E> {
+    let ends = passages.iter().flat_map(|passage| passage.ends.map(|end| end.id.with(0)));
+    let places = HashMap::<_, usize, FixedState>::from_iter(ends.zip(0..));
+    let side = |place: usize| &passages[place / 2].sides[place % 2];
+    let facing = |place| places.get(&side(place).edge.far.id.with(0)).filter(|_| side(place).is_mutual).copied();
+    let mut is_in_row = vec![false; passages.len()];
+    for first in (0..2 * passages.len()).filter(|&place| facing(place).is_none()) {
+        let mut edge = Edge { path: Path::default(), ..side(first).edge };
+        for entry in std::iter::successors(Some(first), |entry| facing(entry ^ 1)) {
+            edge = Edge { path: edge.path + side(entry ^ 1).edge.path, ..side(entry ^ 1).edge };
+            is_in_row[entry / 2] = true;
+        }
+        if side(first).is_mutual {
+            visit(Offer { to: side(first).edge.far, side: Side { edge, ..*side(first) }, is_cycle: false })?;
+        }
+    }
+    let mut passages = Vec::from_iter(passages.into_iter().zip(is_in_row).filter(|it| !it.1).map(|it| it.0));
     while !passages.is_empty() {
         let offers = passages.iter().flat_map(Passage::offers).collect();
         end_round(&mut passages, offers).into_iter().try_for_each(&mut visit)?;
@@ -135,7 +139,14 @@ mod tests {
                 Passage::new(ends.map(|(at, side)| end(at, side)), ends.map(|(at, side)| edge(at, side ^ 1)))
             });
             let (mut offers, kmers) = (Vec::new(), (unitigs * (unitigs + 1) / 2) as u64);
-            let Ok(()) = finish_alone::<std::convert::Infallible>(passages.collect(), |offer| {
+            // One node takes over after any number of rounds.
+            let (mut passages, all_rounds) = (Vec::from_iter(passages), unitigs.next_power_of_two().ilog2());
+            let rounds = rng.u32(..=all_rounds + 1);
+            for _ in 0..rounds {
+                let made = passages.iter().flat_map(Passage::offers).collect();
+                offers.extend(end_round(&mut passages, made));
+            }
+            let Ok(()) = finish_alone::<std::convert::Infallible>(passages, |offer| {
                 offers.push(offer);
                 Ok(())
             });
@@ -144,7 +155,7 @@ mod tests {
             let outer = [(0, 0), (unitigs - 1, 1)];
             for ((at, side), far) in outer.into_iter().zip(outer.into_iter().rev()).filter(|_| !is_cycle) {
                 let own = Vec::from_iter(offers.iter().filter(|it| it.to == end(at, side)).map(|it| it.side.edge));
-                assert_eq!(own.len() as u32, unitigs.next_power_of_two().ilog2());
+                assert_eq!(own.len() as u32, all_rounds.min(rounds + 1));
                 assert_eq!(own.iter().map(|it| it.path.kmers).sum::<u64>() + at as u64 + 1, kmers);
                 assert_eq!(own[own.len() - 1].far, end(far.0, far.1));
             }

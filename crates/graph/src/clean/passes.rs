@@ -5,8 +5,9 @@
 //! with the same facts, so the next one begins a pass, and both remove it or neither does.
 //!
 //! A pass therefore takes two steps if no two passages are neighbours. Once few passages are left, one node finishes them
-//! alone, so a small pass never takes more than four.
+//! alone, within the step in which it gets them. So a small pass never takes more than two.
 
+use parking_lot::Mutex;
 use thresh_exchange::Result;
 use thresh_rules::{CAUTIOUS_PASSES, MOST_CLEANING_PASSES, Rules};
 
@@ -26,18 +27,24 @@ enum Task {
     JudgeAll,
     BeginPass(usize),
     Offer,
-    /// The passages are sent to the node of this rank.
-    Gather(usize),
 }
 
 /// What a step has delivered.
 struct Delivered {
     kinds: Inbox,
     offers: Inbox,
-    gathered: Inbox,
     /// The team's suspects, and the ends that it has removed.
     suspects: u64,
     removed: u64,
+    /// Whether one node has finished all passages.
+    was_gathered: bool,
+}
+
+impl Delivered {
+    /// Whether there may be any passages in the next step.
+    fn has_passages(&self, next: Task) -> bool {
+        !self.was_gathered || matches!(next, Task::BeginPass(_))
+    }
 }
 
 impl Junctions<'_> {
@@ -45,25 +52,23 @@ impl Junctions<'_> {
     pub fn clean(&mut self, rules: &Rules, min_len: Option<usize>) -> Result<()> {
         let (team, passages) = (self.team, RecordBuckets::new(self.tables.len(), self.team.pool()));
         let (mut task, mut next_pass) = (Task::JudgeAll, 0);
-        let mut last = self.step(rules, self.layout, task, None, &passages)?;
+        let mut last = self.step(rules, self.layout, task, false, None, &passages)?;
         loop {
             if let Task::BeginPass(pass) = task {
                 // After a pass that removes nothing, the other cautious passes would do the same.
                 let if_idle = if pass < CAUTIOUS_PASSES { CAUTIOUS_PASSES } else { MOST_CLEANING_PASSES };
                 next_pass = if last.removed > 0 { pass + 1 } else { if_idle };
             }
-            let (offered, gathered) = (last.offers.team_words(), last.gathered.team_words());
             let words;
-            (task, words) = match (offered + gathered, last.suspects + last.kinds.team_words()) {
+            (task, words) = match (last.offers.team_words(), last.suspects + last.kinds.team_words()) {
                 (0, suspects) if suspects == 0 || next_pass == MOST_CLEANING_PASSES => break,
                 (0, suspects) => (Task::BeginPass(next_pass), WORDS_PER_SUSPECT * suspects),
-                (words, _) => {
-                    let gatherer = team.gatherer(offered * size_of::<Word>() as u64);
-                    (gatherer.map_or(Task::Offer, Task::Gather), WORDS_PER_OFFERED_WORD * words)
-                }
+                (offered, _) => (Task::Offer, WORDS_PER_OFFERED_WORD * offered),
             };
-            let layout = self.layout.with_volume(team, words).with_guessed_volume(team, words / WORDS_PER_OFFERED_WORD);
-            last = self.step(rules, layout, task, Some(last), &passages)?;
+            let likely_words = words / WORDS_PER_OFFERED_WORD;
+            let layout = self.layout.with_volume(team, words).with_guessed_volume(team, likely_words);
+            let gathers = last.has_passages(task) && team.gatherer(likely_words * size_of::<Word>() as u64).is_some();
+            last = self.step(rules, layout, task, gathers, Some(last), &passages)?;
         }
         team.map(self.tables.iter_mut().enumerate().collect(), |(index, table)| {
             let (kinds, mut outcome) = (last.kinds.take(index)?, Outcome::default());
@@ -81,6 +86,7 @@ impl Junctions<'_> {
         rules: &Rules,
         layout: BucketLayout,
         task: Task,
+        gathers: bool,
         last: Option<Delivered>,
         passages: &RecordBuckets,
     ) -> Result<Delivered> {
@@ -93,8 +99,7 @@ impl Junctions<'_> {
                 || matches!(task, Task::BeginPass(_)) && table.suspects > 0
         });
         let (busy, own_suspects) = (Vec::from_iter(busy), &mut self.suspects);
-        let layouts = [layout, layout, layout.with_one_bucket()];
-        let ([kinds, offers, gathered], [suspects, removed]) = shuffle::together(team, layouts, |channels| {
+        let produce = |channels: &[Channel; 2], gathered: Option<&Mutex<Vec<Passage>>>| {
             *own_suspects -= busy.iter().map(|(_, table)| table.suspects).sum::<u64>();
             let counts = team.map(busy, |(index, table)| {
                 let (mut outcome, mut mail, mut removed) = (Outcome::default(), None, 0);
@@ -110,38 +115,37 @@ impl Junctions<'_> {
                         match task {
                             Task::JudgeAll => table.judge_all(rules, &mut outcome),
                             Task::BeginPass(pass) => removed = table.remove_artifacts(rules, pass, &mut outcome) as u64,
-                            Task::Offer | Task::Gather(_) => (),
+                            Task::Offer => (),
                         }
                         table.suspects.len() as u64
                     })?;
                 }
                 verdicts.append(index, &outcome.verdicts)?;
-                passages.append(index, &send(outcome, task, channels)?)?;
+                passages.append(index, &send(outcome, channels, gathered)?)?;
                 Ok([table.suspects, removed])
             })?;
-            if let Some(last) = &last {
-                let gathered = last.gathered.take(0)?.records().map(|Compact(passage)| passage).collect();
-                channels[1].with_outbox(|outbox| {
-                    passage::finish_alone(gathered, |offer| outbox.send(offer.to.table, &Compact(offer)))
-                })?;
-            }
             *own_suspects += counts.iter().map(|it| it[0]).sum::<u64>();
             Ok([*own_suspects, counts.iter().map(|it| it[1]).sum()])
-        })?;
-        Ok(Delivered { kinds, offers, gathered, suspects, removed })
+        };
+        let finish = |[_, offers]: &[Channel; 2], all| {
+            offers.with_outbox(|outbox| passage::finish_alone(all, |it| outbox.send(it.to.table, &Compact(it))))
+        };
+        let ([kinds, offers], [suspects, removed]) = match gathers {
+            true => shuffle::through_one(team, [layout; 2], |channels, all| produce(channels, Some(all)), finish)?,
+            false => shuffle::together(team, [layout; 2], |channels| produce(channels, None))?,
+        };
+        Ok(Delivered { kinds, offers, suspects, removed, was_gathered: gathers })
     }
 }
 
-/// Sends what one table has to tell other junctions. Gives the records of the passages that stay with it.
-fn send(outcome: Outcome, task: Task, [kinds, offers, gathered]: &[Channel; 3]) -> Result<Vec<Word>> {
+/// Sends what one table has to tell other junctions. Gives the records of its passages, unless those are `gathered`.
+fn send(outcome: Outcome, [kinds, offers]: &[Channel; 2], gathered: Option<&Mutex<Vec<Passage>>>) -> Result<Vec<Word>> {
     kinds.with_outbox(|outbox| outcome.kinds.iter().try_for_each(|(table, kind)| outbox.send(*table, kind)))?;
-    let (mut passages, mut staying) = (outcome.passages.into_iter().map(Compact::<Passage>), Vec::new());
-    match task {
-        Task::Gather(rank) => {
-            gathered.with_outbox(|outbox| passages.try_for_each(|it| outbox.send(rank as u32, &it)))?
-        }
-        _ => offers.with_outbox(|outbox| {
-            passages.try_for_each(|passage| {
+    let mut staying = Vec::new();
+    match gathered {
+        Some(all) => all.lock().extend(outcome.passages),
+        None => offers.with_outbox(|outbox| {
+            outcome.passages.into_iter().map(Compact).try_for_each(|passage| {
                 passage.write(&mut staying);
                 passage.0.offers().try_for_each(|offer| outbox.send(offer.to.table, &Compact(offer)))
             })

@@ -49,6 +49,9 @@ pub fn join_with_memos(
         &Vec::from_iter(pools.iter().copied().cycle().take(nodes)),
         2,
         |team| -> Result<_> {
+            if let Some(&bytes) = [0, 300].get(graph.unitigs.len() % 3) {
+                team.set_most_gathered_bytes(bytes);
+            }
             let own = graph.unitigs.iter().skip(team.rank()).step_by(nodes);
             let own: Vec<_> =
                 own.map(|it| (SequenceBuf::from_iter(it.bases.iter().copied()), it.total_count)).collect();
