@@ -49,7 +49,11 @@ impl Team {
         pools: &[u64],
         program: impl Fn(&Team) -> T + Sync,
     ) -> Vec<T> {
-        let runtime = tokio::runtime::Builder::new_multi_thread().enable_time().build().expect("threads can start");
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(threads.max(4))
+            .enable_time()
+            .build()
+            .expect("threads can start");
         let _within = runtime.enter();
         let mut pipes: Vec<Vec<DuplexStream>> = (0..grid.size()).map(|_| Vec::new()).collect();
         for rank in 0..grid.size() {
@@ -259,6 +263,26 @@ mod tests {
     }
 
     #[test]
+    fn one_node_gathers_all_values_and_answers_each_node() {
+        for grid in grids().chain([Grid::new(105, Routing::Direct)]) {
+            let finished = Team::run_on_grid(grid, 1, 1 << 20, u64::MAX, |team| {
+                let mut finished = 0;
+                // The root is another one in each step.
+                for step in 0..3 {
+                    let answer = team.gather_and_scatter(team.rank(), |mut ranks| {
+                        finished += 1;
+                        ranks.sort_unstable();
+                        Ok(ranks.into_iter().map(|rank| (step, rank)).collect())
+                    });
+                    assert_eq!(answer, Ok((step, team.rank())));
+                }
+                finished
+            });
+            assert_eq!(finished.into_iter().sum::<usize>(), 3);
+        }
+    }
+
+    #[test]
     fn reductions_merge_in_the_order_of_ranks() {
         for grid in grids() {
             for ranks in Team::run_on_grid(grid, 1, 4096, u64::MAX, |team| team.all_gather(team.rank()).unwrap()) {
@@ -298,6 +322,30 @@ mod tests {
                 team.exchange(post_late).unwrap();
                 assert_eq!(posted.load(SeqCst), team.size());
             });
+        }
+    }
+
+    #[test]
+    fn the_frames_of_a_lone_link_are_delivered_side_by_side_and_all_within_their_step() {
+        /// No delivery ends before a second one has begun.
+        struct Meeting(std::sync::Barrier, AtomicUsize, AtomicUsize);
+        impl Sink for Meeting {
+            fn accept(&self, _: usize, tag: u64, _: &[u8]) -> std::io::Result<()> {
+                if self.1.fetch_add(1, SeqCst) < 2 {
+                    self.0.wait();
+                }
+                self.2.fetch_add(1, SeqCst);
+                if tag == 100 { Err(std::io::Error::other("the disk is full")) } else { Ok(()) }
+            }
+        }
+        for (tags, expected) in [(0..100, Ok(100)), (1..101, Err(Interrupted::Local("the disk is full".into())))] {
+            let results = Team::run_on_grid(Grid::new(2, Routing::Direct), 8, 1 << 20, u64::MAX, |team| {
+                let sink = Arc::new(Meeting(std::sync::Barrier::new(2), 0.into(), 0.into()));
+                let mut tags = tags.clone().filter(|_| team.rank() == 0);
+                team.exchange_into(sink.clone(), |post| tags.try_for_each(|tag| post.send(1, tag, &[0; 200_000])))?;
+                Ok(sink.2.load(SeqCst))
+            });
+            assert_eq!(results[1], expected);
         }
     }
 

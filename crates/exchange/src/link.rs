@@ -1,4 +1,7 @@
 //! The two asynchronous tasks that serve the connection to one peer. One writes frames, and the other reads them.
+//!
+//! Unpacking messages takes about as long as making them. So on a node with many threads and few links, the reader hands large
+//! frames to further tasks, its *helpers*.
 
 use std::future::poll_fn;
 use std::pin::pin;
@@ -7,6 +10,7 @@ use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::sync::{Mutex, mpsc};
+use tokio::task::{JoinError, JoinSet};
 use tokio::time::{Instant, timeout};
 
 use crate::frame::{self, Envelope, Frame, Kind};
@@ -26,6 +30,8 @@ const PINGS_PER_TIMEOUT: u32 = 4;
 const TAIL_PING_DELAY: Duration = Duration::from_millis(25);
 /// A reader's buffer grows by at most this much at a time, so a damaged length cannot make it allocate gigabytes.
 const LARGEST_READ: usize = 1 << 20;
+/// A smaller frame is delivered sooner than a helper is woken. Of larger ones, a link holds only one.
+const HELPED_FRAME_BYTES: std::ops::Range<usize> = 16 << 10..2 << 20;
 
 /// What the two tasks of one connection share: the node's switch, and the number of their port in it.
 #[derive(Clone)]
@@ -35,6 +41,8 @@ pub(crate) struct Link {
     pub link_timeout: Duration,
     /// Whether the last frame of each step is followed by a ping.
     pub pings_tails: bool,
+    /// The most frames that helpers may be delivering at one time.
+    pub helpers: usize,
 }
 
 impl Link {
@@ -74,7 +82,7 @@ impl Link {
     ) -> Result<std::convert::Infallible> {
         let (mut sequence, mut ended, mut ready_since) = (Sequence::default(), 0, Instant::now());
         // The peer writes nothing until it has all its links, and may wait a time-out for one that is not this.
-        let mut patience = 2 * self.link_timeout;
+        let (mut patience, mut helpers) = (2 * self.link_timeout, JoinSet::new());
         loop {
             let prefix = self.receive(&mut stream, frame::PREFIX, false, patience).await?;
             patience = self.link_timeout;
@@ -86,7 +94,7 @@ impl Link {
             match sequence.arrive(number, &bytes) {
                 Arrival::Due => {
                     // A slow sink is this host's doing, so it counts against the link. Waiting for another node does not.
-                    let mut handling = pin!(self.handle(&bytes, &mut ended, values));
+                    let mut handling = pin!(self.handle(bytes, &mut ended, values, &mut helpers));
                     poll_fn(|context| {
                         ready_since = Instant::now();
                         handling.as_mut().poll(context)
@@ -97,7 +105,7 @@ impl Link {
                 Arrival::Lost => return Err(self.broken("a frame went missing")),
             }
             while let Some(bytes) = sequence.release() {
-                self.handle(&bytes, &mut ended, values).await?;
+                self.handle(bytes, &mut ended, values, &mut helpers).await?;
             }
         }
     }
@@ -133,8 +141,14 @@ impl Link {
     }
 
     /// Delivers or relays the content of one frame. `ended` is the last step whose end mark has come on this link.
-    async fn handle(&self, bytes: &[u8], ended: &mut u32, values: &mpsc::Sender<Vec<u8>>) -> Result<()> {
-        let Frame { step, kind, mut body, .. } = self.parse(bytes)?;
+    async fn handle(
+        &self,
+        bytes: Vec<u8>,
+        ended: &mut u32,
+        values: &mpsc::Sender<Vec<u8>>,
+        helpers: &mut JoinSet<Result<()>>,
+    ) -> Result<()> {
+        let Frame { step, kind, body, .. } = self.parse(&bytes)?;
         match kind {
             Kind::Ping => return Ok(()),
             Kind::Value => return values.send(body.to_vec()).await.map_err(|_| Interrupted::Dissolved),
@@ -147,20 +161,32 @@ impl Link {
         if *opened.wait_for(|&opened| opened >= step).await.expect("the switch outlives its links") != step {
             return Err(self.broken("the peer is at another step"));
         }
-        let mut posted = None;
+        let outcome = |helped: Result<_, JoinError>| helped.map_err(|error| Interrupted::Local(error.to_string()))?;
+        std::iter::from_fn(|| helpers.try_join_next()).try_for_each(outcome)?;
         if kind == Kind::End {
-            let (messages, bytes) = body.split_last_chunk().ok_or_else(|| self.broken("a malformed end mark"))?;
-            (body, posted) = (messages, Some(Sums::from_bytes(bytes)));
-        }
-        while !body.is_empty() {
-            let message =
-                Envelope::read(&mut body).filter(|message| message.from.max(message.to) < self.switch.grid.size());
-            self.switch.route(step, message.ok_or_else(|| self.broken("a malformed message"))?).await?;
-        }
-        if let Some(sums) = posted {
+            let (messages, sums) = body.split_last_chunk().ok_or_else(|| self.broken("a malformed end mark"))?;
+            self.deliver(step, messages).await?;
+            while let Some(helped) = helpers.join_next().await {
+                outcome(helped)?;
+            }
             *ended = step;
             let hop = self.switch.hop_of(self.port).ok_or_else(|| self.broken("an end mark on an unused link"))?;
-            self.switch.advance(step, Event::Ended(hop, sums));
+            self.switch.advance(step, Event::Ended(hop, Sums::from_bytes(sums)));
+        } else if helpers.len() < self.helpers && HELPED_FRAME_BYTES.contains(&bytes.len()) {
+            let (link, start) = (self.clone(), bytes.len() - body.len());
+            helpers.spawn(async move {
+                link.deliver(step, &bytes[start..]).await.inspect_err(|cause| link.switch.interrupt(cause.clone()))
+            });
+        } else {
+            self.deliver(step, body).await?;
+        }
+        Ok(())
+    }
+
+    async fn deliver(&self, step: u32, mut messages: &[u8]) -> Result<()> {
+        while !messages.is_empty() {
+            let message = Envelope::read(&mut messages).filter(|it| it.from.max(it.to) < self.switch.grid.size());
+            self.switch.route(step, message.ok_or_else(|| self.broken("a malformed message"))?).await?;
         }
         Ok(())
     }

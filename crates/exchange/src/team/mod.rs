@@ -67,10 +67,11 @@ impl Team {
         // Nodes that relay share their hosts with many others, and there the frames cost more than the losses.
         let pings_tails = setup.spans_hosts && !setup.grid.is_relayed();
         let link_readers = setup.link_readers.unwrap_or_else(Handle::current);
+        let helpers = (setup.threads / 2 / peers.len().max(1)).saturating_sub(1);
         let (mut tasks, mut values) = (JoinSet::new(), Vec::new());
         for (port, ((reader, writer), queue)) in readers.into_iter().zip(writers).zip(queues).enumerate() {
             let (value_sender, value_receiver) = mpsc::channel(1);
-            let link = Link { switch: switch.clone(), port, link_timeout: setup.link_timeout, pings_tails };
+            let link = Link { switch: switch.clone(), port, link_timeout: setup.link_timeout, pings_tails, helpers };
             tasks.spawn_on(link.clone().read(reader, value_sender), &link_readers);
             tasks.spawn(link.write(writer, queue));
             values.push(Mutex::new(value_receiver));
