@@ -18,6 +18,7 @@ use thresh_rules::{Haplotypes, Options};
 use crate::checkpoint::{Role, Slot};
 use crate::context::Context;
 use crate::contigs::{Assembly, Finished, Surveyed};
+use crate::count::revise_shares;
 use crate::libraries::Libraries;
 use crate::progress::Phase;
 use crate::stage::digest;
@@ -104,6 +105,7 @@ pub(crate) fn run(
     context.enter(rules.k, ANCHOR);
     let long_reads = Cell::new(None);
     let finish = |contigs, alternates| {
+        revise_shares(context)?;
         let Some(reads) = context.long_reads else {
             return Sequences::of_lists(context.team, &assembly.graph, contigs, alternates);
         };

@@ -20,7 +20,7 @@ use crate::carry::Carried;
 use crate::checkpoint::{Role, Slot};
 use crate::context::Context;
 use crate::contigs::{Assembly, Surveyed};
-use crate::count::{Counted, Input, Table, Tables};
+use crate::count::{Counted, Input, Table, Tables, revise_shares};
 use crate::measure::earlier_graph;
 use crate::progress::Phase;
 
@@ -136,6 +136,7 @@ fn finish<const W: usize>(
         };
         let mut graph = thresh_graph::clean::<W>(team, unitigs, rules, min_len)?;
         let survey = matches!(used, Use::Pairs(_)).then(|| merge_alleles(context, &mut graph, rules)).transpose()?;
+        revise_shares(context)?;
         (graph.finish()?, survey)
     };
 

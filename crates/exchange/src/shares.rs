@@ -26,6 +26,11 @@ impl Shares {
         Self { slots: (0..).zip(shares).flat_map(slots_of).collect() }
     }
 
+    /// The share of each rank.
+    pub fn all(&self) -> impl Iterator<Item = u8> {
+        self.slots.iter().filter(|slot| slot.position == 0).map(|slot| slot.share)
+    }
+
     /// The rank that owns a uniformly distributed hash. It depends only on the high bits.
     #[inline]
     pub fn rank_of(&self, hash: u64) -> usize {

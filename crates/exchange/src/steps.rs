@@ -28,11 +28,14 @@ pub(crate) struct Steps {
     begun: AtomicU32,
     barrier_nanos: AtomicU64,
     after_last: Mutex<Option<Totals>>,
+    /// When the busy time was last taken, or else the first step began, and the time at barriers until then.
+    busy_since: Mutex<Option<(Instant, Duration)>>,
 }
 
 impl Steps {
     /// Gives the number of the next step. The first is 1.
     pub fn begin(&self) -> u32 {
+        self.busy_since.lock().get_or_insert_with(|| (Instant::now(), Duration::ZERO));
         self.begun.fetch_add(1, Relaxed) + 1
     }
 
@@ -47,6 +50,12 @@ impl Steps {
 
     pub fn time_at_barriers(&self) -> Duration {
         Duration::from_nanos(self.barrier_nanos.load(Relaxed))
+    }
+
+    pub fn take_busy_time(&self) -> Duration {
+        let now = (Instant::now(), self.time_at_barriers());
+        let before = self.busy_since.lock().replace(now).unwrap_or(now);
+        (now.0 - before.0).saturating_sub(now.1 - before.1)
     }
 
     /// Logs the step that has just ended, with the place in the program that asked for it.

@@ -26,5 +26,6 @@ mod waves;
 
 pub(crate) use self::input::Input;
 pub use self::list::KmerList;
+pub(crate) use self::pace::revise_shares;
 pub(crate) use self::table::{Counted, Table};
 pub use self::tables::{CountedReads, ServedShards, Tables};

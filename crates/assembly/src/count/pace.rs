@@ -4,19 +4,22 @@
 //! all senders wait for that. So before shards are placed, each node measures how fast it cuts a few batches.
 //!
 //! Counting then takes seconds, and is a better measure. It decides the team's shares of all that is later spread by a
-//! hash: the graph, and the work on the pairs.
+//! hash. But a host may be slow only in its network, or only from some moment on. So the shares are [revised](revise_shares) by how
+//! long each node has been busy, before the graph is dealt out for the pairs, and again once the contigs are spelt.
 //!
 //! A wrong measurement costs only time, and not much: no node's share grows by more than an eighth.
 
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use thresh_exchange::Result;
+use thresh_exchange::{Result, Shares};
+use thresh_rules::library::ReadLengths;
 use thresh_table::{Cutter, Origin, Plan, Routes};
 use tokio::time::Instant;
 
 use super::placement::{FULL_SHARE, Inventory};
 use crate::context::Context;
+use crate::reads::Lane;
 
 /// The trial cuts one batch in this many, which is about a hundredth of the round's work.
 const TRIAL_ONE_IN: usize = 8;
@@ -27,8 +30,8 @@ const TRIAL_BATCHES_PER_THREAD_MAX: usize = 9;
 const TRIAL_PARTS: usize = 3;
 /// A node is slow if it has less than this fraction of the median speed. Trials on equal hosts differ by a quarter.
 const SLOW_IN_TRIAL: f64 = 0.75;
-const SLOW_IN_COUNTING: f64 = 0.9;
-/// Counting tells a node's speed only if each of its threads has spent this long on it.
+const SLOW_AT_WORK: f64 = 0.9;
+/// Work tells a node's speed only if each of its threads has spent this long on it.
 const TELLING_TIME: Duration = Duration::from_millis(250);
 /// The number of the team's slots for hashes that a node of the usual speed gets.
 const FULL_SLOTS: u64 = 32;
@@ -49,12 +52,13 @@ pub(super) fn shares(context: &Context, plan: &Plan, inventories: &[Inventory]) 
     let least = context.tuning.balance_from_batches;
     let (threads, own_batches) = (context.team.threads(), context.reads.batches / context.team.size());
     let has_room = context.node.memory >= context.node.workload.liked();
-    let is_willing = has_room && own_batches >= least * threads && !context.reads.share.is_empty();
+    let is_willing = has_room && own_batches >= least * threads;
     if !context.team.all_reduce(is_willing, |a, b| a && b)? {
         return Ok(None);
     }
     let batches = own_batches.div_ceil(TRIAL_ONE_IN).clamp(1, TRIAL_BATCHES_PER_THREAD_MAX * threads);
-    let shares = shares_at(&context.team.all_gather(trial(context, plan, batches)?)?, SLOW_IN_TRIAL);
+    let Some(speeds) = with_usual(&context.team.all_gather(trial(context, plan, batches)?)?) else { return Ok(None) };
+    let shares = shares_at(&speeds, SLOW_IN_TRIAL);
     let own = shares[context.team.rank()];
     if own < FULL_SHARE {
         let percent = 100 * own / FULL_SHARE;
@@ -64,14 +68,19 @@ pub(super) fn shares(context: &Context, plan: &Plan, inventories: &[Inventory]) 
 }
 
 /// Cuts some batches into super-k-mers, throws those away, and gives the speed in bases per microsecond.
-fn trial(context: &Context, plan: &Plan, batches: usize) -> Result<f64> {
+fn trial(context: &Context, plan: &Plan, batches: usize) -> Result<Option<f64>> {
+    let (reads, are_full) = (&context.reads, are_full(context.reads.lanes, context.reads.lengths));
+    let share = Vec::from_iter(reads.share.iter().copied().filter(|&number| are_full[reads.lane_of(number)]));
+    if share.is_empty() {
+        return Ok(None);
+    }
     let (routes, idle) = (Routes::new(plan, &vec![Some(0); plan.shards()], 1), Mutex::new(Vec::new()));
     let (batches, mut fastest) = (batches.div_ceil(TRIAL_PARTS), 0.0);
     for part in 0..TRIAL_PARTS {
         let began = Instant::now();
         let tools = || (0, idle.lock().pop().unwrap_or_else(|| Cutter::new(plan)), Vec::new());
         let workers = context.team.for_each(batches, tools, |(bases, cutter, spans), index| {
-            let number = context.reads.share[(part * batches + index) % context.reads.share.len()];
+            let number = share[(part * batches + index) % share.len()];
             let batch = context.reads.store.get(number)?;
             *bases += batch.summary().bases;
             cutter.cut(batch.stretches(spans), Origin::Reads, &routes, |_, _| Ok(()))
@@ -80,7 +89,18 @@ fn trial(context: &Context, plan: &Plan, batches: usize) -> Result<f64> {
         fastest = f64::max(fastest, (1 + bases) as f64 / (1 + began.elapsed().as_micros()) as f64);
         idle.lock().extend(workers.into_iter().map(|worker| worker.1));
     }
-    Ok(fastest)
+    Ok(Some(fastest))
+}
+
+/// Whether the batches of each lane are fit for a trial. Counting sees next to nothing of those of long reads, so they would make
+/// a node look slow.
+fn are_full(lanes: &[Lane], lengths: &[ReadLengths]) -> Vec<bool> {
+    let per_batch = |(lane, it): (&Lane, &ReadLengths)| {
+        (it.mate_bases[0] + it.mate_bases[1] + it.single_bases) / lane.batches.len().max(1) as u64
+    };
+    let bases = Vec::from_iter(lanes.iter().zip(lengths).map(per_batch));
+    let least = bases.iter().max().map_or(0, |most| most / 8);
+    (0..lanes.len()).map(|lane| bases.get(lane).is_none_or(|&bases| bases >= least)).collect()
 }
 
 /// Sets the team's shares of hashes, given the inserts and the time of each shard that this node has just counted. The
@@ -93,7 +113,24 @@ pub(super) fn share_hashes(context: &Context, shards: Vec<(u64, Duration)>) -> R
     if let Some(slots) = slots_at(&team.all_gather(counting_speed(shards, team.threads()))?) {
         team.set_shares(&slots);
     }
+    team.take_busy_time();
     Ok(())
+}
+
+/// Gives fewer hashes to the nodes that have been busy for longer than most, and more again to those that have recovered. The whole
+/// team must call this, while no data has to be found by its hash.
+pub(crate) fn revise_shares(Context { team, node, .. }: &Context) -> Result<()> {
+    if node.spans_hosts
+        && let Some(slots) = revised(&team.shares(), &team.all_gather(team.take_busy_time())?)
+    {
+        team.set_shares(&slots);
+    }
+    Ok(())
+}
+
+fn revised(shares: &Shares, busy: &[Duration]) -> Option<Vec<u8>> {
+    let speed = |(share, busy): (u8, &Duration)| (*busy >= TELLING_TIME).then(|| f64::from(share) / busy.as_secs_f64());
+    slots_at(&Vec::from_iter(shares.all().zip(busy).map(speed)))
 }
 
 /// The inserts that a node makes in a second, judging by its median shard.
@@ -107,10 +144,15 @@ fn counting_speed(shards: Vec<(u64, Duration)>, threads: usize) -> Option<f64> {
 
 /// Each node's slots for hashes, if the speeds of most nodes are known.
 fn slots_at(speeds: &[Option<f64>]) -> Option<Vec<u8>> {
+    let shares = shares_at(&with_usual(speeds)?, SLOW_AT_WORK);
+    Some(shares.into_iter().map(|share| (share * FULL_SLOTS).div_ceil(FULL_SHARE) as u8).collect())
+}
+
+/// If most speeds are known, this gives the others their median.
+fn with_usual(speeds: &[Option<f64>]) -> Option<Vec<f64>> {
     let known: Vec<f64> = speeds.iter().flatten().copied().collect();
     let usual = (2 * known.len() > speeds.len()).then(|| median(known))?;
-    let shares = shares_at(&speeds.iter().map(|speed| speed.unwrap_or(usual)).collect::<Vec<_>>(), SLOW_IN_COUNTING);
-    Some(shares.into_iter().map(|share| (share * FULL_SLOTS).div_ceil(FULL_SHARE) as u8).collect())
+    Some(speeds.iter().map(|speed| speed.unwrap_or(usual)).collect())
 }
 
 fn median(mut values: Vec<f64>) -> f64 {
@@ -138,6 +180,21 @@ mod tests {
         let [usual, slow, unknown] = speeds.map(|shards| counting_speed(shards, 1));
         assert_eq!(slots_at(&[usual, usual, slow, unknown, usual]), Some(vec![32, 32, 16, 32, 32]));
         assert_eq!(slots_at(&[slow, usual, unknown, unknown, unknown]), None);
+    }
+
+    #[test]
+    fn shares_follow_the_nodes_that_slow_down_or_recover() {
+        let (shares, busy) = (Shares::new(&[32, 32, 32, 16, 16]), [1000, 1050, 2100, 500, 1050]);
+        assert_eq!(revised(&shares, &busy.map(Duration::from_millis)), Some(vec![32, 32, 24, 32, 24]));
+        assert_eq!(revised(&shares, &busy.map(Duration::from_micros)), None);
+    }
+
+    #[test]
+    fn a_lane_whose_reads_are_hidden_is_not_used_for_the_trial() {
+        let lane = |batches| Lane { name: String::new(), files: vec![], place: 0, given_as: <_>::default(), batches };
+        let (lanes, mut lengths) = ([lane(0..2), lane(2..4)], [ReadLengths::default(); 2]);
+        [0].into_iter().chain([1; 100]).for_each(|lane| lengths[lane].add_single(150));
+        assert_eq!((are_full(&lanes, &lengths), are_full(&lanes, &[])), (vec![false, true], vec![true; 2]));
     }
 
     #[test]

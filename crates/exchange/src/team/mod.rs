@@ -147,6 +147,11 @@ impl Team {
         self.steps.time_at_barriers()
     }
 
+    /// The time that it has spent elsewhere since the last call, or since the team's first step.
+    pub fn take_busy_time(&self) -> Duration {
+        self.steps.take_busy_time()
+    }
+
     /// What has come from each of the [peers](Team::peers), with its rank. Any thread may ask.
     pub fn inflows(&self) -> impl Iterator<Item = (usize, Inflow)> {
         self.switch.ports.iter().map(|port| (port.peer, port.transit.inflow()))
