@@ -26,6 +26,10 @@ use crate::{Pieces, Refusal};
 const SORT: Phase = Phase::named("sort");
 /// A bucket should have about so many bytes, so that it is sorted in the cache.
 const BUCKET_BYTES: u64 = 1 << 20;
+/// Buckets that spill are larger if each would otherwise have less of the pool than this, since small writes are slow, and their list
+/// takes memory. Those that are being sorted still get at most one part in so many of the pool.
+const POOL_BYTES_PER_BUCKET: u64 = 512 << 10;
+const POOL_PER_SORTED_BYTE: u64 = 10;
 /// With so many samples for each, hardly a bucket in a million has three times its share.
 const SAMPLES_PER_BUCKET: u64 = 12;
 /// The search for a key's bucket begins with a look at so many of its bases.
@@ -89,7 +93,7 @@ fn sort<const W: usize>(
     kmers: u64,
 ) -> Result<(Totals, Vec<Pieces>, Vec<Pieces>)> {
     let team = context.team;
-    let own_buckets = ((kmers * 8 * (W as u64 + 1) / BUCKET_BYTES) as usize).div_ceil(team.size()).max(1);
+    let own_buckets = buckets_per_node(team, kmers * size_of::<(Key<W>, u64)>() as u64 / team.size() as u64)?;
     context.progress.expect(solids.lists.len() + own_buckets);
     let bounds = Bounds::<W>::sample(team, solids, layout, own_buckets * team.size(), kmers)?;
 
@@ -111,10 +115,12 @@ fn sort<const W: usize>(
     let encoded =
         team.map(first_records::<W>(team, &inbox)?.into_iter().enumerate().collect(), |(bucket, first)| {
             let bucket = inbox.take(bucket)?;
+            let _entries = team.pool().reserve(8 * bucket.words())?;
             let mut entries = Vec::with_capacity(bucket.words() / (W + 1));
             entries.extend(bucket.records::<(Kmer<W>, u64)>().map(|(key, count)| (Key(key), count)));
             entries.sort_unstable_by_key(|&(key, _)| key);
             let keys = bounds.of_bucket(buckets.bucket_id(team.rank(), bucket.index));
+            drop(bucket);
             let (totals, records) = encode_records(team, layout, &entries)?;
             context.progress.advance();
             Ok((totals, encode_index(team, layout, &entries, keys, first)?, records))
@@ -124,6 +130,14 @@ fn sort<const W: usize>(
     let [sent, written] = team.all_reduce(own, |a, b| [a[0].plus(b[0]), a[1].plus(b[1])])?;
     context.verify("the k-mers of the table", written, Totals { kmers, ..sent })?;
     Ok((written, index, records))
+}
+
+/// Gives the same number on every node, if each gets about so many bytes.
+fn buckets_per_node(team: &Team, bytes: u64) -> Result<usize> {
+    let pool = team.pool().limit();
+    let fewest = bytes.div_ceil((pool / team.threads() as u64 / POOL_PER_SORTED_BYTE).max(BUCKET_BYTES));
+    let own = (pool / POOL_BYTES_PER_BUCKET).clamp(fewest, bytes.div_ceil(BUCKET_BYTES));
+    team.all_reduce(own.max(1) as usize, usize::max)
 }
 
 /// The number that the first record of each of this node's buckets has in the table.
@@ -143,7 +157,9 @@ fn encode_records<const W: usize>(
     entries: &[(Key<W>, u64)],
 ) -> io::Result<(Totals, Pieces)> {
     let (totals, mut pieces) = (entries.iter().map(|&(key, count)| Totals::of(key, &[count])), Pieces::default());
-    pieces.push(team, layout.encode_counts(entries))?;
+    for entries in entries.chunks(BUCKET_BYTES as usize / layout.record_bytes()) {
+        pieces.push(team, layout.encode_counts(entries))?;
+    }
     Ok((totals.fold(Totals::default(), Totals::plus), pieces))
 }
 

@@ -263,7 +263,7 @@ impl Reader<'_> {
             }
         }
         self.decode(last, (records.end - records.start) as usize, block);
-        if block.keys.is_sorted_by(|a, b| a < b) { Ok(()) } else { Err(self.saved.damage()) }
+        if block.keys.is_sorted_by(|a, b| a.0.is_less_than(b.0)) { Ok(()) } else { Err(self.saved.damage()) }
     }
 
     /// Gives a few records. All before them have lesser keys than this one, and all after them have greater ones.

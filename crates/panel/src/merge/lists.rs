@@ -71,17 +71,45 @@ impl<const W: usize> Lists<W> {
     }
 }
 
+/// Each step waits for the loads of the one before, so the lower and the upper half of the keys are merged side by side.
 fn union<const W: usize>(a: &[Entry<W>], b: &[Entry<W>]) -> List<W> {
-    let (mut both, mut in_a, mut in_b, mut len) = (vec![(Key::END, 0); a.len() + b.len()], 0, 0, 0);
-    while let (Some(&(key_a, bits_a)), Some(&(key_b, bits_b))) = (a.get(in_a), b.get(in_b)) {
-        let (takes_a, takes_b) = (!key_b.0.is_less_than(key_a.0), !key_a.0.is_less_than(key_b.0));
-        let bits = select_unpredictable(takes_a, bits_a, bits_b) | select_unpredictable(takes_b, bits_b, bits_a);
-        both[len] = (least(key_a, key_b), bits);
-        (in_a, in_b, len) = (in_a + usize::from(takes_a), in_b + usize::from(takes_b), len + 1);
+    let (lower_a, upper_a) = a.split_at(a.len() / 2);
+    let (lower_b, upper_b) = b.split_at(b.partition_point(|entry| entry.0 < upper_a[0].0));
+    let (mut lower, mut upper, middle) = ([lower_a, lower_b], [upper_a, upper_b], lower_a.len() + lower_b.len());
+    let (mut both, mut steps) = (vec![(Key::END, 0); a.len() + b.len()], 0);
+    let (of_lower, of_upper) = both.split_at_mut(middle);
+    for (of_lower, of_upper) in of_lower.iter_mut().zip(of_upper.iter_mut()) {
+        let (Some(next_lower), Some(next_upper)) = (split_least(lower), split_least(upper)) else { break };
+        ((*of_lower, lower), (*of_upper, upper)) = (next_lower, next_upper);
+        steps += 1;
     }
-    both.truncate(len);
+    let [lower, upper] =
+        [(lower, of_lower), (upper, of_upper)].map(|(rests, out)| steps + finish(rests, &mut out[steps..]));
+    both.truncate(middle + upper);
+    both.drain(lower..middle);
     both.shrink_to_fit();
     both
+}
+
+/// Merges two lists into the start of `out`, and gives the number of entries.
+fn finish<const W: usize>(mut rests: [&[Entry<W>]; 2], out: &mut [Entry<W>]) -> usize {
+    let mut len = 0;
+    while let Some(next) = split_least(rests) {
+        (out[len], rests) = next;
+        len += 1;
+    }
+    let rest = rests[usize::from(rests[0].is_empty())];
+    out[len..][..rest.len()].copy_from_slice(rest);
+    len + rest.len()
+}
+
+/// Gives the first entry of the union of two lists, and what is left of them, unless one is empty.
+#[inline(always)]
+fn split_least<const W: usize>([a, b]: [&[Entry<W>]; 2]) -> Option<(Entry<W>, [&[Entry<W>]; 2])> {
+    let (&(key_a, bits_a), &(key_b, bits_b)) = (a.first()?, b.first()?);
+    let (takes_a, takes_b) = (!key_b.0.is_less_than(key_a.0), !key_a.0.is_less_than(key_b.0));
+    let bits = select_unpredictable(takes_a, bits_a, bits_b) | select_unpredictable(takes_b, bits_b, bits_a);
+    Some(((least(key_a, key_b), bits), [&a[usize::from(takes_a)..], &b[usize::from(takes_b)..]]))
 }
 
 #[inline(always)]

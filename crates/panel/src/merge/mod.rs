@@ -171,7 +171,10 @@ impl Merger<'_> {
             let present = || row.iter().map(|word| word.count_ones() as usize).sum();
             if least == 0 || (least..=column - least).contains(&present()) {
                 written += Totals::of(key, row);
-                key.0.0.iter().chain(row).for_each(|word| bytes.extend_from_slice(&word.to_le_bytes()));
+                bytes.extend_from_slice(key.0.0.map(u64::to_le_bytes).as_flattened());
+                for word in row {
+                    bytes.extend_from_slice(&word.to_le_bytes());
+                }
             }
             let is_full = bytes.len() + 8 * (W + row.len()) > PIECE_BYTES;
             if is_full { rows.push(self.team, std::mem::take(&mut bytes)) } else { Ok(()) }

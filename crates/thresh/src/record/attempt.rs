@@ -100,6 +100,13 @@ impl<'a> Survey<'a> {
 
     /// Decides what a job of so many nodes does with the inputs that this `host` sees. It may fail with a [`Refusal`].
     pub fn attempt(&self, nodes: usize, host: &str) -> Result<Attempt> {
+        if let (Task::Matrix(_), Some(other)) = (&self.job.task, self.meant().filter(|it| !it.record.inputs.is_empty()))
+        {
+            let place = other.path.display();
+            bail!(Refusal(format!(
+                "{place} is of a job with reads; give the matrix another --state-dir or --job-name"
+            )));
+        }
         // A file that is gone would be refused first, though another host may have saved it.
         if self.meant().is_none()
             && let Decision::Refuse(reason) = decide(&self.command, &Inputs::default(), &self.jobs)

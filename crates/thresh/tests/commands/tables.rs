@@ -278,6 +278,8 @@ fn a_count_takes_the_reads_that_an_assembly_has_kept() {
     sandbox.run(&format!("assemble -t 3 --keep-state -o contigs {files}"));
     fs::remove_dir_all(sandbox.path("reads")).unwrap();
     sandbox.fail(&format!("count -t 3 --min-count 60000 --state-dir contigs/state -o out {files}"));
+    sandbox.write("sheet", "a\texpected");
+    assert_refused(&sandbox, "matrix --force --samples sheet --state-dir contigs/state -o m", &["another --state-dir"]);
     sandbox.run(&format!("count -t 3 --state-dir contigs/state -o out {files}"));
     assert!(bytes(&sandbox, "out", &TABLE) == bytes(&sandbox, "expected", &TABLE));
 }
