@@ -6,7 +6,7 @@ use std::path::Path;
 
 use fastrand::Rng;
 use thresh_dna::{Kmer, LETTERS, base_of, with_width};
-use thresh_files::out::{KMER_INDEX, KMER_RECORDS, MATRIX, RUN};
+use thresh_files::out::{KMER_INDEX, KMER_RECORDS, MATRIX, RUN, SAMPLE_NAMES};
 
 use crate::description::{Contents, Description, FORMAT, Sample};
 use crate::key::Key;
@@ -61,6 +61,7 @@ pub fn save(folder: &Path, k: usize, contents: Contents, records: &Records) {
     let write = |name, bytes: Vec<u8>| fs::write(folder.join(name), bytes).unwrap();
     write(RUN, serde_json::to_vec(&description).unwrap());
     let Contents::Table { min_count, max_count, .. } = description.contents else {
+        write(SAMPLE_NAMES, description.names().into());
         return write(MATRIX, matrix_bytes(k, description.samples().len(), records));
     };
     let (layout, mut index, mut bytes) = (Layout::of(&description), Vec::new(), Vec::new());

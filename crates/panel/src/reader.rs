@@ -109,13 +109,13 @@ impl Saved {
 }
 
 /// Opening a named pipe would wait for ever.
-fn open(path: &Path) -> io::Result<File> {
+pub(crate) fn open(path: &Path) -> io::Result<File> {
     let if_regular =
         |it: std::fs::Metadata| if it.is_file() { File::open(path) } else { Err(io::Error::other("it is not a file")) };
     path.metadata().and_then(if_regular).map_err(|error| unreadable(path, error))
 }
 
-fn unreadable(path: &Path, error: io::Error) -> io::Error {
+pub(crate) fn unreadable(path: &Path, error: io::Error) -> io::Error {
     io::Error::new(error.kind(), format!("cannot read {}: {error}", path.display()))
 }
 

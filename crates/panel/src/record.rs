@@ -2,7 +2,6 @@
 
 use serde::Serialize;
 use thresh_report::{Job, exact};
-use thresh_rules::SpectrumPeak;
 use thresh_rules::warning::{Code, listed};
 
 use crate::count::Counted;
@@ -36,8 +35,8 @@ struct KmersOfReads {
 
 impl Record {
     /// That of `thresh count`.
-    pub fn of_table(Counted { description, spectrum, .. }: &Counted, job: Job) -> Self {
-        let Contents::Table { min_count, max_count, .. } = description.contents else { unreachable!("it was counted") };
+    pub fn of_table(Counted { description, spectrum, is_thin, .. }: &Counted, job: Job) -> Self {
+        let Contents::Table { max_count, .. } = description.contents else { unreachable!("it was counted") };
         let reads = KmersOfReads {
             kmers_total: spectrum.occurrences(),
             kmers_distinct: spectrum.at_least(1),
@@ -45,7 +44,6 @@ impl Record {
         };
         let sentence = "the spectrum has no peak, so the coverage is low and the table lacks much of the genome; add \
                         reads, or to count an assembly give --min-count 1";
-        let is_thin = min_count > 1 && SpectrumPeak::of(spectrum).is_none();
         let (warnings, warning_codes) = listed(is_thin.then(|| Code::LowCoverage.saying(sentence)));
         Self { description: description.clone(), reads: Some(reads), warnings, warning_codes, job }
     }

@@ -4,15 +4,15 @@
 //! with quotes, in UTF-16, with a title and a header, or with further columns.
 
 use std::collections::BTreeMap;
-use std::io::Read;
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use thresh_files::out::RUN;
+use thresh_files::out::{RUN, SAMPLE_NAMES};
 
 use crate::Refusal;
 use crate::description::{Contents, Sample};
-use crate::reader::Saved;
+use crate::reader::{self, Saved};
 
 /// A sheet of 100,000 samples is smaller. A larger file is something else, such as reads.
 const MOST_SHEET_BYTES: u64 = 16 << 20;
@@ -120,7 +120,7 @@ impl Input {
                      tables, or merge them again without that option"
                 ));
             }
-            Contents::Matrix { ref samples, .. } => samples.clone(),
+            Contents::Matrix { ref samples, .. } => as_named(samples, &saved.folder.join(SAMPLE_NAMES))?,
         };
         match samples.iter().find(|sample| wanted.is_some_and(|wanted| wanted != sample.min_count)) {
             Some(Sample { name, min_count, .. }) => Err(format!(
@@ -129,6 +129,19 @@ impl Input {
             None => Ok(Self { saved, samples }),
         }
     }
+}
+
+/// Gives the samples of a matrix the names in its list, which the user may have corrected.
+fn as_named(samples: &[Sample], list: &Path) -> Result<Vec<Sample>, Refusal> {
+    let text =
+        reader::open(list).and_then(|file| io::read_to_string(file).map_err(|error| reader::unreadable(list, error)));
+    let text = text.map_err(|error| error.to_string())?;
+    let names =
+        Vec::from_iter(text.trim_start_matches('\u{feff}').lines().map(str::trim).filter(|name| !name.is_empty()));
+    if names.len() != samples.len() {
+        return Err(format!("{} has {} names for {} samples; restore it", list.display(), names.len(), samples.len()));
+    }
+    Ok(samples.iter().zip(names).map(|(sample, name)| Sample { name: name.to_owned(), ..*sample }).collect())
 }
 
 #[derive(Debug, PartialEq)]

@@ -4,8 +4,8 @@ use std::fs;
 use std::ops::Range;
 use std::process::{Command, Stdio};
 
-use crate::common::Sandbox;
 use crate::common::tables::{self, Counts, accession};
+use crate::common::{Sandbox, random_letters};
 
 const SMALL: &str = "--nodes 1 --threads 1";
 const TABLE: [&str; 3] = ["kmers.kmc_pre", "kmers.kmc_suf", "spectrum.tsv"];
@@ -78,6 +78,56 @@ fn a_table_has_the_same_bytes_for_any_nodes_and_memory() {
     assert!(bytes(&sandbox, "many", &TABLE) == bytes(&sandbox, "short", &TABLE));
     let node = &sandbox.json("short/run.json")["per_node"][0];
     assert!(node["spilled_bytes"].as_u64() > Some(0) && node["peak_rss_bytes"].as_u64() < Some(64 << 20), "{node}");
+}
+
+/// The k-mers take over 16 times the pool.
+#[test]
+fn a_table_that_is_sorted_in_several_passes_has_the_same_bytes() {
+    let (sandbox, mut rng) = (Sandbox::new(), fastrand::Rng::with_seed(544));
+    sandbox
+        .write("reads.fa", String::from_iter((0..700).map(|_| format!(">r\n{}\n", random_letters(&mut rng, 10_000)))));
+    sandbox.run("count -t 4 -k 97 --min-count 1 -o ample reads.fa");
+    sandbox.run(&format!("count {SMALL} --memory 64M -k 97 --min-count 1 -o short reads.fa"));
+    TABLE.iter().for_each(|name| shell(&sandbox, &format!("cmp ample/{name} short/{name}")));
+    assert_eq!(sandbox.json("short/run.json")["kmers"], 700 * (10_000 - 96));
+}
+
+#[test]
+fn a_k_mer_that_is_seen_once_is_present_in_an_assembly_and_not_in_deep_reads() {
+    let sandbox = Sandbox::new();
+    let genomes =
+        ["", "--ploidy 6 --divergence 0.001", "--profile skew", "--profile plant --long-reads hifi --long-coverage 20"];
+    let mut inputs = vec!["3/L1_R1.fq 3/L1_R2.fq".to_owned(), "3/long.fq".to_owned()];
+    for (seed, genome) in genomes.iter().enumerate() {
+        sandbox.run(&format!("simulate -t 1 --genome-size 200k --coverage 6 --seed 55{seed} -o {seed} {genome}"));
+        inputs.push(format!("{seed}/genome.fa"));
+    }
+    (0..)
+        .zip(&inputs)
+        .for_each(|(at, files)| _ = sandbox.run(&format!("count {SMALL} --min-count 1 -o t{at} {files}")));
+    sandbox.write("sheet", lines(0..inputs.len()));
+    sandbox.run(&format!("matrix {SMALL} --samples sheet -o out"));
+    let samples = &sandbox.json("out/run.json")["samples"];
+    assert!((0..inputs.len()).all(|at| (samples[at]["min_count"] == 1) == (at >= 2)), "{samples}");
+    assert_eq!(samples[2]["kmers"], sandbox.json("t2/run.json")["kmers_distinct"]);
+
+    sandbox.run(&format!("count {SMALL} --force -o t0 0/genome.fa"));
+    sandbox.run(&format!("matrix {SMALL} --force --samples sheet -o out"));
+    let [table, matrix] = ["t0/run.json", "out/run.json"].map(|name| sandbox.json(name));
+    assert_eq!([&table["warning_codes"][0], &matrix["warning_codes"][0]], ["low-coverage", "odd-samples"]);
+    assert!(matrix["warnings"][0].as_str().unwrap().contains("`sample 0`"), "{matrix}");
+}
+
+#[test]
+fn a_name_that_was_corrected_in_a_matrix_stays_corrected() {
+    let sandbox = two_tables();
+    sandbox.run(&format!("matrix {SMALL} --samples sheet -o batch"));
+    sandbox.write("sheet", "all\tbatch");
+    sandbox.write("batch/kmers.names", "Paragon\n");
+    assert_refused(&sandbox, "matrix --samples sheet -o out", &["kmers.names has 1 names for 2 samples"]);
+    sandbox.write("batch/kmers.names", "Paragon\r\nsample 1");
+    sandbox.run(&format!("matrix {SMALL} --samples sheet -o out"));
+    assert_eq!(sandbox.read("out/kmers.names"), "Paragon\nsample 1\n");
 }
 
 #[test]

@@ -1,0 +1,77 @@
+//! Counts the reads as for an assembly, chooses the thresholds, and has the k-mers sorted into a table.
+//!
+//! After a fault, only the shards that were lost are counted again, and the sort is repeated.
+
+mod sort;
+
+use thresh_assembly::{Context, Course, Phase, Tables};
+use thresh_dna::{Spectrum, with_width};
+use thresh_exchange::Result;
+use thresh_rules::{Options, Rules, SpectrumPeak};
+
+use self::sort::{Solids, sort};
+use crate::description::{Contents, Description, FORMAT};
+use crate::layout::{INDEX_MARK, Layout, RECORDS_MARK};
+use crate::{Pieces, Refusal};
+
+const SORT: Phase = Phase::named("sort");
+const GREATEST_PLOIDY: u64 = 8;
+
+/// A table, of whose two files this node has one range each.
+pub struct Counted {
+    /// That of the whole table.
+    pub description: Description,
+    /// That of all k-mers, with their counts as they are in the reads.
+    pub spectrum: Spectrum,
+    /// Whether the threshold has left out much of the genome.
+    pub is_thin: bool,
+    /// `kmers.kmc_pre`.
+    pub index: Pieces,
+    /// `kmers.kmc_suf`.
+    pub records: Pieces,
+}
+
+/// Makes the table of the reads, with the k and the threshold of the options. The whole team must call this.
+pub fn count(context: &Context, tables: &Tables, max_count: u32) -> Result<Result<Counted, Refusal>> {
+    let (team, k) = (context.team, context.options.ks[0]);
+    context.progress.set_course(Course { ks: vec![k], compares: true, ..Course::default() });
+    let (spectrum, lists) = thresh_assembly::count_for_saving(context, tables, k)?;
+    let are_singletons_true = context.reads.summary.long_stretches().0 > 0 && !is_deep(&spectrum);
+    let auto_min_count = match context.options.min_count {
+        Some(1) if are_singletons_true => 1,
+        _ => Rules::new(&Options::DEFAULT, k, &spectrum).min_count,
+    };
+    let min_count = context.options.min_count.unwrap_or(auto_min_count);
+    let kmers = spectrum.at_least(min_count);
+    if kmers == 0 {
+        return Ok(Err(match (context.reads.summary.reads, spectrum.at_least(1)) {
+            (0, _) => "the input has no reads; check the files".to_owned(),
+            (_, 0) => format!("no read has {k} letters of ACGT in a row; check the files, or lower -k"),
+            _ => format!("no k-mer is in the reads {min_count} times; give more reads, or lower --min-count"),
+        }));
+    }
+    if min_count > max_count.into() {
+        return Ok(Err(format!("the least count of a solid k-mer is {min_count}; raise --max-count to that or more")));
+    }
+
+    context.enter(k, SORT);
+    let (layout, solids) = (Layout::of_table(k, kmers, max_count), Solids { lists, min_count, max_count });
+    let (totals, index, records) = with_width!(k, W => sort::<W>(context, &solids, layout, kmers))?;
+    let contents = Contents::Table { min_count, max_count, auto_min_count };
+    Ok(Ok(Counted {
+        description: Description { format: FORMAT, k, kmers, checksum: totals.checksum, contents },
+        is_thin: min_count > 1 && (are_singletons_true || SpectrumPeak::of(&spectrum).is_none()),
+        spectrum,
+        index: Pieces::of_file(team, INDEX_MARK, index, &layout.index_tail(kmers, min_count, max_count))?,
+        records: Pieces::of_file(team, RECORDS_MARK, records, RECORDS_MARK)?,
+    }))
+}
+
+/// Whether most of the input is in a peak that no ploidy explains. Long sequences that are not so deep are an assembly, or a few
+/// accurate long reads, and the k-mers that they have once are mostly those of the genome.
+fn is_deep(spectrum: &Spectrum) -> bool {
+    SpectrumPeak::of(spectrum).is_some_and(|SpectrumPeak { valley, coverage_tenths }| {
+        let rare: u64 = spectrum.rows_in(..valley).map(|(count, kmers)| count * kmers).sum();
+        coverage_tenths > 10 * GREATEST_PLOIDY && 2 * rare < spectrum.occurrences()
+    })
+}
