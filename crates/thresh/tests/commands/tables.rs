@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::process::{Command, Stdio};
 
 use crate::common::tables::{self, Counts, accession};
-use crate::common::{Sandbox, random_letters};
+use crate::common::{Sandbox, peer_addresses, random_letters};
 
 const SMALL: &str = "--nodes 1 --threads 1";
 const TABLE: [&str; 3] = ["kmers.kmc_pre", "kmers.kmc_suf", "spectrum.tsv"];
@@ -87,7 +87,7 @@ fn a_table_that_is_sorted_in_several_passes_has_the_same_bytes() {
     sandbox
         .write("reads.fa", String::from_iter((0..700).map(|_| format!(">r\n{}\n", random_letters(&mut rng, 10_000)))));
     sandbox.run("count -t 4 -k 97 --min-count 1 -o ample reads.fa");
-    sandbox.run(&format!("count {SMALL} --memory 64M -k 97 --min-count 1 -o short reads.fa"));
+    sandbox.run("count --nodes 2 -t 2 --memory 120M -k 97 --min-count 1 -o short reads.fa");
     TABLE.iter().for_each(|name| shell(&sandbox, &format!("cmp ample/{name} short/{name}")));
     assert_eq!(sandbox.json("short/run.json")["kmers"], 700 * (10_000 - 96));
 }
@@ -343,5 +343,15 @@ fn the_tasks_of_srun_count_and_merge() {
         assert!(tasks.into_iter().all(|mut task| task.0.wait().unwrap().success()));
     }
     assert!(bytes(&sandbox, "table", &TABLE) == bytes(&sandbox, "t0", &TABLE));
+    assert!(bytes(&sandbox, "panel", &MATRIX) == bytes(&sandbox, "expected", &MATRIX));
+}
+
+#[test]
+fn peers_begin_a_matrix_without_one_that_is_gone() {
+    let (sandbox, peers) = (two_tables(), peer_addresses(3).join(","));
+    sandbox.run(&format!("matrix {SMALL} --samples sheet -o expected"));
+    let args = format!("matrix -t 1 --samples sheet --peers {peers} --gone 2 --job-name panel -o panel --rank");
+    let nodes = [0, 1].map(|rank| sandbox.start(&format!("{args} {rank}")));
+    assert!(nodes.into_iter().all(|mut node| node.0.wait().unwrap().success()));
     assert!(bytes(&sandbox, "panel", &MATRIX) == bytes(&sandbox, "expected", &MATRIX));
 }
