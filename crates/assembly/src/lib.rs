@@ -9,7 +9,7 @@
 //! A stage does not handle faults. When a node is lost, every call that involves the team returns an error, which the
 //! stage passes up with `?`. The remaining nodes then call [`assemble`] again. Stages whose output is in a checkpoint
 //! are skipped, and the k-mer table counts only the shards that were lost. A job that was killed and is started again
-//! resumes from its last checkpoint in the same way.
+//! resumes from its last checkpoint in the same way. If losses keep coming, the long stages also save their tasks, in `saved_tasks`.
 //!
 //! # Adding a stage
 //!
@@ -42,6 +42,7 @@ mod progress;
 mod reads;
 mod round;
 mod sample_memo;
+mod saved_tasks;
 mod series;
 mod sketch;
 mod stage;

@@ -7,7 +7,7 @@ use std::cell::{Cell, RefCell, RefMut};
 use serde::Serialize;
 use thresh_dna::with_width;
 use thresh_exchange::Result;
-use thresh_graph::{Sequences, StoredContigs, UnitigGraph};
+use thresh_graph::{Outline, Sequences, StoredContigs, UnitigGraph};
 use thresh_pairs::{Batches, Figures, Hooks, Joined, LaneShare, Memo, PassStore, Passes, SavedPasses, Step};
 use thresh_report::Pairing;
 use thresh_rules::library::{GivenAs, end_lengths};
@@ -21,6 +21,7 @@ use crate::contigs::{Assembly, Finished, Surveyed};
 use crate::count::revise_shares;
 use crate::libraries::Libraries;
 use crate::progress::Phase;
+use crate::saved_tasks::SavedTasks;
 use crate::stage::digest;
 
 /// Reads are looked up in the unitigs.
@@ -60,17 +61,32 @@ struct PassCheckpoints<'a> {
 
 impl PassCheckpoints<'_> {
     fn slot(&self, passes: Passes) -> Slot<'_> {
-        Slot { checkpoints: self.context.checkpoints, key: digest(&(self.key, passes as u8)), role: Role::Supplement }
+        Slot {
+            checkpoints: self.context.checkpoints,
+            key: digest(&(self.key, passes.number())),
+            role: Role::Supplement,
+        }
     }
 }
 
 impl PassStore for PassCheckpoints<'_> {
-    fn save(&self, passes: Passes, parts: usize, part: &(dyn Fn(usize) -> Result<Vec<u8>> + Sync)) -> Result<()> {
-        self.slot(passes).save(&(), parts, part).map(drop)
+    fn is_under_churn(&self) -> bool {
+        self.context.tuning.is_under_churn
+    }
+
+    fn save(
+        &self,
+        passes: Passes,
+        open: u64,
+        parts: usize,
+        part: &(dyn Fn(usize) -> Result<Vec<u8>> + Sync),
+    ) -> Result<()> {
+        self.slot(passes).save(&open, parts, part).map(drop)
     }
 
     fn find(&self, passes: Passes) -> Result<Option<SavedPasses>> {
         Ok(self.slot(passes).find()?.map(|found| SavedPasses {
+            open: found.summary(),
             parts: found.share.len(),
             read: Box::new(move |index| (found.read)(found.share[index])),
         }))
@@ -96,6 +112,35 @@ pub(crate) fn options(options: &Options) -> impl Serialize {
 
 /// Gives this node's share of the contigs and alternates, or the reason why the pairs cannot be used. The whole team must call this.
 pub(crate) fn run(
+    context: &Context,
+    memo: &PairsMemo,
+    assembly: Assembly,
+    key: u64,
+) -> Result<Result<Finished, Unusable>> {
+    // The statistics name the lanes.
+    let lanes = Vec::from_iter(context.reads.lanes.iter().map(|it| (&it.files, it.place, it.given_as as u8)));
+    let (team, mut saved) = (context.team, SavedTasks::find(context, digest(&(key, context.options, lanes)))?);
+    if let Some((outline, statistics)) = saved.note::<(Outline, _)>() {
+        context.enter(assembly.rules.k, SPELL);
+        let own = outline.own_chunks(team);
+        if let Some(sequences) = outline.fill(team, |take| saved.restore(&own, take))? {
+            return Assembly { statistics, ..assembly }.finish(context, sequences).map(Ok);
+        } else if team.rank() == 0 {
+            tracing::warn!(
+                "the restored contigs fail their checksum, so they are spelt again; this is a bug or faulty memory"
+            );
+        }
+    }
+    let finished = join_and_measure(context, memo, assembly, key)?;
+    if let Ok(Finished { sequences, statistics, .. }) = &finished
+        && context.tuning.is_under_churn
+    {
+        sequences.save(team, |outline, chunks, piece| saved.save(&(outline, statistics), chunks, piece))?;
+    }
+    Ok(finished)
+}
+
+fn join_and_measure(
     context: &Context,
     memo: &PairsMemo,
     mut assembly: Assembly,
@@ -203,9 +248,13 @@ fn join(
     key: u64,
     finish: &dyn Fn(Vec<StoredContigs>, Vec<StoredContigs>) -> Result<Sequences>,
 ) -> Result<Result<Joined, Unusable>> {
-    let ordinary_batches =
-        context.reads.share.iter().filter(|&&it| context.reads.given_as(it) == GivenAs::Ordinary).count();
+    let ordinary = context.reads.share.iter().filter(|&&it| context.reads.given_as(it) == GivenAs::Ordinary);
+    let (ordinary_batches, saved) = (ordinary.clone().count(), SavedTasks::find(context, digest(&(key, "placed")))?);
     context.progress.expect(ordinary_batches);
+    let (mut wanted, unsaved): (Vec<usize>, Vec<usize>) = ordinary.partition(|&&batch| saved.has(batch));
+    wanted.retain(|&batch| !memo.placements.has(batch));
+    saved.restore(&wanted, |at, record| memo.placements.take(context.team, wanted[at], record))?;
+    let saved = RefCell::new(saved);
     let [first, second] = [0, 1].map(|join| PassCheckpoints { context, key: digest(&(key, join)) });
     let enter = |step| match step {
         Step::Recruit => {
@@ -215,7 +264,8 @@ fn join(
         Step::Extend => context.enter(rules.k, EXTEND),
         Step::Spell => context.enter(rules.k, SPELL),
     };
-    let hooks = Hooks { announce: &enter, finish };
+    let on_placed = || saved.borrow_mut().save(&(), unsaved.clone(), |at| memo.placements.record(unsaved[at]));
+    let hooks = Hooks { announce: &enter, on_placed: &on_placed, finish };
     with_batches(
         context,
         rules.k,

@@ -111,6 +111,7 @@ impl Node {
             stamper: platform.stamper,
             compared_files: Mutex::default(),
             has_compared_assemblies: Default::default(),
+            attempts: Default::default(),
             submit_handler: watch::Sender::new(None),
             backlog: watch::Sender::new(None),
             query_index: Mutex::default(),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use thresh_pool::{Pool, Priority};
 
-use crate::record::Word;
+use crate::record::{Record, Word};
 use crate::storage::{RecordList, Source};
 
 /// The pieces that are being collected are handed to the pool once they take this many words.
@@ -46,6 +46,30 @@ impl Fragments {
     /// The open and the whole pieces, in groups that each have all pieces of some partitions.
     pub(crate) fn groups(&self) -> impl Iterator<Item = [Source<'_>; 2]> {
         self.open.sources().zip(self.whole.sources()).map(<[_; 2]>::from)
+    }
+
+    /// The size of finished fragments.
+    pub fn bytes(&self) -> usize {
+        self.groups().flatten().map(|source| source.words() * size_of::<Word>()).sum()
+    }
+
+    /// The number of groups in which they are saved.
+    pub fn group_count(&self) -> usize {
+        self.open.stored.len()
+    }
+
+    /// Appends one of those as a record.
+    pub fn write_group(&self, group: usize, out: &mut Vec<Word>) -> io::Result<()> {
+        (&self.open.stored[group].read()?[..], &self.whole.stored[group].read()?[..]).write(out);
+        Ok(())
+    }
+
+    /// Adds the group whose record is at the start of `words`, and advances `words` past it.
+    pub fn take_group(&mut self, words: &mut &[Word]) -> io::Result<()> {
+        let (open, whole): (&[Word], &[Word]) = Record::take(words);
+        self.open.recent.extend_from_slice(open);
+        self.whole.recent.extend_from_slice(whole);
+        self.store(1)
     }
 
     /// Hands the latest pieces to the pool if they have grown large.

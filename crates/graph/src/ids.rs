@@ -158,6 +158,11 @@ impl IdRanges {
         self.buckets.get(self.local_bucket_id(bucket) as usize)
     }
 
+    /// The number of ids in each bucket of the team.
+    pub(crate) fn counts(&self) -> Vec<u64> {
+        self.buckets.starts.windows(2).map(|bounds| bounds[1] - bounds[0]).collect()
+    }
+
     /// The first id in any bucket of the team.
     #[inline]
     pub(crate) fn first_in(&self, bucket: BucketId) -> u64 {

@@ -53,8 +53,8 @@ pub use checksum::KmerChecksum;
 pub use clean::{Changes, EditableGraph, clean};
 pub use compact::Compactor;
 pub use contigs::{
-    Bases, BasesBuf, Contig, ContigList, Contigs, PAGE_BASES, SentPages, Sequences, Shelf, StoredContigs, Text,
-    page_ranges,
+    Bases, BasesBuf, Contig, ContigList, Contigs, Outline, PAGE_BASES, SentPages, Sequences, Shelf, StoredContigs,
+    Text, page_ranges,
 };
 pub use fragments::Fragments;
 pub use graph::{Unitig, UnitigBucket, UnitigGraph};

@@ -47,12 +47,15 @@ use crate::distant::Distant;
 use crate::evidence::{Evidence, ExtensionMemo, Recruiter};
 pub use crate::evidence::{PassStore, Passes, SavedPasses};
 pub use crate::layout::Figures;
-use crate::layout::Layout;
-use crate::placing::{AnchorIndex, PlacedMatePairs, PlacedReads, PlacementMemo, measure_inserts};
-pub use crate::placing::{Batches, LaneSamples, LaneShare, MateLibraries};
+use crate::layout::{Layout, OpenEnds};
+pub use crate::placing::{Batches, LaneSamples, LaneShare, MateLibraries, PlacementMemo};
+use crate::placing::{LazyIndex, PlacedMatePairs, PlacedReads, measure_inserts};
 use crate::setting::Setting;
 pub use crate::totals::Total;
 use crate::totals::Totals;
+
+/// A team under churn places its reads in so many portions.
+const PORTIONS_UNDER_CHURN: usize = 3;
 
 /// What a node remembers of its work when the team changes, so that the loss of another node does not undo it. It may be
 /// used only with one graph and one set of reads.
@@ -64,7 +67,8 @@ use crate::totals::Totals;
 /// answer.
 #[derive(Default)]
 pub struct Memo {
-    placements: PlacementMemo,
+    /// Where the reads of each batch lie.
+    pub placements: PlacementMemo,
     /// The extensions by the reads of each end alone.
     first_extensions: ExtensionMemo,
 }
@@ -102,6 +106,8 @@ pub enum Step {
 pub struct Hooks<'a> {
     /// Is told of each step as it begins.
     pub announce: &'a dyn Fn(Step),
+    /// Is called once the [`Memo`] has the placements of all batches in the node's share.
+    pub on_placed: &'a dyn Fn() -> Result<()>,
     /// Makes the sequences of the contigs and the alternates that were spelt, as [`Sequences::of_lists`] does. It may make other
     /// contigs of them first, which the scaffolds then consist of.
     pub finish: &'a dyn Fn(Vec<StoredContigs>, Vec<StoredContigs>) -> Result<Sequences>,
@@ -127,6 +133,7 @@ pub fn contigs<const W: usize>(
     let Joined { lanes, mut totals, sequences, .. } = first;
     drop(sequences);
     let batches = Batches { get: &|number| distant.hide(number, (batches.get)(number)?), ..*batches };
+    let hooks = &Hooks { on_placed: &|| Ok(()), ..*hooks };
     let second = join::<W>(team, graph, rules, &batches, &Memo::default(), stores[1], hooks)?;
     Ok(second.map(|second| {
         totals.extend(&second.totals);
@@ -141,11 +148,13 @@ fn join<const W: usize>(
     batches: &Batches,
     memo: &Memo,
     store: &dyn PassStore,
-    Hooks { announce, finish }: &Hooks,
+    Hooks { announce, on_placed, finish }: &Hooks,
 ) -> Result<Result<Joined, Unusable>> {
     let totals = &Totals::default();
-    let index = AnchorIndex::build::<W>(team, graph, rules, totals)?;
-    let placed = PlacedReads::place::<W>(team, &index, rules, batches, &memo.placements, totals)?;
+    let (index, portions) =
+        (LazyIndex::new(graph, rules, totals), if store.is_under_churn() { PORTIONS_UNDER_CHURN } else { 1 });
+    let placed = PlacedReads::place::<W>(team, &index, batches, &memo.placements, portions)?;
+    on_placed()?;
     let (sample, lanes) = measure_inserts(team, graph, &placed, batches)?;
     let inserts = match sample.inserts() {
         Ok(inserts) => inserts,
@@ -169,38 +178,47 @@ fn join<const W: usize>(
 fn extend<'a, const W: usize>(
     team: &Team,
     setting: Setting<'a>,
-    index: AnchorIndex,
+    index: LazyIndex,
     mut recruiter: Recruiter,
     memo: &Memo,
     store: &dyn PassStore,
     announce: &dyn Fn(Step),
 ) -> Result<Layout<'a>> {
     let (mut evidence, on_recruited) = (Evidence::new(team, setting)?, || announce(Step::Extend));
-    let (restored, memo) = (evidence.restore(team, store, Passes::First)?, &memo.first_extensions);
-    let is_restored = restored.is_some();
-    let changes = match restored {
-        Some(changes) => {
-            on_recruited();
-            changes
-        }
+    let (first, memo, is_under_churn) = (store.find(Passes::First)?, &memo.first_extensions, store.is_under_churn());
+    let is_restored = first.is_some();
+    let changes = match first {
+        Some(saved) => evidence.restore(team, saved).inspect(|_| on_recruited())?,
         None => {
-            let changes = evidence.extend::<W>(team, &index, &mut recruiter, memo, on_recruited)?;
-            evidence.save(store, Passes::First)?;
+            let index = index.get::<W>(team)?;
+            let changes = evidence.extend::<W>(team, index, &mut recruiter, memo, is_under_churn, on_recruited)?;
+            evidence.save(store, Passes::First, 0)?;
             changes
         }
     };
-    let (mut layout, mut before) = (Layout::of(team, evidence, changes)?, None);
-    if is_restored && let Some(changes) = layout.evidence.restore(team, store, Passes::Later)? {
+    let (mut layout, mut before, mut done) = (Layout::of(team, evidence, changes)?, None, 0);
+    let later = (1..=MOST_LATER_EXTENSIONS).map(Passes::SomeLater).chain([Passes::Later]);
+    for passes in later.rev().filter(|_| is_restored) {
+        let Some(saved) = store.find(passes)? else { continue };
+        (before, done) = (Some(OpenEnds::restored(saved.open)), passes.number());
+        let changes = layout.evidence.restore(team, saved)?;
         layout.renew(team, changes)?;
-        return Ok(layout);
+        if passes == Passes::Later {
+            return Ok(layout);
+        }
+        break;
     }
-    for _ in 0..MOST_LATER_EXTENSIONS {
+    for pass in done + 1..=MOST_LATER_EXTENSIONS {
         let Some((open, requests)) = layout.requests_of_open_ends(team, before)? else { break };
-        let changes = layout.evidence.extend_again::<W>(team, &index, &recruiter, requests, open.count)?;
+        let changes =
+            layout.evidence.extend_again::<W>(team, index.get::<W>(team)?, &recruiter, requests, open.count)?;
         layout.renew(team, changes)?;
         before = Some(open);
+        if is_under_churn {
+            layout.evidence.save(store, Passes::SomeLater(pass), open.count)?;
+        }
     }
-    layout.evidence.save(store, Passes::Later)?;
+    layout.evidence.save(store, Passes::Later, 0)?;
     Ok(layout)
 }
 

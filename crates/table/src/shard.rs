@@ -80,6 +80,36 @@ impl Shard {
         Ok(())
     }
 
+    /// A shard that is yet to be given the [records](Self::records) of each partition.
+    pub fn without_records(k: usize, number: u32, pool: &Arc<Pool>) -> Self {
+        Self { k, number, kept_min: None, pool: pool.clone(), partitions: Vec::new() }
+    }
+
+    /// The number of its partitions.
+    pub fn partition_count(&self) -> usize {
+        self.partitions.len()
+    }
+
+    /// The size of the records of all of them.
+    pub fn record_bytes(&self) -> usize {
+        self.partitions.iter().map(|partition| partition.records.len).sum()
+    }
+
+    /// The records of one partition, which are all that is kept of it if its solid k-mers are not.
+    pub fn records(&self, partition: usize) -> io::Result<Vec<u8>> {
+        Ok(self.partitions[partition].records.bytes.read()?.to_vec())
+    }
+
+    /// Gives a partition its records. The partitions may come in any order.
+    pub fn set_records(&mut self, partition: usize, records: &[u8]) -> io::Result<()> {
+        let of = |records: &[u8]| Indexed::new(records.into(), Priority::High, &self.pool);
+        while self.partitions.len() <= partition {
+            self.partitions.push(Partition { solids: None, records: of(&[])? });
+        }
+        self.partitions[partition].records = of(records)?;
+        Ok(())
+    }
+
     /// Drops the solid k-mers, which leaves what [`Keep::Records`] would have kept.
     pub fn forget_solids(&mut self) {
         self.kept_min = None;

@@ -18,6 +18,7 @@ mod notes;
 mod pace;
 mod placement;
 mod sample;
+mod saved;
 mod scatter;
 mod seal;
 mod table;

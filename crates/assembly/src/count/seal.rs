@@ -69,6 +69,11 @@ impl<'a> Sealer<'a> {
         self.options.min_count.filter(|_| self.builds_graph)
     }
 
+    /// Whether a settled shard has only what the graph is built from. One that answers lookups is too large to be saved.
+    pub fn keeps_little(&self) -> bool {
+        self.builds_graph && self.keep <= Keep::ForWalks
+    }
+
     pub fn seal<const W: usize>(
         &self,
         (counter, compactor): &mut (Counter<W>, Compactor<W>),

@@ -22,9 +22,10 @@ use super::placement::{self, FULL_SHARE, InboxInventory, Inventory, ShardSource}
 use super::scatter::{self, Deliveries};
 use super::seal::{Sealed, Sealer};
 use super::waves::{Held, WAVE_OF_SHARD};
-use super::{pace, sample};
+use super::{pace, sample, saved};
 use crate::context::Context;
 use crate::progress::Phase;
+use crate::saved_tasks::SavedTasks;
 use crate::stage::digest;
 
 /// One node's part of the k-mer table.
@@ -121,15 +122,22 @@ impl Table {
     fn scatter_and_seal<const W: usize>(&mut self, input: &Input, k: usize, sealer: &Sealer) -> Result<Vec<usize>> {
         let (context, team) = (input.context, input.context.team);
         context.enter(k, Phase::SCATTER);
-        let (plan, inventories) = self.take_inventory(input, k)?;
+        let (plan, mut inventories) = self.take_inventory(input, k)?;
+        let find = || SavedTasks::find(context, digest(&(self.subject, &plan, context.options)));
+        let mut saved = sealer.keeps_little().then(find).transpose()?;
+        if let Some(saved) = &saved {
+            self.sealed.extend(saved::restore(context, saved, &plan, &mut inventories)?);
+        }
         let weights: Vec<u64> = (0..plan.shards() as u32).map(|shard| plan.weight(shard)).collect();
         // The jobs that are worth a trial are also those that gain from waves, and have the memory for them.
-        let shares = pace::shares(context, &plan, &inventories)?;
+        // A fault drops what is held for later waves, though.
+        let shares = if context.tuning.is_under_churn { None } else { pace::shares(context, &plan, &inventories)? };
         let placement = match &shares {
             Some(shares) => placement::place(&inventories, &weights, shares, &WAVE_OF_SHARD),
             None => placement::place(&inventories, &weights, &vec![FULL_SHARE; team.size()], &[0]),
         };
         self.take_on(input, &plan, &placement)?;
+        saved.iter_mut().try_for_each(|it| saved::save(it, &self.sealed))?;
 
         let notes = self.notes.get_or_insert_with(|| Arc::new(Notes::new(context, &placement))).clone();
         let inboxes: Vec<_> = self.inboxes.iter().map(|(_, inbox)| inbox.clone()).collect();
@@ -154,6 +162,7 @@ impl Table {
 
         let timings = sealing.seal_the_rest()?;
         self.inboxes.clear();
+        saved.iter_mut().try_for_each(|it| saved::save(it, &self.sealed))?;
         context.progress.note_inserts(self.sealed.values().map(|sealed| sealed.tally.inserts).sum());
         pace::share_hashes(context, timings)?;
         Ok(placement.into_iter().map(|(owner, _)| owner).collect())

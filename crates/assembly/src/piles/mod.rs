@@ -4,14 +4,14 @@
 //! 2. The buckets answer with their levels.
 //! 3. Each node finds its marks again, which costs less than keeping them. It sends the reads of the thin ones to their piles.
 //!
-//! The piles are spelt while they are saved.
+//! The piles are spelt while they are saved. Under churn, the answers to each batch are [saved](crate::saved_tasks) too.
 
 mod counter;
 mod marks;
 
 use thresh_dna::{Instructions, LETTERS, Stretches};
 use thresh_exchange::{Result, Team};
-use thresh_graph::shuffle::{BucketLayout, Inbox, Outbox, Record, Word, all_to_all};
+use thresh_graph::shuffle::{BucketLayout, Inbox, Outbox, Record, RecordBuckets, Word, all_to_all};
 use thresh_reads::{Batch, BatchBuilder};
 use thresh_rules::piles::{Arm, FINGERPRINT_BITS, MARK_LENGTH, MARK_REACH, PiledRead, Piling, bases_of, fingerprint};
 
@@ -19,6 +19,8 @@ use self::counter::{Answer, Counter, write_list};
 use self::marks::{Marks, arms};
 use crate::context::Context;
 use crate::progress::Phase;
+use crate::saved_tasks::SavedTasks;
+use crate::stage::digest;
 
 const PILE: Phase = Phase::named("pile");
 /// The team has at least so many buckets of marks, so that 32 bits of a fingerprint tell it from the others in its bucket.
@@ -41,13 +43,43 @@ pub(crate) struct Piles {
 pub(crate) fn gather(context: &Context, piling: Piling, k: usize) -> Result<Piles> {
     context.enter(0, PILE);
     let (team, reads, nodes) = (context.team, &context.reads, context.team.size());
-    context.progress.expect(2 * reads.share.len());
     let expected = reads.summary.kmers(MARK_LENGTH) / (2 * MARK_REACH as u64 + 1);
     let layout = |buckets: u64| BucketLayout::with_buckets(team, (buckets as usize).div_ceil(nodes));
     let of_marks = layout((expected / MARKS_PER_BUCKET).clamp(LEAST_BUCKETS, MOST_BUCKETS));
     let of_batches = layout((reads.batches as u64).min(MOST_BUCKETS * nodes as u64));
-    let buckets = of_marks.buckets_per_node * nodes;
+    let (of_piles, bucket_of) = (layout(expected / MARKS_PER_PART), |batch| batch % of_batches.buckets_per_node);
 
+    let mut saved = SavedTasks::find(context, digest(&(reads.digest, "levels", piling)))?;
+    let piled = if let Some(buckets) = saved.note() {
+        context.progress.expect(reads.share.len());
+        let answers = RecordBuckets::new(of_batches.buckets_per_node, team.pool());
+        saved.restore(&reads.share, |batch, piece| {
+            let mut records = Vec::with_capacity(piece.len());
+            for mut answer in Answer::read_all(piece) {
+                answer.0.batch = batch;
+                answer.write(&mut records);
+            }
+            Ok(answers.append(bucket_of(batch), &records)?)
+        })?;
+        send_to_piles(context, piling, (&answers, buckets), of_piles)?
+    } else {
+        context.progress.expect(2 * reads.share.len());
+        let (answers, buckets) = (count(context, piling, of_marks, of_batches)?, of_marks.buckets_per_node * nodes);
+        saved.save(&buckets, reads.share.clone(), |batch| {
+            let mut piece = Vec::new();
+            answers.buckets().scan(bucket_of(batch), |words| {
+                Answer::read_all(words).filter(|it| it.0.batch == batch).for_each(|it| it.write(&mut piece));
+            })?;
+            Ok(piece)
+        })?;
+        send_to_piles(context, piling, (answers.buckets(), buckets), of_piles)?
+    };
+    Ok(Piles { reads: piled, piling, k })
+}
+
+/// Counts the marks, and gives the [`Answer`]s to this node's batches.
+fn count(context: &Context, piling: Piling, of_marks: BucketLayout, of_batches: BucketLayout) -> Result<Inbox> {
+    let (team, reads, buckets) = (context.team, &context.reads, of_marks.buckets_per_node * context.team.size());
     let batches = Vec::from_iter(0..reads.share.len());
     let lists = shuffle(team, of_marks, batches, <(Marks, Vec<_>)>::default, |(marks, spans), batch, outbox| {
         marks.find(reads.store.get(reads.share[batch])?.stretches(spans), buckets, Instructions::best());
@@ -57,7 +89,7 @@ pub(crate) fn gather(context: &Context, piling: Piling, k: usize) -> Result<Pile
     })?;
 
     lists.buckets().seal();
-    let answers = shuffle(
+    shuffle(
         team,
         of_batches,
         lists.non_empty(),
@@ -68,10 +100,18 @@ pub(crate) fn gather(context: &Context, piling: Piling, k: usize) -> Result<Pile
                 outbox.send(of_batches.bucket_id(rank, answer.0.batch % of_batches.buckets_per_node), &answer)
             })
         },
-    )?;
+    )
+}
 
-    let (of_piles, tools) = (layout(expected / MARKS_PER_PART), <(Marks, Vec<_>, Vec<_>)>::default);
-    let piled = shuffle(team, of_piles, answers.non_empty(), tools, |(marks, spans, levels), bucket, outbox| {
+/// Gives the reads of this node's piles, from the answers that so many buckets of marks have sent it.
+fn send_to_piles(
+    Context { team, reads, progress, .. }: &Context,
+    piling: Piling,
+    (answers, buckets): (&RecordBuckets, usize),
+    of_piles: BucketLayout,
+) -> Result<Inbox> {
+    let tools = <(Marks, Vec<_>, Vec<_>)>::default;
+    shuffle(team, of_piles, answers.non_empty(), tools, |(marks, spans, levels), bucket, outbox| {
         let bucket = answers.take(bucket)?;
         let mut answers = Vec::from_iter(bucket.records::<Answer>());
         answers.sort_unstable_by_key(|it| it.0.batch);
@@ -82,11 +122,10 @@ pub(crate) fn gather(context: &Context, piling: Piling, k: usize) -> Result<Pile
             levels.clear();
             levels.resize(marks.middles.len(), 0);
             answers.iter().for_each(|answer| answer.apply(marks.bucket(answer.0.origin).0, levels));
-            context.progress.advance();
+            progress.advance();
             send_thin(stretches, &marks.middles, levels, piling, outbox)
         })
-    })?;
-    Ok(Piles { reads: piled, piling, k })
+    })
 }
 
 /// Like [`all_to_all`], but each thread has some tools, which it uses for all of its items.

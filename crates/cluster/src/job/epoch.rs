@@ -1,6 +1,7 @@
 //! Holds all that a member has in one epoch, and hands each step of the program the parts that it needs.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use thresh_assembly::{Checkpoints, Context, Node, Tuning};
 use thresh_exchange::{Result, Team};
@@ -25,7 +26,7 @@ pub(crate) struct EpochContext {
 impl EpochContext {
     /// The whole team must call this.
     pub fn new(node: Arc<NodeContext>, team: Arc<Team>, view: View, reporter: Reporter) -> Result<Self> {
-        let member = Member::new(&node.config, team, view, &node.store)?;
+        let member = Member::new(&node.config, team, view, &node.store, node.attempts.load(Relaxed))?;
         let [caller, prober] = [(); 2].map(|()| node.rpc.unconnected());
         let replicator = Arc::new(Replicator {
             caller,
@@ -97,7 +98,11 @@ impl EpochContext {
                 memory: config.memory,
                 workload: config.workload(reads.summary.bases),
             },
-            tuning: Tuning { group_shards: spec.group_shards, balance_from_batches: spec.work_stealing_from },
+            tuning: Tuning {
+                group_shards: spec.group_shards,
+                balance_from_batches: spec.work_stealing_from,
+                is_under_churn: self.member.is_under_churn,
+            },
             reads,
         }
     }

@@ -71,6 +71,7 @@ fn run_steps(context: &EpochContext, bindings: StreamBindings, cache: &mut Cache
     phases.enter(0, Phase::INGEST);
     let reads = context.ingest().run(bindings, &mut cache.files, &cache.tails)?;
     reporter.have_all_reads();
+    node.attempts.fetch_add(1, Relaxed);
     let reads = if spec.options.single { reads.unpaired() } else { reads };
     let _unforeseen = set_aside(Some(&reads))?;
     let (saved_reads, checkpoints) = (context.saved_reads(&reads), DiskCheckpoints::open(member, &*node.disk)?);

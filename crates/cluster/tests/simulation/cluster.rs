@@ -72,6 +72,8 @@ struct Window {
     is_first_process: bool,
     has_had_all_reads: bool,
     has_left: bool,
+    /// The units of work that it has done in each place so far.
+    work: Vec<(Place, usize)>,
     /// The job that it has recorded as finished.
     record: Option<u64>,
     exit: Option<Result<(), String>>,
@@ -87,9 +89,11 @@ impl Observer for Watcher {
         self.1.see_member(epoch, self.2, phase);
         self.0.lock().has_had_all_reads |= is_past_ingest(phase);
         self.0.lock().place = Some((epoch, k, phase));
+        self.0.lock().work.push(((epoch, k, phase), 0));
     }
 
     fn advance(&self) {
+        self.0.lock().work.last_mut().into_iter().for_each(|(_, units)| *units += 1);
         Coroutines::dawdle();
     }
 }
@@ -305,6 +309,16 @@ impl Cluster {
 
     pub fn place_of(&self, node: Port) -> Option<Place> {
         self.running.get(&node)?.1.lock().place
+    }
+
+    pub fn work_in(&self, epoch: u64) -> BTreeMap<String, usize> {
+        let mut work = BTreeMap::new();
+        for (_, window) in self.running.values() {
+            for ((.., phase), units) in window.lock().work.iter().filter(|(place, _)| place.0 == epoch) {
+                *work.entry(phase.to_string()).or_default() += units;
+            }
+        }
+        work
     }
 
     pub fn has_had_all_reads(&self, node: Port) -> bool {

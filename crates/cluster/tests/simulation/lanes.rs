@@ -143,6 +143,36 @@ pub fn pair_up_with_long_reads(workload: &mut Workload) -> bool {
     workload.expected.contigs.split(|&letter| letter == b'\n').any(|line| 10 * line.len() > 9 * genome.len())
 }
 
+/// Gives the workload two files of mates that all nodes see. Its three subgenomes make the default assembly use piles.
+pub fn share_polyploid(workload: &mut Workload) {
+    let mutate =
+        |letters: &[u8], odds| Vec::from_iter(letters.iter().map(|&it| if one_in(odds) { pick(b"ACGT") } else { it }));
+    let (repeat, mut texts, mut pairs) = (bases(250), [Vec::new(), Vec::new()], Vec::new());
+    let ancestor = Vec::from_iter((0..4).flat_map(|_| [bases(500), mutate(&repeat, 100)].concat()));
+    let genome = Vec::from_iter((0..3).flat_map(|_| mutate(&ancestor, 50)));
+    for _ in 0..genome.len() * 30 / 300 {
+        let length = fastrand::usize(350..450);
+        let insert = &genome[fastrand::usize(..=genome.len() - length)..][..length];
+        let pair = [insert, &reverse_complement(insert)].map(|strand| mutate(&strand[..150], 250));
+        texts.iter_mut().zip(&pair).for_each(|(text, read)| text.extend([b">r\n", &read[..], b"\n"].concat()));
+        pairs.push(pair);
+    }
+    let (files, batches) = (Lane::Paired("mates-1".to_owned(), "mates-2".to_owned()), Mutex::new(Vec::new()));
+    files.files().zip(texts).for_each(|(name, text)| std::fs::write(name, text).unwrap());
+    let keep = |_, batch| {
+        batches.lock().push(batch);
+        Ok::<_, InputError>(())
+    };
+    let Input { declared, batches: listed, .. } = &mut workload.inputs[0];
+    (declared.name, declared.pairing, declared.batch_size) = (files.first().clone(), Pairing::of(&files), 4000);
+    declared.kind = SourceKind::File(FileFacts::of(&files, declared.batch_size, FIXED_STAMP).unwrap());
+    files.for_each_batch(declared.batch_size, 1, || true, keep).unwrap();
+    *listed = batches.into_inner();
+    let (reads, pool) = (Reads::from_pairs(pairs.clone()), rayon::ThreadPoolBuilder::new().num_threads(1));
+    workload.expected = pool.build().unwrap().install(|| thresh_reference::assemble(&reads, &workload.spec.options));
+    workload.reads = pairs.concat();
+}
+
 /// Gives the workload one gzip file, which has its reads so many times over.
 pub fn compress(workload: &mut Workload, times: usize) {
     let reads = Vec::from_iter((0..times * workload.reads.len()).map(|_| pick(&workload.reads)));

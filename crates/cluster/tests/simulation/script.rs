@@ -410,7 +410,7 @@ impl Script {
 
     /// Gives the time that it took.
     #[track_caller]
-    pub fn wait_until(&mut self, what: &str, holds: impl Fn(&Self) -> bool) -> Duration {
+    pub fn wait_until(&mut self, what: &str, mut holds: impl FnMut(&Self) -> bool) -> Duration {
         let began = self.judge().now();
         while !holds(self) {
             assert!(self.judge().now() < began + PATIENCE, "waited in vain until {what}: {:?}", self.cluster.status());
@@ -489,6 +489,11 @@ impl Script {
     /// The latest epoch in which a node has begun its work, if it has.
     pub fn epoch_at_work(&self, node: Port) -> Option<u64> {
         self.cluster.place_of(node).filter(|place| place.2 != Phase::START).map(|place| place.0)
+    }
+
+    /// The units of work that the running nodes have done in each phase of this epoch.
+    pub fn work_in(&self, epoch: u64) -> BTreeMap<String, usize> {
+        self.cluster.work_in(epoch)
     }
 
     pub fn knows_of_success(&self, node: Port) -> bool {

@@ -53,7 +53,7 @@ pub struct Input {
     pub declared: Declared,
     /// The only node that names it, unless all do.
     pub named_by: Option<usize>,
-    /// What a client has to submit. A file has none.
+    /// What a client has to submit. A file needs none.
     pub batches: Vec<Batch>,
 }
 

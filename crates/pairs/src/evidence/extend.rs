@@ -129,10 +129,11 @@ impl<'a> Evidence<'a> {
         index: &AnchorIndex,
         recruiter: &mut Recruiter,
         memo: &ExtensionMemo,
+        is_under_churn: bool,
         on_recruited: impl FnOnce(),
     ) -> Result<Changes> {
         let (setting, graph) = (self.setting, self.setting.graph);
-        let recalled = memo.recall(team, setting)?;
+        let recalled = memo.recall(team, setting, is_under_churn)?;
         let recruits = match recalled.other_ends(team, graph)? {
             Some(wanted) => recruiter.recruit(team, &wanted)?,
             None => recruiter.recruit_all(team)?,

@@ -23,13 +23,13 @@ impl ExtensionMemo {
 
     /// Sends every extension that any node remembers to the present owner of its end. The whole team must call this.
     ///
-    /// They are not used unless half of the buckets were done. A team that recruits for some ends alone must search the
+    /// They are not used unless half of the buckets were done, or the team is under churn. A team that recruits for some ends alone must search the
     /// reads again before each later pass, which would cost more than the others save.
-    pub(super) fn recall(&self, team: &Team, setting: Setting) -> Result<Recalled> {
+    pub(super) fn recall(&self, team: &Team, setting: Setting, is_under_churn: bool) -> Result<Recalled> {
         let lists = self.0.lock().clone();
         let own = (lists.len(), lists.iter().map(|list| list.words() as u64).sum());
         let (buckets, words) = team.all_reduce(own, |a, b| (a.0 + b.0, a.1 + b.1))?;
-        if words == 0 || 2 * buckets < team.size() * setting.graph.ids().local_buckets() {
+        if words == 0 || !is_under_churn && 2 * buckets < team.size() * setting.graph.ids().local_buckets() {
             self.0.lock().clear();
             return Ok(Recalled(None));
         }

@@ -1,4 +1,4 @@
-//! Saves the evidence after the first pass of extension and after the last, so that another team can go on from there.
+//! Saves the evidence after the first pass of extension and after the last, or under churn after each, so that another team can go on from there.
 //!
 //! Each time it saves only the ends that have changed, with one part for each bucket. The first pass changes nearly all
 //! ends, and the later ones only a few.
@@ -8,6 +8,7 @@ use std::io;
 use thresh_exchange::{Result, Team};
 use thresh_graph::UnitigEnd;
 use thresh_graph::shuffle::{BucketLayout, Record, Word, all_to_all};
+use thresh_rules::pairs::MOST_LATER_EXTENSIONS;
 
 use super::extend::{Changes, Evidence};
 use super::extensions::extended;
@@ -17,15 +18,37 @@ use super::extensions::extended;
 pub enum Passes {
     /// The one that extends every end.
     First,
+    /// So many of the others, which may not be all.
+    SomeLater(usize),
     /// All others.
     Later,
+}
+
+impl Passes {
+    /// Tells them apart, and puts them in order.
+    pub fn number(self) -> usize {
+        match self {
+            Self::First => 0,
+            Self::SomeLater(count) => count,
+            Self::Later => MOST_LATER_EXTENSIONS + 1,
+        }
+    }
 }
 
 /// Keeps the passes where they outlive any one node. It may be used only with one graph, one set of reads and one set of
 /// rules. The whole team must call each method.
 pub trait PassStore {
-    /// Saves some passes. This node has `parts` parts, whose bytes `part` gives.
-    fn save(&self, passes: Passes, parts: usize, part: &(dyn Fn(usize) -> Result<Vec<u8>> + Sync)) -> Result<()>;
+    /// Whether the team is likely to be interrupted. It then works in smaller steps, and saves each pass.
+    fn is_under_churn(&self) -> bool;
+
+    /// Saves some passes, before the last of which so many ends were `open`. This node has `parts` parts, whose bytes `part` gives.
+    fn save(
+        &self,
+        passes: Passes,
+        open: u64,
+        parts: usize,
+        part: &(dyn Fn(usize) -> Result<Vec<u8>> + Sync),
+    ) -> Result<()>;
 
     /// Gives some passes if the team holds all of them. Each part is given to exactly one node.
     fn find(&self, passes: Passes) -> Result<Option<SavedPasses>>;
@@ -33,6 +56,8 @@ pub trait PassStore {
 
 /// One node's share of some saved passes.
 pub struct SavedPasses {
+    /// See [`PassStore::save`].
+    pub open: u64,
     /// The number of parts in this node's share.
     pub parts: usize,
     /// Reads one of those, which are numbered from 0.
@@ -44,12 +69,12 @@ type Saved<'a> = (UnitigEnd, &'a [Word]);
 
 impl Evidence<'_> {
     /// Saves the ends that some passes have changed, once those are complete.
-    pub fn save(&self, store: &dyn PassStore, passes: Passes) -> Result<()> {
-        store.save(passes, self.buckets.len(), &|bucket| {
+    pub fn save(&self, store: &dyn PassStore, passes: Passes, open: u64) -> Result<()> {
+        store.save(passes, open, self.buckets.len(), &|bucket| {
             let (lists, mut records) = (self.buckets[bucket].read()?, Vec::new());
             for end in self.setting.graph.ids().of_local_bucket(bucket).flat_map(UnitigEnd::both) {
                 let list = lists.get(end);
-                if !list.is_empty() && extended(list).0.is_later == (passes == Passes::Later) {
+                if !list.is_empty() && extended(list).0.is_later == (passes != Passes::First) {
                     Saved::write(&(end, list), &mut records);
                 }
             }
@@ -57,9 +82,8 @@ impl Evidence<'_> {
         })
     }
 
-    /// Takes in what some passes have changed, if they are saved. It must be as it was before them.
-    pub fn restore(&mut self, team: &Team, store: &dyn PassStore, passes: Passes) -> Result<Option<Changes>> {
-        let Some(SavedPasses { parts, read }) = store.find(passes)? else { return Ok(None) };
+    /// Takes in what some saved passes have changed. It must be as it was before them.
+    pub fn restore(&mut self, team: &Team, SavedPasses { parts, read, .. }: SavedPasses) -> Result<Changes> {
         let (setting, total) = (self.setting, &self.setting.totals.restored_ends);
         let layout = BucketLayout::with_buckets(team, self.buckets.len());
         let (_, inbox) = all_to_all(team, layout, (0..parts).collect(), |part, outbox| {
@@ -67,12 +91,11 @@ impl Evidence<'_> {
             total.went_in(Saved::read_all(bytes.as_chunks().0).count());
             Saved::read_all(bytes.as_chunks().0).try_for_each(|saved| setting.send(outbox, saved.0.unitig(), &saved))
         })?;
-        let changes = self.change(team, setting.graph.buckets(), inbox.team_words() / 3, |bucket, _, changed| {
+        self.change(team, setting.graph.buckets(), inbox.team_words() / 3, |bucket, _, changed| {
             let saved = inbox.take(bucket)?;
             changed.reserve(saved.words());
             total.came_out(saved.records::<Saved>().map(|(end, list)| changed.set(end, list)).count());
             Ok(())
-        });
-        changes.map(Some)
+        })
     }
 }

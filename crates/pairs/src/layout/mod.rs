@@ -17,4 +17,5 @@ mod routes;
 mod spell;
 
 pub(crate) use self::connect::Layout;
+pub(crate) use self::open_ends::OpenEnds;
 pub use self::spell::Figures;

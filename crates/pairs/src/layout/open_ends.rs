@@ -22,6 +22,13 @@ pub(crate) struct OpenEnds {
     updates: u8,
 }
 
+impl OpenEnds {
+    /// Those of another team, since when any chain may have changed.
+    pub fn restored(count: u64) -> Self {
+        Self { count, updates: 0 }
+    }
+}
+
 /// What a walk needs to know of an end: the end that follows it, above the distance to that from the anchor's other end, which is zero if
 /// it leads nowhere. Below those are [`HAS_NEXT`] and [`IS_CHANGED`].
 type Step = u64;

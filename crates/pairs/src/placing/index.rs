@@ -52,6 +52,29 @@ impl Demand {
     }
 }
 
+/// The index of a graph's anchors, which is built when it is first needed. A team that goes on from saved work may never need it.
+pub(crate) struct LazyIndex<'a> {
+    graph: &'a UnitigGraph,
+    pub(super) rules: &'a PairRules,
+    pub(super) totals: &'a Totals,
+    built: std::cell::OnceCell<AnchorIndex>,
+}
+
+impl<'a> LazyIndex<'a> {
+    pub fn new(graph: &'a UnitigGraph, rules: &'a PairRules, totals: &'a Totals) -> Self {
+        Self { graph, rules, totals, built: Default::default() }
+    }
+
+    /// The whole team must call this.
+    pub fn get<const W: usize>(&self, team: &Team) -> Result<&AnchorIndex> {
+        if let Some(index) = self.built.get() {
+            return Ok(index);
+        }
+        let index = AnchorIndex::build::<W>(team, self.graph, self.rules, self.totals)?;
+        Ok(self.built.get_or_init(|| index))
+    }
+}
+
 impl AnchorIndex {
     /// Indexes the k-mers of the anchors on all nodes.
     pub fn build<const W: usize>(team: &Team, graph: &UnitigGraph, rules: &PairRules, totals: &Totals) -> Result<Self> {

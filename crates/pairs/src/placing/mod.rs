@@ -16,13 +16,13 @@ mod syncmers;
 mod table;
 mod usable;
 
-pub(crate) use self::index::{AnchorIndex, Demand};
+pub(crate) use self::index::{AnchorIndex, Demand, LazyIndex};
 pub use self::inserts::LaneSamples;
 pub(crate) use self::inserts::measure as measure_inserts;
 pub(crate) use self::kmers::ChosenKmers;
 pub(crate) use self::mate_pairs::{ContigIndex, PlacedMatePairs};
 pub use self::mate_pairs::{LaneShare, MateLibraries};
 pub(crate) use self::questions::Questions;
-pub use self::reads::Batches;
-pub(crate) use self::reads::{BLOCK_PAIRS, PlacedBatch, PlacedBlock, PlacedReads, PlacementMemo};
+pub(crate) use self::reads::{BLOCK_PAIRS, PlacedBatch, PlacedBlock, PlacedReads};
+pub use self::reads::{Batches, PlacementMemo};
 pub(crate) use self::usable::{Strands, UsableReads};

@@ -9,22 +9,22 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytemuck::{cast, cast_slice};
 use parking_lot::Mutex;
 use thresh_dna::Instructions;
 use thresh_exchange::{Result, Team};
-use thresh_graph::shuffle::{Record, RecordList};
+use thresh_graph::shuffle::{Compact, Record, RecordList, Word};
 use thresh_pool::{Priority, SpillCell};
 use thresh_reads::Batch;
 use thresh_rules::pairs::{InsertSample, PairRules, Placement, Position, Room, needs_last_kmer};
 
 use super::fingerprints::Question;
-use super::index::{AnchorIndex, Demand};
+use super::index::{Demand, LazyIndex};
 use super::inserts::ShortMate;
 use super::mate_pairs::LaneShare;
 use super::questions::{Answers, Positions, Questions};
 use super::table::ABSENT;
 use super::usable::{NO_START, UsableReads};
-use crate::totals::Totals;
 
 /// A task should have this many questions for each node, since each run of them has a header.
 const QUESTIONS_PER_RUN: usize = 512;
@@ -82,7 +82,38 @@ pub(crate) struct PlacedBatch {
 
 /// The batches that this node has placed in any team, by their numbers.
 #[derive(Default)]
-pub(crate) struct PlacementMemo(Mutex<BTreeMap<usize, Arc<PlacedBatch>>>);
+pub struct PlacementMemo(Mutex<BTreeMap<usize, Arc<PlacedBatch>>>);
+
+impl PlacementMemo {
+    /// Whether it has the batch with this number.
+    pub fn has(&self, number: usize) -> bool {
+        self.0.lock().contains_key(&number)
+    }
+
+    /// Encodes what it has of such a batch.
+    pub fn record(&self, number: usize) -> Result<Vec<Word>> {
+        let (batch, mut out) = (self.0.lock()[&number].clone(), Vec::new());
+        cast_slice::<_, Word>(&batch.starts.read()?).write(&mut out);
+        cast_slice::<_, Word>(&batch.positions.read()?).write(&mut out);
+        (Compact(batch.inserts.read()?.to_vec()), &batch.short_mates.read()?[..]).write(&mut out);
+        Ok(out)
+    }
+
+    /// Takes in a [record](Self::record) of any node.
+    pub fn take(&self, team: &Team, number: usize, mut record: &[Word]) -> Result<()> {
+        let (starts, positions, Compact(inserts), short_mates): (&[Word], &[Word], _, &[Word]) =
+            Record::take(&mut record);
+        let batch = PlacedBatch {
+            pairs: starts.len(),
+            starts: keep(team, starts.iter().flat_map(|&pair| cast::<_, [Starts; 2]>(pair)).collect())?,
+            positions: keep(team, positions.iter().copied().map(cast).collect())?,
+            inserts: SpillCell::new(inserts, team.pool())?,
+            short_mates: RecordList::new(short_mates.to_vec(), team.pool())?,
+        };
+        self.0.lock().insert(number, Arc::new(batch));
+        Ok(())
+    }
+}
 
 /// At which bases the first and the last indexed k-mer of a read start. A start is missing if its k-mer is not looked
 /// up or was not found.
@@ -202,23 +233,44 @@ struct Pending<T> {
 }
 
 impl PlacedReads {
-    /// Looks up the reads that are not in the memo yet.
+    /// Looks up the reads that are not in the memo yet, in so many `portions`. The memo gets each portion when that is complete.
     pub fn place<const W: usize>(
         team: &Team,
-        index: &AnchorIndex,
-        rules: &PairRules,
+        index: &LazyIndex,
         batches: &Batches,
-        PlacementMemo(memo): &PlacementMemo,
-        totals: &Totals,
+        memo: &PlacementMemo,
+        portions: usize,
     ) -> Result<Self> {
-        let mut new = batches.numbers.to_vec();
-        new.retain(|number| !memo.lock().contains_key(number));
+        for left in (1..=portions).rev() {
+            let new = Vec::from_iter(batches.numbers.iter().copied().filter(|&number| !memo.has(number)));
+            if !Self::look_up::<W>(team, index, batches, &new[..new.len().div_ceil(left)], memo)? {
+                break;
+            }
+        }
+        let placed = Vec::from_iter(batches.numbers.iter().map(|&number| (number, memo.0.lock()[&number].clone())));
+        index.totals.pairs.went_in(if team.rank() == 0 { batches.all_pairs as usize } else { 0 });
+        index.totals.pairs.came_out(placed.iter().map(|(_, batch)| batch.pairs).sum());
+        Ok(Self { batches: placed })
+    }
+
+    /// Adds some `new` batches to the memo. Gives whether any node had any.
+    fn look_up<const W: usize>(
+        team: &Team,
+        index: &LazyIndex,
+        batches: &Batches,
+        new: &[usize],
+        PlacementMemo(memo): &PlacementMemo,
+    ) -> Result<bool> {
         let (reads, wanted) =
             (2 * batches.pairs_in(new.len()), QUESTIONS_PER_TASK.max(QUESTIONS_PER_RUN * team.size()));
         let per_task = wanted.div_ceil(2 * batches.pairs_in(1)).min(new.len() / (TASKS_PER_THREAD * team.threads()));
 
         let tasks = Vec::from_iter(new.chunks(per_task.max(1)));
         let demand = Demand::of_team(team, tasks.len(), reads)?;
+        if demand.most_tasks == 0 {
+            return Ok(false);
+        }
+        let (rules, index) = (index.rules, index.get::<W>(team)?);
         let (tasks, replies) = index.look_up(team, tasks, demand, |numbers, questions| {
             let ask = |&number| ask_first::<W>(team, rules.k, number, &(batches.get)(number)?, questions);
             numbers.iter().map(ask).collect::<Result<Vec<_>>>()
@@ -237,11 +289,7 @@ impl PlacedReads {
             }
             Ok(())
         })?;
-
-        let placed: Vec<_> = batches.numbers.iter().map(|&number| (number, memo.lock()[&number].clone())).collect();
-        totals.pairs.went_in(if team.rank() == 0 { batches.all_pairs as usize } else { 0 });
-        totals.pairs.came_out(placed.iter().map(|(_, batch)| batch.pairs).sum());
-        Ok(Self { batches: placed })
+        Ok(true)
     }
 }
 

@@ -113,8 +113,9 @@ fn any_team_gives_the_contigs_of_the_reference() {
             let found = crate::team::join_with_memos(&memos, &passes, &pools, &graph, &batches, true, &options);
             assert!(found == expected, "seed {seed}: on nodes with unequal memory");
         }
-        if seed % 4 == 0 {
-            let (mut memos, passes): ([Memo; 4], Passes) = Default::default();
+        if seed % 2 == 0 {
+            let (mut memos, mut passes): ([Memo; 4], Passes) = Default::default();
+            passes.is_under_churn = seed % 4 == 2;
             let attempt = |memos: &[Memo], are_readable| {
                 crate::team::join_with_memos(memos, &passes, &[64 << 10], &graph, &batches, are_readable, &options)
             };

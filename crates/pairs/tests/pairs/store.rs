@@ -8,16 +8,22 @@ use thresh_pairs::{PassStore, SavedPasses};
 
 /// The passes that any team has saved.
 #[derive(Default)]
-pub struct Passes(Mutex<BTreeMap<usize, Vec<Vec<u8>>>>);
+pub struct Passes {
+    saved: Mutex<BTreeMap<usize, (u64, Parts)>>,
+    pub is_under_churn: bool,
+}
+
+type Parts = Vec<Vec<u8>>;
 
 impl Passes {
     pub fn count(&self) -> usize {
-        self.0.lock().len()
+        self.saved.lock().len()
     }
 
     /// Leaves them as a team would that was interrupted after so many.
     pub fn truncate(&self, count: usize) {
-        self.0.lock().retain(|&pass, _| pass < count);
+        let mut kept = 0..count;
+        self.saved.lock().retain(|_, _| kept.next().is_some());
     }
 }
 
@@ -25,22 +31,27 @@ impl Passes {
 pub struct Store<'a>(pub &'a Team, pub &'a Passes);
 
 impl PassStore for Store<'_> {
+    fn is_under_churn(&self) -> bool {
+        self.1.is_under_churn
+    }
+
     fn save(
         &self,
         passes: thresh_pairs::Passes,
+        open: u64,
         parts: usize,
         part: &(dyn Fn(usize) -> Result<Vec<u8>> + Sync),
     ) -> Result<()> {
         let parts = (0..parts).map(part).collect::<Result<Vec<_>>>()?;
-        self.1.0.lock().entry(passes as usize).or_default().extend(parts);
+        self.1.saved.lock().entry(passes.number()).or_insert((open, Vec::new())).1.extend(parts);
         Ok(())
     }
 
     fn find(&self, passes: thresh_pairs::Passes) -> Result<Option<SavedPasses>> {
-        let Self(team, Passes(saved)) = self;
-        Ok(saved.lock().get(&(passes as usize)).map(|parts| {
+        let Self(team, Passes { saved, .. }) = self;
+        Ok(saved.lock().get(&passes.number()).map(|&(open, ref parts)| {
             let share: Vec<_> = parts.iter().skip(team.rank()).step_by(team.size()).cloned().collect();
-            SavedPasses { parts: share.len(), read: Box::new(move |part| Ok(share[part].clone())) }
+            SavedPasses { open, parts: share.len(), read: Box::new(move |part| Ok(share[part].clone())) }
         }))
     }
 }

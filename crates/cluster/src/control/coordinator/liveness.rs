@@ -105,28 +105,29 @@ impl Liveness {
 
     /// The nodes that have fallen silent, if they are many.
     pub fn silent_together(&self, now: Duration) -> Vec<usize> {
-        let silent = self.heard.iter().filter(|(_, heard)| now.saturating_sub(**heard) > self.timeout() / 2);
-        let silent = Vec::from_iter(silent.map(|(&node, _)| node));
+        let silent = Vec::from_iter(self.silences(now, self.timeout() / 2).map(|(node, _)| node));
         if silent.len() > (self.heard.len() / 4).max(1) { silent } else { Vec::new() }
     }
 
     /// The nodes that have been silent for too long, each with that time. `is_missed` says whether the other members do
     /// not hear a node either, if they can tell.
     pub fn silent(&self, now: Duration, is_missed: impl Fn(usize) -> Option<bool>) -> Vec<(usize, Duration)> {
-        let silences = || self.heard.iter().map(|(&node, &heard)| (node, now.saturating_sub(heard)));
-        let (timeout, longest) = (self.timeout(), self.timeout() * TIMEOUTS_IN_DOUBT);
-        if !self.silent_together(now).is_empty() {
-            // Nodes that were cut off together were last heard a moment apart. They go together, at the cost of one epoch.
-            let is_any_due = silences().any(|(_, silence)| silence > longest);
-            return silences().filter(|&(_, silence)| is_any_due && silence + timeout / 2 > longest).collect();
-        }
+        let (timeout, are_many) = (self.timeout(), !self.silent_together(now).is_empty());
         let limit = |node| match is_missed(node) {
-            None => timeout,
-            Some(true) => self.least_timeout,
+            None if !are_many => timeout,
+            Some(true) if !are_many => self.least_timeout,
             // Its heartbeats may be lost in a crowded network, or on the leader's own link, while it does its part.
-            Some(false) => longest,
+            _ => timeout * TIMEOUTS_IN_DOUBT,
         };
-        silences().filter(|&(node, silence)| silence > self.least_timeout && silence > limit(node)).collect()
+        let moment = self.least_timeout / 2;
+        let (due, others): (Vec<_>, Vec<_>) = self.silences(now, moment).partition(|&(node, it)| it > limit(node));
+        // Nodes that were cut off together are due a moment apart. The first waits for the rest, so that all cost one epoch.
+        let waits = !others.is_empty() && due.iter().all(|&(node, silence)| silence < limit(node) + moment);
+        if waits { Vec::new() } else { due }
+    }
+
+    fn silences(&self, now: Duration, least: Duration) -> impl Iterator<Item = (usize, Duration)> {
+        self.heard.iter().map(move |(&node, &heard)| (node, now.saturating_sub(heard))).filter(move |it| it.1 > least)
     }
 }
 
@@ -151,6 +152,11 @@ mod tests {
     fn one_silent_node_is_given_up_soon_and_many_only_later() {
         assert_eq!(first_eviction(|node, time| node > 0 || time == 0), Some(11));
         assert_eq!(first_eviction(|node, time| node > 3 || time == 0), Some(41));
+    }
+
+    #[test]
+    fn two_nodes_that_fall_silent_a_heartbeat_apart_are_given_up_when_the_second_is_due() {
+        assert_eq!(first_eviction(|node, time| node > 1 || time <= node as u32), Some(12));
     }
 
     #[test]

@@ -221,9 +221,10 @@ impl Checkpoints for DiskCheckpoints<'_> {
                 self.delete_others(key, version, &[Role::Replacement, Role::Supplement])?;
             }
         } else {
-            // A job saves its supplements in order, so those that it has not used by now are of no use to it.
+            // A job saves its supplements in order, so those that it has not used by now are of no use to it. Under churn it
+            // may be filling a gap before them.
             self.in_use.lock().insert(key);
-            self.delete_others(key, version, &[Role::Supplement])?;
+            self.delete_others(key, version, if self.member.is_under_churn { &[] } else { &[Role::Supplement] })?;
         }
         Ok(checkpoint(version, description, share, records.into_iter().collect()))
     }

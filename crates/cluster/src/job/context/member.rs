@@ -11,6 +11,9 @@ use crate::source::hash_of;
 use crate::store::Store;
 use crate::store::placement::{Origin, Placement};
 
+/// A job is under churn once so many teams have begun to assemble. A single loss says little about the next.
+const ATTEMPTS_BEFORE_CHURN: u64 = 2;
+
 pub(crate) struct Member {
     pub team: Arc<Team>,
     pub view: View,
@@ -26,24 +29,32 @@ pub(crate) struct Member {
     pub unique_id: u64,
     /// Whether all members began the epoch with the same bindings of streams and the same known epochs, as they mostly do.
     pub are_bindings_alike: bool,
+    /// See [`thresh_assembly::Tuning::is_under_churn`].
+    pub is_under_churn: bool,
 }
 
 impl Member {
-    /// The whole team must call this.
-    pub fn new(config: &Config, team: Arc<Team>, view: View, store: &Store) -> Result<Self> {
+    /// The whole team must call this, each member with the number of its earlier `attempts` at the assembly.
+    pub fn new(config: &Config, team: Arc<Team>, view: View, store: &Store, attempts: u64) -> Result<Self> {
         let nodes = view.members(config.spec.peers.len());
         store.retry_unreadable();
         // A member that knows more than it has written is like no other.
         let distinction = if store.noted_bindings().is_empty() { 0 } else { config.incarnation };
         let epochs = store.known_epochs().iter().fold(0, |digest, epoch| digest ^ hash_of(epoch));
-        let own = (config.location.clone(), hash_of(&store.bindings()) ^ epochs ^ distinction);
-        let (locations, digests): (Vec<_>, Vec<u64>) = team.all_gather(own)?.into_iter().unzip();
+        let own = (
+            config.location.clone(),
+            hash_of(&store.bindings()) ^ epochs ^ distinction,
+            attempts >= ATTEMPTS_BEFORE_CHURN,
+        );
+        let (locations, digests, have_met_churn): (Vec<_>, Vec<u64>, Vec<bool>) =
+            team.all_gather(own)?.into_iter().collect();
+        let is_under_churn = have_met_churn.contains(&true);
         let are_bindings_alike = digests.iter().all(|&digest| digest == digests[0]);
         let suppliers = ranks_of(&view.suppliers, &nodes);
         let placement = Placement::new(team.rank(), &nodes, &locations, &suppliers, Origin::Files);
         let copies = config.spec.most_copies;
         let unique_id = hash_of(&(config.incarnation, view.epoch));
-        Ok(Self { team, view, nodes, locations, placement, copies, unique_id, are_bindings_alike })
+        Ok(Self { team, view, nodes, locations, placement, copies, unique_id, are_bindings_alike, is_under_churn })
     }
 
     pub fn rank(&self) -> usize {

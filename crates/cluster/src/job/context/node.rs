@@ -42,6 +42,8 @@ pub(crate) struct NodeContext {
     pub stamper: Stamper,
     pub compared_files: Mutex<ComparedFiles>,
     pub has_compared_assemblies: AtomicBool,
+    /// The number of teams in which this process has got past saving the reads.
+    pub attempts: AtomicU64,
     /// Takes batches from clients, once the present team is ready for them.
     pub submit_handler: watch::Sender<Option<Arc<SubmitHandler>>>,
     /// The batches that this node is to read in the present pass, which others may ask to take over.

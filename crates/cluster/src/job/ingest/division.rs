@@ -77,6 +77,13 @@ impl Division {
     }
 }
 
+/// The ranks that hold less than half of what each should scan, as one does that has joined with an empty disk.
+pub(super) fn short_of_batches(groups: &Groups, ranks: usize) -> Vec<usize> {
+    let (mut held, share) = (vec![0; ranks], groups.values().sum::<usize>() / ranks);
+    groups.iter().for_each(|(holders, count)| holders.iter().for_each(|&rank| held[rank] += count));
+    (0..ranks).filter(|&rank| 2 * held[rank] < share).collect()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

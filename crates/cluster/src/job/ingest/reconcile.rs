@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use thresh_exchange::{Post, Result, Team};
 use thresh_reads::Summary;
 
-use super::division::{Division, Groups};
+use super::division::{Division, Groups, short_of_batches};
 use crate::job::context::Member;
 use crate::protocol::primary;
 use crate::source::{BatchId, BatchVersion, Source, SourceChecksum, SourceId};
@@ -123,8 +123,14 @@ pub(super) fn reconcile_replicas(
         other.1.into_iter().for_each(|(holders, count)| *groups.entry(holders).or_default() += count);
         (totals.merge(other.0), groups)
     };
-    let divide = |(totals, groups)| (totals, Division::new(&groups, team.size()));
-    let (totals, mut division) = team.reduce_and_finish((totals, groups), merge, divide)?;
+    let divide = |(totals, groups)| {
+        (
+            totals,
+            Division::new(&groups, team.size()),
+            if member.is_under_churn { short_of_batches(&groups, team.size()) } else { Vec::new() },
+        )
+    };
+    let (totals, mut division, newcomers) = team.reduce_and_finish((totals, groups), merge, divide)?;
 
     let for_streams = (!streams.is_empty()).then(|| member.placement_for_streams());
     let (mut reconciled, suppliers) = (Reconciled { totals, ..Reconciled::default() }, member.suppliers());
@@ -137,7 +143,13 @@ pub(super) fn reconcile_replicas(
         reconciled.to_scan.push(version.id);
         let is_streamed = streams.contains(&version.id.source);
         let placement: &Placement = for_streams.as_ref().filter(|_| is_streamed).unwrap_or(&member.placement);
-        let targets = placement.targets(&holders, member.copies, reconciled.to_replicate.len());
+        let mut targets = placement.targets(&holders, member.copies, reconciled.to_replicate.len());
+        // Otherwise the hosts that are never lost would end up with all the scanning.
+        let partner = placement.partners().get(reconciled.to_scan.len() % placement.partners().len().max(1));
+        let is_due =
+            |it: &usize| newcomers.contains(it) && ![&holders, &targets, &suppliers].iter().any(|all| all.contains(it));
+        let newcomer = partner.copied().filter(|it| !is_streamed && is_due(it));
+        targets.extend(newcomer);
         if !targets.is_empty() {
             let would_be_lost = holders.iter().all(|it| suppliers.contains(it));
             reconciled.to_replicate.push(Lacking { version, targets, is_streamed, would_be_lost });

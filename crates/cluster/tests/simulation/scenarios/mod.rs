@@ -4,6 +4,7 @@
 //! The job has one stream, and waits for it while the script runs. Most scripts save half of it first, and their client
 //! never sends that half again.
 
+mod churn;
 mod elasticity;
 mod endurance;
 mod latency;
@@ -29,6 +30,9 @@ macro_rules! scenarios {
 }
 
 scenarios! {
+    churn::a_job_advances_though_each_team_does_only_one_long_thing: 6,
+    churn::twenty_losses_at_any_moments_change_no_byte: 12,
+    churn::hosts_that_fall_silent_together_cost_one_epoch: 12,
     elasticity::an_open_stream_outlives_any_rack_that_is_under_half_of_the_hosts: 16,
     elasticity::any_survivors_that_can_read_the_files_finish: 24,
     elasticity::the_smaller_of_two_racks_finishes_with_its_copies: 8,

@@ -1,0 +1,105 @@
+//! Saves the results of a stage's tasks while hosts keep being lost, so that each team leaves less to do than the one before.
+//!
+//! What survivors keep in memory is not enough then. The share of a lost node may take a pass over all reads to make again, and
+//! a team that lasts no longer than that gets nowhere. So a team [under churn](crate::Tuning::is_under_churn) saves each result that
+//! it has. See `journal/steady-churn.md`.
+//!
+//! A *task* has a number that is the same in every team, such as that of a batch or a shard. Its result is one or more *pieces*.
+//! Each call of [`SavedTasks::save`] adds one supplement, which has all pieces of some tasks.
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use thresh_exchange::Result;
+use thresh_graph::shuffle::{BucketLayout, Record, Word, all_to_all};
+
+use crate::checkpoint::{Checkpoint, Role, Slot};
+use crate::context::Context;
+use crate::stage::digest;
+
+/// Pieces that are being restored wait in at most so many buckets on each node.
+const MOST_BUCKETS: usize = 64;
+
+/// The results that a team holds of one kind of task. The whole team must call each method that can fail.
+pub(crate) struct SavedTasks<'a> {
+    context: &'a Context<'a>,
+    key: u64,
+    /// Each supplement, with the task of each of its parts.
+    supplements: Vec<(Checkpoint, Vec<usize>)>,
+    /// The first supplement that has each task.
+    places: BTreeMap<usize, usize>,
+}
+
+impl<'a> SavedTasks<'a> {
+    /// The `key` must stand for all that the results depend on. This takes no step if nothing has been saved under it.
+    pub fn find(context: &'a Context<'a>, key: u64) -> Result<Self> {
+        let mut saved = Self { context, key, supplements: Vec::new(), places: BTreeMap::new() };
+        while let Some(found) = saved.next_slot().find()? {
+            saved.add(found);
+        }
+        Ok(saved)
+    }
+
+    pub fn has(&self, task: usize) -> bool {
+        self.places.contains_key(&task)
+    }
+
+    /// What was noted with the first tasks, if any are saved.
+    pub fn note<T: DeserializeOwned>(&self) -> Option<T> {
+        self.supplements.first().map(|(first, _)| first.summary::<(Vec<usize>, T)>().1)
+    }
+
+    /// Saves some pieces of this node, if the team is under churn. `tasks` has the task of each, and no other node may name those.
+    /// All nodes give the same `note`.
+    pub fn save(
+        &mut self,
+        note: &impl Serialize,
+        tasks: Vec<usize>,
+        piece: impl Fn(usize) -> Result<Vec<Word>> + Sync,
+    ) -> Result<()> {
+        if self.context.tuning.is_under_churn {
+            let (own, all) = (tasks.len(), self.context.team.all_gather(tasks)?.concat());
+            if !all.is_empty() {
+                self.add(self.next_slot().save(&(all, note), own, |index| Ok(piece(index)?.into_flattened()))?);
+            }
+        }
+        Ok(())
+    }
+
+    /// Brings this node the pieces of the saved tasks that it wants, which no other node may want. `take` gets them in no
+    /// particular order, each with the position of its task among the `wanted`.
+    pub fn restore(&self, wanted: &[usize], take: impl Fn(usize, &[Word]) -> Result<()> + Sync) -> Result<()> {
+        if self.supplements.is_empty() {
+            return Ok(());
+        }
+        let team = self.context.team;
+        let (layout, mut takers) = (BucketLayout::with_buckets(team, MOST_BUCKETS), BTreeMap::new());
+        for (rank, tasks) in team.all_gather(wanted.to_vec())?.into_iter().enumerate() {
+            takers.extend(tasks.into_iter().enumerate().map(|(at, task)| (task, (rank, at))));
+        }
+        let mut parts = Vec::new();
+        for (place, (supplement, tasks)) in self.supplements.iter().enumerate() {
+            let own = supplement.share.iter().filter(|&&part| self.places[&tasks[part]] == place);
+            parts.extend(own.filter_map(|&part| Some((supplement, part, *takers.get(&tasks[part])?))));
+        }
+        let (_, inbox) = all_to_all(team, layout, parts, |(supplement, part, (rank, at)), outbox| {
+            let piece = (supplement.read)(part)?;
+            outbox.send(layout.bucket_id(rank, at % MOST_BUCKETS), &(at as u64, piece.as_chunks().0))
+        })?;
+        let take_all =
+            |words: &[Word]| <(u64, _)>::read_all(words).try_for_each(|(at, piece)| take(at as usize, piece));
+        team.map(inbox.non_empty(), |bucket| inbox.buckets().drain(bucket, take_all)).map(drop)
+    }
+
+    fn next_slot(&self) -> Slot<'a> {
+        let key = digest(&(self.key, "tasks", self.supplements.len()));
+        Slot { checkpoints: self.context.checkpoints, key, role: Role::Supplement }
+    }
+
+    fn add(&mut self, supplement: Checkpoint) {
+        let tasks: Vec<usize> = supplement.summary();
+        tasks.iter().for_each(|&task| _ = self.places.entry(task).or_insert(self.supplements.len()));
+        self.supplements.push((supplement, tasks));
+    }
+}

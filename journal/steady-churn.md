@@ -1,0 +1,47 @@
+# Advancing while hosts keep being lost
+
+**The problem.** Sixteen peers lose a host each time that a team has had two thirds of the longest phase, and [the job exited with 75](bugs/steady-churn-keeps-a-job-in-the-scatter.md).
+Survivors did keep their work. But a team must get from one saved state to the next in one go, and what it repeats for the lost sixteenth is far more than a sixteenth:
+a pass over all reads for the lost shards, or the whole index for the lost batches. The first run on a 32 Mb sample spent 6 teams in `pile`, and its last 20 between `anchor` and `publish`.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| More checkpoints in every job | The two of the graph already take 1.2 s of 44 on 64 hosts. Every job would pay for what few meet. |
+| Survivors keep the lists of marks, as they keep shards | The lost buckets need the marks of all reads again. Finding and sending those is nearly half of the phase. |
+| Only give replacements their share of the batches | The two partners of a lost host have no notes on its batches, so half a pass remains (calculated). |
+| **Save the results of tasks, once two teams have been interrupted** | Taken. An undisturbed job, and one that loses one host, takes no further step. |
+
+## What is saved
+
+One mechanism, `SavedTasks`, adds supplements whose parts belong to numbered tasks, and brings each part to whichever node wants that task.
+
+| Task | Result | What a later team is spared |
+|---|---|---|
+| A batch | The levels of its marks | The first two exchanges of `pile` |
+| A shard | Its fragments, and what the walks need | The scatter. A lost shard goes to the member with the fewest, which is the replacement |
+| A batch | Where its reads lie | Placing them, and the index unless a pass of extension is left |
+| A chunk of the sorted sequences | Its records and pages | Everything before `publish` |
+
+A team under churn also saves after each pass of extension, places its reads in three portions, and scatters without waves, since a loss drops what is held for those.
+A member that holds under half a share of the batches is sent one by its partners.
+
+## What failed, and wrong guesses
+
+- I guessed that the scatter was the hard part, as the bug's entry says. In three runs, at 8 Mb, at 32 Mb and on links of 100 Mbit/s, the job passed it within four teams and stuck among the pairs.
+- The first version saved the wrong ends after a later pass, and a team that went on from there gave other contigs. The simulator and the script missed that; `any_team_gives_the_contigs_of_the_reference`, which resumes from every pass, caught it.
+- Saving is not free. Each team first restores the lost copies of what it finds, and the partners of the lost host then send about as much as linking does.
+- The script's pace is taken from one undisturbed run. On a machine whose load went from 40 to 200 meanwhile, the new code passed twice at 32 Mb, and failed at 8 Mb. Pacing by the processor time of the busiest node
+  is harsher, since a phase's length was the mean over the nodes: five of six runs failed. With a share for replacements one of three passed, and without it none, so that change is not shown to gain by itself.
+
+## What a team must still do in one go
+
+Linking and joining; cleaning; the index and one pass of extension; the layout, the spelling and the scaffolds, with the long reads; and publishing.
+Tables that answer lookups, and those of `evaluate` and `count`, are too large to be saved.
+
+## Hosts that fall silent together
+
+On 64 hosts the second of two was [given up 5 s after the first](sixty-four-hosts.md#with-hosts-frozen-for-good). Their time-outs end a moment apart, the first began a new epoch, and that forgot who had missed the second.
+A node that is due now waits up to 1.25 s for any other that is silent too. The rule for many silent nodes became a case of that one.
+Giving up the second early would be quicker, but on less evidence. Without the wait, 4 of the 12 seeds of `hosts_that_fall_silent_together_cost_one_epoch` fail, all with the leader among the lost.
