@@ -133,7 +133,7 @@ not in this repository, since the tests have taken their place.
 - [Restarting most nodes after a stream was closed failed the whole job](host-restart-after-closing-fails-the-job.md)
 - [A host that lost only large packets failed the job, and clients did not go round it](host-that-loses-large-packets-is-not-got-past.md)
 - [One of two hosts that had missed `stop` went on answering lookups](host-that-missed-the-stop-serves-on-alone.md)
-- [A host with most of a step's cores can take more than `srun --mem` gives it (open)](host-with-most-cores-exceeds-the-memory-of-its-step.md)
+- [A host with most of a step's cores can take more than `srun --mem` gives it](host-with-most-cores-exceeds-the-memory-of-its-step.md)
 - [Machines with the same name kept both copies of a batch on one of them](hosts-with-one-name-keep-both-copies-on-one.md)
 - [A command waited for ever if its state folder hung before any node had started](hung-state-folder-hangs-the-start.md)
 - [An interrupted evaluation lent its reads to the next sample](interrupted-evaluation-lends-its-reads-to-the-next-sample.md)
@@ -291,7 +291,7 @@ not in this repository, since the tests have taken their place.
 - [A job that Slurm requeued on shifted hosts found none of its acknowledged batches](requeue-on-shifted-hosts-loses-acknowledged-reads.md)
 - [A requeued job finished with the reads of one that had been cancelled](requeue-returns-to-the-reads-of-a-cancelled-job.md)
 - [With its tasks spread otherwise, a job of srun stranded its acknowledged reads](requeue-with-tasks-spread-otherwise-strands-acknowledged-reads.md)
-- [The example's batch script left the saved reads behind if it was requeued just after its job had published (open)](requeued-script-leaves-the-state-of-its-finished-job.md)
+- [The example's batch script left the saved reads behind if it was requeued just after its job had published](requeued-script-leaves-the-state-of-its-finished-job.md)
 - [A serving job that the example script had requeued completed, and never served again](requeued-serving-job-completes-without-serving.md)
 - [A reader could not be interrupted while the serial gzip decoder caught up](rereading-cannot-be-interrupted.md)
 - [A command that was run again straight after exit 75 could meet the failing job, and exit with 75 again](rerun-meets-the-failure-of-its-last-run.md)

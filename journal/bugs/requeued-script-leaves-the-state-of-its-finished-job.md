@@ -8,6 +8,6 @@
 
 **Fix.** The script cannot see the folders of other hosts, but it can see [the job's record](../one-record.md) in `OUT/state`. While that is there, it runs the tasks, which succeed and clear their folders away.
 
-**What remains.** With both `--force` and a stream it still ends at once, since the tasks might [wait for a client](forced-stream-job-that-was-killed-after-publishing-waits.md). The next success in that OUT clears the folders on its hosts away.
+It adds `--use-saved-pipes` then, since a job without a name would doubt its closed stream. It leaves out `--force`, with which the tasks would begin again, or [wait for a client](forced-stream-job-that-was-killed-after-publishing-waits.md).
 
 **Test.** `the_requeued_example_script_clears_away_the_state_that_a_kill_has_left`.

@@ -15,4 +15,4 @@
 **Independent check.** Under a real Slurm the original case ran, and uneven hosts got their true shares of `srun --mem` and `--mem-per-cpu`.
 The stated cost showed: in a step of 600M a host within a job of 2G, the host with eight of nine cores took 959 MiB.
 
-**What is left.** That cost is [an open bug](host-with-most-cores-exceeds-the-memory-of-its-step.md).
+**Later.** That cost was [mended](host-with-most-cores-exceeds-the-memory-of-its-step.md).

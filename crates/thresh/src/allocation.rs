@@ -15,9 +15,18 @@ pub fn cores() -> Option<usize> {
 
 /// The bytes of this machine's memory that are ours, if Slurm says. `--mem=0` stands for all of it. The first call waits for
 /// the controller, for as long as it has `patience`.
-pub fn memory(patience: Duration) -> Option<u64> {
-    static MEBIBYTES: OnceLock<Option<u64>> = OnceLock::new();
-    MEBIBYTES.get_or_init(|| ask_for_mebibytes(patience)).map(|mebibytes| mebibytes << 20)
+pub fn memory(patience: Duration, bound: Bound) -> Option<u64> {
+    static MEBIBYTES: OnceLock<[Option<u64>; 2]> = OnceLock::new();
+    MEBIBYTES.get_or_init(|| ask_for_mebibytes(patience))[bound as usize].map(|mebibytes| mebibytes << 20)
+}
+
+/// Which reading is wanted, where Slurm's description of a step's memory allows two.
+#[derive(Clone, Copy)]
+pub enum Bound {
+    /// What is safe to take by default.
+    Lower,
+    /// What the user may ask for.
+    Upper,
 }
 
 /// A job inherits these variables from the one that has submitted it, and Slurm replaces at most one. So they serve only if
@@ -57,18 +66,18 @@ fn names_batch_step(job: u64, title: &str, cgroups: &str) -> bool {
     title.contains(&format!("[{job}.batch")) || cgroups.contains(&format!("/job_{job}/step_batch"))
 }
 
-fn ask_for_mebibytes(patience: Duration) -> Option<u64> {
+fn ask_for_mebibytes(patience: Duration) -> [Option<u64>; 2] {
     let (began, in_environment) = (Instant::now(), mebibytes_in_environment());
     let Some((job, cores)) = variable::<String>("SLURM_JOB_ID").zip(cores()) else {
-        return Some(in_environment? as u64);
+        return [in_environment.map(|it| it as u64); 2];
     };
-    let ask = |kind: &'static str, id: String, share: fn(&str, usize) -> Option<f64>| {
+    let ask = |kind: &'static str, id: String| {
         let (sender, answer) = mpsc::channel();
-        std::thread::spawn(move || sender.send(scontrol(&["show", kind, &id]).map(|it| share(&it, cores))));
+        std::thread::spawn(move || sender.send(scontrol(&["show", kind, &id])));
         move || answer.recv_timeout(patience.saturating_sub(began.elapsed())).ok().flatten()
     };
-    let of_step = step().map(|step| ask("step", format!("{job}.{step}"), share_of_step));
-    let of_job = ask("job", job, share_of_job)().unwrap_or(in_environment);
+    let of_step = step().map(|step| ask("step", format!("{job}.{step}")));
+    let of_job = ask("job", job)().map_or(in_environment, |it| share_of_job(&it, cores));
     let of_step = of_step.map(|wait| wait());
     if of_step == Some(None) {
         tracing::warn!(
@@ -77,8 +86,11 @@ fn ask_for_mebibytes(patience: Duration) -> Option<u64> {
         );
     }
     // A site that does not manage memory has Slurm count 1M for each host.
-    let shares = of_job.into_iter().chain(of_step.flatten().flatten());
-    shares.map(|mebibytes| mebibytes as u64).filter(|&mebibytes| mebibytes > 1).min()
+    let of_step = of_step.flatten().and_then(|it| shares_of_step(&it, cores, of_job));
+    [0, 1].map(|bound| {
+        let shares = of_job.into_iter().chain(of_step.map(|it| it[bound]));
+        shares.map(|mebibytes| mebibytes as u64).filter(|&mebibytes| mebibytes > 1).min()
+    })
 }
 
 fn share_of_job(description: &str, cores_here: usize) -> Option<f64> {
@@ -87,14 +99,15 @@ fn share_of_job(description: &str, cores_here: usize) -> Option<f64> {
 }
 
 /// A step's description has only its total, which may have been asked for by the host or by the core, in whole mebibytes.
-/// If both would give that total, no host has more than the greater share.
-fn share_of_step(description: &str, cores_here: usize) -> Option<f64> {
+/// If both would give that total, this gives the lesser share and the greater. But one that is all `of_job` has been inherited.
+fn shares_of_step(description: &str, cores_here: usize, of_job: Option<f64>) -> Option<[f64; 2]> {
     let resources = description.split_whitespace().find_map(|word| word.strip_prefix("TRES="))?;
     let value = |name: &str| resources.split(',').find_map(|it| it.strip_prefix(name));
     let (hosts, cores): (f64, f64) = (value("node=")?.parse().ok()?, value("cpu=")?.parse().ok()?);
     let total = mebibytes(value("mem=")?)?;
     let shares = [(total % hosts == 0.0, total / hosts), (total % cores == 0.0, total * cores_here as f64 / cores)];
-    Some(if shares[0] > shares[1] { shares[0].1 } else { shares[1].1 })
+    let [(is_possible, lesser), (_, greater)] = if shares[0] > shares[1] { [shares[1], shares[0]] } else { shares };
+    Some([if is_possible && of_job != Some(greater) { lesser } else { greater }, greater])
 }
 
 /// Reads a size such as `1.50G`. Slurm writes `0`, with no unit, for all of the memory.
@@ -137,7 +150,12 @@ mod tests {
 
     #[test]
     fn a_host_with_few_of_the_cores_has_all_that_was_asked_for_each_host() {
-        let share = |resources: &str, cores| share_of_step(&format!("Nodes=2\n TRES={resources}\n Dist=Cyclic"), cores);
+        let shares = |resources: &str, cores, of_job| {
+            shares_of_step(&format!("Nodes=2\n TRES={resources}\n Dist=Cyclic"), cores, of_job)
+        };
+        let share = |resources: &str, cores| shares(resources, cores, None).map(|[_, greater]| greater);
+        assert_eq!(shares("cpu=10,mem=1200M,node=2", 2, Some(600.0)), Some([600.0; 2]));
+        assert_eq!(shares("cpu=10,mem=1200M,node=2", 8, Some(2048.0)), Some([600.0, 960.0]));
         assert_eq!(share("cpu=4,mem=1.50G,node=2", 2), Some(768.0));
         assert_eq!([1, 3].map(|cores| share("cpu=4,mem=800M,node=2", cores)), [Some(400.0), Some(600.0)]);
         assert_eq!([1, 8].map(|cores| share("cpu=9,mem=1200M,node=2", cores)), [Some(600.0); 2]);

@@ -27,10 +27,13 @@ pub fn cores() -> usize {
 
 /// The machine's memory, or the tightest limit of the Slurm allocation and the cgroups that this process is in. Slurm is waited for
 /// with this `patience`.
-pub fn memory(patience: Duration) -> u64 {
+pub fn memory(patience: Duration, bound: allocation::Bound) -> u64 {
     let system = rustix::system::sysinfo();
     let limit = cgroup_limit(Path::new("/sys/fs/cgroup"), &fs::read_to_string("/proc/self/cgroup").unwrap_or_default());
-    limit.into_iter().chain(allocation::memory(patience)).fold(system.totalram * u64::from(system.mem_unit), u64::min)
+    limit
+        .into_iter()
+        .chain(allocation::memory(patience, bound))
+        .fold(system.totalram * u64::from(system.mem_unit), u64::min)
 }
 
 /// The tightest limit on memory of these `groups` and of all above them. Beyond `memory.high` a process is not killed, but

@@ -15,6 +15,7 @@ use thresh_reads::Lane;
 use thresh_rules::Options;
 use thresh_table::Sample;
 
+use crate::allocation::Bound;
 use crate::args::{Assembly, MOST_NODES, parse_size};
 use crate::demand::Genome;
 use crate::input_size::InputSize;
@@ -131,8 +132,10 @@ pub fn run(args: &Args) -> Result<()> {
 impl Plan {
     fn new(args: &Args, sizes: &[InputSize], genome: Genome) -> Result<Self> {
         let (bases, options) = (sizes.iter().map(InputSize::bases).sum(), args.assembly.options()?);
-        let (threads, memory) =
-            (usize::from(args.threads.get()), args.memory.unwrap_or_else(|| machine::memory(machine::SHORT_PATIENCE)));
+        let (threads, memory) = (
+            usize::from(args.threads.get()),
+            args.memory.unwrap_or_else(|| machine::memory(machine::SHORT_PATIENCE, Bound::Lower)),
+        );
         let share_sent = 1.0 - share_spared(sizes, &options);
         let peak_bytes_per_base = share_sent * genome.memory_per_base(&options);
         let (inputs, batch_bytes) = (sizes.len(), Workload::USUAL_BATCH_BYTES);

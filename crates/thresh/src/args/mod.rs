@@ -26,6 +26,7 @@ use self::values::{
     List, MinCount, parse_haplotypes, parse_k, parse_min_count, parse_prefix, parse_ranks, parse_two_files, read_list,
 };
 pub use self::values::{NOWHERE, parse_seconds, parse_size, peer_list};
+use crate::allocation::Bound;
 use crate::{lanes, machine};
 
 /// The limit on `--nodes`. It is four times the largest job that has been tested.
@@ -339,8 +340,9 @@ impl Job {
     /// The memory that the machine and Slurm allow. Without `--memory` nothing else tells how much to take, so a slow
     /// controller gets half of the time for which other nodes wait.
     pub fn available_memory(&self) -> u64 {
-        let longer = if self.cluster.memory.is_none() { self.cluster.pause_limit / 2 } else { 0 };
-        machine::memory(machine::SHORT_PATIENCE.max(Duration::from_secs(longer)))
+        let (longer, bound) =
+            self.cluster.memory.map_or((self.cluster.pause_limit / 2, Bound::Lower), |_| (0, Bound::Upper));
+        machine::memory(machine::SHORT_PATIENCE.max(Duration::from_secs(longer)), bound)
     }
 }
 

@@ -335,19 +335,29 @@ fn the_same_command_succeeds_after_a_kill_between_publishing_and_clearing_away()
 /// A function stands in for `srun`. It runs the job on this machine, and no watchers.
 #[test]
 fn the_requeued_example_script_clears_away_the_state_that_a_kill_has_left() {
-    ["0.fq", "--force 0.fq"].into_iter().for_each(requeue_after_publishing);
+    ["--nodes 1 0.fq", "--nodes 1 --force 0.fq", "--nodes 2 --force --stream reads"]
+        .into_iter()
+        .for_each(requeue_after_publishing);
 }
 
 fn requeue_after_publishing(args: &str) {
-    let (sandbox, args) = (sandbox(), format!("{OPTIONS} --nodes 1 {args}"));
-    sandbox.run(&format!("assemble --keep-state -o out {args}"));
-    let record = "out/state/job-*/node-0/record.json";
-    sandbox.write(record, sandbox.read(record).replace("Kept", "Sealed"));
+    let (sandbox, args) = (sandbox(), format!("{OPTIONS} {args}"));
+    let mut job = sandbox.start(&format!("assemble --keep-state --run-id slurm-7 -o out {args}"));
+    if args.contains("--stream") {
+        until("the state folder", || sandbox.path("out/state/peers").exists());
+        sandbox.wait_for_members("-o out", 2);
+        sandbox.run("submit -o out --stream reads 0.fq");
+    }
+    assert!(job.0.wait().unwrap().success());
+    for node in 0..=usize::from(args.contains("--nodes 2")) {
+        let record = &format!("out/state/job-*/node-{node}/record.json");
+        sandbox.write(record, sandbox.read(record).replace("Kept", "Sealed"));
+    }
     let mut script = std::process::Command::new("bash");
     script.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/thresh.sbatch")).arg("out").args(args.split(' '));
     script.env("BASH_FUNC_srun%%", r#"() { while [[ $1 = --* ]]; do shift; done; [ "$1" != thresh ] || "$@"; }"#);
     script.env("BASH_FUNC_thresh%%", concat!("() { '", env!("CARGO_BIN_EXE_thresh"), r#"' "$@"; }"#));
-    script.env("SLURM_RESTART_COUNT", "1").current_dir(sandbox.path(""));
+    script.env("SLURM_RESTART_COUNT", "1").env("SLURM_JOB_ID", "7").current_dir(sandbox.path(""));
     assert!(sandbox.spawn(&mut script).0.wait().unwrap().success());
     sandbox.assert_same("out", "expected", "after the requeue");
     assert!(!sandbox.path("out/state").exists());
