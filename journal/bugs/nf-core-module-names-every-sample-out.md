@@ -8,7 +8,7 @@
 
 **Fix.** OUT has the sample's name. Paired reads in other than two files are refused. That refusal has not been run, since the module has never been run under Nextflow.
 
-**Test.** `the_module_for_nf_core_names_the_sample_in_its_reports` runs the module's script.
+**Test.** `the_module_for_nf_core_takes_several_lanes_and_gives_every_result_under_the_name_of_the_sample` runs the module's script.
 
 **Independent check.** The original case was run again, and gave two samples their own names. The refusal of other than two files was only
 read, and nothing was run under Nextflow.

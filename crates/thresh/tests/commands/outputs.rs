@@ -112,17 +112,30 @@ fn the_table_gives_the_depth_in_reads_and_flags_organelles_and_contaminants() {
 
 /// Fills in the module's script as Nextflow would.
 #[test]
-fn the_module_for_nf_core_names_the_sample_in_its_reports() {
+fn the_module_for_nf_core_takes_several_lanes_and_gives_every_result_under_the_name_of_the_sample() {
     let (sandbox, module) = (Sandbox::new(), include_str!("../../../../examples/nf-core/thresh/assemble/main.nf"));
-    sandbox.write_shares_of_reads(1);
-    let values =
-        [("args", "-k 21 --min-count 1"), ("task.cpus", "2"), ("memory", ""), ("prefix", "rye"), ("inputs", "0.fq")];
-    let script = module.split(r#"""""#).nth(1).unwrap().replace(r"\\", r"\");
-    let script = values.iter().fold(script, |script, (name, value)| script.replace(&format!("${{{name}}}"), value));
-    let mut shell = std::process::Command::new("bash");
-    shell.args(["-euc", &script.replacen("thresh", env!("CARGO_BIN_EXE_thresh"), 1)]).current_dir(sandbox.path(""));
-    assert!(shell.status().unwrap().success());
+    sandbox.run("simulate -t 2 -o . --profile haploid --genome-size 30k --files 4");
+    let run = |prefix: &str, single: &str, reads: &str| {
+        let values = [("args", "--gfa"), ("task.cpus", "2"), ("memory", ""), ("prefix", prefix), ("single", single), ("reads", reads)];
+        let script = module.split(r#"""""#).nth(1).unwrap().replace(r"\\", r"\");
+        let script = values.iter().fold(script, |script, (name, value)| script.replace(&format!("${{{name}}}"), value));
+        assert_eq!(script.matches('$').count(), script.matches(r"\$").count(), "Nextflow would fill in another value");
+        let script = script.replace(r"\$", "$").replacen("thresh", env!("CARGO_BIN_EXE_thresh"), 1);
+        std::process::Command::new("bash").args(["-euc", &script]).current_dir(sandbox.path("")).status().unwrap().success()
+    };
+    let lanes = "L1_R1.fq L1_R2.fq L2_R1.fq L2_R2.fq";
+    assert!(run("rye", "", lanes) && run("oat", "--single", "L1_R1.fq") && !run("odd", "", "L1_R1.fq"));
     assert!(sandbox.json("rye.thresh_mqc.json")["data"]["rye"].is_object());
+    sandbox.run(&format!("reference -t 2 -o expected {lanes}"));
+    assert_eq!(sandbox.read("rye.contigs.tsv"), sandbox.read("expected/contigs.tsv"));
+    let files = std::fs::read_dir(sandbox.path("")).unwrap().map(|it| it.unwrap().file_name().into_string().unwrap());
+    let files = Vec::from_iter(files);
+    let count = |prefix, ending| files.iter().filter(|it| it.starts_with(prefix) && it.ends_with(ending)).count();
+    let outputs = Vec::from_iter(module.lines().filter_map(|line| line.split_once("path(\"*")?.1.split_once('"')));
+    for &(ending, rest) in &outputs {
+        assert!(count("rye.", ending) == 1 && (count("oat.", ending) == 1 || rest.contains("optional")), "{ending}");
+    }
+    assert_eq!(count("rye.", ""), outputs.len());
 }
 
 #[test]

@@ -7,10 +7,15 @@ process THRESH_ASSEMBLE {
     container 'thresh:0.1.0'
 
     input:
-    tuple val(meta), path(reads)
+    // Each file gets a folder of its own, since those of two runs may have one name.
+    tuple val(meta), path(reads, stageAs: 'input*/*')
 
     output:
     tuple val(meta), path("*.contigs.fa.gz"), emit: contigs
+    tuple val(meta), path("*.contigs.tsv"), emit: table, optional: true
+    tuple val(meta), path("*.alternates.fa.gz"), emit: alternates, optional: true
+    tuple val(meta), path("*.scaffolds.fa.gz"), emit: scaffolds, optional: true
+    tuple val(meta), path("*.scaffolds.agp"), emit: agp, optional: true
     tuple val(meta), path("*.gfa.gz"), emit: gfa, optional: true
     tuple val(meta), path("*.spectrum.tsv"), emit: spectrum
     tuple val(meta), path("*.report.html"), emit: report
@@ -25,34 +30,49 @@ process THRESH_ASSEMBLE {
     def args = task.ext.args ?: ''
     def prefix = task.ext.prefix ?: "${meta.id}"
     def memory = task.memory ? "--memory ${task.memory.toBytes()}" : ''
-    if (!meta.single_end && reads.size() != 2) {
-        error("${meta.id} must have two files of mates; join its lanes first")
-    }
-    def inputs = meta.single_end ? "--single ${reads}" : "-1 ${reads[0]} -2 ${reads[1]}"
-    // The reports call the sample by the name of its output folder.
+    def single = meta.single_end ? '--single' : ''
+    // The reports call the sample by the name of its job.
     """
+    set -- ${reads}
+    inputs=(${single} "\$@")
+    if [ -z "${single}" ]; then
+        if [ \$((\$# % 2)) = 1 ]; then
+            echo "${prefix} has \$# files; give the two of each lane in turn, or set single_end" >&2
+            exit 1
+        fi
+        inputs=()
+        while [ \$# -gt 0 ]; do
+            inputs+=(-1 "\$1" -2 "\$2")
+            shift 2
+        done
+    fi
+
     thresh assemble \\
         ${args} \\
         --job-name ${prefix} \\
         --threads ${task.cpus} \\
         ${memory} \\
         -o out/${prefix} \\
-        ${inputs}
+        "\${inputs[@]}"
 
-    gzip -n -c out/${prefix}/contigs.fa > ${prefix}.contigs.fa.gz
-    if [ -f out/${prefix}/graph.gfa ]; then
-        gzip -n -c out/${prefix}/graph.gfa > ${prefix}.gfa.gz
-    fi
-    mv out/${prefix}/spectrum.tsv ${prefix}.spectrum.tsv
-    mv out/${prefix}/report.html ${prefix}.report.html
-    mv out/${prefix}/run.json ${prefix}.run.json
-    mv out/${prefix}/thresh_mqc.json ${prefix}.thresh_mqc.json
+    for file in out/${prefix}/*; do
+        name=${prefix}.\$(basename "\$file")
+        case \$file in
+            *.fa) gzip -n -c "\$file" > "\$name.gz" ;;
+            *.gfa) gzip -n -c "\$file" > ${prefix}.gfa.gz ;;
+            *.tsv | *.agp | *.html | */run.json | *_mqc.json) cp "\$file" "\$name" ;;
+        esac
+    done
+    rm -r out
     """
 
     stub:
     def prefix = task.ext.prefix ?: "${meta.id}"
     """
     echo '' | gzip > ${prefix}.contigs.fa.gz
+    echo '' | gzip > ${prefix}.alternates.fa.gz
+    echo '' | gzip > ${prefix}.scaffolds.fa.gz
+    touch ${prefix}.contigs.tsv ${prefix}.scaffolds.agp
     touch ${prefix}.spectrum.tsv ${prefix}.report.html ${prefix}.run.json ${prefix}.thresh_mqc.json
     """
 }

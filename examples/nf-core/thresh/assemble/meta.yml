@@ -16,7 +16,7 @@ input:
         description: The sample's map, such as `[ id:'sample1', single_end:false ]`
     - reads:
         type: file
-        description: The two files of paired reads, or the files of single reads
+        description: The first and the second file of each lane in turn, or the files of single reads
         pattern: "*.{fq,fastq,fa,fasta}{,.gz,.zst}"
 output:
   contigs:
@@ -27,6 +27,38 @@ output:
           type: file
           description: The contigs
           pattern: "*.contigs.fa.gz"
+  table:
+    - - meta:
+          type: map
+          description: The sample's map, as it was given
+      - "*.contigs.tsv":
+          type: file
+          description: Each contig's length, depth, GC content and flags, unless ext.args has --unitigs
+          pattern: "*.contigs.tsv"
+  alternates:
+    - - meta:
+          type: map
+          description: The sample's map, as it was given
+      - "*.alternates.fa.gz":
+          type: file
+          description: The other haplotype and all else that was set aside, unless ext.args has --unitigs
+          pattern: "*.alternates.fa.gz"
+  scaffolds:
+    - - meta:
+          type: map
+          description: The sample's map, as it was given
+      - "*.scaffolds.fa.gz":
+          type: file
+          description: The scaffolds, if pairs were used
+          pattern: "*.scaffolds.fa.gz"
+  agp:
+    - - meta:
+          type: map
+          description: The sample's map, as it was given
+      - "*.scaffolds.agp":
+          type: file
+          description: The place of each contig in the scaffolds
+          pattern: "*.scaffolds.agp"
   gfa:
     - - meta:
           type: map

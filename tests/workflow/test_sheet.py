@@ -1,0 +1,83 @@
+"""However a spreadsheet saves a sheet, it gives the same samples, or a message that names the cause."""
+
+import csv
+import io
+import random
+import tempfile
+import unittest
+
+from sheet import Sample, SheetError, read_sheet
+
+HEADER = "sample,fastq_1,fastq_2\n"
+
+
+def read(content):
+    with tempfile.NamedTemporaryFile() as file:
+        file.write(content if isinstance(content, bytes) else content.encode())
+        file.flush()
+        return read_sheet(file.name)
+
+
+def draw(rng):
+    """Gives some samples, and one way of saving them."""
+    samples, rows = {}, []
+    for lane in range(rng.randint(1, 8)):
+        name = rng.choice(["007", "1e5", "NA", "TA-1662.b", "Apr_2"])
+        sample, first = samples.setdefault(name, Sample()), f"my reads/it's;{lane}_R1.fq.gz"
+        row = {"sample": name, "fastq_1": first, "note": rng.choice(["", 'a "good" one, from Zürich\nor so; yes'])}
+        if rng.random() < 0.8:
+            row["fastq_2"] = f"{lane}_R2.fq.gz"
+            sample.pairs.append((first, row["fastq_2"]))
+        else:
+            sample.singles.append(first)
+        rows += [row] + [{}] * rng.randint(0, 1)
+    columns, text = rng.sample(["sample", "fastq_1", "fastq_2", "note"], 4), io.StringIO()
+    quoting, ending = rng.choice([csv.QUOTE_ALL, csv.QUOTE_MINIMAL]), rng.choice(["\n", "\r\n"])
+    writer = csv.writer(text, delimiter=rng.choice(",;\t"), lineterminator=ending, quoting=quoting)
+    writer.writerows([["The panel of 2027"], []][: rng.randint(0, 2)])
+    writer.writerow(rng.choice([str.upper, str.title, str])(it) for it in columns)
+    writer.writerows([row.get(it, "") + rng.choice(["", " "]) for it in columns] for row in rows)
+    return samples, text.getvalue().encode(rng.choice(["utf-8", "utf-8-sig", "utf-16", "cp1252"]))
+
+
+class Sheets(unittest.TestCase):
+    def test_every_way_of_saving_gives_the_same_samples(self):
+        for seed in range(300):
+            samples, content = draw(random.Random(seed))
+            self.assertEqual(list(read(content).items()), list(samples.items()), content)
+
+    def test_a_damaged_sheet_gives_samples_or_a_message(self):
+        for seed in range(300):
+            rng = random.Random(seed)
+            content = bytearray(draw(rng)[1])
+            for _ in range(3):
+                content[rng.randrange(len(content))] = rng.choice(b'\0",;\n\r\xff~')
+            try:
+                self.assertTrue(all(it.files(True) for it in read(bytes(content)).values()))
+            except SheetError as error:
+                self.assertRegex(str(error), "line [0-9]|no header|no sample|not text")
+
+    def test_long_reads_are_only_for_the_assembly(self):
+        sample = read("sample,fastq_1,fastq_2,long_reads\na,b1,b2\na,,,hifi\na,a1,a2\na,-x.bam\n")["a"]
+        short = ["-1", "a1", "-2", "a2", "-1", "b1", "-2", "b2", "./-x.bam"]
+        self.assertEqual((sample.arguments(False), sample.arguments(True)), (short, [*short, "--long-reads", "hifi"]))
+
+    def test_mistakes_are_named(self):
+        for content, words in [
+            ("", "no header"),
+            ("a,1,2\n", "no header"),
+            ("sample,fastq_1,fastq2\na,1,2\n", "line 1: no column is named fastq_2"),
+            ("sample,fastq_1,fastq_1,fastq_2\n", "two columns named fastq_1"),
+            (HEADER + ",,\n", "no sample"),
+            (HEADER + "a,1,2\n,3,4\n", "line 3: '' cannot name"),
+            (HEADER + "../a,1,2\n", "cannot name"),
+            (HEADER + "a,1,2\nA,3,4\n", "only in case"),
+            (HEADER + "a,1,2\nb,./2,3\n", "line 3: ./2 is in line 2"),
+            (HEADER + "a,,2\n", "no file under fastq_1"),
+            (HEADER + 'a,"1,3",2\n', "has a comma"),
+            (HEADER + "a,1,2,3\n", "more cells"),
+            (HEADER + 'a,1,"2\nb,3,4\n', "not closed"),
+            (b"PK\3\4" + random.Random(1).randbytes(5000), "save the sheet as CSV"),
+        ]:
+            with self.subTest(content), self.assertRaisesRegex(SheetError, words):
+                read(content)
