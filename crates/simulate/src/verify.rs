@@ -25,6 +25,10 @@ const WINDOW_BASES: u64 = 1 << 14;
 /// Few seeds of this length span two heterozygous sites, whose alleles a contig may mix. Seeds cover every base of a
 /// contig, since any one base may be all that tells its locus from another copy of a repeat.
 const SEED_LEN: usize = 64;
+/// A contig of this length has so many repeats that looking for all its seeds would take hours in a large genome. Away from its
+/// ends, it has one for every so many bases.
+const LONG_CONTIG: usize = 100_000;
+const LONG_STEP: usize = 64 * SEED_LEN;
 /// Each place that is looked for in the contigs is as long as the shortest piece that [`crate::Score`] credits.
 const PLACE_LEN: u64 = MIN_PIECE_LEN as u64;
 
@@ -147,7 +151,10 @@ fn sample_contigs(files: &[PathBuf], sample: usize, min_len: usize) -> Result<Ve
 fn likely_loci(genome: &Genome, contigs: &[Contig], threads: usize) -> Result<Vec<Locus>> {
     let seeds_of = |contig: usize| {
         let (letters, last) = (&contigs[contig].letters, contigs[contig].letters.len() - SEED_LEN);
-        (0..last).step_by(SEED_LEN).chain([last]).map(move |start| (contig, &letters[start..][..SEED_LEN]))
+        let is_wanted = move |&start: &usize| {
+            letters.len() < LONG_CONTIG || start.is_multiple_of(LONG_STEP) || start.min(last - start) < LONG_STEP
+        };
+        (0..last).step_by(SEED_LEN).filter(is_wanted).chain([last]).map(move |start| (contig, &letters[start..][..SEED_LEN]))
     };
     let seeds = Vec::from_iter((0..contigs.len()).flat_map(seeds_of));
     let (index, sequences) = (PatternSet::new(seeds.iter().map(|&(_, letters)| letters)), genome.sequences());

@@ -230,6 +230,15 @@ fn verification_finds_true_contigs_and_only_those() {
 }
 
 #[test]
+fn verification_finds_a_misjoin_and_a_foreign_tip_in_a_long_contig() {
+    let simulation = Simulation::new(&Recipe::new(Profile::Wheat, 1_500_000, 1)).unwrap();
+    let (genome, dir) = (chromosomes(&simulation), TempDir::new().unwrap());
+    let path = [dir.path().join("contigs.fa")];
+    fs::write(&path[0], [">long\n", &genome[0][..150_000], &genome[1][..20_000], &genome[2][..500]].concat()).unwrap();
+    assert_eq!(verify_contigs(simulation.genome(), &path, 1, 100, 2).unwrap().cuts, 2);
+}
+
+#[test]
 fn an_impossible_recipe_is_refused_by_name() {
     let dir = TempDir::new().unwrap();
     for options in
