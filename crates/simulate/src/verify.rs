@@ -154,7 +154,11 @@ fn likely_loci(genome: &Genome, contigs: &[Contig], threads: usize) -> Result<Ve
         let is_wanted = move |&start: &usize| {
             letters.len() < LONG_CONTIG || start.is_multiple_of(LONG_STEP) || start.min(last - start) < LONG_STEP
         };
-        (0..last).step_by(SEED_LEN).filter(is_wanted).chain([last]).map(move |start| (contig, &letters[start..][..SEED_LEN]))
+        (0..last)
+            .step_by(SEED_LEN)
+            .filter(is_wanted)
+            .chain([last])
+            .map(move |start| (contig, &letters[start..][..SEED_LEN]))
     };
     let seeds = Vec::from_iter((0..contigs.len()).flat_map(seeds_of));
     let (index, sequences) = (PatternSet::new(seeds.iter().map(|&(_, letters)| letters)), genome.sequences());

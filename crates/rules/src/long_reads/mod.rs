@@ -7,7 +7,7 @@
 //!    [places](placing::place) the read if it has a fair share of the anchors that it should have. The read *strays* where it goes
 //!    on beside anchors that it misses, as a chimera does, or a true read at a misjoin.
 //! 2. **Survey.** The chains show how many errors the reads have, and whether they [can be used](Survey::verdict) at all.
-//! 3. **Cut** each contig into [pieces](pieces::cut) where reads stray from it and none goes through. Most stay whole.
+//! 3. **Cut** each contig into [pieces](pieces::cut) where reads stray from it and none or too few go through. Most stay whole.
 //! 4. **Join.** Each end of a piece sees where its reads [lead](joins::exits). Where they disagree, the pieces with few anchors
 //!    are [set aside](joins::doubtful), in [`joins::ASIDE_ROUNDS`] rounds. Two ends are then joined if each
 //!    [chooses](joins::choice) the other.

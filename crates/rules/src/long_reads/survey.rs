@@ -12,8 +12,9 @@ use super::seeds::ANCHOR_BASES;
 const LEAST_DEPTH_TENTHS: u64 = 10;
 /// If there is too little depth, and under one base in so many is placed, the reads are not of this sample.
 const BASES_PER_PLACED: u64 = 5;
-/// Nor are they if more than one long placement in so many contradicts its contig.
-const PLACEMENTS_PER_CONTRADICTION: u64 = 8;
+/// Nor are they if more than one long placement in so many contradicts its contig. In a hybrid of two subspecies of rice, one in
+/// seven of its own does.
+const PLACEMENTS_PER_CONTRADICTION: u64 = 4;
 /// Nor if their genome has fewer than this share of the anchors, as at 1.3% of divergence. Two haplotypes never give less than 88%.
 const LEAST_SHARED_PERCENT: u128 = 67;
 

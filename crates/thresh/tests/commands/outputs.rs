@@ -116,12 +116,24 @@ fn the_module_for_nf_core_takes_several_lanes_and_gives_every_result_under_the_n
     let (sandbox, module) = (Sandbox::new(), include_str!("../../../../examples/nf-core/thresh/assemble/main.nf"));
     sandbox.run("simulate -t 2 -o . --profile haploid --genome-size 30k --files 4");
     let run = |prefix: &str, single: &str, reads: &str| {
-        let values = [("args", "--gfa"), ("task.cpus", "2"), ("memory", ""), ("prefix", prefix), ("single", single), ("reads", reads)];
+        let values = [
+            ("args", "--gfa"),
+            ("task.cpus", "2"),
+            ("memory", ""),
+            ("prefix", prefix),
+            ("single", single),
+            ("reads", reads),
+        ];
         let script = module.split(r#"""""#).nth(1).unwrap().replace(r"\\", r"\");
         let script = values.iter().fold(script, |script, (name, value)| script.replace(&format!("${{{name}}}"), value));
         assert_eq!(script.matches('$').count(), script.matches(r"\$").count(), "Nextflow would fill in another value");
         let script = script.replace(r"\$", "$").replacen("thresh", env!("CARGO_BIN_EXE_thresh"), 1);
-        std::process::Command::new("bash").args(["-euc", &script]).current_dir(sandbox.path("")).status().unwrap().success()
+        std::process::Command::new("bash")
+            .args(["-euc", &script])
+            .current_dir(sandbox.path(""))
+            .status()
+            .unwrap()
+            .success()
     };
     let lanes = "L1_R1.fq L1_R2.fq L2_R1.fq L2_R2.fq";
     assert!(run("rye", "", lanes) && run("oat", "--single", "L1_R1.fq") && !run("odd", "", "L1_R1.fq"));
