@@ -64,6 +64,28 @@ Each of three fresh pairs of seeds showed one, and the fourth none. So I expect 
 Two were not kept. Letting a straying read vouch for the middle of its placement left four long misjoins in two samples. Cutting where all reads miss the anchors within
 their placements took short misjoins from 40 to 35 in two samples, and shortened the rice.
 
+### A read that goes through may lie within the repeat
+
+On more samples of 20 Mb, 8 inbred ones had no long misjoin, and 40 heterozygous ones had four. All four were the pairs' own, in a young repeat of 3 to 5 kb. Several reads strayed there,
+but one read of the other copy, which began or ended within the repeat, kept the contig whole. The trouble is that a real difference in structure between the haplotypes looks the same.
+
+So each rule was also judged by the length of two such samples, with six sets of reads each: the rice hybrid, and 6.7 Mb of `plant` in which one haplotype lacks 15% of the transposons.
+A *witness* is a read that goes through. It is *near* if it has come less than two thirds as far as the one that strays.
+
+| Straying reads cut in spite of witnesses | Of those four, left | auN of rice, kb | With missing transposons |
+|---|---|---|---|
+| Never, as before | 4 | 216 | 321 |
+| Four against each witness | 2 | | 350 |
+| That, or two against any near ones | 0 | 172 | 271 |
+| That, but with three | 1 | 198 | 336 |
+| The same, and one of the three may stray the other way (kept) | 0 | 196 | 329 |
+
+On 48 fresh samples at 0.5%, or 960 Mb, the rule that was kept took the long misjoins from 14 to 6, and all from 388 to 376. The geometric mean of NGA50 went from 1,030 to 1,052 kb, and the worst stayed at 644.
+So one sample in eight still has a long misjoin, and the rice loses 9% of its length. A whole job of 500 Mb at 0.5% on 64 nodes, at seed 977, had an NGA50 of 1,036 kb and 163 misjoins, of which one was long.
+
+Of the six, one is a deletion of 1.4 kb, and one skips a unit of a tandem repeat. In the others, one or two reads stray against a near witness.
+Counting short placements too, with witnesses that must come 2 kb, mended three of those. It cost rice another 9% and `plant` 4% of auNGA, and was tuned on those very cases, so I left it out.
+
 ## Whose reads are they?
 
 My first test refused reads of which a third of the placements strayed. Real genomes showed it wrong both ways: it refused the rice hybrid's own reads, and accepted one set of
@@ -72,11 +94,14 @@ My first test refused reads of which a third of the placements strayed. Real gen
 | Reads | Such strays for each long placement | Share of the anchors that their genome has |
 |---|---|---|
 | `plant` | Under 2% | 94% |
-| The rice hybrid | 3 to 4% | 94 to 95% |
+| The rice hybrid | 3 to 4%, and later 14% | 94 to 95% |
 | Six sets of *A. thaliana* and *A. arenosa*, against *A. lyrata* | 33 to 59% | 19% in the one that was measured |
-| The limit | 12.5% | 67% |
+| The limit | 25% | 67% |
 
-The relatives were measured before placements of 700 bases counted as long. The second figure compares how often a read hits an anchor with how often it does if another read has.
+The limit was 12.5% until the rice hybrid, with other pairs and a later build, had its own reads refused again. Longer contigs have fewer placements, so the same strays weigh more.
+The relatives were not measured again, and the second figure is what should now be relied on for them.
+
+They were measured before placements of 700 bases counted as long. The second figure compares how often a read hits an anchor with how often it does if another read has.
 Real errors recur, so old Nanopore reads may come near that limit. None were at hand.
 
 The error rate from the anchors was 0.52% for reads with 0.2%, in a sample of 0.5% heterozygosity. Taking off half of the measured heterozygosity left 0.31%. Counting
@@ -97,6 +122,9 @@ At 500 Mb on 64 nodes of that machine, once, HiFi took the job from 995 to 1,309
 
 The stage sends 18 bytes for each base of the genome, most of them for the seeds of the reads and their hits. I had estimated 0.1 µs for each base of the genome, and it takes 0.27. A profile shows no hot spot.
 Packing a seed and a hit into half their 16 bytes, and sending no tiles from the middle of long contigs, are what I would try next.
+
+At 16 Gb with 80 Gbases of HiFi on 64 hosts, once, the phase took 65 of the job's 325 s, and N50 was 602 kb. Gaps are a fifth of that genome. Looking up the seeds took 22 s, polishing 15, and the search for missing and
+held k-mers 14. That search sends every k-mer of the contigs as soon as one contig visits no unitig, as a cut piece may. Sparing it that would save an estimated 2% of the job, and was not done.
 
 ## Memory
 
