@@ -15,15 +15,20 @@ use thresh_graph::Sequence;
 use thresh_graph::shuffle::{self, BucketId, BucketLayout, Compact, Inbox, Outbox, Record, RecordBuckets, Word};
 use thresh_rules::LEAST_MIN_COUNT;
 use thresh_rules::evaluation::{Copies, CopySpectrum, MANY_COPIES, MOST_ASSEMBLIES, Verdicts, depth_of};
-use thresh_table::{Locator, Place, Shard};
+use thresh_table::{Place, Plan, Shard};
 
 use crate::batches::{Batches, MOST_LETTERS};
+use crate::distinct::DistinctKmers;
 use crate::errors::Judge;
 
 /// A bucket should have about so many k-mers, so that their table stays in the cache.
 const BUCKET_KMERS: u64 = 20_000;
 /// What a task needs for each distinct k-mer besides two copies of it: its table, its copies and its count.
 const BYTES_PER_KMER: usize = 64;
+/// A task remembers the number of each k-mer of its runs if those have no more words than this. Otherwise it looks them up twice.
+const MOST_REMEMBERED_WORDS: usize = 32 << 10;
+/// Nearly all k-mers have a lower count than this. Those are tallied in an array.
+const USUAL_COUNTS: usize = 128;
 /// The most k-mers in a run. Its [`Answer`] has a bit for each.
 const RUN_KMERS_MAX: usize = u32::BITS as usize;
 /// The fields of a run's first word, from the lowest bits up: its number of k-mers, its partition, its position and its batch.
@@ -63,11 +68,11 @@ pub(crate) fn compare<const W: usize>(context: &Context, table: &CountedReads, b
         let (labels, batch) = batches.get(index)?;
         // A k-mer that lies wholly in the repeated letters belongs to an earlier batch.
         let (first, mut spans, mut sent) = (labels.repeated.saturating_sub(k - 1), Vec::new(), 0);
-        let (stretches, mut locator) = (batch.stretches(&mut spans), Locator::<W>::new(&table.plan));
+        let stretches = batch.stretches(&mut spans);
         for span in stretches.spans {
             let positions = first.max(span.start as usize)..(span.end as usize + 1).saturating_sub(k);
             sent += positions.len() as u64;
-            cut(stretches, positions, k, &mut locator, |place, positions| {
+            cut::<W>(stretches, positions, &table.plan, |place, positions| {
                 let batch = batches.first + index;
                 outbox.send_written(routes.bucket_of(place), |out| {
                     Run::write(batch, place.partition, stretches, positions, k, out)
@@ -79,23 +84,23 @@ pub(crate) fn compare<const W: usize>(context: &Context, table: &CountedReads, b
     })?;
 
     let shards: Vec<_> = table.shards.iter().collect();
-    let (copies, judge) =
-        (Mutex::new(CopySpectrum::default()), Judge::<W>::new(team, k, &table.spectrum, shards.len()));
+    let (idle_tallies, judge) =
+        (Mutex::<Vec<Tally>>::default(), Judge::<W>::new(team, k, &table.spectrum, shards.len()));
     let (_, answers) = shuffle::all_to_all(team, batches.layout, (0..own_buckets).collect(), |bucket, outbox| {
         let (&number, shard) = shards[bucket / routes.buckets_per_shard];
         let task = Task { context, batches, k, shard, number, routes: &routes, runs: runs.buckets(), bucket };
-        let tally = task.answer(&judge, outbox)?;
+        let mut tally = idle_tallies.lock().pop().unwrap_or_else(Tally::new);
+        task.answer(&judge, &mut tally, outbox)?;
+        idle_tallies.lock().push(tally);
         context.progress.advance();
-        // Tallies that were kept until the end would take memory that the pool does not count.
-        let mut copies = copies.lock();
-        tally.into_iter().for_each(|((count, of_kmer), kmers)| copies.add(count, of_kmer, kmers));
         Ok(())
     })?;
-    let (kmers, copies) =
-        team.all_reduce((sent.iter().sum::<u64>(), copies.into_inner()), |(kmers, mut copies), more| {
-            more.1.rows().for_each(|(count, of_kmer, kmers)| copies.add(count, of_kmer, kmers));
-            (kmers + more.0, copies)
-        })?;
+    let mut copies = CopySpectrum::default();
+    idle_tallies.into_inner().iter().for_each(|tally| tally.add_to(&mut copies));
+    let (kmers, copies) = team.all_reduce((sent.iter().sum::<u64>(), copies), |(kmers, mut copies), more| {
+        more.1.rows().for_each(|(count, of_kmer, kmers)| copies.add(count, of_kmer, kmers));
+        (kmers + more.0, copies)
+    })?;
     Ok(Compared { kmers, copies, verdicts: judge.finish(team)?, answers })
 }
 
@@ -133,29 +138,33 @@ impl Routes {
 fn cut<const W: usize>(
     stretches: Stretches,
     positions: Range<usize>,
-    k: usize,
-    locator: &mut Locator<W>,
+    plan: &Plan,
     mut send: impl FnMut(Place, Range<usize>) -> Result<()>,
 ) -> Result<()> {
     if positions.is_empty() {
         return Ok(());
     }
-    let mut kmer = Kmer([0; W]);
-    (positions.start..positions.start + k - 1).for_each(|at| kmer = kmer.successor(stretches.base(at), k));
-    let (mut before, mut run) = (locator.locate(kmer.suffix()), None);
-    for at in positions.clone() {
-        kmer = kmer.successor(stretches.base(at + k - 1), k);
-        let after = locator.locate(kmer.suffix());
-        let place = if before == after || kmer == kmer.canonical(k) { before } else { after };
-        before = after;
-        match run {
-            Some((of_run, start)) if of_run == place && at - start < RUN_KMERS_MAX => continue,
-            Some((of_run, start)) => send(of_run, start..at)?,
-            None => {}
+    let mut send_all = |(place, start), end: usize| {
+        (start..end).step_by(RUN_KMERS_MAX).try_for_each(|first| send(place, first..end.min(first + RUN_KMERS_MAX)))
+    };
+    let (k, word_at, mut run, mut sent) = (plan.k(), |at| word_at(stretches, at), None, Ok(()));
+    plan.locate_along::<W>(positions.start..positions.end + 1, word_at, |junction, place| {
+        let before = *run.get_or_insert((place, junction));
+        if before.0 != place && sent.is_ok() {
+            let between = Kmer::<W>(std::array::from_fn(|word| word_at(junction - 1 + 32 * word))).prefix(k);
+            let start = junction - usize::from(between.reverse_complement(k).is_less_than(between));
+            (sent, run) = (send_all(before, start), Some((place, start)));
         }
-        run = Some((place, at));
-    }
-    run.map_or(Ok(()), |(place, start)| send(place, start..positions.end))
+    });
+    sent.and_then(|()| send_all(run.expect("there is a junction"), positions.end))
+}
+
+/// The 32 bases of a batch from a position on. Those beyond its end are arbitrary.
+#[inline(always)]
+fn word_at(stretches: Stretches, at: usize) -> u64 {
+    // The bases are followed by padding.
+    let bytes = stretches.packed.get(at / 4..).and_then(<[u8]>::first_chunk);
+    bytes.map_or(0, |bytes| (u128::from_le_bytes(*bytes) >> (at % 4 * 2)) as u64)
 }
 
 /// Consecutive k-mers of a batch that one partition owns. Reading one takes k, so it is no [`Record`].
@@ -179,10 +188,7 @@ impl<'a> Run<'a> {
         assert!(batch >> BATCH_BITS == 0 && partition >> PARTITION_BITS == 0, "a run's fields fit in one word");
         let place = (batch << POSITION_BITS | positions.start) << PARTITION_BITS | partition as usize;
         ((place << KMERS_BITS | positions.len()) as u64).write(out);
-        for at in (positions.start..positions.end + k - 1).step_by(32) {
-            let bytes = stretches.packed[at / 4..].first_chunk().expect("the bases are followed by padding");
-            ((u128::from_le_bytes(*bytes) >> (at % 4 * 2)) as u64).write(out);
-        }
+        (positions.start..positions.end + k - 1).step_by(32).for_each(|at| word_at(stretches, at).write(out));
     }
 
     fn read_all(mut words: &'a [Word], k: usize) -> impl Iterator<Item = Self> {
@@ -198,10 +204,11 @@ impl<'a> Run<'a> {
         })
     }
 
+    #[inline(always)]
     fn canonical_kmers<const W: usize>(&self, k: usize) -> impl Iterator<Item = Kmer<W>> {
         let mut forward = self.bases.kmer::<W>(0, k);
         let (mut reverse, mut coming) = (forward.reverse_complement(k), self.bases.window(k as isize));
-        (k..=self.bases.len()).map(move |_| {
+        (k..self.bases.len() + 1).map(move |_| {
             let (kmer, base) = (forward.replaced_if(reverse.is_less_than(forward), reverse), coming as u8 & 3);
             (forward, reverse, coming) = (forward.successor(base, k), reverse.predecessor(base ^ 3, k), coming >> 2);
             kmer
@@ -222,68 +229,131 @@ struct Task<'a> {
 }
 
 impl Task<'_> {
-    /// Answers each run, and shows the reads' k-mers of the same partitions to the judge. Gives the number of distinct k-mers
-    /// in the runs that have each count and copies.
-    fn answer<const W: usize>(&self, judge: &Judge<W>, outbox: &mut Outbox) -> Result<HashMap<(u64, Copies), u64>> {
-        let (mut indices, mut queries) = (HashMap::<Kmer<W>, u32>::default(), Vec::new());
-        let mut copies = Vec::<[u64; MOST_ASSEMBLIES]>::new();
-        indices.reserve((3 * self.runs.words_in(self.bucket)).min(2 * BUCKET_KMERS as usize));
-        self.runs.scan(self.bucket, |words| {
-            for run in Run::read_all(words, self.k) {
-                let assembly = self.batches.assembly_of(run.batch);
-                for kmer in run.canonical_kmers(self.k) {
-                    let index = *indices.entry(kmer).or_insert_with(|| {
-                        queries.push((Place { shard: self.number, partition: run.partition }, kmer));
-                        copies.push([0; _]);
-                        queries.len() as u32 - 1
-                    });
-                    copies[index as usize][assembly] += 1;
+    /// Answers each run, tallies the distinct k-mers, and shows the reads' k-mers of the same partitions to the judge.
+    fn answer<const W: usize>(&self, judge: &Judge<W>, tally: &mut Tally, outbox: &mut Outbox) -> Result<()> {
+        let (k, words) = (self.k, self.runs.words_in(self.bucket));
+        let mut distinct = DistinctKmers::<W>::new((3 * words).min(BUCKET_KMERS as usize));
+        let (mut numbered, mut partitions, mut copies) = (NumberedRuns::default(), Vec::new(), Vec::new());
+        self.runs.scan(self.bucket, |runs| {
+            if words > MOST_REMEMBERED_WORDS {
+                numbered = NumberedRuns::default();
+            }
+            for run in Run::read_all(runs, k) {
+                let (numbers, assembly) = (numbered.add(&run, k, &mut distinct), self.batches.assembly_of(run.batch));
+                if copies.len() < distinct.kmers().len() {
+                    copies.resize(distinct.kmers().len() + (1 << 10), [0_u64; MOST_ASSEMBLIES]);
+                    partitions.resize(copies.len(), 0);
+                }
+                for &number in numbers {
+                    copies[number as usize][assembly] += 1;
+                    partitions[number as usize] = run.partition as u8;
                 }
             }
         })?;
-        let _room = self.context.team.pool().reserve(queries.len() * (2 * size_of::<Kmer<W>>() + BYTES_PER_KMER))?;
-        let counts = self.count_and_judge(&queries, &indices, judge)?;
+        let _room = self.context.team.pool().reserve(copies.len() * (2 * size_of::<Kmer<W>>() + BYTES_PER_KMER))?;
+        let counts = self.count_and_judge(&distinct, &partitions, judge)?;
+        counts.iter().zip(&copies).for_each(|(&count, &copies)| tally.add(count, copies));
 
-        let capped = |index: usize| copies[index].map(|it| it.min(MANY_COPIES.into()) as u8);
-        let mut tally = HashMap::default();
-        for (index, &count) in counts.iter().enumerate() {
-            *tally.entry((count, capped(index))).or_default() += 1;
+        if words <= MOST_REMEMBERED_WORDS {
+            self.runs.clear(self.bucket);
+            return numbered.answer(&counts, &copies, outbox);
         }
-        self.runs.drain(self.bucket, |words| {
-            Run::read_all(words, self.k).try_for_each(|run| {
-                let mut answer = Answer { position: run.position, kmers: 0, unsupported: 0, total_depth: 0 };
-                for index in run.canonical_kmers::<W>(self.k).map(|kmer| indices[&kmer] as usize) {
-                    answer.unsupported |= u32::from(counts[index] == 0) << answer.kmers;
-                    answer.total_depth += depth_of(counts[index], copies[index].iter().sum());
-                    answer.kmers += 1;
-                }
-                outbox.send(run.batch as BucketId, &Compact(answer))
-            })
-        })?;
-        Ok(tally)
+        self.runs.drain(self.bucket, |runs| {
+            let mut numbered = NumberedRuns::default();
+            Run::read_all(runs, k).for_each(|run| _ = numbered.add(&run, k, &mut distinct));
+            numbered.answer(&counts, &copies, outbox)
+        })
     }
 
-    /// Gives the count of each query. The judge must see the reads' solid k-mers anyway, so those are looked up among the queries,
-    /// and only the queries that are left are looked up in the table.
+    /// Gives the count of each distinct k-mer, given the partition of each. The judge must see the reads' solid k-mers anyway, so
+    /// those are looked up among the distinct ones, and only the k-mers that are left are looked up in the table.
     fn count_and_judge<const W: usize>(
         &self,
-        queries: &[(Place, Kmer<W>)],
-        indices: &HashMap<Kmer<W>, u32>,
+        distinct: &DistinctKmers<W>,
+        partitions: &[u8],
         judge: &Judge<W>,
     ) -> Result<Vec<u64>> {
-        let (mut counts, mut are_assembled) = (vec![0; queries.len()], Vec::new());
+        let (mut counts, mut are_assembled) = (vec![0; distinct.kmers().len()], Vec::new());
         let is_own = |partition| self.routes.bucket_in_shard(partition) == self.bucket % self.routes.buckets_per_shard;
         self.shard.solids_in(is_own, LEAST_MIN_COUNT, |solids| {
             are_assembled.clear();
-            for solid in solids {
-                let index = solid.owned.then(|| indices.get(&solid.kmer)).flatten();
-                are_assembled.push(index.inspect(|&&index| counts[index as usize] = solid.count).is_some());
-            }
+            are_assembled.extend(solids.iter().map(|solid| {
+                let number = solid.owned.then(|| distinct.get(solid.kmer)).flatten();
+                number.inspect(|&number| counts[number as usize] = solid.count).is_some()
+            }));
             judge.add(self.bucket / self.routes.buckets_per_shard, solids, |position| are_assembled[position])
         })?;
-        let (rare, mut found) = (Vec::from_iter((0..counts.len()).filter(|&index| counts[index] == 0)), Vec::new());
-        self.shard.lookup_rare(&Vec::from_iter(rare.iter().map(|&index| queries[index])), &mut found)?;
-        rare.into_iter().zip(found).for_each(|(index, count)| counts[index] = count);
+        let (rare, mut found) = (Vec::from_iter((0..counts.len()).filter(|&number| counts[number] == 0)), Vec::new());
+        let query = |&number: &usize| {
+            (Place { shard: self.number, partition: partitions[number].into() }, distinct.kmers()[number])
+        };
+        self.shard.lookup_rare(&Vec::from_iter(rare.iter().map(query)), &mut found)?;
+        rare.into_iter().zip(found).for_each(|(number, count)| counts[number] = count);
         Ok(counts)
+    }
+}
+
+/// Runs whose k-mers are given by their numbers among the [`DistinctKmers`].
+#[derive(Default)]
+struct NumberedRuns {
+    /// The batch, the position and the number of k-mers of each.
+    runs: Vec<(BucketId, u32, u8)>,
+    numbers: Vec<u32>,
+}
+
+impl NumberedRuns {
+    /// Adds a run, and gives the numbers of its k-mers.
+    #[inline(always)]
+    fn add<const W: usize>(&mut self, run: &Run, k: usize, distinct: &mut DistinctKmers<W>) -> &[u32] {
+        let first = self.numbers.len();
+        for kmer in run.canonical_kmers(k) {
+            self.numbers.push(distinct.add(kmer));
+        }
+        self.runs.push((run.batch as BucketId, run.position, (self.numbers.len() - first) as u8));
+        &self.numbers[first..]
+    }
+
+    /// Sends each run its [`Answer`], given the count and the copies of each distinct k-mer.
+    fn answer(&self, counts: &[u64], copies: &[[u64; MOST_ASSEMBLIES]], outbox: &mut Outbox) -> Result<()> {
+        let mut numbers = self.numbers.iter().map(|&number| number as usize);
+        self.runs.iter().try_for_each(|&(batch, position, kmers)| {
+            let mut answer = Answer { position, kmers, unsupported: 0, total_depth: 0 };
+            for (at, number) in (0..kmers).zip(&mut numbers) {
+                answer.unsupported |= u32::from(counts[number] == 0) << at;
+                answer.total_depth += depth_of(counts[number], copies[number].iter().sum());
+            }
+            outbox.send(batch, &Compact(answer))
+        })
+    }
+}
+
+/// The number of distinct k-mers that have each count and copies, as one thread has found them.
+struct Tally {
+    /// By the count, and by the copies in each assembly.
+    usual: Vec<[[u64; MANY_COPIES as usize + 1]; MANY_COPIES as usize + 1]>,
+    others: HashMap<(u64, Copies), u64>,
+}
+
+impl Tally {
+    fn new() -> Self {
+        Self { usual: vec![Default::default(); USUAL_COUNTS], others: HashMap::default() }
+    }
+
+    #[inline]
+    fn add(&mut self, count: u64, copies: [u64; MOST_ASSEMBLIES]) {
+        let copies @ [first, second] = copies.map(|it| it.min(MANY_COPIES.into()) as u8);
+        match self.usual.get_mut(count as usize) {
+            Some(kmers) => kmers[usize::from(first)][usize::from(second)] += 1,
+            None => *self.others.entry((count, copies)).or_default() += 1,
+        }
+    }
+
+    fn add_to(&self, spectrum: &mut CopySpectrum) {
+        self.others.iter().for_each(|(&(count, copies), &kmers)| spectrum.add(count, copies, kmers));
+        for (count, by_first) in (0..).zip(&self.usual) {
+            for (first, by_second) in (0..).zip(by_first) {
+                (0..).zip(by_second).for_each(|(second, &kmers)| spectrum.add(count, [first, second], kmers));
+            }
+        }
     }
 }

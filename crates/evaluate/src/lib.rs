@@ -15,6 +15,7 @@
 
 mod batches;
 mod compare;
+mod distinct;
 mod errors;
 mod places;
 

@@ -81,6 +81,11 @@ impl RecordBuckets {
         self.0.drain(index, |bytes| visit(bytes.as_chunks().0))
     }
 
+    /// Empties a bucket without reading it.
+    pub fn clear(&self, index: usize) {
+        self.0.clear(index);
+    }
+
     /// Visits the records of a bucket a few at a time, and leaves them there. `visit` must not send anything.
     pub fn scan(&self, index: usize, mut visit: impl FnMut(&[Word])) -> io::Result<()> {
         self.0.scan(index, |bytes| visit(bytes.as_chunks().0))

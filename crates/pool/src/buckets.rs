@@ -254,6 +254,11 @@ impl Buckets {
         })
     }
 
+    /// Empties a bucket without reading it.
+    pub fn clear(&self, bucket: usize) {
+        self.take_content(bucket);
+    }
+
     /// Removes the records that a bucket has in memory, and leaves those on disk.
     pub fn take_resident(&self, bucket: usize) -> Vec<Chunk> {
         let mut content = self.buckets[bucket].content.lock();

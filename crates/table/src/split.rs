@@ -49,6 +49,37 @@ impl Plan {
             }
         }
     }
+
+    /// Locates the junctions that start at consecutive `positions`, and visits the first position of each group that lies together.
+    /// `word_at` gives the 32 bases from a position on. What it gives for bases beyond the last junction does not matter.
+    #[inline(always)]
+    pub fn locate_along<const W: usize>(
+        &self,
+        positions: Range<usize>,
+        word_at: impl Fn(usize) -> u64,
+        mut visit: impl FnMut(usize, Place),
+    ) {
+        let mut hashes = MmerHashes::default();
+        Instructions::best().run(
+            #[inline(always)]
+            || {
+                for first in positions.clone().step_by(64) {
+                    locate_groups(
+                        self,
+                        &mut hashes,
+                        &std::array::from_fn::<_, 8, _>(|at| if at < W + 2 { word_at(first + 32 * at) } else { 0 }),
+                        0,
+                        (positions.end - first).min(64),
+                        |start| {
+                            Kmer::<W>(std::array::from_fn(|at| word_at(first + start + 32 * at))).prefix(self.k() - 1)
+                        },
+                        #[inline(always)]
+                        |group, _, place| visit(first + group.start, place),
+                    );
+                }
+            },
+        );
+    }
 }
 
 /// Locates one junction after another. That is quick if a junction follows the one before, as it does in a walk, since it
@@ -277,6 +308,12 @@ mod tests {
                 for (_, bases) in letters.windows(k - 1).enumerate().filter(|(at, _)| at % 200 < 190) {
                     let junction = Kmer::from_letters(bases).unwrap();
                     assert_eq!(locator.locate(junction), plan.locate_junction(junction));
+                }
+                let (padded, mut places) = ([&letters[..], &[b'T'; 256]].concat(), vec![None; letters.len() + 2 - k]);
+                let word_at = |at: usize| Kmer::<1>::from_letters(&padded[at..][..32]).unwrap().0[0];
+                plan.locate_along::<W>(3..places.len(), word_at, |first, place| places[first..].fill(Some(place)));
+                for (bases, place) in letters.windows(k - 1).zip(places).skip(3) {
+                    assert_eq!(place, Some(plan.locate_junction(Kmer::<W>::from_letters(bases).unwrap())));
                 }
             });
         }
