@@ -1,4 +1,4 @@
-//! What a job needs of memory, of disk and of the network for each base of its reads. `journal/plan.md` has the measurements.
+//! What a job needs of memory, disk, network and processors for each base of its reads. `journal/plan.md` has the measurements.
 //!
 //! Part of either need goes with the reads, and the rest with the size of the graph. That grows with the genome and with its
 //! heterozygosity, so the same amount of reads needs more if it covers a larger genome less deeply.
@@ -25,7 +25,7 @@ const USUAL_HETEROZYGOSITY: f64 = 0.0025;
 /// At this heterozygosity, the graph takes twice as much as that of an inbred genome. It grows no further beyond twice this.
 const DOUBLING_HETEROZYGOSITY: f64 = 0.005;
 
-/// Bytes for each base of the reads, and for each base of an inbred genome.
+/// Bytes or nanoseconds for each base of the reads, and for each base of an inbred genome.
 struct Rates(f64, f64);
 
 const MEMORY: Rates = Rates(0.3, 12.5);
@@ -36,6 +36,11 @@ const DISK_FOR_UNITIGS: Rates = Rates(0.03, 0.0);
 /// These are the bytes that go to their owners, whether on the sender's own node or not. Copies of batches come on top.
 const TRAFFIC: Rates = Rates(0.68, 17.0);
 const TRAFFIC_FOR_UNITIGS: Rates = Rates(1.06, 3.0);
+/// These are of AMD EPYC processors with two threads on each core.
+const CPU: Rates = Rates(19.0, 270.0);
+const CPU_FOR_UNITIGS: Rates = Rates(17.0, 60.0);
+/// Counting spills what memory lacks, and the work on the pairs does so again.
+const SPILLED_PER_LACKING_BYTE: f64 = 1.5;
 
 /// What is known or assumed of the genome.
 #[derive(Clone, Copy, Serialize)]
@@ -94,6 +99,17 @@ impl Genome {
     /// What the nodes send to the owners of k-mers and unitigs, themselves included, for each base of the reads.
     pub fn traffic_per_base(self, options: &Options) -> f64 {
         (1.0 + self.earlier_traffic) * self.per_base(if options.unitigs { TRAFFIC_FOR_UNITIGS } else { TRAFFIC })
+    }
+
+    /// The processor time of all nodes, for each base of the reads.
+    pub fn cpu_seconds_per_base(self, options: &Options) -> f64 {
+        // A further round adds about a third as much to the time as to the traffic.
+        (1.0 + self.earlier_traffic / 3.0) * self.per_base(if options.unitigs { CPU_FOR_UNITIGS } else { CPU }) / 1e9
+    }
+
+    /// All that is ever spilled by nodes that have so many bytes less than they would like.
+    pub fn spilled_bytes(self, lacking: u64) -> u64 {
+        ((1.0 + self.earlier_traffic) * SPILLED_PER_LACKING_BYTE * lacking as f64) as u64
     }
 
     fn per_base(self, Rates(of_reads, of_genome): Rates) -> f64 {

@@ -1,4 +1,4 @@
-//! `thresh plan`: estimates the nodes, memory, disk and network traffic that a job will need.
+//! `thresh plan`: estimates the nodes, memory, disk, network traffic and processor time that a job will need.
 //!
 //! It samples the start of each file, guesses the coverage if it can, and applies the same model of memory that the
 //! nodes use. Without files it takes a size and a coverage.
@@ -19,6 +19,7 @@ use crate::allocation::Bound;
 use crate::args::{Assembly, MOST_NODES, parse_size};
 use crate::demand::Genome;
 use crate::input_size::InputSize;
+use crate::resources::default_nodes;
 use crate::{inputs, machine};
 
 /// With fewer nodes than this, the loss of one node pauses the job.
@@ -68,6 +69,10 @@ pub struct Args {
     #[arg(short, long, value_name = "SIZE", value_parser = parse_size)]
     memory: Option<u64>,
 
+    /// Copies of the saved reads
+    #[arg(long, value_name = "2|3", default_value_t = 2, value_parser = clap::value_parser!(u8).range(2..=3))]
+    copies: u8,
+
     // It gives exact numbers, for a program to read; there is no gain to measure. It is off because people read the
     // text more easily. Turn it on in a script that sizes a job. No journal entry is about it; journal/plan.md explains
     // the estimates.
@@ -92,6 +97,18 @@ struct Plan {
     sent_bytes: u64,
     /// The smallest job that can run at all.
     fewest_nodes: usize,
+    /// Of all threads together.
+    cpu_seconds: f64,
+    /// It is missing if one host has too little memory.
+    one_host: Option<OneHost>,
+}
+
+/// The job as one command on one host, whose nodes share the threads and the memory that the plan was given. Figures are for all of them.
+#[derive(Serialize)]
+struct OneHost {
+    disk_bytes: u64,
+    /// All that is ever spilled. That is more than the disk holds at a time.
+    spilled_bytes: u64,
 }
 
 fn parse_coverage(text: &str) -> Result<f64, &'static str> {
@@ -144,7 +161,7 @@ impl Plan {
         let windows =
             args.assembly.paths()?.into_iter().flat_map(thresh_reads::Input::open).map(|it| it.long_window_bytes());
         let window_bytes = Workload::largest_windows(windows, 2 * threads);
-        let workload = |nodes| {
+        let workload_with = |nodes, threads| {
             let links = Grid::new(nodes, Routing::Auto.on_hosts(nodes, 1)).peers(0).len();
             let workload = Workload {
                 bases,
@@ -160,6 +177,7 @@ impl Plan {
             };
             Workload { send_budget: workload.usual_send_budget(), ..workload }
         };
+        let workload = |nodes| workload_with(nodes, threads);
         // A node checks its memory before it has read anything, and takes half of the text to be bases.
         let likely_bases = bases.max(sizes.iter().map(|it| it.likely_text_bytes).sum::<u64>() / 2);
         let least = |nodes| Workload { bases: likely_bases, ..workload(nodes) }.minimum();
@@ -175,20 +193,31 @@ impl Plan {
             Some(nodes) => nodes,
             None => fewest(&liked).unwrap_or(fewest_nodes).max(FEWEST_NODES),
         };
-        let besides = bases as f64 * genome.disk_per_base(&options) / nodes as f64;
-        let disk_bytes = most_saved(sizes, nodes) + besides as u64 + workload(nodes).spilled(memory);
+        let copies = |nodes: usize| nodes.min(args.copies.into()) as u64;
+        let packed: u64 = sizes.iter().map(InputSize::packed_bytes).sum();
+        let besides = (bases as f64 * genome.disk_per_base(&options)) as u64;
+        let disk_bytes =
+            most_saved(sizes, nodes, copies(nodes)) + besides / nodes as u64 + workload(nodes).spilled(memory);
+        let local = default_nodes(threads, memory).min(threads);
+        let (of_local, share) = (workload_with(local, threads.div_ceil(local)), memory / local as u64);
+        let lacking = local as u64 * of_local.spilled(share);
+        let one_host = (Workload { bases: likely_bases, ..of_local }.minimum() <= share).then(|| OneHost {
+            disk_bytes: copies(local) * packed + besides + lacking,
+            spilled_bytes: genome.spilled_bytes(lacking),
+        });
         let to_owners = bases as f64 * share_sent * genome.traffic_per_base(&options) * mean_hops(&workload(nodes));
-        let copies = if nodes > 1 { sizes.iter().map(InputSize::packed_bytes).sum() } else { 0 };
         Ok(Self {
             bases,
             genome,
-            sent_bytes: (to_owners as u64 + copies) / nodes as u64,
+            sent_bytes: (to_owners as u64 + (copies(nodes) - 1) * packed) / nodes as u64,
             nodes,
             threads,
             memory_bytes: liked(nodes).min(memory),
             least_memory_bytes: least(nodes),
             disk_bytes,
             fewest_nodes,
+            cpu_seconds: bases as f64 * genome.cpu_seconds_per_base(&options),
+            one_host,
         })
     }
 
@@ -213,6 +242,15 @@ impl Plan {
                 8.0 * sent / 1e9,
                 sent * nodes as f64 / self.bases.max(1) as f64,
             ),
+            format!("cpu      about {:.1} core-minutes in all, on a recent server", self.cpu_seconds / 60.0),
+            match self.one_host {
+                Some(OneHost { disk_bytes, spilled_bytes }) => format!(
+                    "one host alone needs {} in its --state-dir, and spills {} in all",
+                    mebibytes(disk_bytes),
+                    mebibytes(spilled_bytes),
+                ),
+                None => "one host alone has too little memory".to_owned(),
+            },
         ]
         .join("\n")
     }
@@ -224,8 +262,8 @@ fn mean_hops(workload: &Workload) -> f64 {
 }
 
 /// The bytes of saved batches on the fullest node. A node keeps the batches that it reads, and its share of the other
-/// nodes' second copies. A compressed file is read by one node, so a few large ones make the load uneven.
-fn most_saved(sizes: &[InputSize], nodes: usize) -> u64 {
+/// nodes' further copies. A compressed file is read by one node, so a few large ones make the load uneven.
+fn most_saved(sizes: &[InputSize], nodes: usize, copies: u64) -> u64 {
     let total: u64 = sizes.iter().map(InputSize::packed_bytes).sum();
     let mut wholes: Vec<_> =
         sizes.iter().filter(|input_size| !input_size.is_divisible).map(InputSize::packed_bytes).collect();
@@ -235,7 +273,7 @@ fn most_saved(sizes: &[InputSize], nodes: usize) -> u64 {
         *loads.iter_mut().min().expect("there is a node") += bytes;
     }
     let read = loads.into_iter().fold(total / nodes as u64, u64::max);
-    read + (total - read) / (nodes as u64 - 1).max(1)
+    read + (copies - 1) * (total - read) / (nodes as u64 - 1).max(1)
 }
 
 /// The fraction of k-mers that take no memory at their owners. These come from satellites and adapters, whose repeats

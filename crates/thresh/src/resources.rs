@@ -21,6 +21,12 @@ const MOST_DEFAULT_NODES: usize = 8;
 /// No more nodes are started by default than can each have this much memory.
 const LEAST_DEFAULT_NODE_MEMORY: u64 = 256 << 20;
 
+/// The nodes that a command starts by default with so many threads and so much memory, if it may add a thread or two.
+pub fn default_nodes(threads: usize, memory: u64) -> usize {
+    let usual = (threads / THREADS_PER_NODE).clamp(FEWEST_DEFAULT_NODES, MOST_DEFAULT_NODES);
+    usual.min((memory / LEAST_DEFAULT_NODE_MEMORY).max(1) as usize)
+}
+
 /// What one command may use, and how many nodes share it.
 pub struct Resources {
     threads: usize,
@@ -61,9 +67,7 @@ impl Resources {
     }
 
     fn default_nodes(&self) -> usize {
-        let usual = (self.threads / THREADS_PER_NODE).clamp(FEWEST_DEFAULT_NODES, MOST_DEFAULT_NODES);
-        let for_threads = if self.are_threads_given { self.threads } else { usual };
-        usual.min(for_threads).min((self.memory / LEAST_DEFAULT_NODE_MEMORY).max(1) as usize)
+        default_nodes(self.threads, self.memory).min(if self.are_threads_given { self.threads } else { usize::MAX })
     }
 
     /// The number of nodes that this command runs.

@@ -250,6 +250,36 @@ fn the_disk_of_a_plan_has_room_for_the_checkpoints() {
 }
 
 #[test]
+fn a_plan_counts_a_third_copy_on_each_node_and_on_one_host() {
+    let sandbox = Sandbox::new();
+    let job =
+        format!("-k 21 --min-count 2 --unitigs -t 3 --memory 1G {}", sandbox.simulate("--genome-size 500k").join(" "));
+    let plan =
+        |copies| -> serde_json::Value { sandbox.run(&format!("plan --json --copies {copies} {job}")).parse().unwrap() };
+    let (two, three) = (plan(2), plan(3));
+    sandbox.run(&format!("assemble --copies 3 --keep-state --batch-size 1M -o out {job}"));
+    let files = (0..3).flat_map(|node| fs::read_dir(sandbox.path(&format!("out/state/job-*/node-{node}"))).unwrap());
+    let used: u64 = files.map(|file| file.unwrap().metadata().unwrap().len()).sum();
+    for planned in [3 * three["disk_bytes"].as_u64().unwrap(), three["one_host"]["disk_bytes"].as_u64().unwrap()] {
+        assert!(planned.abs_diff(used) < used / 10, "{used} were used: {three}");
+    }
+    assert!(three["sent_bytes"].as_u64() > two["sent_bytes"].as_u64());
+}
+
+#[test]
+fn a_plan_says_whether_one_host_can_do_the_job_and_what_it_spills() {
+    let one_host = |memory: &str| {
+        let plan = Sandbox::new().run(&format!("plan --json -t 32 -m {memory} --genome-size 16G --coverage 13"));
+        plan.parse::<serde_json::Value>().unwrap()["one_host"].take()
+    };
+    let (tight, roomy) = (one_host("60G"), one_host("1000G"));
+    assert!(
+        one_host("2G").is_null() && roomy["spilled_bytes"] == 0 && tight["spilled_bytes"].as_u64() > Some(60 << 30)
+    );
+    assert!(tight["disk_bytes"].as_u64() > roomy["disk_bytes"].as_u64());
+}
+
+#[test]
 fn the_least_memory_of_a_plan_is_accepted() {
     let sandbox = Sandbox::new();
     for compression in ["", "--gzip"] {
