@@ -13,7 +13,7 @@ Local nodes inherit that setting from their launcher. The small k of an evaluati
 
 **Cost.** The first few megabytes of a process with ample memory are in small pages.
 
-**What is left.** Reads in FASTA are [an open bug](fasta-reads-at-a-small-k-exceed-the-least-memory.md).
+Reads in FASTA were [a bug of their own](fasta-reads-at-a-small-k-exceed-the-least-memory.md).
 
 **Independent check.** The original case now takes 48M of its 55M for `evaluate`, and 42M for `assemble`. Local nodes with ample memory
 still have huge pages, and those that are short have none.

@@ -54,6 +54,7 @@ mod weight;
 pub use bins::Bins;
 pub use count::{Counted, Counter};
 pub use cut::{Cutter, Origin, Routes, Sieve};
+pub use layout::wire_bytes;
 pub use plan::{Place, Plan};
 pub use sample::{Remedies, Sample};
 pub use shard::{Keep, Shard};

@@ -16,6 +16,7 @@ mod input;
 mod list;
 mod notes;
 mod pace;
+mod parts;
 mod placement;
 mod sample;
 mod saved;

@@ -1,6 +1,6 @@
 //! Cuts the batches into super-k-mers, and delivers each to the owner of its shard exactly once.
 //!
-//! Each batch sends exactly one message to each [`Inbox`], which ignores a batch that it has already heard from. So after
+//! Each [part](super::parts) of a batch sends one message to each [`Inbox`], which ignores a part that it has already heard from. So after
 //! a fault the scatter is simply run again, by whichever node now holds each batch. A batch that has reached all of the
 //! old inboxes is cut only for the new ones, from the reads that [touch them](super::notes). If there are no new ones, it is
 //! not read at all.
@@ -15,6 +15,7 @@ use thresh_table::{Counter, Cutter, Plan, Routes, Sieve};
 use super::inbox::{self, Inbox, Inboxes};
 use super::input::Input;
 use super::notes::Notes;
+use super::parts::{QUARTERS, part, parts_of};
 use super::placement::{Inventory, ShardSource};
 use super::waves::{Held, LaterMessages, WAVES};
 
@@ -115,21 +116,29 @@ pub(super) fn scatter<const W: usize>(
         let held = in_waves.then(|| Held::new(input.context, plan, own.map(|&(_, at)| inboxes[at].clone()).collect()));
         input.scan(is_needed, tools, |(cutter, counter, spans, sieve, later), number, batch, origin| {
             let destinations = deliveries.destinations_for(number);
-            let whole = batch.stretches(spans);
-            let sifted = notes.get(number).map(|notes| sieve.sift(whole, plan.k(), &notes, &destinations.routes));
-            cutter.cut(sifted.unwrap_or(whole), origin, &destinations.routes, |destination, message| {
-                let (owner, inbox) = destinations.ends[destination as usize];
-                let tag = inbox::tag(inbox, number);
-                match destinations.waves[destination as usize] {
-                    wave @ 1.. if in_waves => later.add(wave, (owner, tag, message)),
-                    _ => post.send(owner, tag, message)?,
+            let (whole, mut clipped) = (batch.stretches(spans), Vec::new());
+            for quarters in parts_of(number, whole, plan.k()) {
+                // Only a batch of one part has notes.
+                let some = match quarters.len() {
+                    QUARTERS => {
+                        notes.get(number).map(|notes| sieve.sift(whole, plan.k(), &notes, &destinations.routes))
+                    }
+                    _ => Some(part(whole, &quarters, plan.k(), &mut clipped)),
+                };
+                cutter.cut(some.unwrap_or(whole), origin, &destinations.routes, |destination, message| {
+                    let (owner, inbox) = destinations.ends[destination as usize];
+                    let tag = inbox::tag(inbox, &quarters);
+                    match destinations.waves[destination as usize] {
+                        wave @ 1.. if in_waves => later.add(wave, (owner, tag, message)),
+                        _ => post.send(owner, tag, message)?,
+                    }
+                    Result::<()>::Ok(())
+                })?;
+                if some.is_none() {
+                    notes.offer(number, cutter.notes(), 4 * whole.packed.len(), input.context.team.pool());
                 }
-                Result::<()>::Ok(())
-            })?;
-            if sifted.is_none() {
-                notes.offer(number, cutter.notes(), 4 * whole.packed.len(), input.context.team.pool());
+                held.iter().try_for_each(|held| held.keep(later))?;
             }
-            held.iter().try_for_each(|held| held.keep(later))?;
             Ok(inboxes.iter().try_for_each(|inbox| inbox.condense(counter))?)
         })?;
         held.map_or(Ok(()), |held| send_held(post, held))

@@ -106,6 +106,16 @@ fn the_least_memory_follows_the_size_and_the_number_of_the_batches() {
     }
 }
 
+/// A batch of FASTA has twice the bases of one of FASTQ, and the least k makes the most bytes of each.
+#[test]
+fn reads_in_fasta_keep_within_the_least_memory_at_the_least_k() {
+    let sandbox = Sandbox::new();
+    let files = sandbox.simulate("--profile haploid --genome-size 500k");
+    let fastq = String::from_iter(files.iter().map(|name| sandbox.read(name)));
+    sandbox.write("all.fa", String::from_iter(fastq.lines().skip(1).step_by(4).flat_map(|read| [">r\n", read, "\n"])));
+    assert_least_is_kept(&sandbox, TEAM, "--unitigs -k 15 all.fa");
+}
+
 #[test]
 fn a_pipe_of_too_many_batches_is_refused_and_goes_on_with_more_memory() {
     let (sandbox, reads) =
