@@ -99,6 +99,7 @@ pub fn assemble(context: &Context, sampled: &SampleMemo, tables: &Tables, memo: 
     }
     context.progress.set_course(course(context, &series.without_pairs, false));
     let mut assembly = build_graph(context, tables, &series.without_pairs, sample.as_ref(), Use::Contigs).run()?;
+    context.team.pool().trim_spills();
     assembly.statistics.warnings.extend(warnings);
     (assembly.statistics.sample, assembly.statistics.lookup_k) = (sample, lookup_k);
     let sequences = match context.options.unitigs {

@@ -262,7 +262,11 @@ fn join(
             context.progress.expect(ordinary_batches);
         }
         Step::Extend => context.enter(rules.k, EXTEND),
-        Step::Spell => context.enter(rules.k, SPELL),
+        Step::Spell => {
+            // The index and the recruited reads have just been dropped, and nothing as large follows.
+            context.team.pool().trim_spills();
+            context.enter(rules.k, SPELL);
+        }
     };
     let on_placed = || saved.borrow_mut().save(&(), unsaved.clone(), |at| memo.placements.record(unsaved[at]));
     let hooks = Hooks { announce: &enter, on_placed: &on_placed, finish };

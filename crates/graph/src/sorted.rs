@@ -9,7 +9,7 @@ use std::io;
 use std::sync::{Arc, OnceLock};
 
 use thresh_exchange::{Result, Team};
-use thresh_pool::{Loaded, Spill, SpillCell};
+use thresh_pool::{Extent, Loaded, Spill, SpillCell};
 use thresh_rules::{Carrying, sort_key};
 
 use crate::ids::IdRanges;
@@ -150,8 +150,8 @@ impl Spill for Chunk {
         Self::of_records(Vec::from_bytes(bytes))
     }
 
-    fn read(len: usize, fill: impl FnOnce(&mut [u8]) -> io::Result<()>) -> io::Result<Self> {
-        Spill::read(len, fill).map(Self::of_records)
+    fn read(extent: &Extent) -> io::Result<Self> {
+        extent.read().map(Self::of_records)
     }
 }
 

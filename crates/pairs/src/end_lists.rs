@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use thresh_graph::shuffle::Word;
 use thresh_graph::{UnitigEnd, UnitigId};
-use thresh_pool::Spill;
+use thresh_pool::{Extent, Spill};
 
 /// The id of the first unitig, and a word for each end that says where its list lies. The lists follow, among some that have been
 /// replaced.
@@ -81,7 +81,7 @@ impl Spill for EndLists {
         Self(Spill::from_bytes(bytes))
     }
 
-    fn read(len: usize, fill: impl FnOnce(&mut [u8]) -> io::Result<()>) -> io::Result<Self> {
-        Spill::read(len, fill).map(Self)
+    fn read(extent: &Extent) -> io::Result<Self> {
+        extent.read().map(Self)
     }
 }

@@ -29,10 +29,9 @@ pub trait Spill: Sized + Send + Sync + 'static {
     /// The inverse of [`Spill::to_bytes`].
     fn from_bytes(bytes: &[u8]) -> Self;
 
-    /// The same for `len` bytes that `fill` has yet to read. A value that is plain memory can have them read into place.
-    fn read(len: usize, fill: impl FnOnce(&mut [u8]) -> io::Result<()>) -> io::Result<Self> {
-        let mut bytes = vec![0; len];
-        fill(&mut bytes).map(|()| Self::from_bytes(&bytes))
+    /// The same for bytes that are still on disk. A value that is plain memory can have them read into place.
+    fn read(extent: &Extent) -> io::Result<Self> {
+        Ok(Self::from_bytes(&extent.read()?))
     }
 }
 
@@ -51,9 +50,8 @@ impl<T: Pod + Send + Sync> Spill for Vec<T> {
         items
     }
 
-    fn read(len: usize, fill: impl FnOnce(&mut [u8]) -> io::Result<()>) -> io::Result<Self> {
-        let mut items = vec![T::zeroed(); len / size_of::<T>()];
-        fill(bytemuck::cast_slice_mut(&mut items)).map(|()| items)
+    fn read(extent: &Extent) -> io::Result<Self> {
+        extent.read()
     }
 }
 
@@ -90,15 +88,30 @@ impl<T: Spill> SpillCell<T> {
         Ok(cell)
     }
 
+    /// Writes a value to disk at once, because it would be evicted before it is read.
+    pub fn on_disk(value: &T, pool: &Arc<Pool>) -> io::Result<Self> {
+        let state = Mutex::new(State { memory: None, disk: Some(pool.spill(&value.to_bytes())?.into()), queue: None });
+        Ok(Self(Arc::new(Shared { pool: pool.clone(), priority: Priority::Low, state })))
+    }
+
     /// Lends the value. If it is on disk it stays there, and also in the memory that it is read into, until that is wanted.
     pub fn read(&self) -> io::Result<Loaded<'_, T>> {
+        self.lend(true)
+    }
+
+    /// The same for a value that would be evicted before it is read again. Its memory is freed at once, and so can take the next.
+    pub fn read_in_passing(&self) -> io::Result<Loaded<'_, T>> {
+        self.lend(false)
+    }
+
+    fn lend(&self, may_stay: bool) -> io::Result<Loaded<'_, T>> {
         let extent = match &*self.0.state.lock() {
             State { memory: Some(value), .. } => return Ok(Loaded::new(value.clone())),
             State { disk, .. } => disk.clone().ok_or_else(lost)?,
         };
         let (Shared { pool, priority, state }, (value, working)) = (&*self.0, self.load(&extent)?);
         drop(working);
-        let Some(reservation) = pool.try_reserve(value.reserved_bytes(), *priority) else {
+        let Some(reservation) = may_stay.then(|| pool.try_reserve(value.reserved_bytes(), *priority)).flatten() else {
             let working = pool.reserve(value.heap_bytes())?;
             return Ok(Loaded::new(Arc::new((value, working))));
         };
@@ -163,7 +176,7 @@ impl<T: Spill> SpillCell<T> {
 
     fn load(&self, extent: &Extent) -> io::Result<(T, Reservation)> {
         let reservation = self.0.pool.reserve(2 * extent.len())?;
-        Ok((T::read(extent.len(), |bytes| extent.read(bytes))?, reservation))
+        Ok((T::read(extent)?, reservation))
     }
 }
 

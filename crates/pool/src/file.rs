@@ -5,26 +5,29 @@
 //!
 //! A file is divided into *extents* of whole blocks. One that is no longer needed is used again for later writes, so
 //! the file is about as large as its live content has been at the most. Giving each extent back to the file system at
-//! once would be simpler, but that locks the file against all other threads and waits for the disk.
+//! once would be simpler, but that locks the file against all other threads and waits for the disk. Later writes would
+//! also have to find fresh pages again. So space is given back only when the pool is told to [trim](SpillFiles::trim) the files.
 //!
 //! It is never synced, since nothing in it has to survive the process. It is written through the page cache, so
 //! a machine with memory to spare hardly touches the disk.
 
 use std::fs::File;
 use std::io;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
+use bytemuck::Pod;
 use parking_lot::Mutex;
 
 use crate::ranges::FreeRanges;
 
 /// Extents are whole blocks of the file system, since writing part of a block would have to read the rest first.
 const DISK_BLOCK: usize = 4096;
-/// Free space at the end of the file is given back to the file system once there is this much.
-const RELEASE_BYTES: u64 = 256 << 20;
+/// A shorter free range is not worth a request to the disk.
+const LEAST_TRIMMED_BYTES: u64 = 4 << 20;
 /// So many threads can write at once.
 const FILES: usize = 8;
 
@@ -37,6 +40,15 @@ impl SpillFiles {
 
     pub fn written_bytes(&self) -> u64 {
         self.0.iter().map(|file| file.written_bytes.load(Relaxed)).sum()
+    }
+
+    /// Gives the long free ranges back to the file system. That waits for the disk, so a thread of its own does it.
+    pub fn trim(&self) {
+        let files = self.0.clone();
+        if files.iter().any(|file| file.space.lock().allocated_end >= LEAST_TRIMMED_BYTES) {
+            // Without the thread, the files merely keep their space.
+            let _ = std::thread::Builder::new().spawn(move || files.iter().for_each(|file| file.trim()));
+        }
     }
 
     pub fn write(&self, bytes: &[u8]) -> io::Result<Extent> {
@@ -96,14 +108,22 @@ impl SpillFile {
         Ok(())
     }
 
-    fn free(&self, offset: u64, len: u64) {
-        let mut space = self.space.lock();
-        space.free.free(offset, len);
-        let unused = space.allocated_end - space.free.end;
-        if let Some(file) = self.file.get().filter(|_| unused >= RELEASE_BYTES) {
-            hints::release(file, space.free.end, unused);
-            space.allocated_end = space.free.end;
+    fn trim(&self) {
+        let Some(file) = self.file.get() else { return };
+        // The ranges are taken meanwhile, so that nothing is written there.
+        let ranges = {
+            let Space { free, allocated_end } = &mut *self.space.lock();
+            let mut ranges = Vec::from_iter(std::iter::from_fn(|| free.take_whole(LEAST_TRIMMED_BYTES)));
+            ranges.extend((free.end < *allocated_end).then(|| (free.end, *allocated_end - free.end)));
+            free.end = *allocated_end;
+            ranges
+        };
+        self.writers.fetch_add(1, Relaxed);
+        for (offset, len) in ranges {
+            hints::release(file, offset, len);
+            self.space.lock().free.free(offset, len);
         }
+        self.writers.fetch_sub(1, Relaxed);
     }
 
     fn open(&self) -> io::Result<&File> {
@@ -127,7 +147,7 @@ fn blocks_for(bytes: usize) -> u64 {
 }
 
 /// A range of the spill file, which is freed when this is dropped.
-pub(crate) struct Extent {
+pub struct Extent {
     file: Arc<SpillFile>,
     offset: u64,
     len: usize,
@@ -135,36 +155,41 @@ pub(crate) struct Extent {
 }
 
 impl Extent {
-    pub fn len(&self) -> usize {
+    pub(crate) fn len(&self) -> usize {
         self.len
     }
 
     /// Asks the system to start reading the extent, so that it is in the page cache when it is needed.
-    pub fn prefetch(&self) {
+    pub(crate) fn prefetch(&self) {
         self.file.file.get().inspect(|file| hints::prefetch(file, self.offset, blocks_for(self.len)));
     }
 
-    /// Fills `bytes`, which must have the extent's length. It fails if the disk has changed the content.
-    pub fn read(&self, bytes: &mut [u8]) -> io::Result<()> {
-        assert_eq!(bytes.len(), self.len, "an extent is read whole");
-        let read = self.file.open().and_then(|file| file.read_exact_at(bytes, self.offset));
-        read.map_err(|error| self.file.explain(error))?;
-        self.check(bytes)
+    /// The content, as the list that was written. It fails if the disk has changed that.
+    pub fn read<T: Pod>(&self) -> io::Result<Vec<T>> {
+        let mut items = Vec::new();
+        self.read_into(&mut items).map(|()| items)
     }
 
-    /// The same for a list, whose content it replaces. That spares filling the list with zeros first.
-    pub fn read_into(&self, bytes: &mut Vec<u8>) -> io::Result<()> {
-        bytes.clear();
-        bytes.reserve_exact(self.len);
-        let room = &mut bytes.spare_capacity_mut()[..self.len];
-        let read = self.file.file.get().and_then(|file| rustix::io::pread(file, room, self.offset).ok());
-        if read.is_none_or(|(read, _)| read.len() < self.len) {
-            bytes.resize(self.len, 0);
-            return self.read(bytes);
+    /// The same for a list whose content it replaces. The list is not filled with zeros first.
+    pub(crate) fn read_into<T: Pod>(&self, items: &mut Vec<T>) -> io::Result<()> {
+        assert!(self.len.is_multiple_of(size_of::<T>()), "an extent holds whole items");
+        let (file, count) = (self.file.open()?, self.len / size_of::<T>());
+        items.clear();
+        items.reserve_exact(count);
+        let mut filled = 0;
+        while filled < self.len {
+            let (room, offset) = (items.as_mut_ptr().wrapping_byte_add(filled), self.offset + filled as u64);
+            // SAFETY: the list has room for the rest of the extent there.
+            match unsafe { libc::pread64(file.as_raw_fd(), room.cast(), self.len - filled, offset as _) } {
+                bytes @ 1.. => filled += bytes as usize,
+                0 => return Err(self.file.explain(io::ErrorKind::UnexpectedEof.into())),
+                _ if io::Error::last_os_error().kind() == io::ErrorKind::Interrupted => {}
+                _ => return Err(self.file.explain(io::Error::last_os_error())),
+            }
         }
-        // SAFETY: the system has written so many bytes.
-        unsafe { bytes.set_len(self.len) };
-        self.check(bytes)
+        // SAFETY: the system has written all of their bytes, and any bytes make a `Pod`.
+        unsafe { items.set_len(count) };
+        self.check(bytemuck::cast_slice(items))
     }
 
     fn check(&self, bytes: &[u8]) -> io::Result<()> {
@@ -178,7 +203,7 @@ impl Extent {
 
 impl Drop for Extent {
     fn drop(&mut self) {
-        self.file.free(self.offset, blocks_for(self.len));
+        self.file.space.lock().free.free(self.offset, blocks_for(self.len));
     }
 }
 
@@ -224,10 +249,24 @@ mod tests {
             let (freed, neighbour) = (file.write(&vec![1; len]).unwrap(), file.write(&[2; 8]).unwrap());
             drop(freed);
             let _later = [(); 5].map(|()| file.write(&[3; DISK_BLOCK]).unwrap());
-            let mut bytes = [0; 8];
-            neighbour.read(&mut bytes).unwrap();
-            assert_eq!(bytes, [2; 8]);
+            assert_eq!(neighbour.read::<u8>().unwrap(), [2; 8]);
         }
+    }
+
+    #[test]
+    fn trimming_beside_a_writer_harms_no_extent_and_leaves_all_free_ranges_usable() {
+        let dir = tempfile::tempdir().unwrap();
+        let file = SpillFile::new(dir.path().into());
+        let long = || file.write(&vec![1; LEAST_TRIMMED_BYTES as usize]).unwrap();
+        let short = |number: u32| (number, file.write(bytemuck::cast_slice(&[number; 1500])).unwrap());
+        let (mut live, dropped): (Vec<_>, Vec<_>) = (0..3).map(|number| (short(number), long())).unzip();
+        drop(dropped);
+        std::thread::scope(|scope| {
+            scope.spawn(|| (0..20).for_each(|_| file.trim()));
+            live.extend((3..300).map(short));
+        });
+        assert!(live.into_iter().all(|(number, extent)| extent.read::<u32>().unwrap() == [number; 1500]));
+        assert_eq!(file.space.lock().free.end, 0);
     }
 
     #[test]
@@ -236,7 +275,9 @@ mod tests {
         let file = SpillFile::new(dir.path().into());
         let extent = file.write(b"ACGTACGT").unwrap();
         file.open().unwrap().write_all_at(b"B", 1).unwrap();
-        let message = extent.read(&mut [0; 8]).unwrap_err().to_string();
+        let message = extent.read::<u8>().unwrap_err().to_string();
         assert!(message.contains("checksum") && message.contains(dir.path().to_str().unwrap()), "{message}");
+        file.open().unwrap().set_len(3).unwrap();
+        assert_eq!(extent.read::<u8>().unwrap_err().kind(), io::ErrorKind::UnexpectedEof);
     }
 }

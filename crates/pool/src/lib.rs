@@ -35,6 +35,7 @@ mod ranges;
 pub use buckets::{Bucket, Buckets, Chunk};
 pub use cache::Cache;
 pub use cell::{Loaded, Spill, SpillCell};
+pub use file::Extent;
 pub use heap::PageHeap;
 pub use pages::Pages;
 pub use pool::{Pool, Priority, Reservation, note_process_full};

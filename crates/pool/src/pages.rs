@@ -27,6 +27,12 @@ impl<T: Pod> Pages<T> {
     }
 }
 
+impl<T> From<Vec<T>> for Pages<T> {
+    fn from(items: Vec<T>) -> Self {
+        Self(items)
+    }
+}
+
 impl<T> Deref for Pages<T> {
     type Target = [T];
 

@@ -105,6 +105,12 @@ impl Pool {
         self.reserved_bytes() > self.limit / 2 || self.spilled_bytes() > 0
     }
 
+    /// Says that most of what has been spilled and dropped will not be replaced. Its disk space is given back, and the system need
+    /// no longer write what it has of it in the page cache.
+    pub fn trim_spills(&self) {
+        self.files.trim();
+    }
+
     /// Reserves memory for a caller that can do without it, by spilling or by working in several passes.
     ///
     /// Working memory is granted up to three quarters of the limit, which leaves the rest for [`Pool::reserve`].

@@ -37,6 +37,12 @@ impl FreeRanges {
         Some(offset)
     }
 
+    /// Takes all of a listed range that has at least so many bytes. Returns its offset and its length.
+    pub fn take_whole(&mut self, least_len: u64) -> Option<(u64, u64)> {
+        let &(len, _) = self.by_len.range((least_len, 0)..).next()?;
+        Some((self.take_listed(len)?, len))
+    }
+
     /// Takes at least one and at most `len` bytes of the smallest range. Returns their offset and their number.
     pub fn take_smallest(&mut self, len: u64) -> Option<(u64, u64)> {
         let len = Some(self.by_len.first()?.0.min(len)).filter(|&len| len > 0)?;

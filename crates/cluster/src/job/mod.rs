@@ -54,6 +54,7 @@ pub(crate) fn run(context: &EpochContext, bindings: StreamBindings, cache: &mut 
     // An error of this node's own may mean that something which it has spilled cannot be read back.
     if matches!(result, Err(Interrupted::Local(_))) {
         (cache.tables, cache.pairs) = Default::default();
+        context.member.team.pool().trim_spills();
     }
     result
 }

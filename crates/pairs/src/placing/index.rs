@@ -25,6 +25,9 @@ use crate::totals::Totals;
 
 /// However small the pool is, the tables of one pass may take this much, since each pass is a step of the whole team.
 const LEAST_PASS_BYTES: u64 = 16 << 10;
+/// Passes are made smaller than they must be only while there are at most so many, and so many on all nodes together. A task sends
+/// a run of questions to each of those, and short runs are costly.
+const MOST_SMALL_PASSES: (usize, usize) = (16, 128);
 
 /// One node's part of the index.
 pub(crate) struct AnchorIndex {
@@ -33,6 +36,8 @@ pub(crate) struct AnchorIndex {
     tables: Vec<SpillCell<Table>>,
     /// The number of passes in which questions are answered. It is the same on all nodes.
     passes: usize,
+    /// Whether the tables are too large for any to stay in memory from one lookup to the next.
+    stays_on_disk: bool,
 }
 
 /// How much the whole team asks of the index at one time. All nodes must have the same.
@@ -142,7 +147,8 @@ impl AnchorIndex {
         let (all_entries, least_limit) = team.all_reduce(own, |a, b| (a.0 + b.0, a.1.min(b.1)))?;
         let bytes =
             Table::ENTRY_BYTES * ((u128::from(all_entries) * u128::from(format.most_keys)) >> FINGERPRINT_BITS) as u64;
-        let pass_bytes = (least_limit / 3).max(LEAST_PASS_BYTES);
+        let stays_on_disk = bytes > least_limit / 2;
+        let pass_bytes = pass_bytes(bytes, least_limit, team.size(), stays_on_disk);
         let tables = bytes.div_ceil(Table::USUAL_BYTES.min(pass_bytes / 4));
         let tables = tables.max(Table::least_tables(format.most_keys, position_bits));
         let (passes, tables, owners) =
@@ -168,9 +174,19 @@ impl AnchorIndex {
 
         totals.indexed_kmers.came_out(entries.words() / 2);
         let table = |table| {
-            Ok(SpillCell::with_priority(make_table(&entries, table, position_bits)?, Priority::Low, team.pool())?)
+            let table = make_table(&entries, table, position_bits)?;
+            Ok(match stays_on_disk {
+                true => SpillCell::on_disk(&table, team.pool())?,
+                false => SpillCell::with_priority(table, Priority::Low, team.pool())?,
+            })
         };
-        Ok(Self { shares, position_bits, tables: team.map((0..tables as usize).collect(), table)?, passes })
+        Ok(Self {
+            shares,
+            position_bits,
+            tables: team.map((0..tables as usize).collect(), table)?,
+            passes,
+            stays_on_disk,
+        })
     }
 
     /// Runs a task for each item on this node, which asks about some k-mers. Gives what each task has returned, and the
@@ -206,7 +222,9 @@ impl AnchorIndex {
         let mut inboxes = Vec::new();
         for pass in 0..self.passes {
             let [first, end] = [pass, pass + 1].map(|pass| (pass * self.tables.len()).div_ceil(self.passes));
-            let loaded = team.map(self.tables[first..end].iter().collect(), |table| Ok(table.read()?))?;
+            let loaded = team.map(self.tables[first..end].iter().collect(), |table| {
+                Ok(if self.stays_on_disk { table.read_in_passing()? } else { table.read()? })
+            })?;
             let mut tables = vec![Table::EMPTY; self.tables.len()];
             tables[first..end].iter_mut().zip(&loaded).for_each(|(lines, table)| *lines = table.lines());
             let buckets = inbox.non_empty().into_iter().filter(|bucket| bucket / buckets_per_pass == pass).collect();
@@ -253,6 +271,14 @@ impl AnchorIndex {
             },
         )
     }
+}
+
+/// What the tables of one pass may take, if all have so many `bytes`. That is a third of the pool. But tables that come from disk
+/// evict as much other data at each lookup, so they should take only a twelfth.
+fn pass_bytes(bytes: u64, pool_bytes: u64, nodes: usize, stays_on_disk: bool) -> u64 {
+    let most_passes = (MOST_SMALL_PASSES.1 / nodes).clamp(1, MOST_SMALL_PASSES.0) as u64;
+    let wanted = if stays_on_disk { bytes.div_ceil(most_passes).max(pool_bytes / 12) } else { u64::MAX };
+    wanted.min(pool_bytes / 3).max(LEAST_PASS_BYTES)
 }
 
 /// The replies to one node's tasks.

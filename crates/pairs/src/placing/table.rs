@@ -14,7 +14,7 @@ use std::io;
 use thresh_dna::{Instructions, prefetch};
 use thresh_exchange::Result;
 use thresh_graph::shuffle::{Record, RecordBuckets, Word};
-use thresh_pool::{Pages, Spill};
+use thresh_pool::{Extent, Pages, Spill};
 use thresh_rules::pairs::FINGERPRINT_BITS;
 
 use crate::bits::lowest;
@@ -254,9 +254,8 @@ impl Spill for Table {
         Self(memory)
     }
 
-    fn read(len: usize, fill: impl FnOnce(&mut [u8]) -> io::Result<()>) -> io::Result<Self> {
-        let mut memory = Pages::touched(len / size_of::<Line>());
-        fill(bytemuck::cast_slice_mut(&mut memory)).map(|()| Self(memory))
+    fn read(extent: &Extent) -> io::Result<Self> {
+        Ok(Self(extent.read()?.into()))
     }
 }
 

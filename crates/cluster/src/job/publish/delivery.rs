@@ -21,6 +21,10 @@ use crate::job::context::Member;
 
 /// A host that is sent all of the text keeps about this much of it in its page cache.
 const CACHED_BYTES: u64 = 128 << 20;
+/// The disk is given a draft in requests that grow with it, to this size. A piece is too small for a disk that serves only so many
+/// requests a second.
+const MOST_REQUEST_BYTES: u64 = 4 << 20;
+const DRAFT_BYTES_PER_REQUEST_BYTE: u64 = 64;
 /// The tag of a message holds the number of a result above these bits, and an offset in them.
 const OFFSET_BITS: u32 = 56;
 
@@ -135,8 +139,7 @@ impl Sink for Files {
 /// Writes a piece of a draft, and lets the disk begin on it, so that little is left for the sync.
 fn write_out(draft: &File, text: &[u8], offset: u64) -> io::Result<()> {
     draft.write_all_at(text, offset)?;
-    // A page that is on its way to the disk may block the writer of the next piece, so the outermost ones are left.
-    let whole = offset.next_multiple_of(BLOCK_BYTES)..(offset + text.len() as u64) / BLOCK_BYTES * BLOCK_BYTES;
+    let whole = settled_before(offset)..settled_before(offset + text.len() as u64);
     #[cfg(target_os = "linux")]
     if !whole.is_empty() {
         let (fd, len) = (std::os::fd::AsRawFd::as_raw_fd(draft), whole.end - whole.start);
@@ -144,4 +147,11 @@ fn write_out(draft: &File, text: &[u8], offset: u64) -> io::Result<()> {
         unsafe { libc::sync_file_range(fd, whole.start as _, len as _, libc::SYNC_FILE_RANGE_WRITE) };
     }
     Ok(())
+}
+
+/// The end of the requests that can be made once a member has written up to this offset. The last one is held back, since other
+/// threads may still be writing there, and a page that is on its way to the disk may block them.
+fn settled_before(offset: u64) -> u64 {
+    let request = 1 << (offset / DRAFT_BYTES_PER_REQUEST_BYTE).clamp(BLOCK_BYTES, MOST_REQUEST_BYTES).ilog2();
+    (offset / request).saturating_sub(1) * request
 }
