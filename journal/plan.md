@@ -144,3 +144,18 @@ The rates of memory stayed, since with three tenths less beyond the least, every
 high; `--heterozygosity` overrules it. At the least memory, `wheat` sent 29% more, which the plan does not foresee. The disk is planned up to two fifths too high, since it keeps room for checkpoints that these runs freed early.
 
 With `--genome-size` and `--coverage`, random reads stand in for the files, so that there is one model.
+
+## One host, a third copy, and the processors
+
+A panel runs each accession on one host, where `assemble` starts up to eight nodes with two copies of the reads. `--nodes 1` did not describe that, since it has one copy. The plan now has a line for it, and takes `--copies`.
+
+I first took all that is ever spilled to be 1.5 times what memory lacks. That was 2.6 times too high for the job in 3G below. It is now 1.9 times that, times the share of the liked memory that is lacking. The rule was fitted to these single runs, and the planned figures are computed from it.
+
+| Input | Memory | Spilled, GB: planned / used |
+|---|---|---|
+| Inbred `plant`, 2 Gb at 13x | 8G | 42 / 42.2. The disk was planned at 50, and held 41 |
+| That at 250 Mb | 1G, 2G, 3G | 5.5 / 5.7, 2.8 / 2.7, 1.0 / 0.9 |
+| `plant`, 20 Mb at 40x: default, `--single`, `--unitigs -k 31` | 200M | 0.96 / 0.95, 1.27 / 1.25, 0.62 / 0.84 |
+
+The rates for the processors were fitted to two jobs on 32 quiet cores: 1,044 s for the first row in ample memory, and 132 s for `plant` at 100 Mb and 40x. Those for `--unitigs` and for further rounds are scaled from small runs.
+A machine with AVX-512 and four threads took about two thirds of the planned time. The tenth that spilling adds is left out.

@@ -39,8 +39,8 @@ const TRAFFIC_FOR_UNITIGS: Rates = Rates(1.06, 3.0);
 /// These are of AMD EPYC processors with two threads on each core.
 const CPU: Rates = Rates(19.0, 270.0);
 const CPU_FOR_UNITIGS: Rates = Rates(17.0, 60.0);
-/// Counting spills what memory lacks, and the work on the pairs does so again.
-const SPILLED_PER_LACKING_BYTE: f64 = 1.5;
+/// Nodes with next to no memory spill what they lack nearly twice: in counting, and in the work on the pairs.
+const SPILLED_PER_LACKING_BYTE: f64 = 1.9;
 
 /// What is known or assumed of the genome.
 #[derive(Clone, Copy, Serialize)]
@@ -103,13 +103,18 @@ impl Genome {
 
     /// The processor time of all nodes, for each base of the reads.
     pub fn cpu_seconds_per_base(self, options: &Options) -> f64 {
-        // A further round adds about a third as much to the time as to the traffic.
-        (1.0 + self.earlier_traffic / 3.0) * self.per_base(if options.unitigs { CPU_FOR_UNITIGS } else { CPU }) / 1e9
+        self.work_of_rounds() * self.per_base(if options.unitigs { CPU_FOR_UNITIGS } else { CPU }) / 1e9
     }
 
-    /// All that is ever spilled by nodes that have so many bytes less than they would like.
-    pub fn spilled_bytes(self, lacking: u64) -> u64 {
-        ((1.0 + self.earlier_traffic) * SPILLED_PER_LACKING_BYTE * lacking as f64) as u64
+    /// All that is ever spilled by nodes that are `lacking` some of the bytes that they would have `liked`. The less they lack,
+    /// the fewer of the phases spill at all.
+    pub fn spilled_bytes(self, lacking: u64, liked: u64) -> u64 {
+        (self.work_of_rounds() * SPILLED_PER_LACKING_BYTE * (lacking as f64).powi(2) / liked as f64) as u64
+    }
+
+    /// The work of the job, as a multiple of that with one round. A further round adds a third as much to it as to the traffic.
+    fn work_of_rounds(self) -> f64 {
+        1.0 + self.earlier_traffic / 3.0
     }
 
     fn per_base(self, Rates(of_reads, of_genome): Rates) -> f64 {

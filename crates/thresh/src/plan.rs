@@ -203,7 +203,7 @@ impl Plan {
         let lacking = local as u64 * of_local.spilled(share);
         let one_host = (Workload { bases: likely_bases, ..of_local }.minimum() <= share).then(|| OneHost {
             disk_bytes: copies(local) * packed + besides + lacking,
-            spilled_bytes: genome.spilled_bytes(lacking),
+            spilled_bytes: genome.spilled_bytes(lacking, local as u64 * of_local.liked()),
         });
         let to_owners = bases as f64 * share_sent * genome.traffic_per_base(&options) * mean_hops(&workload(nodes));
         Ok(Self {
