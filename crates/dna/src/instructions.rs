@@ -35,6 +35,12 @@ impl Instructions {
         *BEST.get_or_init(|| Self::available().pop().expect("the portable set is always there"))
     }
 
+    /// Whether this set includes AVX2.
+    #[inline(always)]
+    pub fn has_avx2(self) -> bool {
+        !matches!(self.0, Set::Portable)
+    }
+
     /// Whether this is the set with AVX-512.
     #[cfg(target_arch = "x86_64")]
     #[inline(always)]

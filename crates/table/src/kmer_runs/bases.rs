@@ -1,4 +1,4 @@
-//! Hashes and compares the junctions and k-mers of a slice of records where they lie. Each is given by the position of its first base.
+//! Compares and digests the junctions and k-mers of a slice of records where they lie. Each is given by the position of its first base.
 
 use thresh_dna::{Instructions, Kmer, reverse_complement_word};
 
@@ -6,12 +6,10 @@ use crate::record::{RecordSlice, bases_at, load_bases};
 
 /// The number of junctions or k-mers that are hashed at a time.
 pub const LANES: usize = 16;
-/// This bit of a [`hash`] is set if the ends of the junction are those of a palindrome.
-pub const PALINDROME: u64 = 1 << 63;
 
 /// The 32 bases that start at the position `first`.
 #[inline(always)]
-fn word_from(records: RecordSlice, first: usize) -> u64 {
+pub fn word_from(records: RecordSlice, first: usize) -> u64 {
     let mut word = [0];
     load_bases(records.padded, first, &mut word);
     word[0]
@@ -44,6 +42,11 @@ pub fn common_bases<const W: usize>(
         // SAFETY: the set was detected.
         return unsafe { common_bases_by_avx512::<W>(records.padded, one, other) };
     }
+    #[cfg(target_arch = "x86_64")]
+    if instructions.has_avx2() {
+        // SAFETY: the set was detected.
+        return unsafe { common_bases_by_avx2::<W>(records.padded, one, other) };
+    }
     let _ = instructions;
     let mut common = 32 * (W + 2);
     for word in (0..W + 2).rev() {
@@ -55,6 +58,29 @@ pub fn common_bases<const W: usize>(
         );
     }
     common
+}
+
+#[cfg(target_arch = "x86_64")]
+#[target_feature(enable = "bmi1,avx2")]
+#[inline]
+fn common_bases_by_avx2<const W: usize>(packed: &[u8], one: usize, other: usize) -> usize {
+    use std::arch::x86_64::*;
+
+    use bytemuck::pod_read_unaligned as load;
+    let bases = |first: usize, vector: usize| {
+        let (bytes, shift) = (&packed[first / 4..first / 4 + 72][32 * vector..], (first % 4 * 2) as i32);
+        // The two loads overlap, and agree where they do.
+        let low = _mm256_srl_epi64(load(&bytes[..32]), _mm_cvtsi32_si128(shift));
+        _mm256_or_si256(low, _mm256_sll_epi64(load(&bytes[1..33]), _mm_cvtsi32_si128(8 - shift)))
+    };
+    let (mut differences, mut are_equal) = ([[0_u64; 4]; 2], 0);
+    for (vector, differences) in differences[..(W + 2).div_ceil(4)].iter_mut().enumerate() {
+        let (own, others) = (bases(one, vector), bases(other, vector));
+        *differences = bytemuck::cast(_mm256_xor_si256(own, others));
+        are_equal |= _mm256_movemask_pd(_mm256_castsi256_pd(_mm256_cmpeq_epi64(own, others))) << (4 * vector);
+    }
+    let words = (!are_equal | 1 << (W + 1)).trailing_zeros() as usize;
+    32 * words + differences.as_flattened()[words % 8].trailing_zeros() as usize / 2
 }
 
 #[cfg(target_arch = "x86_64")]
@@ -92,63 +118,18 @@ pub fn are_opposite<const W: usize>(records: RecordSlice, one: usize, other: usi
     }
 }
 
-/// The hash of a junction, which is the same for both of its strands.
-///
-/// The first `16 * W` bases of each strand together cover the junction. They are taken sixteen at a time, and those of one
-/// strand are multiplied by those of the other.
-#[inline(always)]
-pub fn hash<const W: usize>(records: RecordSlice, first: usize) -> u64 {
-    let (mut sum, mut is_palindrome) = (0u64, false);
-    for word in 0..W.div_ceil(2) {
-        let forward = word_from(records, first + 32 * word);
-        let reverse = reverse_complement_word(word_from(records, first + records.k - 1 - 32 * (word + 1)));
-        is_palindrome |= (word == 0) & (forward as u32 == reverse as u32);
-        for part in 2 * word..W.min(2 * word + 2) {
-            sum = sum.wrapping_add(product(part, forward >> (part % 2 * 32), reverse >> (part % 2 * 32)));
-        }
-    }
-    finish(sum, is_palindrome)
-}
-
-/// The [`hash`] of each of [`LANES`] consecutive junctions. The compiler vectorises this.
-#[inline(always)]
-pub fn hashes<const W: usize>(records: RecordSlice, first: usize) -> [u64; LANES] {
-    let mut words = [[0; 2]; W];
-    for (part, words) in words.iter_mut().enumerate() {
-        let reverse = reverse_complement_word(word_from(records, first + records.k - 1 - LANES * (part + 1)));
-        *words = [word_from(records, first + LANES * part), reverse];
-    }
-    let mut hashes = [0; LANES];
-    for (hash, shift) in hashes.iter_mut().zip(lane_shifts()) {
-        let parts = words.map(|[forward, reverse]| [forward >> (shift % 64), reverse >> ((32 - shift) % 64)]);
-        let sum = (0..W).map(|part| product(part, parts[part][0], parts[part][1])).fold(0, u64::wrapping_add);
-        *hash = finish(sum, parts[0][0] as u32 == parts[0][1] as u32);
-    }
-    hashes
-}
-
 /// The bits by which each lane is shifted. If the compiler knew them, it would treat some lanes by themselves.
 #[inline(always)]
 fn lane_shifts() -> &'static [u64; LANES] {
     std::hint::black_box(&[0, 2, 4, 6, 8, 10, 12, 14, 16, 18, 20, 22, 24, 26, 28, 30])
 }
 
-/// Mixes the first sixteen bases of two words.
-#[inline(always)]
-fn product(part: usize, forward: u64, reverse: u64) -> u64 {
-    const SALTS: [u32; 4] = [0x9e37_79b9, 0x7f4a_7c15, 0xd6e8_feb8, 0x6659_fd93];
-    u64::from(forward as u32 ^ SALTS[part]) * u64::from(reverse as u32 ^ SALTS[part])
-}
-
-#[inline(always)]
-fn finish(sum: u64, is_palindrome: bool) -> u64 {
-    (u64::from((sum ^ sum >> 32) as u32) * 0x61c8_8647) | if is_palindrome { PALINDROME } else { 0 }
-}
-
 /// The wrapping sum of the digests of the canonical forms of so many consecutive k-mers. The compiler vectorises this.
 #[inline(always)]
 pub fn digest_sum<const W: usize>(records: RecordSlice, first: usize, kmers: usize) -> u64 {
-    let (mut sums, k) = ([0u64; LANES], records.k);
+    /// Many stretches are short, so only this many k-mers are digested at a time.
+    const SUMS: usize = 8;
+    let (mut sums, k) = ([0u64; SUMS], records.k);
     for done in (0..kmers).step_by(LANES) {
         // The reverse strand of the last lane begins first. Its last word may lie before the record, and is not needed then.
         let end = first + done + LANES - 1 + k;
@@ -163,14 +144,17 @@ pub fn digest_sum<const W: usize>(records: RecordSlice, first: usize, kmers: usi
             let own = std::mem::replace(&mut next, [forward(word + 1), reverse(word + 1)]);
             (forward_words[word], reverse_words[word]) = ([own[0], next[0] << 1], [own[1], next[1] << 1]);
         }
-        for (sum, &shift) in sums.iter_mut().zip(lane_shifts()) {
-            let kmer = |words: [[u64; 2]; W], shift: u64| {
-                Kmer(words.map(|[own, next]| own >> (shift % 64) | next << (!shift % 64))).prefix(k)
-            };
-            let (one, other) = (kmer(forward_words, shift), kmer(reverse_words, shift ^ 30));
-            let is_less = (0..W).fold(false, |less, at| (other.0[at] < one.0[at]) | (other.0[at] == one.0[at]) & less);
-            let digest = one.replaced_if(is_less, other).digest();
-            *sum = sum.wrapping_add(if shift < 2 * (kmers - done) as u64 { digest } else { 0 });
+        for shifts in &lane_shifts().as_chunks::<SUMS>().0[..LANES.min(kmers - done).div_ceil(SUMS)] {
+            for (sum, &shift) in sums.iter_mut().zip(shifts) {
+                let kmer = |words: [[u64; 2]; W], shift: u64| {
+                    Kmer(words.map(|[own, next]| own >> (shift % 64) | next << (!shift % 64))).prefix(k)
+                };
+                let (one, other) = (kmer(forward_words, shift), kmer(reverse_words, shift ^ 30));
+                let is_less =
+                    (0..W).fold(false, |less, at| (other.0[at] < one.0[at]) | (other.0[at] == one.0[at]) & less);
+                let digest = one.replaced_if(is_less, other).digest();
+                *sum = sum.wrapping_add(if shift < 2 * (kmers - done) as u64 { digest } else { 0 });
+            }
         }
     }
     sums.into_iter().fold(0, u64::wrapping_add)
@@ -180,31 +164,6 @@ pub fn digest_sum<const W: usize>(records: RecordSlice, first: usize, kmers: usi
 mod tests {
     use super::*;
     use crate::record::SLACK;
-
-    fn check_hashes<const W: usize>(k: usize, rng: &mut fastrand::Rng) {
-        let mut words = [0; 20].map(|_| rng.u64(..));
-        let (first, junction) =
-            (rng.usize(..32), |words: &[u64], at| bases_at::<W>(bytemuck::cast_slice(words), at, k - 1));
-        let reverse = junction(&words, first).reverse_complement(k - 1);
-        words[8..8 + W].copy_from_slice(&reverse.0.map(u64::to_le));
-        let records = RecordSlice { padded: bytemuck::cast_slice(&words), k };
-        assert_eq!(hashes::<W>(records, first), std::array::from_fn(|lane| hash::<W>(records, first + lane)));
-        assert_eq!(hash::<W>(records, first), hash::<W>(records, 8 * 32));
-        for changed in first..first + k - 1 {
-            let mut other = words;
-            other[changed / 32] ^= (1u64 << (changed % 32 * 2)).to_le();
-            let other = RecordSlice { padded: bytemuck::cast_slice(&other), k };
-            assert_ne!(hash::<W>(other, first), hash::<W>(records, first), "base {changed} at k = {k}");
-        }
-    }
-
-    #[test]
-    fn a_hash_depends_on_every_base_but_not_on_the_strand_or_the_kernel() {
-        let rng = &mut fastrand::Rng::with_seed(1);
-        for k in thresh_dna::all_ks().filter(|&k| k > 32) {
-            thresh_dna::with_width!(k, W => check_hashes::<W>(k, rng));
-        }
-    }
 
     #[test]
     fn every_instruction_set_finds_the_first_base_that_differs() {

@@ -11,9 +11,20 @@ use bytemuck::{Pod, Zeroable};
 /// from the key's hash. The other bits hold a number that is not zero.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, align(16))]
-pub struct Bucket([u32; 4]);
+pub struct Bucket(Slots);
+
+/// The compiler would take an array apart, and then load and store a bucket in pieces.
+#[cfg(target_arch = "x86_64")]
+type Slots = std::arch::x86_64::__m128i;
+#[cfg(not(target_arch = "x86_64"))]
+type Slots = [u32; 4];
 
 impl Bucket {
+    #[inline(always)]
+    fn slots(&self) -> &[u32; 4] {
+        bytemuck::cast_ref(self)
+    }
+
     /// A bit for each slot that has this tag in the bits of the mask. Empty slots have the tag zero.
     #[inline(always)]
     fn matches(&self, tag: u32, mask: u32) -> u32 {
@@ -35,12 +46,18 @@ impl Bucket {
         self.matches(tag, mask) != 0
     }
 
+    /// Whether a key with this tag is plainly new, and belongs here.
+    #[inline(always)]
+    pub fn has_room_and_lacks(&self, tag: u32, mask: u32) -> bool {
+        self.matches(tag, mask) | self.slots()[3] == 0
+    }
+
     /// The numbers in the slots that have this tag.
     #[inline(always)]
     pub fn numbers(self, tag: u32, mask: u32) -> impl Iterator<Item = u32> {
         let mut matches = self.matches(tag, mask);
         std::iter::from_fn(move || {
-            let slot = self.0.get(matches.trailing_zeros() as usize)?;
+            let slot = self.slots().get(matches.trailing_zeros() as usize)?;
             matches &= matches - 1;
             Some(slot & !mask).filter(|&number| number != 0)
         })
@@ -51,12 +68,13 @@ impl Bucket {
     pub fn pick(&self, tag: u32, mask: u32, newest: bool) -> u32 {
         let matches = self.matches(tag, mask);
         let at = select_unpredictable(newest, matches.trailing_zeros(), (matches | 1).ilog2());
-        select_unpredictable(matches != 0, self.0[at as usize % 4], 0)
+        // The compiler would turn a choice between a load and zero into a branch.
+        self.slots()[at as usize % 4] & (matches.wrapping_neg() as i32 >> 31) as u32
     }
 
     #[inline(always)]
     pub fn is_full(&self) -> bool {
-        self.0[3] != 0
+        self.slots()[3] != 0
     }
 
     /// Adds a slot to a bucket that is not full.

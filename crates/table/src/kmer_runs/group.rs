@@ -5,7 +5,7 @@
 //! at a time for the whole group and without branches, so that the waits for memory overlap. Those that find nothing then
 //! begin a run, one after another.
 
-use super::bases::hash;
+use super::hash::hash;
 use super::queue::Queue;
 use super::table::{Address, Following, Rest, Table, Tail};
 use crate::record::RecordSlice;
@@ -56,7 +56,7 @@ impl Group {
         let Self { rests, addresses, tails, overlaps, unknown, following, .. } = self;
         let (all, mut left, mut unknowns) = (0..self.len.min(GROUP), 0, 0);
         for at in all.clone() {
-            addresses[at] = table.address(hash::<W>(table.records, rests[at].at as usize));
+            addresses[at] = table.address(hash::<W>(table.instructions, table.records, rests[at].at as usize));
             table.prefetch(addresses[at].0);
         }
         for at in all.clone() {

@@ -15,6 +15,7 @@ mod bits;
 mod bucket;
 mod for_walks;
 mod group;
+mod hash;
 mod queue;
 mod sift;
 mod table;
@@ -22,14 +23,14 @@ mod table;
 use thresh_dna::Instructions;
 use thresh_pool::Pages;
 
-use self::bases::{LANES, hashes};
+use self::bases::LANES;
 use self::bits::{Bits, RankedBits};
 use self::bucket::Bucket;
 use self::for_walks::Choice;
 use self::group::Group;
 use self::queue::Queue;
 use self::sift::Sums;
-use self::table::{Filed, Table};
+use self::table::{Filed, Following, Table};
 use crate::hash_table::STAGE;
 use crate::record::{HEADER_KMERS_MAX, RecordSlice};
 use crate::weight::Weight;
@@ -165,16 +166,20 @@ impl<const W: usize> KmerRuns<W> {
             #[inline(always)]
             || {
                 let (mut table, _) = self.table(records);
+                let (mut following, mut entries) = (Following::default(), Vec::new());
                 for number in 0..table.runs.len() {
                     let run = table.runs[number];
                     let (first_base, last) = (run.first_base as usize, usize::from(run.kmers));
                     for first in (0..=last).step_by(LANES) {
-                        for (place, hash) in (first..=last).zip(hashes::<W>(records, first_base + first)) {
-                            table.enter(
-                                table.address(hash),
-                                Filed::new(run.first_junction as usize + place, place < last),
-                            );
-                        }
+                        table.find_following(first_base + first, &mut following);
+                        entries.extend((0..LANES.min(last + 1 - first)).map(|lane| {
+                            table.prefetch(following.buckets[lane]);
+                            let filed = Filed::new(run.first_junction as usize + first + lane, first + lane < last);
+                            ((following.buckets[lane], following.tags[lane]), filed)
+                        }));
+                    }
+                    if entries.len() >= STAGE || number + 1 == table.runs.len() {
+                        entries.drain(..).for_each(|(address, filed)| table.enter(address, filed));
                     }
                 }
             },

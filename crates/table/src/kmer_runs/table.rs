@@ -4,9 +4,10 @@ use std::hint::select_unpredictable;
 
 use thresh_dna::{Instructions, prefetch};
 
-use super::bases::{LANES, PALINDROME, are_opposite, common_bases, hashes};
+use super::bases::{LANES, are_opposite, common_bases};
 use super::bits::{Bits, RankedBits};
 use super::bucket::Bucket;
+use super::hash::{Hash, hashes};
 use super::{KmerRun, Meeting};
 use crate::record::{Entry, HEADER_BASES, RecordSlice};
 use crate::weight::Weight;
@@ -66,7 +67,7 @@ pub type Address = (u32, u32);
 #[repr(align(64))]
 pub struct Following {
     pub buckets: [u32; LANES],
-    tags: [u32; LANES],
+    pub tags: [u32; LANES],
 }
 
 /// The parts of [`KmerRuns`](super::KmerRuns) that change while a group of records is added.
@@ -84,11 +85,11 @@ pub struct Table<'a, const W: usize> {
 }
 
 impl<const W: usize> Table<'_, W> {
-    /// The bucket and the tag of a hash. They take different bits of it, as far as it has enough. A palindrome has the tag zero.
+    /// The bucket and the tag of a hash. A palindrome has the tag zero.
     #[inline(always)]
-    pub fn address(&self, hash: u64) -> Address {
-        let bucket = (u64::from(hash as u32) * u64::from(self.buckets.len() as u32)) >> 32;
-        (bucket as u32, if hash & PALINDROME == 0 { (hash >> 12) as u32 & self.tag_bits } else { 0 })
+    pub fn address(&self, Hash { sum, palindrome }: Hash) -> Address {
+        let bucket = (u64::from(sum.wrapping_mul(0x9e37_79b1)) * u64::from(self.buckets.len() as u32)) >> 32;
+        (bucket as u32, sum.wrapping_mul(0x2c1b_3c6d) & self.tag_bits & !palindrome)
     }
 
     /// Guesses without a branch where a record's next k-mers lie. Most records follow the first run that has their junction. One
@@ -120,7 +121,11 @@ impl<const W: usize> Table<'_, W> {
     #[inline(always)]
     pub fn overlap(&self, rest: &Rest, tail: Tail) -> u32 {
         let bases = common_bases::<W>(self.instructions, self.records, rest.at as usize, tail.first_base as usize);
-        let lesser = |one: u32, other: u32| select_unpredictable(one < other, one, other);
+        // The compiler turns a plain minimum into a branch here, even if it is told not to.
+        let lesser = |one: u32, other: u32| {
+            let excess = one.wrapping_sub(other);
+            other.wrapping_add(excess & (excess as i32 >> 30) as u32)
+        };
         let kmers = bases as u32 - lesser(bases as u32, self.records.k as u32 - 1);
         lesser(kmers, lesser(rest.kmers.into(), tail.kmers))
     }
@@ -184,9 +189,11 @@ impl<const W: usize> Table<'_, W> {
     /// Finds the addresses of the junctions from a position on.
     #[inline(always)]
     pub fn find_following(&self, first: usize, following: &mut Following) {
-        for (lane, hash) in hashes::<W>(self.records, first).into_iter().enumerate() {
-            (following.buckets[lane], following.tags[lane]) = self.address(hash);
+        let (hashes, mut found) = (hashes::<W>(self.instructions, self.records, first), Following::default());
+        for lane in 0..LANES {
+            (found.buckets[lane], found.tags[lane]) = self.address(hashes.get(lane));
         }
+        *following = found;
     }
 
     #[inline(always)]
@@ -244,15 +251,14 @@ impl<const W: usize> Table<'_, W> {
         for lane in 0..most.min(LANES) {
             let (mut at, tag) = (junctions.buckets[lane] as usize, junctions.tags[lane]);
             loop {
-                let mut bucket = buckets[at];
+                let bucket = &mut buckets[at];
+                if bucket.has_room_and_lacks(tag, tag_bits) {
+                    break bucket.push(tag + Filed::new(first + lane, true).0);
+                }
+                std::hint::cold_path();
                 if bucket.has_tag(tag, tag_bits) {
                     return lane;
                 }
-                if !bucket.is_full() {
-                    bucket.push(tag + Filed::new(first + lane, true).0);
-                    break buckets[at] = bucket;
-                }
-                std::hint::cold_path();
                 at = (at + 1) % buckets.len();
             }
         }
