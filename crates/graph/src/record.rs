@@ -33,6 +33,9 @@ pub trait Record<'a>: Sized {
     }
 }
 
+/// How far ahead of the present record a reader fetches words from memory.
+const READ_AHEAD_WORDS: usize = 128;
+
 /// The compiler would not inline a closure here, and each record would then pass through memory.
 struct Records<'a, R>(&'a [Word], PhantomData<R>);
 
@@ -41,6 +44,8 @@ impl<'a, R: Record<'a>> Iterator for Records<'a, R> {
 
     #[inline(always)]
     fn next(&mut self) -> Option<R> {
+        // Each record says where the next begins, so the processor cannot read ahead by itself.
+        thresh_dna::prefetch(self.0.as_ptr().wrapping_add(READ_AHEAD_WORDS));
         if self.0.is_empty() { None } else { Some(R::take(&mut self.0)) }
     }
 }

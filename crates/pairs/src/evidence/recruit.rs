@@ -24,8 +24,8 @@ use crate::totals::Totals;
 
 /// The memory that a task may take for recruited reads when the pool has none to give.
 const UNRESERVED_BYTES: usize = 4 << 20;
-/// How far ahead of the one that is visited the recruited reads are fetched from memory.
-const READ_AHEAD_WORDS: usize = 128;
+/// How far ahead of the one that is listed the recruited reads are fetched from memory.
+const READS_AHEAD: usize = 16;
 
 /// Gives each pass of extension the reads that it needs.
 pub(crate) struct Recruiter<'a> {
@@ -104,9 +104,13 @@ impl<'a> ReadsByEnd<'a> {
     #[inline]
     pub fn list(&self, place: usize, reads: &mut Vec<Read<'a>>) {
         let Self(records, index) = *self;
-        let starts = &index[index[place] as usize..index[place + 1] as usize];
         reads.clear();
-        reads.extend(starts.iter().map(|&start| Read::take(&mut &records[start as usize..])));
+        reads.extend((index[place] as usize..index[place + 1] as usize).map(|entry| {
+            // Ends are mostly listed in order, and a record is read in blocks that span two cache lines.
+            let later = records.as_ptr().wrapping_add(index.get(entry + READS_AHEAD).map_or(0, |&it| it as usize));
+            [later, later.wrapping_byte_add(64)].into_iter().for_each(prefetch);
+            Read::take(&mut &records[index[entry] as usize..])
+        }));
     }
 }
 
@@ -242,13 +246,7 @@ impl Recruits {
 
     /// Visits the reads of one bucket one by one.
     fn for_each(&self, bucket: usize, mut visit: impl FnMut(Read)) -> Result<()> {
-        Ok(self.buckets.scan(bucket, |mut records| {
-            while !records.is_empty() {
-                // Each record says where the next begins, so the processor cannot read ahead by itself.
-                prefetch(records.as_ptr().wrapping_add(READ_AHEAD_WORDS));
-                visit(Read::take(&mut records));
-            }
-        })?)
+        Ok(self.buckets.scan(bucket, |records| Read::read_all(records).for_each(&mut visit))?)
     }
 }
 
