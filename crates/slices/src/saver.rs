@@ -1,9 +1,10 @@
 //! Makes and saves a node's batches while it reads the slices of the next superstep.
 //!
-//! The slices come first, since each takes as long as several batches. The batches then even out the threads, and their copies
-//! travel while the slices are parsed.
+//! The slices come first, since each takes as long as several batches. The batches fill the time for which threads would wait: for the
+//! team's slowest slice to be inflated, for the text before their own, and for the node's slowest slice to be parsed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::OnceLock;
 
 use parking_lot::Mutex;
 use thresh_exchange::{Result, Team};
@@ -20,51 +21,81 @@ pub(crate) struct Saver<'a> {
     team: &'a Team,
     tasks: &'a [Task<'a>],
     node: &'a dyn Node,
-    /// The batches that are yet to be saved, and the chunks that hold their records.
-    queued: Mutex<(Vec<CompleteBatch>, Chunks)>,
+    /// The batches that are yet to be saved.
+    queued: Mutex<VecDeque<CompleteBatch>>,
+    /// The chunks that hold their records.
+    chunks: Chunks,
     idle_builders: Mutex<Vec<BatchBuilder>>,
     refusals: Mutex<Vec<(usize, Refusal)>>,
 }
 
-enum Work<I> {
-    Item(I),
-    Batch(CompleteBatch),
-}
-
 impl<'a> Saver<'a> {
     pub fn new(team: &'a Team, tasks: &'a [Task], node: &'a dyn Node) -> Self {
-        let (queued, idle_builders, refusals) = Default::default();
-        Self { team, tasks, node, queued, idle_builders, refusals }
+        let (queued, chunks, idle_builders, refusals) = Default::default();
+        Self { team, tasks, node, queued, chunks, idle_builders, refusals }
     }
 
     /// Queues those of `batches` that this node owns. The batches queued before must have been saved.
     pub fn enqueue(&mut self, mut batches: Vec<CompleteBatch>, chunks: Chunks) {
         batches.retain(|batch| batch.owner == self.team.rank());
-        let (unsaved, _) = std::mem::replace(self.queued.get_mut(), (batches, chunks));
-        assert!(unsaved.is_empty(), "a superstep has left batches unsaved");
+        assert!(self.queued.get_mut().is_empty(), "a superstep has left batches unsaved");
+        (*self.queued.get_mut(), self.chunks) = (batches.into(), chunks);
     }
 
-    /// Does what [`Team::map`] does. If there are any items, it also saves the queued batches after them.
+    /// Does what [`Team::map`] does, and saves all queued batches after the items.
     pub fn map_and_save<I: Send, T: Send>(
         &self,
         items: Vec<I>,
         task: impl Fn(I) -> Result<T> + Sync,
     ) -> Result<Vec<T>> {
-        if items.is_empty() {
-            return Ok(Vec::new());
-        }
-        let (batches, chunks) = std::mem::take(&mut *self.queued.lock());
-        let work = items.into_iter().map(Work::Item).chain(batches.into_iter().map(Work::Batch)).collect();
-        let results = self.team.map(work, |work| match work {
-            Work::Item(item) => task(item).map(Some),
-            Work::Batch(batch) => self.save(&batch, &chunks).map(|()| None),
-        })?;
-        Ok(results.into_iter().flatten().collect())
+        self.map_and_save_while(items, task, || true)
     }
 
-    /// Saves the queued batches.
-    pub fn save_all(&self) -> Result<()> {
-        self.map_and_save(vec![()], Ok).map(drop)
+    /// Maps the items, and passes the results to a `step` of the team. The thread that finishes last takes that step, and the
+    /// others save queued batches until it is over.
+    pub fn map_and_step<I: Send, T: Send, R: Send + Sync>(
+        &self,
+        items: Vec<I>,
+        task: impl Fn(I) -> Result<T> + Sync,
+        step: impl Fn(Vec<T>) -> Result<R> + Sync,
+    ) -> Result<R> {
+        if items.is_empty() {
+            return step(Vec::new());
+        }
+        let (count, results, outcome) = (items.len(), Mutex::new(BTreeMap::new()), OnceLock::new());
+        let task = |(index, item)| {
+            let (result, mut results) = (task(item)?, results.lock());
+            results.insert(index, result);
+            if results.len() == count {
+                let stepped = step(std::mem::take(&mut *results).into_values().collect())?;
+                outcome.get_or_init(|| stepped);
+            }
+            Ok(())
+        };
+        self.map_and_save_while(items.into_iter().enumerate().collect(), task, || outcome.get().is_none())?;
+        Ok(outcome.into_inner().expect("one item was the last"))
+    }
+
+    /// Saves the queued batches, and frees their chunks.
+    pub fn save_all(&mut self) -> Result<()> {
+        self.map_and_save(Vec::<()>::new(), Ok).map(|_| self.chunks.clear())
+    }
+
+    fn map_and_save_while<I: Send, T: Send>(
+        &self,
+        items: Vec<I>,
+        task: impl Fn(I) -> Result<T> + Sync,
+        goes_on: impl Fn() -> bool + Sync,
+    ) -> Result<Vec<T>> {
+        let work = items.into_iter().map(Some).chain(self.queued.lock().iter().map(|_| None)).collect();
+        let results = self.team.map(work, |item| match item {
+            Some(item) => task(item).map(Some),
+            None => {
+                let batch = self.queued.lock().pop_front_if(|_| goes_on());
+                batch.map_or(Ok(()), |batch| self.save(&batch)).map(|()| None)
+            }
+        })?;
+        Ok(results.into_iter().flatten().collect())
     }
 
     /// Returns the lanes in which a batch could not be made since the last call, each with the reason.
@@ -72,8 +103,8 @@ impl<'a> Saver<'a> {
         std::mem::take(self.refusals.get_mut())
     }
 
-    fn save(&self, batch: &CompleteBatch, chunks: &Chunks) -> Result<()> {
-        let chunks = [0, 1].map(|file| chunks.get(&(batch.lane, file)).map_or(&[][..], Vec::as_slice));
+    fn save(&self, batch: &CompleteBatch) -> Result<()> {
+        let chunks = [0, 1].map(|file| self.chunks.get(&(batch.lane, file)).map_or(&[][..], Vec::as_slice));
         let mut builder = self.idle_builders.lock().pop().unwrap_or_default();
         let made = assemble(&self.tasks[batch.lane].files, batch, chunks, &mut builder);
         self.idle_builders.lock().push(builder);

@@ -184,21 +184,22 @@ impl<'a> Reading<'a> {
     fn read_own(&mut self, slices: &[Slice]) -> Result<Vec<Parsed>> {
         let (own, mut readers) = (self.own(slices), std::mem::take(&mut self.readers));
         readers.resize_with(readers.len().max(own.len()), SliceReader::default);
+        if own.is_empty() {
+            self.saver.save_all()?;
+        }
         let unreadable = |slice: &Slice, error| {
             let error = InputError { file: self.path(slice).to_owned(), cause: Cause::Unreadable(error) };
             self.node.interrupt(slice.lane, error, slice.range.clone())
         };
 
         let to_inflate = own.iter().zip(&mut readers).filter(|(slice, _)| self.is_gzip(slice));
-        let carries = self.saver.map_and_save(to_inflate.collect(), |(&slice, reader)| {
+        let inflate = |(&slice, reader): (&&Slice, &mut SliceReader)| {
             let before = self.local[slice.lane][slice.file].carry.as_ref().filter(|_| slice.is_first);
             let carry = reader.inflate(&*self.input(slice)?, slice.range.clone(), before);
             carry.map_err(|error| unreadable(slice, error))
-        })?;
-        if own.is_empty() {
-            self.saver.save_all()?;
-        }
-        let (befores, afters) = self.scan(slices, carries)?;
+        };
+        let scan = |carries| self.scan(slices, carries);
+        let (befores, afters) = self.saver.map_and_step(to_inflate.collect(), inflate, scan)?;
 
         let to_parse = own.iter().zip(&mut readers).zip(befores);
         let parsed = self.saver.map_and_save(to_parse.collect(), |((&slice, reader), before)| {
@@ -211,6 +212,7 @@ impl<'a> Reading<'a> {
             self.node.ensure_unmodified(slice.lane)?;
             Ok(Parsed { before: before.ok().flatten(), outcome: outcome.map_err(|error| unreadable(slice, error))? })
         })?;
+        self.saver.save_all()?;
         self.readers = readers;
         for ((lane, file), after) in afters {
             self.local[lane][file].carry = after;
