@@ -1,8 +1,10 @@
 //! Runs blocking programs beside the asynchronous tasks that serve their network connections.
 
+use std::cell::Cell;
 use std::pin::{Pin, pin};
 use std::time::Duration;
 
+use rayon::{ThreadPool, ThreadPoolBuilder};
 use rustix::time::{ClockId, clock_gettime};
 
 /// Decides how blocking programs are run. A simulator supplies one that runs one thing at a time, in a seeded order.
@@ -25,6 +27,15 @@ pub trait Scheduler: Send + Sync {
             others.into_iter().for_each(|other| other.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)));
         });
     }
+
+    /// Like [`Scheduler::run_together`], but the other threads may be kept for the caller's next call. That saves starting them,
+    /// but each keeps some memory that it has freed.
+    fn run_on_kept_threads(&self, threads: usize, work: &(dyn Fn() + Sync)) {
+        self.run_together(threads, work);
+    }
+
+    /// Ends the threads that are kept for the caller. Otherwise they end with its own.
+    fn end_kept_threads(&self) {}
 
     /// Blocks the calling program until the future is done.
     fn park_until(&self, future: Pin<&mut dyn Future<Output = ()>>);
@@ -76,6 +87,11 @@ impl dyn Scheduler {
 /// Gives each program a thread of the operating system.
 pub struct Threads;
 
+thread_local! {
+    /// The threads that are kept for this one. Nothing else uses them, so work that blocks can keep no other from starting.
+    static KEPT: Cell<Option<ThreadPool>> = const { Cell::new(None) };
+}
+
 impl Scheduler for Threads {
     fn spawn(&self, program: Box<dyn FnOnce() + Send>) {
         tokio::task::spawn_blocking(program);
@@ -89,6 +105,25 @@ impl Scheduler for Threads {
         });
     }
 
+    fn run_on_kept_threads(&self, threads: usize, work: &(dyn Fn() + Sync)) {
+        let others @ 1.. = threads.saturating_sub(1) else { return work() };
+        let start = || ThreadPoolBuilder::new().num_threads(others).build().expect("threads can be started");
+        let kept = KEPT.take().filter(|kept| kept.current_num_threads() >= others).unwrap_or_else(start);
+        kept.in_place_scope(|scope| {
+            scope.spawn_broadcast(|_, thread| {
+                if thread.index() < others {
+                    work();
+                }
+            });
+            work();
+        });
+        KEPT.set(Some(kept));
+    }
+
+    fn end_kept_threads(&self) {
+        KEPT.set(None);
+    }
+
     fn park_until(&self, future: Pin<&mut dyn Future<Output = ()>>) {
         pollster::block_on(future);
     }
@@ -100,7 +135,6 @@ impl Scheduler for Threads {
 
 #[cfg(test)]
 mod tests {
-    use std::cell::Cell;
     use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
 
     use super::*;

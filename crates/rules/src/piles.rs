@@ -22,6 +22,10 @@ pub const MARK_LENGTH: usize = 2 * MARK_REACH + MIDDLE_LENGTH;
 pub const MARK_REACH: usize = 16;
 /// The length of the middle of a mark.
 pub const MIDDLE_LENGTH: usize = 7;
+/// The bits that [`middle_hash`] flips.
+pub const MIDDLE_SALT: u16 = 0x2d4b;
+/// The odd number by which it then multiplies.
+pub const MIDDLE_FACTOR: u16 = 0x9e37;
 /// The bits of a fingerprint. In the reads of a genome of 16 Gb, one mark in 500 shares its own with another.
 pub const FINGERPRINT_BITS: u32 = 40;
 /// The most bases of an [`Arm`].
@@ -43,7 +47,7 @@ const LEAST_OTHER_MARKS: usize = 3;
 /// The hash of the middle of a mark, given on the strand on which it is the lesser.
 #[inline(always)]
 pub fn middle_hash(canonical: u16) -> u16 {
-    (canonical ^ 0x2d4b).wrapping_mul(0x9e37)
+    (canonical ^ MIDDLE_SALT).wrapping_mul(MIDDLE_FACTOR)
 }
 
 /// The fingerprint of a mark, given its bases on each strand from the middle one to the end.

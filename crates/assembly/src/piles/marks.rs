@@ -1,23 +1,12 @@
 //! Finds the marks of a batch, and sorts them by the buckets that count them.
-//!
-//! The search takes the batch for one long sequence. Its arrays have one row for each of the eight bases in two bytes, so
-//! that every loop does the same to consecutive items, and the compiler vectorises it.
 
 use std::ops::Range;
 
 use thresh_dna::{Instructions, Stretches, reverse_complement_word};
 use thresh_graph::shuffle::counts_to_starts;
-use thresh_rules::piles::{
-    Arm, FINGERPRINT_BITS, LONGEST_ARM, MARK_LENGTH, MARK_REACH, MIDDLE_LENGTH, fingerprint, middle_hash,
-};
+use thresh_rules::piles::{Arm, FINGERPRINT_BITS, LONGEST_ARM, MARK_LENGTH, MARK_REACH, fingerprint};
 
-/// So many bases make one column of the arrays.
-const ROWS: usize = 8;
-/// The columns in which marks are looked for at one time. All arrays then fit in the first-level cache.
-const COLUMNS: usize = 480;
-/// The columns that are hashed for those, with the ones that their marks reach into, in whole vectors.
-const HASHED: usize = COLUMNS + 32;
-const MIDDLE_MASK: u16 = (1 << (2 * MIDDLE_LENGTH)) - 1;
+use super::least::{ROWS, find_least};
 
 /// One occurrence of a mark in a bucket.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -45,14 +34,29 @@ impl Marks {
     /// Finds the marks of some reads, and sorts them into so many buckets.
     pub fn find(&mut self, stretches: Stretches, buckets: usize, instructions: Instructions) {
         let bases = stretches.spans.last().map_or(0, |span| span.end as usize);
+        self.is_least.clear();
+        find_least(&stretches.packed[..bases.div_ceil(ROWS) * 2], instructions, &mut self.is_least);
+        self.is_least.extend([0; size_of::<u128>()]);
         instructions.run(
             #[inline(always)]
-            || {
-                self.find_least(&stretches.packed[..bases.div_ceil(ROWS) * 2]);
-                self.list(stretches);
-            },
+            || self.list(stretches),
         );
         self.sort(buckets);
+    }
+
+    /// A copy that has no room to spare, and none for finding other marks.
+    pub fn to_kept(&self) -> Self {
+        Self {
+            middles: self.middles.clone(),
+            entries: self.entries.clone(),
+            ends: self.ends.clone(),
+            ..Self::default()
+        }
+    }
+
+    /// The memory that such a copy takes, if it has so many marks in so many buckets.
+    pub fn kept_bytes(marks: usize, buckets: usize) -> usize {
+        marks * size_of::<(u32, Entry)>() + buckets * size_of::<usize>()
     }
 
     /// The entries of each bucket, and whether it is *crowded*. One mark then has many of them, and they are sorted by key.
@@ -68,29 +72,6 @@ impl Marks {
 
     fn range(&self, bucket: usize) -> Range<usize> {
         bucket.checked_sub(1).map_or(0, |before| self.ends[before])..self.ends[bucket]
-    }
-
-    #[inline(always)]
-    fn find_least(&mut self, packed: &[u8]) {
-        let [mut hashes, mut of_eight] = [[[0_u16; HASHED + 32]; ROWS]; 2];
-        self.is_least.clear();
-        for start in (0..packed.len()).step_by(2 * COLUMNS) {
-            hash_middles(&packed[start..], &mut hashes);
-            least_of_eight(&hashes, &mut of_eight);
-            let mut bits = [0_u16; COLUMNS];
-            for row in 0..ROWS {
-                let own = from_base(&hashes, row + MARK_REACH);
-                let (a, b) = (from_base(&of_eight, row), from_base(&of_eight, row + MARK_REACH - ROWS));
-                let c = from_base(&of_eight, row + MARK_REACH + 1);
-                let d = from_base(&of_eight, row + 2 * MARK_REACH + 1 - ROWS);
-                let bit = 1 << row;
-                for at in 0..COLUMNS {
-                    bits[at] |= if own[at] < a[at].min(b[at]).min(c[at].min(d[at])) { bit } else { 0 };
-                }
-            }
-            self.is_least.extend(bits.iter().map(|&bits| bits as u8));
-        }
-        self.is_least.extend([0; size_of::<u128>()]);
     }
 
     /// Lists the marks that lie wholly within a read.
@@ -138,61 +119,6 @@ impl Marks {
                 self.entries[range].sort_unstable();
             }
         }
-    }
-}
-
-type Rows = [[u16; HASHED + 32]; ROWS];
-
-/// The item for every eighth base, from this one on.
-#[inline(always)]
-fn from_base(rows: &Rows, base: usize) -> &[u16; COLUMNS] {
-    rows[base % ROWS][base / ROWS..].first_chunk().expect("a mark reaches over only a few columns")
-}
-
-/// Hashes the word of [`MIDDLE_LENGTH`] that begins at each of the first bases.
-#[inline(always)]
-fn hash_middles(packed: &[u8], hashes: &mut Rows) {
-    let (mut bytes, mut reverse) = ([[0; 2]; HASHED + 32], [0; HASHED + 32]);
-    let len = packed.len().min(size_of_val(&bytes));
-    bytes.as_flattened_mut()[..len].copy_from_slice(&packed[..len]);
-    for (reverse, &bytes) in reverse.iter_mut().zip(&bytes) {
-        let swapped = !u16::from_be_bytes(bytes);
-        let nibbles = swapped >> 4 & 0x0f0f | (swapped & 0x0f0f) << 4;
-        *reverse = nibbles >> 2 & 0x3333 | (nibbles & 0x3333) << 2;
-    }
-    for (row, hashes) in hashes.iter_mut().enumerate() {
-        let shift = 2 * row as u32 % 16;
-        for at in 0..HASHED {
-            let forward =
-                u16::from_le_bytes(bytes[at]) >> shift | u16::from_le_bytes(bytes[at + 1]) << 1 << (15 - shift);
-            let other = reverse[at] << shift | reverse[at + 1] >> 1 >> (15 - shift);
-            hashes[at] = middle_hash((forward & MIDDLE_MASK).min(other >> (16 - 2 * MIDDLE_LENGTH)));
-        }
-    }
-}
-
-/// Finds the least of the eight hashes from each base on: those further down its column, and those further up in the next.
-///
-/// Each loop takes one minimum of two rows. A loop down a column has a chain of them, which a release build turns into branches
-/// before it would vectorise them, and then takes ten times as long.
-#[inline(always)]
-fn least_of_eight(hashes: &Rows, least: &mut Rows) {
-    let mut so_far = [u16::MAX; HASHED];
-    for (least, hashes) in least.iter_mut().zip(hashes).rev() {
-        lower(&mut so_far, hashes);
-        least[..HASHED].copy_from_slice(&so_far);
-    }
-    so_far = [u16::MAX; HASHED];
-    for (least, hashes) in least[1..].iter_mut().zip(hashes) {
-        lower(&mut so_far, &hashes[1..]);
-        lower(least, &so_far);
-    }
-}
-
-#[inline(always)]
-fn lower(row: &mut [u16], limits: &[u16]) {
-    for at in 0..HASHED {
-        row[at] = row[at].min(limits[at]);
     }
 }
 

@@ -2,11 +2,13 @@
 //!
 //! 1. Each node sends the fingerprints of the marks in its reads to the buckets that count them.
 //! 2. The buckets answer with their levels.
-//! 3. Each node finds its marks again, which costs less than keeping them. It sends the reads of the thin ones to their piles.
+//! 3. Each node sends the reads of its thin marks to their piles.
 //!
 //! The piles are spelt while they are saved. Under churn, the answers to each batch are [saved](crate::saved_tasks) too.
 
 mod counter;
+mod kept;
+mod least;
 mod marks;
 
 use thresh_dna::{Instructions, LETTERS, Stretches};
@@ -16,6 +18,7 @@ use thresh_reads::{Batch, BatchBuilder};
 use thresh_rules::piles::{Arm, FINGERPRINT_BITS, MARK_LENGTH, MARK_REACH, PiledRead, Piling, bases_of, fingerprint};
 
 use self::counter::{Answer, Counter, write_list};
+use self::kept::KeptMarks;
 use self::marks::{Marks, arms};
 use crate::context::Context;
 use crate::progress::Phase;
@@ -49,6 +52,7 @@ pub(crate) fn gather(context: &Context, piling: Piling, k: usize) -> Result<Pile
     let of_batches = layout((reads.batches as u64).min(MOST_BUCKETS * nodes as u64));
     let (of_piles, bucket_of) = (layout(expected / MARKS_PER_PART), |batch| batch % of_batches.buckets_per_node);
 
+    let kept = KeptMarks::new(team.pool(), expected / reads.batches.max(1) as u64 * reads.share.len() as u64);
     let mut saved = SavedTasks::find(context, digest(&(reads.digest, "levels", piling)))?;
     let piled = if let Some(buckets) = saved.note() {
         context.progress.expect(reads.share.len());
@@ -61,10 +65,11 @@ pub(crate) fn gather(context: &Context, piling: Piling, k: usize) -> Result<Pile
             }
             Ok(answers.append(bucket_of(batch), &records)?)
         })?;
-        send_to_piles(context, piling, (&answers, buckets), of_piles)?
+        send_to_piles(context, piling, (&answers, buckets), &kept, of_piles)?
     } else {
         context.progress.expect(2 * reads.share.len());
-        let (answers, buckets) = (count(context, piling, of_marks, of_batches)?, of_marks.buckets_per_node * nodes);
+        let (answers, buckets) =
+            (count(context, piling, of_marks, of_batches, &kept)?, of_marks.buckets_per_node * nodes);
         saved.save(&buckets, reads.share.clone(), |batch| {
             let mut piece = Vec::new();
             answers.buckets().scan(bucket_of(batch), |words| {
@@ -72,17 +77,24 @@ pub(crate) fn gather(context: &Context, piling: Piling, k: usize) -> Result<Pile
             })?;
             Ok(piece)
         })?;
-        send_to_piles(context, piling, (answers.buckets(), buckets), of_piles)?
+        send_to_piles(context, piling, (answers.buckets(), buckets), &kept, of_piles)?
     };
     Ok(Piles { reads: piled, piling, k })
 }
 
 /// Counts the marks, and gives the [`Answer`]s to this node's batches.
-fn count(context: &Context, piling: Piling, of_marks: BucketLayout, of_batches: BucketLayout) -> Result<Inbox> {
+fn count(
+    context: &Context,
+    piling: Piling,
+    of_marks: BucketLayout,
+    of_batches: BucketLayout,
+    kept: &KeptMarks,
+) -> Result<Inbox> {
     let (team, reads, buckets) = (context.team, &context.reads, of_marks.buckets_per_node * context.team.size());
     let batches = Vec::from_iter(0..reads.share.len());
     let lists = shuffle(team, of_marks, batches, <(Marks, Vec<_>)>::default, |(marks, spans), batch, outbox| {
         marks.find(reads.store.get(reads.share[batch])?.stretches(spans), buckets, Instructions::best());
+        kept.offer(batch, marks);
         context.progress.advance();
         let mut filled = (0..).zip(marks.buckets()).filter(|(_, (entries, _))| !entries.is_empty());
         filled.try_for_each(|(id, entries)| outbox.send_written(id, |out| write_list(team.rank(), batch, entries, out)))
@@ -108,6 +120,7 @@ fn send_to_piles(
     Context { team, reads, progress, .. }: &Context,
     piling: Piling,
     (answers, buckets): (&RecordBuckets, usize),
+    kept: &KeptMarks,
     of_piles: BucketLayout,
 ) -> Result<Inbox> {
     let tools = <(Marks, Vec<_>, Vec<_>)>::default;
@@ -118,7 +131,11 @@ fn send_to_piles(
         answers.chunk_by(|a, b| a.0.batch == b.0.batch).try_for_each(|answers| {
             let batch = reads.store.get(reads.share[answers[0].0.batch])?;
             let stretches = batch.stretches(spans);
-            marks.find(stretches, buckets, Instructions::best());
+            let known = kept.take(answers[0].0.batch);
+            let marks = known.as_ref().unwrap_or_else(|| {
+                marks.find(stretches, buckets, Instructions::best());
+                marks
+            });
             levels.clear();
             levels.resize(marks.middles.len(), 0);
             answers.iter().for_each(|answer| answer.apply(marks.bucket(answer.0.origin).0, levels));

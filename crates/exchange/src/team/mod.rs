@@ -206,10 +206,16 @@ impl Team {
                 Err(error) => _ = failure.set(error),
             }
         };
-        self.scheduler.run_together(self.threads.min(count), &|| {
+        let work = || {
             let _within = self.enter_runtime();
             worker(&take_tasks);
-        });
+        };
+        if self.pool.is_short() {
+            self.scheduler.end_kept_threads();
+            self.scheduler.run_together(self.threads.min(count), &work);
+        } else {
+            self.scheduler.run_on_kept_threads(self.threads.min(count), &work);
+        }
         failure.into_inner().map_or(Ok(()), Err)
     }
 
