@@ -4,6 +4,9 @@ use std::cmp::Ordering;
 
 use crate::letters::{LETTERS, base_of};
 
+pub(crate) const MIX_FACTOR: u64 = 0xd6e8_feb8_6659_fd93;
+pub(crate) const DIGEST_SEED: u64 = 0x9e37_79b9_7f4a_7c15;
+
 /// A k-mer or a (k-1)-mer. Base `i` is in bits `2i` and `2i + 1`, counting from the first word. Unused bits are zero.
 ///
 /// K-mers are compared as if all of their words were one number. That order picks the canonical strand of a k-mer. The
@@ -15,8 +18,8 @@ pub struct Kmer<const W: usize>(pub [u64; W]);
 /// A one-to-one hash of a word, in which every bit of the result depends on every bit of the argument.
 #[inline]
 pub fn mix(word: u64) -> u64 {
-    let word = (word ^ word >> 32).wrapping_mul(0xd6e8_feb8_6659_fd93);
-    let word = (word ^ word >> 32).wrapping_mul(0xd6e8_feb8_6659_fd93);
+    let word = (word ^ word >> 32).wrapping_mul(MIX_FACTOR);
+    let word = (word ^ word >> 32).wrapping_mul(MIX_FACTOR);
     word ^ word >> 32
 }
 
@@ -108,7 +111,7 @@ impl<const W: usize> Kmer<W> {
     /// A fixed hash of this strand. Contigs are sorted by it, so changing it would change every output.
     #[inline]
     pub fn digest(self) -> u64 {
-        self.0.iter().fold(0x9e37_79b9_7f4a_7c15, |state, &word| mix(state ^ word))
+        self.0.iter().fold(DIGEST_SEED, |state, &word| mix(state ^ word))
     }
 
     /// Shifts all words towards the first base, by 1 to 64 bits.

@@ -7,6 +7,7 @@
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
+mod digests;
 mod instructions;
 mod kmer;
 mod letters;
@@ -16,6 +17,7 @@ mod spectrum;
 
 use std::ops::Range;
 
+pub use digests::KmerLanes;
 pub use instructions::Instructions;
 pub use kmer::{Kmer, mix, reverse_complement_word};
 pub use letters::{LETTERS, base_of, spell_word};

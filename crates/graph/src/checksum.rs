@@ -4,7 +4,7 @@ use std::iter::Sum;
 use std::ops::Add;
 
 use serde::{Deserialize, Serialize};
-use thresh_dna::{Instructions, Kmer};
+use thresh_dna::{Instructions, Kmer, KmerLanes};
 
 use crate::piece::Piece;
 use crate::sequence::Sequence;
@@ -30,6 +30,7 @@ impl KmerChecksum {
             || {
                 let mut checksum = 0_u64;
                 for_each_digest::<W>(
+                    instructions,
                     sequence,
                     k,
                     #[inline(always)]
@@ -49,6 +50,7 @@ impl KmerChecksum {
 /// and the compiler can work on several at once.
 #[inline(always)]
 pub(crate) fn for_each_digest<const W: usize>(
+    instructions: Instructions,
     sequence: Sequence,
     k: usize,
     mut visit: impl FnMut([u64; LANES], usize),
@@ -60,13 +62,13 @@ pub(crate) fn for_each_digest<const W: usize>(
         let backward = Windows::<W>::at(sequence.reversed_if(true), (kmers - start) as isize - 32);
         let count = (kmers - start).min(32) as u64;
         for first in (0..count).step_by(LANES) {
-            let mut digests = [0; LANES];
-            for (lane, digest) in (first..first + LANES as u64).zip(&mut digests) {
-                let (one, other) = (forward.kmer(lane, k), backward.kmer(31 - lane, k));
-                let is_less =
-                    (0..W).fold(false, |less, at| (other.0[at] < one.0[at]) | (other.0[at] == one.0[at]) & less);
-                let own = one.replaced_if(is_less, other).digest();
-                *digest = if lane < count { own } else { 0 };
+            let mut lanes = KmerLanes::<W, LANES>::EMPTY;
+            for (lane, at) in (0..LANES).zip(first..) {
+                lanes.set_lesser(lane, forward.kmer(at, k), backward.kmer(31 - at, k));
+            }
+            let mut digests = lanes.digests(instructions);
+            for (digest, at) in digests.iter_mut().zip(first..) {
+                *digest = if at < count { *digest } else { 0 };
             }
             visit(digests, LANES.min((count - first) as usize));
         }

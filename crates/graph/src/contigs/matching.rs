@@ -180,12 +180,14 @@ fn with_kmers<'a>(
 
 /// Appends the digests of the k-mers of the first runs, until there are `enough`. Gives the number of those runs.
 fn add_digests<const W: usize>(runs: &[&[Word]], k: usize, enough: usize, digests: &mut Vec<u64>) -> usize {
-    Instructions::best().run(
+    let instructions = Instructions::best();
+    instructions.run(
         #[inline(always)]
         || {
             let mut taken = 0;
             while taken < runs.len() && digests.len() < enough {
                 for_each_digest::<W>(
+                    instructions,
                     Run::take(&mut { runs[taken] }).sequence,
                     k,
                     #[inline(always)]

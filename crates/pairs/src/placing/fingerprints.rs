@@ -1,7 +1,7 @@
 //! Computes the [`fingerprint`](thresh_rules::pairs::fingerprint)s of many k-mers side by side, which the compiler can
 //! do with vectors.
 
-use thresh_dna::{Instructions, Kmer};
+use thresh_dna::{Instructions, Kmer, KmerLanes};
 use thresh_rules::pairs::FINGERPRINT_BITS;
 
 /// The number of k-mers that are worked on together.
@@ -44,16 +44,15 @@ fn append_with<const W: usize>(set: Instructions, packed: &[u8], starts: &[u32],
                     (0..W).for_each(|word| words[word][lane] = u64::from_le_bytes(loaded[word]));
                     (last_words[lane], shifts[lane]) = (u64::from_le_bytes(loaded[W]), u64::from(start % 4 * 2));
                 }
-                let mut questions = [Question(0); LANES];
+                let (mut questions, mut lanes) = ([Question(0); LANES], KmerLanes::<W, LANES>::EMPTY);
                 for (lane, question) in questions.iter_mut().enumerate() {
                     let next = |word: usize| if word + 1 < W { words[word + 1][lane] } else { last_words[lane] };
                     let word = |word: usize| words[word][lane] >> shifts[lane] | next(word) << 1 << (63 - shifts[lane]);
                     let one = Kmer::<W>(std::array::from_fn(word)).prefix(k);
-                    let other = one.reverse_complement(k);
-                    let is_lesser =
-                        (0..W).fold(false, |less, at| (one.0[at] < other.0[at]) | (one.0[at] == other.0[at]) & less);
-                    let key = other.replaced_if(is_lesser, one).digest() & !(u64::MAX >> FINGERPRINT_BITS);
-                    *question = Question(key | u64::from(!is_lesser));
+                    *question = Question((!lanes.set_lesser(lane, one, one.reverse_complement(k))).into());
+                }
+                for (question, digest) in questions.iter_mut().zip(&lanes.digests(set)) {
+                    question.0 |= digest & !(u64::MAX >> FINGERPRINT_BITS);
                 }
                 out.extend_from_slice(&questions[..starts.len()]);
             }

@@ -1,6 +1,6 @@
 //! Compares and digests the junctions and k-mers of a slice of records where they lie. Each is given by the position of its first base.
 
-use thresh_dna::{Instructions, Kmer, reverse_complement_word};
+use thresh_dna::{Instructions, Kmer, KmerLanes, reverse_complement_word};
 
 use crate::record::{RecordSlice, bases_at, load_bases};
 
@@ -126,7 +126,7 @@ fn lane_shifts() -> &'static [u64; LANES] {
 
 /// The wrapping sum of the digests of the canonical forms of so many consecutive k-mers. The compiler vectorises this.
 #[inline(always)]
-pub fn digest_sum<const W: usize>(records: RecordSlice, first: usize, kmers: usize) -> u64 {
+pub fn digest_sum<const W: usize>(instructions: Instructions, records: RecordSlice, first: usize, kmers: usize) -> u64 {
     /// Many stretches are short, so only this many k-mers are digested at a time.
     const SUMS: usize = 8;
     let (mut sums, k) = ([0u64; SUMS], records.k);
@@ -145,14 +145,14 @@ pub fn digest_sum<const W: usize>(records: RecordSlice, first: usize, kmers: usi
             (forward_words[word], reverse_words[word]) = ([own[0], next[0] << 1], [own[1], next[1] << 1]);
         }
         for shifts in &lane_shifts().as_chunks::<SUMS>().0[..LANES.min(kmers - done).div_ceil(SUMS)] {
-            for (sum, &shift) in sums.iter_mut().zip(shifts) {
+            let mut lanes = KmerLanes::<W, SUMS>::EMPTY;
+            for (lane, &shift) in shifts.iter().enumerate() {
                 let kmer = |words: [[u64; 2]; W], shift: u64| {
                     Kmer(words.map(|[own, next]| own >> (shift % 64) | next << (!shift % 64))).prefix(k)
                 };
-                let (one, other) = (kmer(forward_words, shift), kmer(reverse_words, shift ^ 30));
-                let is_less =
-                    (0..W).fold(false, |less, at| (other.0[at] < one.0[at]) | (other.0[at] == one.0[at]) & less);
-                let digest = one.replaced_if(is_less, other).digest();
+                lanes.set_lesser(lane, kmer(forward_words, shift), kmer(reverse_words, shift ^ 30));
+            }
+            for ((sum, digest), &shift) in sums.iter_mut().zip(lanes.digests(instructions)).zip(shifts) {
                 *sum = sum.wrapping_add(if shift < 2 * (kmers - done) as u64 { digest } else { 0 });
             }
         }

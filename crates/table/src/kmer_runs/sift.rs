@@ -151,7 +151,7 @@ impl<const W: usize> KmerRuns<W> {
             let (mut total, mut rarer, mut balanced) = (0, 0, 0);
             tallier.add_checksum(
                 owned.len() as u64,
-                digest_sum::<W>(records, first_base + owned.start - start, owned.len()),
+                digest_sum::<W>(self.instructions, records, first_base + owned.start - start, owned.len()),
             );
             sums.for_each_level(
                 start..end,
