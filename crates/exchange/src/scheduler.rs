@@ -135,9 +135,42 @@ impl Scheduler for Threads {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::HashSet;
+    use std::sync::Barrier;
     use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
+    use std::thread::ThreadId;
+
+    use parking_lot::Mutex;
 
     use super::*;
+
+    /// Gives the threads that have run, which must all have been running at once.
+    fn threads_of_a_call(count: usize, inner: &(dyn Fn() + Sync)) -> HashSet<ThreadId> {
+        let (barrier, threads) = (Barrier::new(count), Mutex::new(HashSet::new()));
+        Threads.run_on_kept_threads(count, &|| {
+            assert!(threads.lock().insert(std::thread::current().id()));
+            barrier.wait();
+            inner();
+        });
+        threads.into_inner()
+    }
+
+    #[test]
+    fn kept_threads_run_at_once_and_serve_again_until_they_are_ended() {
+        let [one, two, four, three] = [1, 2, 4, 3].map(|count| threads_of_a_call(count, &|| ()));
+        assert_eq!([&one, &two, &four, &three].map(HashSet::len), [1, 2, 4, 3]);
+        assert!(three.is_subset(&four));
+        assert_eq!(threads_of_a_call(4, &|| assert_eq!(threads_of_a_call(3, &|| ()).len(), 3)), four);
+        Threads.end_kept_threads();
+        assert_eq!(&threads_of_a_call(4, &|| ()) & &four, one);
+    }
+
+    #[test]
+    #[should_panic = "in a kept thread"]
+    fn the_panic_of_a_kept_thread_reaches_the_caller() {
+        let caller = std::thread::current().id();
+        threads_of_a_call(2, &|| assert_eq!(std::thread::current().id(), caller, "in a kept thread"));
+    }
 
     #[test]
     fn the_thread_of_a_program_that_runs_apart_ends_with_it() {

@@ -274,14 +274,16 @@ impl<const W: usize> Counter<W> {
         (0..).zip(&mut self.lists).try_for_each(|(at, records)| overflow.append(at / 2, &std::mem::take(records)))
     }
 
-    /// Empties the partitions, and frees those that have grown far beyond the usual size. Without that, every
+    /// Empties the partitions. If they have far more room than a shard needs, it frees the largest. Without that, every
     /// partition would in time keep the room that it needed in the one shard where it was the heaviest.
     fn clear_partitions(&mut self) {
         self.inserts = 0;
-        let usual = self.lists.iter().map(Vec::len).sum::<usize>() / self.lists.len();
+        let most_room = 4 * self.lists.iter().map(Vec::len).sum::<usize>();
+        let has_too_much = self.lists.iter().map(Vec::capacity).sum::<usize>() > most_room;
+        let most_each = if has_too_much { most_room / self.lists.len() } else { usize::MAX };
         for records in &mut self.lists {
             records.clear();
-            if records.capacity() > 4 * usual {
+            if records.capacity() > most_each {
                 *records = Vec::new();
             }
         }

@@ -186,7 +186,13 @@ impl Layout {
     /// strand given.
     #[inline(always)]
     pub fn mmer_hash(&self, forward: u32, reverse: u32) -> u32 {
-        let grade = ((forward & self.graded_bits()) + (reverse & self.graded_bits())) << self.grade_shift();
+        self.mmer_hash_with(self.graded_bits(), forward, reverse)
+    }
+
+    /// The same, for a caller that may know the [graded bits](Self::graded_bits) at compile time.
+    #[inline(always)]
+    pub fn mmer_hash_with(&self, graded_bits: u32, forward: u32, reverse: u32) -> u32 {
+        let grade = ((forward & graded_bits) + (reverse & graded_bits)) << self.grade_shift();
         let hash = (forward.min(reverse) ^ MMER_HASH_SALT).wrapping_mul(MMER_HASH_FACTOR) >> self.hash_shift();
         (grade | hash | 1) - u32::from(forward <= reverse)
     }

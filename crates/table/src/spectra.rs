@@ -11,7 +11,7 @@ use std::cmp::Ordering;
 use thresh_dna::{GREATEST_K, Kmer, Spectrum, Stretches, reverse_complement_word};
 use thresh_rules::{CENTRE_LENGTH, MOST_CENTRE_OCCURRENCES, Sampling};
 
-use crate::record::bases_at;
+use crate::record::{bases_at, word_at};
 use thresh_dna::Instructions;
 
 /// The *radius* of a k-mer is the number of its bases on each side of the middle one.
@@ -44,11 +44,11 @@ impl Window {
     ) -> Result<(), E> {
         let (mut spans, end) = (stretches.spans, stretches.spans.last().map_or(0, |span| span.end as usize));
         for word in words_with_a_sampled_centre(stretches.packed, end, sampling) {
-            for start in 16 * word..16 * word + 16 {
+            let mut sampled = sampled_centres(word_at(stretches.packed, 4 * word), sampling);
+            while sampled != 0 {
+                let start = 16 * word + sampled.trailing_zeros() as usize;
                 let centre = bases_at::<1>(stretches.packed, start, CENTRE_LENGTH);
-                if !sampling.includes(centre) {
-                    continue;
-                }
+                sampled &= sampled - 1;
                 spans = &spans[spans.partition_point(|span| (span.end as usize) < start + CENTRE_LENGTH)..];
                 if let Some(span) = spans.first().filter(|span| span.start as usize <= start) {
                     let middle = start + LEAST_RADIUS;
@@ -111,6 +111,15 @@ impl Window {
         let key = |window: &Self| (window.centre, window.arms[arm] >> (2 * at) & 3);
         key(self).cmp(&key(other))
     }
+}
+
+/// A bit for each of the first sixteen of 32 bases at which a sampled centre starts.
+fn sampled_centres(bases: u64, sampling: Sampling) -> u32 {
+    let reverse = reverse_complement_word(bases);
+    (0..16).fold(0, |bits, at| {
+        let strands = [bases >> (2 * at), reverse >> (64 - 2 * (CENTRE_LENGTH + at))].map(|it| it as u32 & CENTRE_MASK);
+        bits | u32::from(Sampling::hash(strands[0].min(strands[1])) <= sampling.greatest_hash) << at
+    })
 }
 
 /// Lists the words of sixteen bases in which some sampled centre starts. It ignores where reads begin and end, which

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use thresh_dna::{Instructions, Stretches, reverse_complement_word};
+use thresh_dna::{Instructions, Stretches, prefetch, reverse_complement_word};
 use thresh_graph::shuffle::counts_to_starts;
 use thresh_rules::piles::{Arm, FINGERPRINT_BITS, LONGEST_ARM, MARK_LENGTH, MARK_REACH, fingerprint};
 
@@ -112,6 +112,8 @@ impl Marks {
             let end = &mut self.ends[bucket_of(print)];
             self.entries[*end] = Entry { key: print as u32, number };
             *end += 1;
+            // The processor does not follow so many streams by itself.
+            prefetch(self.entries.as_ptr().wrapping_add(*end).wrapping_byte_add(64));
         }
         for bucket in 0..buckets {
             if self.bucket(bucket).1 {

@@ -61,9 +61,16 @@ impl Line {
     /// The word of the position that a key has here, or [`ABSENT`]. No position has all of its bits set.
     #[inline(always)]
     fn position(&self, key: u64, position_bits: u32) -> u64 {
-        let (mut found, flipped) = (ABSENT, !higher_bits(key, position_bits));
-        for (&word, &tag) in self.words.iter().zip(&self.tags) {
-            found = found.min(select_unpredictable(tag == tag_of(key), word ^ flipped, ABSENT));
+        let (mut matches, flipped) = (0_u32, !higher_bits(key, position_bits));
+        for (at, &tag) in self.tags.iter().enumerate() {
+            matches |= u32::from(tag == tag_of(key)) << at;
+        }
+        let word = |matches: u32| self.words[(matches | 1 << (LINE_ENTRIES - 1)).trailing_zeros() as usize] ^ flipped;
+        let mut found = word(matches) | u64::from(matches == 0).wrapping_neg();
+        while matches & matches.wrapping_sub(1) != 0 {
+            std::hint::cold_path();
+            matches &= matches - 1;
+            found = found.min(word(matches));
         }
         select_unpredictable(found < lowest(u64::MAX, position_bits), found, ABSENT)
     }

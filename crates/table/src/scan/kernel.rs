@@ -85,7 +85,11 @@ impl Kernel {
             || {
                 let columns = (0..junctions.len() * 64 / ROWS).step_by(LANES);
                 for column in columns.clone() {
-                    hash_mmers(layout, strands, column, &mut self.hashes);
+                    // Each arm is compiled by itself, and the first leaves out the grades.
+                    match layout.graded_bits() {
+                        0 => hash_mmers(layout, 0, strands, column, &mut self.hashes),
+                        bits => hash_mmers(layout, bits, strands, column, &mut self.hashes),
+                    }
                 }
                 let mut changes = [0; BLOCK / 64];
                 for column in columns {
@@ -150,7 +154,7 @@ impl Kernel {
 }
 
 #[inline(always)]
-fn hash_mmers(layout: Layout, strands: &Strands, column: usize, hashes: &mut Grid) {
+fn hash_mmers(layout: Layout, graded_bits: u32, strands: &Strands, column: usize, hashes: &mut Grid) {
     let words =
         |place| -> &[[u8; 4]; LANES] { strands.from(place).as_chunks().0.first_chunk().expect("there is slack") };
     for row in 0..ROWS {
@@ -160,7 +164,7 @@ fn hash_mmers(layout: Layout, strands: &Strands, column: usize, hashes: &mut Gri
         let (mut lanes, mask) = ([0; LANES], layout.mmer_mask());
         for (lane, hash) in lanes.iter_mut().enumerate() {
             let (forward, reverse) = (u32::from_le_bytes(forward[lane]), u32::from_le_bytes(reverse[LANES - 1 - lane]));
-            *hash = layout.mmer_hash(forward & mask, reverse & mask);
+            *hash = layout.mmer_hash_with(graded_bits, forward & mask, reverse & mask);
         }
         *hashes.lanes_mut(column, row) = lanes;
     }
