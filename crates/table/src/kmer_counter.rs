@@ -369,16 +369,26 @@ impl<const W: usize> KmerCounter<W> {
         if self.solids.len() < self.kmers.len_bound() {
             self.solids.resize(self.kmers.len_bound(), solid_of(Kmer([0; W]), 0));
         }
-        let (solids, mut len) = (&mut *self.solids, 0);
+        // Most k-mers are singletons. The first pass only counts those, and lists the others with their states in place of counts.
+        let (solids, mut listed, mut singletons) = (&mut *self.solids, 0, 0);
+        let unlisted = if min_count > 1 { Weight::new(1, 0).0 } else { u64::MAX };
         self.kmers.drain(
             #[inline(always)]
             |kmer, state| {
-                let solid = solid_of(kmer, state);
-                tallier.add_counts(solid.count, solid.owned.into());
-                solids[len] = solid;
-                len += usize::from((solid.count >= min_count) | solid.carried);
+                let is_unlisted = u64::from(state & (Weight::COUNT_BITS | CARRIED_FLAG) == unlisted);
+                (solids[listed].kmer, solids[listed].count) = (kmer, state);
+                listed += 1 - is_unlisted as usize;
+                singletons += is_unlisted & u64::from(solid_of(kmer, state).owned);
             },
         );
+        tallier.add_counts(1, singletons);
+        let mut len = 0;
+        for at in 0..listed {
+            let solid = solid_of(solids[at].kmer, solids[at].count);
+            tallier.add_counts(solid.count, solid.owned.into());
+            solids[len] = solid;
+            len += usize::from((solid.count >= min_count) | solid.carried);
+        }
         tallier.add_solids(&solids[..len]);
         len
     }

@@ -27,6 +27,9 @@ impl Weight {
     /// The weight of sequence that is carried over from the previous round.
     pub const CARRIED: Self = Self(0);
 
+    /// The bits that hold the count.
+    pub const COUNT_BITS: u64 = !REVERSED >> FLAG_BITS << FLAG_BITS;
+
     /// So many reads, of which some had the reverse complement.
     #[inline(always)]
     pub const fn new(count: u64, reversed: u64) -> Self {
