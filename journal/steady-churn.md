@@ -45,3 +45,28 @@ Tables that answer lookups, and those of `evaluate` and `count`, are too large t
 On 64 hosts the second of two was [given up 5 s after the first](sixty-four-hosts.md#with-hosts-frozen-for-good). Their time-outs end a moment apart, the first began a new epoch, and that forgot who had missed the second.
 A node that is due now waits up to 1.25 s for any other that is silent too. The rule for many silent nodes became a case of that one.
 Giving up the second early would be quicker, but on less evidence. Without the wait, 4 of the 12 seeds of `hosts_that_fall_silent_together_cost_one_epoch` fail, all with the leader among the lost.
+
+## Why one loss still costs more than the aim
+
+Nothing here makes a single loss cheaper. These are the steps of an undisturbed job of 44 s on 64 hosts that a new team repeats whole, added up; no loss was timed.
+
+| A host is lost at the end of | What is repeated | Seconds |
+|---|---|---|
+| `pile` | All of it | 3.2 |
+| `recruit` | The index and the recruiting, after loading the graph and placing the lost batches | Over 3.2 |
+
+Besides, the four partners of the lost host each send about 200 MB of batches, which is 1.7 s of their links. Survivors could keep their parts of the graph and of the index only if a hash kept
+its owner from team to team. Ranges of ids and of hashes both shift now.
+
+## Fresh seeds
+
+| Seeds | What | Failed |
+|---|---|---|
+| 60 from 21000000 | Each of the three scenarios in `churn.rs` | None |
+| 400 from 21001000 | Random faults, faults among the pairs, and racks | None |
+| 200 from 21000000 | Each of four scenarios with a lossy, thin or slow host | 10 of 800 |
+
+None of the ten gave a wrong result. Seven passed a limit on time, by at most 4 s. Seed 21000189 rebuilt its team before it blamed the lossy host. In 21000023 a thin host was taken back and a client went unanswered for 20 s.
+In 21000178 one stayed for a minute, since only it complained.
+
+Without the rule for a host that "keeps falling silent", just the same ten fail. It stays only because seed 1312 then takes 11.05 s where 10 are allowed, so coordination is no smaller than it was.
