@@ -19,8 +19,6 @@ use crate::layout::{INDEX_MARK, Layout, RECORDS_MARK, matrix_head};
 
 /// A search ends once so few records are left, since reading those costs less than another call.
 const NEAR_RECORDS: u64 = 128;
-/// A range with fewer records cannot be parted, since its ends are known only that nearly.
-pub(crate) const LEAST_RECORDS: usize = 8 * NEAR_RECORDS as usize;
 /// The most entries of an index that are read at once.
 const INDEX_ENTRIES: u64 = 8 << 10;
 
@@ -156,6 +154,19 @@ impl Source {
     }
 }
 
+/// Where some consecutive records are.
+pub(crate) struct Span {
+    records: Range<u64>,
+    /// The least and the greatest prefix that they may have.
+    prefixes: [u64; 2],
+}
+
+impl Span {
+    pub fn len(&self) -> usize {
+        (self.records.end - self.records.start) as usize
+    }
+}
+
 /// Consecutive records, in ascending order.
 #[derive(Default)]
 pub(crate) struct Block<const W: usize> {
@@ -163,15 +174,13 @@ pub(crate) struct Block<const W: usize> {
     /// The count of each key, or the words of its bits.
     values: Vec<u64>,
     values_per_key: usize,
-    bytes: Vec<u8>,
+    pub bytes: Vec<u8>,
 }
 
 impl<const W: usize> Block<W> {
-    /// The keys in a range, with their values.
-    pub fn within(&self, range: &Range<Key<W>>) -> impl ExactSizeIterator<Item = (Key<W>, &[u64])> {
-        let [start, end] = [range.start, range.end].map(|bound| self.keys.partition_point(|&key| key < bound));
-        let values = self.values[start * self.values_per_key..].chunks_exact(self.values_per_key);
-        self.keys[start..end].iter().copied().zip(values)
+    /// The keys, with their values.
+    pub fn records(&self) -> impl Iterator<Item = (Key<W>, &[u64])> {
+        self.keys.iter().copied().zip(self.values.chunks_exact(self.values_per_key))
     }
 
     /// Whether the key would be among these if the file had it.
@@ -222,48 +231,83 @@ impl Reader<'_> {
         Ok(bound(number)?..bound(number + 1)?)
     }
 
-    /// Fills a block with a few records, among which is that of this key if there is one.
-    pub fn read_around<const W: usize>(&self, key: Key<W>, block: &mut Block<W>) -> io::Result<()> {
-        self.read(self.search(key, block)?, [self.layout.prefix_of(key); 2], block)
+    /// Fills a block with a few records, among which is that of this key if there is one. Gives the number of the first.
+    pub fn read_around<const W: usize>(&self, key: Key<W>, block: &mut Block<W>) -> io::Result<u64> {
+        let span = Span { records: self.search(key, block)?, prefixes: [self.layout.prefix_of(key); 2] };
+        self.read(&span, block).map(|()| span.records.start)
     }
 
-    /// Fills a block with the records of a range, and with a few beyond its ends. If those are more than `most`, which must be
-    /// [`LEAST_RECORDS`] at least, it gives a key that parts them about evenly instead.
-    pub fn read_unless_over<const W: usize>(
-        &self,
-        keys: &Range<Key<W>>,
-        most: u64,
-        block: &mut Block<W>,
-    ) -> io::Result<Option<Key<W>>> {
-        let records = self.search(keys.start, block)?.start..self.search(keys.end, block)?.end;
+    /// Finds the records of a range.
+    pub fn find<const W: usize>(&self, keys: &Range<Key<W>>, scratch: &mut Block<W>) -> io::Result<Span> {
+        let mut first_from = |key| {
+            io::Result::Ok(self.read_around(key, scratch)? + scratch.keys.partition_point(|&other| other < key) as u64)
+        };
+        let records = first_from(keys.start)?..first_from(keys.end)?;
         if keys.start > keys.end || records.start > records.end {
             return Err(self.saved.damage());
         }
-        if records.end - records.start <= most {
-            return self
-                .read(records, [keys.start, keys.end].map(|key| self.layout.prefix_of(key)), block)
-                .map(|()| None);
-        }
-        let record = records.start.midpoint(records.end);
-        let middle = self.key_at(self.prefix_at(record)?, record, block)?;
-        if keys.start < middle && middle < keys.end { Ok(Some(middle)) } else { Err(self.saved.damage()) }
+        Ok(Span { records, prefixes: [keys.start, keys.end].map(|key| self.layout.prefix_of(key)) })
     }
 
-    /// Fills a block with some records, given the least and the greatest prefix that they may have.
-    fn read<const W: usize>(
+    /// Gives a key that parts a range evenly, given its records. There must be two at least.
+    pub fn middle<const W: usize>(&self, keys: &Range<Key<W>>, Span { records, .. }: &Span) -> io::Result<Key<W>> {
+        let record = records.start.midpoint(records.end);
+        let middle = self.key_at(self.prefix_at(record)?, record, &mut Block::default())?;
+        if keys.start < middle && middle < keys.end { Ok(middle) } else { Err(self.saved.damage()) }
+    }
+
+    /// Fills a block with some records.
+    pub fn read<const W: usize>(&self, span: &Span, block: &mut Block<W>) -> io::Result<()> {
+        let Block { keys, values, values_per_key, bytes } = block;
+        *values_per_key = self.layout.value_bytes.div_ceil(8);
+        keys.clear();
+        values.clear();
+        if self.index.is_some() {
+            return self.fold_counts(span, bytes, (), |(), key, count| {
+                keys.push(key);
+                values.push(count);
+            });
+        }
+        let words = self.load::<W>(span, bytes)?[8 * W..].as_chunks().0;
+        for words in words.chunks_exact(W + *values_per_key) {
+            keys.push(Key(Kmer(std::array::from_fn(|at| u64::from_le_bytes(words[at])))));
+            words[W..].iter().for_each(|&word| values.push(u64::from_le_bytes(word)));
+        }
+        if keys.iter().chain([&Key::END]).is_sorted_by(|a, b| a.0.is_less_than(b.0)) {
+            Ok(())
+        } else {
+            Err(self.saved.damage())
+        }
+    }
+
+    /// Folds the keys and the counts of some records of a table, without keeping them.
+    #[inline]
+    pub fn fold_counts<const W: usize, T>(
         &self,
-        records: Range<u64>,
-        [first, last]: [u64; 2],
-        block: &mut Block<W>,
-    ) -> io::Result<()> {
-        self.load(records.clone(), block)?;
-        for start in (first..last).step_by(INDEX_ENTRIES as usize) {
-            for (prefix, end) in (start..).zip(self.first_records(start + 1..last.min(start + INDEX_ENTRIES) + 1)?) {
-                self.decode(prefix, (end.clamp(records.start, records.end) - records.start) as usize, block);
+        span: &Span,
+        buffer: &mut Vec<u8>,
+        mut state: T,
+        mut add: impl FnMut(T, Key<W>, u64) -> T,
+    ) -> io::Result<T> {
+        let (layout, &Span { ref records, prefixes: [first, last] }) = (self.layout, span);
+        let (mut bytes, read) = (&self.load::<W>(span, buffer)?[layout.key_bytes..], layout.count_reader());
+        let (mut record, mut before, mut ascents) = (records.start, Key::END, 0);
+        for start in (first..=last).step_by(INDEX_ENTRIES as usize) {
+            let ends = match first == last {
+                true => vec![records.end],
+                false => self.first_records(start + 1..(last + 1).min(start + INDEX_ENTRIES) + 1)?,
+            };
+            for (prefix, end) in (start..).zip(ends) {
+                let (first_key, end) = (layout.first_key(prefix), end.clamp(record, records.end));
+                for _ in record..end {
+                    let (key, count) = read(first_key, bytes);
+                    ascents += usize::from(before.0.is_less_than(key.0));
+                    (state, before, bytes) = (add(state, key, count), key, &bytes[layout.record_bytes()..]);
+                }
+                record = end;
             }
         }
-        self.decode(last, (records.end - records.start) as usize, block);
-        if block.keys.is_sorted_by(|a, b| a.0.is_less_than(b.0)) { Ok(()) } else { Err(self.saved.damage()) }
+        if record == records.end && ascents + 1 >= span.len() { Ok(state) } else { Err(self.saved.damage()) }
     }
 
     /// Gives a few records. All before them have lesser keys than this one, and all after them have greater ones.
@@ -308,40 +352,16 @@ impl Reader<'_> {
     }
 
     fn key_at<const W: usize>(&self, prefix: u64, record: u64, scratch: &mut Block<W>) -> io::Result<Key<W>> {
-        self.load(record..record + 1, scratch)?;
-        self.decode(prefix, 1, scratch);
-        Ok(scratch.keys[0])
+        self.read(&Span { records: record..record + 1, prefixes: [prefix; 2] }, scratch).map(|()| scratch.keys[0])
     }
 
-    /// Empties a block, and gives it the bytes of some records, with room for a key before them and for a count after them.
-    fn load<const W: usize>(&self, records: Range<u64>, block: &mut Block<W>) -> io::Result<()> {
-        let bytes = (records.end - records.start) as usize * self.layout.record_bytes();
-        if block.bytes.len() < 8 * W + bytes + 4 {
-            block.bytes.resize(8 * W + bytes + 4, 0);
+    /// Gives the bytes of some records, with room for a key before them and for a count after them.
+    fn load<'b, const W: usize>(&self, span: &Span, buffer: &'b mut Vec<u8>) -> io::Result<&'b [u8]> {
+        let end = 8 * W + span.len() * self.layout.record_bytes();
+        if buffer.len() < end + 4 {
+            buffer.resize(end + 4, 0);
         }
-        block.keys.clear();
-        block.values.clear();
-        block.values_per_key = self.layout.value_bytes.div_ceil(8);
-        let offset = self.start + records.start * self.layout.record_bytes() as u64;
-        self.records.read(&mut block.bytes[8 * W..][..bytes], offset)
-    }
-
-    /// Decodes further records of a block, which have this prefix, until it has so many.
-    #[inline]
-    fn decode<const W: usize>(&self, prefix: u64, records: usize, block: &mut Block<W>) {
-        let (layout, Block { keys, values, bytes, .. }) = (self.layout, block);
-        let offsets = (keys.len()..records).map(move |record| record * layout.record_bytes());
-        if self.index.is_some() {
-            let (first, read) = (layout.first_key(prefix), layout.count_reader());
-            let bytes = &bytes[layout.key_bytes..];
-            let decoded = offsets.map(move |offset| read(first, &bytes[offset..]));
-            keys.extend(decoded.clone().map(|(key, _)| key));
-            values.extend(decoded.map(|(_, count)| count));
-        } else {
-            for words in offsets.map(|offset| bytes[8 * W + offset..][..layout.record_bytes()].as_chunks().0) {
-                keys.push(Key(Kmer(std::array::from_fn(|at| u64::from_le_bytes(words[at])))));
-                words[W..].iter().for_each(|&word| values.push(u64::from_le_bytes(word)));
-            }
-        }
+        let offset = self.start + span.records.start * self.layout.record_bytes() as u64;
+        self.records.read(&mut buffer[8 * W..end], offset).map(|()| &buffer[..end + 4])
     }
 }

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use thresh_assembly::{Context, KmerList};
 use thresh_dna::Kmer;
 use thresh_exchange::{Result, Team};
-use thresh_graph::shuffle::{self, Bucket, BucketId, BucketLayout, Inbox};
+use thresh_graph::shuffle::{self, Bucket, BucketId, BucketLayout, Inbox, counts_to_starts};
 
 use crate::Pieces;
 use crate::key::Key;
@@ -31,6 +31,8 @@ const POOL_PER_SORTED_BYTE: u64 = 10;
 const PASS_BYTES_PER_POOL_BYTE: u64 = 16;
 /// With so many samples for each, hardly a bucket in a million has three times its share.
 const SAMPLES_PER_BUCKET: u64 = 12;
+/// A larger group of similar keys is not left to an insertion sort.
+const MOST_INSERTED: usize = 12;
 /// The search for a key's bucket begins with a look at so many of its bases.
 const DIRECTORY_BASES: usize = 8;
 
@@ -138,13 +140,41 @@ fn encode<const W: usize>(
     keys: Range<Key<W>>,
     first_record: u64,
 ) -> Result<(Totals, Pieces, Pieces)> {
-    let _entries = team.pool().reserve(8 * bucket.words())?;
-    let mut entries = Vec::with_capacity(bucket.words() / (W + 1));
-    entries.extend(bucket.records::<(Kmer<W>, u64)>().map(|(key, count)| (Key(key), count)));
-    drop(bucket);
-    entries.sort_unstable_by_key(|&(key, _)| key);
+    let _entries = team.pool().reserve(12 * bucket.words())?;
+    let entries = sorted(bucket, layout.k, &keys);
     let (totals, records) = encode_records(team, layout, &entries)?;
     Ok((totals, encode_index(team, layout, &entries, keys, first_record)?, records))
+}
+
+/// Deals the entries out to about as many groups by their first 32 bases, which leaves few of them out of order.
+fn sorted<const W: usize>(bucket: Bucket, k: usize, keys: &Range<Key<W>>) -> Vec<(Key<W>, u64)> {
+    let head = |key: Key<W>| key.bits_from(if W == 1 { 0 } else { 2 * k - 64 });
+    let (len, least) = (bucket.words() / (W + 1), head(keys.start));
+    let width = head(keys.end.min(Key::mask(2 * k))).saturating_sub(least);
+    let shift = (width / len.max(2) as u64).checked_ilog2().map_or(0, |bits| bits + 1);
+    let group = |key| ((head(Key(key)) - least) >> shift) as usize;
+    let (mut places, mut entries) = (vec![0; (width >> shift) as usize + 1], vec![(Key::FIRST, 0); len]);
+    bucket.records::<(Kmer<W>, u64)>().for_each(|(key, _)| places[group(key)] += 1);
+    counts_to_starts(&mut places);
+    bucket.records::<(Kmer<W>, u64)>().for_each(|(key, count)| {
+        let place = &mut places[group(key)];
+        entries[*place] = (Key(key), count);
+        *place += 1;
+    });
+    for (&start, &end) in
+        [&0].into_iter().chain(&places).zip(&places).filter(|&(start, end)| end - start > MOST_INSERTED)
+    {
+        entries[start..end].sort_unstable_by_key(|&(key, _)| key);
+    }
+    for mut at in 1..entries.len() {
+        let entry = entries[at];
+        while at > 0 && entry.0.0.is_less_than(entries[at - 1].0.0) {
+            entries[at] = entries[at - 1];
+            at -= 1;
+        }
+        entries[at] = entry;
+    }
+    entries
 }
 
 fn encode_records<const W: usize>(

@@ -11,7 +11,7 @@ use thresh_dna::{Kmer, base_of, with_width};
 use thresh_reads::InputError;
 
 use crate::key::{Key, write_letters};
-use crate::reader::{Block, LEAST_RECORDS, Saved, Totals};
+use crate::reader::{Block, Saved, Totals};
 
 /// One task makes about so much text.
 const TEXT_BYTES: usize = 1 << 20;
@@ -30,15 +30,16 @@ pub fn dump(saved: &Saved, out: &mut impl Write) -> io::Result<()> {
 
 fn dump_all<const W: usize>(saved: &Saved, out: &mut impl Write) -> io::Result<()> {
     let (reader, form, mut totals) = (saved.open()?, Form::of(saved), Totals::default());
-    let records = (TEXT_BYTES / form.line_bytes()).max(LEAST_RECORDS) as u64;
+    let records = (TEXT_BYTES / form.line_bytes()).max(1) as u64;
     let shares = saved.description.kmers.div_ceil(records);
     let print = |block: &mut Block<W>, share| {
         let (keys, mut text, mut totals) =
             (reader.share(share, shares)?, Vec::with_capacity(TEXT_BYTES), Totals::default());
-        if reader.read_unless_over(&keys, 2 * records, block)?.is_some() {
-            return Err(saved.damage());
+        match reader.find(&keys, block)? {
+            span if span.len() as u64 <= records => reader.read(&span, block)?,
+            _ => return Err(saved.damage()),
         }
-        for (key, values) in block.within(&keys) {
+        for (key, values) in block.records().filter(|(key, _)| keys.contains(key)) {
             totals += Totals::of(key, values);
             key.write_letters(form.k, &mut text);
             form.end_line(values, &mut text);
@@ -117,12 +118,10 @@ impl<const W: usize> Lookups<W> {
             let reader = saved.open()?;
             for (at, (&(key, _), values)) in keys.iter().zip(values.chunks_mut(words)).enumerate() {
                 if at % KEYS_PER_READ == 0 {
-                    let last = keys[keys.len().min(at + KEYS_PER_READ) - 1].0;
-                    reader.read_unless_over(
-                        &(key..last),
-                        (WORDS_PER_READ / (W + words)).max(LEAST_RECORDS) as u64,
-                        block,
-                    )?;
+                    let span = reader.find(&(key..keys[keys.len().min(at + KEYS_PER_READ) - 1].0), block)?;
+                    if span.len() * (W + words) <= WORDS_PER_READ {
+                        reader.read(&span, block)?;
+                    }
                 }
                 if !block.spans(key) {
                     reader.read_around(key, block)?;

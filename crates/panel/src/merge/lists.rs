@@ -2,7 +2,7 @@
 //!
 //! The 64 samples that share a word of a row are merged two lists at a time, as in a tournament. Related samples share most of
 //! their k-mers, so each level has about half the entries of the one before, and a k-mer of the input costs about one step. That
-//! needs no hashing, no sorting and no branch that depends on a key. The words are joined into rows only as those are written.
+//! needs no hashing and no sorting. The words are joined into rows only as those are written.
 
 use std::hint::select_unpredictable;
 
@@ -21,23 +21,14 @@ impl<const W: usize> Lists<W> {
         Self(vec![Vec::new(); words])
     }
 
-    /// Adds ascending entries to a word. Gives the number of those that have any bit, since only they are kept.
-    #[inline]
-    pub fn add(&mut self, word: usize, entries: impl ExactSizeIterator<Item = Entry<W>>) -> usize {
-        let (mut list, mut kept) = (vec![(Key::END, 0); entries.len() + 1], 0);
-        for entry in entries {
-            list[kept] = entry;
-            kept += usize::from(entry.1 != 0);
-        }
-        list[kept] = (Key::END, 0);
-        list.truncate(kept + 1);
-
+    /// Adds ascending entries to a word. Their list should have room for one more.
+    pub fn add(&mut self, word: usize, mut list: Vec<Entry<W>>) {
+        list.push((Key::END, 0));
         let mut weight = 1;
         while let Some((more, other)) = self.0[word].pop_if(|(other, _)| *other <= weight) {
             (weight, list) = (weight + more, union(&other, &list));
         }
         self.0[word].push((weight, list));
-        kept
     }
 
     fn all(&self) -> impl Iterator<Item = &List<W>> {
@@ -71,45 +62,24 @@ impl<const W: usize> Lists<W> {
     }
 }
 
-/// Each step waits for the loads of the one before, so the lower and the upper half of the keys are merged side by side.
 fn union<const W: usize>(a: &[Entry<W>], b: &[Entry<W>]) -> List<W> {
-    let (lower_a, upper_a) = a.split_at(a.len() / 2);
-    let (lower_b, upper_b) = b.split_at(b.partition_point(|entry| entry.0 < upper_a[0].0));
-    let (mut lower, mut upper, middle) = ([lower_a, lower_b], [upper_a, upper_b], lower_a.len() + lower_b.len());
-    let (mut both, mut steps) = (vec![(Key::END, 0); a.len() + b.len()], 0);
-    let (of_lower, of_upper) = both.split_at_mut(middle);
-    for (of_lower, of_upper) in of_lower.iter_mut().zip(of_upper.iter_mut()) {
-        let (Some(next_lower), Some(next_upper)) = (split_least(lower), split_least(upper)) else { break };
-        ((*of_lower, lower), (*of_upper, upper)) = (next_lower, next_upper);
-        steps += 1;
+    let (mut both, mut in_a, mut in_b, mut len) = (Vec::with_capacity(a.len() + b.len()), 0, 0, 0);
+    for entry in both.spare_capacity_mut() {
+        let (Some(&(key_a, bits_a)), Some(&(key_b, bits_b))) = (a.get(in_a), b.get(in_b)) else { break };
+        len += 1;
+        if key_a == key_b {
+            entry.write((key_a, bits_a | bits_b));
+            (in_a, in_b) = (in_a + 1, in_b + 1);
+        } else {
+            let takes_a = key_a.0.is_less_than(key_b.0);
+            entry.write((least(key_a, key_b), select_unpredictable(takes_a, bits_a, bits_b)));
+            (in_a, in_b) = (in_a + usize::from(takes_a), in_b + usize::from(!takes_a));
+        }
     }
-    let [lower, upper] =
-        [(lower, of_lower), (upper, of_upper)].map(|(rests, out)| steps + finish(rests, &mut out[steps..]));
-    both.truncate(middle + upper);
-    both.drain(lower..middle);
+    // SAFETY: so many entries have just been written.
+    unsafe { both.set_len(len) };
     both.shrink_to_fit();
     both
-}
-
-/// Merges two lists into the start of `out`, and gives the number of entries.
-fn finish<const W: usize>(mut rests: [&[Entry<W>]; 2], out: &mut [Entry<W>]) -> usize {
-    let mut len = 0;
-    while let Some(next) = split_least(rests) {
-        (out[len], rests) = next;
-        len += 1;
-    }
-    let rest = rests[usize::from(rests[0].is_empty())];
-    out[len..][..rest.len()].copy_from_slice(rest);
-    len + rest.len()
-}
-
-/// Gives the first entry of the union of two lists, and what is left of them, unless one is empty.
-#[inline(always)]
-fn split_least<const W: usize>([a, b]: [&[Entry<W>]; 2]) -> Option<(Entry<W>, [&[Entry<W>]; 2])> {
-    let (&(key_a, bits_a), &(key_b, bits_b)) = (a.first()?, b.first()?);
-    let (takes_a, takes_b) = (!key_b.0.is_less_than(key_a.0), !key_a.0.is_less_than(key_b.0));
-    let bits = select_unpredictable(takes_a, bits_a, bits_b) | select_unpredictable(takes_b, bits_b, bits_a);
-    Some(((least(key_a, key_b), bits), [&a[usize::from(takes_a)..], &b[usize::from(takes_b)..]]))
 }
 
 #[inline(always)]

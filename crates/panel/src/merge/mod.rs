@@ -21,7 +21,7 @@ use self::lists::{Entry, Lists};
 use crate::description::{Contents, Description, FORMAT, Sample};
 use crate::key::Key;
 use crate::layout::matrix_head;
-use crate::reader::{Block, LEAST_RECORDS, Totals};
+use crate::reader::{Block, Reader, Span, Totals};
 use crate::sheet::{Input, Panel};
 use crate::{Pieces, Refusal};
 
@@ -33,7 +33,7 @@ const ROOM_BYTES: Range<usize> = 3 << 20..48 << 20;
 /// The lists of all threads get one part in so many of the pool. A union takes as much again for a moment.
 const POOL_PER_ROOM: usize = 4;
 /// The lists of 64 samples are expected to be at most so many times as long as that of one.
-const USUAL_GROWTH: usize = 8;
+const USUAL_GROWTH: usize = 5;
 /// Rows are kept in pieces of about this size.
 const PIECE_BYTES: usize = 2 << 20;
 
@@ -193,29 +193,57 @@ impl Merger<'_> {
         lists: &mut Lists<W>,
     ) -> io::Result<Reading<(Totals, u64), W>> {
         // A record is held as bytes, as words and in lists.
-        let most_records = (self.room / (3 * size_of::<Entry<W>>() * samples.len().div_ceil(64))).max(LEAST_RECORDS);
+        let most_records = self.room / (3 * size_of::<Entry<W>>() * samples.len().div_ceil(64));
         let reader = saved.open()?;
-        if let Some(middle) = reader.read_unless_over(keys, most_records as u64, block)? {
-            return Ok(Reading::TooLarge(middle));
+        let span = reader.find(keys, block)?;
+        if span.len() > most_records.max(1) {
+            return reader.middle(keys, &span).map(Reading::TooLarge);
         }
-        let totals =
-            block.within(keys).map(|(key, values)| Totals::of(key, values)).fold(Totals::default(), Totals::plus);
-        let (first_word, shift, mut present) = (column / 64, column as u32 % 64, 0);
-        if let Contents::Table { .. } = saved.description.contents {
-            let least = samples[0].min_count;
-            present =
-                lists.add(first_word, block.within(keys).map(|(key, it)| (key, u64::from(it[0] >= least) << shift)));
+        let (first_word, shift) = (column / 64, column as u32 % 64);
+        // Sorted stretches that have changed places leave the checksum as it is.
+        let mut add = |word, list: Vec<Entry<W>>| {
+            let is_within = [list.first(), list.last()].into_iter().flatten().all(|(key, _)| keys.contains(key));
+            is_within.then(|| lists.add(word, list)).ok_or_else(|| saved.damage())
+        };
+        let (totals, present) = if let Contents::Table { .. } = saved.description.contents {
+            let (totals, list) = present_in(&reader, &span, block, samples[0].min_count, 1 << shift)?;
+            let present = list.len();
+            add(first_word, list)?;
+            (totals, present)
         } else {
+            reader.read(&span, block)?;
             for word in 0..(shift as usize + samples.len()).div_ceil(64) {
-                let bits = |row: &[u64]| {
+                let mut list = Vec::with_capacity(span.len() + 1);
+                for (key, row) in block.records() {
                     let [before, own] = [word.wrapping_sub(1), word].map(|at| row.get(at).copied().unwrap_or(0));
-                    own << shift | before.unbounded_shr(64 - shift)
-                };
-                lists.add(first_word + word, block.within(keys).map(|(key, row)| (key, bits(row))));
+                    list.push((key, own << shift | before.unbounded_shr(64 - shift)));
+                }
+                add(first_word + word, list)?;
             }
-        }
+            (block.records().fold(Totals::default(), |totals, (key, row)| totals.plus(Totals::of(key, row))), 0)
+        };
         Ok(lists.middle_if_over(self.room).map_or(Reading::Done((totals, present as u64)), Reading::TooLarge))
     }
+}
+
+/// Gives the totals of some records of a table, and an entry with this bit for each that reaches the threshold.
+#[inline(never)]
+fn present_in<const W: usize>(
+    table: &Reader,
+    span: &Span,
+    scratch: &mut Block<W>,
+    min_count: u64,
+    bit: u64,
+) -> io::Result<(Totals, Vec<Entry<W>>)> {
+    let mut list = vec![(Key::END, bit); span.len() + 1];
+    let entries = &mut list[..];
+    let (checksum, present) =
+        table.fold_counts(span, &mut scratch.bytes, (0_u32, 0), move |(sum, present), key, count| {
+            entries[present].0 = key;
+            (sum.wrapping_add(Totals::of(key, &[count]).checksum), present + usize::from(count >= min_count))
+        })?;
+    list.truncate(present);
+    Ok((Totals { kmers: span.len() as u64, checksum }, list))
 }
 
 #[cfg(test)]
