@@ -15,3 +15,8 @@ The fewest hosts of 16 GB that hold the job in memory are about 48, and the aim 
 
 Without the 65 s from `span` to `publish`, the large job took 5.9 times as long for 6.25 times the reads. No step grew out of proportion. The N50 with long reads is about half of what it is at 20 Mb.
 Its contigs were **not** compared with the genome: `simulate --verify-contigs` had not finished 20 of them within the minute that I gave it.
+
+## The full job on 240 hosts
+
+**The questions.** Does the job take 60 s on 240 hosts of 4 cores, and what do a lost host and a lost rack cost there? Each step waits for the slowest of the hosts, so fewer cannot say. And have
+[the revised shares](what-64-hosts-wait-for.md) and the faster kernels halved the time of `4f0f696` on 64 hosts? One machine has no slow hosts. Each set is held only for its own runs.
