@@ -102,9 +102,9 @@ fn the_power_is_cut(kind: Assembly, spot: Spot) {
     assert_survives(&mut job, &[]);
 }
 
-/// The units of work are the shards as they are sampled, the same shards as they are sent, and the buckets.
+/// The units of work are the shards as they are sent, and then the buckets.
 #[test]
-fn a_host_is_lost_in_each_pass_of_the_sort() {
+fn a_host_is_lost_early_or_late_in_the_sort() {
     for steps in (0..).map(|doublings| (2 << doublings) + 1) {
         let mut job = start(Assembly::Table, 4);
         let victim = job.followers()[2];
