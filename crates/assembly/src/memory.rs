@@ -24,6 +24,8 @@ const BYTES_PER_INPUT: u64 = 8 << 10;
 const BYTES_PER_NAMING: u64 = 16;
 /// What a node keeps of the two replicas of each batch of its share, and sends of them to reconcile them.
 const BYTES_PER_BATCH: u64 = 2 << 10;
+/// Each half megabase of a node's long reads has a bucket in several shuffles, which takes a byte for so many bases even when it spills.
+const LONG_BASES_PER_BYTE: u64 = 32;
 /// The bytes of the process allow this much for its inputs and batches.
 const OWN_LIST_BYTES: u64 = 3 * MIB;
 /// What a link holds in TLS and in the frame being read, if it is busy.
@@ -62,6 +64,8 @@ const MOST_SEND_BYTES_FOR_THREADS: usize = 16 << 20;
 pub struct Workload {
     /// The bases in the reads of the whole job.
     pub bases: u64,
+    /// About those that were given as long reads.
+    pub long_read_bases: u64,
     /// About the most that the table and the graph hold at one time, for each of those bases.
     pub peak_bytes_per_base: f64,
     /// The files, pairs of files and streams of the whole job.
@@ -191,6 +195,7 @@ impl Workload {
         PROCESS_BYTES
             + team
             + self.window_bytes
+            + self.long_read_bases / nodes / LONG_BASES_PER_BYTE
             + lists.saturating_sub(OWN_LIST_BYTES)
             + threads * (BYTES_PER_THREAD + beyond_usual * BYTES_PER_BATCH_BYTE)
     }

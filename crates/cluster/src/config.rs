@@ -221,6 +221,11 @@ impl Config {
         Workload {
             window_bytes: Workload::largest_windows(self.inputs.iter().map(window), self.threads),
             bases,
+            long_read_bases: inputs
+                .iter()
+                .filter(|it| it.pairing == crate::Pairing::LongReads)
+                .map(|it| it.likely_bases())
+                .sum(),
             peak_bytes_per_base: Workload::USUAL_PEAK_BYTES_PER_BASE,
             inputs: inputs.iter().map(|input| 1 + input.name.len() / NAME_BYTES_PER_INPUT).sum(),
             batches: inputs.iter().map(|input| 2 * input.likely_bases() / input.batch_size).sum(),

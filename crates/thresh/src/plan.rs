@@ -161,10 +161,13 @@ impl Plan {
         let windows =
             args.assembly.paths()?.into_iter().flat_map(thresh_reads::Input::open).map(|it| it.long_window_bytes());
         let window_bytes = Workload::largest_windows(windows, 2 * threads);
+        let long_reads = sizes.iter().rev().take(args.assembly.paths_of_long_reads());
+        let long_read_bases = long_reads.map(|it| it.bases().max(it.likely_text_bytes / 2)).sum();
         let workload_with = |nodes, threads| {
             let links = Grid::new(nodes, Routing::Auto.on_hosts(nodes, 1)).peers(0).len();
             let workload = Workload {
                 bases,
+                long_read_bases,
                 peak_bytes_per_base,
                 inputs,
                 batches,

@@ -122,7 +122,9 @@ impl Forecast {
             return;
         }
         let by_clock = self.pace().map(|pace| (self.seconds_in_span / (pace * span.length)).min(MOST_BY_CLOCK));
-        let within = match (place.counted.filter(|_| known.is_some()), by_clock) {
+        // The long reads count only their batches, which are read at the very start of their phase.
+        let counted = place.counted.filter(|_| known.is_some() && place.phase.name() != SPANNING.0);
+        let within = match (counted, by_clock) {
             (Some(counted), Some(by_clock)) => counted.midpoint(by_clock),
             (counted, by_clock) => counted.or(by_clock).unwrap_or(0.0),
         };
