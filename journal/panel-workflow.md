@@ -21,6 +21,9 @@ Because the outputs are these small files, Snakemake also never deletes a finish
 - With the plan as an `ancient` input, Snakemake 9.27 renewed the plan of a mended sample, ran nothing after it, and exited with 0. The plan is now a plain input, and depends only on the short reads.
 - Snakemake takes a small file with the same checksum to be unchanged. Had a success been an empty file, new tables from one run would not have renewed the matrix in the next. It now has its time.
 - A sample without a plan asked for the most memory. A real Slurm of four small hosts refused those 64 GB, so the bad sample failed its job and kept the matrix from being made. It now asks for 1.7 GB.
+- An independent check swapped the files of two samples with `mv`. Snakemake sees only files that are newer, so each kept the other's results, with exit code 0. The jobs now depend on a stamp of each file's size, time and inode.
+  The time of the last change would have had a `chmod` count the whole panel again.
+- The same check ran once with another k while a sample's reads were archived. The sample then stayed refused, although its table was whole. A refusal now gives way to an earlier result of the same arguments and stamp.
 
 Counting and assembling are separate jobs, although one job could read the files once for both. Most panels want the tables first or alone, and a sample that is too thin for contigs still has a table.
 

@@ -34,16 +34,16 @@ def unaccepted_warnings(folder: str, accepted: set[str]) -> list[str]:
     return [f"{code}: {sentence}" for code, sentence in warnings if code not in accepted]
 
 
-def verdict(sample: str, accepted: set[str]) -> tuple[str, str]:
+def verdict(folders: list[str], accepted: set[str]) -> tuple[str, str]:
     """Gives `failed`, `warning` or `ok`, and the reasons."""
-    folders = [f"assemblies/{sample}", f"tables/{sample}"]
     refusals = [it for it in map(refusal, folders) if it]
     reasons = refusals or [it for folder in folders for it in unaccepted_warnings(folder, accepted)]
     return "failed" if refusals else "warning" if reasons else "ok", " ".join(" | ".join(dict.fromkeys(reasons)).split())
 
 
 def write_verdicts(samples: Iterable[str], accepted: set[str], table: str, for_multiqc: str) -> None:
-    verdicts = {sample: verdict(sample, accepted) for sample in samples}
+    verdicts = {sample: verdict([f"assemblies/{sample}", f"tables/{sample}"], accepted) for sample in samples}
+    verdicts["(matrix)"] = verdict(["matrix"], accepted)
     rows = [("sample", "verdict", "reasons"), *((sample, *it) for sample, it in verdicts.items())]
     Path(table).write_text("".join("\t".join(row) + "\n" for row in rows))
     section = {
