@@ -95,7 +95,7 @@ One build on 8 nodes of one thread, given the old series by `-k` and then left t
 The piles take 1.4 CPU seconds for each Gbase: 0.7 to find and sort the marks twice, 0.2 to count and answer, and the rest to read the batches, send and spell. Keeping the marks would save 0.35, for a quarter of a byte of memory a base.
 
 **That was true only without link-time optimisation.** I had timed no release build. In one, the piles took 2.5 s of 11.1 on 32 quiet cores at 200 Mb, where two rounds took 13.6 and no piles 8.5. One loop
-with a chain of minima had been turned into branches, and not vectorised. With one minimum in each loop, a pass takes 0.33 s for each Gbase instead of 3.7. No test would notice if a compiler did that again.
+with a chain of minima had been turned into branches, and not vectorised. With one minimum in each loop, a pass takes 0.33 s for each Gbase instead of 3.7. The search [now names its instructions](flat-profile.md#guarding-the-vectors), and the marks are kept if memory is ample.
 
 After that, in a release build on 32 cores of a host with other tenants, three times in turn:
 
