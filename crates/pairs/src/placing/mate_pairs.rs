@@ -9,7 +9,6 @@ use thresh_exchange::{Result, Team};
 use thresh_graph::shuffle::{Record, RecordList, Word};
 use thresh_graph::{Contigs, UnitigEnd};
 use thresh_reads::Batch;
-use thresh_rules::library::ReadLengths;
 use thresh_rules::pairs::mate_pairs::{MateLibrary, MateSample, NoMatePairs, ReadStart, SeedRules};
 use thresh_rules::pairs::{Depth, PairRules};
 
@@ -20,14 +19,6 @@ use crate::totals::Totals;
 
 /// What all nodes have measured of each library of mate pairs, or why it cannot be used.
 pub type MateLibraries = Vec<Result<MateLibrary, NoMatePairs>>;
-
-/// This node's share of a lane of pairs that is placed in the contigs.
-pub struct LaneShare {
-    /// The numbers of its batches.
-    pub numbers: Vec<usize>,
-    /// The reads of the lane on all nodes.
-    pub all: ReadLengths,
-}
 
 /// Where the mate pairs of this node's batches lie in the contigs.
 #[derive(Default)]

@@ -16,13 +16,13 @@ use thresh_exchange::{Result, Team};
 use thresh_graph::shuffle::{Compact, Record, RecordList, Word};
 use thresh_pool::{Priority, SpillCell};
 use thresh_reads::Batch;
+use thresh_rules::library::ReadLengths;
 use thresh_rules::pairs::{InsertSample, PairRules, Placement, Position, Room, needs_last_kmer};
 
 use super::fingerprints::Question;
 use super::index::{Demand, LazyIndex};
-use super::inserts::ShortMate;
-use super::mate_pairs::LaneShare;
 use super::questions::{Answers, Positions, Questions};
+use super::short_mates::ShortMate;
 use super::table::ABSENT;
 use super::usable::{NO_START, UsableReads};
 
@@ -34,6 +34,14 @@ const QUESTIONS_PER_TASK: usize = 8 << 10;
 const TASKS_PER_THREAD: usize = 8;
 /// The most pairs in a [`PlacedBlock`].
 pub(crate) const BLOCK_PAIRS: usize = 64;
+
+/// This node's share of a lane of pairs that is placed in the contigs.
+pub struct LaneShare {
+    /// The numbers of its batches.
+    pub numbers: Vec<usize>,
+    /// The reads of the lane on all nodes.
+    pub all: ReadLengths,
+}
 
 /// This node's share of the reads. Each batch is in the share of exactly one node.
 pub struct Batches<'a> {
