@@ -23,7 +23,7 @@ pub struct Check {
     #[arg(long, group = "task", conflicts_with = "genome_size")]
     count: bool,
 
-    /// That of `count`
+    /// The --max-count that `count` was given
     #[arg(long, value_name = "N", default_value_t = USUAL_MAX_COUNT, requires = "count")]
     max_count: u32,
 
@@ -31,7 +31,7 @@ pub struct Check {
     #[arg(long, value_name = "SHEET", group = "task", conflicts_with_all = ["genome_size", "k", "Files"])]
     samples: Option<PathBuf>,
 
-    /// That of `matrix`
+    /// The --min-samples that `matrix` was given
     #[arg(long, value_name = "N", default_value_t = 0, requires = "samples")]
     min_samples: usize,
 

@@ -136,7 +136,7 @@ pub struct Assembly {
     // measure. It is off so that a mistaken command costs no result. Turn it on when the new assembly is meant to take
     // the old one's place. See journal/users-files.md.
     /// Replace a finished assembly once the new one is complete, and start afresh if an interrupted job had other reads.
-    /// Saved reads that cannot be read again are kept
+    /// That job's saved reads are kept if their source is gone or has changed
     #[arg(long)]
     pub force: bool,
 }
@@ -294,7 +294,7 @@ pub struct Evaluate {
     // As for an assembly, it saves clearing OUT by hand, and there is no gain to measure. It is off so that a mistaken
     // command costs no result. Turn it on to evaluate again into the same OUT. See journal/users-files.md.
     /// Replace a finished evaluation (not under --peers), and start afresh if an interrupted job had other reads.
-    /// Saved reads that cannot be read again are kept
+    /// That job's saved reads are kept if their source is gone or has changed
     #[arg(long)]
     force: bool,
 

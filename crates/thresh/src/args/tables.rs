@@ -39,8 +39,8 @@ pub struct Count {
 
     // As for an assembly, it saves clearing OUT by hand, and there is no gain to measure. It is off so that a mistaken
     // command costs no result. Turn it on to count again into the same OUT. See journal/users-files.md.
-    /// Replace a finished table, and start afresh if this job's state had other reads. Saved reads that cannot be read
-    /// again are kept
+    /// Replace a finished table, and start afresh if an interrupted job had other reads.
+    /// That job's saved reads are kept if their source is gone or has changed
     #[arg(long)]
     pub(super) force: bool,
 

@@ -51,7 +51,7 @@ pub struct Args {
     // It saves the reads while counting is put off; no gain was measured. It is off because a job waits for an open
     // stream, and fails if nobody closes it. Turn it on if a later submit of the same reads is to start the count. See
     // journal/black-box-checker.md.
-    /// Leave the stream open. READS must still be all of it: a later submit can only repeat them
+    /// Make the job wait until the same reads are submitted again without this option. No more reads can be added
     #[arg(long)]
     no_close: bool,
 
