@@ -1,6 +1,7 @@
 """Compares this checkout with two earlier commits, and all three with other assemblers.
 
 An earlier commit is built from git, unless its executable is already in the work folder, as in `bin/thresh-cfd9efd`.
+`--tools` leaves out the commits that it does not name. This checkout is `now`.
 """
 
 import shutil
@@ -57,7 +58,8 @@ def built(bench, commit):
 def all_versions(bench, *jobs):
     """This checkout comes first. In each job, which is reads and options, it must give the reference's answer."""
     answers = {(reads.name, *assembly): bench.inputs.answer(reads, assembly) for reads, assembly in jobs}
-    return [Version("now", bench.args.thresh, answers), *(Version(it, built(bench, it)) for it in EARLIER)]
+    earlier = [it for it in EARLIER if it in (bench.args.tools or EARLIER)]
+    return [Version("now", bench.args.thresh, answers), *(Version(it, built(bench, it)) for it in earlier)]
 
 
 def versions(bench):
