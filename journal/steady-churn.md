@@ -2,7 +2,7 @@
 
 **The problem.** Sixteen peers lose a host each time that a team has had two thirds of the longest phase, and [the job exited with 75](bugs/steady-churn-keeps-a-job-in-the-scatter.md).
 Survivors did keep their work. But a team must get from one saved state to the next in one go, and what it repeats for the lost sixteenth is far more than a sixteenth:
-a pass over all reads for the lost shards, or the whole index for the lost batches. The first run on a 32 Mb sample spent 6 teams in `pile`, and its last 20 between `anchor` and `publish`.
+a pass over all reads for the lost shards, or the whole index for the lost batches. The first run on a 32 Mb sample spent 6 teams in `pile`, and its last 25 between `anchor` and `publish`.
 
 ## The options
 
@@ -27,12 +27,31 @@ One mechanism, `SavedTasks`, adds supplements whose parts belong to numbered tas
 A team under churn also saves after each pass of extension, places its reads in three portions, and scatters without waves, since a loss drops what is held for those.
 A member that holds under half a share of the batches is sent one by its partners.
 
+## What it gains
+
+In the simulator, a job in which each team does only one long thing now ends, in all of 66 seeds. Without the change none of 6 gets past `pile`.
+
+**The script of real processes still fails about as often as it passes.** These are all of its runs at two thirds of the longest phase, apart from two of the new code that were cut short after 15 losses.
+They shared 32 cores with a load of 40 to 200. A number is the losses after which the job ended with the right bytes. None has been run on a quiet machine.
+
+| Sample | Before | After |
+|---|---|---|
+| 8 Mb | Exit 75, 42 | Exit 75, exit 75, 34 |
+| 32 Mb | Exit 75, 14 | 22, 10, exit 75, 7 |
+| 8 Mb, on links of 100 Mbit/s | Exit 75 | Exit 75, exit 75 |
+
+The last figures of the first two rows were measured side by side. The jobs that failed stuck in linking, or in the first pass of extension. Before it links, a team takes about twelve small steps to find, copy and
+restore its shards, which on a busy machine is over half of its time. Restoring the copies in the background, and finding all supplements in one step, are what to try next.
+
+Two hosts of 16 that were lost in `count`, `clean`, `extend` and `spell` at 8 Mb cost 0.93, 0.99, 1.06 and 1.02 times the CPU time, each in one further epoch. At 16 Mb it was 1.50 in `extend`, which was not traced, and 1.08 in `publish`.
+Each is one run, and the load alone moves that figure by a tenth or more.
+
 ## What failed, and wrong guesses
 
 - I guessed that the scatter was the hard part, as the bug's entry says. In three runs, at 8 Mb, at 32 Mb and on links of 100 Mbit/s, the job passed it within four teams and stuck among the pairs.
 - The first version saved the wrong ends after a later pass, and a team that went on from there gave other contigs. The simulator and the script missed that; `any_team_gives_the_contigs_of_the_reference`, which resumes from every pass, caught it.
 - Saving is not free. Each team first restores the lost copies of what it finds, and the partners of the lost host then send about as much as linking does.
-- The script's pace is taken from one undisturbed run. On a machine whose load went from 40 to 200 meanwhile, the new code passed twice at 32 Mb, and failed at 8 Mb. Pacing by the processor time of the busiest node
+- The script's pace is taken from one undisturbed run. So it is too quick or too slow if the load changes. Pacing by the processor time of the busiest node
   is harsher, since a phase's length was the mean over the nodes: five of six runs failed. With a share for replacements one of three passed, and without it none, so that change is not shown to gain by itself.
 
 ## What a team must still do in one go

@@ -351,7 +351,7 @@ not in this repository, since the tests have taken their place.
 - [Standard input was opened anew](standard-input-is-opened-again.md)
 - [A file on standard input lost reads if it was reached by a link, or was also open as another descriptor](standard-input-loses-reads-to-a-look-at-its-names.md)
 - [A job whose `--memory` was accepted fails later if a pipe or a stream has very many batches (open)](started-job-with-a-pipe-stops-for-memory.md)
-- [Hosts that are lost faster than a scatter takes keep a job from finishing its graph](steady-churn-keeps-a-job-in-the-scatter.md)
+- [Hosts that are lost faster than a scatter takes keep a job from finishing its graph (open)](steady-churn-keeps-a-job-in-the-scatter.md)
 - [A job with a stream pauses if its leader dies just as the first team begins (open)](leader-dies-as-the-first-team-begins.md)
 - [A woken node answered after the stop](woken-node-answers-after-the-stop.md)
 - [A serving job replaced a part that the user had edited, and exited with 0](stop-deletes-a-part-that-was-edited-while-serving.md)

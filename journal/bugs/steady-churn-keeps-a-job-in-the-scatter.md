@@ -1,4 +1,4 @@
-# Hosts that are lost faster than a scatter takes keep a job from finishing its graph
+# Hosts that are lost faster than a scatter takes keep a job from finishing its graph (open)
 
 **Found by.** A reviewer's script, `hosts/steady-churn-stops-all-progress`, at 6219e351.
 
@@ -40,6 +40,8 @@ probably bring that about without them. Whether the judge or the job is wrong th
 **What might mend it.** Give replacements their share of the batches, and deal lost shards so that a node holds few classes. That may not be enough, since linking, joining and cleaning
 take 0.12 s of the 0.17. A second copy of each counted shard, made once a job has met a loss, would do away with the pass.
 
-**Fix.** A team under churn [saves the results of its tasks](../steady-churn.md).
+**What is mended.** A team under churn [saves the results of its tasks](../steady-churn.md), which divides all three stretches.
+
+**Why it is open.** On a busy machine the script [still fails in about half of its runs](../steady-churn.md#what-it-gains).
 
 **Test.** `a_job_advances_though_each_team_does_only_one_long_thing`, all of whose seeds fail without that.
