@@ -24,8 +24,6 @@ const BYTES_PER_INPUT: u64 = 8 << 10;
 const BYTES_PER_NAMING: u64 = 16;
 /// What a node keeps of the two replicas of each batch of its share, and sends of them to reconcile them.
 const BYTES_PER_BATCH: u64 = 2 << 10;
-/// Each half megabase of a node's long reads has a bucket in several shuffles, which takes a byte for so many bases even when it spills.
-const LONG_BASES_PER_BYTE: u64 = 32;
 /// The bytes of the process allow this much for its inputs and batches.
 const OWN_LIST_BYTES: u64 = 3 * MIB;
 /// What a link holds in TLS and in the frame being read, if it is busy.
@@ -54,6 +52,8 @@ const LEAST_POOL_BYTES: u64 = 4 * MIB;
 const BASES_PER_LEAST_BYTE: u64 = 128;
 /// The same for its share of an assembly that is evaluated, whose k-mers fill a bucket for every 10,000 or 20,000.
 const LETTERS_PER_LEAST_BYTE: u64 = 2;
+/// The same for its share of the long reads, whose hits fill a bucket for every two megabases.
+const LONG_BASES_PER_LEAST_BYTE: u64 = 32;
 
 const SEND_BYTES_PER_THREAD: usize = 2 << 20;
 const SEND_BYTES_PER_LINK: usize = 128 << 10;
@@ -107,7 +107,8 @@ impl Workload {
 
     /// The least memory with which a node can assemble this input.
     pub fn minimum(&self) -> u64 {
-        self.overhead() + LEAST_POOL_BYTES + self.own_bases() / BASES_PER_LEAST_BYTE
+        let for_long_reads = self.long_read_bases / self.nodes as u64 / LONG_BASES_PER_LEAST_BYTE;
+        self.overhead() + LEAST_POOL_BYTES + for_long_reads + self.own_bases() / BASES_PER_LEAST_BYTE
     }
 
     /// The least memory with which a node can compare this input with assemblies of so many letters.
@@ -195,7 +196,6 @@ impl Workload {
         PROCESS_BYTES
             + team
             + self.window_bytes
-            + self.long_read_bases / nodes / LONG_BASES_PER_BYTE
             + lists.saturating_sub(OWN_LIST_BYTES)
             + threads * (BYTES_PER_THREAD + beyond_usual * BYTES_PER_BATCH_BYTE)
     }

@@ -9,9 +9,12 @@ use thresh_rules::long_reads::placing::{LONGEST_READ, SHORTEST_READ};
 
 /// A list is complete once it has so many words.
 const LIST_WORDS: usize = 16 << 10;
+/// A thread's later lists are larger. Each has a bucket, and thousands of those would spill in pieces too many to keep track of.
+const SMALL_LISTS: usize = 16;
+const LATER_LIST_WORDS: usize = 4 * LIST_WORDS;
 /// An address has the bucket id of a list, and then so many bits for the read's place in it.
-const PLACE_BITS: u32 = 11;
-const _: () = assert!(32 * LIST_WORDS / SHORTEST_READ < 1 << PLACE_BITS);
+const PLACE_BITS: u32 = 13;
+const _: () = assert!(32 * LATER_LIST_WORDS / SHORTEST_READ < 1 << PLACE_BITS);
 
 /// Takes the long reads that one thread comes across.
 #[derive(Default)]
@@ -29,7 +32,7 @@ impl Collector {
         };
         for start in (0..(read.len() + 1).saturating_sub(SHORTEST_READ)).step_by(LONGEST_READ) {
             whole.sequence().part(start..read.len().min(start + LONGEST_READ)).sequence().write(&mut self.records);
-            if self.records.len() >= LIST_WORDS {
+            if self.records.len() >= if self.lists.len() < SMALL_LISTS { LIST_WORDS } else { LATER_LIST_WORDS } {
                 self.end_list(team)?;
             }
         }
