@@ -22,6 +22,20 @@ each build in the least memory that it accepts, once. The files are the same.
 | Whole contigs | 119 | 211 |
 | Pages | 71 | 70 |
 
+## The allowance had hidden another excess
+
+With `--transposons 0.3 --coverage 20 --long-coverage 25`, the sample is one contig of 120 Mb, and each node has a Gbase of long reads. All three nodes then exceeded their memory, while the hits of the reads arrived.
+Each list of reads has a bucket for those, which made 2,000. My reading is that they spill in pieces of a few kilobytes, and that the list of those pieces is outside the pool. Each row is one run.
+
+| | Least memory of a node, MiB | Its peak |
+|---|---|---|
+| Pages, and no allowance | 69 | 75 and 85, in two runs |
+| A byte for 32 long bases, outside the pool | 95 | 99 |
+| The same within the pool | 95 | 103 |
+| That, and lists four times as large after a thread's first 16 (kept) | 95 | 89 |
+
+The peaks are those of `run.json`. Sampling the resident size gave up to 6 MiB more, so the last row has no margin. Long reads in a pipe or among READS get no allowance, since they are not known at the start.
+
 What is still held whole is a contig's list of unitigs and of stretches in lower case, and while it is laid out a few hundred bytes for each piece. The pool makes room for the latter.
 
 ## What is left
