@@ -67,7 +67,7 @@ were not written, because too few mates agreed. Four fifths of the cuts lie with
 | Anchors from 8, 30 or 40 k-mers, in place of 20 | 86.4, 86.2, 85.9 | 16.2, 13.9, 14.3 | No gain |
 | No bridges longer than k in cleaning | The same | 0.3 fewer | No gain |
 
-**So the cuts of thin samples are not halved.** They are mostly in the graph before the pairs see it.
+**So the cuts of thin samples are not halved.** I took them to be mostly in the graph, [which was wrong](false-joins.md).
 
 ## On unused seeds
 

@@ -13,6 +13,8 @@ use crate::depths::{Depths, LEAST_PEAK, MOST_COPIES};
 
 /// Two depths that differ by this factor are of different peaks.
 pub(crate) const LEAST_RATIO_OF_PEAKS: f64 = 1.4;
+/// A depth of so many times that of one haplotype is neither its own nor that of two.
+const BETWEEN_PEAKS: std::ops::Range<f64> = LEAST_RATIO_OF_PEAKS..1.65;
 /// Similar copies seldom leave a unitig of so many k-mers uncut.
 const LEAST_LONG_KMERS: u64 = 4000;
 /// The last k is chosen to leave the genome less than this depth, if the reads are long enough.
@@ -60,8 +62,17 @@ impl UnitigDepths {
         let guessed = guessed_tenths.map(|tenths| tenths as f64 / 10.0);
         let own = self.own_depth(k, guessed).or(guessed).unwrap_or(1.0);
         let depth = genome_size.and_then(|size| self.depth_for_size(k, own, size as f64)).unwrap_or(own);
-        let is_same_peak = |guessed: &f64| is_same_peak(*guessed, depth);
-        ((10.0 * guessed.filter(is_same_peak).unwrap_or(depth)).round() as u64).max(1)
+        let depth = guessed.filter(|&guessed| is_same_peak(guessed, depth)).unwrap_or(depth);
+        let of_alleles = genome_size.and_then(|size| self.twice_that_of_alleles(depth, size as f64));
+        ((10.0 * of_alleles.unwrap_or(depth)).round() as u64).max(1)
+    }
+
+    /// In thin reads of a very heterozygous diploid, the guess may lie between the peak of the alleles and that of one copy. Gives
+    /// the second, if the graph shows the first and the size agrees better with that.
+    fn twice_that_of_alleles(&self, depth: f64, size: f64) -> Option<f64> {
+        let (alleles, size_at) = (self.of(0..2).fullest(AMPLE_DEPTH)?, self.size_by_depth(depth));
+        let misfit = |depth| log(size_at(depth) / size).abs();
+        (BETWEEN_PEAKS.contains(&(depth / alleles)) && misfit(2.0 * alleles) < misfit(depth)).then_some(2.0 * alleles)
     }
 
     /// The depths of the unitigs of some of the three lengths.
@@ -137,4 +148,20 @@ pub(crate) fn is_same_peak(one: f64, other: f64) -> bool {
 fn could_share(depths: &Depths, k: usize, [own, shared]: [f64; 2], divergence: f64) -> bool {
     let [apart, common] = [own, shared].map(|depth| depths.occurrences_near(depth));
     (own..MOST_COPIES * own).contains(&shared) && common > pow(1.0 - divergence, k as f64) * (apart + common)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_size_moves_a_guess_that_lies_between_the_alleles_and_one_copy() {
+        // One haplotype has 500,000 k-mers, of which the other shares two fifths.
+        let mut depths = UnitigDepths::default();
+        for (unitigs, mean) in [(6000, 6), (2000, 12)] {
+            (0..unitigs).for_each(|_| depths.add(Coverage::new(100, 100 * mean), 55));
+        }
+        let [between, right] = [88, 115].map(|guess| depths.copy_tenths(55, Some(guess), Some(540_000)));
+        assert!((115..=125).contains(&between) && right == 115, "{between} and {right}");
+    }
 }

@@ -59,6 +59,8 @@ const SURELY_LOPSIDED_TENTHS: u64 = 100;
 
 /// A short tip is a likely error if its mean count is at most this many tenths above [`Rules::error_tenths`].
 const TIP_MARGIN_TENTHS: u64 = 15;
+/// From this mean count on, in tenths, a short tip is no piece of a thinly read stretch.
+const LEAST_ABRUPT_TENTHS: u64 = 50;
 /// Below this mean count, in tenths, a minor strain cannot be told from a subgenome in a thinly read stretch.
 const LEAST_STRAIN_TENTHS: u64 = 100;
 
@@ -212,8 +214,10 @@ impl Rules {
                 && (own > SURELY_LOPSIDED_TENTHS || ends == [DeadEnd; 2] && own >= LEAST_LOPSIDED_TENTHS);
         // Pairs can judge a unitig that goes on at both ends. Without them, only an earlier round can show that a short tip is true.
         let is_unproven = !unitig.is_carried && (is_dead || !self.has_pairs);
+        // Reads thin out gradually, so in any sample a short unitig that has many of them neither ends nor fails the test by chance.
+        let is_abrupt = unitig.kmers <= k && own >= LEAST_ABRUPT_TENTHS && (is_dead || unitig.balanced_count == 0);
         let is_adrift = match self.has_pairs {
-            true => is_unproven && is_like_chain && !is_thin(self.copy_tenths),
+            true => is_unproven && is_like_chain && !is_thin(self.copy_tenths) || is_abrupt && !unitig.is_carried,
             false => is_unproven && (is_like_chain || is_dead && unitig.kmers <= k),
         };
         let is_unfit = |least| {
@@ -291,7 +295,7 @@ mod tests {
     #[test]
     fn pairs_spare_a_thin_variant_of_a_repeat_but_not_that_of_a_molecule() {
         let (rules, own) = (Rules { has_pairs: true, ..RULES }, Coverage { is_lopsided: true, ..unitig(31, 9) });
-        let kinds = [unitig(9, 200), unitig(13, 200), Coverage { is_carried: true, ..unitig(9, 200) }, unitig(9, 700)]
+        let kinds = [unitig(12, 200), unitig(13, 200), Coverage { is_carried: true, ..unitig(9, 200) }, unitig(9, 700)]
             .map(|deep| rules.end_kind(own, false, [deep]));
         assert_eq!(kinds, [Spared, LoneFaint, LoneFaint, LoneFaint]);
         let is_removed = |end| rules.is_artifact(unitig(31, 9), [end, Spared], CAUTIOUS_PASSES);

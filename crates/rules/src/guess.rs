@@ -107,25 +107,36 @@ impl Guess {
         facts.sound_occurrences(k) / self.size
     }
 
-    /// Gives a small k at which the genome has a peak, a figure of the sampled k-mers there, and that at 2k + 1 if the reads are
-    /// deep enough for it. Uneven coverage and contaminants can pass for similar copies at one k, but only those change with k.
-    fn at_two_ks<T>(self, facts: &ReadFacts, figure: impl Fn(&Depths, f64) -> T) -> (usize, T, Option<T>) {
-        let k = KS[usize::from(self.depth(facts, KS[0]) < LEAST_PEAK)];
+    /// A small k at which the genome has a peak.
+    fn small_k(self, facts: &ReadFacts) -> usize {
+        KS[usize::from(self.depth(facts, KS[0]) < LEAST_PEAK)]
+    }
+
+    fn has_second_k(self, facts: &ReadFacts, k: usize) -> bool {
+        self.depth(facts, 2 * k + 1) >= 2.0 * LEAST_PEAK
+    }
+
+    /// Gives a figure of the sampled k-mers at `k`, and that at 2k + 1 if the reads are deep enough for it. Uneven coverage and
+    /// contaminants can pass for similar copies at one k, but only those change with k.
+    fn at_two_ks<T>(self, facts: &ReadFacts, k: usize, figure: impl Fn(&Depths, f64) -> T) -> (T, Option<T>) {
         let at = |k| figure(&Depths::new(&facts.spectrum(k), 1), self.depth(facts, k));
-        (k, at(k), (self.depth(facts, 2 * k + 1) >= 2.0 * LEAST_PEAK).then(|| at(2 * k + 1)))
+        (at(k), self.has_second_k(facts, k).then(|| at(2 * k + 1)))
     }
 
     /// Whether half of the genome has one copy at a small k, and it has no subgenomes that share much of the rest.
     pub(crate) fn is_mostly_unique(self, facts: &ReadFacts) -> bool {
         let by_copies = |depths: &Depths, copy| [0.25..1.6, 1.6..3.5, 3.5..1e9].map(|it| occurrences(depths, copy, it));
-        let (_, [one, few, many], longer) = self.at_two_ks(facts, by_copies);
+        // The peak of thin reads is so wide that it passes for subgenomes, unless a lesser k leaves room for a second.
+        let k = KS.into_iter().find(|&k| self.has_second_k(facts, k)).unwrap_or(self.small_k(facts));
+        let ([one, few, many], longer) = self.at_two_ks(facts, k, by_copies);
         let has_subgenomes = 4.0 * few > one && longer.is_none_or(|it| it[1] / it[0] < 0.75 * few / one);
         one >= few + many && !has_subgenomes
     }
 
     /// Roughly, the share of the bases at which two haplotypes differ.
     pub fn heterozygosity(self, facts: &ReadFacts) -> f64 {
-        let (k, shared, longer) = self.at_two_ks(facts, shared_kmers);
+        let k = self.small_k(facts);
+        let (shared, longer) = self.at_two_ks(facts, k, shared_kmers);
         per_base(shared, k).min(longer.map_or(1.0, |it| per_base((it / shared).min(1.0), k + 1)))
     }
 

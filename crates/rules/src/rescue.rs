@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Rules;
 
-/// The most k-mers in a bridge. Where fragments are lost to a hairpin or to extreme GC, the coverage falls steadily
+/// The most k-mers in a bridge, unless pairs will join the unitigs. Where fragments are lost to a hairpin or to extreme GC, the coverage falls steadily
 /// towards that place from both sides, so it can be below the threshold for about the length of a read.
 pub const RESCUE_STEPS: usize = 128;
 
@@ -44,9 +44,11 @@ impl Rules {
     pub fn rescue_step(&self, junction: &JunctionCounts, taken: usize) -> RescueStep {
         let in_graph = |at: usize| junction.counts[at] >= self.min_count || junction.carried[at];
         let (graph_enters, graph_leaves) = ((0..4).any(in_graph), (4..8).any(in_graph));
+        // A bridge of k k-mers has a base that no solid one holds, which pairs can spell from more reads.
+        let most = if self.has_pairs { self.k - 1 } else { RESCUE_STEPS };
         match (taken, graph_enters, graph_leaves) {
             (1.., false, true) => RescueStep::Bridge,
-            (0, _, false) | (..RESCUE_STEPS, false, false) => most_frequent(&junction.counts[4..]),
+            (0, _, false) | (_, false, false) if taken < most => most_frequent(&junction.counts[4..]),
             _ => RescueStep::Stop,
         }
     }

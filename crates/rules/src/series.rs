@@ -28,6 +28,8 @@ const UNITIGS_K: usize = 31;
 const GAP_FILLING_K: usize = 25;
 /// A graph for pairs needs this k-mer coverage, in tenths, and a further 8x for every 100 bases of k.
 const PAIRED_COVERAGE_TENTHS: u64 = 20;
+/// Beside piles, it needs this percentage of the coverage of their marks.
+const LEAST_PERCENT_OF_MARKS: u64 = 33;
 /// The least k-mer coverage, in tenths, that leaves few gaps.
 const MIDDLE_COVERAGE_TENTHS: u64 = 80;
 /// The least k-mer coverage, in tenths, whose gaps can be filled.
@@ -117,11 +119,13 @@ impl Choice<'_> {
     /// best. But only unitigs of at least the last k are carried, and among subgenomes and repeats a small k makes none so long.
     /// Piles do as well there as any round does, for far less.
     fn rounds_with_pairs(&self, guess: Guess, k: usize) -> Vec<RoundSpec> {
-        let last = self.round(k);
         if guess.is_mostly_unique(self.facts) && k >= GAP_FILLING_K + LEAST_RISE {
-            return vec![self.round(GAP_FILLING_K), last];
+            return vec![self.round(GAP_FILLING_K), self.round(k)];
         }
-        vec![self.with_piles(last)]
+        // What is just too deep for a pile must be deep enough for the graph.
+        let percent_at = self.coverage_from(MARK_LENGTH, 100);
+        let keeps_enough = |k| k <= MARK_LENGTH || percent_at(k) >= LEAST_PERCENT_OF_MARKS;
+        vec![self.with_piles(self.round(greatest_k(k, keeps_enough).unwrap_or(k)))]
     }
 
     /// A user who asks for a high threshold wants no thin stretches.

@@ -130,6 +130,14 @@ fn a_walk_goes_from_one_dead_end_to_another_by_the_most_frequent_kmers() {
 }
 
 #[test]
+fn with_pairs_every_base_of_a_bridge_is_in_a_solid_kmer() {
+    let rules = Rules { has_pairs: true, ..rules(3) };
+    let junction = JunctionCounts { counts: [2, 0, 0, 0, 0, 1, 0, 0], ..JunctionCounts::default() };
+    let steps = [rules.k - 2, rules.k - 1].map(|taken| rules.rescue_step(&junction, taken));
+    assert_eq!(steps, [RescueStep::Take { base: 1, count: 1 }, RescueStep::Stop]);
+}
+
+#[test]
 fn a_carried_kmer_is_in_the_graph_whatever_its_count() {
     let junction = JunctionCounts { counts: [1, 0, 0, 0, 0, 1, 0, 0], carried: std::array::from_fn(|at| at == 7) };
     assert_eq!([0, 1].map(|taken| rules(3).rescue_step(&junction, taken)), [RescueStep::Stop, RescueStep::Bridge]);

@@ -181,7 +181,7 @@ impl<'a> Extender<'a> {
     #[inline(always)]
     fn call_bases(&mut self, anchor: Sequence, caller: Caller) -> Extension<SequenceBuf> {
         self.begin(anchor);
-        let (end, mut first_contested, mut stop) = (self.end, None, Stop::OutOfReads);
+        let (end, mut stop) = (self.end, Stop::OutOfReads);
         let (mut reach, limit) = (caller.reach(end), end + self.inserts.longest as usize);
         // The first seed ends before this position, and lacks its last base.
         let (mut position, mut seed) = (SEED - 1, (self.consensus.window(0) as u32) << 2);
@@ -202,7 +202,7 @@ impl<'a> Extender<'a> {
                 }
                 if first >= end {
                     self.consensus.append(run, position - first);
-                    reach.note(position - 1, true);
+                    reach.note_clear(position - first);
                 }
             } else {
                 let mut votes = self.votes();
@@ -218,10 +218,8 @@ impl<'a> Extender<'a> {
                         break;
                     }
                 };
-                if call != Call::Clear(base) {
-                    first_contested.get_or_insert(position);
-                }
-                reach.note(position, call != Call::Unconfirmed(base));
+                let mates = self.voters.iter().filter(|it| it.read.header.insert_start().is_some());
+                reach.note(call, mates.map(|it| it.start));
                 self.penalise_dissent(base, penalty, limit);
                 self.consensus.append(base.into(), 1);
                 (seed, position) = (with_base(seed, base), position + 1);
@@ -229,7 +227,7 @@ impl<'a> Extender<'a> {
             self.try_seed(seed, position);
         }
         let (kept, stop) = reach.kept(stop);
-        let uncontested = first_contested.unwrap_or(kept) - end;
+        let uncontested = reach.uncontested() - end;
         let counts = ReadCounts { overhangs: self.overhangs.len() as u8, mates: self.mates.len() as u8 };
         Extension { bases: self.consensus.part(end..kept), uncontested, stop, counts, is_later: false }
     }

@@ -21,7 +21,7 @@ const _: () = assert!(MOST_HITS * FLAG_BITS <= 64 && 2 * Position::MOST_UNITIGS 
 #[derive(Clone, Copy)]
 pub(crate) struct Extension<B> {
     pub bases: B,
-    /// The number of bases before the first that is unconfirmed, or on which several reads disagreed with the rest.
+    /// The number of its bases that [may be written](thresh_rules::pairs::consensus::Reach::uncontested) at an open end.
     pub uncontested: usize,
     pub stop: Stop,
     /// The reads that it was made of.

@@ -12,6 +12,9 @@ use crate::end_lists::EndLists;
 use crate::evidence::extended;
 
 const ROLES: [Role; 3] = [Role::NoAnchor, Role::Anchor, Role::Repeat];
+/// The reasons for which an anchor is [doubted](ConnectedEnd::is_doubted).
+const ON_ONE_STRAND: u8 = 1;
+const SHARED: u8 = 2;
 
 /// One unitig, whether it is an anchor or not. Its coverage is corrected for GC bias.
 #[derive(Clone, Copy, bytemuck::Pod, bytemuck::Zeroable)]
@@ -20,7 +23,8 @@ pub(super) struct Anchor {
     total_count: u64,
     kmers: u32,
     has_alleles: u8,
-    is_on_one_strand: u8,
+    /// Any of [`ON_ONE_STRAND`] and [`SHARED`].
+    doubts: u8,
     role: u8,
     /// The latest update that has changed its connections, counted from 1.
     pub changed_in: u8,
@@ -32,12 +36,18 @@ impl Anchor {
     pub fn new(rules: &PairRules, unitig: Unitig, extensions: &EndLists) -> Self {
         let coverage = unitig.corrected(rules);
         let is_anchor = rules.is_anchor(coverage);
-        let counts = || UnitigEnd::both(unitig.id).map(|end| extended(extensions.get(end)).0.counts);
+        let doubts = || {
+            let both = UnitigEnd::both(unitig.id).map(|end| extended(extensions.get(end)).0);
+            let is_shared = rules.stops_show_copies(coverage, both.map(|it| it.stop))
+                || rules.seems_shared(coverage, both.map(|it| it.stop.is_disputed(it.bases.len(), it.uncontested)));
+            let is_on_one_strand = rules.is_on_one_strand(coverage, both.map(|it| it.counts));
+            u8::from(is_on_one_strand) * ON_ONE_STRAND + u8::from(is_shared) * SHARED
+        };
         Self {
             total_count: coverage.total_count,
             kmers: coverage.kmers.try_into().expect("a unitig is shorter than 4 Gb"),
             has_alleles: coverage.has_alleles.into(),
-            is_on_one_strand: (is_anchor && rules.is_on_one_strand(coverage, counts())).into(),
+            doubts: if is_anchor { doubts() } else { 0 },
             role: if is_anchor { Role::Anchor } else { Role::NoAnchor } as u8,
             changed_in: 0,
         }
@@ -51,12 +61,21 @@ impl Anchor {
     /// See [`PairRules::is_on_one_strand`]. Only an anchor can be.
     #[inline]
     pub fn is_on_one_strand(self) -> bool {
-        self.is_on_one_strand == 1
+        self.doubts & ON_ONE_STRAND != 0
     }
 
     #[inline]
     pub fn role(self) -> Role {
         ROLES[usize::from(self.role)]
+    }
+
+    /// Takes in the final extensions of the anchor with this id, which are part of an `update`.
+    #[inline]
+    pub fn note_final(&mut self, rules: &PairRules, id: UnitigId, extensions: &EndLists, update: u8) {
+        let stops = || UnitigEnd::both(id).map(|end| extended(extensions.get(end)).0.stop);
+        if self.role() == Role::Anchor && self.doubts == 0 && rules.stops_show_copies(self.coverage(), stops()) {
+            (self.doubts, self.changed_in) = (SHARED, update);
+        }
     }
 
     pub fn set_aside(&mut self) {
@@ -96,10 +115,10 @@ impl Connected<'_> {
             links(self.links.get(end)).for_each(|link| side.push(link.connection()));
         }
         let ([first, last], anchor) = (UnitigEnd::both(id), self.anchor(id));
-        let (anchor, is_on_one_strand) = (anchor.coverage(), anchor.is_on_one_strand());
+        let (anchor, is_doubted) = (anchor.coverage(), anchor.doubts != 0);
         [
-            ConnectedEnd { end: first, anchor, is_on_one_strand, connections: &sides[0] },
-            ConnectedEnd { end: last, anchor, is_on_one_strand, connections: &sides[1] },
+            ConnectedEnd { end: first, anchor, is_doubted, connections: &sides[0] },
+            ConnectedEnd { end: last, anchor, is_doubted, connections: &sides[1] },
         ]
     }
 

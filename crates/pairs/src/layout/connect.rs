@@ -59,6 +59,17 @@ impl<'a> Layout<'a> {
         }
     }
 
+    /// Doubts the anchors that their final extensions show to have several copies.
+    pub(super) fn note_final_extensions(&mut self, team: &Team) -> Result<()> {
+        let (Setting { graph, rules, .. }, update) = (self.evidence.setting, self.updates);
+        let tasks = self.anchors.iter_mut().zip(&self.evidence.buckets).enumerate().collect();
+        team.map(tasks, |(bucket, (anchors, extensions))| {
+            let (ids, extensions) = (graph.ids().of_local_bucket(bucket), extensions.read()?);
+            Ok(anchors.update(|all| ids.zip(all).for_each(|(id, it)| it.note_final(rules, id, &extensions, update)))?)
+        })?;
+        Ok(())
+    }
+
     pub(super) fn connected(&self, bucket: usize) -> Result<Connected<'_>> {
         let (Setting { graph, rules, .. }, anchors) = (self.evidence.setting, self.anchors[bucket].read()?);
         Ok(Connected { rules, ids: graph.ids().of_local_bucket(bucket), anchors, links: self.links[bucket].read()? })

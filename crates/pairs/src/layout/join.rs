@@ -98,6 +98,7 @@ impl<'a> Layout<'a> {
     /// Makes the joins, once the extensions are final.
     pub fn join(mut self, team: &Team) -> Result<Joins<'a>> {
         let (graph, rules) = (self.evidence.setting.graph, self.evidence.setting.rules);
+        self.note_final_extensions(team)?;
         self.find_routes(team, ROUTING_HOPS[0], 0)?;
         for &hops in &ROUTING_HOPS[1..] {
             let updates = self.updates;
@@ -132,11 +133,11 @@ impl<'a> Layout<'a> {
         let (mut joins, mut sides) = (EndLists::new(own.ids.clone()), Sides::default());
         let (mut record, mut shared) = (Vec::new(), SequenceBuf::default());
         for id in own.with_role(Role::Anchor) {
-            for connected @ ConnectedEnd { end: from, anchor, connections, .. } in own.ends(id, &mut sides) {
+            for connected @ ConnectedEnd { end: from, connections, .. } in own.ends(id, &mut sides) {
                 let (verdict, (extension, _)) =
                     (own.judge(connected, routes.as_deref()), extended(extensions.get(from)));
                 let Some((at, by)) = verdict.next().map(|at| (at, connections[at])) else { continue };
-                if !setting.rules.offers_join(from, anchor, &by, extension.bases.len(), extension.stop) {
+                if !setting.rules.offers_join(connected, &by, extension.bases.len(), extension.stop) {
                     continue;
                 }
                 let (neighbour, overlap) = (by.neighbour, (-by.gap).max(0) as usize);

@@ -161,12 +161,34 @@ fn reads_that_overlap_by_less_than_a_seed_close_a_gap_that_pairs_span() {
 }
 
 #[test]
+fn one_mate_leads_into_the_next_anchor_only_if_another_has_entered_it_too() {
+    for (mut rng, entered) in SEEDS.map(Rng::with_seed).flat_map(|rng| [(rng.clone(), 30), (rng, 10)]) {
+        // The next anchor begins with the last K - 1 bases of the repeat, at 2,110.
+        let repeat = random(&mut rng, 150);
+        let mut genome = around(&mut rng, &[&repeat, &repeat, &repeat]);
+        for (copy, letter) in b"ACG".iter().enumerate() {
+            (genome[1999 + 2150 * copy], genome[2150 + 2150 * copy]) = (*letter, *letter);
+        }
+        let sequencer = Sequencer { error_spacing: usize::MAX, ..Sequencer::USUAL };
+        let pair_to = |end: usize| [genome[end - 400..][..100].to_vec(), reverse_complement(&genome[end - 100..end])];
+        let mut pairs = sequencer.pairs(&mut rng, &genome[2300..]);
+        let ends = (400..=2100).step_by(5).chain((2510..2800).step_by(5));
+        pairs.extend(ends.chain([2110 + entered, 2180]).map(pair_to));
+        let contigs = contigs(&pairs, &options(K));
+        assert!(contigs.iter().all(|contig| occurs_in(contig, &genome)));
+        assert_eq!(contigs.iter().any(|contig| occurs_in(&genome[1900..2300], contig)), entered == 30);
+    }
+}
+
+#[test]
 fn chimeric_pairs_and_their_duplicates_make_no_join() {
     for mut rng in SEEDS.map(Rng::with_seed) {
         let repeat = random(&mut rng, 60);
         let (left, right) =
             ([random(&mut rng, 3000), repeat.clone()].concat(), [repeat, random(&mut rng, 3000)].concat());
-        let mut pairs = [Sequencer::USUAL.pairs(&mut rng, &left), Sequencer::USUAL.pairs(&mut rng, &right)].concat();
+        // A read with an error would pass the filter below.
+        let exact = Sequencer { error_spacing: usize::MAX, ..Sequencer::USUAL };
+        let mut pairs = [Sequencer::USUAL.pairs(&mut rng, &left), exact.pairs(&mut rng, &right)].concat();
         // One fragment joins the end of one chromosome to the start of the other, and is amplified fifty times.
         let chimera = [left[2700..2800].to_vec(), reverse_complement(&right[35..135])];
         pairs.extend(std::iter::repeat_n(chimera, 50));

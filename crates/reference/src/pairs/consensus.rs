@@ -20,7 +20,7 @@ pub(super) struct Read {
 #[derive(Clone, Default)]
 pub(super) struct Extension {
     pub bases: Vec<u8>,
-    /// The number of bases before the first that is unconfirmed, or on which several reads disagreed with the rest.
+    /// The number of its bases that [may be written](thresh_rules::pairs::consensus::Reach::uncontested) at an open end.
     pub uncontested: usize,
     pub stop: Stop,
 }
@@ -40,6 +40,7 @@ struct Voter<'a> {
     /// The position of its first base in the consensus.
     start: i32,
     mismatches: usize,
+    is_mate: bool,
 }
 
 impl Voter<'_> {
@@ -78,7 +79,7 @@ fn vote(context: &[u8], reads: &[Read], inserts: &Inserts, caller: Caller) -> Ex
     let mut seeds = BTreeMap::<Vec<u8>, Vec<(usize, usize)>>::new();
     for (number, read) in reads.iter().enumerate() {
         if read.insert_start.is_none() {
-            voters.push(Voter { bases: &read.bases, start: end as i32, mismatches: 0 });
+            voters.push(Voter { bases: &read.bases, start: end as i32, mismatches: 0, is_mate: false });
             continue;
         }
         for (index, seed) in
@@ -94,11 +95,11 @@ fn vote(context: &[u8], reads: &[Read], inserts: &Inserts, caller: Caller) -> Ex
     };
 
     let (mut consensus, mut is_placed) = (context.to_vec(), vec![false; reads.len()]);
-    let (mut first_contested, mut reach, mut stop) = (None, caller.reach(end), Stop::OutOfReads);
+    let (mut reach, mut stop) = (caller.reach(end), Stop::OutOfReads);
     for position in SEED..end + inserts.longest as usize {
         for (number, seed_end) in seeds.remove(&consensus[position - SEED..position]).into_iter().flatten() {
             let (read, start) = (&reads[number], position as i32 - seed_end as i32);
-            let mut voter = Voter { bases: &read.bases, start, mismatches: 0 };
+            let mut voter = Voter { bases: &read.bases, start, mismatches: 0, is_mate: true };
             let differs = |&at: &usize| voter.base_at(at).is_some_and(|base| base != consensus[at]);
             voter.mismatches = (start.max(0) as usize..consensus.len()).filter(differs).count();
             let before_end = read.bases.len().min((consensus.len() as i32 - start) as usize);
@@ -122,7 +123,7 @@ fn vote(context: &[u8], reads: &[Read], inserts: &Inserts, caller: Caller) -> Ex
                     && has_likely_insert(read, start as i32)
                 {
                     *is_placed = true;
-                    voters.push(Voter { bases: &read.bases, start: start as i32, mismatches: 0 });
+                    voters.push(Voter { bases: &read.bases, start: start as i32, mismatches: 0, is_mate: true });
                 }
             }
         }
@@ -130,15 +131,8 @@ fn vote(context: &[u8], reads: &[Read], inserts: &Inserts, caller: Caller) -> Ex
         voters.iter().filter_map(|voter| voter.base_at(position)).for_each(|base| votes[usize::from(base)] += 1);
         let call = caller.call(votes, &consensus[..], &reach);
         let (base, penalty) = match call {
-            Call::Clear(base) => (base, 1),
-            Call::Contested(base) | Call::Unconfirmed(base) => {
-                first_contested.get_or_insert(position);
-                (base, 1)
-            }
-            Call::Allele(base) => {
-                first_contested.get_or_insert(position);
-                (base, MOST_MISMATCHES)
-            }
+            Call::Clear(base) | Call::Contested(base) | Call::Unconfirmed(base) => (base, 1),
+            Call::Allele(base) => (base, MOST_MISMATCHES),
             Call::Stop(reason) => {
                 stop = reason;
                 break;
@@ -149,9 +143,9 @@ fn vote(context: &[u8], reads: &[Read], inserts: &Inserts, caller: Caller) -> Ex
             .filter(|voter| voter.base_at(position) != Some(base))
             .for_each(|voter| voter.mismatches += penalty);
         consensus.push(base);
-        reach.note(position, call != Call::Unconfirmed(base));
+        reach.note(call, voters.iter().filter(|it| it.is_mate).map(|it| it.start));
     }
     let (kept, stop) = reach.kept(stop);
     consensus.truncate(kept);
-    Extension { uncontested: first_contested.unwrap_or(kept) - end, bases: consensus.split_off(end), stop }
+    Extension { uncontested: reach.uncontested() - end, bases: consensus.split_off(end), stop }
 }

@@ -11,12 +11,14 @@ use thresh_rules::pairs::{ConnectedEnd, Connection, MOST_ANCHORS_BEHIND, ROUTING
 
 use super::anchors::Anchors;
 use super::bases::reverse_complement;
-use super::consensus::Extended;
+use super::consensus::{Extended, Extension};
 use crate::contigs::Contig;
 
 pub(super) struct Layout {
     /// The role of each unitig.
     pub roles: Vec<Role>,
+    /// Whether each is [doubted](ConnectedEnd::is_doubted).
+    are_doubted: Vec<bool>,
     /// The connections of each end, in order, and for each of them whether its extension runs away from that end.
     connections: Vec<(Vec<Connection>, Vec<bool>)>,
     /// The route that each end has last been told by each neighbour.
@@ -42,7 +44,18 @@ impl Layout {
     pub fn of(anchors: &Anchors, ends: &[Extended]) -> Self {
         let role = |id| if anchors.is_anchor(id) { Role::Anchor } else { Role::NoAnchor };
         let (roles, told) = ((0..ends.len() / 2).map(role).collect(), vec![BTreeMap::new(); ends.len()]);
-        let mut layout = Self { roles, connections: Vec::new(), told, joins: Vec::new(), refusals: Vec::new() };
+        let is_doubted = |id: usize| {
+            let are_disputed = [2 * id, 2 * id + 1].map(|end| {
+                let Extension { bases, uncontested, stop } = &ends[end].extension;
+                stop.is_disputed(bases.len(), *uncontested)
+            });
+            is_on_one_strand(anchors, ends, id)
+                || anchors.rules.seems_shared(anchors.coverage(id), are_disputed)
+                || stops_show_copies(anchors, ends, id)
+        };
+        let are_doubted = (0..ends.len() / 2).map(is_doubted).collect();
+        let mut layout =
+            Self { roles, are_doubted, connections: Vec::new(), told, joins: Vec::new(), refusals: Vec::new() };
         layout.connect(anchors, ends);
         layout.set_repeats_aside(anchors, ends);
         layout
@@ -68,19 +81,22 @@ impl Layout {
         self.told[end].get(&by.neighbour).copied().unwrap_or(Route::NONE)
     }
 
-    fn judge(&self, anchors: &Anchors, ends: &[Extended], end: usize) -> Verdict {
-        let connected = ConnectedEnd {
+    fn connected(&self, anchors: &Anchors, end: usize) -> ConnectedEnd<'_> {
+        ConnectedEnd {
             end: named(end),
             anchor: anchors.coverage(end / 2),
-            is_on_one_strand: is_on_one_strand(anchors, ends, end / 2),
+            is_doubted: self.are_doubted[end / 2],
             connections: &self.connections[end].0,
-        };
-        anchors.rules.judge(connected, |by| self.told(end, by))
+        }
+    }
+
+    fn judge(&self, anchors: &Anchors, end: usize) -> Verdict {
+        anchors.rules.judge(self.connected(anchors, end), |by| self.told(end, by))
     }
 
     fn set_repeats_aside(&mut self, anchors: &Anchors, ends: &[Extended]) {
         for end in 0..ends.len() {
-            if let Verdict::Repeat(_) = self.judge(anchors, ends, end) {
+            if let Verdict::Repeat(_) = self.judge(anchors, end) {
                 self.roles[end / 2] = Role::Repeat;
             }
         }
@@ -88,14 +104,14 @@ impl Layout {
     }
 
     /// The number of ends of anchors that have no next connection.
-    pub fn unconnected_ends(&self, anchors: &Anchors, ends: &[Extended]) -> u64 {
-        let of_anchors = (0..ends.len()).filter(|end| self.roles[end / 2] == Role::Anchor);
-        of_anchors.filter(|&end| self.judge(anchors, ends, end).next().is_none()).count() as u64
+    pub fn unconnected_ends(&self, anchors: &Anchors) -> u64 {
+        let of_anchors = (0..2 * self.roles.len()).filter(|end| self.roles[end / 2] == Role::Anchor);
+        of_anchors.filter(|&end| self.judge(anchors, end).next().is_none()).count() as u64
     }
 
     /// The ends that may be extended again, each followed by the ends behind it. Each comes with its distance from the first.
-    pub fn open_ends(&self, anchors: &Anchors, ends: &[Extended], longest_insert: i32) -> Vec<Vec<(usize, i32)>> {
-        let next = |end: usize| self.judge(anchors, ends, end).next().map(|at| self.connections[end].0[at]);
+    pub fn open_ends(&self, anchors: &Anchors, longest_insert: i32) -> Vec<Vec<(usize, i32)>> {
+        let next = |end: usize| self.judge(anchors, end).next().map(|at| self.connections[end].0[at]);
         let walk_back = |open: usize| {
             let mut walk = vec![(open, 0)];
             while let (last, distance) = walk[walk.len() - 1]
@@ -110,20 +126,20 @@ impl Layout {
             walk
         };
         let is_passed_over = |end: usize, neighbour: usize| {
-            let verdict = self.judge(anchors, ends, neighbour);
+            let verdict = self.judge(anchors, neighbour);
             verdict.passed_over(&self.connections[neighbour].0).any(|it| it == named(end))
         };
         let is_open = |&end: &usize| {
             self.roles[end / 2] == Role::Anchor
                 && next(end).is_none_or(|by| is_passed_over(end, by.neighbour.number() as usize))
         };
-        (0..ends.len()).filter(is_open).map(walk_back).collect()
+        (0..2 * self.roles.len()).filter(is_open).map(walk_back).collect()
     }
 
-    fn find_routes(&mut self, anchors: &Anchors, ends: &[Extended], hops: usize) {
+    fn find_routes(&mut self, anchors: &Anchors, hops: usize) {
         for _ in (0..hops).filter(|_| anchors.rules.collapses) {
             let route = |end: usize| {
-                let by = self.judge(anchors, ends, end).choice().map(|at| &self.connections[end].0[at]);
+                let by = self.judge(anchors, end).choice().map(|at| &self.connections[end].0[at]);
                 by.map_or(Route::NONE, |by| anchors.rules.route(named(end), by, self.told(end, by)))
             };
             for (end, route) in anchors.ends().map(route).collect::<Vec<_>>().into_iter().enumerate() {
@@ -136,23 +152,22 @@ impl Layout {
 
     /// Makes the joins, once the extensions are final.
     pub fn join(&mut self, anchors: &Anchors, ends: &[Extended]) {
-        self.find_routes(anchors, ends, ROUTING_HOPS[0]);
+        (0..ends.len() / 2).for_each(|id| self.are_doubted[id] |= stops_show_copies(anchors, ends, id));
+        self.find_routes(anchors, ROUTING_HOPS[0]);
         for &hops in &ROUTING_HOPS[1..] {
             self.set_repeats_aside(anchors, ends);
-            self.find_routes(anchors, ends, hops);
+            self.find_routes(anchors, hops);
         }
 
         let offer = |end: usize| {
-            let (at, (connections, are_outward)) = (self.judge(anchors, ends, end).next()?, &self.connections[end]);
+            let (at, (connections, are_outward)) = (self.judge(anchors, end).next()?, &self.connections[end]);
             let (own, by) = (&ends[end].extension, connections[at]);
-            anchors.rules.offers_join(named(end), anchors.coverage(end / 2), &by, own.bases.len(), own.stop).then(
-                || {
-                    let source = &ends[by.source.number() as usize].extension.bases;
-                    let bases = if by.gap > 0 { &source[by.offset as usize..][..by.gap as usize] } else { &[] };
-                    let between = if are_outward[at] { bases.to_vec() } else { reverse_complement(bases) };
-                    Join { neighbour: by.neighbour.number() as usize, gap: by.gap, between }
-                },
-            )
+            anchors.rules.offers_join(self.connected(anchors, end), &by, own.bases.len(), own.stop).then(|| {
+                let source = &ends[by.source.number() as usize].extension.bases;
+                let bases = if by.gap > 0 { &source[by.offset as usize..][..by.gap as usize] } else { &[] };
+                let between = if are_outward[at] { bases.to_vec() } else { reverse_complement(bases) };
+                Join { neighbour: by.neighbour.number() as usize, gap: by.gap, between }
+            })
         };
         let offers: Vec<Option<Join>> = (0..ends.len()).map(offer).collect();
         let (mut joins, mut refusals) = (vec![None; ends.len()], vec![None; ends.len()]);
@@ -245,6 +260,10 @@ impl Layout {
 
 fn is_on_one_strand(anchors: &Anchors, ends: &[Extended], id: usize) -> bool {
     anchors.rules.is_on_one_strand(anchors.coverage(id), [2 * id, 2 * id + 1].map(|end| ends[end].counts))
+}
+
+fn stops_show_copies(anchors: &Anchors, ends: &[Extended], id: usize) -> bool {
+    anchors.rules.stops_show_copies(anchors.coverage(id), [2 * id, 2 * id + 1].map(|end| ends[end].extension.stop))
 }
 
 fn named(end: usize) -> UnitigEnd {

@@ -89,11 +89,11 @@ fn join<const W: usize>(
     let mut layout = Layout::of(anchors, &ends);
     let mut open_before = None;
     for _ in 0..MOST_LATER_EXTENSIONS {
-        let count = layout.unconnected_ends(anchors, &ends);
+        let count = layout.unconnected_ends(anchors);
         if open_before.replace(count).is_some_and(|before| !is_worth_extending_again(before, count)) {
             break;
         }
-        let open = layout.open_ends(anchors, &ends, inserts.longest);
+        let open = layout.open_ends(anchors, inserts.longest);
         let longer = |walk: &Vec<(usize, i32)>| Some((walk[0].0, extender.extend_again(walk, &ends[walk[0].0])?));
         open.par_iter().filter_map(longer).collect::<Vec<_>>().into_iter().for_each(|(end, new)| ends[end] = new);
         layout.connect(anchors, &ends);

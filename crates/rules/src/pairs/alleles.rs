@@ -10,6 +10,7 @@
 //! each unitig remembers whether it has a merged bubble. Only in and beside those do the rules then
 //! [expect alleles](PairRules::expects_alleles), so the rest of the genome keeps every check.
 
+use super::connections::FAR_BASES;
 use super::routes::Course;
 use super::{Connection, Depth, PairRules};
 use crate::Coverage;
@@ -31,6 +32,8 @@ const ODDS_OF_A_STEP: i64 = 10;
 const ODDS_OF_MEETING: i64 = 100;
 /// What it adds that they lead to different places. Alleles seem to do so only if they have more anchors than a route.
 const ODDS_OF_PARTING: i64 = -250;
+/// What it adds that the way on begins beyond the dead end, and [far away](FAR_BASES). Two stray mates can lead into another copy.
+const ODDS_OF_A_LEAP: i64 = -100;
 /// A chain that a fork has refused is the other allele unless the odds of its having half of the depth are below these.
 const LEAST_ODDS_OF_REFUSED: i64 = -100;
 /// With more bases than this, it must be refused at both ends, unless the sample is highly heterozygous. With fewer, its depth
@@ -96,11 +99,12 @@ impl PairRules {
         total_count + (gained * u128::from(total_count) / u128::from(kept.total_count.max(1))) as u64
     }
 
-    /// Whether two different neighbours of an anchor's end both follow it at the same place in the genome.
+    /// Whether two different neighbours of an anchor's end both follow it at the same place in the genome. It would choose the first.
     pub(super) fn are_alleles(&self, anchor: Coverage, neighbours: [&Connection; 2], course: Course) -> bool {
         let of_course = match course {
             _ if neighbours[0].neighbour.unitig() == neighbours[1].neighbour.unitig() => return false,
             Course::Parting => ODDS_OF_PARTING,
+            Course::DeadEnd if neighbours[0].gap > neighbours[1].gap.max(FAR_BASES) => ODDS_OF_A_LEAP,
             Course::DeadEnd => 0,
             Course::Meeting => ODDS_OF_MEETING,
         };

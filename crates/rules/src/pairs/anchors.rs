@@ -19,7 +19,9 @@ const LEAST_DEEP_ANCHOR_KMERS: u64 = 100;
 const INDEXED_KMERS: u64 = 1600;
 /// Fewer bubbles than this are no evidence of heterozygosity.
 const LEAST_ALLELES: u64 = 8;
-/// Nor is one in more than so many k-mers. The repeats of a bacterium have that many where it is read thinly.
+/// In a thin sample, so many are needed even for a suspicion.
+const LEAST_THIN_ALLELES: u64 = 32;
+/// One bubble in more than so many k-mers is no evidence either. The repeats of a bacterium have that many where it is read thinly.
 const MOST_KMERS_PER_ALLELE: u64 = 30_000;
 /// Below this depth of one copy, it takes more bubbles to show heterozygosity, and no single one can.
 pub(super) const THIN_TENTHS: u64 = 90;
@@ -92,9 +94,11 @@ impl DepthSurvey {
         ranges.map(|percents| within(&corrected, copy_tenths, percents))
     }
 
-    /// The bias is measured on the main peak, which is that of the alleles in a highly heterozygous sample.
+    /// The bias is measured on the main peak, which is that of the alleles in a highly heterozygous diploid.
     fn gc_bias(&self, copy_tenths: u64, is_heterozygous: bool) -> GcBias {
-        let is_of_alleles = is_heterozygous && self.by_gc.is_mostly_at_half(copy_tenths, 1);
+        let is_of_alleles = is_heterozygous
+            && self.by_gc.is_mostly_at_half(copy_tenths, 1)
+            && !self.by_gc.is_rather_at_a_third(copy_tenths);
         self.by_gc.bias(if is_of_alleles { copy_tenths.div_ceil(2) } else { copy_tenths })
     }
 
@@ -104,10 +108,9 @@ impl DepthSurvey {
         let copy_tenths = self.depths.copy_tenths(k, self.copy_tenths, options.genome_size);
         let [half_depth, full_depth] = self.substitutions(copy_tenths);
         let has_alleles = half_depth >= LEAST_ALLELES.max(self.depths.kmers() / MOST_KMERS_PER_ALLELE);
+        let outnumber = has_alleles && 3 * half_depth > full_depth;
         // Where coverage is thin, chance and errors give many single-copy unitigs half of their expected depth.
-        let outnumber =
-            if copy_tenths < THIN_TENTHS { 2 * half_depth > 3 * full_depth } else { 3 * half_depth > full_depth };
-        let is_heterozygous = has_alleles && outnumber;
+        let is_heterozygous = outnumber && (copy_tenths >= THIN_TENTHS || 2 * half_depth > 3 * full_depth);
         // Chance makes a slope that falls from the depth of one copy, and a few alleles make a shoulder on it.
         let [shoulder, slope] = self.substitutions_within(copy_tenths, [(35, 55), (55, 75)]);
         let may_be_partly_heterozygous = has_alleles && copy_tenths >= THIN_TENTHS && 3 * shoulder > slope;
@@ -124,6 +127,8 @@ impl DepthSurvey {
             gc_bias: self.gc_bias(copy_tenths, is_heterozygous),
             kmers_per_read,
             is_heterozygous,
+            may_be_heterozygous: is_heterozygous || outnumber && half_depth >= LEAST_THIN_ALLELES,
+            is_mostly_alleles: is_heterozygous && self.by_gc.is_mostly_at_half(copy_tenths, 1),
             is_highly_heterozygous,
             collapses,
             min_contig_len: options.min_contig_len,
@@ -144,6 +149,8 @@ pub struct Depth(pub u8);
 impl Depth {
     pub(super) const HALF: Self = Self::percent(50);
     pub(super) const ONE: Self = Self::percent(100);
+    /// From this depth on, a unitig is seldom one allele.
+    pub(super) const OF_BOTH_HAPLOTYPES: Self = Self::percent(75);
     const FOUR_COPIES: u8 = 128;
 
     pub(super) const fn percent(percent: u32) -> Self {

@@ -29,8 +29,10 @@ const MATES_PER_STRAY: u64 = 6;
 const LONGEST_CHAIN_OF_ERRORS: u64 = 4;
 /// The least odds of one copy, in tenths, at which an anchor may have its neighbour at any two distances.
 const LEAST_ODDS_OF_LARGE_INDEL: i64 = 100;
-/// The least odds of one copy, in tenths, at which a short anchor is joined by its own extension alone.
-const LEAST_ODDS_OF_OWN_JOIN: i64 = 40;
+/// Only mates reach a neighbour that is more than so many bases away.
+pub(super) const FAR_BASES: i32 = 100;
+/// So many k-mers in a row mostly have one that is indexed.
+const KMERS_PER_PROBE: i32 = 4;
 /// The most substitutions between two anchors of different haplotypes where they overlap. More show an indel, at which
 /// the two cannot be spliced.
 const MOST_ALLELES_IN_OVERLAP: usize = 3;
@@ -68,8 +70,9 @@ pub struct ConnectedEnd<'a> {
     pub end: UnitigEnd,
     /// The coverage of the anchor, corrected for GC bias.
     pub anchor: Coverage,
-    /// Whether the anchor is [on one strand](PairRules::is_on_one_strand).
-    pub is_on_one_strand: bool,
+    /// Whether the anchor is [on one strand](PairRules::is_on_one_strand), or [seems shared](PairRules::seems_shared), or
+    /// [stops as copies do](PairRules::stops_show_copies).
+    pub is_doubted: bool,
     /// The connections of the end, in order.
     pub connections: &'a [Connection],
 }
@@ -171,24 +174,23 @@ impl PairRules {
     /// count the connections to such faint relatives, if it has a neighbour as deep as itself. But if a short anchor has
     /// at most a few copies, a neighbour may be faint by chance, so it must be fainter still.
     ///
-    /// An anchor that is [on one strand](Self::is_on_one_strand) is stepped over like a repeat.
+    /// An anchor that is [doubted](ConnectedEnd::is_doubted) is stepped over like a repeat.
     #[inline]
     pub fn judge(&self, connected: ConnectedEnd, told: impl Fn(&Connection) -> Route) -> Verdict {
-        let ConnectedEnd { end, anchor, is_on_one_strand, connections } = connected;
+        let ConnectedEnd { end, anchor, is_doubted, connections } = connected;
         let Some(deepest) = connections.iter().map(|it| it.depth).max() else { return Verdict::Open };
         let depth = self.depth(anchor);
         let may_be_few_copies = anchor.kmers <= LONGEST_REPEAT_KMERS && depth < Depth::percent(400);
         let ratio = if may_be_few_copies { SURELY_FAINT_RATIO } else { FAINT_RATIO };
         let counts = |it: &&Connection| ratio * it.depth.parts() >= deepest.min(depth).parts();
         let first = connections.iter().position(|it| counts(&it)).expect("the deepest neighbour is not faint");
-        if is_on_one_strand {
+        if is_doubted {
             return Verdict::Repeat(first);
         }
 
         let (counted, next) = (connections.iter().filter(counts), connections[first]);
         if counted.clone().all(|it| it.neighbour == next.neighbour && self.allows_indel(anchor, it.gap - next.gap)) {
-            let is_doubtful = counted.clone().all(|it| it.source == end) && self.may_hide_a_copy(anchor);
-            return if is_doubtful { Verdict::Open } else { Verdict::Unique(first) };
+            return Verdict::Unique(first);
         }
 
         let longest = if depth.is_deep() { LONGEST_DEEP_REPEAT_KMERS } else { LONGEST_REPEAT_KMERS };
@@ -204,12 +206,6 @@ impl PairRules {
         if branches.filter(|it| it.0 != best).all(is_allele) { Verdict::Alleles(best) } else { repeat(best) }
     }
 
-    /// Whether an anchor could well be a variant that two thinly read copies of a repeat share. Its few reads may then
-    /// follow one copy on one side and the other copy on the other, so its own extension is not enough to join it.
-    fn may_hide_a_copy(&self, anchor: Coverage) -> bool {
-        anchor.kmers <= self.k as u64 && self.odds_of_one_copy(anchor) < LEAST_ODDS_OF_OWN_JOIN
-    }
-
     /// Whether two haplotypes can explain why the neighbour of an anchor is at two distances that differ by `bases`.
     fn allows_indel(&self, anchor: Coverage, bases: i32) -> bool {
         let is_likely =
@@ -219,10 +215,17 @@ impl PairRules {
 
     /// Whether an end offers to be joined by its [next](Verdict::next) connection. `len` and `stop` are
     /// those of its own extension. Two ends are joined if both offer, and if they [may overlap](Self::may_overlap).
+    ///
+    /// Only mates reach a far neighbour, and may have strayed. The end's own extension must then find it too, if it is long enough.
     #[inline]
-    pub fn offers_join(&self, end: UnitigEnd, anchor: Coverage, by: &Connection, len: usize, stop: Stop) -> bool {
-        let reaches_neighbour = len as i32 >= by.gap + self.k as i32;
-        self.step_back(end, anchor, by).is_some() && (reaches_neighbour || stop != Stop::Repeat)
+    pub fn offers_join(&self, connected: ConnectedEnd, by: &Connection, len: usize, stop: Stop) -> bool {
+        let ConnectedEnd { end, anchor, connections, .. } = connected;
+        let within_neighbour = len as i32 - by.gap - self.k as i32;
+        let goes_elsewhere = by.gap > FAR_BASES
+            && within_neighbour >= KMERS_PER_PROBE
+            && !self.expects_alleles(anchor.has_alleles)
+            && connections.iter().all(|it| it.source != end);
+        self.step_back(end, anchor, by).is_some() && (within_neighbour >= 0 || stop != Stop::Repeat) && !goes_elsewhere
     }
 
     /// How far the neighbour of an end lies from the anchor's other end. Gives `None` if it is the anchor itself, or covers it.

@@ -26,11 +26,12 @@
 //! **Where the reads are thin.** A base is *confirmed* if it has at least two votes more than each other base, or if it
 //! is called despite several votes for another. The first extension of an end takes no other base. A later one, which
 //! only open ends get, may cross a *dip*: up to [`LONGEST_DIP`] unconfirmed bases in a row. Where no read is left to
-//! vote, it also places one mate that overlaps the consensus by less than a seed: see [`Caller::short_overlaps`]. The
-//! extension is afterwards cut back to its last confirmed base. So a join always rests on two pairs, and no chimeric
-//! fragment can make one by itself. [`Reach`] cuts it further, so that few of the bases in a contig rest on one read.
+//! vote, it also places one mate that overlaps the consensus by less than a seed: see [`Caller::short_overlaps`]. If no
+//! confirmed base follows, the last read may still tell which anchor the confirmed ones have entered. So a join always rests on two
+//! pairs, or on an overlap of the anchors, and no chimeric fragment can make one by itself. [`Reach`] says how much is kept, so that
+//! few of the bases in a contig rest on one read.
 
-use super::PairRules;
+use super::{Depth, PairRules};
 use crate::Coverage;
 
 /// The most reads that one end is extended with. Signatures are hashes, so these are a random sample.
@@ -44,9 +45,14 @@ pub const SEED: usize = 16;
 pub const MOST_MISMATCHES: usize = 4;
 /// The most unconfirmed bases in a row. Two mates that are further apart than this are seldom connected by a third.
 pub const LONGEST_DIP: usize = 128;
-/// The most unconfirmed bases in a row that may be written between two anchors. A mate votes only after its first seed,
-/// so it confirms that many of them afterwards. Each of the others is wrong as often as a base of a read is.
+/// A *long* dip has more unconfirmed bases than this. A mate votes only after its first seed, so it confirms that many afterwards.
+const LONGEST_SHORT_DIP: usize = SEED;
+/// The most bases of a long dip that may be written before an anchor. Some are wrong as often as a base of a read is.
 const MOST_UNCONFIRMED_WRITTEN: usize = SEED + 4;
+/// The last read leads into an anchor only if so many of the anchor's first bases are confirmed,
+const LEAST_CONFIRMED_IN_ANCHOR: usize = SEED;
+/// and a mate only if so many of its own are. The halves of a chimeric fragment have fewer in common.
+const LEAST_CONFIRMED_IN_MATE: i32 = 2 * SEED as i32;
 /// The least overlap by which a mate is placed. One of the few dozen mates of an end has it by chance once in 20,000 times.
 const LEAST_OVERLAP: usize = 10;
 
@@ -87,7 +93,7 @@ pub enum Call {
     Contested(u8),
     /// Take this base as one of two alleles. The reads that have another base stop voting.
     Allele(u8),
-    /// Take this base for now. It leads by a single vote, and stays only if a confirmed base follows.
+    /// Take this base for now. It leads by a single vote, and is written only if a confirmed base follows.
     Unconfirmed(u8),
     /// The extension ends.
     Stop(Stop),
@@ -111,6 +117,7 @@ pub enum Stop {
 pub struct Caller {
     is_deep: bool,
     expects_alleles: bool,
+    /// It is neither two copies nor a single allele, whose reads would all agree.
     is_surely_one_copy: bool,
     /// The number of k-mers in the anchors that have recruited the reads.
     anchor_kmers: u64,
@@ -122,10 +129,11 @@ impl PairRules {
     /// The caller for an end whose reads were recruited by anchors that have this coverage together.
     pub fn caller(&self, anchors: Coverage) -> Caller {
         let odds = self.odds_of_one_copy(anchors);
+        let is_one_allele = anchors.kmers <= 5 * self.k as u64 / 4 && self.depth(anchors) < Depth::OF_BOTH_HAPLOTYPES;
         Caller {
             is_deep: self.depth(anchors).is_deep(),
             expects_alleles: self.expects_alleles(anchors.has_alleles) && odds >= 0,
-            is_surely_one_copy: odds >= LEAST_ODDS_IN_TANDEM_REPEAT,
+            is_surely_one_copy: odds >= LEAST_ODDS_IN_TANDEM_REPEAT && !is_one_allele,
             anchor_kmers: anchors.kmers,
             crosses_dips: false,
             k: self.k,
@@ -151,7 +159,14 @@ impl Caller {
 
     /// The reach of an extension that begins after `context` bases, before any base is called.
     pub fn reach(self, context: usize) -> Reach {
-        Reach { confirmed: context, limit: usize::MAX, k: self.k }
+        Reach {
+            called: context,
+            confirmed: context,
+            contested: None,
+            long_dip: None,
+            trusts_last_read: true,
+            k: self.k,
+        }
     }
 
     /// Decides from the number of votes for each base. `consensus` is the context and the extension so far.
@@ -189,31 +204,58 @@ impl Caller {
 
 /// How much of a consensus is kept.
 ///
-/// In a long dip, one read may be all that leads to the next anchor, although that anchor has ample reads of its own. Only
-/// the bases before the anchor are written. So the consensus is kept just far enough to hold a k-mer of any anchor that
-/// begins within the first few bases of the dip.
+/// Where it thins out, one read may be all that holds a whole k-mer of the next anchor, although that anchor has ample reads of its
+/// own. Only the bases before the anchor are written. So the consensus is kept far enough to hold a k-mer of any anchor that
+/// begins among the bases that may be written.
 pub struct Reach {
-    /// The length of the consensus up to its last confirmed base.
+    /// The length of the consensus.
+    called: usize,
+    /// Its length up to its last confirmed base.
     confirmed: usize,
-    /// The length beyond which nothing is kept, once there has been a long dip.
-    limit: usize,
+    /// The first position at which several reads were outvoted.
+    contested: Option<usize>,
+    /// The start of the first long dip.
+    long_dip: Option<usize>,
+    /// Whether the reads in the last dip had long agreed with others before it.
+    trusts_last_read: bool,
     k: usize,
 }
 
 impl Reach {
-    /// Notes the base that has been taken at this position of the consensus.
+    /// Notes that the next base has been taken, given where in the consensus each mate starts that has voted.
     #[inline]
-    pub fn note(&mut self, position: usize, is_confirmed: bool) {
-        if is_confirmed {
-            self.confirmed = position + 1;
-        } else if position - self.confirmed == MOST_UNCONFIRMED_WRITTEN {
-            self.limit = self.limit.min(position + self.k);
+    pub fn note(&mut self, call: Call, mut mates: impl Iterator<Item = i32>) {
+        match call {
+            Call::Unconfirmed(_) => {
+                let dip = self.called - self.confirmed;
+                self.trusts_last_read = (dip == 0 || self.trusts_last_read)
+                    && mates.all(|start| start + LEAST_CONFIRMED_IN_MATE <= self.confirmed as i32);
+                self.long_dip = self.long_dip.or((dip == LONGEST_SHORT_DIP).then_some(self.confirmed));
+            }
+            Call::Clear(_) => self.confirmed = self.called + 1,
+            _ => (self.contested, self.confirmed) = (self.contested.or(Some(self.called)), self.called + 1),
         }
+        self.called += 1;
+    }
+
+    /// Notes that so many [clear](Call::Clear) bases have been taken, and at least one.
+    #[inline]
+    pub fn note_clear(&mut self, bases: usize) {
+        self.called += bases;
+        self.confirmed = self.called;
     }
 
     /// The length of the consensus that is kept, and why it ends there, given why the calling ended.
     pub fn kept(&self, stop: Stop) -> (usize, Stop) {
-        if self.limit < self.confirmed { (self.limit, Stop::OutOfReads) } else { (self.confirmed, stop) }
+        let limit = self.long_dip.map_or(usize::MAX, |start| start + MOST_UNCONFIRMED_WRITTEN + self.k);
+        let by_one_read = if self.trusts_last_read { self.k.saturating_sub(LEAST_CONFIRMED_IN_ANCHOR) } else { 0 };
+        let len = limit.min(self.called).min(self.confirmed + by_one_read);
+        (len, if limit < self.confirmed { Stop::OutOfReads } else { stop })
+    }
+
+    /// The length of the consensus that may be written at an open end of a contig.
+    pub fn uncontested(&self) -> usize {
+        [self.contested, self.long_dip].into_iter().flatten().fold(self.confirmed, usize::min)
     }
 }
 
@@ -255,6 +297,11 @@ impl Consensus for [u8] {
 }
 
 impl Stop {
+    /// Whether several reads disagreed with the rest in a first extension that ended for this reason.
+    pub fn is_disputed(self, len: usize, uncontested: usize) -> bool {
+        self == Self::Disagreement || uncontested < len
+    }
+
     /// Whether an extension of `len` bases that ended for this reason replaces an earlier one of the same end.
     pub fn replaces(self, len: usize, earlier_len: usize) -> bool {
         len >= earlier_len || self != Self::OutOfReads

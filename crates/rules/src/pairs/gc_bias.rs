@@ -56,8 +56,16 @@ impl GcSurvey {
 
     /// Whether over so many `times` as many k-mers have half of this depth as all of it.
     pub fn is_mostly_at_half(&self, copy_tenths: u64, times: u64) -> bool {
-        let in_all_bins = |tenths| self.0.iter().map(|bin| weight(bin, tenths)).sum::<u64>();
-        in_all_bins(copy_tenths.div_ceil(2)) > times * in_all_bins(copy_tenths)
+        self.weight(copy_tenths.div_ceil(2)) > times * self.weight(copy_tenths)
+    }
+
+    /// Whether more k-mers have a third of this depth than half of it, as among three or four haplotypes.
+    pub fn is_rather_at_a_third(&self, copy_tenths: u64) -> bool {
+        self.weight(copy_tenths.div_ceil(3)) > self.weight(copy_tenths.div_ceil(2))
+    }
+
+    fn weight(&self, tenths: u64) -> u64 {
+        self.0.iter().map(|bin| weight(bin, tenths)).sum()
     }
 
     /// Measures the bias, given the `usual` depth of the main peak.

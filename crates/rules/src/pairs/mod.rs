@@ -25,7 +25,8 @@
 //!    through, in order.
 //! 6. **Connect.** Each two anchors that follow one another on a path make a [`Connection`]. An end with connections to
 //!    two different neighbours shows that its anchor is a repeat, or that the neighbours are alleles
-//!    ([`PairRules::judge`]). The repeats are set aside, all at once and for good. Their own paths no longer count, and the
+//!    ([`PairRules::judge`]). A short anchor may also [seem shared](PairRules::seems_shared) by its own reads.
+//!    The repeats are set aside, all at once and for good. Their own paths no longer count, and the
 //!    others step over them.
 //! 7. **Extend again** each *open* end: one that has no [next](Verdict::next) connection, or whose next neighbour
 //!    [passes over](Verdict::passed_over) it. It now also gets the reads that the anchors behind it have recruited in that direction.
@@ -35,7 +36,8 @@
 //!    no anchor behind it, and any other end only if it has one. The new extension
 //!    [replaces](consensus::Stop::replaces) the old one unless it runs out of reads sooner. The step is done once, and
 //!    repeated [while it connects many ends](is_worth_extending_again), at most [`MOST_LATER_EXTENSIONS`] times in all.
-//! 8. **Join.** Repeats are set aside twice more. Where alleles are collapsed, the ends learn their [`Route`]s in
+//! 8. **Join.** Repeats are set aside twice more, with those that the final extensions [show](PairRules::stops_show_copies).
+//!    Where alleles are collapsed, the ends learn their [`Route`]s in
 //!    [some hops](ROUTING_HOPS) before and after each time. Then two ends are joined if each
 //!    [offers](PairRules::offers_join) that to the other, and if the anchors [agree well enough](PairRules::may_overlap) where they
 //!    overlap. Where alleles are collapsed, an end is *refused* if it offers to join a fork that offers to join another.
@@ -61,6 +63,7 @@ mod alleles;
 mod anchors;
 mod connections;
 pub mod consensus;
+mod copies;
 pub mod distant;
 mod gap_size;
 mod gc_bias;
@@ -106,7 +109,11 @@ pub struct PairRules {
     pub kmers_per_read: u64,
     /// Whether the graph shows the sample to be heterozygous throughout.
     pub is_heterozygous: bool,
-    /// Whether the haplotypes differ so much that over two thirds of the k-mers belong to only one of them.
+    /// Whether it shows that, or would if the reads were not so thin.
+    pub may_be_heterozygous: bool,
+    /// Whether the haplotypes differ so much that most k-mers belong to only one of them.
+    pub is_mostly_alleles: bool,
+    /// Whether over two thirds do.
     pub is_highly_heterozygous: bool,
     /// Whether alleles are looked for, and collapsed where they are found.
     pub collapses: bool,

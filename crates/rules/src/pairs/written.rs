@@ -16,20 +16,23 @@ impl PairRules {
     /// that is [on one strand](Self::is_on_one_strand) is most likely an error, and is not asked about.
     ///
     /// An anchor of at most k k-mers, which is what one substitution makes, may be an error that recurs in the reads of
-    /// a large repeat. Its reads then come from many copies, so their mates agree on nothing. A thin sample has too few mates to show
-    /// that, so there it is enough that the reads themselves agree nearly to their ends. But an anchor whose paths `has_hits` then adds little
-    /// to the contigs that they run into. Two such errors near each
+    /// a large repeat, or an allele, so it must have nearly the depth of one copy, and the more so unless its mates agree on both
+    /// sides. A thin sample has too few mates to show that. If its paths `has_hits` where alleles are
+    /// collapsed, it adds little to the contigs that they run into. Two such errors near each
     /// other make an anchor of up to twice that length, which only a few reads share. One that is thinner still would have been
     /// cleaned away beside such a repeat, so it is a piece of a thinly read stretch.
     pub fn is_written_alone(&self, unitig: Coverage, role: Role, extensions: [usize; 2], has_hits: bool) -> bool {
         let k = self.k as u64;
-        let [first, last] = extensions.map(|len| len as u64);
-        let reads_agree = first.min(last) > self.kmers_per_read
-            || self.copy_tenths < THIN_TENTHS && !has_hits && 5 * (first + last) > 8 * self.kmers_per_read;
-        let least_depth = Depth::percent(if self.is_heterozygous && !self.collapses { 30 } else { 60 });
+        let mates_agree = extensions.iter().all(|&len| len as u64 > self.kmers_per_read);
+        let least_depth = match self.is_heterozygous {
+            true if !self.collapses && mates_agree => Depth::percent(30),
+            _ if !mates_agree && self.copy_tenths >= THIN_TENTHS => Depth::percent(88),
+            false if !has_hits => Depth::percent(60),
+            _ => Depth::OF_BOTH_HAPLOTYPES,
+        };
         match role {
             Role::NoAnchor => true,
-            Role::Anchor if unitig.kmers <= k => self.depth(unitig) >= least_depth && reads_agree,
+            Role::Anchor if unitig.kmers <= k => self.depth(unitig) >= least_depth && !(has_hits && self.collapses),
             Role::Anchor => {
                 let of_errors = Depth::percent(25)..Depth::percent(if self.is_heterozygous { 25 } else { 50 });
                 unitig.kmers > 2 * k || !of_errors.contains(&self.depth(unitig))

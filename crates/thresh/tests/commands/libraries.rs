@@ -5,13 +5,18 @@ use thresh_simulate::Score;
 
 use crate::common::{Sandbox, reverse_complement};
 
-const PLANT: &str = "--profile plant --genome-size 600k --heterozygosity 0 --organelles 0";
+const PLANT: &str = "--profile plant --heterozygosity 0 --organelles 0";
+const SIZE: &str = "600k";
 
 type Pair = [String; 2];
 
 /// Simulates pairs of the one plant. Its genome is then in the folder `reads`.
 fn simulate(sandbox: &Sandbox, options: &str) -> Vec<Pair> {
-    sandbox.run(&format!("simulate -t 2 -o reads {PLANT} {options}"));
+    simulate_size(sandbox, SIZE, options)
+}
+
+fn simulate_size(sandbox: &Sandbox, size: &str, options: &str) -> Vec<Pair> {
+    sandbox.run(&format!("simulate -t 2 -o reads --genome-size {size} {PLANT} {options}"));
     let [first, second] = [1, 2].map(|mate| sandbox.read(&format!("reads/L1_R{mate}.fq")));
     first.lines().zip(second.lines()).skip(1).step_by(4).map(|(a, b)| [a.into(), b.into()]).collect()
 }
@@ -121,20 +126,45 @@ fn merge([first, second]: &Pair) -> Option<String> {
     (overlap.filter(|(a, b)| a != b).count() <= 3).then(|| first[..start].to_owned() + &second)
 }
 
+/// Writes some pairs as merged mates. Gives the arguments for those alone, and with the pairs that could not be merged.
+fn write_merged(sandbox: &Sandbox, pairs: Vec<Pair>) -> [String; 2] {
+    let merged = Vec::from_iter(pairs.iter().filter_map(merge));
+    let merged = write_reads(sandbox, "merged", "", merged.iter(), usize::MAX);
+    let rest = write(sandbox, "rest", &Vec::from_iter(pairs.into_iter().filter(|pair| merge(pair).is_none())));
+    [merged.clone(), format!("{merged} {rest}")]
+}
+
+const OVERLAPPING: [(&str, f64); 2] = [("--read-length 250 --insert-size 400", 400.0), ("--insert-size 230", 230.0)];
+
 #[test]
-fn merged_mates_keep_the_length_of_the_contigs() {
-    for (options, insert) in [("--read-length 250 --insert-size 400", 400.0), ("--insert-size 230", 230.0)] {
+fn merged_mates_keep_the_length_of_the_contigs_and_cover_as_much() {
+    for (options, _) in OVERLAPPING {
         let sandbox = Sandbox::new();
-        let pairs = simulate(&sandbox, options);
-        let (_, unmerged) = assemble(&sandbox, &write(&sandbox, "all", &pairs));
-        let merged = Vec::from_iter(pairs.iter().filter_map(merge));
-        let merged = write_reads(&sandbox, "merged", "", merged.iter(), usize::MAX);
-        let rest = write(&sandbox, "rest", &Vec::from_iter(pairs.into_iter().filter(|pair| merge(pair).is_none())));
-        for args in [merged.clone(), format!("{merged} {rest}")] {
+        // In a smaller genome, one or two joins would decide the medians.
+        let pairs = simulate_size(&sandbox, "3M", options);
+        let lengths =
+            |run: &Value, score: &Score| [run["n50"].as_f64().unwrap(), score.exact_ng50.into(), score.exact_aung];
+        let (run, unmerged) = assemble(&sandbox, &write(&sandbox, "all", &pairs));
+        let usual = lengths(&run, &unmerged);
+        for args in write_merged(&sandbox, pairs) {
             let (run, score) = assemble(&sandbox, &args);
-            // In so small a genome, a few false joins on either side would decide the plain N50.
-            let [found, usual] = [score.exact_ng50, unmerged.exact_ng50];
-            assert!(100 * found >= 85 * usual, "{args}: {found} against {usual}");
+            let found = lengths(&run, &score);
+            assert!(
+                found.iter().zip(usual).all(|(found, usual)| *found >= 0.85 * usual),
+                "{args}: {found:?} against {usual:?}"
+            );
+            assert!(100 * score.covered_bases >= 99 * unmerged.covered_bases, "{args}: {score} against {unmerged}");
+        }
+    }
+}
+
+#[test]
+fn merged_mates_are_used_as_pairs_unless_they_are_to_be_single() {
+    for (options, insert) in OVERLAPPING {
+        let sandbox = Sandbox::new();
+        let [merged, all] = write_merged(&sandbox, simulate(&sandbox, options));
+        for args in [merged.clone(), all] {
+            let (run, _) = assemble(&sandbox, &args);
             assert!(kinds(&run).as_array().unwrap().contains(&json!(["merged", "contigs"])), "{}", kinds(&run));
             assert_near(&run["pairing"]["median_insert"], insert, 0.03);
             assert_same_as_reference(&sandbox, &args);

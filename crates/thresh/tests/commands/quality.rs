@@ -46,13 +46,13 @@ fn assert_at_least(simulation: &str, floor: Quality) {
 
 #[test]
 fn wheat() {
-    let floor = Quality { genome_fraction: 96.4, exact_aung: 23_300.0, cuts_per_mb: 1.0, duplication: 1.04 };
+    let floor = Quality { genome_fraction: 96.8, exact_aung: 25_000.0, cuts_per_mb: 1.0, duplication: 1.04 };
     assert_at_least("--profile wheat", floor);
 }
 
 #[test]
 fn thin_wheat() {
-    let floor = Quality { genome_fraction: 85.9, exact_aung: 8_000.0, cuts_per_mb: 3.8, duplication: 1.025 };
+    let floor = Quality { genome_fraction: 88.7, exact_aung: 9_200.0, cuts_per_mb: 3.8, duplication: 1.025 };
     assert_at_least("--profile wheat --coverage 12", floor);
 }
 
@@ -76,18 +76,18 @@ fn bacterium_with_dropouts() {
 
 #[test]
 fn inbred_plant() {
-    let floor = Quality { genome_fraction: 97.3, exact_aung: 24_300.0, cuts_per_mb: 2.1, duplication: 1.03 };
+    let floor = Quality { genome_fraction: 97.8, exact_aung: 28_000.0, cuts_per_mb: 1.8, duplication: 1.03 };
     assert_at_least("--profile plant --heterozygosity 0", floor);
 }
 
 #[test]
 fn slightly_heterozygous_plant() {
-    let floor = Quality { genome_fraction: 97.1, exact_aung: 21_700.0, cuts_per_mb: 3.0, duplication: 1.03 };
+    let floor = Quality { genome_fraction: 97.3, exact_aung: 23_500.0, cuts_per_mb: 3.0, duplication: 1.03 };
     assert_at_least("--profile plant --heterozygosity 0.001", floor);
 }
 
 #[test]
 fn heterozygous_plant() {
-    let floor = Quality { genome_fraction: 98.1, exact_aung: 23_400.0, cuts_per_mb: 6.3, duplication: 1.06 };
+    let floor = Quality { genome_fraction: 98.1, exact_aung: 23_700.0, cuts_per_mb: 5.4, duplication: 1.06 };
     assert_at_least("--profile plant --heterozygosity 0.005", floor);
 }

@@ -74,6 +74,20 @@ fn the_same_reads_are_of_a_diploid_and_of_a_tetraploid_and_its_size_gives_each()
 }
 
 #[test]
+fn three_close_copies_are_collapsed_into_long_contigs() {
+    let sample = sequence(&copies(&mut Sample::new(9), 3, &[130, 200, 400]), 90);
+    let run = sample.assemble("");
+    assert_doubt(&run);
+    assert!(
+        copies_written(&run) < 1.25 && run["n50"].as_u64() > Some(10_000),
+        "{} and {}",
+        copies_written(&run),
+        run["n50"]
+    );
+    sample.assert_same_as_reference("");
+}
+
+#[test]
 fn a_heterozygous_sample_without_a_warning_has_the_doubt_in_its_log() {
     let sample = sequence_either(&copies(&mut Sample::new(3), 2, &[400]), 50);
     assert_eq!(sample.assemble("")["warnings"].to_string(), "[]");
