@@ -1,10 +1,47 @@
 # Final measurements
 
-**These were final only for the version that used no pairs.** [The benchmarks](../docs/benchmarks.md) have replaced them.
+**These figures are of earlier versions.** [The benchmarks](../docs/benchmarks.md) have replaced them.
 
-Against [the baseline](baseline.md), commit `cfd9efd`, in turns, on fresh and otherwise idle virtual machines of 32 AMD EPYC cores. The inputs
-are on tmpfs. They are the simulator's in the first section, and the yardstick's in the others, whose versions used no pairs. Times are from
+From `e912bd9` down, they were taken against [the baseline](baseline.md), commit `cfd9efd`, in turns, on fresh and otherwise idle virtual machines of 32 AMD EPYC cores. The inputs
+are on tmpfs. They are the simulator's at `e912bd9`, and the yardstick's in the others, whose versions used no pairs. Times are from
 launch to exit, and every timed run that was made is here.
+
+## At `50139cd7`
+
+Each job assembles `plant` from gzip pairs on 32 AMD EPYC cores. The two versions ran in turn, and other work disturbed the first run of `4f0f696`.
+
+| Job | Just before `50139cd7`, s | `4f0f696`, s |
+|---|---|---|
+| 100 Mb at 40x | 5.3, 5.6, 5.4 | 13.9, 9.6, 10.0 |
+| 500 Mb at 40x | 23.3, 24.5, 23.5 | 63.1, 42.0, 40.7 |
+| 2 Gb, inbred, at 13x in `--memory 8G`, on a disk | 69.9, 61.5, 71.3 | 141, 130, 123 |
+
+The last takes 1,180 CPU seconds, against 3,230. It is an eighth of a wheat accession in 64 GB, which has not been run.
+
+```sh
+thresh simulate --profile plant --heterozygosity 0 --coverage 13 --genome-size 2000M --seed 9203 --gzip -o reads
+thresh assemble --memory 8G -o out reads/*.fq.gz
+```
+
+The contigs were measured by the commands in the benchmarks, in one run each. QUAST's NGA50 in kb, misassemblies and percentage covered were 223 / 0 / 98.2 for *A. lyrata*, 52.1 / 36 / 92.2 for rice and
+4.2 / 0 / 92.3 for real wheat. 5 Mb of `wheat` was covered to 96.1%, with an exact auNG of 22,087 and 0.8 cuts per Mb.
+
+| Reads | Insert | Coverage | Inbred: N50, and genome covered | 0.5% heterozygous |
+|---|---|---|---|---|
+| 2x150 | 400 | 13x | 7 kb, 89% | 1 kb, 84% |
+| 2x150 | 400 | 40x | 25 kb, 97% | 20 kb, 98% |
+| 2x150 | 550 | 40x | 40 kb, 95% | 27 kb, 97% |
+| 2x250 | 550 | 40x | 39 kb, 99% | 40 kb, 99% |
+| 2x250 | 700 | 40x | 57 kb, 99% | 50 kb, 99% |
+
+With long reads, each cell has the N50 in kb, the cuts per Mb, and the percentage covered:
+
+| Long reads | Inbred | 0.5% heterozygous |
+|---|---|---|
+| None | 25 / 0.9 / 96.5 | 19 / 5.8 / 96.8 |
+| 3x HiFi | 330 / 8.4 / 99.4 | 265 / 12.8 / 99.5 |
+| 5x HiFi | 1,084 / 2.9 / 99.8 | 751 / 6.7 / 99.7 |
+| 5x Nanopore | 1,120 / 36 / 99.4 | 1,008 / 54 / 99.4 |
 
 ## Long reads just before `50139cd7`
 
