@@ -71,6 +71,18 @@ While the page cache holds all this, spilling now costs a tenth of the CPU time:
 | Keeping the reads that one pass has asked for, for the next | A bucket is spared only if the next pass asks for no other end of it |
 | Bypassing the page cache | 130 GB take this disk about a minute |
 
+## Against `4f0f696`
+
+The two builds ran in turn on fresh seeds, 9411 and 9412, with the state on the disk. The new one is `e167fa1d`, which also has faster kernels. Each build gave one checksum for each row. The first runs paid for fresh pages.
+
+| Job | `4f0f696`, s | `e167fa1d`, s | Ratio of the medians | Goal | Median CPU s | Spilled, GB |
+|---|---|---|---|---|---|---|
+| 2 Gb, inbred, at 13x in 8G | 130.4, 112.4, 120.2 | 43.3, 43.5, 43.0 | 0.36 | 0.4 | 2,952, 1,131 | 110, 42 |
+| 1.5 Gb at 40x in 56G, with the reads in memory | 129.1, 115.4, 114.6 | 72.2, 64.3, 63.3 | 0.557 | 0.55, **missed** | 2,969, 1,724 | 0 to 2.6, 0 |
+
+The second row spills nothing. Its longest phase is ingest, with 13.3 to 14.5 s, in which it saves 31 GB.
+**Neither row was run under a cgroup.** There the page cache counts against the limit, and the disk would set the pace of the first.
+
 ## What I got wrong
 
 - I expected the idle cores in extending, where most is spilled, and began by reading that code.
