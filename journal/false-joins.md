@@ -102,3 +102,20 @@ The breaks that lie within 200 bases of a break against the second parent too ar
 ## The test of merged mates
 
 It compared medians on 600 kb, and failed again when the unmerged contigs grew. It now uses 3 Mb, and holds the N50, the exact NG50 and the exact auNG to the same 85%, and the bases covered to 99%.
+
+## On three unused seeds
+
+Each sample has 20 Mb, at the seeds 1401 to 1403.
+
+| Sample | Covered, % | Exact auNG | Cuts a Mb |
+|---|---|---|---|
+| `plant` at 0.5% | 97.5 to 97.7 | 22,793 to 24,770 | 2.7 to 3.4 |
+| Inbred `plant` | 97.2 to 97.5 | 28,755 to 30,079 | 0.7 to 1.2 |
+| The same at 13x | 90.7 to 91.6 | 9,429 to 9,944 | 6.3 to 8.6, where the aim was 5.5 |
+| outbred | 91.4 to 93.8 | 15,907 to 17,773 | 2.9 to 3.2 |
+| tagmented | 90.5 to 91.9 | 4,436 to 5,098 | 7.7 to 9.9 |
+
+Of 30 ordinary samples, 27 hold every floor. One inbred hexaploid has 1.5 cuts, for 1.1 before and a limit of 1. Two of deep cover under 88%: one just under, and one 85.5% with 2.6 cuts, where `4f0f696` has 86.7% and 2.7.
+Of three times 48 small samples, one set loses 259 alleles in a million, for 239 before and a limit of 250.
+
+Reads of 2x250 at 0.5% have 5.4 cuts for 6.1, on 10 Mb, and so miss the aim of 3.1. By QUAST, real wheat has an NGA50 of 5,915 and 93.7% again, with no misassembly.
