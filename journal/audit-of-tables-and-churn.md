@@ -9,7 +9,7 @@ As [last time](audit-of-racks-and-speed.md), reading the code found the wrong an
 ## Schedules of faults
 
 A black-box checker runs each node in a network namespace of its own, records what clients send and get back, and judges that record. Its last adaptation was lost, so it was adapted again from that of `4f0f696`.
-The machine had 3 to 10 runnable threads for each core. The builds had no overflow checks, and the disks were in memory, so no schedule could show a missing sync.
+The machine had 3 to 11 runnable threads for each core. The builds had no overflow checks, and the disks were in memory, so no schedule could show a missing sync.
 
 Two fifths of the schedules are of new families: a lost rack, any two hosts under `--copies 3`, few survivors, late tasks, `--gone`, replacements at new addresses, resuming on other hosts, SIGTERM, up to 14 losses in a row, a full disk,
 and a stream that `4f0f696` has begun. Several run under an imitated `srun`. In most families, a job of files may have long reads or shuffled BAM or CRAM, and three in seven are a `count` or a `matrix`.
@@ -21,6 +21,10 @@ A table must have the bytes from which `kmc_tools` reads the checker's own count
 | `2944b1c9`, only losses in a row | 100 from 1321000 | | None, in 534 kills |
 | `676a717c` | 200 from 1322000 | 2 | None |
 | `31312973`, from here on with 1 to 3 threads for each node | 100 from 1323000 | 2 | None |
+| `abc513f1`, with the last change to the program | 1,000 from 1324000 | 12 | None |
+
+The last row had 1,317 kills, 326 cuts, 164 pauses, 60 rounds of SIGTERM, 40 full disks, 664 empty, old or damaged ones, 27,074 acknowledged batches and 4,576 answered lookups.
+Its jobs made 141 tables and 50 matrices. 177 read BAM or CRAM, and 93 had long reads.
 
 **One name.** In each, host 0 names no reads, and runs the next sample's command under the last one's name. [Nothing can tell that apart](audit-of-the-record.md#schedules-of-faults).
 
@@ -43,10 +47,10 @@ the manual allows one if a job succeeds without a node. The judge now allows it 
 
 These held:
 
-- **Larger local jobs,** on the four commits above: 72 assemblies of 0.7 to 3 Mb had the reference's bytes, and 36 tables and 19 matrices agreed with KMC, at k from 15 to 127 and with up to 130 columns.
-  Of these 127, 84 ran at the least `--memory`, and 116 lost one node or all, up to ten times. 32 had a contig of several pages. 28 were begun with other options, mostly under churn, and then killed and resumed.
+- **Larger local jobs,** on the five commits above: 81 assemblies of 0.7 to 3 Mb had the reference's bytes, and 39 tables and 22 matrices agreed with KMC, at k from 15 to 127 and with up to 130 columns.
+  Of these 142, 94 ran at the least `--memory`, and 131 lost one node or all, up to ten times. 37 had a contig of several pages. 33 were begun with other options, mostly under churn, and then killed and resumed.
 - Three million lookups from a FASTA file agreed with KMC in all 12 rounds, of which ten lost a node midway.
-- About 90 commands tried `--force`, changed and vanished inputs, kept reads and pipes, a result of another kind in OUT, a damaged table and full disks. Apart from the finds, each gave the right result or a refusal.
+- About 75 commands tried `--force`, changed and vanished inputs, kept reads and pipes, a result of another kind in OUT, a damaged table and full disks. Apart from the finds, each gave the right result or a refusal.
 
 ## Tests that were changed
 
@@ -59,9 +63,12 @@ These held:
 | `a_host_is_lost_in_each_pass_of_the_sort` | Only its name has changed |
 | The simulator has long reads and churn | Its judge is unchanged, and so are the old seeds and limits |
 | Six planted bugs follow the code, and one must now name its panic | As strict by reading. They were not run |
+| The floors of `quality.rs` | Stricter |
+| The test of chimeric pairs has no errors in one chromosome's reads | Sound by reading: an error let a read past the filter that sets up the case. The chimera and the assertions are unchanged |
+| The test of merged mates failed, and now uses 3 Mb instead of 600 kb | The old one was mostly noise: on ten fresh samples, `31312973` gave 75% to 154% where 85% is demanded. The new one demands more measures. **Its old sample fell from 86% to 78%,** since the unmerged contigs grew more. The merged ones got shorter in none of the twelve samples |
 
 ## Not checked
 
 Real Slurm, NFS and racks; syncs, and disks that give errors; more than 12 nodes or 3 Mb; the workflow under Slurm. No schedule has a pipe of a node's own.
 The schedules of churn show that the bytes stay right, but not that a job advances under churn that never ends, nor what a loss costs: the machine was too busy to time anything.
-So P44 is unchecked in what was broken last time. So are P10, P17, P18, P35 to P40, P50, P55, P56 and P58, and P65 but for `kmc_tools`.
+P44 [is still broken](steady-churn.md), by its author's runs. Also unchecked are P10, P17, P18, P35 to P40, P50, P55, P56 and P58, and P65 but for `kmc_tools`.
