@@ -133,3 +133,11 @@ An independent reviewer judged both the test and the harness wrong, and both cha
 spoils the second half of every file. With two copies of each part that had always cost some part. With three copies on three nodes, each node's own parts are the first third of its file,
 unless its partners' arrive sooner. If all three write their own first, the first halves add up to a whole, and the job is right to use it. The test now also spoils part 0 in every file.
 What it demands is unchanged.
+
+## A node with nothing left to count
+
+`the_second_of_two_hosts_leaves_the_result_alone_if_the_first_has_been_stopped_meanwhile` once waited in vain, at a load of 250, for node 0 to do its first unit of work in `count`. The log shows that node
+entering the phase and then waiting for the other, which had been slow. So it must have counted all of its shards while the scatter was ending. Every test that holds a node in `count` had that race.
+
+I first made the rig count the node's next wait as its step. But a node that is held within a wait says that it is waiting, and with the race forced, a test of hung nodes then got the wrong message.
+So the tests are unchanged, and a node's last shard now waits for the end of the scatter. That costs at most the time of one shard.

@@ -272,8 +272,10 @@ impl<const W: usize> Sealing<'_, W> {
             || self.tools(),
             |tools, index| {
                 let (shard, inbox) = &work[index];
+                // The last shard waits for the scatter's end, so that the phase `count` has work on every node that has shards.
+                let is_last = index + 1 == work.len();
                 let is_over = async {
-                    tokio::select! { biased; () = post.finished() => true, _ = inbox.filled.wait() => false }
+                    tokio::select! { biased; () = post.finished() => true, _ = inbox.filled.wait(), if !is_last => false }
                 };
                 if context.team.wait(is_over)? {
                     self.end_scatter(work.len() - index);
