@@ -73,6 +73,9 @@ At 20 Mb, on reads of the yardstick that cannot be made again, SPAdes did better
 
 ## At `e912bd9`
 
+[The full job](full-job.md) on 240 hosts took 74.3, 74.5 and 72.1 s, so `abc513f1` is no faster there, on other hosts. With a host destroyed at the worst moment it took 117.9 s, and on hosts that had become slower 151.9 s.
+Its contigs had an N50 of 8.4 kb and covered 97% of a sample. `thresh evaluate` of those and the alternates took 69.2 s. The rest is from one machine:
+
     bench/run versions assemblers --seed 3107 --inputs /dev/shm/inputs
 
 The seed had not been used before, and all figures are from one machine. Every run of `e912bd9` equals `thresh reference`. Each older version gave
