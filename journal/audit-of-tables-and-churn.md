@@ -72,3 +72,13 @@ These held:
 Real Slurm, NFS and racks; syncs, and disks that give errors; more than 12 nodes or 3 Mb; the workflow under Slurm. No schedule has a pipe of a node's own.
 The schedules of churn show that the bytes stay right, but not that a job advances under churn that never ends, nor what a loss costs: the machine was too busy to time anything.
 P44 [is still broken](steady-churn.md), by its author's runs. Also unchecked are P10, P17, P18, P35 to P40, P50, P55, P56 and P58, and P65 but for `kmc_tools`.
+
+## After the last change of the program
+
+These ran on `b4276efb`. They were started by the author of that change, with the checker as it was left above.
+
+| Check | Result |
+|---|---|
+| 1,000 schedules from seed 1330000 | 12 breaches. Nine are of two samples under one name. Three lose [the leader's rack as the job begins](bugs/leader-dies-as-the-first-team-begins.md), which breaks P41, and in two of them P23 |
+| 50,000 seeds of the simulator, from 27000000 | [12 fail](bugs/rare-seeds-of-the-simulator-still-fail.md), none with a wrong result |
+| `plant` at 100 Mb, seed 9401, with and without 5x HiFi, with overflow checks, on 3, 49 and 1,000 nodes, and on 8 with one killed | All eight equal the reference in contigs, alternates, scaffolds, tables and spectrum |

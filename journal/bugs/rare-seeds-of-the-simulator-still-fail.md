@@ -1,4 +1,4 @@
-# About one seed of the simulator in ten thousand still fails (open)
+# About one seed of the simulator in four thousand still fails (open)
 
 **Found by.** Sweeps of fresh seeds.
 
@@ -17,4 +17,14 @@
 In 12010009 and 13025370, `stop` reaches a paused side too. That now looks for the success in its OUT
 (`a_paused_side_that_is_stopped_too_finds_the_success_in_its_out`), and still fails if OUT is not shared. The others have not been traced.
 
-**Test.** `rare_seeds_are_expected_to_fail`.
+At `b4276efb`, 12 of 50,000 fresh seeds failed, against 4 before the redesigns. The mix of runs differs. None gave a wrong result, and none has been traced.
+
+| Seeds | Run | What happens |
+|---|---|---|
+| 27013784; 27034505 | Random; pairs | A client is told that the job has ended |
+| 27037980; 27043526 | Pairs; faults while joining | A host that has no fault is left out as silent |
+| 27002124, 27016491; 27048289 | Random; long reads | The job succeeds, but a node fails or does not exit |
+| 27022746; 27048084 | Random; long reads | The job stays paused for a missing node |
+| 27071559, 27071728, 27071915 | Racks | A client gets no answer for 20 s or more |
+
+**Test.** `rare_seeds_are_expected_to_fail` has the first six seeds.
