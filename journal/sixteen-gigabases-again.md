@@ -35,6 +35,8 @@ Over the fastest run, which came just before them, the two ratios are 1.19 and 1
 The first five have one checksum, and an N50 of 13.7 kb. The reads and bases equal the simulator's totals, the genome is estimated at 16.1 Gb, and 1,976 of 2,000 random places of it are in the contigs. With HiFi the N50 is 535 kb.
 The trial above had 602 kb, on another seed and before [the rules of the pairs](false-joins.md) and [of cutting](long-reads.md) changed.
 
+Of 2,245 contigs drawn from all hosts, 2,225 are exact, and the rest have 23 cuts, or 3.1 a Mb. Six contigs of over 300 kb from the run with HiFi have 38 cuts in 3.4 Mb, or 11 a Mb, and three are exact. Those cuts were not sorted into wrong bases and misjoins.
+
 | Phase of the second run | Seconds |
 |---|---|
 | Ingest, trim and sample | 18.0 |
