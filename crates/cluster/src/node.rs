@@ -401,8 +401,9 @@ impl Node {
             Request::Directory => {
                 let job = context.job_update.borrow().job;
                 let answer = self.if_still_serving(job, self.lookups.directory()).await;
-                // A client that names an OUT means whichever job has that.
-                if purpose == Purpose::Calls && job != 0 { Response::OfJob(job, Box::new(answer)) } else { answer }
+                // A client that names an OUT means whichever job has that. A job that no team has saved may be drawn anew.
+                let is_saved = self.follower.progress.report().job == Some(job);
+                if purpose == Purpose::Calls && is_saved { Response::OfJob(job, Box::new(answer)) } else { answer }
             }
             Request::IsServing { job } => self.leader.is_serving(job),
             Request::Lookup { plan, keys } => {

@@ -60,12 +60,16 @@ impl Routes {
         let mut direct = std::pin::pin!(self.call_by_known_route(limit, node, request));
         let search = async {
             sleep(SLOW_CALL).await;
-            self.find_relay(node).await
+            self.find_relay(node).await;
+            // The search of another call tries other relays.
+            while !self.relays.lock().contains_key(&node) {
+                sleep(SLOW_CALL).await;
+            }
         };
         let answer = tokio::select! {
             biased;
             answer = &mut direct => answer,
-            true = search => return self.call_by_known_route(limit, node, request).await,
+            () = search => return self.call_by_known_route(limit, node, request).await,
         };
         // A call that timed out has had its search already.
         let failed_at_once = answer.as_ref().is_err_and(|error| error.kind() != io::ErrorKind::TimedOut);

@@ -290,7 +290,9 @@ impl Follower {
                     calls.extend(usual.intersection(&asked).map(|&route| self.send_heartbeat(route, false)));
                 }
                 () = sleep_until(next_try) => {
-                    self.contact.send_modify(|contact| search.try_first(contact.caller.take()));
+                    // An open call to that leader may have gone to an address that it has left.
+                    let mut forget = |&node: &usize| _ = asked.remove(&Route::direct(node));
+                    self.contact.send_modify(|contact| search.try_first(contact.caller.take().inspect(&mut forget)));
                     // A node whose answer is still awaited is passed over.
                     if let Some(route) = (0..=search.voters.len()).map(|_| search.next()).find(|&it| asked.insert(it)) {
                         calls.push(self.send_heartbeat(route, false));

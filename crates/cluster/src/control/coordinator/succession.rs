@@ -8,10 +8,12 @@
 //! ones even if it is left out of the next, and a team that has taken back an unfit node can do without it again.
 //!
 //! All that holds only for a *witness*, a process that remembers all that its node has done since that team: it has worked
-//! on the job, or is its node's first. Any other cannot know whether its disk is old, or whether its predecessor has
-//! helped a team elsewhere to a majority. It counts only if every node is heard, so that there is no elsewhere, or if the
-//! user has said that the rest are gone. Nor is a process a witness if a team has had another in its place, since a host
-//! that was given up and replaced may live on.
+//! on the job, is its node's first, or was a member of the latest team that is known to have met. No member begins its work
+//! before all have synced the job and its bindings, so the word of one will do for the rest.
+//!
+//! Any other process cannot know whether its disk is old, or whether its predecessor has helped a team elsewhere to a majority.
+//! It counts only if every node is heard, so that there is no elsewhere, or if the user has said that the rest are gone. Nor is a
+//! process a witness if a team has had another in its place, since a host that was given up and replaced may live on.
 //!
 //! The rule ends once a whole team has had all reads. Every later team then knows how the streams were closed, so two would
 //! give the same bytes, as those of a job with only files do. But it holds for the whole life of a job that serves lookups,
@@ -135,7 +137,10 @@ pub(super) fn may_go_on(roster: &Roster, manifest: &JobManifest, is_member: impl
                     latest.incarnation != it.incarnation || latest.has_returned && latest.since > epoch
                 })
         };
-        it.report.job.map_or(it.hello.past == Past::None, |job| job == manifest.job)
+        let has_met = |epoch| epoch > 0 && teams.keys().next() == Some(&epoch);
+        let was_in_met_team = has_met(it.report.epoch)
+            || latest.is_some_and(|latest| latest.incarnation == it.incarnation && has_met(latest.since));
+        it.report.job.map_or(it.hello.past == Past::None || was_in_met_team, |job| job == manifest.job)
             && !teams.iter().any(has_had_another)
     };
     let are_all_heard = unaccounted_for(roster).is_empty() && unread_folders(roster, manifest).is_none();

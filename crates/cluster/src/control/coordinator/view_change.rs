@@ -90,11 +90,12 @@ impl Coordinator {
         // A follower that has heard of a later epoch, from another group, ignores this one.
         let latest = self.adoption.latest_epoch().max(old.epoch);
         let is_current = latest == old.epoch && succession::is_followed(roster);
-        let is_sound = roster.is_whole() && is_current && kept > 0;
+        let may_go_on = || succession::may_go_on(roster, roster.manifest(), |it| team.contains_key(&it));
+        let is_doubt_over = old.doubted.contains(&old.epoch) && may_go_on();
+        let is_sound = roster.is_whole() && is_current && kept > 0 && !is_doubt_over;
         let want = || self.want_of_batches().or_else(|| self.want_of_certainty());
         // A sound team that wants nothing goes on as it is, if it may not take in a newcomer.
         let pause = |reason| (!is_sound || want().is_some()).then_some(reason);
-        let may_go_on = || succession::may_go_on(roster, roster.manifest(), |it| team.contains_key(&it));
         // The last node that is left goes on alone, unless it would have to acknowledge a client's batches.
         let is_last = (roster.followers.len(), team.len()) == (1, 1)
             && (kept == 1 || succession::unaccounted_for(roster).is_empty())

@@ -43,6 +43,27 @@ pub fn founding_survives_a_node_that_dies_at_any_moment() -> Script {
     job
 }
 
+/// No peer knows that it is its node's first process, and most have yet to hear that the team has met.
+pub fn peers_outlive_a_leader_that_dies_as_their_first_team_begins() -> Script {
+    let mut job = Script::of_peers(&Vec::from_iter(0..pick(&[3, 4, 5, 9])));
+    // The others are ready, and wait for this node to save the manifest.
+    job.afflict([1], Some(Ailment::Slow(800)));
+    job.start_all();
+    job.await_status("the first team is chosen", |status| status.epoch == 1);
+    job.wait(Duration::from_millis(200));
+    let leader = job.status().leader;
+    let early = if leader == 1 { 0 } else { 1 };
+    let late = job.others(&[leader, early]);
+    job.trouble(vec![Trouble::Cut(vec![leader, early], late.clone())]);
+    job.afflict([1], None);
+    job.wait_until("one has begun", |job| job.epoch_at_work(early).is_some());
+    job.kill([leader]);
+    late.iter().for_each(|&node| job.network().reset(node));
+    job.heal();
+    job.await_whole_team();
+    job
+}
+
 pub fn a_seed_that_never_starts_is_replaced() -> Script {
     let mut job = Script::new(&[0, 1, 2, 3]);
     job.start(1..4);
