@@ -417,4 +417,4 @@ not in this repository, since the tests have taken their place.
 - [Other reads blocked the restoring of a closed stream that had lost every batch](wrong-pipe-blocks-the-restoring-of-a-closed-stream.md)
 - [Young repeats were written as the pieces of a deep molecule](young-repeats-are-written-as-pieces-of-a-molecule.md)
 - [Adding `cram_reference` to the workflow redid the samples that have no CRAM](cram-reference-redoes-every-sample.md)
-- [Some messages mislead (open)](messages-that-mislead.md)
+- [Some messages misled](messages-that-mislead.md)

@@ -45,7 +45,7 @@ pub enum Cause {
     Unsupported { format: &'static str, remedy: &'static str },
     /// The compressed stream is cut off, or fails its own checks.
     #[error(
-        "the {codec} stream is cut off or corrupt after {offset} bytes of text ({detail}). \
+        "the {codec} stream is cut off or corrupt after {offset} or more bytes of text ({detail}). \
          Test it with `{codec} -t`, and copy or download the file again"
     )]
     #[allow(missing_docs)]

@@ -41,7 +41,8 @@ impl Run {
     fn describe_genome(&self) -> String {
         match self.estimate {
             Some(estimate) => format!(
-                "genome: estimated at {}, {:.2}% heterozygous, covered {:.0} times by reads with {:.2}% errors",
+                "genome: {} {}, {:.2}% heterozygous, covered {:.0} times by reads with {:.2}% errors",
+                if self.options.genome_size == Some(estimate.genome_size) { "given as" } else { "estimated at" },
                 text::bases(estimate.genome_size as f64),
                 100.0 * estimate.heterozygosity,
                 estimate.coverage,

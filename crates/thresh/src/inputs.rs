@@ -56,7 +56,7 @@ pub fn declare(
         tracing::warn!("the files stay paired as when this job began, since not all of its reads can be read anew");
         lanes = begun;
     }
-    crate::lanes::log(&lanes, |lane, files| job.assembly.given_as(lane, files));
+    crate::lanes::log(&lanes, job.assembly.pairs_nothing(), |lane, files| job.assembly.given_as(lane, files));
     declare_as(lanes)
 }
 
@@ -206,7 +206,8 @@ fn declare_all(
 /// Logs and returns the warnings about files that seem to hold pairs, and are taken as single reads without the user
 /// having asked for that. Pipes cannot be looked at.
 pub fn warn_of_overlooked_mates(assembly: &Assembly, lanes: impl IntoIterator<Item = ReadFiles>) -> Vec<Warning> {
-    let is_suspect = |lane: &ReadFiles| !lane.has_pairs() && is_regular_file(lane.first());
+    let is_suspect =
+        |lane: &ReadFiles| !lane.has_pairs() && is_regular_file(lane.first()) && !assembly.has_long_reads_in(lane);
     let singles: Vec<_> = lanes.into_iter().filter(|lane| !assembly.pairs_nothing() && is_suspect(lane)).collect();
     let warnings = crate::lanes::overlooked_mates(singles.iter().map(|lane| lane.first().as_path()));
     warnings.iter().for_each(|warning| tracing::warn!("{warning}"));

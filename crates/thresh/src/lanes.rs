@@ -207,7 +207,7 @@ pub fn overlooked_mates<'a>(singles: impl IntoIterator<Item = &'a Path>) -> Vec<
 }
 
 /// Tells the user what was paired. `given_as` is asked about each lane by its number.
-pub fn log(lanes: &[ReadFiles], given_as: impl Fn(usize, &ReadFiles) -> GivenAs) {
+pub fn log(lanes: &[ReadFiles], pairs_nothing: bool, given_as: impl Fn(usize, &ReadFiles) -> GivenAs) {
     const MOST_NAMED: usize = 8;
     let given_as = |lane: usize| given_as(lane, &lanes[lane]);
     let (ordinary, libraries): (Vec<_>, Vec<_>) =
@@ -222,7 +222,9 @@ pub fn log(lanes: &[ReadFiles], given_as: impl Fn(usize, &ReadFiles) -> GivenAs)
     if paired.len() > MOST_NAMED {
         tracing::info!("paired {} more lanes", paired.len() - MOST_NAMED);
     }
-    for (reads, lanes) in [("single reads", single), ("primary records", alignments)] {
+    // A command that looks for no pairs has not found these reads to be single.
+    let unpaired = if pairs_nothing { "reads" } else { "single reads" };
+    for (reads, lanes) in [(unpaired, single), ("primary records", alignments)] {
         let more = if lanes.len() > 1 { format!(", and in {} more files", lanes.len() - 1) } else { String::new() };
         lanes.first().inspect(|example| tracing::info!("{reads} in {example}{more}"));
     }

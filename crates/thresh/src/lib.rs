@@ -265,7 +265,7 @@ fn reference(args: &args::Reference) -> Result<()> {
     args.assembly.use_cram_reference();
     let (options, lanes) = (args.assembly.options()?, args.assembly.lanes(|_| false)?);
     inputs::ensure_any(&lanes)?;
-    lanes::log(&lanes, |lane, files| args.assembly.given_as(lane, files));
+    lanes::log(&lanes, args.assembly.pairs_nothing(), |lane, files| args.assembly.given_as(lane, files));
     inputs::warn_of_overlooked_mates(&args.assembly, lanes.clone());
     let forfeited = output::check_for_reference(&args.assembly)?;
     let _lock = lock::FolderLock::exclusive(&[&args.assembly.out])?;

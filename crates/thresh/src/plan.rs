@@ -228,7 +228,12 @@ impl Plan {
         let Self { nodes, threads, fewest_nodes, .. } = *self;
         let [memory, least, disk] = [self.memory_bytes, self.least_memory_bytes, self.disk_bytes].map(mebibytes);
         let coverage = match self.genome {
-            Genome { coverage, is_assumed: false, .. } => format!("which cover the genome about {coverage:.0} times"),
+            Genome { coverage, is_assumed: false, .. } => {
+                format!(
+                    "which cover a genome of {:.1} Mb about {coverage:.0} times",
+                    self.bases as f64 / coverage / 1e6
+                )
+            }
             Genome { coverage, .. } => {
                 format!("taken to cover the genome {coverage:.0} times; --genome-size would tell")
             }
@@ -248,7 +253,7 @@ impl Plan {
             format!("cpu      about {:.1} core-minutes in all, on a recent server", self.cpu_seconds / 60.0),
             match self.one_host {
                 Some(OneHost { disk_bytes, spilled_bytes }) => format!(
-                    "one host alone needs {} in its --state-dir, and spills {} in all",
+                    "one host alone, without --nodes, needs {} in its --state-dir, and spills {} in all",
                     mebibytes(disk_bytes),
                     mebibytes(spilled_bytes),
                 ),

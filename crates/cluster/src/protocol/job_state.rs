@@ -405,8 +405,9 @@ impl JobManifest {
         }
         let (named, inputs) = (|| self.arguments.named_by(node, &self.sources), || inputs.iter().map(Borrow::borrow));
         let names: BTreeSet<_> = inputs().map(|new| &new.name).collect();
-        if let Some(dropped) = named().find(|old| !names.contains(&old.declared.name)) {
-            return Some(format!("{dropped} is no longer named"));
+        if let Some(old) = named().find(|old| !names.contains(&old.declared.name)) {
+            let is_mate = inputs().any(|new| new.paths().second().is_some_and(|it| *it == old.declared.name));
+            return Some(format!("{old} is {}", if is_mate { "now paired differently" } else { "no longer named" }));
         }
         let named: BTreeMap<_, _> = named().map(|old| (&old.declared.name, old)).collect();
         inputs().find_map(|new| match named.get(&new.name) {

@@ -413,11 +413,14 @@ impl Assembly {
         thresh_reads::alignments::set_cram_reference(self.cram_reference());
     }
 
+    /// Whether a lane is among those of --long-reads.
+    pub fn has_long_reads_in(&self, files: &ReadFiles) -> bool {
+        self.long_reads.iter().any(|given| lanes::absolute(given).is_ok_and(|path| path == *files.first()))
+    }
+
     /// What the lane with this number among [`Self::lanes`] is given as.
     pub fn given_as(&self, lane: usize, files: &ReadFiles) -> GivenAs {
-        if !self.unitigs
-            && self.long_reads.iter().any(|given| lanes::absolute(given).is_ok_and(|path| path == *files.first()))
-        {
+        if !self.unitigs && self.has_long_reads_in(files) {
             return GivenAs::LongReads;
         }
         if lane < self.mate_pairs.len() && !self.pairs_nothing() { GivenAs::MatePairs } else { GivenAs::Ordinary }

@@ -156,6 +156,26 @@ fn single_reads_may_stand_beside_pairs_and_nothing_is_paired_on_request() {
 }
 
 #[test]
+fn files_of_long_reads_are_never_taken_for_overlooked_mates() {
+    let sandbox = Sandbox::new();
+    sandbox.run("simulate --genome-size 30k --long-reads hifi -o r");
+    std::fs::copy(sandbox.path("r/long.fq"), sandbox.path("r/cell.fq")).unwrap();
+    let args = "reference -o out r/L1_R1.fq r/L1_R2.fq --long-reads r/long.fq,r/cell.fq";
+    let output = sandbox.command(args).output().unwrap();
+    let log = String::from_utf8(output.stderr).unwrap();
+    assert!(output.status.success() && log.contains("cell.fq") && !log.contains("share read names"), "{log}");
+}
+
+#[test]
+fn mates_that_a_count_has_kept_singly_are_refused_for_their_pairing() {
+    let sandbox = Sandbox::new();
+    let reads = sandbox.simulate("--genome-size 30k").join(" ");
+    sandbox.run(&format!("count --nodes 2 -t 2 --keep-state --state-dir state -o table {reads}"));
+    let refusal = sandbox.fail(&format!("assemble --nodes 2 -t 2 --state-dir state -o out {reads}"));
+    assert!(refusal.contains("L1_R2.fq` is now paired differently"), "{refusal}");
+}
+
+#[test]
 fn mates_that_are_taken_as_single_reads_draw_a_warning_unless_that_was_asked_for() {
     let sandbox = Sandbox::new();
     let records = simulate(&sandbox);

@@ -78,9 +78,8 @@ impl FileReader<'_> {
                 thresh_slices::Outcome::Saved => {}
                 thresh_slices::Outcome::NeedsOneReader { is_unexpected } => {
                     if is_unexpected && team.rank() == 0 {
-                        tracing::warn!(
-                            "{source} is damaged, unusually compressed or has very long records, so the nodes cannot \
-                             share it; one node reads it from its start, which is slower"
+                        tracing::info!(
+                            "the nodes cannot share {source}; one node reads it from its start, which is slower"
                         );
                     }
                     // Its one reader will expect these batches again.

@@ -1,0 +1,4 @@
+# What a loss costs on 64 hosts, at its worst moments
+
+**The question.** [One moment](sixteen-gigabases-again.md#the-64-hosts) has been timed. Which is the worst, and do the aims of 1.15, 1.2 and 1.45 hold there?
+Recovery consists mostly of copying over a few hosts' links and of waiting for the slowest host, and processes on one machine have neither. The aims are set for 64 hosts, so fewer cannot say.
