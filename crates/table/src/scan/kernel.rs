@@ -58,6 +58,8 @@ impl Grid {
 /// One thread's working arrays.
 pub struct Kernel {
     hashes: Grid,
+    /// The least hash of each column.
+    least_of_columns: [u32; ROW],
     /// The least hash of the window that starts at each position.
     least: Grid,
     pub runs: Runs,
@@ -65,7 +67,8 @@ pub struct Kernel {
 
 impl Kernel {
     pub fn new() -> Self {
-        Self { hashes: Grid([0; _]), least: Grid([0; _]), runs: Runs { starts: [0; _], marks: [0; _], len: 0 } }
+        let runs = Runs { starts: [0; _], marks: [0; _], len: 0 };
+        Self { hashes: Grid([0; _]), least_of_columns: [0; _], least: Grid([0; _]), runs }
     }
 
     /// Fills in `runs`. `junctions` has a bit for each position of the block, which is set if a junction starts there.
@@ -86,16 +89,17 @@ impl Kernel {
                 let columns = (0..junctions.len() * 64 / ROWS).step_by(LANES);
                 for column in columns.clone() {
                     // Each arm is compiled by itself, and the first leaves out the grades.
-                    match layout.graded_bits() {
+                    let least = match layout.graded_bits() {
                         0 => hash_mmers(layout, 0, strands, column, &mut self.hashes),
                         bits => hash_mmers(layout, bits, strands, column, &mut self.hashes),
-                    }
+                    };
+                    self.least_of_columns[column..][..LANES].copy_from_slice(&least);
                 }
                 let mut changes = [0; BLOCK / 64];
                 for column in columns {
                     match layout.window() {
-                        window @ ROWS.. => take_least::<ROWS>(&self.hashes, column, window, &mut self.least),
-                        window => take_least::<2>(&self.hashes, column, window, &mut self.least),
+                        window @ ROWS.. => self.take_least::<ROWS>(column, window),
+                        window => self.take_least::<2>(column, window),
                     }
                     changes[column / 4..][..LANES / 4].copy_from_slice(&find_changes(&self.least, column));
                 }
@@ -105,12 +109,39 @@ impl Kernel {
         );
     }
 
+    /// Finds the least hash of each window, for windows of at least `N` m-mers. It takes `N` rows at a time. Every window
+    /// that starts in those rows consists of a suffix of them and a prefix of the rows that follow, so running minima of
+    /// both give the answer.
+    #[inline(always)]
+    fn take_least<const N: usize>(&mut self, column: usize, window: usize) {
+        let Self { hashes, least_of_columns, least, .. } = self;
+        for first in (0..ROWS).step_by(N) {
+            let mut own = [NO_HASH; LANES];
+            for row in (first..first + N).rev() {
+                own = lesser(own, hashes.lanes(column, row));
+                *least.lanes_mut(column, row) = own;
+            }
+            let mut rest = [NO_HASH; LANES];
+            let whole_columns = if N == ROWS { (window - 1).saturating_sub(ROWS) / ROWS } else { 0 };
+            for later in column + 1..column + 1 + whole_columns {
+                rest = lesser(rest, least_of_columns[later..].first_chunk().expect("a row has room"));
+            }
+            for row in first + N + whole_columns * ROWS..first + window - 1 {
+                rest = lesser(rest, hashes.lanes(column, row));
+            }
+            for row in first..first + N {
+                rest = lesser(rest, hashes.lanes(column, row + window - 1));
+                *least.lanes_mut(column, row) = lesser(rest, least.lanes(column, row));
+            }
+        }
+    }
+
     /// Starts a run wherever a read's junctions begin or end, and wherever the minimizer changes in between.
     #[inline(always)]
     fn list_changes(&mut self, changes: &[u64], junctions: &[u64]) {
         let (mut len, mut carried) = (1, 0);
-        for ((first, &changes), &junctions) in (0..).step_by(64).zip(changes).zip(junctions) {
-            let preceded = junctions << 1 | carried;
+        for (word, (&changes, &junctions)) in changes.iter().zip(junctions).enumerate() {
+            let (first, preceded) = (64 * word as u32, junctions << 1 | carried);
             let mut ends = preceded & !junctions;
             while ends != 0 {
                 self.least.0[Grid::index((first + ends.trailing_zeros()) as usize)] = NO_HASH;
@@ -153,8 +184,10 @@ impl Kernel {
     }
 }
 
+/// Hashes the m-mers of [`LANES`] columns, and gives the least hash of each column.
 #[inline(always)]
-fn hash_mmers(layout: Layout, graded_bits: u32, strands: &Strands, column: usize, hashes: &mut Grid) {
+fn hash_mmers(layout: Layout, graded_bits: u32, strands: &Strands, column: usize, hashes: &mut Grid) -> Lanes {
+    let mut least = [NO_HASH; LANES];
     let words =
         |place| -> &[[u8; 4]; LANES] { strands.from(place).as_chunks().0.first_chunk().expect("there is slack") };
     for row in 0..ROWS {
@@ -167,29 +200,9 @@ fn hash_mmers(layout: Layout, graded_bits: u32, strands: &Strands, column: usize
             *hash = layout.mmer_hash_with(graded_bits, forward & mask, reverse & mask);
         }
         *hashes.lanes_mut(column, row) = lanes;
+        least = lesser(least, &lanes);
     }
-}
-
-/// Finds the least hash of each window, for windows of at least `N` m-mers. It takes `N` rows at a time. Every window
-/// that starts in those rows consists of a suffix of them and a prefix of the rows that follow, so running minima of
-/// both give the answer.
-#[inline(always)]
-fn take_least<const N: usize>(hashes: &Grid, column: usize, window: usize, least: &mut Grid) {
-    for first in (0..ROWS).step_by(N) {
-        let mut own = [NO_HASH; LANES];
-        for row in (first..first + N).rev() {
-            own = lesser(own, hashes.lanes(column, row));
-            *least.lanes_mut(column, row) = own;
-        }
-        let mut rest = [NO_HASH; LANES];
-        for row in first + N..first + window - 1 {
-            rest = lesser(rest, hashes.lanes(column, row));
-        }
-        for row in first..first + N {
-            rest = lesser(rest, hashes.lanes(column, row + window - 1));
-            *least.lanes_mut(column, row) = lesser(rest, least.lanes(column, row));
-        }
-    }
+    least
 }
 
 #[inline(always)]
