@@ -376,11 +376,13 @@ fn remove_in_order(folder: &Folder, is_ours: impl Fn(&str) -> bool) -> io::Resul
     };
     names.sort_by_key(turn);
     for names in names.chunk_by(|a, b| turn(a) == turn(b)) {
-        // Deleting saved batches takes a while, since the system has to free all of their pages.
+        // Deleting saved batches takes a while, since the system has to free all of their pages. They are listed side by side,
+        // among many small files, so each thread takes one name at a time.
+        let left = parking_lot::Mutex::new(names.iter());
         std::thread::scope(|scope| {
-            let remove = |names: &[String]| names.iter().try_for_each(|it| destructive::remove_file(folder, it));
-            let shares = names.chunks(names.len().div_ceil(4));
-            let threads: Vec<_> = shares.map(|names| scope.spawn(move || remove(names))).collect();
+            let remove =
+                || std::iter::from_fn(|| left.lock().next()).try_for_each(|it| destructive::remove_file(folder, it));
+            let threads: Vec<_> = (0..names.len().min(4)).map(|_| scope.spawn(remove)).collect();
             threads.into_iter().try_for_each(|thread| thread.join().expect("deleting does not panic"))
         })?;
         // A manifest that came back after a power cut would revive a job that has ended.
