@@ -22,6 +22,8 @@ use crate::sketch::Relatives;
 const COMMON_LENGTHS: usize = 1024;
 /// The depth and the GC content of a shorter contig are mostly chance.
 const LEAST_PLOTTED_LENGTH: usize = 200;
+/// With fewer tasks than this, some threads would be idle for much of the time.
+const TASKS_PER_THREAD: usize = 4;
 
 /// How many contigs have each length.
 pub type Lengths = BTreeMap<u64, u64>;
@@ -45,12 +47,15 @@ pub fn measure(team: &Team, finished: &Finished, reads: u64) -> Result<(Lengths,
     let sample = statistics.sample.as_ref();
     let relatives = sample.map(|it| it.sketch.relatives());
     let start = || (Tally::default(), vec![0; COMMON_LENGTHS]);
-    let parts = team.for_each(contigs.chunks(), start, |(tally, common), chunk| {
-        contigs.try_for_each(chunk, |_, contig| {
+    // A small genome has fewer chunks than the node has threads.
+    let stripes = (TASKS_PER_THREAD * team.threads()).div_ceil(contigs.chunks().max(1)).min(team.threads());
+    let parts = team.for_each(contigs.chunks() * stripes, start, |(tally, common), task| {
+        let stripe = Stripe { contigs, chunk: task / stripes, first: task % stripes, step: stripes };
+        stripe.try_for_each(|contig| {
             tally.add_length_and_depth(contig, contigs.k(), common);
             relatives.iter().try_for_each(|relatives| tally.add_relatives(contig, contigs.k(), relatives))
         })?;
-        sample.map_or(Ok(()), |sample| tally.add_kmers(contigs, chunk, sample))
+        sample.map_or(Ok(()), |sample| tally.add_kmers(stripe, sample))
     })?;
     let own = parts.into_iter().map(|(mut tally, common)| {
         tally.lengths.extend((0..).zip(common).filter(|&(_, contigs)| contigs > 0));
@@ -110,6 +115,23 @@ fn genome(survey: Survey, Finished { scale, statistics, .. }: &Finished, reads: 
     Some(statistics.first_graph.map_or(genome, |first| genome.with_earlier_graph(first)))
 }
 
+/// Every so many of the contigs of one chunk.
+#[derive(Clone, Copy)]
+struct Stripe<'a> {
+    contigs: &'a Contigs,
+    chunk: usize,
+    first: usize,
+    step: usize,
+}
+
+impl Stripe<'_> {
+    fn try_for_each(self, mut visit: impl FnMut(Contig) -> Result<()>) -> Result<()> {
+        let mut turns = (0..self.step).cycle();
+        self.contigs
+            .try_for_each(self.chunk, |_, contig| if turns.next() == Some(self.first) { visit(contig) } else { Ok(()) })
+    }
+}
+
 /// By their positions in the sketch, how often the contigs hold its k-mers, and their [`SampledKmer::relative_depth`].
 type Found = BTreeMap<usize, (u8, u32)>;
 
@@ -139,9 +161,9 @@ impl Tally {
     }
 
     /// Samples the contigs in the same way as the reads were sampled.
-    fn add_kmers(&mut self, contigs: &Contigs, chunk: usize, sample: &Sample) -> Result<()> {
+    fn add_kmers(&mut self, contigs: Stripe, sample: &Sample) -> Result<()> {
         let (mut packed, mut spans) = (Vec::new(), Vec::new());
-        contigs.try_for_each(chunk, |_, contig| {
+        contigs.try_for_each(|contig| {
             contig.sequence.for_each_window(COMPLETENESS_K, |_, window| {
                 let start = 4 * packed.len() as u32;
                 spans.push(start..start + window.len() as u32);

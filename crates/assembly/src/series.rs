@@ -4,7 +4,7 @@
 //! occurrences of the sampled centres. Each is sent to the node that owns its centre, unless the centre is plainly too
 //! frequent to be sampled. Each node counts what it has received, and the team adds up the spectra.
 
-use std::collections::BTreeMap;
+use std::collections::HashMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 
@@ -194,7 +194,7 @@ impl LocalSample {
 
 /// Counts the windows of each centre, to bound the traffic and the memory that a very frequent one takes.
 #[derive(Default, Serialize, Deserialize)]
-struct CentreCounts(BTreeMap<u32, usize>);
+struct CentreCounts(HashMap<u32, usize, foldhash::fast::FixedState>);
 
 impl CentreCounts {
     /// Counts a window. It is not needed if those before it already show that its centre is too frequent to be sampled.
