@@ -36,6 +36,7 @@ mod resume;
 mod saver;
 mod superstep;
 mod task;
+mod units;
 
 use thresh_exchange::{Result, Team};
 

@@ -16,14 +16,7 @@ use crate::plan::{Slice, plan};
 use crate::resume::{AccessPoint, AccessPoints};
 use crate::saver::Saver;
 use crate::task::{Node, Outcome, Task, savers};
-
-/// A thread holds two units of text, and with its compressed bytes, chunks and batches about this many in all.
-const UNITS_IN_MEMORY: u64 = 8;
-/// Longer supersteps spend less of their time at barriers, but need more fresh memory, and lose more to a fault.
-const AIMED_SUPERSTEPS: u64 = 24;
-const MOST_UNIT_BYTES: u64 = 16 << 20;
-/// With less than this in a slice, the search for its two ends would cost too much.
-const LEAST_UNIT_BYTES: u64 = 1 << 20;
+use crate::units::Units;
 
 /// A file, as the index of its lane and its index within the lane.
 type FileId = (usize, usize);
@@ -55,7 +48,7 @@ pub(crate) struct Reading<'a> {
     /// The threads of each rank.
     threads: Vec<usize>,
     paces: Paces,
-    unit_bytes: u64,
+    units: Units,
     readers: Vec<SliceReader>,
     /// The ranks that save batches, each with the number of reads that it has been given so far.
     saved: BTreeMap<usize, u64>,
@@ -110,11 +103,8 @@ impl<'a> Reading<'a> {
         }
 
         let text_bytes: u64 = lanes.iter().flat_map(|lane| &lane.files).map(FileState::text_left).sum();
-        let aimed = text_bytes / threads.iter().sum::<usize>() as u64 / AIMED_SUPERSTEPS;
         let batch_bytes = tasks.iter().map(|task| task.batch_bytes).min().unwrap_or(1);
-        // Tests choose tiny batches, and get many supersteps in small files that way.
-        let unit_bytes = aimed.max(4 * LEAST_UNIT_BYTES).min(memory_per_thread / UNITS_IN_MEMORY);
-        let unit_bytes = unit_bytes.clamp(LEAST_UNIT_BYTES, MOST_UNIT_BYTES).min(batch_bytes.saturating_mul(2));
+        let units = Units::new(text_bytes / threads.iter().sum::<usize>() as u64, memory_per_thread, batch_bytes);
         let saved = savers(team, node).into_iter().map(|rank| (rank, 0)).collect();
         let (saver, (carry_holders, readers)) = (Saver::new(team, tasks, node), Default::default());
         Ok(Self {
@@ -127,7 +117,7 @@ impl<'a> Reading<'a> {
             carry_holders,
             paces: Paces::new(threads.len()),
             threads,
-            unit_bytes,
+            units,
             readers,
             saved,
             saver,
@@ -135,12 +125,12 @@ impl<'a> Reading<'a> {
     }
 
     pub fn run(mut self) -> Result<Vec<Outcome>> {
-        let mut slices = plan(&mut self.lanes, &self.threads, &self.paces, self.unit_bytes);
+        let mut slices = plan(&mut self.lanes, &self.threads, &self.paces, self.units.take_bytes());
         self.prefetch(&slices)?;
         while self.lanes.iter().any(LaneState::is_active) {
             slices.retain(|slice| self.lanes[slice.lane].is_active());
             // Planning a superstep ahead lets its bytes be fetched from a slow disk or a file server meanwhile.
-            let next = plan(&mut self.lanes, &self.threads, &self.paces, self.unit_bytes);
+            let next = plan(&mut self.lanes, &self.threads, &self.paces, self.units.take_bytes());
             self.prefetch(&next)?;
             let (began, waited) = (Instant::now(), self.team.time_at_barriers());
             let parsed = self.read_own(&slices)?;
@@ -269,7 +259,7 @@ impl<'a> Reading<'a> {
         );
         let (summaries, refusals, busy): (Vec<_>, Vec<_>, Vec<_>) = self.team.all_gather(own)?.into_iter().collect();
         // The time that smaller slices take says nothing of a node.
-        if self.unit_bytes >= LEAST_UNIT_BYTES {
+        if !self.units.are_tiny() {
             self.paces.adjust(&busy);
         }
         self.apply_refusals(refusals.concat());
