@@ -168,7 +168,7 @@ pub fn run_child(args: &ChildArgs, hook: PlatformHook) -> Result<()> {
         read_json(&args.state_dir, LAUNCH).with_context(|| format!("cannot read {LAUNCH} in the state folder"))?;
     (config.node, config.threads) = (args.rank, threads[args.rank]);
     config.is_first_process &= !args.restarted;
-    if threads.len() > 4 * machine::cores() {
+    if threads.len() > 1 {
         machine::yield_seldom();
     }
     if args.owns_state {

@@ -83,7 +83,7 @@ pub fn raise_descriptor_limit() {
     let _ = setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most });
 }
 
-/// Lets the threads of a process run on when they wake those of another. Where nodes far outnumber the cores, each then handles many
+/// Lets the threads of a process run on when they wake those of another. Where nodes share their cores, each then handles more
 /// frames at a time. That holds for the threads that the calling one starts from now on.
 pub fn yield_seldom() {
     // SAFETY: the call only reads the parameter, for which zeros are valid. If it is refused, that costs only time.
