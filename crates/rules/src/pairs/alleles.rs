@@ -25,6 +25,9 @@ const LEAST_ODDS: i64 = 10;
 const LEAST_ODDS_IF_INBRED: i64 = 100;
 /// The least odds at which a bubble of a mostly inbred sample is merged. In a heterozygous one, even odds are enough.
 const LEAST_BUBBLE_ODDS_IF_INBRED: i64 = 120;
+/// A fork counts as having at least this depth, and each branch half of it. Some repeats are read thinly in all of their copies, and
+/// two of those would otherwise seem the surest of alleles. `journal/thin-forks.md` has the figures.
+const LEAST_DEPTH_OF_FORK: Depth = Depth::percent(95);
 /// What it adds to the odds that a path steps over one neighbour to reach the other. That is usual if only one haplotype
 /// has an anchor there.
 const ODDS_OF_A_STEP: i64 = 10;
@@ -108,16 +111,19 @@ impl PairRules {
             Course::DeadEnd => 0,
             Course::Meeting => ODDS_OF_MEETING,
         };
+        let least_of_branch = Depth(LEAST_DEPTH_OF_FORK.0 / 2);
+        let of_anchor = self.odds(anchor.kmers, self.depth(anchor).max(LEAST_DEPTH_OF_FORK), Depth::ONE);
         let [(start, end), (other_start, other_end)] = neighbours.map(|it| (it.gap, it.gap + i32::from(it.kmers)));
         let of_neighbours = if end.min(other_end) - start.max(other_start) > LEAST_COMMON_KMERS {
             // One of two alleles may have a copy's depth, if it shares its sequence with a repeat or a flank.
-            let [one, other] = neighbours.map(|it| self.odds(it.kmers.into(), it.depth, Depth::HALF));
+            let [one, other] =
+                neighbours.map(|it| self.odds(it.kmers.into(), it.depth.max(least_of_branch), Depth::HALF));
             one.max(other)
         } else {
             ODDS_OF_A_STEP
         };
         let least = if self.expects_alleles(anchor.has_alleles) { LEAST_ODDS } else { LEAST_ODDS_IF_INBRED };
-        self.odds_of_one_copy(anchor) + of_neighbours + of_course >= least
+        of_anchor + of_neighbours + of_course >= least
     }
 
     /// Whether a chain of `len` bases, without its flanks, is an alternate. Forks have refused so many of its ends, and its
@@ -134,6 +140,37 @@ impl PairRules {
             1 if len <= LONGEST_DEAD_END => may_be_half(anchors.sum()),
             1 if !self.is_highly_heterozygous => false,
             _ => len <= LONGEST_DEAD_END || anchors.all(may_be_half),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::pairs::DepthSurvey;
+    use crate::{Options, UnitigEnd};
+
+    /// Judges a fork of short unitigs with this percentage of the usual depth. One copy has a count of 20, and a read has 140 k-mers.
+    fn are_alleles(percent: u32, course: Course) -> bool {
+        let rules = DepthSurvey::new(Some(200)).rules(&Options::DEFAULT, 111, |k| 251 - k as u64);
+        let [one, other] = [1, 2].map(|id| Connection {
+            neighbour: UnitigEnd::both(id)[0],
+            kmers: 111,
+            is_inexact: false,
+            offset: 0,
+            source: UnitigEnd::both(0)[1],
+            gap: -110,
+            depth: Depth::percent(percent / 2),
+        });
+        let anchor = Coverage::new(100, 20 * u64::from(percent));
+        PairRules { is_heterozygous: true, collapses: true, ..rules }.are_alleles(anchor, [&one, &other], course)
+    }
+
+    #[test]
+    fn branches_that_part_do_not_become_alleles_by_being_read_thinly() {
+        for percent in [100, 70, 40] {
+            assert!(are_alleles(percent, Course::Meeting) && are_alleles(percent, Course::DeadEnd));
+            assert!(!are_alleles(percent, Course::Parting), "{percent}");
         }
     }
 }
