@@ -1,6 +1,6 @@
 # Subgenomes whose differences crowd together were collapsed with no warning of doubt, or with a false one
 
-**The rule that is described here is gone.** Such copies are again [taken for haplotypes](../early-guess.md#wrong-guesses-and-options-not-taken), with the doubt stated, but now lose no sequence.
+**The rule that is described here is gone.** [A simpler one](../uneven-subgenomes.md) has replaced it.
 
 **Found by.** An independent check of an earlier fix.
 

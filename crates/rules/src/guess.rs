@@ -2,6 +2,7 @@
 //!
 //! It is the depth that most 31-mers have, unless those are alleles. The reads of a diploid are like those of an inbred tetraploid
 //! of twice its size, so two copies are taken for haplotypes up to a divergence of about 1.4%, and for subgenomes beyond that.
+//! Subgenomes that differ unevenly share far more k-mers than their divergence suggests, and are known by a thinner peak.
 //!
 //! The guess chooses the [rounds](crate::Series), and the last graph [checks](crate::UnitigDepths) it. No reported figure comes
 //! from it.
@@ -24,6 +25,29 @@ const GREATEST_HETEROZYGOSITY: f64 = 0.015;
 const MOST_REPEAT_COPIES: f64 = 50.0;
 /// Most rarer k-mers are errors, however uneven the coverage is.
 const LEAST_THIN_COUNT: u64 = 4;
+/// Greater counts lie closer together by their ratio, which moves the peak of a Poisson distribution up by so much.
+const SHIFT_OF_PEAK: f64 = 0.5;
+
+/// A peak that is taken for the k-mers of single subgenomes, below the peak of those that all share.
+struct OwnPeak {
+    /// How many times as deep the shared peak is. In thin reads the two draw each other nearer.
+    ratios: Range<f64>,
+    /// Its least height, if that of the shared peak is one.
+    least_height: f64,
+    /// The least divergence [beside shared k-mers](Guess::divergences). A contaminant makes a peak too, but adds nothing to that.
+    least_divergence: f64,
+    /// The least ratio of the whole divergence to that one.
+    least_crowding: f64,
+}
+
+/// Those of two subgenomes and of three. The alleles of a hybrid of rice crowd together as much, but reach a height of only 0.7. Those
+/// of a triploid of 1% reach 0.5. `journal/uneven-subgenomes.md` has the figures.
+const OWN_PEAKS: [OwnPeak; 2] = [
+    OwnPeak { ratios: 1.7..2.2, least_height: 0.83, least_divergence: 0.002, least_crowding: 1.9 },
+    OwnPeak { ratios: 2.4..3.4, least_height: 0.6, least_divergence: 0.005, least_crowding: 0.0 },
+];
+/// Such a peak is looked for only if the shared k-mers have this depth at k=63. In thinner reads, evenly spread alleles seem to crowd together.
+const LEAST_SHARED_DEPTH: f64 = 12.0;
 
 /// What is known of the reads before their k-mers are counted.
 pub struct ReadFacts<'a> {
@@ -83,14 +107,34 @@ pub struct Guess {
 impl Guess {
     /// Gives `None` if no peak stands clear of the errors, as at very low coverage.
     pub fn of(facts: &ReadFacts) -> Option<Self> {
-        KS.into_iter().find_map(|k| Some(Self::at(facts, k, Self::depth_in(&facts.spectrum(k), k)?)))
+        let guess = KS.into_iter().find_map(|k| Some(Self::at(facts, k, Self::depth_in(&facts.spectrum(k), k)?)))?;
+        Some(guess.of_one_subgenome(facts).unwrap_or(guess))
+    }
+
+    /// The right guess, if this one has the depth of what two or three subgenomes share.
+    fn of_one_subgenome(self, facts: &ReadFacts) -> Option<Self> {
+        if self.depth(facts, 2 * KS[0] + 1) < LEAST_SHARED_DEPTH {
+            return None;
+        }
+        let (depths, shared) = (Depths::new(&facts.spectrum(KS[0]), 1), self.depth(facts, KS[0]));
+        let (whole, Some(beside_shared)) = self.divergences(facts) else { return None };
+        let shared_height = depths.near(shared + SHIFT_OF_PEAK, |_| 1.0);
+        let is_own = |&(depth, height): &(f64, f64)| {
+            OWN_PEAKS.iter().any(|it| {
+                it.ratios.contains(&(shared / depth))
+                    && height >= it.least_height * shared_height
+                    && beside_shared >= it.least_divergence
+                    && whole >= it.least_crowding * beside_shared
+            })
+        };
+        let peaks = depths.peaks(|_| 1.0).into_iter().map(|(depth, height)| (depth - SHIFT_OF_PEAK, height));
+        peaks.filter(|it| it.0 > LEAST_PEAK).find(is_own).map(|(depth, _)| Self::at(facts, KS[0], depth))
     }
 
     /// The depth of one copy in a spectrum at a small k.
     pub fn depth_in(spectrum: &Spectrum, k: usize) -> Option<f64> {
         let depths = Depths::new(spectrum, 1);
-        // Greater counts lie closer together by their ratio, which moves the peak of a Poisson distribution up by a half.
-        let fullest = Some(depths.fullest(AMPLE_COUNT as f64)? - 0.5).filter(|&depth| depth > LEAST_PEAK)?;
+        let fullest = Some(depths.fullest(AMPLE_COUNT as f64)? - SHIFT_OF_PEAK).filter(|&depth| depth > LEAST_PEAK)?;
         // The occurrences of the fullest peak itself are most at a count that is greater by one and a half.
         let twice = depths.peaks(|depth| depth).into_iter().find(|it| (1.2..2.4).contains(&((it.0 - 1.5) / fullest)));
         let shared = twice.map(|(depth, occurrences)| occurrences / depths.near(depth, |_| 1.0));
@@ -135,9 +179,16 @@ impl Guess {
 
     /// Roughly, the share of the bases at which two haplotypes differ.
     pub fn heterozygosity(self, facts: &ReadFacts) -> f64 {
+        let (whole, beside_shared) = self.divergences(facts);
+        whole.min(beside_shared.unwrap_or(1.0))
+    }
+
+    /// That share in the whole genome, and beside the k-mers that both have, if the reads are deep enough to show that. The second is
+    /// the smaller if the differences crowd together.
+    fn divergences(self, facts: &ReadFacts) -> (f64, Option<f64>) {
         let k = self.small_k(facts);
         let (shared, longer) = self.at_two_ks(facts, k, shared_kmers);
-        per_base(shared, k).min(longer.map_or(1.0, |it| per_base((it / shared).min(1.0), k + 1)))
+        (per_base(shared, k), longer.map(|it| per_base((it / shared).min(1.0), k + 1)))
     }
 
     /// The genome's peak at some k. A contaminant or the errors of a deep molecule fill the valley before it or move that, so it

@@ -76,21 +76,27 @@ fn a_very_heterozygous_diploid_is_taken_for_a_tetraploid_unless_its_size_is_give
     assert_same_as_reference(&sandbox, &args);
 }
 
-/// Writes a genome of two subgenomes of 200 kb, and perfect pairs at 30x. In each stretch of 2 kb they differ at the next of the
-/// `rates`.
 fn write_tetraploid(sandbox: &Sandbox, rates: &[f64]) -> &'static str {
+    write_polyploid(sandbox, 2, rates)
+}
+
+/// Writes a genome of some subgenomes of 200 kb, and perfect pairs at 30x. In each stretch of 2 kb, the others differ from the first
+/// at the next of the `rates`.
+fn write_polyploid(sandbox: &Sandbox, subgenomes: usize, rates: &[f64]) -> &'static str {
     let mut rng = fastrand::Rng::with_seed(2);
     let first = random_letters(&mut rng, 200_000);
-    let change = |(at, letter): (usize, char)| {
+    let mut change = |(at, letter): (usize, char)| {
         let other = if letter == 'A' { 'C' } else { 'A' };
         if rng.f64() < rates[at / 2000 % rates.len()] { other } else { letter }
     };
-    let second: String = first.char_indices().map(change).collect();
+    let mut all = vec![first.clone()];
+    all.resize_with(subgenomes, || first.char_indices().map(&mut change).collect());
     std::fs::create_dir_all(sandbox.path("genome")).unwrap();
-    sandbox.write("genome/genome.fa", format!(">1\n{first}\n>2\n{second}\n"));
+    sandbox
+        .write("genome/genome.fa", String::from_iter(all.iter().zip(1..).map(|(it, name)| format!(">{name}\n{it}\n"))));
     let mut files = [String::new(), String::new()];
-    for pair in 0..40_000 {
-        let fragment = &[&first, &second][pair % 2][rng.usize(..199_500)..][..rng.usize(350..450)];
+    for pair in 0..20_000 * subgenomes {
+        let fragment = &all[pair % subgenomes][rng.usize(..199_500)..][..rng.usize(350..450)];
         for (file, strand) in files.iter_mut().zip([fragment.to_owned(), reverse_complement(fragment)]) {
             *file += &format!(">{pair}\n{}\n", &strand[..150]);
         }
@@ -109,11 +115,24 @@ fn assert_both_subgenomes(run: &Value) {
 #[test]
 fn subgenomes_that_differ_unevenly_stay_apart() {
     let sandbox = Sandbox::new();
-    // They are 2.7% apart, and yet have well over half of their 31-mers in common.
-    let reads = write_tetraploid(&sandbox, &[0.0, 0.02, 0.01, 0.09, 0.015]);
+    // They are 2.7% and 2.5% apart, and yet have up to two thirds of their 31-mers in common.
+    for rates in [[0.0, 0.02, 0.01, 0.09, 0.015], [0.0, 0.02, 0.003, 0.09, 0.011]] {
+        let reads = write_tetraploid(&sandbox, &rates);
+        let (run, _) = assemble(&sandbox, reads);
+        assert_both_subgenomes(&run);
+        assert_warns(&run, "both copies were kept");
+        assert_same_as_reference(&sandbox, reads);
+    }
+}
+
+#[test]
+fn three_subgenomes_stay_apart_although_the_peak_that_they_share_is_the_fullest() {
+    let sandbox = Sandbox::new();
+    let reads = write_polyploid(&sandbox, 3, &[0.004, 0.005, 0.004, 0.09, 0.005, 0.004, 0.005, 0.004]);
     let (run, _) = assemble(&sandbox, reads);
-    assert_both_subgenomes(&run);
-    assert_warns(&run, "both copies were kept");
+    let found = share_found(&sequences(&sandbox.read("genome/genome.fa")), &sequences(&sandbox.read("out/contigs.fa")));
+    assert!(found > 0.97, "{found}");
+    assert_size(&run, 6e5);
     assert_same_as_reference(&sandbox, reads);
 }
 
@@ -124,8 +143,8 @@ fn sequences(fasta: &str) -> Vec<String> {
 #[test]
 fn close_subgenomes_are_collapsed_with_a_warning_unless_their_size_is_given() {
     let sandbox = Sandbox::new();
-    // Both have two thirds of their 31-mers in common.
-    for rates in [&[0.0125][..], &[0.0, 0.02, 0.003, 0.09, 0.011]] {
+    // Both have over two thirds of their 31-mers in common. The second differs as the parents of a hybrid of rice do.
+    for rates in [&[0.0125][..], &[0.0, 0.01, 0.002, 0.09, 0.005]] {
         let reads = write_tetraploid(&sandbox, rates);
         assert_warns(&assemble(&sandbox, reads).0, "to keep both copies");
         let written = [sandbox.read("out/contigs.fa"), sandbox.read("out/alternates.fa")].concat();
