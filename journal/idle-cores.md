@@ -1,7 +1,7 @@
 # Where 32 cores are idle
 
 **The goal of 0.45 of the time of `4f0f696` is still missed: `plant` is at 0.47 for 100 Mb, and 0.46 for 500 Mb.** It was at [0.50 and 0.49](flat-profile.md) on a like machine,
-but runs vary by more than these changes gain, which is 1 to 3% together. None alters the output.
+but runs vary by more than these changes gain, which is an estimated 1 to 3% together. None alters the output.
 
 Release builds on 32 quiet cores of an AMD EPYC with AVX2, from two gzip files of a fresh seed, with all files in memory, three times each in turn:
 
@@ -36,6 +36,7 @@ The CPU time is as flat as before. With AVX2 the counting kernels have 10% of it
 | The contigs are measured on all threads, the sample's centres are counted in a hash table, and the threads that delete a folder take one file at a time | Nothing that could be measured |
 
 The last two rows were timed only together: 5.34, 5.14 and 5.02 s against 5.20, 4.98 and 5.05, on a noisy host. They stay because they do less work or spread it, not for a measured gain.
+That one thread used to delete all the large files was a guess from the code: the end of the job did not get shorter.
 
 Slices begin as short as before, so that a team which is interrupted again and again loses no more than it did.
 
@@ -53,6 +54,14 @@ Medians of three at 100 Mb, against the 5.14 s above. They ran in the order of t
 | mimalloc never returns pages | 4.90 | `--memory` depends on that, and the system's time did not fall |
 
 In single runs against 4.75 and 4.87 s, 48 and 64 threads took 4.84 and 4.90, and four, three and one nodes 4.95, 5.55 and 4.74. So the barriers between nodes are not the main loss: one node leaves as many cores idle.
+
+## Tables and matrices, measured again
+
+Neither was changed for this. On 32 quiet cores, `bench/run count --megabases 500` took 187, 143 and 138 CPU seconds, and KMC 378, 357 and 347 for the same counts.
+**That is 40%, or 49% in the first run, and the goal of a third is still missed.**
+
+One run of `bench/run matrix` at k=31 took 167, 54, 23.7 and 20.3 ns for each input k-mer with 2, 8, 64 and 1,000 samples. So the goal of 25 ns is met from 64 samples on. The two small panels take under
+0.3 s in all. The panels with 30% of varying bases and with k=51 were not reached.
 
 ## What is left
 
