@@ -37,6 +37,18 @@ It is the thing to try next, with longer routes, or only where few k-mers are al
 | Stepping over an anchor that forks at both ends, if neither fork meets again | 29,531 / 4.8 / 19 |
 | Odds against a fork with a dead end, beside the first rule | 27,441 / 3.0 / 8, and 2x150 lost 18% |
 
+## The rule that was kept, on samples drawn afterwards
+
+| Sample | Before | Now |
+|---|---|---|
+| 12 Mb | 25,550 / 3.5 / 13 | 25,693 / 3.3 / 9 |
+| 2x250, 12 Mb | 38,510 / 2.2 / 18 | 37,743 / 1.8 / 11 |
+| 70x, 6 Mb | 34,391 / 4.2 / 14 | 34,923 / 4.0 / 13 |
+| 16 samples of 20 Mb with 5x HiFi: all misjoins, and the geometric mean of NGA50 | 96; 1,153 kb | 79; 1,171 kb |
+
+None of those 16 had a misjoin with 5 kb on both sides, before or after, so they show no gain there. At 70x, 8 of the 13 are that long.
+Two of the manual's single runs got shorter: the N50 of 2x250 with inserts of 550 from 45 to 39 kb, and that with 5x HiFi from 686 to 582 kb.
+
 ## The rice hybrid
 
 QUAST counts 36 misassemblies before and after, for 21 at `4f0f696`. The NGA50 is 57.5 kb, for 52.1 before and 28.6 there. Without alleles that part it was 31 and 37.6 kb.
