@@ -23,7 +23,7 @@ const DEEPEST_COUNT: usize = 1 << 11;
 pub(super) struct Header {
     /// In a list this is the rank of its sender, and in an answer the id of the bucket.
     pub origin: usize,
-    /// The position of the batch in its node's share.
+    /// The position of the batch among those that its node has scanned.
     pub batch: usize,
     /// The number of marks.
     len: usize,

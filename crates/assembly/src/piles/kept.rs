@@ -12,7 +12,7 @@ use super::marks::Marks;
 /// The marks are kept if they take at most one part in so many of the pool. The table will need twice as much as they do.
 const POOL_DIVISOR: u64 = 4;
 
-/// The marks of some batches, by their positions in the node's share.
+/// The marks of some batches, by their positions among those that the node has scanned.
 pub(super) struct KeptMarks<'a> {
     /// It is `None` if no marks are kept.
     pool: Option<&'a Arc<Pool>>,

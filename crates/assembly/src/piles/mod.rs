@@ -1,6 +1,6 @@
 //! The stage that spells the thinly read stretches, as [`thresh_rules::piles`] defines it. It takes three exchanges.
 //!
-//! 1. Each node sends the fingerprints of the marks in its reads to the buckets that count them.
+//! 1. Each node sends the fingerprints of the marks in its reads to the buckets that count them. It may take over batches from a slow node.
 //! 2. The buckets answer with their levels.
 //! 3. Each node sends the reads of its thin marks to their piles.
 //!
@@ -11,9 +11,10 @@ mod kept;
 mod least;
 mod marks;
 
+use parking_lot::Mutex;
 use thresh_dna::{Instructions, LETTERS, Stretches};
 use thresh_exchange::{Result, Team};
-use thresh_graph::shuffle::{BucketLayout, Inbox, Outbox, Record, RecordBuckets, Word, all_to_all};
+use thresh_graph::shuffle::{BucketLayout, Inbox, Outbox, Record, RecordBuckets, Word, all_to_all, together};
 use thresh_reads::{Batch, BatchBuilder};
 use thresh_rules::piles::{Arm, FINGERPRINT_BITS, MARK_LENGTH, MARK_REACH, PiledRead, Piling, bases_of, fingerprint};
 
@@ -48,7 +49,7 @@ pub(crate) fn gather(context: &Context, piling: Piling, k: usize) -> Result<Pile
     let (team, reads, nodes) = (context.team, &context.reads, context.team.size());
     let expected = reads.summary.kmers(MARK_LENGTH) / (2 * MARK_REACH as u64 + 1);
     let layout = |buckets: u64| BucketLayout::with_buckets(team, (buckets as usize).div_ceil(nodes));
-    let of_marks = layout((expected / MARKS_PER_BUCKET).clamp(LEAST_BUCKETS, MOST_BUCKETS));
+    let of_marks = BucketLayout::with_buckets(team, buckets_of_marks(expected, nodes as u64));
     let of_batches = layout((reads.batches as u64).min(MOST_BUCKETS * nodes as u64));
     let (of_piles, bucket_of) = (layout(expected / MARKS_PER_PART), |batch| batch % of_batches.buckets_per_node);
 
@@ -65,60 +66,74 @@ pub(crate) fn gather(context: &Context, piling: Piling, k: usize) -> Result<Pile
             }
             Ok(answers.append(bucket_of(batch), &records)?)
         })?;
-        send_to_piles(context, piling, (&answers, buckets), &kept, of_piles)?
+        send_to_piles(context, piling, &reads.share, (&answers, buckets), &kept, of_piles)?
     } else {
-        context.progress.expect(2 * reads.share.len());
-        let (answers, buckets) =
+        context.progress.expect(reads.share.len());
+        let ((scanned, answers), buckets) =
             (count(context, piling, of_marks, of_batches, &kept)?, of_marks.buckets_per_node * nodes);
-        saved.save(&buckets, reads.share.clone(), |batch| {
+        saved.save(&buckets, scanned.clone(), |batch| {
             let mut piece = Vec::new();
             answers.buckets().scan(bucket_of(batch), |words| {
                 Answer::read_all(words).filter(|it| it.0.batch == batch).for_each(|it| it.write(&mut piece));
             })?;
             Ok(piece)
         })?;
-        send_to_piles(context, piling, (answers.buckets(), buckets), &kept, of_piles)?
+        send_to_piles(context, piling, &scanned, (answers.buckets(), buckets), &kept, of_piles)?
     };
     Ok(Piles { reads: piled, piling, k })
 }
 
-/// Counts the marks, and gives the [`Answer`]s to this node's batches.
+/// The buckets that each node has for so many marks. In a large team they are few, and each is one long task. So their number is a
+/// power of two, as that of the threads mostly is.
+fn buckets_of_marks(marks: u64, nodes: u64) -> usize {
+    let wanted = (marks / MARKS_PER_BUCKET).clamp(LEAST_BUCKETS, MOST_BUCKETS).div_ceil(nodes);
+    LEAST_BUCKETS.div_ceil(nodes).max(1 << (wanted * 3 / 2).ilog2()) as usize
+}
+
+/// Counts the marks, and gives the numbers of the batches that this node has scanned, and the [`Answer`]s to them.
 fn count(
     context: &Context,
     piling: Piling,
     of_marks: BucketLayout,
     of_batches: BucketLayout,
     kept: &KeptMarks,
-) -> Result<Inbox> {
-    let (team, reads, buckets) = (context.team, &context.reads, of_marks.buckets_per_node * context.team.size());
-    let batches = Vec::from_iter(0..reads.share.len());
-    let lists = shuffle(team, of_marks, batches, <(Marks, Vec<_>)>::default, |(marks, spans), batch, outbox| {
-        marks.find(reads.store.get(reads.share[batch])?.stretches(spans), buckets, Instructions::best());
-        kept.offer(batch, marks);
-        context.progress.advance();
-        let mut filled = (0..).zip(marks.buckets()).filter(|(_, (entries, _))| !entries.is_empty());
-        filled.try_for_each(|(id, entries)| outbox.send_written(id, |out| write_list(team.rank(), batch, entries, out)))
+) -> Result<(Vec<usize>, Inbox)> {
+    let (team, buckets) = (context.team, of_marks.buckets_per_node * context.team.size());
+    let scanned = Mutex::new(Vec::new());
+    let ([lists], []) = together(team, [of_marks], |[channel]| {
+        let send = |(marks, spans): &mut (Marks, Vec<_>), number, reads: &Batch| {
+            let batch = {
+                let mut scanned = scanned.lock();
+                scanned.push(number);
+                scanned.len() - 1
+            };
+            marks.find(reads.stretches(spans), buckets, Instructions::best());
+            kept.offer(batch, marks);
+            let mut filled = (0..).zip(marks.buckets()).filter(|(_, (entries, _))| !entries.is_empty());
+            channel.with_outbox(|outbox| {
+                filled
+                    .try_for_each(|(id, list)| outbox.send_written(id, |out| write_list(team.rank(), batch, list, out)))
+            })
+        };
+        context.scan_reads(|_| true, Default::default, send).map(|_| [])
     })?;
 
     lists.buckets().seal();
-    shuffle(
-        team,
-        of_batches,
-        lists.non_empty(),
-        || Counter::new(team, piling),
-        |counter, bucket, outbox| {
-            counter.answer(lists.buckets(), bucket, |mut answer| {
-                let rank = std::mem::replace(&mut answer.0.origin, of_marks.bucket_id(team.rank(), bucket) as usize);
-                outbox.send(of_batches.bucket_id(rank, answer.0.batch % of_batches.buckets_per_node), &answer)
-            })
-        },
-    )
+    let new_counter = || Counter::new(team, piling);
+    let answers = shuffle(team, of_batches, lists.non_empty(), new_counter, |counter, bucket, outbox| {
+        counter.answer(lists.buckets(), bucket, |mut answer| {
+            let rank = std::mem::replace(&mut answer.0.origin, of_marks.bucket_id(team.rank(), bucket) as usize);
+            outbox.send(of_batches.bucket_id(rank, answer.0.batch % of_batches.buckets_per_node), &answer)
+        })
+    })?;
+    Ok((scanned.into_inner(), answers))
 }
 
-/// Gives the reads of this node's piles, from the answers that so many buckets of marks have sent it.
+/// Gives the reads of this node's piles, from the answers that so many buckets of marks have sent for the `scanned` batches.
 fn send_to_piles(
     Context { team, reads, progress, .. }: &Context,
     piling: Piling,
+    scanned: &[usize],
     (answers, buckets): (&RecordBuckets, usize),
     kept: &KeptMarks,
     of_piles: BucketLayout,
@@ -129,7 +144,7 @@ fn send_to_piles(
         let mut answers = Vec::from_iter(bucket.records::<Answer>());
         answers.sort_unstable_by_key(|it| it.0.batch);
         answers.chunk_by(|a, b| a.0.batch == b.0.batch).try_for_each(|answers| {
-            let batch = reads.store.get(reads.share[answers[0].0.batch])?;
+            let batch = reads.store.get(scanned[answers[0].0.batch])?;
             let stretches = batch.stretches(spans);
             let known = kept.take(answers[0].0.batch);
             let marks = known.as_ref().unwrap_or_else(|| {
@@ -153,7 +168,7 @@ fn shuffle<T: Send>(
     new_tools: impl Fn() -> T + Sync,
     produce: impl Fn(&mut T, usize, &mut Outbox) -> Result<()> + Sync,
 ) -> Result<Inbox> {
-    let idle = parking_lot::Mutex::new(Vec::new());
+    let idle = Mutex::new(Vec::new());
     let (_, inbox) = all_to_all(team, layout, items, |item, outbox| {
         let used = idle.lock().pop();
         let mut tools = used.unwrap_or_else(&new_tools);

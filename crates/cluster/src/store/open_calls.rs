@@ -6,6 +6,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+/// A member that keeps up seldom owes so many acknowledgements at once.
+const LEAST_CALLS_BEHIND: usize = 4;
+
 #[derive(Default)]
 pub(crate) struct OpenCalls(Mutex<BTreeMap<usize, Owed>>);
 
@@ -39,6 +42,13 @@ impl OpenCalls {
         self.0.lock().entry(node).and_modify(|owed| owed.bytes += bytes as u64);
     }
 
+    /// Whether a node owes several acknowledgements, and more than all others together.
+    pub fn is_behind(&self, node: usize) -> bool {
+        let all = self.0.lock();
+        let calls = all.get(&node).map_or(0, |owed| owed.calls);
+        calls >= LEAST_CALLS_BEHIND && 2 * calls > all.values().map(|owed| owed.calls).sum()
+    }
+
     /// Each node with its time and its bytes. Calls that are open together count once.
     pub fn totals(&self) -> Vec<(usize, Duration, u64)> {
         self.0.lock().iter_mut().map(|(&node, owed)| (node, owed.count().total, owed.bytes)).collect()
@@ -48,5 +58,21 @@ impl OpenCalls {
 impl Drop for OpenCall<'_> {
     fn drop(&mut self) {
         self.0.0.lock().get_mut(&self.1).expect("it is listed").count().calls -= 1;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_is_behind_only_while_it_owes_several_calls_and_most_of_all() {
+        let calls = OpenCalls::default();
+        let mut open = Vec::from([7, 7, 7].map(|node| calls.open(node)));
+        assert!(!calls.is_behind(7));
+        open.extend([7, 1, 2, 3].map(|node| calls.open(node)));
+        assert_eq!([7, 1, 9].map(|node| calls.is_behind(node)), [true, false, false]);
+        open.push(calls.open(1));
+        assert!(!calls.is_behind(7));
     }
 }

@@ -4,11 +4,13 @@
 
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use thresh_exchange::{Interrupted, Result};
 use thresh_reads::{Batch, Stamp};
 use tokio::sync::Semaphore;
 
 use super::reconcile::Lacking;
+use super::slow_partners::SlowPartners;
 use crate::control::progress::Reporter;
 use crate::job::context::Member;
 use crate::protocol::Durability;
@@ -20,6 +22,8 @@ use crate::store::replicator::Replicator;
 const IN_FLIGHT_BYTES_PER_THREAD: usize = 3 << 20;
 /// However small the batches are, no more than this many are on their way at once.
 const MOST_IN_FLIGHT: usize = 64;
+/// With so many partners, the others get at most a third more batches for one that loses all its turns.
+const LEAST_PARTNERS_TO_PASS_OVER: usize = 4;
 
 pub(super) struct BatchWriter<'a> {
     member: &'a Member,
@@ -29,6 +33,7 @@ pub(super) struct BatchWriter<'a> {
     /// It has a permit for each byte that may still be sent before an earlier batch has arrived.
     window: Arc<Semaphore>,
     window_bytes: usize,
+    slow: Mutex<SlowPartners>,
 }
 
 impl<'a> BatchWriter<'a> {
@@ -40,7 +45,8 @@ impl<'a> BatchWriter<'a> {
         send_budget: usize,
     ) -> Self {
         let window_bytes = (IN_FLIGHT_BYTES_PER_THREAD * member.team.threads()).min(send_budget);
-        Self { member, store, replicator, reporter, window: Arc::new(Semaphore::new(window_bytes)), window_bytes }
+        let window = Arc::new(Semaphore::new(window_bytes));
+        Self { member, store, replicator, reporter, window, window_bytes, slow: Mutex::default() }
     }
 
     /// Sends further replicas of batches that this member holds. A stream cannot be read again, so its batches are synced.
@@ -59,13 +65,23 @@ impl<'a> BatchWriter<'a> {
     pub fn save(&self, placement: &Placement, id: BatchId, origin: Stamp, batch: Batch) -> Result<()> {
         let epoch = self.member.view.epoch;
         let version = BatchVersion { id, digest: batch.digest(), epoch, origin };
-        let targets = placement.first_targets(self.member.copies, self.replicator.turns.take(id.source));
+        let targets = self.next_targets(placement, id);
         self.replicate(targets, version, batch.clone(), Durability::Write)?;
         if self.member.view.only_supplies(self.member.node(), self.member.nodes.len()) {
             return Ok(());
         }
         let is_in_time = self.store.put(epoch, version, true, &batch)?;
         is_in_time.then_some(()).ok_or(Interrupted::Dissolved)
+    }
+
+    fn next_targets(&self, placement: &Placement, id: BatchId) -> Vec<usize> {
+        let Self { member, replicator, .. } = self;
+        let next = || placement.first_targets(member.copies, replicator.turns.take(id.source));
+        let is_behind = |rank: usize| replicator.traffic.calls.is_behind(replicator.members[rank]);
+        let loses_turn =
+            |&rank: &usize| !member.shares_host_with(rank) && self.slow.lock().loses_turn(rank, is_behind(rank));
+        let (targets, has_choice) = (next(), placement.partners().len() >= LEAST_PARTNERS_TO_PASS_OVER);
+        if has_choice && targets.first().is_some_and(loses_turn) { next() } else { targets }
     }
 
     fn replicate(

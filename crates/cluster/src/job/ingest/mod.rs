@@ -18,6 +18,7 @@ mod read_failures;
 mod reconcile;
 mod repeats;
 mod restore;
+mod slow_partners;
 mod streams;
 mod whole;
 
