@@ -68,6 +68,7 @@ pub fn least_trusted_count(deepest_neighbour: u64, error_millionths: u64) -> u64
 pub fn error_millionths(k: usize, reads: &Spectrum) -> u64 {
     let occurrences = |counts: Range<u64>| Totals::of(reads, counts).occurrences as f64;
     let repeated = Vec::from_iter(reads.rows_in(2..).map(|(count, kmers)| (count as f64, (count * kmers) as f64)));
+    let all = occurrences(2..u64::MAX);
     let fits = |&millionths: &u64| {
         // These are the misread occurrences for each right one: all of them, and those with one wrong base.
         let share = millionths as f64 / 1e6;
@@ -75,10 +76,11 @@ pub fn error_millionths(k: usize, reads: &Spectrum) -> u64 {
         // Errors that recur are no singletons. They are also among the rows, where they must not count as right.
         let recurring = |count: f64| -single_odds * libm::expm1(-share * count);
         let singletons = repeated.iter().map(|&(count, read)| read * (odds - recurring(count) * (1.0 + odds)));
-        singletons.sum::<f64>() <= reads.at(1) as f64
+        // Most rates fit even if no error recurs, which spares the sum over the many rows of a large genome.
+        1.001 * odds * all <= reads.at(1) as f64 || singletons.sum::<f64>() <= reads.at(1) as f64
     };
     // The errors of the k-mers near the usual count are among those that are far rarer.
-    let (all, mut passed) = (occurrences(2..u64::MAX), 0.0);
+    let mut passed = 0.0;
     let Some(&(usual, _)) = repeated.iter().find(|row| {
         passed += row.1;
         2.0 * passed > all
