@@ -201,11 +201,12 @@ impl Checkpoints for DiskCheckpoints<'_> {
         let (writer, share) = (self.create(key, version, &description, parts)?, Vec::from_iter(first..first + parts));
         let hosts = BTreeSet::from_iter(self.member.locations.iter().map(|it| &it.host));
         let copies = self.member.copies.max(if role == Role::Replacement { COPIES.min(hosts.len()) } else { 0 });
+        let placement = self.member.placement_by_speed();
         let records = team.exchange_into(writer.clone(), |post| {
             team.map(share.clone(), |number| {
                 let body = part(number - first)?;
                 // Every node deals its parts to its partners in the same turns, so each is sent as many as the others.
-                for rank in self.member.placement.first_targets(copies, number - first) {
+                for rank in placement.first_targets(copies, number - first) {
                     post.send(rank, number as u64, &body)?;
                 }
                 Ok((number, writer.append(number as u64, &body)?))

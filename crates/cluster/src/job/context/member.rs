@@ -91,6 +91,12 @@ impl Member {
         self.place(&self.suppliers(), Origin::Files).over_hosts(shares)
     }
 
+    /// Where the further copies of a new checkpoint or part go. A partner that has a small share of the hashes, since it is slow, would
+    /// otherwise be sent as much as any, and the next step would wait for it.
+    pub fn placement_by_speed(&self) -> Placement {
+        self.placement.clone().without_slow_partner(&Vec::from_iter(self.team.shares().all()))
+    }
+
     /// Where the lost copies of streams' batches are restored.
     pub fn placement_for_streams(&self) -> Placement {
         self.place(&self.suppliers(), Origin::Streams)

@@ -22,8 +22,6 @@ use crate::store::replicator::Replicator;
 const IN_FLIGHT_BYTES_PER_THREAD: usize = 3 << 20;
 /// However small the batches are, no more than this many are on their way at once.
 const MOST_IN_FLIGHT: usize = 64;
-/// With so many partners, the others get at most a third more batches for one that loses all its turns.
-const LEAST_PARTNERS_TO_PASS_OVER: usize = 4;
 
 pub(super) struct BatchWriter<'a> {
     member: &'a Member,
@@ -80,8 +78,8 @@ impl<'a> BatchWriter<'a> {
         let is_behind = |rank: usize| replicator.traffic.calls.is_behind(replicator.members[rank]);
         let loses_turn =
             |&rank: &usize| !member.shares_host_with(rank) && self.slow.lock().loses_turn(rank, is_behind(rank));
-        let (targets, has_choice) = (next(), placement.partners().len() >= LEAST_PARTNERS_TO_PASS_OVER);
-        if has_choice && targets.first().is_some_and(loses_turn) { next() } else { targets }
+        let targets = next();
+        if placement.has_spare_partner() && targets.first().is_some_and(loses_turn) { next() } else { targets }
     }
 
     fn replicate(

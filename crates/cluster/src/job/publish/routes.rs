@@ -71,9 +71,8 @@ pub(super) fn to_whole(
 /// Sends each member's range into a part on its own host, and into a copy on one of its partners. The results go to
 /// different partners, since each link's text is written by one thread.
 pub(super) fn to_parts(out: &OutFolder, drafts: &Drafts, texts: &[(&'static str, Text)]) -> Result<Vec<Route>> {
-    let team = &*out.member.team;
-    let partners =
-        team.all_gather(Vec::from_iter(out.member.placement.partners().iter().copied().cycle().take(texts.len())))?;
+    let (team, placement) = (&*out.member.team, out.member.placement_by_speed());
+    let partners = team.all_gather(Vec::from_iter(placement.partners().iter().copied().cycle().take(texts.len())))?;
     let route = |(number, (name, text)): (usize, &(&str, Text))| {
         let holders_of = |rank: usize| Vec::from_iter([rank].into_iter().chain(partners[rank].get(number).copied()));
         let (mut made, mut copies) = (BTreeMap::new(), vec![Vec::new(); team.size()]);

@@ -19,6 +19,8 @@ const MOST_PARTNERS: usize = 16;
 const LEAST_HOSTS_ON_A_RING: usize = 6;
 /// From so many hosts on, each has four partners instead of two. They restore its copies twice as fast.
 const LEAST_HOSTS_FOR_FOUR_PARTNERS: usize = 48;
+/// With so many partners, the others get at most a third more copies for one that gets none.
+const LEAST_PARTNERS_TO_PASS_OVER: usize = 4;
 /// 2^64 over the golden ratio. Any run of its multiples is spread evenly over the ring.
 const GOLDEN_STEP: u64 = 0x9e37_79b9_7f4a_7c15;
 
@@ -31,6 +33,7 @@ pub(crate) enum Origin {
 }
 
 /// Where the copies of one member go. Members are given by their ranks.
+#[derive(Clone)]
 pub(crate) struct Placement {
     rank: usize,
     places: Vec<Place>,
@@ -106,6 +109,23 @@ impl Placement {
     /// There are none if this member is alone.
     pub fn partners(&self) -> &[usize] {
         &self.partners
+    }
+
+    /// Whether there are enough partners to pass over one that is slow.
+    pub fn has_spare_partner(&self) -> bool {
+        self.partners.len() >= LEAST_PARTNERS_TO_PASS_OVER
+    }
+
+    /// Passes over the slowest partner, if it has at most three quarters of the fastest one's speed. Each rank has one of the `speeds`.
+    pub fn without_slow_partner(mut self, speeds: &[u8]) -> Self {
+        let rated = || self.partners.iter().map(|&rank| (usize::from(speeds[rank]), rank));
+        if let Some(((least, slowest), (most, _))) = rated().min().zip(rated().max())
+            && self.has_spare_partner()
+            && 4 * least <= 3 * most
+        {
+            self.partners.retain(|&rank| rank != slowest);
+        }
+        self
     }
 
     /// Whether these holders are so many `copies`, on as many hosts and in two racks, as far as the team allows that. Every

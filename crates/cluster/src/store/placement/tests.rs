@@ -119,3 +119,19 @@ fn a_member_that_reads_for_many_has_as_many_partners() {
     assert_eq!(reader.partners().len(), 2);
     assert_eq!(reader.over_hosts(8).partners().len(), 8);
 }
+
+#[test]
+fn a_slow_host_is_sent_no_copies_if_its_partners_have_enough_others() {
+    for (hosts, speed, is_passed_over) in [(64, 24, true), (64, 25, false), (5, 8, true), (12, 8, false)] {
+        let speeds = Vec::from_iter((0..hosts).map(|rank| if rank == 3 { speed } else { 32 }));
+        let before = team(&Vec::from_iter(0..hosts), Origin::Files, |node| (node, 0));
+        let after = Vec::from_iter(before.iter().map(|it| it.clone().without_slow_partner(&speeds)));
+        for copies in [2, 3] {
+            let all = holders(&after, copies);
+            assert_eq!(all.iter().all(|it| !it[1..].contains(&3)), is_passed_over, "{hosts} hosts");
+            assert!(all.iter().all(|it| it.len() == copies && before[0].are_enough(it, copies)));
+            assert!(all.iter().all(|it| it[1..].iter().all(|rank| before[it[0]].partners().contains(rank))));
+        }
+        assert!(unevenness(&after) <= 4.0 / 3.0);
+    }
+}
