@@ -10,7 +10,7 @@ use std::sync::Arc;
 use futures_util::future::{BoxFuture, FutureExt, join_all};
 use parking_lot::Mutex;
 use thresh_exchange::{Interrupted, Setup, Team};
-use thresh_transport::Stream;
+use thresh_transport::{SendBuffer, Stream};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
@@ -101,11 +101,11 @@ impl Epochs {
     async fn take_part(&self, job_update: JobUpdate, cache: &mut BoxFuture<'static, Cache>) {
         let reporter = self.progress.begin_epoch(job_update.view.epoch);
         let members = job_update.view.members(self.node_context.config.spec.peers.len());
-        let (team, _links) = match self.form_team(&job_update, &members).await {
-            Ok(team) => (Some(Membership(Arc::new(team))), Vec::new()),
+        let (team, buffers, _links) = match self.form_team(&job_update, &members).await {
+            Ok((team, buffers)) => (Some(Membership(Arc::new(team))), buffers, Vec::new()),
             Err((state, links)) => {
                 reporter.set_state(state);
-                (None, links)
+                (None, Vec::new(), links)
             }
         };
         if let Some(Membership(team)) = &team {
@@ -116,15 +116,20 @@ impl Epochs {
                 return std::future::pending().await;
             }
             let handed_on = (&mut *cache).await;
-            *cache = self.start_program(team.clone(), job_update, reporter.clone(), handed_on);
+            *cache = self.start_program(team.clone(), buffers, job_update, reporter.clone(), handed_on);
             let cause = team.interruption().await;
             report(&reporter, &members, cause);
         }
         std::future::pending().await
     }
 
-    /// Lower node numbers dial higher ones. On failure, gives whom to accuse and the links that were made.
-    async fn form_team(&self, job_update: &JobUpdate, members: &[usize]) -> Result<Team, (State, Vec<Stream>)> {
+    /// Lower node numbers dial higher ones. Gives the team and the send buffer of each of its links.
+    /// On failure, gives whom to accuse and the links that were made.
+    async fn form_team(
+        &self,
+        job_update: &JobUpdate,
+        members: &[usize],
+    ) -> Result<(Team, Vec<SendBuffer>), (State, Vec<Stream>)> {
         let (config, epoch, link_timeout) =
             (&self.node_context.config, job_update.view.epoch, job_update.view.link_timeout);
         let rank = members.binary_search(&config.node).expect("this node is admitted");
@@ -153,7 +158,8 @@ impl Epochs {
         }
         let (scheduler, gauges) = (self.node_context.scheduler.clone(), self.node_context.gauges.clone());
         let (threads, send_budget) = (config.threads, config.send_budget);
-        Ok(Team::new(
+        let buffers = links.iter().map(SendBuffer::of).collect();
+        let team = Team::new(
             Setup {
                 rank,
                 grid,
@@ -167,12 +173,14 @@ impl Epochs {
                 gauges,
             },
             links,
-        ))
+        );
+        Ok((team, buffers))
     }
 
     fn start_program(
         &self,
         team: Arc<Team>,
+        buffers: Vec<SendBuffer>,
         job_update: JobUpdate,
         reporter: Reporter,
         mut cache: Cache,
@@ -180,6 +188,7 @@ impl Epochs {
         let node_context = self.node_context.clone();
         let program = move || {
             let context = EpochContext::new(node_context, team.clone(), job_update.view, reporter.clone());
+            let context = context.inspect(|context| context.member.bound_send_buffers(&buffers));
             let context = context.and_then(|context| Ok((context.share_bindings()?, context)));
             // The members that save batches have now synced this job's manifest, so a later leader will not draw another job.
             let context = context.inspect(|_| reporter.work_on(job_update.job));

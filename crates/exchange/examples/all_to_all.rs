@@ -91,7 +91,7 @@ impl Host {
         let peers: Vec<(String, u16)> = peers.split(',').map(parse).collect::<Option<_>>().ok_or("a bad address")?;
         let (secure, plain) = (listen(("0.0.0.0", peers[rank].1))?, listen(("0.0.0.0", peers[rank].1 + 1))?);
         plain.set_nonblocking(true)?;
-        let endpoint = Endpoint::new(&Secret::from_bytes(b"benchmark")).for_links(peers.len() - 1);
+        let endpoint = Endpoint::new(&Secret::from_bytes(b"benchmark"));
         let plain = TcpListener::from_std(plain)?;
         let (admit, accepted) = mpsc::unbounded_channel::<Stream>();
         let (server, admit_secure) = (endpoint.clone(), admit.clone());
@@ -141,7 +141,9 @@ impl Host {
             pool: thresh_pool::Pool::unlimited(),
             gauges: Arc::default(),
         };
-        Ok(Team::new(setup, self.connect(grid, is_tls).await?))
+        let links = self.connect(grid, is_tls).await?;
+        links.iter().for_each(|link| thresh_transport::SendBuffer::of(link).share_among(links.len()));
+        Ok(Team::new(setup, links))
     }
 }
 

@@ -45,7 +45,7 @@ impl StandaloneNode {
         let Self { config, disk, listener, secret_file, shows_progress } = self;
         // Nothing else would tell the next job of `--peers` that this one is over. State that is kept is meant to be used again.
         let records_success = disk.placement.identity.launcher == Launcher::Peers && !disk.placement.keep_state;
-        let endpoint = Arc::new(Endpoint::new(&Secret::load(&secret_file)?).for_links(config.workload(0).links));
+        let endpoint = Arc::new(Endpoint::new(&Secret::load(&secret_file)?));
         let patience = config.pause_limit + TIME_TO_GATHER;
         let client = Arc::new(Client::new(endpoint.clone(), Some(&config.spec.name()), &config.spec.peers, patience));
         let (mut ended, place, disk) = (None, (config.node, config.threads), Arc::new(disk));

@@ -113,7 +113,7 @@ fn run_without_folder(
     let disk_room = is_full.then(|| room_for(&config, 0));
     let spill_dir = StateDir::path_of(job);
     let config = Config { node: node_id, spill_dir, lacks_folder: true, is_folder_unread, disk_room, ..config };
-    let (runtime, endpoint) = (node::runtime_for(&config)?, Arc::new(endpoint.for_links(config.workload(0).links)));
+    let (runtime, endpoint) = (node::runtime_for(&config)?, Arc::new(endpoint));
     let threads = config.threads;
     let (node, outcome) =
         runtime.block_on(node::run_on(Arc::new(disk), config, listener, endpoint, hook, |_| (), |_, _| false))?;

@@ -6,6 +6,7 @@
 //! Handshakes have no time-out, because honest peers on an overloaded machine would miss it. Instead the oldest
 //! handshake is dropped when there are too many. If that was an honest peer's, the peer dials again.
 
+use std::any::Any;
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io::{self, ErrorKind};
@@ -20,7 +21,7 @@ use socket2::{Domain, Type};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{AbortHandle, JoinSet};
-use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::socket::Socket;
 use crate::{Secret, tls};
@@ -35,18 +36,14 @@ const WELCOME: u8 = 1;
 /// The most encrypted bytes that a stream buffers for one system call. This is also the most that it holds while its
 /// peer is slow to read.
 const WRITE_BYTES_MAX: usize = 128 << 10;
-/// A node with more links than this divides so many bytes among their send buffers. Linux grants twice what is asked.
-const UNBOUNDED_LINKS_MAX: usize = 32;
-const SEND_BUFFERS_BYTES: usize = 32 << 20;
-const SEND_BUFFER_BYTES_MIN: usize = 128 << 10;
 /// The length of the queue of connections that wait to be accepted. The kernel lowers it to its own limit.
 const BACKLOG: i32 = 65_535;
 const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(2);
 
 /// A two-way stream of bytes.
-pub trait Duplex: AsyncRead + AsyncWrite + Send + Unpin {}
+pub trait Duplex: Any + AsyncRead + AsyncWrite + Send + Unpin {}
 
-impl<T: AsyncRead + AsyncWrite + Send + Unpin> Duplex for T {}
+impl<T: Any + AsyncRead + AsyncWrite + Send + Unpin> Duplex for T {}
 
 /// A connection to another holder of the secret. What is written may wait until it is flushed.
 pub type Stream = Box<dyn Duplex>;
@@ -57,36 +54,16 @@ pub struct Endpoint {
     connector: TlsConnector,
     acceptor: TlsAcceptor,
     sent: Arc<AtomicU64>,
-    /// The size of each socket's send buffer in the kernel, unless that is left to the kernel.
-    send_buffer: Option<usize>,
 }
 
 impl Endpoint {
     /// An endpoint that admits exactly those who hold `secret`.
     pub fn new(secret: &Secret) -> Self {
         let (client, server) = tls::configure(secret).expect("any seed is an Ed25519 key, and ring has TLS 1.3");
-        Self {
-            connector: Arc::new(client).into(),
-            acceptor: Arc::new(server).into(),
-            sent: Arc::default(),
-            send_buffer: None,
-        }
-    }
-
-    /// Bounds what the kernel holds for all connections together, if this node sends to many others at once.
-    ///
-    /// The kernel lets each connection have megabytes on their way. With hundreds of senders, a host that receives slowly
-    /// then has a queue of many seconds, in which its heartbeats wait too.
-    pub fn for_links(self, links: usize) -> Self {
-        let bytes = (SEND_BUFFERS_BYTES / links.max(1)).max(SEND_BUFFER_BYTES_MIN);
-        Self { send_buffer: (links > UNBOUNDED_LINKS_MAX).then_some(bytes), ..self }
+        Self { connector: Arc::new(client).into(), acceptor: Arc::new(server).into(), sent: Arc::default() }
     }
 
     fn socket(&self, tcp: TcpStream) -> io::Result<Socket> {
-        if let Some(bytes) = self.send_buffer {
-            // If the system refuses, the buffer only stays as it is.
-            let _ = socket2::SockRef::from(&tcp).set_send_buffer_size(bytes);
-        }
         Socket::new(tcp, self.sent.clone())
     }
 
@@ -120,7 +97,7 @@ impl Endpoint {
         socket.trust();
         session.set_buffer_limit(Some(WRITE_BYTES_MAX));
         stream.read_u8().await?;
-        Ok(Box::new(stream))
+        Ok(Box::new(TlsStream::Client(stream)))
     }
 
     /// Accepts connections until the future is dropped, and passes each authenticated one to `on_stream`, which must
@@ -160,7 +137,7 @@ async fn admit(endpoint: Endpoint, tcp: TcpStream) -> io::Result<Stream> {
     session.set_buffer_limit(Some(WRITE_BYTES_MAX));
     stream.write_u8(WELCOME).await?;
     stream.flush().await?;
-    Ok(Box::new(stream))
+    Ok(Box::new(TlsStream::Server(stream)))
 }
 
 /// The TLS handshakes that have begun and not yet ended, in their order of arrival.

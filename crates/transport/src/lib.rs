@@ -9,9 +9,11 @@
 mod endpoint;
 mod frame;
 mod secret;
+mod send_buffer;
 mod socket;
 mod tls;
 
 pub use endpoint::{Duplex, Endpoint, PortReservation, Stream, listen};
 pub use frame::{read_frame, write_frame};
 pub use secret::Secret;
+pub use send_buffer::SendBuffer;

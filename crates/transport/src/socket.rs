@@ -12,19 +12,22 @@ use std::task::{Context, Poll, ready};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
+use crate::SendBuffer;
+
 const READ_AHEAD_BYTES: usize = 64 << 10;
 /// The most bytes that are accepted from a peer before it is authenticated. A real handshake takes under 1 KiB in each
 /// direction.
 const HANDSHAKE_BYTES_MAX: usize = 4 << 10;
 
 pub(crate) struct Socket {
-    tcp: TcpStream,
+    pub tcp: TcpStream,
     ahead: Vec<u8>,
     consumed: usize,
     /// How many more bytes the peer may send before it is authenticated. It is `None` after authentication.
     allowance: Option<usize>,
     /// The bytes that all sockets of the endpoint have sent.
     sent: Arc<AtomicU64>,
+    pub send_buffer: SendBuffer,
 }
 
 impl Socket {
@@ -35,7 +38,8 @@ impl Socket {
             retransmit_soon(&tcp);
             avoid_bbr(&tcp);
         }
-        Ok(Self { tcp, ahead: Vec::new(), consumed: 0, allowance: Some(HANDSHAKE_BYTES_MAX), sent })
+        let send_buffer = SendBuffer::default();
+        Ok(Self { tcp, ahead: Vec::new(), consumed: 0, allowance: Some(HANDSHAKE_BYTES_MAX), sent, send_buffer })
     }
 
     /// Lifts the limit on what the peer may send.
@@ -117,6 +121,7 @@ impl AsyncWrite for Socket {
         context: &mut Context,
         parts: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
+        self.send_buffer.apply(&self.tcp);
         let written = ready!(Pin::new(&mut self.tcp).poll_write_vectored(context, parts))?;
         self.sent.fetch_add(written as u64, Relaxed);
         Poll::Ready(Ok(written))

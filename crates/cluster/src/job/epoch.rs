@@ -17,7 +17,7 @@ use crate::store::replicator::{Replicator, Turns};
 
 pub(crate) struct EpochContext {
     pub(super) node: Arc<NodeContext>,
-    pub(super) member: Member,
+    pub member: Member,
     pub(super) updates: JobUpdates,
     pub(super) reporter: Reporter,
     replicator: Arc<Replicator>,

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use thresh_exchange::{Result, Team};
+use thresh_transport::SendBuffer;
 
 use crate::config::{Config, Location};
 use crate::protocol::view::View;
@@ -55,6 +56,13 @@ impl Member {
         let copies = config.spec.most_copies;
         let unique_id = hash_of(&(config.incarnation, view.epoch));
         Ok(Self { team, view, nodes, locations, placement, copies, unique_id, are_bindings_alike, is_under_churn })
+    }
+
+    /// Bounds the send buffers of the team's links, but for those to the partners. Checkpoints and parts travel over those alone, and
+    /// a host is the partner of few others.
+    pub fn bound_send_buffers(&self, buffers: &[SendBuffer]) {
+        let others = self.team.peers().zip(buffers).filter(|(peer, _)| !self.placement.partners().contains(peer));
+        others.for_each(|(_, buffer)| buffer.share_among(buffers.len()));
     }
 
     pub fn rank(&self) -> usize {
