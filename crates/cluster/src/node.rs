@@ -60,7 +60,7 @@ pub struct Node {
     raft: Arc<RaftNode>,
     discovery: Arc<Discovery>,
     leader: Arc<Leader>,
-    follower: Follower,
+    follower: Arc<Follower>,
     ending: Ending,
     /// See [`Node::must_keep_record`].
     must_keep_record: AtomicBool,
@@ -126,20 +126,10 @@ impl Node {
         let (gauges, traffic) = (context.gauges.clone(), context.traffic.clone());
         let storage = (context.store.clone(), context.pool.clone());
         let progress = Arc::new(Progress::new(&config, gauges, traffic, storage, platform.observer.clone()));
-        let discovery = Arc::new(Discovery {
-            config: config.clone(),
-            rpc: rpc.clone(),
-            raft: raft.clone(),
-            leader: leader.clone(),
-            manifest: manifest.clone(),
-            progress: progress.clone(),
-            store: context.store.clone(),
-            contact: contact.subscribe(),
-        });
-        let follower = Follower {
+        let follower = Arc::new(Follower {
             store: context.store.clone(),
             scheduler: platform.scheduler.clone(),
-            config,
+            config: config.clone(),
             rpc,
             progress,
             manifest,
@@ -148,7 +138,9 @@ impl Node {
             heartbeats_sent: 0.into(),
             success: watch::Sender::default(),
             is_superseded: false.into(),
-        };
+        });
+        let discovery =
+            Arc::new(Discovery { config, raft: raft.clone(), leader: leader.clone(), follower: follower.clone() });
         let batch_forwarder = follower.rpc.unconnected();
         let ending = Ending::new(context.config.clone(), follower.rpc.clone());
         let greeting = Greeting::of_node(&context.config);
@@ -249,7 +241,7 @@ impl Node {
     /// The leader makes the node a supplier for one epoch. Then it gives its place and its vote to others if it can,
     /// since its host may fall silent at any moment.
     pub async fn leave(&self) {
-        let (Follower { config, progress, contact, job_update, .. }, began) = (&self.follower, Instant::now());
+        let (Follower { config, progress, contact, job_update, .. }, began) = (&*self.follower, Instant::now());
         progress.ask_to_leave();
         let (mut done, grace) = (None, 8 * heartbeat_interval(config.spec.peers.len()));
         let mut is_awaited = || {

@@ -128,7 +128,7 @@ pub(crate) fn success_unless(config: &Config, job: JobKey, excepted: Option<u64>
     let request = out::request_of(&config.out, found)?;
     let provenance = Provenance::deserialize(&request["reads"]).ok()?;
     let (files, assemblies) = (provenance.digests(), provenance.assemblies);
-    let success = Success { files, assemblies, ..Success::found(describe_place(config, &last_file), reads) };
+    let success = Success { place: describe_place(config, &last_file), reads, files, assemblies, only_host: None };
     (out::looks_whole(&config.out) && !out::is_serving(&config.out, found)).then_some(success)
 }
 

@@ -110,7 +110,7 @@ fn finish_cleanup(job: &Job) -> Result<bool> {
     let has_pipe = job.assembly.paths()?.iter().any(|path| !thresh_reads::is_regular_file(path));
     let is_done =
         !job.assembly.force && (job.cluster.use_saved_pipes || !has_pipe) && output::check_result(job).is_ok();
-    let outcome = Outcome::Published(Success::found(job.assembly.out.display().to_string(), None));
+    let outcome = Outcome::Published(Success { place: job.assembly.out.display().to_string(), ..Success::default() });
     cleanup.run(&state, &outcome, None);
     drop(lock);
     state.remove_if_unused();

@@ -32,25 +32,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::coordinator::Event;
-use super::follower::Contact;
+use super::follower::Follower;
 use super::leader::Leader;
 use super::majority::Electorate;
-use super::manifest::ManifestFile;
 use super::poll::{Answer, Poll, are_convincing, are_many_gone, is_any_led, may_have_quorum};
-use super::progress::Progress;
 use super::raft::{RaftNode, failover_time, voters};
 use crate::config::Config;
 use crate::protocol::job_state::{Outcome, hosts_in};
 use crate::protocol::messages::{GATHERING, heartbeat_interval};
 use crate::protocol::raft::{GroupId, LastTeam, Presence};
 use crate::protocol::{Request, Response};
-use crate::rpc::RpcClient;
 use crate::source::{Source, hash_of};
-use crate::store::Store;
 
 /// A node that has not answered a poll within this time is silent. The limit grows while no leader is found.
 const POLL_LIMIT: Duration = Duration::from_secs(1);
@@ -66,21 +61,17 @@ const FIRST_POLL: usize = 32;
 
 pub(crate) struct Discovery {
     pub config: Arc<Config>,
-    pub rpc: Arc<RpcClient>,
     pub raft: Arc<RaftNode>,
     pub leader: Arc<Leader>,
-    pub manifest: Arc<ManifestFile>,
-    pub progress: Arc<Progress>,
-    pub store: Arc<Store>,
-    pub contact: watch::Receiver<Contact>,
+    pub follower: Arc<Follower>,
 }
 
 impl Discovery {
     /// This node's answer to a poll.
     pub fn presence(&self) -> Presence {
-        let contact = *self.contact.borrow();
+        let contact = *self.follower.contact.borrow();
         let has_leader = contact.leader(&self.config).is_some() || self.leader.is_in_office();
-        let sources = if has_leader { BTreeSet::new() } else { self.store.sources() };
+        let sources = if has_leader { BTreeSet::new() } else { self.follower.store.sources() };
         Presence {
             incarnation: self.config.incarnation,
             location: self.config.location.clone(),
@@ -88,12 +79,12 @@ impl Discovery {
             has_leader,
             has_ended: contact.has_ended,
             last_team: self.last_team(),
-            batches: sources.into_iter().map(|id| (id, self.store.replicas(id).len() as u64)).collect(),
+            batches: sources.into_iter().map(|id| (id, self.follower.store.replicas(id).len() as u64)).collect(),
         }
     }
 
     fn last_team(&self) -> LastTeam {
-        let last = self.manifest.last_team(self.config.spec.peers.len());
+        let last = self.follower.manifest.last_team(self.config.spec.peers.len());
         let voters = if last.voters.is_empty() { voters::seeds(&self.config.spec.peers) } else { last.voters };
         LastTeam { voters, ..last }
     }
@@ -103,7 +94,7 @@ impl Discovery {
         let interval = heartbeat_interval(self.config.spec.peers.len());
         // The latest group that this node has heard of, and since when it has had no sign of life from that.
         let (mut group, mut quiet_since) = (GroupId::default(), Instant::now());
-        let (mut contact, mut last_led) = (self.contact.clone(), GroupId::default());
+        let (mut contact, mut last_led) = (self.follower.contact.subscribe(), GroupId::default());
         // When this node last found that most voters may have gone on without it.
         let mut out_of_touch: Option<Instant> = None;
         let (founders, mut last_poll) = (voters::founders(self.config.spec.peers.len()), Instant::now());
@@ -154,7 +145,8 @@ impl Discovery {
     fn turn(&self, own: &Presence, founders: &[usize]) -> Option<usize> {
         let voters = &own.last_team.voters;
         let others = founders.iter().filter(|node| !voters.contains(node));
-        let former = Some(*self.contact.borrow()).filter(|it| it.is_leader_gone).and_then(|it| it.last_leader());
+        let former =
+            Some(*self.follower.contact.borrow()).filter(|it| it.is_leader_gone).and_then(|it| it.last_leader());
         let is_passed_over =
             |node| Some(node) == former || node != self.config.node && self.config.gone.contains(&node);
         voters.iter().chain(others).filter(|&&node| !is_passed_over(node)).position(|&node| node == self.config.node)
@@ -163,7 +155,7 @@ impl Discovery {
     async fn poll(&self, node: usize, limit: Duration) -> Answer {
         let (began, address) = (Instant::now(), self.config.address().to_owned());
         let request = Request::Presence { from: self.config.node, address, leads: self.leader.is_in_office() };
-        match self.rpc.call_within(limit, node, &request).await {
+        match self.follower.rpc.call_within(limit, node, &request).await {
             Ok(Response::Presence(presence)) => Answer::Present(*presence, began.elapsed()),
             Err(error) if error.kind() == ErrorKind::ConnectionRefused => Answer::Gone,
             Ok(Response::Advancing(_)) => {
@@ -220,7 +212,8 @@ impl Discovery {
 
     /// Whether the nodes that are here may have or read every batch. Two copies of one count twice.
     fn has_all_reads(&self, answers: &BTreeMap<usize, Answer>) -> bool {
-        let (manifest, sealed) = (self.manifest.latest().unwrap_or_default(), self.manifest.sealed.borrow());
+        let (manifest, sealed) =
+            (self.follower.manifest.latest().unwrap_or_default(), self.follower.manifest.sealed.borrow());
         let present = || answers.iter().filter_map(|(&node, it)| Some((node, it.presence()?)));
         manifest.sources.iter().all(|source @ Source { id, .. }| {
             let names_it = |(node, _)| manifest.arguments.namers[id].iter().any(|run| run.contains(&node));
@@ -269,11 +262,11 @@ impl Discovery {
         if last.epoch > 0 && may_have_quorum(&answers, &last.voters, false, true) {
             *out_of_touch = Some(Instant::now());
         }
-        let known = self.manifest.inspect(|it| (it.arguments.clone(), !it.has_stream()));
+        let known = self.follower.manifest.inspect(|it| (it.arguments.clone(), !it.has_stream()));
         let (arguments, has_only_files) = known.unwrap_or_default();
         // A process that has just started may have missed the end of its job.
-        let is_lenient =
-            has_only_files && self.contact.borrow().last_leader().is_some() || self.progress.report().has_had_all_reads;
+        let is_lenient = has_only_files && self.follower.contact.borrow().last_leader().is_some()
+            || self.follower.progress.report().has_had_all_reads;
         let poll = Poll {
             answers: &answers,
             nodes,

@@ -65,12 +65,11 @@ impl Ending {
             let _ = timeout(limit, self.tell(node, news)).await;
         };
         // A process that has been restarted since has heard of no leader.
-        if last.job == 0 || last.leader == own {
+        let tells_all = last.job == 0 || last.leader == own;
+        if tells_all || last.voters.contains(&own) {
             join_all((0..nodes).map(tell)).await;
-            (0..nodes).all(|node| self.is_informed(node))
-        } else if last.voters.contains(&own) {
-            join_all((0..nodes).map(tell)).await;
-            last.view.absent.iter().chain([&last.leader]).all(|&node| self.is_informed(node))
+            let matters = |node: &usize| tells_all || *node == last.leader || last.view.absent.contains(node);
+            (0..nodes).filter(matters).all(|node| self.is_informed(node))
         } else {
             tell(last.leader).await;
             if !self.is_informed(last.leader) {

@@ -22,7 +22,9 @@ use super::search::{OVERDUE, Route, Search};
 use crate::config::Config;
 use crate::out;
 use crate::protocol::job_state::{JobManifest, Out, Outcome, STOPPED, Success};
-use crate::protocol::messages::{Heartbeat, Hello, JobUpdate, Past, Phase, Reach, Report, State, heartbeat_interval};
+use crate::protocol::messages::{
+    Handover, Heartbeat, Hello, JobUpdate, Past, Phase, Report, State, heartbeat_interval,
+};
 use crate::protocol::view::LEAST_LINK_TIMEOUT;
 use crate::protocol::{Request, Response};
 use crate::rpc::{CALL_LIMIT, RpcClient};
@@ -35,7 +37,7 @@ const STAGGER: Duration = Duration::from_millis(250);
 /// seen the contigs published, it then no longer needs a leader to tell it that the job is over.
 const REMINDER_SECONDS: u64 = 10;
 /// A node that is elected in the usual way has heard from the former leader within this time.
-const TROUBLE_VALID_FOR: Duration = LEAST_LINK_TIMEOUT.saturating_mul(2);
+const HANDOVER_VALID_FOR: Duration = LEAST_LINK_TIMEOUT.saturating_mul(2);
 /// About what an input, a source or a fault adds to a hello, and what a node of the job does.
 const HELLO_BYTES_PER_ENTRY: usize = 512;
 const HELLO_BYTES_PER_NODE: usize = 48;
@@ -64,10 +66,7 @@ pub(crate) struct Contact {
     asked: Option<Instant>,
     /// The version of that answer.
     version: u64,
-    /// See [`JobUpdate::debtor`].
-    pub debtor: Option<(usize, f32)>,
-    /// See [`JobUpdate::trouble`].
-    trouble: Option<(Duration, Reach)>,
+    handover: Handover,
     /// Whether that leader's address has refused a connection since, which means that its process has ended.
     pub is_leader_gone: bool,
     /// Whether this node or another has found a process gone while it was still in touch, and so would have heard had the
@@ -84,10 +83,14 @@ impl Contact {
         self.answered.map(|(route, _)| route.to)
     }
 
-    /// The job's trouble, unless this node has been out of touch. The job may have recovered meanwhile, and a leader that
-    /// went on counting would then end it at the next fault.
-    pub fn recent_trouble(&self) -> Option<(Duration, Reach)> {
-        self.trouble.filter(|_| self.asked.is_some_and(|asked| asked.elapsed() <= TROUBLE_VALID_FOR))
+    /// What the last leader has left, unless this node has been out of touch. The job may have recovered meanwhile, and a
+    /// leader that went on counting its trouble would then end it at the next fault.
+    pub fn handover(&self) -> Handover {
+        if self.is_in_touch(HANDOVER_VALID_FOR) { self.handover } else { Handover::default() }
+    }
+
+    fn is_in_touch(&self, limit: Duration) -> bool {
+        self.asked.is_some_and(|asked| asked.elapsed() <= limit)
     }
 
     /// The leader, unless it is gone or its next answer is overdue.
@@ -147,7 +150,7 @@ impl Follower {
     /// Likewise after a failure in publishing, since the side of a partition that publishes first deletes the other's drafts.
     pub async fn success_despite(&self, outcome: &Outcome) -> Option<Success> {
         let Report { job, state, phase, .. } = self.progress.report();
-        let was_paused = matches!(state, State::Paused(_)) || self.contact.borrow().trouble.is_some();
+        let was_paused = matches!(state, State::Paused(_)) || self.contact.borrow().handover.trouble.is_some();
         let is_stopped = matches!(outcome, Outcome::Refused(why) if why == STOPPED) && job.is_some();
         let has_failed = matches!(outcome, Outcome::Failed(_));
         let was_in_want = (has_failed || is_stopped) && (job.is_none() || was_paused || self.is_minority());
@@ -252,14 +255,14 @@ impl Follower {
                     if route.via.is_none() {
                         search.note_answer(route.to, answer.as_ref());
                     }
-                    let is_in_touch = self.contact.borrow().asked.is_some_and(|asked| asked.elapsed() <= 2 * OVERDUE);
+                    let is_in_touch = self.contact.borrow().is_in_touch(2 * OVERDUE);
                     if is_refused && is_in_touch || matches!(answer, Ok(Response::LeaderCrashed)) {
                         self.contact.send_modify(|contact| contact.knows_of_crash = true);
                     }
                     match answer {
                         Ok(Response::JobUpdate(latest)) => {
                             let answered = Some((route, Instant::now()));
-                            self.contact.send_replace(Contact { answered, asked: Some(began), version: latest.version, debtor: latest.debtor, trouble: latest.trouble, ..Contact::default() });
+                            self.contact.send_replace(Contact { answered, asked: Some(began), version: latest.version, handover: latest.handover, ..Contact::default() });
                             return Ok(*latest);
                         }
                         Ok(Response::Refused(reason)) => {
@@ -290,11 +293,11 @@ impl Follower {
                     calls.extend(usual.intersection(&asked).map(|&route| self.send_heartbeat(route, false)));
                 }
                 () = sleep_until(next_try) => {
-                    // An open call to that leader may have gone to an address that it has left.
-                    let mut forget = |&node: &usize| _ = asked.remove(&Route::direct(node));
-                    self.contact.send_modify(|contact| search.try_first(contact.caller.take().inspect(&mut forget)));
-                    // A node whose answer is still awaited is passed over.
-                    if let Some(route) = (0..=search.voters.len()).map(|_| search.next()).find(|&it| asked.insert(it)) {
+                    let mut caller = None;
+                    self.contact.send_modify(|contact| caller = contact.caller.take().map(Route::direct));
+                    // A node whose answer is still awaited is passed over. But a caller may have left the address that was asked.
+                    let unasked = || (0..=search.voters.len()).map(|_| search.next()).find(|&it| asked.insert(it));
+                    if let Some(route) = caller.or_else(unasked) {
                         calls.push(self.send_heartbeat(route, false));
                     }
                     next_try = Instant::now() + STAGGER;
@@ -485,14 +488,16 @@ impl Follower {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::protocol::messages::Reach;
 
     #[tokio::test(start_paused = true)]
     async fn a_node_that_has_been_out_of_touch_does_not_pass_on_the_trouble_that_it_last_heard_of() {
         let trouble = Some((Duration::from_secs(55), Reach { position: 7, batches: 0 }));
-        let contact = Contact { asked: Some(Instant::now()), trouble, ..Contact::default() };
+        let handover = Handover { trouble, debtor: None };
+        let contact = Contact { asked: Some(Instant::now()), handover, ..Contact::default() };
         tokio::time::advance(LEAST_LINK_TIMEOUT).await;
-        assert_eq!(contact.recent_trouble(), trouble);
+        assert_eq!(contact.handover().trouble, trouble);
         tokio::time::advance(Duration::from_secs(5)).await;
-        assert_eq!(contact.recent_trouble(), None);
+        assert_eq!(contact.handover().trouble, None);
     }
 }

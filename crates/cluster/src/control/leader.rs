@@ -12,7 +12,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, sleep, timeout};
 
-use super::coordinator::{Coordinator, Effect, Event, Rejection};
+use super::coordinator::{Coordinator, Effect, Event};
 use super::follower::Contact;
 use super::invitations::Invitations;
 use super::raft::{Group, RaftNode, failover_time};
@@ -78,7 +78,7 @@ impl Leader {
         }
     }
 
-    async fn lead_when_elected(&self, group: Arc<Group>) {
+    async fn lead_when_elected(self: &Arc<Self>, group: Arc<Group>) {
         let mut metrics = group.raft.metrics();
         loop {
             if let Some(term) = group.leading_term() {
@@ -96,16 +96,10 @@ impl Leader {
         self.job_update.send_replace(None);
     }
 
-    async fn lead(&self, group: &Arc<Group>, term: u64) {
-        let (mut state, former) = (group.state.clone(), *self.contact.borrow());
-        let coordinator = Coordinator::new(
-            self.now(),
-            self.config.clone(),
-            state.borrow_and_update().clone(),
-            former.last_leader(),
-            former.debtor,
-            former.recent_trouble(),
-        );
+    async fn lead(self: &Arc<Self>, group: &Arc<Group>, term: u64) {
+        let (mut state, contact) = (group.state.clone(), *self.contact.borrow());
+        let (job, former) = (state.borrow_and_update().clone(), contact.last_leader());
+        let coordinator = Coordinator::new(self.now(), self.config.clone(), job, former, contact.handover());
         let (effects, mut queue) = mpsc::unbounded_channel();
         *self.term.lock() = Some(Term { group: group.clone(), coordinator, effects });
         let (mut tasks, mut upkeep) = (JoinSet::new(), JoinSet::new());
@@ -116,7 +110,7 @@ impl Leader {
             tokio::select! {
                 biased;
                 Ok(()) = state.changed() => {}
-                Some(effect) = queue.recv() => self.carry_out(group, effect, &mut tasks),
+                Some(effect) = queue.recv() => drop(tasks.spawn(self.clone().carry_out(group.clone(), effect))),
                 Some(Ok(event)) = tasks.join_next() => if let Some(event) = event {
                     // The coordinator must see what it proposed before it proposes again.
                     self.refresh();
@@ -134,11 +128,11 @@ impl Leader {
         }
     }
 
-    fn carry_out(&self, group: &Arc<Group>, effect: Effect, tasks: &mut JoinSet<Option<Event>>) {
-        let (group, rpc) = (group.clone(), self.rpc.clone());
+    /// Gives what the coordinator must then be told, if anything.
+    async fn carry_out(self: Arc<Self>, group: Arc<Group>, effect: Effect) -> Option<Event> {
         match effect {
-            Effect::Warn(warning) => tracing::warn!("{warning}"),
-            Effect::Propose(command) => drop(tasks.spawn(async move {
+            Effect::Warn(_) => unreachable!("warnings are not queued"),
+            Effect::Propose(command) => {
                 if !group.propose(command).await {
                     sleep(group.id.heartbeat_interval).await;
                     // Any event keeps the coordinator's clock running, though it is given no heartbeats without a quorum.
@@ -147,22 +141,15 @@ impl Leader {
                     }
                 }
                 Some(Event::Answered)
-            })),
-            Effect::Probe(node) => {
-                drop(tasks.spawn(async move { is_gone(&rpc, node).await.then_some(Event::Gone(node)) }))
             }
+            Effect::Probe(node) => is_gone(&self.rpc, node).await.then_some(Event::Gone(node)),
             Effect::CheckLinks { ordered, links, limit } => {
-                let own = self.config.node;
                 // A team needs only one end of a link to take connections, but lookups need every member to.
-                let ways = if self.config.spec.serve { 2 } else { 1 };
-                let dials = move |(a, b): Link| if b == own { [(b, a), (a, b)] } else { [(a, b), (b, a)] };
-                tasks.spawn(async move {
-                    let dials = links.into_iter().flat_map(|link| dials(link).into_iter().take(ways));
-                    let checks = join_all(dials.map(|dial| check_link(&rpc, own, dial, limit))).await;
-                    let [working, broken] =
-                        [true, false].map(|works| checks.iter().filter(|it| it.1 == works).map(|it| it.0).collect());
-                    Some(Event::LinksChecked { ordered, working, broken })
-                });
+                let (own, ways) = (self.config.node, if self.config.spec.serve { 2 } else { 1 });
+                let dials = |&(a, b): &Link| if b == own { [(b, a), (a, b)] } else { [(a, b), (b, a)] };
+                let dials = links.iter().flat_map(|link| dials(link).into_iter().take(ways));
+                let results = join_all(dials.map(|dial| check_link(&self.rpc, own, dial, limit))).await;
+                Some(Event::LinksChecked(ordered, results))
             }
         }
     }
@@ -203,56 +190,53 @@ impl Leader {
         self.in_office(|term| term.coordinator.unheard_nodes()).unwrap_or_default()
     }
 
-    /// Takes a heartbeat. The answer is held back until there is news or a heartbeat interval has passed.
+    /// Takes a heartbeat, and has its sender introduce itself in its turn if need be.
     pub async fn heartbeat(&self, heartbeat: Heartbeat) -> Response {
+        let Heartbeat { node, incarnation, foreign_version, hello_bytes, .. } = heartbeat;
+        if heartbeat.hello.is_some() {
+            self.invitations.note_hello(node);
+        }
+        let is_known = |term: &mut Term| term.coordinator.is_introduced(node, incarnation, foreign_version);
+        let is_invited = self.invitations.await_turn(node, hello_bytes, || self.in_office(is_known) == Some(false));
+        match self.answer_heartbeat(heartbeat).await {
+            Some(Response::Introduce) if !is_invited.await => self.not_leader(),
+            answer => answer.unwrap_or_else(|| self.not_leader()),
+        }
+    }
+
+    /// The answer is held back until there is news or a heartbeat interval has passed. There is none unless this node leads.
+    async fn answer_heartbeat(&self, heartbeat: Heartbeat) -> Option<Response> {
         let (mut job_update, interval) =
             (self.job_update.subscribe(), heartbeat_interval(self.config.spec.peers.len()));
         if self.raft.group().is_some_and(|group| group.leader().is_none()) {
             // An election may be under way, and this node may win it.
             let _ = timeout(TICK, async { drop(job_update.wait_for(Option::is_some).await) }).await;
         }
-        let Heartbeat { node, incarnation, version, sources_version, foreign_version, hello_bytes, .. } = heartbeat;
-        let (address, addresses) = (heartbeat.address.clone(), heartbeat.addresses);
-        if heartbeat.hello.is_some() {
-            self.invitations.note_hello(node);
-        }
+        let Heartbeat { node, incarnation, version, sources_version, addresses, .. } = heartbeat;
+        let address = heartbeat.address.clone();
         let taken = self.in_office(|term| {
             self.messages.fetch_add(1, Relaxed);
             term.coordinator.on_heartbeat(self.now(), heartbeat).map(|effects| term.queue(effects))
         });
-        let invite = async || {
-            let is_known = |term: &mut Term| term.coordinator.is_introduced(node, incarnation, foreign_version);
-            let is_invited =
-                self.invitations.await_turn(node, hello_bytes, || self.in_office(is_known) == Some(false)).await;
-            if is_invited { Response::Introduce } else { self.not_leader() }
-        };
-        match taken {
-            None => return self.not_leader(),
-            Some(Err(Rejection::Unknown)) => return invite().await,
-            Some(Err(Rejection::Early)) => return Response::NotLeader(None),
-            Some(Err(Rejection::Refused(reason))) => return Response::Refused(reason),
-            Some(Ok(())) => self.rpc.addresses.note(node, &address),
+        match taken? {
+            Err(rejection) => return Some(rejection),
+            Ok(()) => self.rpc.addresses.note(node, &address),
         }
         let news = job_update.wait_for(|latest| latest.as_ref().is_none_or(|latest| latest.version != version));
         // With no news in time, the same job update shows that the leader is alive.
         let _ = timeout(interval, async { drop(news.await) }).await;
-        let answer = self.in_office(|term| {
+        self.in_office(|term| {
             let Some(admitted) = term.coordinator.admission(node, incarnation) else {
                 return Some(Response::Introduce);
             };
             let mut latest = job_update.borrow().clone()?;
-            (latest.admitted, latest.debtor) = (admitted, term.coordinator.debtor());
+            (latest.admitted, latest.handover) = (admitted, term.coordinator.handover());
             latest.addresses = (addresses != self.rpc.addresses.digest()).then(|| self.rpc.addresses.list());
-            latest.trouble = term.coordinator.trouble();
             if sources_version == Some(latest.sources_version) {
                 (latest.sources, latest.arguments) = (None, None);
             }
             Some(Response::JobUpdate(Box::new(latest)))
-        });
-        match answer.flatten() {
-            Some(Response::Introduce) => invite().await,
-            answer => answer.unwrap_or_else(|| self.not_leader()),
-        }
+        })?
     }
 
     pub fn status(&self) -> Response {
@@ -280,48 +264,28 @@ impl Leader {
 
     /// Ends the job. It is acknowledged once so many nodes know of it that the others cannot go on.
     pub async fn stop(&self) -> Response {
-        match self.in_office(|term| (term.coordinator.may_stop(), term.coordinator.state().stop.is_some())) {
-            Some((Some(stop), _)) if self.commit(Command::Stop(stop)).await => {}
-            Some((None, true)) => {}
-            Some((None, false)) => {
-                let is_advancing = self.in_office(|term| term.coordinator.is_advancing()) == Some(true);
-                let answer = if is_advancing { Response::Advancing } else { Response::Later };
-                return answer("the contigs are not published yet".to_owned());
-            }
-            _ => return self.not_leader(),
-        }
-        let verdict = |term: &mut Term| {
-            Some(term.coordinator.verdict_on_stop()?.map_or_else(Response::Refused, |()| Response::Done))
-        };
-        self.await_verdict(verdict).await.unwrap_or(Response::Underway)
+        let command = self.in_office(|term| term.coordinator.may_stop()).flatten().map(Command::Stop);
+        self.settle(command, Coordinator::verdict_on_stop).await.unwrap_or(Response::Underway)
     }
 
     /// Ends a stream. It is acknowledged once that is in the manifests on enough disks.
     pub async fn close(&self, id: SourceId, checksum: SourceChecksum) -> Response {
-        if !matches!(self.tell(Event::ClientSeen), Response::Done) || !self.commit(Command::Close(id, checksum)).await {
-            return self.not_leader();
-        }
-        let verdict = |term: &mut Term| match term.coordinator.state().manifest.source(id) {
-            None if term.coordinator.state().manifest.job == 0 => {
-                Some(Response::Later("the job has not begun".to_owned()))
-            }
-            None => Some(Response::Refused("the job has no such stream".to_owned())),
-            Some(source) if source.closed.is_some_and(|closed| closed != checksum) => {
-                Some(Response::Refused(format!("{source} was closed with other reads than these")))
-            }
-            Some(source) => {
-                (source.closed.is_some() && term.coordinator.are_closings_saved()).then_some(Response::Done)
-            }
-        };
-        let unsaved = || Response::Later("the end of the stream is not yet saved on two nodes".to_owned());
-        self.await_verdict(verdict).await.unwrap_or_else(unsaved)
+        self.tell(Event::ClientSeen);
+        let verdict = self.settle(Some(Command::Close(id, checksum)), |it| it.verdict_on_closing(id, checksum)).await;
+        verdict.unwrap_or_else(|| Response::Later("the end of the stream is not yet saved on two nodes".to_owned()))
     }
 
-    async fn await_verdict(&self, verdict: impl Fn(&mut Term) -> Option<Response>) -> Option<Response> {
+    /// Commits a client's command, and waits a while for the verdict on it.
+    async fn settle(&self, ask: Option<Command>, judge: impl Fn(&Coordinator) -> Option<Response>) -> Option<Response> {
+        if let Some(command) = ask
+            && !self.commit(command).await
+        {
+            return Some(self.not_leader());
+        }
         let began = Instant::now();
         while began.elapsed() < ANSWER_LIMIT {
             self.refresh();
-            match self.in_office(&verdict) {
+            match self.in_office(|term| judge(&term.coordinator)) {
                 None => return Some(self.not_leader()),
                 Some(Some(response)) => return Some(response),
                 Some(None) => sleep(TICK / 10).await,
@@ -356,8 +320,10 @@ impl Term {
     }
 
     fn queue(&self, effects: Vec<Effect>) {
-        // Effects that come as a term ends are void.
-        effects.into_iter().for_each(|effect| drop(self.effects.send(effect)));
+        for effect in effects {
+            // Other effects that come as a term ends are void.
+            if let Effect::Warn(warning) = effect { tracing::warn!("{warning}") } else { _ = self.effects.send(effect) }
+        }
     }
 
     /// Starts to hand over the leadership, or to replace voters, if the coordinator wants either.

@@ -16,7 +16,7 @@ use super::effort::{EffortMeter, Reading};
 use crate::config::Config;
 use crate::platform::Observer;
 use crate::protocol::job_state::Outcome;
-use crate::protocol::messages::{LATELY, Phase, Report, Saved, State};
+use crate::protocol::messages::{LATELY, Phase, Report, State};
 use crate::protocol::view::epoch_counter;
 use crate::store::Store;
 use crate::store::replicator::Traffic;
@@ -242,11 +242,11 @@ impl Reporter {
     }
 
     pub fn all_saved(&self) {
-        self.update(|report| report.saved = Saved::All);
+        self.update(|report| report.is_saved = true);
     }
 
     pub fn note_batches(&self, held: u64) {
-        self.update(|report| report.saved = if held == 0 { Saved::Nothing } else { Saved::Batches(held) });
+        self.update(|report| (report.batches, report.is_saved) = (held, false));
     }
 
     pub fn note_damage(&self, is_met: bool) {

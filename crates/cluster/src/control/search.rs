@@ -92,10 +92,6 @@ impl Search {
         }
     }
 
-    pub fn try_first(&mut self, node: Option<usize>) {
-        node.into_iter().for_each(|node| self.next.push_front(Route::direct(node)));
-    }
-
     pub fn next(&mut self) -> Route {
         if self.next.is_empty() {
             self.other = (self.other + 1) % self.nodes;

@@ -157,12 +157,8 @@ pub(crate) struct Out {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct JobState {
     pub manifest: JobManifest,
-    /// The process that is each member of the team. It is empty if the team was formed by an earlier group.
-    pub incarnations: BTreeMap<usize, u64>,
-    /// The links between live nodes that were known to be broken when the team was formed.
-    pub broken_links: BTreeSet<Link>,
-    /// The nodes that had been left out alive by then.
-    pub quarantine: BTreeMap<usize, Stay>,
+    /// What formed the present team. It is empty if an earlier group did.
+    pub team: ViewChange,
     /// How a client has asked the job to end, if one has.
     pub stop: Option<Stop>,
     pub outcome: Option<Outcome>,
@@ -189,7 +185,7 @@ pub(crate) fn link(a: usize, b: usize) -> Link {
 }
 
 /// The result with which a job has succeeded.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Success {
     /// Where the contigs are: a path, and its host.
     pub place: String,
@@ -202,13 +198,6 @@ pub struct Success {
     /// The one host that is known to have the results of a stream, if the job has another. In a node's own outcome it is
     /// set only if the results are in parts or are not on that node's host, whose saved reads are then the second copy.
     pub only_host: Option<String>,
-}
-
-impl Success {
-    /// That of a result which has been found in OUT.
-    pub fn found(place: String, reads: Option<u64>) -> Self {
-        Self { place, reads, files: Vec::new(), assemblies: Vec::new(), only_host: None }
-    }
 }
 
 /// How a job ended.
@@ -255,14 +244,17 @@ pub(crate) enum Stop {
 }
 
 /// A new team, and the faults that made it necessary.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ViewChange {
     pub view: View,
+    /// The process that is each member.
     pub incarnations: BTreeMap<usize, u64>,
     pub outs: BTreeMap<usize, Out>,
     pub processes: BTreeMap<usize, Process>,
     pub touched: Touched,
+    /// The links between live nodes that are known to be broken.
     pub broken_links: BTreeSet<Link>,
+    /// The nodes that have been left out alive.
     pub quarantine: BTreeMap<usize, Stay>,
     pub faults: Vec<Fault>,
 }
@@ -281,13 +273,10 @@ impl JobState {
             Command::Adopt(adopted) if manifest.job == 0 => *manifest = adopted,
             Command::Close(source, checksum) => self.close(source, checksum),
             Command::ChangeView(change) if change.view.epoch > manifest.view.epoch => {
-                (manifest.view, self.incarnations, self.broken_links) =
-                    (change.view, change.incarnations, change.broken_links);
-                self.quarantine = change.quarantine;
+                self.team = ViewChange::clone(&change);
                 let arguments = Arc::make_mut(&mut manifest.arguments);
-                arguments.outs = change.outs;
-                arguments.processes = change.processes;
-                arguments.touched = change.touched;
+                (manifest.view, arguments.processes) = (change.view, change.processes);
+                (arguments.outs, arguments.touched) = (change.outs, change.touched);
                 manifest.faults.extend(change.faults);
                 manifest.faults.drain(..manifest.faults.len().saturating_sub(MOST_FAULTS));
             }

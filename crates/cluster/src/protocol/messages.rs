@@ -146,17 +146,6 @@ pub(crate) enum State {
     Reached(Outcome),
 }
 
-/// How much of the input a node knows to be saved.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Saved {
-    #[default]
-    Nothing,
-    /// Its team held so many different batches when it last took stock.
-    Batches(u64),
-    /// The input is complete, and all that this node holds of it is synced.
-    All,
-}
-
 /// The furthest that a job has come.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Reach {
@@ -164,6 +153,15 @@ pub(crate) struct Reach {
     pub position: u32,
     /// The most batches that a team has found saved.
     pub batches: u64,
+}
+
+/// What a leader leaves with its followers for whoever leads next.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Handover {
+    /// The member to which the team is losing the most time, and its debt in seconds.
+    pub debtor: Option<(usize, f32)>,
+    /// For how long the job has been in trouble, and how far it must get to be out of it.
+    pub trouble: Option<(Duration, Reach)>,
 }
 
 /// How far a node has come.
@@ -193,7 +191,10 @@ pub(crate) struct Report {
     /// The members from which not even a ping has come for half of the time that a link may be silent.
     pub unheard: Vec<usize>,
     pub effort: Effort,
-    pub saved: Saved,
+    /// Its team held so many different batches when it last took stock.
+    pub batches: u64,
+    /// Whether the input is complete, and all that this node holds of it is synced.
+    pub is_saved: bool,
     /// Whether it has found a file of reads to be malformed or cut short, or to have changed before it was all read.
     pub has_met_damage: bool,
     /// Whether this process has been in a team that had all reads. Every member of that knew how the streams were closed.
@@ -246,12 +247,9 @@ impl Heartbeat {
 /// What the leader tells a node.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct JobUpdate {
-    /// Differs whenever the rest does, apart from `debtor` and `trouble`.
+    /// Differs whenever the rest does, apart from `handover`.
     pub version: u64,
-    /// The member to which the team is losing the most time, and its debt in seconds, for whoever leads next.
-    pub debtor: Option<(usize, f32)>,
-    /// For how long the job has been in trouble, and how far it must get to be out of it, for whoever leads next.
-    pub trouble: Option<(Duration, Reach)>,
+    pub handover: Handover,
     pub job: u64,
     /// The earlier jobs that some node knows to have succeeded, so that their batches are no longer needed.
     pub finished_jobs: Vec<u64>,

@@ -264,9 +264,26 @@ fn seeds_with_batches_that_are_lost_for_good_pass() {
     campaign::run_all(vec![10_008_266, 12_002_304], &Run::Random);
 }
 
+#[test]
+fn seeds_in_which_a_client_once_took_a_job_that_was_never_saved_for_its_own_pass() {
+    campaign::run_all(vec![27_013_784], &Run::Random);
+    campaign::run_all(vec![27_034_505], &Run::Paired);
+}
+
+#[test]
+fn seeds_in_which_calls_once_waited_at_an_address_that_a_node_had_left_pass() {
+    campaign::run_all(vec![27_071_559, 27_071_728, 27_071_915], &Run::Elastic);
+}
+
 /// See journal/bugs/rare-seeds-of-the-simulator-still-fail.md.
 #[test]
 fn rare_seeds_are_expected_to_fail() {
+    expect_failure(27_002_124, &Run::Random, "the job has succeeded, but node 2 fails");
+    expect_failure(27_016_491, &Run::Random, "fails: Refused(\"stopped by a client\")");
+    expect_failure(27_037_980, &Run::Paired, "a host that was given no fault is left out");
+    expect_failure(27_043_526, &Run::AimedAtPairs, "a host that was given no fault is left out");
+    expect_failure(27_048_289, &Run::LongReads, "does not exit");
+    expect_failure(31_004_231, &Run::Elastic, "lookups must wait");
     expect_failure(12_010_009, &Run::Random, "node 0 fails: Refused(\"stopped by a client\")");
     expect_failure(12_011_829, &Run::MatePairs, "a host that was given no fault is left out");
     expect_failure(12_015_586, &Run::Paired, "no progress");
@@ -279,6 +296,7 @@ fn rare_seeds_are_expected_to_fail() {
 #[test]
 fn a_restart_that_needs_a_crawling_disk_is_expected_to_take_too_long() {
     expect_failure(11_007_852, &Run::MatePairs, "no progress: stuck at");
+    expect_failure(27_048_084, &Run::LongReads, "no progress: stuck at");
 }
 
 #[test]
@@ -289,6 +307,7 @@ fn a_seed_in_which_a_node_is_stopped_beyond_a_lasting_partition_passes() {
 #[test]
 fn a_seed_that_once_stayed_in_doubt_passes() {
     campaign::run_all(vec![9_201_941], &Run::Series);
+    campaign::run_all(vec![27_022_746], &Run::Random);
 }
 
 #[test]

@@ -1,23 +1,18 @@
 //! Turns away the processes that do not belong to this job, though they have its name and its options.
 
 use super::adoption::Adoption;
-use super::events::Rejection;
 use super::roster::Roster;
 use super::succession;
 use crate::protocol::job_state::{Command, Outcome};
 use crate::protocol::messages::{Heartbeat, Hello};
 use crate::source::list_numbers;
 
-/// Checks a process that introduces itself.
-pub(super) fn check_newcomer(
-    roster: &Roster,
-    adoption: &Adoption,
-    heartbeat: &Heartbeat,
-    hello: &Hello,
-) -> Result<(), Rejection> {
+/// Whether a process that introduces itself must wait until this group is gone, since it has been started for the next run.
+/// So must one that has been replaced, while its replacement lives.
+pub(super) fn is_early(roster: &Roster, adoption: &Adoption, heartbeat: &Heartbeat, hello: &Hello) -> bool {
     let &Heartbeat { node, incarnation, ref report, .. } = heartbeat;
     let has_predecessor = roster.followers.contains_key(&node)
-        || roster.members.contains(&node) && roster.state.incarnations.get(&node) != Some(&incarnation);
+        || roster.members.contains(&node) && roster.state.team.incarnations.get(&node) != Some(&incarnation);
     let is_other_command = || {
         let manifest = roster.manifest();
         manifest.has_other_out(node, hello.out.digest) || roster.misfit(manifest, node, &hello.inputs).is_some()
@@ -33,13 +28,9 @@ pub(super) fn check_newcomer(
     let replacement = roster.replacement_of(node, incarnation, report);
     // So would two hosts that are both running with one rank.
     let is_taken = roster.followers.get(&node).is_some_and(|it| it.address != heartbeat.address);
-    if report.job.is_none() && is_over
+    report.job.is_none() && is_over
         || is_taken
         || replacement.is_some_and(|it| roster.knows(node, it) || roster.stays(node))
-    {
-        return Err(Rejection::Early);
-    }
-    Ok(())
 }
 
 /// Why a follower cannot take part in this job, if it cannot.

@@ -23,7 +23,7 @@ use super::events::{Effect, Order};
 use super::quarantine::Quarantine;
 use super::roster::Roster;
 use crate::protocol::job_state::{Outcome, STOPPED, Stop};
-use crate::protocol::messages::{LATELY, Reach, Report, Saved, State};
+use crate::protocol::messages::{LATELY, Reach, Report, State};
 use crate::protocol::status::Pause;
 use crate::source::list_numbers;
 
@@ -151,8 +151,7 @@ impl Deadline {
             self.has_cut_computing_short = false;
         }
         // What has been saved outlasts an epoch, so reading advances however often the team changes.
-        let batches_of = |(_, it): (_, &Report)| if let Saved::Batches(held) = it.saved { Some(held) } else { None };
-        let batches = roster.reports().filter_map(batches_of).max();
+        let batches = roster.reports().map(|(_, it)| it.batches).max();
         if let Some(batches) = batches.filter(|&it| self.pause.is_none() && it > self.furthest.batches) {
             (self.furthest.batches, self.troubled_since) = (batches, None);
         }

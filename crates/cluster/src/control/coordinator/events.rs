@@ -10,12 +10,9 @@ pub(crate) enum Event {
     Tick,
     /// An [`Effect::Probe`] has found this node's process gone.
     Gone(usize),
-    /// The results of [`Effect::CheckLinks`]. If the leader could not ask a node, its link to that one is broken.
-    LinksChecked {
-        ordered: Duration,
-        working: BTreeSet<Link>,
-        broken: BTreeSet<Link>,
-    },
+    /// When an [`Effect::CheckLinks`] was ordered, and whether each link works.
+    /// If the leader could not ask a node, its link to that one is broken.
+    LinksChecked(Duration, Vec<(Link, bool)>),
     /// The job state has changed.
     Committed(Arc<JobState>),
     /// The last proposal has been committed or refused.
@@ -39,16 +36,6 @@ pub(crate) enum Effect {
     },
     /// Tell the user.
     Warn(String),
-}
-
-/// Why a heartbeat was not taken.
-pub(crate) enum Rejection {
-    /// The process has yet to introduce itself to this leader.
-    Unknown,
-    /// The process must wait until this group is gone. Either its run has ended and the process has been started for
-    /// the next one, or the group is about to give way. So must one that has been replaced, while its replacement lives.
-    Early,
-    Refused(String),
 }
 
 /// What a part of the coordinator wants done. No part changes another's state.

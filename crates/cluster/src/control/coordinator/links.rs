@@ -85,18 +85,19 @@ impl Links {
         accused.iter().filter(|&&it| self.accused.insert(it)).map(|&it| Effect::Probe(it)).collect()
     }
 
-    pub fn take_checks(&mut self, now: Duration, ordered: Duration, working: &BTreeSet<Link>, broken: BTreeSet<Link>) {
-        self.broken = &(&self.broken - working) | &broken;
+    pub fn take_checks(&mut self, now: Duration, ordered: Duration, results: &[(Link, bool)]) {
+        results.iter().for_each(|(link, _)| _ = self.broken.remove(link));
+        self.broken.extend(results.iter().filter(|(_, works)| !works).map(|(link, _)| link));
         self.checked.1 = self.checked.1.or((ordered == self.checked.0).then_some(now));
     }
 
     pub fn watch(&mut self, roster: &Roster, liveness: &Liveness, quarantine: &Quarantine) -> Vec<Order> {
         let (now, limit) = (roster.now, liveness.check_limit());
-        // The links of a member that keeps falling silent would be checked anew for ever.
+        // The links of a member that keeps falling silent would be checked anew for ever, whichever end complains.
         let lately = self.complained.unwrap_or(now).saturating_sub(roster.manifest().view.link_timeout);
-        let is_flapping =
-            |node| liveness.alone_keeps_returning_since(node, lately) && self.can_do_without(roster, &[node]);
-        if let Some(&node) = self.accused.iter().find(|&&it| roster.is_whole() && is_flapping(it)) {
+        let is_suspect = |&node: &usize| roster.is_whole() && accusations(roster).any(|(a, b)| node == a || node == b);
+        let flapping = liveness.alone_keeps_returning_since(lately).filter(is_suspect);
+        if let Some(node) = flapping.filter(|&node| self.can_do_without(roster, &[node])) {
             return vec![Order::Evict(node, "it keeps falling silent".to_owned(), None)];
         }
         let are_members = |(a, b): &Link| roster.members.contains(a) && roster.members.contains(b);

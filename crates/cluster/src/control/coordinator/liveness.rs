@@ -81,13 +81,10 @@ impl Liveness {
         self.returned.get(&node).is_some_and(|returned| returned[0] > since)
     }
 
-    /// Whether a node has returned twice, and no other has at all.
-    pub fn alone_keeps_returning_since(&self, node: usize, since: Duration) -> bool {
-        self.returned.contains_key(&node)
-            && self
-                .returned
-                .iter()
-                .all(|(&other, times)| if other == node { times[1] > since } else { times[0] <= since })
+    /// The node that has returned twice, if no other has at all.
+    pub fn alone_keeps_returning_since(&self, since: Duration) -> Option<usize> {
+        let mut returned = self.returned.iter().filter(|(_, times)| times[0] > since);
+        returned.next().filter(|(_, times)| times[1] > since && returned.next().is_none()).map(|(&node, _)| node)
     }
 
     /// A leader that has not run for so long shows that others may not either.

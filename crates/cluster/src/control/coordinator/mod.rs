@@ -43,15 +43,16 @@ use std::time::Duration;
 use self::adoption::Adoption;
 use self::deadline::Deadline;
 use self::events::Order;
-pub(crate) use self::events::{Effect, Event, Rejection};
+pub(crate) use self::events::{Effect, Event};
 use self::holdups::Holdups;
 use self::links::Links;
 use self::liveness::Liveness;
 use self::quarantine::Quarantine;
 use self::roster::Roster;
 use crate::config::Config;
+use crate::protocol::Response;
 use crate::protocol::job_state::{Command, JobState};
-use crate::protocol::messages::{Heartbeat, Reach, State};
+use crate::protocol::messages::{Handover, Heartbeat, State};
 use crate::protocol::view::LEAST_LINK_TIMEOUT;
 
 pub(crate) struct Coordinator {
@@ -74,24 +75,16 @@ pub(crate) struct Coordinator {
 }
 
 impl Coordinator {
-    /// Takes over a job. `former` is the node that led before, which has already been silent for a while, and
-    /// `debtor` and `trouble` are what it last said of those.
-    pub fn new(
-        now: Duration,
-        config: Arc<Config>,
-        state: Arc<JobState>,
-        former: Option<usize>,
-        debtor: Option<(usize, f32)>,
-        trouble: Option<(Duration, Reach)>,
-    ) -> Self {
+    /// Takes over a job. `former` is the node that led before, which has already been silent for a while, and has `left` this.
+    pub fn new(now: Duration, config: Arc<Config>, job: Arc<JobState>, former: Option<usize>, left: Handover) -> Self {
         let former = former.filter(|&node| node != config.node);
         let mut coordinator = Self {
             adoption: Adoption::new(now),
             liveness: Liveness::new(now, config.spec.peers.len()),
-            holdups: Holdups::resume(debtor, former),
-            links: Links::new(state.broken_links.clone()),
-            deadline: Deadline::resume(now, trouble),
-            quarantine: Quarantine::resume(now, &state.quarantine),
+            holdups: Holdups::resume(left.debtor, former),
+            links: Links::new(job.team.broken_links.clone()),
+            deadline: Deadline::resume(now, left.trouble),
+            quarantine: Quarantine::resume(now, &job.team.quarantine),
             roster: Roster::new(now, config),
             given_up_for_dead: BTreeMap::new(),
             is_proposing: false,
@@ -99,7 +92,7 @@ impl Coordinator {
             unannounced: Vec::new(),
             effects: Vec::new(),
         };
-        coordinator.take_state(state);
+        coordinator.take_state(job);
         coordinator.roster.former_leader = former;
         if let Some(former) = former.filter(|node| coordinator.roster.members.contains(node)) {
             coordinator.liveness.expect_soon(former, now);
@@ -113,7 +106,7 @@ impl Coordinator {
         match event {
             Event::Tick => self.tick(now),
             Event::Gone(node) => self.take_refusal(node),
-            Event::LinksChecked { ordered, working, broken } => self.links.take_checks(now, ordered, &working, broken),
+            Event::LinksChecked(ordered, results) => self.links.take_checks(now, ordered, &results),
             Event::Committed(state) => self.take_state(state),
             Event::Answered => self.is_proposing = false,
             Event::ClientSeen => self.deadline.note_client(now),
@@ -123,14 +116,17 @@ impl Coordinator {
         std::mem::take(&mut self.effects)
     }
 
-    pub fn on_heartbeat(&mut self, now: Duration, mut heartbeat: Heartbeat) -> Result<Vec<Effect>, Rejection> {
+    /// The error is what the sender is told, if its heartbeat is not taken.
+    pub fn on_heartbeat(&mut self, now: Duration, mut heartbeat: Heartbeat) -> Result<Vec<Effect>, Response> {
         let now = self.advance(now);
         let node = heartbeat.node;
         let is_new = !self.is_introduced(node, heartbeat.incarnation, heartbeat.foreign_version);
         if is_new {
-            let hello = heartbeat.hello.take().filter(|_| node < self.roster.nodes()).ok_or(Rejection::Unknown)?;
+            let hello = heartbeat.hello.take().filter(|_| node < self.roster.nodes()).ok_or(Response::Introduce)?;
             self.adoption.note_finished(&hello.finished_jobs);
-            admission::check_newcomer(&self.roster, &self.adoption, &heartbeat, &hello)?;
+            if admission::is_early(&self.roster, &self.adoption, &heartbeat, &hello) {
+                return Err(Response::NotLeader(None));
+            }
             let manifest = self.roster.add(&heartbeat, hello);
             self.adoption.note_arrival(&self.roster, manifest);
             self.check_membership(node);
@@ -144,11 +140,11 @@ impl Coordinator {
         }
         self.liveness.hear(node, now);
         if self.adoption.has_rival(&self.roster) {
-            return Err(Rejection::Early);
+            return Err(Response::NotLeader(None));
         }
         if let Some(reason) = admission::refusal(&self.roster, &self.adoption, node) {
             self.lose(node, "it was started for another job");
-            return Err(Rejection::Refused(reason));
+            return Err(Response::Refused(reason));
         }
         // Taking back a node that was lost to a broken link would break the team again. For any other node, a forwarded
         // heartbeat may only mean that the leader is busy.

@@ -327,8 +327,10 @@ impl Roster {
 
     /// Whether the process of this follower is the one that the present team counts on.
     pub fn is_admitted(&self, node: usize) -> bool {
-        let is_listed =
-            self.followers.get(&node).is_some_and(|it| self.state.incarnations.get(&node) == Some(&it.incarnation));
+        let is_listed = self
+            .followers
+            .get(&node)
+            .is_some_and(|it| self.state.team.incarnations.get(&node) == Some(&it.incarnation));
         is_listed || self.report_of(node).is_some()
     }
 
@@ -336,14 +338,14 @@ impl Roster {
     /// this leader counts as alive.
     pub fn is_cold_start(&self) -> bool {
         self.followers.values().all(|follower| follower.report.epoch == 0)
-            && self.state.incarnations.keys().all(|node| self.is_accounted_for(node))
+            && self.state.team.incarnations.keys().all(|node| self.is_accounted_for(node))
     }
 
     /// Whether a member that has not begun the epoch need not be a new process, which a new Raft group cannot know. It need
     /// not if it has been in an earlier team, or if the others are still waiting to begin their first.
     pub fn has_missed_the_start(&self, node: usize) -> bool {
         let is_forming = !self.is_cold_start() && self.followers.values().all(|it| it.report.job.is_none());
-        !self.state.incarnations.contains_key(&node) && (self.followers[&node].report.epoch > 0 || is_forming)
+        !self.state.team.incarnations.contains_key(&node) && (self.followers[&node].report.epoch > 0 || is_forming)
     }
 
     pub fn unheard_nodes(&self) -> Vec<usize> {

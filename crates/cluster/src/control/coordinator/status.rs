@@ -1,30 +1,26 @@
 //! What the coordinator tells nodes, clients and Raft.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use super::admission::refusal;
 use super::roster::Follower;
 use super::{Coordinator, succession};
 use crate::control::raft::voters;
+use crate::protocol::Response;
 use crate::protocol::job_state::{JobState, Outcome, Stop};
-use crate::protocol::messages::{JobUpdate, Phase, Reach, Saved};
+use crate::protocol::messages::{Handover, JobUpdate, Phase};
 use crate::protocol::raft::VoterId;
 use crate::protocol::status::{NodeStatus, Role, Status};
 use crate::protocol::view::epoch_counter;
-use crate::source::{hash_of, list_numbers};
+use crate::source::{SourceChecksum, SourceId, hash_of, list_numbers};
 
 impl Coordinator {
     pub fn state(&self) -> &JobState {
         &self.roster.state
     }
 
-    pub fn debtor(&self) -> Option<(usize, f32)> {
-        self.holdups.debtor()
-    }
-
-    pub fn trouble(&self) -> Option<(Duration, Reach)> {
-        self.deadline.trouble(self.roster.now)
+    pub fn handover(&self) -> Handover {
+        Handover { debtor: self.holdups.debtor(), trouble: self.deadline.trouble(self.roster.now) }
     }
 
     pub fn unheard_nodes(&self) -> Vec<usize> {
@@ -51,23 +47,31 @@ impl Coordinator {
     }
 
     /// What a client that has stopped the job is told, once that is settled.
-    pub fn verdict_on_stop(&self) -> Option<Result<(), String>> {
-        if self.stop?.1 {
-            return Some(Ok(()));
+    pub fn verdict_on_stop(&self) -> Option<Response> {
+        let wait = if self.deadline.is_advancing(&self.roster) { Response::Advancing } else { Response::Later };
+        match self.stop {
+            None => return Some(wait("the contigs are not published yet".to_owned())),
+            Some((_, true)) => return Some(Response::Done),
+            Some((_, false)) => {}
         }
         let is_unaware = |node: &usize| self.roster.followers.get(node).is_none_or(|it| !it.knows_of_stop);
         let unaware = list_numbers((0..self.roster.nodes()).filter(is_unaware).map(|node| node as u64));
         self.roster.state.outcome.is_some().then(|| {
-            Err(format!(
+            Response::Refused(format!(
                 "the job has ended here, but nodes {unaware} may not have heard of that, and may be going on; \
                  see that they are not running, or stop the job on one of their hosts too"
             ))
         })
     }
 
-    /// Whether any member has lately made progress.
-    pub fn is_advancing(&self) -> bool {
-        self.deadline.is_advancing(&self.roster)
+    /// What a client that has closed a stream is told, once that is settled.
+    pub fn verdict_on_closing(&self, id: SourceId, checksum: SourceChecksum) -> Option<Response> {
+        match self.roster.manifest().source(id) {
+            None if self.roster.manifest().job == 0 => Some(Response::Later("the job has not begun".to_owned())),
+            None => Some(Response::Refused("the job has no such stream".to_owned())),
+            Some(source) if source.closed? == checksum => self.are_closings_saved().then_some(Response::Done),
+            Some(source) => Some(Response::Refused(format!("{source} was closed with other reads than these"))),
+        }
     }
 
     /// Whether this job is known not to have been stopped. A member that is lost, or that a new leader has yet to hear, may have
@@ -208,7 +212,7 @@ impl Coordinator {
             total: in_phase().map(|report| report.total).sum(),
             batch_size: manifest.sources.first().map_or(0, |source| source.declared.batch_size),
             saved: !roster.members.is_empty()
-                && roster.members.iter().all(|&node| roster.report_of(node).is_some_and(|it| it.saved == Saved::All)),
+                && roster.members.iter().all(|&node| roster.report_of(node).is_some_and(|it| it.is_saved)),
             published: roster.is_published(),
             open_streams: roster.open_streams(),
             waiting_for: self.holdups.awaited(manifest.view.link_timeout),

@@ -30,6 +30,9 @@ use crate::protocol::messages::{Past, Phase};
 use crate::protocol::view::{View, all_but};
 use crate::source::{SourceKind, list_numbers, runs_of};
 
+const UNREAD: &str = "cannot use their state folders, which may hold reads of a stream; repair those disks, or if all \
+                      that is there is lost, remove those folders or give those nodes another --state-dir";
+
 /// The absent nodes of each team that may be the last to have met, by epoch. The first of them is known to have met, or
 /// is that of epoch 0, in which all nodes stand in for a team.
 pub(super) fn last_teams(roster: &Roster, manifest: &JobManifest) -> BTreeMap<u64, Vec<usize>> {
@@ -207,13 +210,7 @@ pub(super) fn unaccounted_for(roster: &Roster) -> Vec<usize> {
 
 /// Says which folders may have all that is left of some streamed reads, though no node has read them.
 fn unread_folders(roster: &Roster, manifest: &JobManifest) -> Option<String> {
-    let of_sick_disks = without_folders(roster, manifest).map(|nodes| {
-        format!(
-            "nodes {nodes} cannot use their state folders, which may hold reads of a stream; repair those disks, or if all \
-             that is there is lost, remove those folders or give those nodes another --state-dir"
-        )
-    });
-    of_sick_disks.or_else(|| folder_of_other_rank(roster, manifest))
+    without_folders(roster, manifest).or_else(|| folder_of_other_rank(roster, manifest))
 }
 
 /// Names a folder that a new process sees beside its own, while the node of that number has come blank. If that node is gone,
@@ -238,7 +235,7 @@ fn folder_of_other_rank(roster: &Roster, manifest: &JobManifest) -> Option<Strin
     })
 }
 
-/// Lists the new processes that have not read their folders, if those may have all that is left of some streamed reads.
+/// Names the new processes that have not read their folders, if those may have all that is left of some streamed reads.
 fn without_folders(roster: &Roster, manifest: &JobManifest) -> Option<String> {
     let new = || roster.followers.iter().filter(|(_, it)| it.report.job.is_none());
     let has_state = |it: &Follower| it.manifest_job == Some(manifest.job);
@@ -265,7 +262,7 @@ fn without_folders(roster: &Roster, manifest: &JobManifest) -> Option<String> {
     let place = |node: usize| (roster.host_of(node), former_hosts.get(&node), (!spans_hosts).then_some(node));
     let blank = BTreeSet::from_iter(new().filter(|(_, it)| is_blank(it)).map(|(&node, _)| place(node)));
     let lacks_both = blank.len() > 1 && (manifest.job == 0 || manifest.has_stream());
-    (!nodes.is_empty() && (is_at_stake || lacks_both)).then(|| list_numbers(nodes))
+    (!nodes.is_empty() && (is_at_stake || lacks_both)).then(|| format!("nodes {} {UNREAD}", list_numbers(nodes)))
 }
 
 /// Says how to get past the want of nodes that [`may_go_on`] has found.

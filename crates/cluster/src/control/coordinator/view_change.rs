@@ -45,7 +45,7 @@ impl Coordinator {
         let (roster, now) = (&self.roster, self.roster.now);
         // A member that has not found this leader yet stays until its time is up.
         let incarnation = |node| {
-            roster.followers.get(&node).map(|it| it.incarnation).or(roster.state.incarnations.get(&node).copied())
+            roster.followers.get(&node).map(|it| it.incarnation).or(roster.state.team.incarnations.get(&node).copied())
         };
         let kept = roster.members.difference(&roster.lost).map(|&node| Some((node, incarnation(node)?)));
         let mut team: BTreeMap<usize, u64> = kept.collect::<Option<_>>().ok_or_else(|| self.want_of_batches())?;
@@ -198,43 +198,30 @@ impl Coordinator {
         format!("nodes {} are missing{details}", list_numbers(missing.iter().map(|&it| it as u64)))
     }
 
+    /// How far apart the job's hosts are, up or down. It takes two outside the largest rack to span racks.
+    ///
+    /// Only all nodes together can show that the job has moved to one host, but the user's word can that it has moved to one
+    /// rack. Of nodes that have never been seen, only the addresses are known. Where racks are named, they may be in any.
     fn spread(&self) -> Spread {
-        match (self.spans_hosts(), self.spans_racks()) {
-            (false, _) => Spread::OneHost,
-            (true, false) => Spread::Hosts,
-            (true, true) => Spread::Racks,
-        }
-    }
-
-    /// Whether the job has two hosts outside its largest rack, up or down. Those that the user has said are gone do not count.
-    /// Where racks are named, a host that has never been seen may be in any.
-    fn spans_racks(&self) -> bool {
-        let (roster, absent) = (&self.roster, succession::unaccounted_for(&self.roster));
-        let (view, address) = (&roster.manifest().view, |&node: &usize| host_part(&roster.config.spec.peers[node]));
+        let (roster, view) = (&self.roster, &self.roster.manifest().view);
+        let (unheard, awaited) = (roster.unheard_nodes(), succession::unaccounted_for(roster));
+        let address = |&node: &usize| host_part(&roster.config.spec.peers[node]);
+        let seen = BTreeSet::from_iter(roster.followers.keys().map(address));
+        let is_unseen = |address: &&str| view.epoch == 0 && !seen.contains(address);
+        let unseen = |nodes: &[usize]| BTreeSet::from_iter(nodes.iter().map(address).filter(is_unseen)).len();
         let mut racks = BTreeMap::<_, BTreeSet<_>>::new();
         for location in roster.followers.values().map(|it| &it.hello.location) {
             racks.entry(&location.rack).or_default().insert(&location.host);
         }
         let sizes = || racks.values().map(BTreeSet::len);
-        let mut outside = sizes().sum::<usize>() - sizes().max().unwrap_or(0);
-        if view.epoch == 0 && racks.keys().any(|rack| rack.is_some()) {
-            let seen = BTreeSet::from_iter(roster.followers.keys().map(address));
-            outside += BTreeSet::from_iter(absent.iter().map(address)).difference(&seen).count();
+        let in_any_rack = if racks.keys().any(|rack| rack.is_some()) { unseen(&awaited) } else { 0 };
+        let outside = sizes().sum::<usize>() - sizes().max().unwrap_or(0) + in_any_rack;
+        let hosts = BTreeSet::from_iter(racks.values().flatten()).len() + unseen(&unheard);
+        match view.spread {
+            known if hosts < 2 && (unheard.is_empty() || known == Spread::OneHost) => Spread::OneHost,
+            known if outside < 2 && (awaited.is_empty() || known != Spread::Racks) => Spread::Hosts,
+            _ => Spread::Racks,
         }
-        outside >= 2 || !absent.is_empty() && view.spread == Spread::Racks
-    }
-
-    /// Whether the job has two hosts, up or down. Only all of its nodes together can show that it has moved to one. Of
-    /// nodes that have never been seen, only the addresses are known.
-    fn spans_hosts(&self) -> bool {
-        let roster = &self.roster;
-        let (view, peers) = (&roster.manifest().view, &roster.config.spec.peers);
-        let mut hosts = roster.followers.values().map(|follower| &follower.hello.location.host);
-        let first_host = hosts.next();
-        let is_unseen = |peer: &String| roster.followers.keys().all(|&node| host_part(&peers[node]) != host_part(peer));
-        hosts.any(|host| Some(host) != first_host)
-            || roster.followers.len() < roster.nodes()
-                && (view.spans_hosts() || view.epoch == 0 && peers.iter().any(is_unseen))
     }
 
     fn faults(&self, is_restarted: bool) -> Vec<Fault> {

@@ -44,6 +44,7 @@ pub(crate) struct RaftNode {
 pub(crate) struct Group {
     pub id: GroupId,
     pub raft: openraft::Raft<Types, StateMachine>,
+    metrics: openraft::alias::WatchReceiverOf<Types, openraft::RaftMetrics<Types>>,
     /// The result of the commands that have been committed and applied here.
     pub state: watch::Receiver<Arc<JobState>>,
 }
@@ -81,11 +82,10 @@ impl RaftNode {
         }
         self.leave(self.latest.send_replace(id));
         let (machine, state) = StateMachine::new();
-        let node = Arc::downgrade(self);
-        let on_superseded = Arc::new(move || node.upgrade().map_or((), |node| node.leave(id)));
-        let network = Network { rpc: self.rpc.clone(), group: id, call_limit: failover_time(id), on_superseded };
+        let network = Network { node: Arc::downgrade(self), group: id };
         let raft = openraft::Raft::new(self.id, Arc::new(config(id)), network, LogStore::default(), machine).await;
-        let group = Arc::new(Group { id, raft: raft.expect("Raft starts on an empty log"), state });
+        let raft = raft.expect("Raft starts on an empty log");
+        let group = Arc::new(Group { id, metrics: raft.metrics(), raft, state });
         self.current.send_replace(Some(group.clone()));
         Some(group)
     }
@@ -127,24 +127,21 @@ impl RaftNode {
 impl Group {
     /// The term in which this process leads, once it has applied all that earlier leaders committed.
     pub fn leading_term(&self) -> Option<u64> {
-        let metrics = self.raft.metrics();
-        let metrics = metrics.borrow_watched();
+        let metrics = self.metrics.borrow_watched();
         let has_caught_up = metrics.last_applied.is_some_and(|applied| applied.leader_id == metrics.vote.leader_id);
         (metrics.state == ServerState::Leader && has_caught_up).then_some(metrics.current_term)
     }
 
     /// Whether most voters have answered this leader so recently that they can hardly have elected another.
     pub fn has_quorum(&self) -> bool {
-        let metrics = self.raft.metrics();
-        let metrics = metrics.borrow_watched();
+        let metrics = self.metrics.borrow_watched();
         let is_alone = metrics.membership_config.voter_ids().eq([metrics.id]);
         is_alone || metrics.last_quorum_acked.is_some_and(|acked| acked.elapsed() < failover_time(self.id))
     }
 
     /// The node that leads, if this voter has lately heard from it.
     pub fn leader(&self) -> Option<usize> {
-        let metrics = self.raft.metrics();
-        let metrics = metrics.borrow_watched();
+        let metrics = self.metrics.borrow_watched();
         let is_recent =
             metrics.last_leader_contact.is_some_and(|heard| heard.elapsed() < 3 * self.id.heartbeat_interval);
         metrics.current_leader.filter(|_| is_recent).map(|leader| leader.node)
@@ -152,8 +149,7 @@ impl Group {
 
     /// The voters, and whether they are settled: no change of membership is under way.
     pub fn voters(&self) -> (BTreeSet<VoterId>, bool) {
-        let metrics = self.raft.metrics();
-        let metrics = metrics.borrow_watched();
+        let metrics = self.metrics.borrow_watched();
         let membership = metrics.membership_config.membership();
         let is_settled =
             membership == metrics.committed_membership_config.membership() && membership.get_joint_config().len() == 1;
@@ -182,7 +178,7 @@ impl Group {
             }
             self.raft.change_membership(ChangeMembers::ReplaceAllVoters(wanted), false).await.ok()?;
             // A learner that died before it became a voter would otherwise be sent the log for ever.
-            let membership = self.raft.metrics().borrow_watched().membership_config.clone();
+            let membership = self.metrics.borrow_watched().membership_config.clone();
             let idle: BTreeSet<_> = membership.membership().non_write_voter_ids().collect();
             if !idle.is_empty() {
                 self.raft.change_membership(ChangeMembers::RemoveNodes(idle), false).await.ok()?;

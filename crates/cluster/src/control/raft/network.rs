@@ -1,7 +1,6 @@
 //! Carries Raft's messages as calls between nodes. Each names its group and the voter that it is for.
 
-use std::sync::Arc;
-use std::time::Duration;
+use std::sync::Weak;
 
 use openraft::alias::{SnapshotOf, VoteOf};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
@@ -12,17 +11,14 @@ use openraft::raft::{
 };
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
 
+use super::{RaftNode, failover_time};
 use crate::protocol::raft::{GroupId, RaftRequest, RaftResponse, Types, VoterId};
 use crate::protocol::{Request, Response};
-use crate::rpc::RpcClient;
 
 #[derive(Clone)]
 pub(super) struct Network {
-    pub rpc: Arc<RpcClient>,
+    pub node: Weak<RaftNode>,
     pub group: GroupId,
-    pub call_limit: Duration,
-    /// It is called if a voter answers that it has moved on to a later group.
-    pub on_superseded: Arc<dyn Fn() + Send + Sync>,
 }
 
 impl RaftNetworkFactory<Types> for Network {
@@ -40,13 +36,12 @@ pub(super) struct Connection {
 
 impl Connection {
     async fn call(&self, request: RaftRequest) -> Option<RaftResponse> {
-        let Network { rpc, group, call_limit, on_superseded } = &self.network;
-        let request = Request::Raft { group: *group, to: self.to, request: Box::new(request) };
-        let Ok(Response::Raft(response)) = rpc.call_within(*call_limit, self.to.node, &request).await else {
-            return None;
-        };
+        let (node, group) = (self.network.node.upgrade()?, self.network.group);
+        let request = Request::Raft { group, to: self.to, request: Box::new(request) };
+        let answer = node.rpc.call_within(failover_time(group), self.to.node, &request).await;
+        let Ok(Response::Raft(response)) = answer else { return None };
         if let RaftResponse::Superseded = *response {
-            on_superseded();
+            node.leave(group);
         }
         Some(*response)
     }

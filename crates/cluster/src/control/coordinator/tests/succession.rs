@@ -1,0 +1,130 @@
+//! What keeps a job from splitting, and from forgetting what it has acknowledged.
+
+use super::*;
+use crate::control::coordinator::succession::are_most;
+
+#[test]
+fn most_nodes_with_empty_folders_draw_no_job_that_serves_while_another_may_bring_one() {
+    let mut config = config();
+    (config.spec.serve, config.spec.own_inputs) = (true, false);
+    let coordinator = Coordinator::new(Duration::ZERO, Arc::new(config), Arc::default(), None, Handover::default());
+    let mut leader = Leader { coordinator, ..Leader::new() };
+    while leader.now < 2 * GATHERING {
+        leader.now += Duration::from_millis(250);
+        (0..NODES - 1).for_each(|node| leader.hear(node, Report::default()));
+        leader.on(Event::Tick);
+    }
+    let effects = leader.heartbeat(NODES - 1, Report::default(), Some(JobManifest::new(7, [(0, [])])));
+    leader.carry_out(effects);
+    assert_eq!((leader.coordinator.state().manifest.job, leader.team()), (7, (1, vec![0, 1, 2, 3])));
+}
+
+#[test]
+fn a_new_leader_allows_no_lookups_until_it_has_heard_every_member() {
+    let mut leader = Leader::in_first_epoch();
+    let state = Arc::new(leader.coordinator.state().clone());
+    let (job, epoch) = (state.manifest.job, state.manifest.view.epoch);
+    leader.coordinator = Coordinator::new(leader.now, Arc::new(config()), state, None, Handover::default());
+    for node in 0..NODES {
+        assert!(!leader.coordinator.is_serving(job), "node {node} may have been stopped");
+        leader.hear(node, Report { epoch, job: Some(job), ..Report::default() });
+    }
+    assert!(leader.coordinator.is_serving(job));
+}
+
+/// Node 3 has introduced itself to this leader, and has then joined a team of another, which has an earlier epoch.
+#[test]
+fn a_node_that_two_leaders_count_on_joins_the_second_team_only_once_its_leader_knows_of_the_first() {
+    let mut leader = Leader::in_first_epoch();
+    let first = leader.view().clone();
+    let rival = View { epoch: first.epoch + 1, absent: vec![0], predecessors: [(first.epoch, vec![])].into(), ..first };
+    // The team has heard of its epoch. Before that, the leader would go on gathering the nodes.
+    leader.now += Duration::from_millis(1);
+    leader.hear(
+        0,
+        Report { job: Some(leader.coordinator.roster.manifest().job), epoch: first.epoch, ..Report::default() },
+    );
+    leader.on(Event::Gone(1));
+    assert!(leader.view().epoch > rival.epoch && !leader.view().follows(&rival));
+
+    let mut heartbeat = Heartbeat { foreign_version: Some(7), ..leader.heartbeat_of(3, Report::default(), None) };
+    let hello = heartbeat.hello.take().map(|hello| Hello { view: rival.clone(), ..hello });
+    assert!(matches!(leader.coordinator.on_heartbeat(leader.now, heartbeat.clone()), Err(Response::Introduce)));
+    let effects = leader.coordinator.on_heartbeat(leader.now, Heartbeat { hello, ..heartbeat }).ok().unwrap();
+    leader.carry_out(effects);
+    leader.on(Event::Tick);
+    assert_eq!(leader.view().predecessors.get(&rival.epoch), Some(&rival.absent));
+    assert!(leader.view().follows(&rival));
+}
+
+/// Nodes 2 and 3 are two hosts, but the other two could go on without them.
+#[test]
+fn a_closing_is_not_acknowledged_until_most_of_the_team_has_it() {
+    let mut leader = Leader::in_first_epoch();
+    let synced_manifest = Some(leader.coordinator.roster.manifest().sources_version());
+    for (node, is_saved) in [(2, false), (3, false), (0, true)] {
+        leader.now += Duration::from_millis(1);
+        leader.hear(node, Report { synced_manifest, ..Report::default() });
+        assert_eq!(leader.coordinator.are_closings_saved(), is_saved);
+    }
+}
+
+#[test]
+fn a_process_that_has_been_replaced_makes_no_majority() {
+    for is_replaced in [true, false] {
+        let mut leader = Leader::with_stream();
+        let old = leader.replace_node();
+        let (latest, manifest) = (leader.awaiting(), leader.coordinator.state().manifest.clone());
+        let last = if is_replaced { (2, 2, old) } else { (2, 7, latest.clone()) };
+        // Nodes 1 and 2 win a tie.
+        let mut other = Leader::new();
+        for (node, incarnation, report) in [(1, 1, latest), last] {
+            let manifest = Some(manifest.clone()).filter(|_| node == 1);
+            let heartbeat = Heartbeat { incarnation, ..other.heartbeat_of(node, report, manifest) };
+            let effects = other.coordinator.on_heartbeat(other.now, heartbeat).unwrap();
+            other.carry_out(effects);
+        }
+        for _ in 0..GATHERING.as_millis() / 500 {
+            other.now += Duration::from_millis(250);
+            other.on(Event::Tick);
+        }
+        assert_eq!(other.coordinator.state().manifest.job == 0, is_replaced, "{:?}", other.warnings);
+    }
+}
+
+#[test]
+fn a_process_that_has_been_replaced_does_not_push_out_its_replacement() {
+    let mut leader = Leader::with_stream();
+    let (old, team) = (leader.replace_node(), leader.team());
+    assert!(!leader.hear_process(2, 2, old.clone()));
+    assert_eq!(leader.team(), team);
+    leader.on(Event::Gone(2));
+    assert!(leader.hear_process(2, 2, old));
+}
+
+/// The other side of a partition may not have heard of the move, and both sides must not win.
+#[test]
+fn a_team_is_weighed_by_the_hosts_that_it_had_though_a_node_has_moved_since() {
+    let mut leader = Leader::with_stream();
+    let is_most = |leader: &Leader, side: [usize; 2]| {
+        let roster = &leader.coordinator.roster;
+        are_most(roster, roster.manifest(), |node| side.contains(&node))
+    };
+    assert!(is_most(&leader, [1, 2]));
+    let (job, epoch) = (leader.coordinator.roster.manifest().job, leader.view().epoch);
+    let hosts = leader.coordinator.roster.hosts_in(job, epoch);
+    // It moves twice, and no team meets in between.
+    for (incarnation, host) in [(6, "host3"), (7, "host1")] {
+        let mut heartbeat = Heartbeat { incarnation, ..leader.heartbeat_of(2, Report::default(), None) };
+        heartbeat.hello.as_mut().unwrap().location.host = host.to_owned();
+        let effects = leader.coordinator.on_heartbeat(leader.now, heartbeat).unwrap();
+        leader.carry_out(effects);
+        assert_eq!(leader.coordinator.state().team.incarnations[&2], incarnation);
+        assert!(!is_most(&leader, [0, 3]));
+        assert_eq!(leader.coordinator.roster.hosts_in(job, epoch), hosts);
+    }
+    for (node, incarnation) in [(0, 0), (1, 1), (2, 7), (3, 3)] {
+        leader.hear_process(node, incarnation, leader.awaiting());
+    }
+    assert!(is_most(&leader, [0, 3]), "once the new team has met, its own hosts count");
+}
