@@ -25,3 +25,9 @@ could answer a client of the next job at its address. `stop` would also fail for
 
 **Size.** With [the elastic team](elastic-team.md), `control` and `protocol` have grown from 4,842 lines to 4,975, without tests, comments, blanks, and the
 three files about a job's identity. The aim was no growth.
+
+They had 4,993 lines when what they did twice was unified, and 4,910 after that, with [some mended rules](bugs/rare-seeds-of-the-simulator-still-fail.md). That is still 68 too many. The files that are left out are `adoption.rs`,
+`admission.rs` and `manifest.rs`. A leader now hands its successor one record, settles stops and closings alike, and answers a heartbeat in one place. One function says how far apart the hosts are, and two types are gone.
+
+No rule was deleted. Six were candidates: handing over a debt, the witnesses against a former leader, the host that keeps falling silent, the third host for a slow link, forwarded heartbeats as a sign of a broken link, and
+the finding of a cut as progress. By reading they are about 45 lines together, which would not reach the aim, and most answer a traced fault. What each gains was not measured.

@@ -273,7 +273,7 @@ not in this repository, since the tests have taken their place.
 - [`query` gave up while a lost node's shards were being counted again](query-gives-up-while-a-lost-nodes-shards-are-counted-again.md)
 - [`query` gave up at `--timeout` though the job was counting](query-gives-up-while-the-job-counts.md)
 - [`query --fasta` succeeded for a pipe whose writer had failed](query-takes-a-dead-pipe-for-no-kmers.md)
-- [About one seed of the simulator in four thousand still fails (open)](rare-seeds-of-the-simulator-still-fail.md)
+- [Rare seeds of the simulator still fail (open)](rare-seeds-of-the-simulator-still-fail.md)
 - [A node that read its manifest while a neighbour deleted it left a folder that blocked the next job](reading-a-manifest-leaves-a-folder-that-blocks-the-next-job.md)
 - [Reads in `zstd --long` exceeded `--memory` by their window](reads-in-zstd-long-exceed-memory.md)
 - [Under srun, reads that an evaluation had kept served no second one](reads-kept-by-an-evaluation-serve-no-second-one.md)
@@ -352,7 +352,7 @@ not in this repository, since the tests have taken their place.
 - [A file on standard input lost reads if it was reached by a link, or was also open as another descriptor](standard-input-loses-reads-to-a-look-at-its-names.md)
 - [A job whose `--memory` was accepted fails later if a pipe or a stream has very many batches (open)](started-job-with-a-pipe-stops-for-memory.md)
 - [Hosts that are lost faster than a scatter takes keep a job from finishing its graph (open)](steady-churn-keeps-a-job-in-the-scatter.md)
-- [A job with a stream pauses if its leader dies just as the first team begins (open)](leader-dies-as-the-first-team-begins.md)
+- [A job with a stream paused if its leader died just as the first team began](leader-dies-as-the-first-team-begins.md)
 - [A woken node answered after the stop](woken-node-answers-after-the-stop.md)
 - [A serving job replaced a part that the user had edited, and exited with 0](stop-deletes-a-part-that-was-edited-while-serving.md)
 - [`stop` could not end a serving job that waited for a pipe to be compared](stop-fails-while-a-serving-job-awaits-a-pipe.md)

@@ -1,11 +1,22 @@
-# A job with a stream pauses if its leader dies just as the first team begins (open)
+# A job with a stream paused if its leader died just as the first team began
 
 **Found by.** The independent checker, in 1 of 500 schedules.
 
-**How it showed.** Of four serving peers, the leader was killed after two others had begun the first epoch, and before the last had heard of it. The three paused for the leader's node, and exited with 75. Nothing was lost, and the message gives the remedy.
+**How it showed.** Of four serving peers, the leader was killed after two others had begun the first epoch, and before the last had. The three paused for the leader's node, and exited with 75. Nothing was lost, and the message gave the remedy.
 
-At a load of about 150 the moment lasts longer. Then 3 of 40 schedules that lose a rack met it: 1330031, 1330431 and 1330731. In each, the leader's rack of a serving job was lost before most nodes had begun to read.
+At a load of about 150 the moment lasted longer. Then 3 of 40 schedules that lose a rack met it: 1330031, 1330431 and 1330731.
 
-**Cause.** Not traced. By reading, a process that has not worked on the job is no [witness](../identities-and-amnesia.md) of its team, so two of four are left.
+**Cause.** A peer cannot know that it is its node's first process. So it was a [witness](one-empty-disk-splits-a-job.md) of its team only once it had itself finished the team's first step.
 
-**Test.** None.
+**Fix.** Every member of the latest team that is known to have met is a witness. No member finishes that step before all have taken the view and synced the job and its bindings, so the word of one survivor will do for all.
+A team has one process for each node, and only that process is counted. The rule holds for the first team of a resumed job too.
+
+| Other option | Why not |
+|---|---|
+| A barrier after that step | The moment would last as long, and only end before the log says that reading has begun |
+| Count every process that was heard when the job was drawn | A leader that was stopped may go by old heartbeats. With one lost disk, two jobs could then both take reads (by reading) |
+
+**What stays.** If a node is lost before any survivor has finished the first step, a job of `--peers`, or a resumed one, still waits for it if it has an open stream or serves lookups.
+
+**Test.** `peers_outlive_a_leader_that_dies_as_their_first_team_begins` fails in all 40 seeds without the fix, and passes in 300 with it.
+`peers_wait_for_a_leader_that_dies_before_their_first_team_has_met` has what stays.

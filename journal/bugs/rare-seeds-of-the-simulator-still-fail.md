@@ -1,30 +1,48 @@
-# About one seed of the simulator in four thousand still fails (open)
+# Rare seeds of the simulator still fail (open)
 
-**Found by.** Sweeps of fresh seeds.
+**Found by.** Sweeps of fresh seeds. At `b4276efb`, 12 of 50,000 failed, against 4 before the redesigns, with another mix of runs. None gave a wrong result or lost a read.
 
-**How it showed.** None of these gave a wrong result or lost a read.
+## Mended
 
-| Seed | What happens |
-|---|---|
-| 12010009 | The first member of a serving team of two goes deaf for good, serves alone and is stopped. A node that knows of no result then fails with "stopped by a client", though the job has succeeded. |
-| 12011829 | A host that has no fault is left out as slow. |
-| 12015586 | One of two serving nodes is mute and comes back with an old disk, so that three Raft groups are founded. The job publishes, and then makes no progress. |
-| 13005999 | One of four nodes has a full disk for good, and another a slow one. The job takes each back in turn, and forms teams that make no progress. |
-| 13023633 | Four nodes are lost for good as the job publishes. One of the rest learns of no success, and fails. |
-| 13025370 | A serving job is paused for a failing disk when it is stopped. The stop is acknowledged, but a node fails with "stopped by a client". |
+| Seeds | What happened | Cause | Fix |
+|---|---|---|---|
+| 27013784, 27034505 | A client was told that its job had ended | It had been given the id of a job that no disk had yet, and that was drawn anew | A node names its job only once it has worked on it |
+| 27071559 | Half of the nodes found no leader for 10 s | A node did not call a leader that polled it while an earlier call, to that leader's old address, was open | It always answers a leader's poll with a heartbeat |
+| 27071728, 27071915 | A client got no answer for 20 s | Its one search for a relay met only nodes that had moved. Its pings went through the relay that another call had found, so it saw no fault | A waiting call takes any relay that is found |
+| 27022746 | A serving job stayed in doubt, though most of its team was there | By the log and by reading, the team was formed before all had found the new leader, and only a newcomer could end its doubt | A team in doubt is replaced once the rule of succession allows it |
+| 21000023, 21000178, 31100604, with a thin host | It stayed for half a minute or more, or its partner was left out | A host that kept falling silent was left out only if it was accused, and not if it complained | Either end counts. 21000178 now takes 12.9 s, where 10 are allowed |
 
-**Cause.** By the log of 12015586, one node leads a later group that nobody follows, while it follows the other's earlier one. A leader gives way only to nodes that it does not hear.
-In 12010009 and 13025370, `stop` reaches a paused side too. That now looks for the success in its OUT
-(`a_paused_side_that_is_stopped_too_finds_the_success_in_its_out`), and still fails if OUT is not shared. The others have not been traced.
+## Open
 
-At `b4276efb`, 12 of 50,000 fresh seeds failed, against 4 before the redesigns. The mix of runs differs. None gave a wrong result, and none has been traced.
-
-| Seeds | Run | What happens |
+| Seeds | What happens | Cause |
 |---|---|---|
-| 27013784; 27034505 | Random; pairs | A client is told that the job has ended |
-| 27037980; 27043526 | Pairs; faults while joining | A host that has no fault is left out as silent |
-| 27002124, 27016491; 27048289 | Random; long reads | The job succeeds, but a node fails or does not exit |
-| 27022746; 27048084 | Random; long reads | The job stays paused for a missing node |
-| 27071559, 27071728, 27071915 | Racks | A client gets no answer for 20 s or more |
+| 27002124, 27016491, 31008017, 12010009 | The job succeeds, but other nodes fail | The first member of a serving team of two is cut off for good, serves alone and is stopped. The others [cannot learn of that](cut-off-node-asks-for-a-retry-that-cannot-work.md) from it |
+| 27037980, 27043526 | A sound host is recorded as lost | A mute or lossy leader gives it up, and the job pauses. The fault is recorded when the job goes on, though the host is back by then |
+| 27048084 | A restarted job stays paused | It [waits for a crawling disk](restart-waits-for-a-crawling-disk.md) |
+| 27048289 | Two nodes work on after the third has finished alone | Only a minority looks for a success in OUT, and a team of two keeps its sick disk. If every short team looked, one might end before it has copied the results to a second host |
+| 31006053, 12015586 | A serving job of two nodes publishes, and then makes no progress | After one was mute, each founds a group. Both follow one, and the other leader never gives way. 31006053 passed before the first four fixes above; whether they make this likelier, or only changed its timing, is not known |
+| 31004231 | The second of two serving hosts fails in doubt | That is the stated rule. By reading, the judge wrongly takes two teams in doubt to have met. It is unchanged |
+| 31100029, 31100260, 31100280, 31100294 | A job with a lossy host takes 20 to 25 s, where 20 are allowed | It runs up no debt during the sampling, which fits [the known cause](lossy-host-that-moves-most-data-stays-long.md) |
+| 31100617, 31100859 | A lossy host is left out after 11 and 15 s, where 10 are allowed | One of its links is given a new connection first |
+| 31100833, 31100821, 31100892 | A host that has recovered is not back within a minute | In the first, it had been left out three times, and its quarantine had grown. The others were not traced |
 
-**Test.** `rare_seeds_are_expected_to_fail` has the first six seeds.
+Six older seeds, and 27043526, pass now. Nothing shows that they were mended, since any change of timing can do that. Four of them could not be traced any more:
+
+| Seed | What happened |
+|---|---|
+| 12011829 | A host that had no fault was left out as slow |
+| 13005999 | One of four nodes had a full disk, and another a slow one. The job took each back in turn |
+| 13023633 | Four nodes were lost as the job published. One of the rest learnt of no success |
+| 13025370 | A paused serving job was stopped, and a node without a shared OUT failed with "stopped by a client" |
+
+## Fresh seeds
+
+| Seeds | Runs | Failed before | After |
+|---|---|---|---|
+| 10,000 from 31000000 | Random faults, racks, pairs and faults among the pairs, 2,500 each | 2 | 3 |
+| 300 from 31100600 | `a_sick_host_is_named_and_left_out_until_it_recovers` | 4 | 4 |
+| 900 from 31100000 | Three other scenarios with a lossy or thin host | 6 | Not run |
+
+So fresh seeds show no gain. The causes that were mended are too rare for sweeps of this size.
+
+**Test.** `rare_seeds_are_expected_to_fail`, and the tests of the linked bugs. The mended seeds, but for 21000178, are among those that must pass.

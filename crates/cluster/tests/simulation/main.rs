@@ -201,7 +201,10 @@ fn seeds_that_once_blamed_the_wrong_host_pass() {
             scripted("a_host_that_falls_sick_during_the_assembly_is_left_out_once"),
             &[9_920_012, 52, 82, 1021, 1034, 6085],
         ),
-        (scripted("a_sick_host_is_named_and_left_out_until_it_recovers"), &[1054, 1111, 1049, 1410, 1003, 1312]),
+        (
+            scripted("a_sick_host_is_named_and_left_out_until_it_recovers"),
+            &[1054, 1111, 1049, 1410, 1003, 1312, 21_000_023, 31_100_604],
+        ),
         (scripted("links_that_the_job_itself_fills_cost_no_host"), &[8_840_018, 88, 61, 1087, 3453, 3517]),
         (scripted("no_node_is_blamed_for_its_partners_beyond_a_partition"), &[9031, 9051]),
         (scripted("a_thin_link_does_not_hold_up_the_reading_of_a_compressed_file"), &[10, 27, 28]),
@@ -219,7 +222,9 @@ fn seeds_that_once_blamed_the_wrong_host_pass() {
 fn a_lossy_host_that_moves_the_most_data_is_expected_to_stay_too_long() {
     for (scenario, seed) in [
         ("a_host_that_falls_sick_during_the_assembly_is_left_out_once", 6550),
+        ("a_host_that_falls_sick_during_the_assembly_is_left_out_once", 31_100_260),
         ("a_host_that_is_lossy_from_the_start_is_left_out", 297),
+        ("a_sick_host_is_named_and_left_out_until_it_recovers", 21_000_178),
     ] {
         expect_failure(seed, &Run::Scripted(scenario.to_owned()), "it took");
     }
@@ -284,6 +289,7 @@ fn rare_seeds_are_expected_to_fail() {
     expect_failure(27_043_526, &Run::AimedAtPairs, "a host that was given no fault is left out");
     expect_failure(27_048_289, &Run::LongReads, "does not exit");
     expect_failure(31_004_231, &Run::Elastic, "lookups must wait");
+    expect_failure(31_006_053, &Run::Paired, "no progress");
     expect_failure(12_010_009, &Run::Random, "node 0 fails: Refused(\"stopped by a client\")");
     expect_failure(12_011_829, &Run::MatePairs, "a host that was given no fault is left out");
     expect_failure(12_015_586, &Run::Paired, "no progress");

@@ -64,6 +64,20 @@ pub fn peers_outlive_a_leader_that_dies_as_their_first_team_begins() -> Script {
     job
 }
 
+/// Until then, nothing tells them from processes that have been restarted while their job goes on elsewhere.
+pub fn peers_wait_for_a_leader_that_dies_before_their_first_team_has_met() -> Script {
+    let mut job = Script::of_peers(&[0, 1, 2, 3]);
+    job.afflict([1], Some(Ailment::Full));
+    job.start_all();
+    job.await_status("the first team is chosen", |status| status.epoch == 1);
+    job.kill([job.status().leader]);
+    job.wait_until("they name the way out", |job| job.is_paused_saying("--gone"));
+    assert!(job.judge().teams().is_empty());
+    job.afflict([1], None);
+    job.start_crashed();
+    job
+}
+
 pub fn a_seed_that_never_starts_is_replaced() -> Script {
     let mut job = Script::new(&[0, 1, 2, 3]);
     job.start(1..4);

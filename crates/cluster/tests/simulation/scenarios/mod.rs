@@ -57,6 +57,7 @@ scenarios! {
     leaders::nodes_that_start_early_are_in_the_first_team: 20,
     leaders::founding_survives_a_node_that_dies_at_any_moment: 150,
     leaders::peers_outlive_a_leader_that_dies_as_their_first_team_begins: 40,
+    leaders::peers_wait_for_a_leader_that_dies_before_their_first_team_has_met: 8,
     leaders::a_seed_that_never_starts_is_replaced: 3,
     leaders::killed_leaders_are_succeeded_and_replaced: 3,
     leaders::broken_connections_depose_nobody: 3,
