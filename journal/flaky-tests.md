@@ -141,3 +141,4 @@ entering the phase and then waiting for the other, which had been slow. So it mu
 
 I first made the rig count the node's next wait as its step. But a node that is held within a wait says that it is waiting, and with the race forced, a test of hung nodes then got the wrong message.
 So the tests are unchanged, and a node's last shard now waits for the end of the scatter. That costs at most the time of one shard.
+Later the wait went too: the shard is counted at once, and only its report is left to `count`.

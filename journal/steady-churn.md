@@ -57,7 +57,7 @@ Each is one run, and the load alone moves that figure by a tenth or more.
 ## What a team must still do in one go
 
 Linking and joining; cleaning; the index and one pass of extension; the layout, the spelling and the scaffolds, with the long reads; and publishing.
-Tables that answer lookups, and those of `evaluate` and `count`, are too large to be saved.
+Tables that answer lookups, and those of `evaluate` and `count`, are too large to be saved. Most of these [have since been divided](what-a-new-team-repeats.md).
 
 ## Hosts that fall silent together
 

@@ -21,7 +21,7 @@ pub enum Role {
 
 /// Where a team keeps its checkpoints. The whole team must call each method, with the same key.
 pub trait Checkpoints: Sync {
-    /// Gives the checkpoint under a key, if the team holds all of it.
+    /// Gives the checkpoint under a key, if the team holds all of it. This takes no step.
     fn find(&self, key: u64, role: Role) -> Result<Option<Checkpoint>>;
 
     /// Saves a checkpoint so that it survives the loss of any one node, and then deletes those that its role makes
@@ -35,8 +35,8 @@ pub trait Checkpoints: Sync {
         part: &(dyn Fn(usize) -> Result<Vec<u8>> + Sync),
     ) -> Result<Checkpoint>;
 
-    /// Saves a checkpoint that has only a summary. It is small, so later checkpoints of this job do not replace it.
-    fn save_summary(&self, key: u64, summary: Vec<u8>) -> Result<()>;
+    /// Saves a checkpoint that has only a summary, which takes no step. It is small, so as a replacement it deletes nothing, and is kept for the whole job.
+    fn save_summary(&self, key: u64, role: Role, summary: Vec<u8>) -> Result<()>;
 }
 
 /// One node's view of a checkpoint that the team holds in full.
@@ -87,7 +87,7 @@ impl Slot<'_> {
 
 /// Saves an output that is small and the same on every node.
 pub(crate) fn save_value<T: Serialize>(value: T, slot: Slot) -> Result<T> {
-    slot.checkpoints.save_summary(slot.key, encode(&value))?;
+    slot.checkpoints.save_summary(slot.key, slot.role, encode(&value))?;
     Ok(value)
 }
 

@@ -14,6 +14,7 @@ use thresh_table::Tally;
 
 use crate::checkpoint::{Checkpoint, Slot};
 use crate::context::Context;
+use crate::measure::MeasureMemo;
 use crate::series::Sample;
 
 /// The graph of the latest round, and the figures for the report.
@@ -49,6 +50,8 @@ pub struct Finished {
     pub scale: DepthScale,
     /// The figures for the report.
     pub statistics: Statistics,
+    /// It is given if an earlier team has made these sequences, and so may have measured them.
+    pub(crate) measured: Option<MeasureMemo>,
 }
 
 impl Assembly {
@@ -59,7 +62,7 @@ impl Assembly {
             context.verify("the k-mers in the contigs and the alternates", sequences.kmers, self.kmers)?;
         }
         let scale = self.rules.depth_scale(context.reads.summary.bases);
-        Ok(Finished { sequences, graph: self.graph, scale, statistics: self.statistics })
+        Ok(Finished { sequences, graph: self.graph, scale, statistics: self.statistics, measured: None })
     }
 }
 

@@ -35,7 +35,7 @@ pub struct SplitReads<'a> {
 }
 
 /// What the long reads have shown and done.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Outcome(Survey, Figures);
 
 impl<'a> SplitReads<'a> {

@@ -3,7 +3,9 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use thresh_dna::Stretches;
 use thresh_exchange::{Result, Team};
@@ -28,6 +30,12 @@ const TASKS_PER_THREAD: usize = 4;
 /// How many contigs have each length.
 pub type Lengths = BTreeMap<u64, u64>;
 
+/// What every node is told, and the encoding of what only the first needs.
+type Measured = ((Lengths, Option<Genome>), Vec<u8>);
+
+/// One node measures the genome while the others wait. It keeps the result here, in case the team is interrupted meanwhile.
+pub(crate) type MeasureMemo = Arc<Mutex<Option<Measured>>>;
+
 /// Counts the sequences of each length on all nodes. The whole team must call this.
 pub fn lengths(team: &Team, sequences: &Contigs) -> Result<Lengths> {
     let parts = team.for_each(sequences.chunks(), Lengths::new, |lengths, chunk| {
@@ -43,6 +51,52 @@ pub fn lengths(team: &Team, sequences: &Contigs) -> Result<Lengths> {
 /// Measures the assembly of all nodes, whose reads are so many. The whole team must call this, but only rank 0 gets the
 /// depths of the contigs and what they hold of the sample.
 pub fn measure(team: &Team, finished: &Finished, reads: u64) -> Result<(Lengths, Measurements)> {
+    let (statistics, memo) = (&finished.statistics, finished.measured.as_ref());
+    let sample = statistics.sample.as_ref();
+    // Only the first node writes the report, so the root of the reduction sends the sampled k-mers to that one alone.
+    let mut to_first = Vec::new();
+    let mut divide = |measured: Measured| {
+        memo.inspect(|memo| *memo.lock() = Some(measured.clone()));
+        to_first.push((0, measured.1));
+        measured.0
+    };
+    let recall = |memo: &MeasureMemo| {
+        let own = memo.lock().clone();
+        team.reduce_and_finish(own, Option::or, |any| any.map(&mut divide))
+    };
+    let (lengths, genome) = match memo.map(recall).transpose()?.flatten() {
+        Some(recalled) => recalled,
+        None => {
+            let finish = |(Tally { lengths, depths, found }, survey)| {
+                let rest = postcard::to_stdvec(&(depths, found)).expect("a tally can be encoded");
+                divide(((lengths, genome(survey, finished, reads)), rest))
+            };
+            team.reduce_and_finish(measure_own(team, finished)?, |a, b| (a.0.merge(b.0), a.1.merge(b.1)), finish)?
+        }
+    };
+    let received = team.exchange_light(to_first)?.0.pop();
+    let (depths, found): (_, Found) =
+        received.map(|it| postcard::from_bytes(&it.bytes).expect("a member encoded it")).unwrap_or_default();
+    let counts = sample.into_iter().flat_map(|it| it.sketch.counts());
+    let measurements = Measurements {
+        spectrum: statistics.tally.spectrum.clone(),
+        genome,
+        sampled_kmers: counts
+            .enumerate()
+            .map(|(kmer, (count, variant_count))| {
+                let (copies, relative_depth) = found.get(&kmer).copied().unwrap_or_default();
+                SampledKmer { count, variant_count, relative_depth, copies }
+            })
+            .collect(),
+        rare_kmers: sample.map(|it| it.sketch.rare_kmers).unwrap_or_default(),
+        depths,
+        ..Measurements::default()
+    };
+    Ok((lengths, measurements))
+}
+
+/// Measures this node's share of the contigs and of the graph.
+fn measure_own(team: &Team, finished: &Finished) -> Result<(Tally, Survey)> {
     let (contigs, statistics) = (&finished.sequences.contigs, &finished.statistics);
     let sample = statistics.sample.as_ref();
     let relatives = sample.map(|it| it.sketch.relatives());
@@ -63,33 +117,7 @@ pub fn measure(team: &Team, finished: &Finished, reads: u64) -> Result<(Lengths,
     });
     let with_kept = statistics.pairing.is_none() && sample.is_some();
     let survey = finished.graph.genome_survey(team, statistics.last_spectrum.occurrences(), with_kept)?;
-    let own = (own.fold(Tally::default(), Tally::merge), survey);
-    // Only the first node writes the report, so the root of the reduction sends the sampled k-mers to that one alone.
-    let mut to_first = Vec::new();
-    let finish = |(Tally { lengths, depths, found }, survey)| {
-        to_first.push((0, postcard::to_stdvec(&(depths, found)).expect("a tally can be encoded")));
-        (lengths, genome(survey, finished, reads))
-    };
-    let (lengths, genome) = team.reduce_and_finish(own, |a, b| (a.0.merge(b.0), a.1.merge(b.1)), finish)?;
-    let received = team.exchange_light(to_first)?.0.pop();
-    let (depths, found): (_, Found) =
-        received.map(|it| postcard::from_bytes(&it.bytes).expect("a member encoded it")).unwrap_or_default();
-    let counts = sample.into_iter().flat_map(|it| it.sketch.counts());
-    let measurements = Measurements {
-        spectrum: statistics.tally.spectrum.clone(),
-        genome,
-        sampled_kmers: counts
-            .enumerate()
-            .map(|(kmer, (count, variant_count))| {
-                let (copies, relative_depth) = found.get(&kmer).copied().unwrap_or_default();
-                SampledKmer { count, variant_count, relative_depth, copies }
-            })
-            .collect(),
-        rare_kmers: sample.map(|it| it.sketch.rare_kmers).unwrap_or_default(),
-        depths,
-        ..Measurements::default()
-    };
-    Ok((lengths, measurements))
+    Ok((own.fold(Tally::default(), Tally::merge), survey))
 }
 
 /// Measures the graph of a round that is not the last, if a depth of one copy was guessed. The whole team must call this.

@@ -3,7 +3,8 @@
 //! The round ends by checking that it has lost no k-mer and invented none.
 //!
 //! A team of several hosts saves the unitigs before it cleans them, so that a loss repeats either the joining or the cleaning.
-//! Nodes that share one host are seldom lost alone, and there it would only cost time.
+//! Nodes that share one host are seldom lost alone, and there it would only cost time. A team under churn also finds and saves the
+//! bridges over gaps before it joins anything.
 
 use std::io;
 
@@ -17,12 +18,13 @@ use thresh_rules::{Haplotypes, Options, RoundSpec, Rules};
 use thresh_table::{Locator, Place, Plan, Tally};
 
 use crate::carry::Carried;
-use crate::checkpoint::{Role, Slot};
+use crate::checkpoint::{Checkpoint, Role, Slot};
 use crate::context::Context;
 use crate::contigs::{Assembly, Surveyed};
 use crate::count::{Counted, Input, Table, Tables, revise_shares};
 use crate::measure::earlier_graph;
 use crate::progress::Phase;
+use crate::stage::digest;
 
 /// The options that the contigs of a round depend on, apart from those in its [`RoundSpec`].
 pub(crate) fn options(options: &Options) -> impl Serialize + Copy {
@@ -98,13 +100,23 @@ fn run_with<const W: usize>(
     let is_served = carried.contigs.is_none() && tables.served_round() == Some(spec);
     let input = Input { context, carried: carried.contigs.as_ref(), least_kmers: 0, is_served };
     let mut table = tables.for_input(&input);
-    let counted = table.count(&input, spec)?;
+    let of_bridges = Slot { key: digest(&(slot.key, "bridges")), ..slot };
+    let mut bridges = of_bridges.find()?;
+    let counted = table.count(&input, spec, bridges.as_ref().map(Checkpoint::summary))?;
     let rules = Rules { has_pairs: matches!(used, Use::Pairs(_)), ..counted.rules };
     context.enter(k, Phase::LINK);
     let counts = CountedTable { table: &table, plan: table.plan(), counted: &counted };
-    let linked = thresh_graph::link::<W>(team, k, &table.fragments(), cleans.then_some((&rules, &counts)))?;
+    if cleans && bridges.is_none() && context.tuning.is_under_churn {
+        let (found, _) = thresh_graph::find_bridges::<W>(team, &table.fragments(), &rules, &counts)?;
+        bridges = Some(of_bridges.save(&(counted.rules, &counted.tally), found.parts(), |index| found.part(index))?);
+    }
+    let walks = cleans && bridges.is_none();
+    let linked = thresh_graph::link::<W>(team, k, &table.fragments(), walks.then_some((&rules, &counts)))?;
     context.enter(k, Phase::JOIN);
-    let (unitigs, join_rounds) = thresh_graph::join::<W>(team, linked)?;
+    let (mut unitigs, join_rounds) = thresh_graph::join::<W>(team, linked)?;
+    if let Some(Checkpoint { share, read, .. }) = bridges {
+        unitigs.add_parts(team, share.len(), |index| read(share[index]))?;
+    }
     let joined = Joined { rules, tally: counted.tally.clone(), join_rounds };
     if cleans {
         context.enter(k, Phase::CLEAN);

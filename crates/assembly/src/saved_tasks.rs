@@ -45,6 +45,11 @@ impl<'a> SavedTasks<'a> {
         self.places.contains_key(&task)
     }
 
+    /// Whether [`Self::save`] does anything.
+    pub fn takes_more(&self) -> bool {
+        self.context.tuning.is_under_churn
+    }
+
     /// What was noted with the first tasks, if any are saved.
     pub fn note<T: DeserializeOwned>(&self) -> Option<T> {
         self.supplements.first().map(|(first, _)| first.summary::<(Vec<usize>, T)>().1)
@@ -58,7 +63,7 @@ impl<'a> SavedTasks<'a> {
         tasks: Vec<usize>,
         piece: impl Fn(usize) -> Result<Vec<Word>> + Sync,
     ) -> Result<()> {
-        if self.context.tuning.is_under_churn {
+        if self.takes_more() {
             let (own, all) = (tasks.len(), self.context.team.all_gather(tasks)?.concat());
             if !all.is_empty() {
                 self.add(self.next_slot().save(&(all, note), own, |index| Ok(piece(index)?.into_flattened()))?);

@@ -114,6 +114,7 @@ impl Node {
             attempts: Default::default(),
             submit_handler: watch::Sender::new(None),
             backlog: watch::Sender::new(None),
+            incoming_copies: Default::default(),
             query_index: Mutex::default(),
             publication: Mutex::default(),
             first_out: Default::default(),
@@ -385,6 +386,10 @@ impl Node {
             }
             Request::Replicate { epoch, version, batch, durability } => {
                 self.store_replica(epoch, version, batch, durability).await
+            }
+            Request::Copy { key, version, part, body } => {
+                let limit = context.job_update.borrow().view.disk_timeout();
+                context.incoming_copies.take(&context.scheduler, limit, (key, version), (part, body)).await
             }
             Request::Steal { scan, batch, rank } => self.give_away(scan, batch, rank).await,
             Request::Directory | Request::Lookup { .. } if !context.config.spec.serve => {

@@ -38,6 +38,11 @@ pub struct EvaluationSpec {
 }
 
 impl Task {
+    /// Whether it works on reads.
+    pub fn has_reads(&self) -> bool {
+        !matches!(self, Self::Matrix(_))
+    }
+
     /// The assemblies that it evaluates, if any.
     pub fn evaluated(&self) -> &[PathBuf] {
         if let Self::Evaluate(spec) = self { &spec.assemblies } else { &[] }

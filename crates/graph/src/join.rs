@@ -37,6 +37,27 @@ pub fn link<'a, const W: usize>(
     shards: &[&'a Fragments],
     rescue: Option<(&'a Rules, &'a dyn KmerTable<W>)>,
 ) -> Result<Linked<'a, W>> {
+    begin(team, k, shards, rescue, true)
+}
+
+/// Only walks from the dead ends, and gives the bridges. Their saved parts can be [added](Unitigs::add_parts) to unitigs that
+/// were linked without `rescue`. That takes more steps than doing both at once, but another team can do the second half.
+pub fn find_bridges<'a, const W: usize>(
+    team: &Team,
+    shards: &[&'a Fragments],
+    rules: &'a Rules,
+    table: &'a dyn KmerTable<W>,
+) -> Result<(Unitigs<'a>, u32)> {
+    join(team, begin(team, rules.k, shards, Some((rules, table)), false)?)
+}
+
+fn begin<'a, const W: usize>(
+    team: &Team,
+    k: usize,
+    shards: &[&'a Fragments],
+    rescue: Option<(&'a Rules, &'a dyn KmerTable<W>)>,
+    glues: bool,
+) -> Result<Linked<'a, W>> {
     let mut groups: Vec<_> = shards.iter().flat_map(|shard| shard.groups()).collect();
     // The walks in the partition of a deep repeat can take one thread as long as this whole step, so those begin first.
     groups.sort_by_cached_key(|[open, whole]| Reverse(open.words() + whole.words()));
@@ -48,9 +69,9 @@ pub fn link<'a, const W: usize>(
     let walk_buckets = layout.buckets_per_node.min(layout.buckets_per_node / 4 + 8);
     let walks = rescue.map(|(rules, table)| Walks::new(team, rules, table, groups, walk_buckets));
     let gluing = Gluing::begin(team, OverlapLength::kmers(k), layout, companion(&walks), open, |source, start| {
-        source.for_each_slice(|records| start.add::<W>(Vec::new(), records))
+        if glues { source.for_each_slice(|records| start.add::<W>(Vec::new(), records)) } else { Ok(()) }
     })?;
-    Ok(Linked { k, gluing, walks, whole, whole_words })
+    Ok(Linked { k, gluing, walks, whole: if glues { whole } else { Vec::new() }, whole_words })
 }
 
 fn companion<'a, const W: usize>(walks: &'a Option<Walks<W>>) -> Option<&'a dyn Companion> {
@@ -111,15 +132,27 @@ impl Unitigs<'_> {
         count: usize,
         read: impl Fn(usize) -> io::Result<Vec<u8>> + Sync,
     ) -> Result<Self> {
-        let made = RecordBuckets::new(count, team.pool());
+        let (made, rescued) = (RecordBuckets::new(count, team.pool()), KmerChecksum::default());
+        let mut unitigs = Self { k, whole: Vec::new(), made, team_words: 0, rescued };
+        unitigs.add_parts(team, count, read)?;
+        Ok(Self { team_words: total(team, unitigs.made.words())?, ..unitigs })
+    }
+
+    /// Adds this node's share of some saved parts.
+    pub fn add_parts(
+        &mut self,
+        team: &Team,
+        count: usize,
+        read: impl Fn(usize) -> io::Result<Vec<u8>> + Sync,
+    ) -> Result<()> {
         let rescued = team.map((0..count).collect(), |index| {
             let bytes = read(index)?;
             let mut words = bytes.as_chunks().0;
             let [kmers, checksum] = Record::take(&mut words);
-            Ok(made.append(index, words).map(|()| KmerChecksum { kmers, checksum })?)
+            Ok(self.made.append(index % self.made.count(), words).map(|()| KmerChecksum { kmers, checksum })?)
         })?;
-        let team_words = total(team, made.words())?;
-        Ok(Self { k, whole: Vec::new(), made, team_words, rescued: rescued.into_iter().sum() })
+        self.rescued = rescued.into_iter().chain([self.rescued]).sum();
+        Ok(())
     }
 
     /// Sorts and numbers the unitigs as they are.

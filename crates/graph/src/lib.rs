@@ -59,7 +59,7 @@ pub use contigs::{
 pub use fragments::Fragments;
 pub use graph::{Unitig, UnitigBucket, UnitigGraph};
 pub use ids::{IdRanges, UnitigEnd, UnitigId};
-pub use join::{Linked, Unitigs, join, link};
+pub use join::{Linked, Unitigs, find_bridges, join, link};
 pub use kept::KeptList;
 pub use links::{BucketLinks, Links};
 pub use rescue::{KmerTable, Lookup};

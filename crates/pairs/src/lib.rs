@@ -37,6 +37,9 @@ mod placing;
 mod scaffolds;
 mod setting;
 mod totals;
+mod waypoints;
+
+use std::cell::OnceCell;
 
 use thresh_exchange::{Result, Team};
 use thresh_graph::{Contigs, Sequences, StoredContigs, UnitigGraph};
@@ -44,15 +47,16 @@ use thresh_rules::pairs::distant::DistantPairs;
 use thresh_rules::pairs::{Inserts, MOST_LATER_EXTENSIONS, PairRules, Unusable};
 
 use crate::distant::Distant;
-use crate::evidence::{Evidence, ExtensionMemo, Recruiter};
+use crate::evidence::{Evidence, ExtensionMemo, Pass, Recruiter};
 pub use crate::evidence::{PassStore, Passes, SavedPasses};
 pub use crate::layout::Figures;
 use crate::layout::{Layout, OpenEnds};
 pub use crate::placing::{Batches, LaneSamples, LaneShare, MateLibraries, PlacementMemo};
-use crate::placing::{LazyIndex, PlacedMatePairs, PlacedReads, measure_inserts};
+use crate::placing::{IndexMemo, LazyIndex, PlacedMatePairs, PlacedReads, measure_inserts};
 use crate::setting::Setting;
 pub use crate::totals::Total;
 use crate::totals::Totals;
+pub use crate::waypoints::Waypoints;
 
 /// A team under churn places its reads in so many portions.
 const PORTIONS_UNDER_CHURN: usize = 3;
@@ -69,6 +73,8 @@ const PORTIONS_UNDER_CHURN: usize = 3;
 pub struct Memo {
     /// Where the reads of each batch lie.
     pub placements: PlacementMemo,
+    /// Its tables of the index, until the last pass of extension is over.
+    index: IndexMemo,
     /// The extensions by the reads of each end alone.
     first_extensions: ExtensionMemo,
 }
@@ -106,8 +112,8 @@ pub enum Step {
 pub struct Hooks<'a> {
     /// Is told of each step as it begins.
     pub announce: &'a dyn Fn(Step),
-    /// Is called once the [`Memo`] has the placements of all batches in the node's share.
-    pub on_placed: &'a dyn Fn() -> Result<()>,
+    /// Keeps the placements and the contigs.
+    pub waypoints: &'a dyn Waypoints,
     /// Makes the sequences of the contigs and the alternates that were spelt, as [`Sequences::of_lists`] does. It may make other
     /// contigs of them first, which the scaffolds then consist of.
     pub finish: &'a dyn Fn(Vec<StoredContigs>, Vec<StoredContigs>) -> Result<Sequences>,
@@ -133,7 +139,7 @@ pub fn contigs<const W: usize>(
     let Joined { lanes, mut totals, sequences, .. } = first;
     drop(sequences);
     let batches = Batches { get: &|number| distant.hide(number, (batches.get)(number)?), ..*batches };
-    let hooks = &Hooks { on_placed: &|| Ok(()), ..*hooks };
+    let hooks = &Hooks { waypoints: &(), ..*hooks };
     let second = join::<W>(team, graph, rules, &batches, &Memo::default(), stores[1], hooks)?;
     Ok(second.map(|second| {
         totals.extend(&second.totals);
@@ -148,28 +154,60 @@ fn join<const W: usize>(
     batches: &Batches,
     memo: &Memo,
     store: &dyn PassStore,
-    Hooks { announce, on_placed, finish }: &Hooks,
+    Hooks { announce, waypoints, finish }: &Hooks,
 ) -> Result<Result<Joined, Unusable>> {
     let totals = &Totals::default();
-    let (index, portions) =
-        (LazyIndex::new(graph, rules, totals), if store.is_under_churn() { PORTIONS_UNDER_CHURN } else { 1 });
-    let placed = PlacedReads::place::<W>(team, &index, batches, &memo.placements, portions)?;
-    on_placed()?;
-    let (sample, lanes) = measure_inserts(team, graph, &placed, batches)?;
+    let (index, portions) = (
+        LazyIndex::new(graph, rules, totals, &memo.index),
+        if store.is_under_churn() { PORTIONS_UNDER_CHURN } else { 1 },
+    );
+    // A team that knows the inserts needs the placements only to recruit, and for the scaffolds.
+    let known = OnceCell::new();
+    let placed = &|| {
+        if known.get().is_none() {
+            waypoints.restore_placements()?;
+            _ = known.set(PlacedReads::place::<W>(team, &index, batches, &memo.placements, portions)?);
+        }
+        Ok(known.get().expect("it has been set"))
+    };
+    let (sample, lanes) = match waypoints.inserts() {
+        Some(saved) => saved,
+        None => {
+            let measured = measure_inserts(team, graph, placed()?, batches)?;
+            waypoints.save_placements(&measured)?;
+            measured
+        }
+    };
     let inserts = match sample.inserts() {
         Ok(inserts) => inserts,
         Err(unusable) => return Ok(Err(unusable)),
     };
 
-    announce(Step::Recruit);
     let setting = Setting { graph, rules, inserts: &inserts, totals };
-    let layout = extend::<W>(team, setting, index, Recruiter::new(setting, &placed, batches), memo, store, announce)?;
-    let joins = layout.join(team)?;
+    let (mut sequences, figures) = match waypoints.contigs()? {
+        Some((sequences, figures)) => (sequences, if team.rank() == 0 { figures } else { Figures::default() }),
+        None => {
+            announce(Step::Recruit);
+            let layout = extend::<W>(
+                team,
+                setting,
+                &index,
+                Recruiter::new(setting, &|| placed(), batches),
+                memo,
+                store,
+                announce,
+            )?;
+            index.free();
+            let joins = layout.join(team)?;
 
-    announce(Step::Spell);
-    let ([contigs, alternates], figures) = joins.spell(team)?;
-    let mut sequences = finish(contigs, alternates)?;
-    let mate_libraries = scaffolds::add(team, rules, Some((setting, &placed)), batches, &mut sequences, totals)?;
+            announce(Step::Spell);
+            let ([contigs, alternates], figures) = joins.spell(team)?;
+            let sequences = finish(contigs, alternates)?;
+            waypoints.save_contigs(&sequences, &|| totals.of_team(team, figures))?;
+            (sequences, figures)
+        }
+    };
+    let mate_libraries = scaffolds::add(team, rules, Some((setting, placed()?)), batches, &mut sequences, totals)?;
     let (totals, figures) = totals.of_team(team, figures)?;
     Ok(Ok(Joined { sequences, figures, totals, inserts, mate_libraries, distant: None, lanes }))
 }
@@ -178,29 +216,31 @@ fn join<const W: usize>(
 fn extend<'a, const W: usize>(
     team: &Team,
     setting: Setting<'a>,
-    index: LazyIndex,
+    index: &LazyIndex,
     mut recruiter: Recruiter,
     memo: &Memo,
     store: &dyn PassStore,
     announce: &dyn Fn(Step),
 ) -> Result<Layout<'a>> {
     let (mut evidence, on_recruited) = (Evidence::new(team, setting)?, || announce(Step::Extend));
-    let (first, memo, is_under_churn) = (store.find(Passes::First)?, &memo.first_extensions, store.is_under_churn());
+    let (first, pass) = (store.find(Passes::First)?, |number| Pass { number, index, store });
     let is_restored = first.is_some();
-    let changes = match first {
-        Some(saved) => evidence.restore(team, saved).inspect(|_| on_recruited())?,
-        None => {
-            let index = index.get::<W>(team)?;
-            let changes = evidence.extend::<W>(team, index, &mut recruiter, memo, is_under_churn, on_recruited)?;
-            evidence.save(store, Passes::First, 0)?;
-            changes
-        }
+    let changes = if let Some(saved) = first {
+        evidence.restore(team, saved).inspect(|_| on_recruited())?
+    } else if let Some(saved) = store.find(Passes::WithoutPaths(0))? {
+        on_recruited();
+        evidence.finish_pass::<W>(team, index, saved)?
+    } else {
+        evidence.extend::<W>(team, pass(0), &mut recruiter, &memo.first_extensions, on_recruited)?
     };
+    if !is_restored {
+        evidence.save(store, Passes::First, 0)?;
+    }
     let (mut layout, mut before, mut done) = (Layout::of(team, evidence, changes)?, None, 0);
     let later = (1..=MOST_LATER_EXTENSIONS).map(Passes::SomeLater).chain([Passes::Later]);
     for passes in later.rev().filter(|_| is_restored) {
         let Some(saved) = store.find(passes)? else { continue };
-        (before, done) = (Some(OpenEnds::restored(saved.open)), passes.number());
+        (before, done) = (Some(OpenEnds::restored(saved.open)), passes.number() / 2);
         let changes = layout.evidence.restore(team, saved)?;
         layout.renew(team, changes)?;
         if passes == Passes::Later {
@@ -208,15 +248,19 @@ fn extend<'a, const W: usize>(
         }
         break;
     }
-    for pass in done + 1..=MOST_LATER_EXTENSIONS {
-        let Some((open, requests)) = layout.requests_of_open_ends(team, before)? else { break };
-        let changes =
-            layout.evidence.extend_again::<W>(team, index.get::<W>(team)?, &recruiter, requests, open.count)?;
+    for number in done + 1..=MOST_LATER_EXTENSIONS {
+        let (open, changes) = if let Some(saved) = store.find(Passes::WithoutPaths(number))? {
+            (OpenEnds::restored(saved.open), layout.evidence.finish_pass::<W>(team, index, saved)?)
+        } else if let Some((open, requests)) = layout.requests_of_open_ends(team, before)? {
+            (open, layout.evidence.extend_again::<W>(team, pass(number), &recruiter, requests, open.count)?)
+        } else {
+            break;
+        };
+        if store.is_under_churn() {
+            layout.evidence.save(store, Passes::SomeLater(number), open.count)?;
+        }
         layout.renew(team, changes)?;
         before = Some(open);
-        if is_under_churn {
-            layout.evidence.save(store, Passes::SomeLater(pass), open.count)?;
-        }
     }
     layout.evidence.save(store, Passes::Later, 0)?;
     Ok(layout)

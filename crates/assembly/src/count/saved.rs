@@ -23,7 +23,10 @@ const FRAGMENTS: u64 = 1;
 const PARTITION: u64 = 2;
 
 /// Saves those of this node's shards that are final and not saved yet. The whole team must call this.
-pub(super) fn save(saved: &mut SavedTasks, shards: &BTreeMap<u32, Sealed>) -> Result<()> {
+pub(super) fn save(saved: &mut SavedTasks, plan: &Plan, shards: &BTreeMap<u32, Sealed>) -> Result<()> {
+    if (0..plan.shards()).all(|shard| saved.has(shard)) {
+        return Ok(());
+    }
     let (mut tasks, mut pieces) = (Vec::new(), Vec::new());
     for (&shard, sealed) in shards.iter().filter(|&(&shard, it)| it.is_settled && !saved.has(shard as usize)) {
         let fragments = sealed.fragments.as_ref().expect("it is settled");

@@ -52,8 +52,10 @@ pub(crate) struct Counted {
 impl Table {
     /// Counts whatever the team does not hold yet. The whole team must call this. When it returns on any
     /// node, every k-mer has been counted.
-    pub fn count(&mut self, input: &Input, spec: RoundSpec) -> Result<Counted> {
-        with_width!(spec.k, W => self.count_with::<W>(input, spec))
+    ///
+    /// The totals are not added up again if they are `known` from an earlier team.
+    pub fn count(&mut self, input: &Input, spec: RoundSpec, known: Option<(Rules, Tally)>) -> Result<Counted> {
+        with_width!(spec.k, W => self.count_with::<W>(input, spec, known))
     }
 
     /// Does the same for a table that is only looked up in. Gives the totals, and the rank that owns each shard.
@@ -75,21 +77,25 @@ impl Table {
         k: usize,
         sealer: &Sealer,
     ) -> Result<(Tally, Vec<usize>)> {
-        // The table of the round before goes first, so that its memory is free when the scatter begins.
-        let (context, subject) = (input.context, (digest(&(input.digest(), sealer.min_count())), k));
-        if self.subject != subject {
-            *self = Self { subject, ..Self::default() };
-        }
-        let owners = self.scatter_and_seal::<W>(input, k, sealer)?;
+        let (context, owners) = (input.context, self.scatter_and_seal::<W>(input, k, sealer)?);
         let tally = self.add_up(context)?;
         context.verify("the counts", tally.spectrum.occurrences(), context.reads.summary.kmers(k))?;
         Ok((tally, owners))
     }
 
-    fn count_with<const W: usize>(&mut self, input: &Input, spec: RoundSpec) -> Result<Counted> {
+    fn count_with<const W: usize>(
+        &mut self,
+        input: &Input,
+        spec: RoundSpec,
+        known: Option<(Rules, Tally)>,
+    ) -> Result<Counted> {
         let (context, k) = (input.context, spec.k);
         let options = &Options { min_count: spec.min_count, ..context.options.clone() };
         let sealer = Sealer::new(options, k, context.team.pool(), input.is_served);
+        if let Some((rules, tally)) = known {
+            let owners = self.scatter_and_seal::<W>(input, k, &sealer)?;
+            return self.settle::<W>(context, &sealer, &rules).map(|()| Counted { rules, tally, owners });
+        }
         let (mut tally, owners) = self.count_and_check::<W>(input, k, &sealer)?;
         let rules = Rules::of_round(spec, &tally.spectrum);
         if options.min_count.is_none() {
@@ -121,6 +127,11 @@ impl Table {
     /// Places the shards, scatters the input, and seals every shard of this node. Gives the rank of each owner.
     fn scatter_and_seal<const W: usize>(&mut self, input: &Input, k: usize, sealer: &Sealer) -> Result<Vec<usize>> {
         let (context, team) = (input.context, input.context.team);
+        // The table of the round before goes first, so that its memory is free when the scatter begins.
+        let subject = (digest(&(input.digest(), sealer.min_count())), k);
+        if self.subject != subject {
+            *self = Self { subject, ..Self::default() };
+        }
         context.enter(k, Phase::SCATTER);
         let (plan, mut inventories) = self.take_inventory(input, k)?;
         let find = || SavedTasks::find(context, digest(&(self.subject, &plan, context.options)));
@@ -137,7 +148,7 @@ impl Table {
             None => placement::place(&inventories, &weights, &vec![FULL_SHARE; team.size()], &[0]),
         };
         self.take_on(input, &plan, &placement)?;
-        saved.iter_mut().try_for_each(|it| saved::save(it, &self.sealed))?;
+        saved.iter_mut().try_for_each(|it| saved::save(it, &plan, &self.sealed))?;
 
         let notes = self.notes.get_or_insert_with(|| Arc::new(Notes::new(context, &placement))).clone();
         let inboxes: Vec<_> = self.inboxes.iter().map(|(_, inbox)| inbox.clone()).collect();
@@ -162,7 +173,7 @@ impl Table {
 
         let timings = sealing.seal_the_rest()?;
         self.inboxes.clear();
-        saved.iter_mut().try_for_each(|it| saved::save(it, &self.sealed))?;
+        saved.iter_mut().try_for_each(|it| saved::save(it, &plan, &self.sealed))?;
         context.progress.note_inserts(self.sealed.values().map(|sealed| sealed.tally.inserts).sum());
         pace::share_hashes(context, timings)?;
         Ok(placement.into_iter().map(|(owner, _)| owner).collect())
@@ -272,15 +283,17 @@ impl<const W: usize> Sealing<'_, W> {
             || self.tools(),
             |tools, index| {
                 let (shard, inbox) = &work[index];
-                // The last shard waits for the scatter's end, so that the phase `count` has work on every node that has shards.
-                let is_last = index + 1 == work.len();
                 let is_over = async {
-                    tokio::select! { biased; () = post.finished() => true, _ = inbox.filled.wait(), if !is_last => false }
+                    tokio::select! { biased; () = post.finished() => true, _ = inbox.filled.wait() => false }
                 };
                 if context.team.wait(is_over)? {
                     self.end_scatter(work.len() - index);
                 }
-                self.seal(tools, *shard, inbox)
+                self.seal(tools, *shard, inbox)?;
+                if index + 1 < work.len() {
+                    context.progress.advance();
+                }
+                Ok(())
             },
         )
     }
@@ -288,8 +301,11 @@ impl<const W: usize> Sealing<'_, W> {
     /// Counts the shards that are left after the scatter. Gives the timings of all.
     fn seal_the_rest(self) -> Result<Vec<(u64, Duration)>> {
         let work = self.uncounted();
-        self.end_scatter(work.len());
-        let seal = |tools: &mut _, index: usize| self.seal(tools, work[index].0, &work[index].1);
+        // The last shard that was counted during the scatter is reported now, so that no node seems done before the phase begins.
+        let (unreported, progress) = (self.timings.lock().len().min(1), self.context.progress);
+        self.end_scatter(work.len() + unreported);
+        (0..unreported).for_each(|_| progress.advance());
+        let seal = |tools: &mut _, at: usize| self.seal(tools, work[at].0, &work[at].1).map(|()| progress.advance());
         self.context.team.for_each(work.len(), || self.tools(), seal)?;
         Ok(self.timings.into_inner())
     }
@@ -324,7 +340,6 @@ impl<const W: usize> Sealing<'_, W> {
         let sealed = self.sealer.seal(tools, &inbox.bins, shard)?;
         self.timings.lock().push((sealed.tally.inserts, began.elapsed()));
         self.table.lock().sealed.insert(shard, sealed);
-        self.context.progress.advance();
         Ok(())
     }
 }

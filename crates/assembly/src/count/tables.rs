@@ -80,7 +80,7 @@ impl Tables {
     pub(crate) fn serve(&self, context: &Context, spec: RoundSpec) -> Result<ServedShards> {
         self.served_round.set(Some(spec));
         let mut table = self.served.borrow_mut();
-        let counted = table.count(&Input { context, carried: None, least_kmers: 0, is_served: true }, spec)?;
+        let counted = table.count(&Input { context, carried: None, least_kmers: 0, is_served: true }, spec, None)?;
         let plan = table.plan.clone().expect("counting is over");
         Ok(ServedShards {
             digest: digest(&(table.subject, &plan)),

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use thresh_assembly::{Checkpoints, Context, Node, Tuning};
 use thresh_exchange::{Result, Team};
 
+use super::checkpoints::DiskCheckpoints;
 use super::context::{JobUpdates, Member, NodeContext, Phases};
 use super::ingest::{Ingest, Reads, StreamBindings};
 use super::publish::{OutFolder, Publisher, Recorder};
@@ -76,6 +77,11 @@ impl EpochContext {
         let least_batches = node.config.spec.work_stealing_from;
         let stealing = Stealing { team: &member.team, replicator, backlog: &node.backlog, least_batches };
         SavedReads::new(reads, &node.store, stealing)
+    }
+
+    /// The whole team must call this.
+    pub(super) fn open_checkpoints(&self) -> Result<DiskCheckpoints<'_>> {
+        DiskCheckpoints::open(&self.member, &self.node, &self.replicator)
     }
 
     /// What the stages of the `assembly` crate are given.

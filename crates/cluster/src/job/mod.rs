@@ -26,7 +26,7 @@ use thresh_assembly::{
 };
 use thresh_exchange::{Interrupted, Result};
 
-use self::checkpoints::DiskCheckpoints;
+pub(crate) use self::checkpoints::IncomingCopies;
 use self::context::{OutState, QueryIndex};
 pub(crate) use self::epoch::EpochContext;
 use self::evaluate::Evaluator;
@@ -75,7 +75,7 @@ fn run_steps(context: &EpochContext, bindings: StreamBindings, cache: &mut Cache
     node.attempts.fetch_add(1, Relaxed);
     let reads = if spec.options.single { reads.unpaired() } else { reads };
     let _unforeseen = set_aside(Some(&reads))?;
-    let (saved_reads, checkpoints) = (context.saved_reads(&reads), DiskCheckpoints::open(member, &*node.disk)?);
+    let (saved_reads, checkpoints) = (context.saved_reads(&reads), context.open_checkpoints()?);
     reporter.hand_over(true);
     let untrimmed = context.for_stages(&saved_reads, &checkpoints, &phases);
     match &spec.task {

@@ -19,7 +19,7 @@ use crate::{duplicates, out};
 pub(super) fn check(team: &Team, config: &Config, updates: &JobUpdates, reporter: &Reporter) -> Result<()> {
     let sources = updates.sources();
     // A node that names no reads may join any job of its name, and success would delete the reads that this one has saved.
-    if matches!(config.spec.task, crate::Task::Matrix(_)) && !sources.is_empty() {
+    if !config.spec.task.has_reads() && !sources.is_empty() {
         let complaint = "an unfinished job of this name has reads; give the matrix another --job-name";
         return Err(reporter.fail(Outcome::Refused(complaint.to_owned())));
     }

@@ -103,6 +103,8 @@ pub(crate) enum Request {
     IsServing { job: u64 },
     /// To any node: send these bytes back.
     Echo(Bytes),
+    /// To a fellow member: keep a further copy of a part of a checkpoint.
+    Copy { key: u64, version: u64, part: u64, body: Bytes },
 }
 
 impl Request {

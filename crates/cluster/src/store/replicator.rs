@@ -56,6 +56,13 @@ impl Traffic {
     }
 }
 
+/// How many copies of up to so many `bytes` are restored at once. That leaves the job most of the network and all of its memory.
+pub(crate) fn at_once_in_background(bytes: u64) -> usize {
+    const IN_FLIGHT_BYTES: u64 = 2 << 20;
+    const MOST_IN_FLIGHT: u64 = 64;
+    (IN_FLIGHT_BYTES / bytes.max(1)).clamp(1, MOST_IN_FLIGHT) as usize
+}
+
 /// Sends the further replicas of one epoch.
 ///
 /// It has connections of its own, so that heartbeats never queue behind batches. They end with the epoch, because an

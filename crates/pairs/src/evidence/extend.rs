@@ -10,11 +10,11 @@ use thresh_rules::pairs::consensus::Stop;
 use super::consensus::Extender;
 use super::extensions::{Extension, extended};
 use super::memo::ExtensionMemo;
+use super::paths::Pass;
 use super::read::Read;
 use super::recruit::Recruiter;
 use super::wanted::WantedEnds;
 use crate::end_lists::EndLists;
-use crate::placing::AnchorIndex;
 use crate::setting::{END_BITS, Setting};
 
 /// The extensions of this node's anchors, and their paths.
@@ -126,27 +126,27 @@ impl<'a> Evidence<'a> {
     pub fn extend<const W: usize>(
         &mut self,
         team: &Team,
-        index: &AnchorIndex,
+        pass: Pass,
         recruiter: &mut Recruiter,
         memo: &ExtensionMemo,
-        is_under_churn: bool,
         on_recruited: impl FnOnce(),
     ) -> Result<Changes> {
         let (setting, graph) = (self.setting, self.setting.graph);
-        let recalled = memo.recall(team, setting, is_under_churn)?;
-        let recruits = match recalled.other_ends(team, graph)? {
-            Some(wanted) => recruiter.recruit(team, &wanted)?,
-            None => recruiter.recruit_all(team)?,
-        };
-        on_recruited();
         // Few graphs have more ends of anchors than they have unitigs.
-        self.run_pass::<W>(team, index, graph.ids().total(), Some(memo), |bucket, unitigs, _| {
-            let (ids, (known, mut new)) = (&graph.ids().of_local_bucket(bucket), recalled.take(bucket)?);
+        let ends = graph.ids().total();
+        if let Some(completed) = memo.complete(team, setting, recruiter, pass.store.is_under_churn())? {
+            on_recruited();
+            return self.run_pass::<W>(team, pass, ends, Some(memo), |bucket, _, _| completed.take(bucket));
+        }
+        let recruits = recruiter.recruit_all(team)?;
+        on_recruited();
+        self.run_pass::<W>(team, pass, ends, Some(memo), |bucket, unitigs, _| {
+            let (ids, mut new) = (&graph.ids().of_local_bucket(bucket), Vec::new());
             let tally = recruits.sort(team, bucket, ids, |by_end| {
                 let (mut extender, mut reads) = (Extender::new(setting.inserts), Vec::new());
                 for (place, end) in ids.clone().flat_map(UnitigEnd::both).enumerate() {
                     by_end.list(place, &mut reads);
-                    if !reads.is_empty() && known.binary_search(&end).is_err() {
+                    if !reads.is_empty() {
                         let anchor = unitigs.get(end.unitig());
                         let caller = setting.rules.caller(anchor.corrected(setting.rules));
                         (end, extender.extend(anchor.towards(end), &reads, caller).borrowed()).write(&mut new);
@@ -163,7 +163,7 @@ impl<'a> Evidence<'a> {
     pub fn extend_again<const W: usize>(
         &mut self,
         team: &Team,
-        index: &AnchorIndex,
+        pass: Pass,
         recruiter: &Recruiter,
         requests: Vec<RecordList>,
         open_ends: u64,
@@ -196,7 +196,7 @@ impl<'a> Evidence<'a> {
         })?;
 
         drop(recruits);
-        self.run_pass::<W>(team, index, open_ends, None, |bucket, unitigs, lists| {
+        self.run_pass::<W>(team, pass, open_ends, None, |bucket, unitigs, lists| {
             let (arrived, lists) = (inbox.take(bucket)?, lists.read()?);
             let mut supplied: Vec<Supplied> = arrived.records().collect();
             supplied.sort_unstable_by_key(|supplied| supplied.open);

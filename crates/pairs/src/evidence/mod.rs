@@ -18,6 +18,7 @@ mod wanted;
 pub(crate) use self::extend::{Changes, Evidence, Request};
 pub(crate) use self::extensions::{Path, extended, set_aside};
 pub(crate) use self::memo::ExtensionMemo;
+pub(crate) use self::paths::Pass;
 pub(crate) use self::pileup::begins_with_tandem_repeat;
 pub(crate) use self::recruit::Recruiter;
 pub use self::saved::{PassStore, Passes, SavedPasses};

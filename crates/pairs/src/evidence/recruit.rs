@@ -30,14 +30,18 @@ const READS_AHEAD: usize = 16;
 /// Gives each pass of extension the reads that it needs.
 pub(crate) struct Recruiter<'a> {
     setting: Setting<'a>,
-    placed: &'a PlacedReads,
+    placed: &'a dyn Fn() -> Result<&'a PlacedReads>,
     batches: &'a Batches<'a>,
     /// The reads of all ends, if they have been gathered.
     all: Option<Recruits>,
 }
 
 impl<'a> Recruiter<'a> {
-    pub fn new(setting: Setting<'a>, placed: &'a PlacedReads, batches: &'a Batches<'a>) -> Self {
+    pub fn new(
+        setting: Setting<'a>,
+        placed: &'a dyn Fn() -> Result<&'a PlacedReads>,
+        batches: &'a Batches<'a>,
+    ) -> Self {
         Self { setting, placed, batches, all: None }
     }
 
@@ -56,7 +60,7 @@ impl<'a> Recruiter<'a> {
 
     /// Gathers the reads of some ends. Any other end may get some of its reads, which must not be used.
     pub(super) fn recruit(&self, team: &Team, wanted: &WantedEnds) -> Result<Recruits> {
-        Recruits::gather(team, self.setting, self.placed, self.batches, wanted)
+        Recruits::gather(team, self.setting, (self.placed)()?, self.batches, wanted)
     }
 }
 
@@ -321,7 +325,7 @@ impl<'a, 'b> Sender<'a, 'b> {
                 Recruit::Behind { end, bases } => (end, read.start..read.start + bases, true, None),
                 Recruit::Mate { end, insert_start } => (end, read, true, Some(insert_start)),
             };
-            if self.wanted.contains(end) {
+            if let Some(end) = self.wanted.receiver(end) {
                 self.tally.add(range.len());
                 let (rank, _) = graph.ids().locate(end.unitig());
                 let header = Header::new(end, signatures[pair].short(), insert_start, range.len());

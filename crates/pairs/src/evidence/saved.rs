@@ -16,6 +16,8 @@ use super::extensions::extended;
 /// The passes of extension that are saved together.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Passes {
+    /// The new extensions of the pass with this number, whose paths are still to be found.
+    WithoutPaths(usize),
     /// The one that extends every end.
     First,
     /// So many of the others, which may not be all.
@@ -25,12 +27,13 @@ pub enum Passes {
 }
 
 impl Passes {
-    /// Tells them apart, and puts them in order.
+    /// Tells them apart, and puts them in order. Half of it is the number of the last pass.
     pub fn number(self) -> usize {
         match self {
-            Self::First => 0,
-            Self::SomeLater(count) => count,
-            Self::Later => MOST_LATER_EXTENSIONS + 1,
+            Self::WithoutPaths(pass) => 2 * pass,
+            Self::First => 1,
+            Self::SomeLater(count) => 2 * count + 1,
+            Self::Later => 2 * MOST_LATER_EXTENSIONS + 2,
         }
     }
 }

@@ -1,11 +1,12 @@
 //! The form in which the entries of the index travel to the owners of their keys.
 
 use thresh_dna::Instructions;
-use thresh_exchange::{Result, Shares, Team};
+use thresh_exchange::{Result, Team};
 use thresh_graph::{Sequence, UnitigEnd};
 use thresh_rules::pairs::{FINGERPRINT_BITS, Position};
 
 use super::fingerprints::Question;
+use super::homes::Homes;
 use super::kmers::ChosenKmers;
 use super::table::Entry;
 use crate::bits::{BitReader, BitWriter, lowest, width_of};
@@ -57,6 +58,11 @@ impl EntryFormat {
         }
     }
 
+    /// The same for nodes that may be sent any key.
+    pub fn with_whole_keys(self) -> Self {
+        Self { key_bits: FINGERPRINT_BITS, least_key: 0, ..self }
+    }
+
     /// Packs an entry, given its position on the anchor's own strand.
     #[inline(always)]
     fn pack(self, question: Question, position: Position, bits: &mut BitWriter) {
@@ -84,7 +90,7 @@ impl EntryFormat {
 pub(super) struct Entries<'a, 'b, const W: usize> {
     k: usize,
     format: EntryFormat,
-    shares: &'a Shares,
+    homes: &'a Homes,
     streams: &'a mut Streams<'b>,
     /// The k-mers that have not been sent yet, and their positions.
     kmers: ChosenKmers,
@@ -95,8 +101,8 @@ pub(super) struct Entries<'a, 'b, const W: usize> {
 }
 
 impl<'a, 'b, const W: usize> Entries<'a, 'b, W> {
-    pub fn new(k: usize, format: EntryFormat, shares: &'a Shares, streams: &'a mut Streams<'b>) -> Self {
-        Self { k, format, shares, streams, kmers: ChosenKmers::new(k), positions: vec![], questions: vec![], sent: 0 }
+    pub fn new(k: usize, format: EntryFormat, homes: &'a Homes, streams: &'a mut Streams<'b>) -> Self {
+        Self { k, format, homes, streams, kmers: ChosenKmers::new(k), positions: vec![], questions: vec![], sent: 0 }
     }
 
     /// Adds the indexed k-mers of a sequence that have a `position`, which is given the base at which one starts.
@@ -132,14 +138,18 @@ impl<'a, 'b, const W: usize> Entries<'a, 'b, W> {
     fn send(&mut self) -> Result<()> {
         self.kmers.take::<W>(&mut self.questions);
         self.sent += self.questions.len();
-        let (format, shares, streams) = (self.format, self.shares, &mut *self.streams);
+        let (format, homes, streams, sent) = (self.format, self.homes, &mut *self.streams, &mut self.sent);
         let entries = self.questions.drain(..).zip(self.positions.drain(..));
         Instructions::best().run(
             #[inline(always)]
             move || {
                 for (question, position) in entries {
+                    let Some(rank) = homes.builder_of(question.key()) else {
+                        *sent -= 1;
+                        continue;
+                    };
                     streams.send(
-                        shares.rank_of(question.key()),
+                        rank,
                         #[inline(always)]
                         |bits| format.pack(question, position, bits),
                     )?;

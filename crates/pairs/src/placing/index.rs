@@ -5,11 +5,13 @@
 //! task that asked. A node whose tables do not fit in memory together answers in several passes, each with some of them
 //! and with the questions for those.
 
+use std::cell::RefCell;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use thresh_dna::Instructions;
-use thresh_exchange::{Result, Shares, Team};
+use thresh_exchange::{Result, Team};
 use thresh_graph::shuffle::{BucketId, BucketLayout, Inbox, Outbox, Record, RecordBuckets, Stage, Word, all_to_all};
 use thresh_graph::{Contigs, IdRanges, Unitig, UnitigGraph};
 use thresh_pool::{Priority, SpillCell};
@@ -17,6 +19,7 @@ use thresh_rules::pairs::mate_pairs::SeedRules;
 use thresh_rules::pairs::{FINGERPRINT_BITS, PairRules, Position};
 
 use super::entries::{Entries, EntryFormat};
+use super::homes::{Homes, IndexMemo, Shape, Tables};
 use super::questions::{Answers, Asked, QuestionRun, Questions, ReplyRun};
 use super::table::{Line, Table, look_up_all};
 use crate::bits::BitReader;
@@ -31,9 +34,9 @@ const MOST_SMALL_PASSES: (usize, usize) = (16, 128);
 
 /// One node's part of the index.
 pub(crate) struct AnchorIndex {
-    shares: Arc<Shares>,
+    homes: Arc<Homes>,
     position_bits: u32,
-    tables: Vec<SpillCell<Table>>,
+    tables: Tables,
     /// The number of passes in which questions are answered. It is the same on all nodes.
     passes: usize,
     /// Whether the tables are too large for any to stay in memory from one lookup to the next.
@@ -62,42 +65,54 @@ pub(crate) struct LazyIndex<'a> {
     graph: &'a UnitigGraph,
     pub(super) rules: &'a PairRules,
     pub(super) totals: &'a Totals,
-    built: std::cell::OnceCell<AnchorIndex>,
+    memo: &'a IndexMemo,
+    built: RefCell<Option<Rc<AnchorIndex>>>,
 }
 
 impl<'a> LazyIndex<'a> {
-    pub fn new(graph: &'a UnitigGraph, rules: &'a PairRules, totals: &'a Totals) -> Self {
-        Self { graph, rules, totals, built: Default::default() }
+    pub fn new(graph: &'a UnitigGraph, rules: &'a PairRules, totals: &'a Totals, memo: &'a IndexMemo) -> Self {
+        Self { graph, rules, totals, memo, built: Default::default() }
     }
 
     /// The whole team must call this.
-    pub fn get<const W: usize>(&self, team: &Team) -> Result<&AnchorIndex> {
-        if let Some(index) = self.built.get() {
-            return Ok(index);
-        }
-        let index = AnchorIndex::build::<W>(team, self.graph, self.rules, self.totals)?;
-        Ok(self.built.get_or_init(|| index))
+    pub fn get<const W: usize>(&self, team: &Team) -> Result<Rc<AnchorIndex>> {
+        let index = self.built.take().map_or_else(|| AnchorIndex::build::<W>(team, self).map(Rc::new), Ok)?;
+        Ok(self.built.borrow_mut().insert(index).clone())
+    }
+
+    /// Drops the tables, those in the memo included.
+    pub fn free(&self) {
+        self.built.take();
+        self.memo.clear();
     }
 }
 
 impl AnchorIndex {
     /// Indexes the k-mers of the anchors on all nodes.
-    pub fn build<const W: usize>(team: &Team, graph: &UnitigGraph, rules: &PairRules, totals: &Totals) -> Result<Self> {
+    fn build<const W: usize>(team: &Team, &LazyIndex { graph, rules, totals, memo, .. }: &LazyIndex) -> Result<Self> {
         let is_anchor = |unitig: &Unitig| rules.is_anchor(unitig.corrected(rules));
         let entries = team.map(graph.buckets(), |bucket| {
             let indexed = |anchor: Unitig| Position::indexed(anchor.coverage(rules.k).kmers) as usize;
             Ok(graph.bucket(bucket)?.iter().filter(is_anchor).map(indexed).sum::<usize>())
         })?;
-        Self::of_entries::<W>(team, graph.ids(), rules.k, entries.iter().sum(), Table::of, totals, |bucket, entries| {
-            graph.bucket(bucket)?.iter().filter(is_anchor).try_for_each(|anchor| {
-                let coverage = anchor.corrected(rules);
-                let depth = rules.depth(coverage);
-                entries.add(anchor.sequence, |at| {
-                    Position::new(anchor.id, depth, at as u64, coverage.kmers)
-                        .map(|it| it.with_alleles(coverage.has_alleles))
+        Self::of_entries::<W>(
+            team,
+            graph.ids(),
+            rules.k,
+            entries.iter().sum(),
+            Table::of,
+            (totals, memo),
+            |bucket, entries| {
+                graph.bucket(bucket)?.iter().filter(is_anchor).try_for_each(|anchor| {
+                    let coverage = anchor.corrected(rules);
+                    let depth = rules.depth(coverage);
+                    entries.add(anchor.sequence, |at| {
+                        Position::new(anchor.id, depth, at as u64, coverage.kmers)
+                            .map(|it| it.with_alleles(coverage.has_alleles))
+                    })
                 })
-            })
-        })
+            },
+        )
     }
 
     /// Indexes the seeds that occur once in the contigs of all nodes.
@@ -117,7 +132,7 @@ impl AnchorIndex {
             seeds.len,
             bases.iter().sum::<usize>() / 3,
             Table::of_unique,
-            totals,
+            (totals, &IndexMemo::default()),
             |chunk, entries| {
                 contigs.try_for_each(chunk, |name, contig| {
                     let position = seeds.positions(name, contig.sequence.len(), contig.total_count, contig.visits());
@@ -136,26 +151,35 @@ impl AnchorIndex {
         k: usize,
         own_entries: usize,
         make_table: fn(&RecordBuckets, usize, u32) -> Result<Table>,
-        totals: &Totals,
+        (totals, memo): (&Totals, &IndexMemo),
         add: impl Fn(usize, &mut Entries<W>) -> Result<()> + Sync,
     ) -> Result<Self> {
         assert!(ids.total() <= Position::MOST_UNITIGS, "the graph has too many unitigs");
-        let (shares, position_bits) = (team.shares(), Position::bits(ids.total()));
+        let position_bits = Position::bits(ids.total());
         let format = EntryFormat::new(team, ids.total());
         // All nodes must have the same tables and passes, whatever their memory.
-        let own = (own_entries as u64, team.pool().limit());
-        let (all_entries, least_limit) = team.all_reduce(own, |a, b| (a.0 + b.0, a.1.min(b.1)))?;
+        let own = (own_entries as u64, team.pool().limit(), memo.inventory(team.rank()));
+        let (all_entries, least_limit, kept) = team.all_reduce(own, |mut a, b| {
+            b.2.into_iter().for_each(|(shape, tables)| a.2.entry(shape).or_default().extend(tables));
+            (a.0 + b.0, a.1.min(b.1), a.2)
+        })?;
         let bytes =
             Table::ENTRY_BYTES * ((u128::from(all_entries) * u128::from(format.most_keys)) >> FINGERPRINT_BITS) as u64;
         let stays_on_disk = bytes > least_limit / 2;
         let pass_bytes = pass_bytes(bytes, least_limit, team.size(), stays_on_disk);
         let tables = bytes.div_ceil(Table::USUAL_BYTES.min(pass_bytes / 4));
         let tables = tables.max(Table::least_tables(format.most_keys, position_bits));
-        let (passes, tables, owners) =
-            (bytes.div_ceil(pass_bytes).clamp(1, tables) as usize, tables as u32, shares.clone());
+        let passes = bytes.div_ceil(pass_bytes).clamp(1, tables) as usize;
+        let mended = Homes::mended(kept, team.size(), pass_bytes as f64 / (Table::ENTRY_BYTES * all_entries) as f64);
+        let shape = Shape { shares: team.shares().all().collect(), tables_per_share: tables as u32 };
+        let homes = Arc::new(mended.filter(|_| passes == 1).unwrap_or_else(|| Homes::new(shape)));
+        let (mut tables, new) = (memo.retain(&homes, team.rank()), homes.new_tables(team.rank()));
+        let (format, owners) = (if homes.is_mended() { format.with_whole_keys() } else { format }, homes.clone());
+        let mut places = vec![0_u32; homes.tables()];
+        (0..).zip(&new).for_each(|(place, &table)| places[table] = place);
 
         let send_entries = |bucket, streams: &mut Streams| {
-            let mut entries = Entries::new(k, format, &shares, streams);
+            let mut entries = Entries::new(k, format, &homes, streams);
             add(bucket, &mut entries)?;
             entries.finish().map(|sent| totals.indexed_kmers.went_in(sent))
         };
@@ -163,12 +187,12 @@ impl AnchorIndex {
             team,
             (0..ids.local_buckets()).collect(),
             send_entries,
-            tables as usize,
+            new.len(),
             #[inline(always)]
             move |bits: &mut BitReader, stage: &mut Stage| {
                 let entry = format.unpack(bits);
                 let words = [entry.key.to_le_bytes(), entry.position.to_le_bytes()];
-                stage.append_short(owners.locate(entry.key, tables).1 as usize, words.len(), |room| *room = words)
+                stage.append_short(places[owners.table_of(entry.key)] as usize, words.len(), |room| *room = words)
             },
         )?;
 
@@ -180,13 +204,12 @@ impl AnchorIndex {
                 false => SpillCell::with_priority(table, Priority::Low, team.pool())?,
             })
         };
-        Ok(Self {
-            shares,
-            position_bits,
-            tables: team.map((0..tables as usize).collect(), table)?,
-            passes,
-            stays_on_disk,
-        })
+        let built = team.map((0..new.len()).collect(), table)?;
+        tables.extend(new.into_iter().zip(built.into_iter().map(Arc::new)));
+        if passes == 1 {
+            memo.keep(homes.shape.clone(), tables.clone());
+        }
+        Ok(Self { homes, position_bits, tables, passes, stays_on_disk })
     }
 
     /// Runs a task for each item on this node, which asks about some k-mers. Gives what each task has returned, and the
@@ -210,10 +233,10 @@ impl AnchorIndex {
                 let bucket = (team.rank() * most_tasks + task) % buckets_per_pass;
                 let asked = questions.send(
                     team.pool(),
-                    team.size() * self.passes,
-                    |key| self.pass_among_all(key),
+                    self.homes.run_of(u64::MAX, self.passes) + 1,
+                    |key| self.homes.run_of(key, self.passes),
                     askers.bucket_id(team.rank(), task),
-                    |pass, run| outbox.send((pass * buckets_per_pass + bucket) as BucketId, &run),
+                    |keys, run| outbox.send((self.homes.pass_of(keys) * buckets_per_pass + bucket) as BucketId, &run),
                 )?;
                 Ok((notes, Mutex::new(Some(asked))))
             })?;
@@ -222,11 +245,11 @@ impl AnchorIndex {
         let mut inboxes = Vec::new();
         for pass in 0..self.passes {
             let [first, end] = [pass, pass + 1].map(|pass| (pass * self.tables.len()).div_ceil(self.passes));
-            let loaded = team.map(self.tables[first..end].iter().collect(), |table| {
-                Ok(if self.stays_on_disk { table.read_in_passing()? } else { table.read()? })
+            let loaded = team.map(self.tables.iter().take(end).skip(first).collect(), |(&number, table)| {
+                Ok((number, if self.stays_on_disk { table.read_in_passing()? } else { table.read()? }))
             })?;
-            let mut tables = vec![Table::EMPTY; self.tables.len()];
-            tables[first..end].iter_mut().zip(&loaded).for_each(|(lines, table)| *lines = table.lines());
+            let mut tables = vec![Table::EMPTY; self.homes.tables()];
+            loaded.iter().for_each(|(number, table)| tables[*number] = table.lines());
             let buckets = inbox.non_empty().into_iter().filter(|bucket| bucket / buckets_per_pass == pass).collect();
             let (_, replies) = all_to_all(team, askers, buckets, |bucket, outbox| {
                 inbox.buckets().drain(bucket, |runs| self.answer(runs, &tables, outbox))
@@ -239,16 +262,6 @@ impl AnchorIndex {
         ))
     }
 
-    /// The pass that answers about a key, if those of all nodes are numbered in the order of their ranks.
-    #[inline]
-    fn pass_among_all(&self, key: u64) -> usize {
-        if self.passes == 1 {
-            return self.shares.rank_of(key);
-        }
-        let (rank, table) = self.shares.locate(key, self.tables.len() as u32);
-        rank * self.passes + table as usize * self.passes / self.tables.len()
-    }
-
     /// Replies to some runs of questions. The tables that belong to another pass are given as empty ones.
     fn answer(&self, runs: &[Word], tables: &[&[Line]], outbox: &mut Outbox) -> Result<()> {
         let (mut reply, mut words) = (Vec::new(), Vec::new());
@@ -258,9 +271,7 @@ impl AnchorIndex {
                 for run in QuestionRun::read_all(runs) {
                     run.unpack(&mut words);
                 }
-                look_up_all(&mut words, self.position_bits, |key| {
-                    tables[self.shares.locate(key, tables.len() as u32).1 as usize]
-                });
+                look_up_all(&mut words, self.position_bits, |key| tables[self.homes.table_of(key)]);
                 let mut positions = &mut words[..];
                 for run in QuestionRun::read_all(runs) {
                     let own = positions.split_off_mut(..run.keys as usize).expect("each key has its answer");

@@ -6,6 +6,7 @@
 
 mod entries;
 mod fingerprints;
+mod homes;
 mod index;
 mod inserts;
 mod kmers;
@@ -17,6 +18,7 @@ mod syncmers;
 mod table;
 mod usable;
 
+pub(crate) use self::homes::IndexMemo;
 pub(crate) use self::index::{AnchorIndex, Demand, LazyIndex};
 pub use self::inserts::LaneSamples;
 pub(crate) use self::inserts::measure as measure_inserts;

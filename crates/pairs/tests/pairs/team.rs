@@ -78,7 +78,7 @@ pub fn join_with_memos(
                 get: &get,
             };
             let finish = |contigs, alternates| thresh_graph::Sequences::of_lists(team, &graph, contigs, alternates);
-            let hooks = thresh_pairs::Hooks { announce: &drop, on_placed: &|| Ok(()), finish: &finish };
+            let hooks = thresh_pairs::Hooks { announce: &drop, waypoints: &(), finish: &finish };
             let Joined { sequences, figures, totals, .. } = match with_width!(k, W => thresh_pairs::contigs::<W>(team, &graph, &rules, &batches, &memos[team.rank()], [&Store(team, passes), &Store(team, &passes_of_second_join)], &hooks))?
             {
                 Ok(joined) => joined,

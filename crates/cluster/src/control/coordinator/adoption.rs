@@ -396,7 +396,7 @@ fn shared_files(roster: &Roster) -> Option<&Vec<Arc<Declared>>> {
     let first = &roster.followers.values().next()?.hello.inputs;
     let are_shared = succession::unaccounted_for(roster).is_empty()
         && roster.followers.len() > 1
-        && (!first.is_empty() || matches!(roster.config.spec.task, crate::Task::Matrix(_)))
+        && (!first.is_empty() || !roster.config.spec.task.has_reads())
         && first.iter().all(|input| input.kind != SourceKind::Stream)
         && roster.followers.values().all(|it| ids(&it.hello.inputs) == ids(first));
     are_shared.then_some(first)

@@ -54,7 +54,7 @@ impl Name {
 pub(super) struct Record {
     file: Arc<dyn File>,
     offset: u64,
-    length: u64,
+    pub length: u64,
     checksum: u64,
 }
 

@@ -1,11 +1,12 @@
 //! Keeps the checkpoints of the assembly's stages on the nodes' disks.
 //!
-//! A node writes each part that it contributes to its own disk, and sends copies to its partners. To find a checkpoint,
-//! every node reads and checks what it has under that key, and the team sees whether all parts are there.
+//! A node writes each part that it contributes to its own disk, and sends copies to its partners. When a team begins,
+//! every node reads and checks what it has, and one [`survey`] shows of which checkpoints all parts are there.
 //!
 //! A replacement is small beside the reads, and stands for all work so far. So a team of three hosts or more gives each of its
 //! parts three copies, and no two hosts can take one with them. A supplement stands for little, and has as many copies as a batch.
-//! Copies of either are restored once a part has fewer than that.
+//! Once a part of either has fewer than that, its [`copies`] are restored in the background. The team waits only
+//! for those of a replacement that one more loss would destroy. Under churn it keeps up all three, so that this is rare.
 //!
 //! # Invariants
 //!
@@ -15,7 +16,9 @@
 //! - Everything in a checkpoint can be computed again from the saved reads. So checkpoints are not synced, and losing
 //!   one costs only time.
 
+mod copies;
 mod file;
+mod survey;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -23,14 +26,16 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use thresh_assembly::{Checkpoint, Checkpoints, Role};
-use thresh_exchange::{Result, Sink};
+use thresh_exchange::{Result, Scheduler, Sink};
 
-use self::file::{DESCRIPTION, Name, Record, Writer};
-use super::context::Member;
+pub(crate) use self::copies::IncomingCopies;
+use self::file::{Name, Writer};
+use self::survey::{Description, Held, survey};
+use super::context::{Member, NodeContext};
 use crate::platform::Disk;
 use crate::source::hash_of;
+use crate::store::replicator::Replicator;
 use crate::version::version;
 
 /// The version of every checkpoint that has only a summary.
@@ -39,29 +44,15 @@ const SUMMARY_ONLY: u64 = 0;
 /// The copies of each part of a replacement, in a team of as many hosts.
 const COPIES: usize = 3;
 
-/// The first record of every file of a checkpoint.
-#[derive(Clone, Serialize, Deserialize)]
-struct Description {
-    parts: usize,
-    summary: Vec<u8>,
-}
-
-/// What one node holds of one version of a checkpoint.
-#[derive(Default)]
-struct Holding {
-    description: Option<Description>,
-    parts: BTreeMap<usize, Record>,
-}
-
-/// What a team holds of one version: its description, and the parts of each rank.
-type Known = (Option<Description>, Vec<(usize, Vec<usize>)>);
-
 /// The checkpoints as one node sees them in one epoch.
 pub(super) struct DiskCheckpoints<'a> {
     member: &'a Member,
     disk: &'a dyn Disk,
-    /// The keys under which some node had a file when the epoch began, or that the team has saved since.
-    keys_on_disk: Mutex<BTreeSet<u64>>,
+    scheduler: &'a Arc<dyn Scheduler>,
+    replicator: &'a Arc<Replicator>,
+    incoming: &'a IncomingCopies,
+    /// The keys under which some node has a file, each with the version that is whole. All members have the same.
+    on_disk: Mutex<BTreeMap<u64, Option<Held>>>,
     /// The keys of the supplements, and of the checkpoints without parts, that this job has used in this epoch.
     in_use: Mutex<BTreeSet<u64>>,
     /// How many times this node has made files in this epoch.
@@ -70,82 +61,56 @@ pub(super) struct DiskCheckpoints<'a> {
 
 impl<'a> DiskCheckpoints<'a> {
     /// Returns once suppliers have handed over the parts that only they hold. The whole team must call this.
-    pub fn open(member: &'a Member, disk: &'a dyn Disk) -> Result<Self> {
-        let own: BTreeSet<u64> = Name::list(disk)?.iter().map(|name| name.key).collect();
-        let supplied = if member.suppliers().contains(&member.rank()) { own.clone() } else { BTreeSet::new() };
-        let (keys, supplied) = member.team.all_reduce((own, supplied), |a, b| (&a.0 | &b.0, &a.1 | &b.1))?;
-        let checkpoints =
-            Self { member, disk, keys_on_disk: Mutex::new(keys), in_use: Mutex::default(), writers: 0.into() };
-        if !supplied.is_empty() {
-            supplied.into_iter().try_for_each(|key| checkpoints.gather(key, 1).map(drop))?;
+    pub fn open(member: &'a Member, node: &'a NodeContext, replicator: &'a Arc<Replicator>) -> Result<Self> {
+        let (disk, scheduler, incoming) = (&*node.disk, &node.scheduler, &node.incoming_copies);
+        let (mut found, (on_disk, in_use, writers)) = (survey(&member.team, disk)?, Default::default());
+        let checkpoints = Self { member, disk, scheduler, replicator, incoming, on_disk, in_use, writers };
+        for (&key, held) in found.iter_mut().filter_map(|(key, held)| Some((key, held.as_mut()?))) {
+            if held.version == SUMMARY_ONLY && !held.is_described_here && !checkpoints.is_supplier(member.rank()) {
+                checkpoints.create(key, held.version, &held.description, 0)?;
+            } else if !checkpoints.has_copies(held, 1) {
+                member.team.wait(checkpoints.restore_copies(key, held, 1)?)??;
+            }
+        }
+        if !member.suppliers().is_empty() && !found.is_empty() {
             member.barrier()?;
         }
+        *checkpoints.on_disk.lock() = found;
         Ok(checkpoints)
     }
 
-    /// Gives a version of which the team holds every part, once each has so many copies.
-    fn gather(&self, key: u64, copies: usize) -> Result<Option<Checkpoint>> {
-        let mut holdings = self.holdings(key)?;
-        let describe = |(&version, holding): (&u64, &Holding)| {
-            (
-                version,
-                (holding.description.clone(), vec![(self.member.rank(), holding.parts.keys().copied().collect())]),
-            )
-        };
-        let own: BTreeMap<u64, Known> = holdings.iter().map(describe).collect();
-        let versions = self.member.team.all_reduce(own, |mut all, others| {
-            for (version, (description, parts)) in others {
-                let known = all.entry(version).or_default();
-                known.0 = known.0.take().or(description);
-                known.1.extend(parts.into_iter().filter(|(_, parts)| !parts.is_empty()));
-            }
-            all
-        })?;
-        for (version, (description, parts)) in versions {
-            let Some(description) = description else { continue };
-            let mut holders = vec![Vec::new(); description.parts];
-            parts.iter().for_each(|(rank, parts)| parts.iter().for_each(|&part| holders[part].push(*rank)));
-            let Some(readers) = choose_readers(&holders, self.member.team.size()) else { continue };
-            let Holding { description: own_description, parts: own } = holdings.remove(&version).unwrap_or_default();
-            // The disk of a supplier may be full.
-            let is_supplier = self.member.suppliers().contains(&self.member.rank());
-            if version == SUMMARY_ONLY && own_description.is_none() && !is_supplier {
-                self.create(key, version, &description, 0)?;
-            }
-            let share = Vec::from_iter(readers.iter().filter(|it| it.1 == self.member.rank()).map(|it| it.0));
-            let (team, placement) = (&*self.member.team, &self.member.placement);
-            if !holders.iter().all(|holders| placement.are_enough(holders, copies)) {
-                let sink: Arc<dyn Sink> = match is_supplier && copies == 1 {
-                    true => Arc::new(Mutex::new(Vec::new())),
-                    false => self.create(key, version, &description, 0)?,
-                };
-                team.exchange_into(sink, |post| {
-                    team.map(share.iter().enumerate().collect(), |(turn, &part)| {
-                        let mut targets = placement.targets(&holders[part], copies, turn).into_iter();
-                        targets.try_for_each(|rank| post.send(rank, part as u64, &own[&part].read()?))
-                    })
-                })?;
-            }
-            return Ok(Some(checkpoint(version, description, share, own)));
-        }
-        Ok(None)
+    /// Whether a rank is to be given no copies, since it is about to leave and its disk may be full.
+    fn is_supplier(&self, rank: usize) -> bool {
+        self.member.view.suppliers.contains(&self.member.nodes[rank])
     }
 
-    /// Reads and checks all that this node has under a key, and gives it by version. Whatever cannot be read is left out.
-    fn holdings(&self, key: u64) -> Result<BTreeMap<u64, Holding>> {
-        let (disk, mut holdings) = (self.disk, BTreeMap::<u64, Holding>::new());
-        for name in Name::list(disk)?.into_iter().filter(|name| name.key == key) {
-            let Ok(file) = disk.open(&name.text()) else { continue };
-            let (mut records, holding) = (file::records(&file), holdings.entry(name.version).or_default());
-            for (_, record) in records.extract_if(.., |(number, _)| *number == DESCRIPTION) {
-                let description = record.read().ok().and_then(|body| postcard::from_bytes(&body).ok());
-                holding.description = holding.description.take().or(description);
-            }
-            let check =
-                |(number, record): (u64, Record)| Ok(record.read().is_ok().then_some((number as usize, record)));
-            holding.parts.extend(self.member.team.map(records, check)?.into_iter().flatten());
+    /// How many copies a part is saved with.
+    fn copies(&self, role: Role) -> usize {
+        let hosts = BTreeSet::from_iter(self.member.locations.iter().map(|it| &it.host));
+        self.member.copies.max(if role == Role::Replacement { COPIES.min(hosts.len()) } else { 0 })
+    }
+
+    fn has_copies(&self, held: &Held, copies: usize) -> bool {
+        held.holders.iter().all(|holders| self.member.placement.are_enough(holders, copies))
+    }
+
+    /// Starts to take the copies that a checkpoint lacks. The future sends this node's share of them.
+    fn restore_copies(
+        &self,
+        key: u64,
+        held: &mut Held,
+        copies: usize,
+    ) -> Result<impl Future<Output = Result<()>> + use<>> {
+        let (member, holders, mut lacking) = (self.member, std::mem::take(&mut held.holders), Vec::new());
+        if !self.is_supplier(member.rank()) {
+            let writer = self.create(key, held.version, &held.description, 0)?;
+            self.incoming.open((key, held.version), writer, member.team.interrupter());
         }
-        Ok(holdings)
+        for (&part, record) in &held.share {
+            let targets = member.placement.targets(&holders[part], copies, lacking.len()).into_iter();
+            lacking.extend(targets.filter(|&rank| !self.is_supplier(rank)).map(|rank| (rank, part, record.clone())));
+        }
+        Ok(copies::send(self.replicator.clone(), self.scheduler.clone(), (key, held.version), lacking))
     }
 
     fn create(&self, key: u64, version: u64, description: &Description, parts: usize) -> Result<Arc<Writer>> {
@@ -157,31 +122,50 @@ impl<'a> DiskCheckpoints<'a> {
     /// Deletes this node's files of the other versions of a checkpoint, and of all others that have one of some roles
     /// and are not in use.
     fn delete_others(&self, key: u64, version: u64, roles: &[Role]) -> Result<()> {
-        let (disk, in_use) = (self.disk, self.in_use.lock().clone());
-        for name in Name::list(disk)? {
-            let is_needless = roles.contains(&role_of(name.key)) && !in_use.contains(&name.key);
-            if (name.key, name.version) != (key, version) && (name.key == key || is_needless) {
-                disk.remove(&name.text())?;
+        let in_use = self.in_use.lock().clone();
+        let is_needless = |other: u64| other != key && roles.contains(&role_of(other)) && !in_use.contains(&other);
+        self.on_disk.lock().retain(|&other, _| !is_needless(other));
+        self.incoming.retain(|other| !is_needless(other));
+        for name in Name::list(self.disk)? {
+            if name.key == key && name.version != version || is_needless(name.key) {
+                self.disk.remove(&name.text())?;
             }
         }
         Ok(())
     }
 }
 
+impl Drop for DiskCheckpoints<'_> {
+    fn drop(&mut self) {
+        self.incoming.clear();
+    }
+}
+
 impl Checkpoints for DiskCheckpoints<'_> {
     fn find(&self, key: u64, role: Role) -> Result<Option<Checkpoint>> {
         let key = key_on_disk(key, role);
-        if !self.keys_on_disk.lock().contains(&key) && !self.in_use.lock().contains(&key) {
-            return Ok(None);
+        let Some(mut found) = self.on_disk.lock().get(&key).cloned().flatten() else { return Ok(None) };
+        let copies = if self.member.is_under_churn { self.copies(role) } else { self.member.copies };
+        if !self.has_copies(&found, copies) {
+            let is_urgent = role == Role::Replacement && !self.has_copies(&found, 2);
+            let (sending, team) = (self.restore_copies(key, &mut found, copies)?, self.member.team.clone());
+            self.on_disk.lock().insert(key, Some(found.clone()));
+            // A copy that cannot be sent is left to the next team.
+            if is_urgent {
+                _ = team.wait(sending)?;
+            } else {
+                self.member.team.spawn(async move {
+                    tokio::select! { biased; _ = team.interruption() => {}, _ = sending => {} }
+                });
+            }
         }
-        let Some(found) = self.gather(key, self.member.copies)? else { return Ok(None) };
         if found.version == SUMMARY_ONLY || role == Role::Supplement {
             self.in_use.lock().insert(key);
         } else {
             // The team that saved it may have been interrupted before it could do this.
             self.delete_others(key, found.version, &[Role::Replacement])?;
         }
-        Ok(Some(found))
+        Ok(Some(found.into_checkpoint()))
     }
 
     fn save(
@@ -196,11 +180,10 @@ impl Checkpoints for DiskCheckpoints<'_> {
         let writers = team.all_gather((parts, self.member.unique_id))?;
         let parts_before = |rank: usize| writers[..rank].iter().map(|&(parts, _)| parts).sum::<usize>();
         let (version, first) = (hash_of(&writers), parts_before(team.rank()));
-        let description = Description { parts: parts_before(team.size()), summary };
+        let description = Description { parts: parts_before(team.size()), summary: summary.into() };
 
         let (writer, share) = (self.create(key, version, &description, parts)?, Vec::from_iter(first..first + parts));
-        let hosts = BTreeSet::from_iter(self.member.locations.iter().map(|it| &it.host));
-        let copies = self.member.copies.max(if role == Role::Replacement { COPIES.min(hosts.len()) } else { 0 });
+        let copies = self.copies(role);
         let placement = self.member.placement_by_speed();
         let records = team.exchange_into(writer.clone(), |post| {
             team.map(share.clone(), |number| {
@@ -213,8 +196,9 @@ impl Checkpoints for DiskCheckpoints<'_> {
             })
         })?;
         let is_in_use = |it: &u64| *it != key && role_of(*it) == Role::Replacement && self.in_use.lock().contains(it);
-        let replaces_any = !self.keys_on_disk.lock().iter().all(is_in_use);
-        self.keys_on_disk.lock().insert(key);
+        let replaces_any = !self.on_disk.lock().keys().all(is_in_use);
+        let saved = Held::saved(version, description, records.into_iter().collect());
+        self.on_disk.lock().insert(key, Some(saved.clone()));
         if role == Role::Replacement {
             self.in_use.lock().retain(|&key| role_of(key) != Role::Supplement);
             if replaces_any {
@@ -227,25 +211,16 @@ impl Checkpoints for DiskCheckpoints<'_> {
             self.in_use.lock().insert(key);
             self.delete_others(key, version, if self.member.is_under_churn { &[] } else { &[Role::Supplement] })?;
         }
-        Ok(checkpoint(version, description, share, records.into_iter().collect()))
+        Ok(saved.into_checkpoint())
     }
 
-    fn save_summary(&self, key: u64, summary: Vec<u8>) -> Result<()> {
-        let key = key_on_disk(key, Role::Replacement);
+    fn save_summary(&self, key: u64, role: Role, summary: Vec<u8>) -> Result<()> {
+        let (key, description) = (key_on_disk(key, role), Description { parts: 0, summary: summary.into() });
         self.in_use.lock().insert(key);
-        self.create(key, SUMMARY_ONLY, &Description { parts: 0, summary }, 0).map(drop)
+        self.create(key, SUMMARY_ONLY, &description, 0)?;
+        self.on_disk.lock().insert(key, Some(Held::saved(SUMMARY_ONLY, description, BTreeMap::new())));
+        Ok(())
     }
-}
-
-/// Gives each part with one of its holders, or nothing if a part is lost.
-fn choose_readers(holders: &[Vec<usize>], ranks: usize) -> Option<Vec<(usize, usize)>> {
-    let (mut loads, mut readers) = (vec![0; ranks], Vec::new());
-    for (part, holders) in holders.iter().enumerate() {
-        let &reader = holders.iter().min_by_key(|&&rank| loads[rank])?;
-        loads[reader] += 1;
-        readers.push((part, reader));
-    }
-    Some(readers)
 }
 
 /// Takes the copies that other nodes send, each tagged with the number of its part.
@@ -263,14 +238,4 @@ fn key_on_disk(key: u64, role: Role) -> u64 {
 
 fn role_of(key_on_disk: u64) -> Role {
     if key_on_disk & 1 == 1 { Role::Supplement } else { Role::Replacement }
-}
-
-fn checkpoint(
-    version: u64,
-    description: Description,
-    share: Vec<usize>,
-    records: BTreeMap<usize, Record>,
-) -> Checkpoint {
-    let Description { parts, summary } = description;
-    Checkpoint { version, summary, parts, share, read: Box::new(move |part| records[&part].read()) }
 }

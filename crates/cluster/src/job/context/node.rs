@@ -15,6 +15,7 @@ use super::query_index::QueryIndex;
 use super::run_stats::RunStats;
 use crate::config::Config;
 use crate::control::manifest::ManifestFile;
+use crate::job::IncomingCopies;
 use crate::platform::{Disk, Network, Observer};
 use crate::protocol::messages::JobUpdate;
 use crate::provenance::ComparedFiles;
@@ -48,6 +49,7 @@ pub(crate) struct NodeContext {
     pub submit_handler: watch::Sender<Option<Arc<SubmitHandler>>>,
     /// The batches that this node is to read in the present pass, which others may ask to take over.
     pub backlog: watch::Sender<Option<Arc<Backlog>>>,
+    pub incoming_copies: IncomingCopies,
     /// Answers lookups, once counting is over.
     pub query_index: Mutex<Option<Arc<QueryIndex>>>,
     /// The result files, once this node has taken part in publishing them.

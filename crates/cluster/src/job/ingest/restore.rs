@@ -8,11 +8,7 @@ use thresh_exchange::Result;
 use super::Ingest;
 use super::reconcile::Lacking;
 use crate::store::Store;
-use crate::store::replicator::Replicator;
-
-/// About this many bytes are on their way at once, which leaves the job most of the network and all of its memory.
-const IN_FLIGHT_BYTES: u64 = 2 << 20;
-const MOST_IN_FLIGHT: u64 = 64;
+use crate::store::replicator::{Replicator, at_once_in_background};
 
 impl Ingest<'_> {
     /// Sends the lacking replicas, of which none is larger than `bytes`, and syncs the saved batches, all in the background.
@@ -21,7 +17,7 @@ impl Ingest<'_> {
     pub(super) fn finish_saving(&self, lacking: Vec<Lacking>, bytes: u64) {
         let (store, replicator) = (self.store.clone(), self.replicator.clone());
         let (team, reporter) = (self.member.team.clone(), self.reporter.clone());
-        let at_once = (IN_FLIGHT_BYTES / bytes.max(1)).clamp(1, MOST_IN_FLIGHT) as usize;
+        let at_once = at_once_in_background(bytes);
         self.member.team.spawn(async move {
             let restore = |lacking| restore(store.clone(), replicator.clone(), lacking);
             let restoring = stream::iter(lacking).map(Ok).try_for_each_concurrent(at_once, restore);

@@ -64,6 +64,19 @@ pub fn a_job_advances_though_each_team_does_only_one_long_thing() -> Script {
     job
 }
 
+/// No team gets further than the start of its work on the pairs, so none saves anything in the graph's place.
+pub fn the_graph_is_built_once_though_most_hosts_that_saved_it_are_lost() -> Script {
+    let (mut job, mut losses) = (started(8), 0);
+    churn(&mut job, |work| {
+        assert!(losses == 0 || !work.contains_key(Phase::CLEAN.name()), "after {losses} losses: {work:?}");
+        let is_due = losses < 16 && work.contains_key(PHASES_OF_PAIRS[0].name());
+        losses += usize::from(is_due);
+        is_due
+    });
+    assert!(losses >= 8, "{losses} losses");
+    job
+}
+
 /// The losses also strike while tasks are being saved or restored.
 pub fn twenty_losses_at_any_moments_change_no_byte() -> Script {
     let (mut job, mut losses, odds) = (started(pick(&[6, 9])), 0, pick(&[60, 150]));

@@ -2,24 +2,28 @@
 //!
 //! [`thresh_rules::pairs`] describes the steps, and [`thresh_pairs`] carries them out.
 
-use std::cell::{Cell, RefCell, RefMut};
+mod saved;
+
+use std::cell::{Cell, Ref, RefCell};
 
 use serde::Serialize;
 use thresh_dna::with_width;
 use thresh_exchange::Result;
-use thresh_graph::{Outline, Sequences, StoredContigs, UnitigGraph};
-use thresh_pairs::{Batches, Figures, Hooks, Joined, LaneShare, Memo, PassStore, Passes, SavedPasses, Step};
+use thresh_graph::{Sequences, StoredContigs, UnitigGraph};
+use thresh_pairs::{Batches, Figures, Hooks, Joined, LaneShare, Memo, Step};
 use thresh_report::Pairing;
 use thresh_rules::library::{GivenAs, end_lengths};
 use thresh_rules::pairs::{PairRules, Unusable};
 use thresh_rules::warning::Code;
 use thresh_rules::{Haplotypes, Options};
 
-use crate::checkpoint::{Role, Slot};
+use self::saved::{PassCheckpoints, SavedSequences, TaskWaypoints};
 use crate::context::Context;
 use crate::contigs::{Assembly, Finished, Surveyed};
 use crate::count::revise_shares;
 use crate::libraries::Libraries;
+use crate::long_reads::Outcome;
+use crate::measure::MeasureMemo;
 use crate::progress::Phase;
 use crate::saved_tasks::SavedTasks;
 use crate::stage::digest;
@@ -35,7 +39,7 @@ const SPELL: Phase = Phase::named("spell");
 
 /// What one node remembers of this stage. The node passes the same value to each attempt at the assembly.
 #[derive(Default)]
-pub struct PairsMemo(RefCell<(u64, Memo)>);
+pub struct PairsMemo(RefCell<(u64, (Memo, MeasureMemo))>);
 
 impl PairsMemo {
     /// Forgets everything.
@@ -44,52 +48,11 @@ impl PairsMemo {
     }
 
     /// A process runs one job, whose options are fixed. So the reads decide the graph, and all that is in the memo.
-    fn for_reads(&self, digest: u64) -> RefMut<'_, Memo> {
+    fn for_reads(&self, digest: u64) -> Ref<'_, (Memo, MeasureMemo)> {
         if self.0.borrow().0 != digest {
-            self.0.replace((digest, Memo::default()));
+            self.0.replace((digest, Default::default()));
         }
-        RefMut::map(self.0.borrow_mut(), |(_, memo)| memo)
-    }
-}
-
-/// Keeps the passes of extension as supplements to the checkpoint of the graph.
-struct PassCheckpoints<'a> {
-    context: &'a Context<'a>,
-    /// Stands for the stage, and for one of its two joins.
-    key: u64,
-}
-
-impl PassCheckpoints<'_> {
-    fn slot(&self, passes: Passes) -> Slot<'_> {
-        Slot {
-            checkpoints: self.context.checkpoints,
-            key: digest(&(self.key, passes.number())),
-            role: Role::Supplement,
-        }
-    }
-}
-
-impl PassStore for PassCheckpoints<'_> {
-    fn is_under_churn(&self) -> bool {
-        self.context.tuning.is_under_churn
-    }
-
-    fn save(
-        &self,
-        passes: Passes,
-        open: u64,
-        parts: usize,
-        part: &(dyn Fn(usize) -> Result<Vec<u8>> + Sync),
-    ) -> Result<()> {
-        self.slot(passes).save(&open, parts, part).map(drop)
-    }
-
-    fn find(&self, passes: Passes) -> Result<Option<SavedPasses>> {
-        Ok(self.slot(passes).find()?.map(|found| SavedPasses {
-            open: found.summary(),
-            parts: found.share.len(),
-            read: Box::new(move |index| (found.read)(found.share[index])),
-        }))
+        Ref::map(self.0.borrow(), |(_, memos)| memos)
     }
 }
 
@@ -119,32 +82,24 @@ pub(crate) fn run(
 ) -> Result<Result<Finished, Unusable>> {
     // The statistics name the lanes.
     let lanes = Vec::from_iter(context.reads.lanes.iter().map(|it| (&it.files, it.place, it.given_as as u8)));
-    let (team, mut saved) = (context.team, SavedTasks::find(context, digest(&(key, context.options, lanes)))?);
-    if let Some((outline, statistics)) = saved.note::<(Outline, _)>() {
-        context.enter(assembly.rules.k, SPELL);
-        let own = outline.own_chunks(team);
-        if let Some(sequences) = outline.fill(team, |take| saved.restore(&own, take))? {
-            return Assembly { statistics, ..assembly }.finish(context, sequences).map(Ok);
-        } else if team.rank() == 0 {
-            tracing::warn!(
-                "the restored contigs fail their checksum, so they are spelt again; this is a bug or faulty memory"
-            );
-        }
+    let saved = SavedSequences { context, k: assembly.rules.k, key: digest(&(key, context.options, lanes)) };
+    if let Some((sequences, statistics)) = saved.restore()? {
+        let measured = Some(memo.for_reads(context.reads.digest).1.clone());
+        return Ok(Ok(Finished { measured, ..Assembly { statistics, ..assembly }.finish(context, sequences)? }));
     }
-    let finished = join_and_measure(context, memo, assembly, key)?;
-    if let Ok(Finished { sequences, statistics, .. }) = &finished
-        && context.tuning.is_under_churn
-    {
-        sequences.save(team, |outline, chunks, piece| saved.save(&(outline, statistics), chunks, piece))?;
+    let finished = join_and_measure(context, memo, assembly, [key, saved.key])?;
+    if let Ok(Finished { sequences, statistics, .. }) = &finished {
+        saved.save(sequences, || Ok(statistics))?;
     }
     Ok(finished)
 }
 
+/// The second of the `keys` stands for the lanes too.
 fn join_and_measure(
     context: &Context,
     memo: &PairsMemo,
     mut assembly: Assembly,
-    key: u64,
+    keys: [u64; 2],
 ) -> Result<Result<Finished, Unusable>> {
     let Surveyed { rules, substitutions, merged_bubbles } = assembly.surveyed.expect("the graph was built for pairs");
     context.enter(rules.k, ANCHOR);
@@ -155,10 +110,11 @@ fn join_and_measure(
             return Sequences::of_lists(context.team, &assembly.graph, contigs, alternates);
         };
         let (sequences, outcome) = reads.join(&assembly.graph, &rules, [contigs, alternates])?;
-        long_reads.set(Some((reads, outcome)));
+        long_reads.set(Some(outcome));
         Ok(sequences)
     };
-    let joined = join(context, &assembly.graph, &rules, &memo.for_reads(context.reads.digest), key, &finish);
+    let joined =
+        join(context, &assembly.graph, &rules, &memo.for_reads(context.reads.digest).0, keys, &long_reads, &finish);
     if matches!(joined, Ok(Err(_))) {
         memo.clear();
     }
@@ -194,7 +150,10 @@ fn join_and_measure(
     libraries.add(&context.reads.lanes_given_as(GivenAs::MatePairs), mate_libraries);
     settle_doubts(context, &rules, &sequences, &mut libraries)?;
     libraries.record(&mut assembly.statistics);
-    long_reads.get().inspect(|(reads, outcome)| reads.record(*outcome, &mut assembly.statistics));
+    context
+        .long_reads
+        .zip(long_reads.get())
+        .inspect(|(reads, outcome)| reads.record(*outcome, &mut assembly.statistics));
     assembly.finish(context, sequences).map(Ok)
 }
 
@@ -245,21 +204,26 @@ fn join(
     graph: &UnitigGraph,
     rules: &PairRules,
     memo: &Memo,
-    key: u64,
+    [key, with_lanes]: [u64; 2],
+    long_reads: &Cell<Option<Outcome>>,
     finish: &dyn Fn(Vec<StoredContigs>, Vec<StoredContigs>) -> Result<Sequences>,
 ) -> Result<Result<Joined, Unusable>> {
     let ordinary = context.reads.share.iter().filter(|&&it| context.reads.given_as(it) == GivenAs::Ordinary);
-    let (ordinary_batches, saved) = (ordinary.clone().count(), SavedTasks::find(context, digest(&(key, "placed")))?);
-    context.progress.expect(ordinary_batches);
-    let (mut wanted, unsaved): (Vec<usize>, Vec<usize>) = ordinary.partition(|&&batch| saved.has(batch));
-    wanted.retain(|&batch| !memo.placements.has(batch));
-    saved.restore(&wanted, |at, record| memo.placements.take(context.team, wanted[at], record))?;
-    let saved = RefCell::new(saved);
+    let batches = &Vec::from_iter(ordinary.copied());
+    context.progress.expect(batches.len());
+    let waypoints = TaskWaypoints {
+        context,
+        batches,
+        memo: &memo.placements,
+        placements: RefCell::new(SavedTasks::find(context, digest(&(with_lanes, "placed")))?),
+        contigs: SavedSequences { context, k: rules.k, key: digest(&(with_lanes, "contigs")) },
+        long_reads,
+    };
     let [first, second] = [0, 1].map(|join| PassCheckpoints { context, key: digest(&(key, join)) });
     let enter = |step| match step {
         Step::Recruit => {
             context.enter(rules.k, RECRUIT);
-            context.progress.expect(ordinary_batches);
+            context.progress.expect(batches.len());
         }
         Step::Extend => context.enter(rules.k, EXTEND),
         Step::Spell => {
@@ -268,8 +232,7 @@ fn join(
             context.enter(rules.k, SPELL);
         }
     };
-    let on_placed = || saved.borrow_mut().save(&(), unsaved.clone(), |at| memo.placements.record(unsaved[at]));
-    let hooks = Hooks { announce: &enter, on_placed: &on_placed, finish };
+    let hooks = Hooks { announce: &enter, waypoints: &waypoints, finish };
     with_batches(
         context,
         rules.k,

@@ -1,0 +1,150 @@
+//! Finds all checkpoints that a new team holds, in one step. A second step brings their descriptions to members that lack them.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use thresh_assembly::Checkpoint;
+use thresh_exchange::{Result, Team};
+
+use super::file::{self, DESCRIPTION, Name, Record};
+use crate::platform::Disk;
+
+/// The first record of every file of a checkpoint.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Description {
+    pub parts: usize,
+    pub summary: bytes::Bytes,
+}
+
+/// A version of a checkpoint of which the team holds every part.
+#[derive(Clone)]
+pub(super) struct Held {
+    pub version: u64,
+    pub description: Description,
+    /// The ranks that hold each part. It is empty once the team has seen to their copies.
+    pub holders: Vec<Vec<usize>>,
+    /// The parts that this node is to read.
+    pub share: BTreeMap<usize, Record>,
+    /// Whether this node's disk has the description.
+    pub is_described_here: bool,
+}
+
+impl Held {
+    /// One that this team has just saved.
+    pub fn saved(version: u64, description: Description, share: BTreeMap<usize, Record>) -> Self {
+        Self { version, description, holders: Vec::new(), share, is_described_here: true }
+    }
+
+    pub fn into_checkpoint(self) -> Checkpoint {
+        let Self { version, description: Description { parts, summary }, share: records, .. } = self;
+        let share = records.keys().copied().collect();
+        Checkpoint { version, summary: summary.into(), parts, share, read: Box::new(move |part| records[&part].read()) }
+    }
+}
+
+pub(super) type KeyAndVersion = (u64, u64);
+
+/// What one node holds of one version of a checkpoint.
+#[derive(Default)]
+struct Holding {
+    description: Option<Description>,
+    parts: BTreeMap<usize, Record>,
+}
+
+/// What some members hold of one version.
+#[derive(Default, Serialize, Deserialize)]
+struct Known {
+    /// The least rank that has the description, and the number of parts according to that.
+    describer: Option<(usize, usize)>,
+    describers: usize,
+    /// Each rank that has any parts, with those.
+    parts: Vec<(usize, Vec<usize>)>,
+}
+
+impl Known {
+    fn of(rank: usize, Holding { description, parts }: &Holding) -> Self {
+        Self {
+            describer: description.as_ref().map(|it| (rank, it.parts)),
+            describers: description.iter().len(),
+            parts: Vec::from_iter((!parts.is_empty()).then(|| (rank, parts.keys().copied().collect()))),
+        }
+    }
+
+    fn merge(&mut self, other: Self) {
+        self.describer = self.describer.or(other.describer);
+        self.describers += other.describers;
+        self.parts.extend(other.parts);
+    }
+
+    /// The ranks that hold each part, unless one is lost.
+    fn holders(&self) -> Option<Vec<Vec<usize>>> {
+        let mut holders = vec![Vec::new(); self.describer?.1];
+        self.parts.iter().for_each(|(rank, parts)| parts.iter().for_each(|&part| holders[part].push(*rank)));
+        holders.iter().all(|it| !it.is_empty()).then_some(holders)
+    }
+}
+
+/// Gives each key under which some member has a file, with a whole version if there is one. The whole team must call this.
+pub(super) fn survey(team: &Team, disk: &dyn Disk) -> Result<BTreeMap<u64, Option<Held>>> {
+    let (mut holdings, rank) = (holdings(team, disk)?, team.rank());
+    let own = BTreeMap::from_iter(holdings.iter().map(|(&id, holding)| (id, Known::of(rank, holding))));
+    let known = team.all_reduce(own, |mut all, others| {
+        others.into_iter().for_each(|(id, known)| all.entry(id).or_default().merge(known));
+        all
+    })?;
+
+    let (mut found, mut whole) = (BTreeMap::from_iter(known.keys().map(|&(key, _)| (key, None))), BTreeMap::new());
+    for ((key, version), known) in known {
+        if let Some(holders) = known.holders() {
+            whole.entry(key).or_insert((version, holders, holdings.remove(&(key, version)).unwrap_or_default(), known));
+        }
+    }
+    let mut lacking = BTreeMap::new();
+    for (&key, (.., own, known)) in whole.iter().filter(|(_, (.., known))| known.describers < team.size()) {
+        lacking.insert(key, own.description.clone().filter(|_| known.describer.is_some_and(|it| it.0 == rank)));
+    }
+    if !lacking.is_empty() {
+        lacking = team.all_reduce(lacking, |a, b| a.into_iter().zip(b).map(|(a, b)| (a.0, a.1.or(b.1))).collect())?;
+    }
+    for (key, (version, holders, Holding { description, parts: mut share }, _)) in whole {
+        let (readers, is_described_here) = (choose_readers(&holders, team.size()), description.is_some());
+        share.retain(|&part, _| readers[part] == rank);
+        let description = description.or_else(|| lacking.remove(&key)?).expect("a member has sent it");
+        found.insert(key, Some(Held { version, description, holders, share, is_described_here }));
+    }
+    Ok(found)
+}
+
+/// Reads and checks all that this node has. Whatever cannot be read is left out, and a file that adds nothing is deleted.
+fn holdings(team: &Team, disk: &dyn Disk) -> Result<BTreeMap<KeyAndVersion, Holding>> {
+    let (mut holdings, mut parts) = (BTreeMap::<_, Holding>::new(), Vec::new());
+    for name in Name::list(disk)? {
+        let (Ok(file), id) = (disk.open(&name.text()), (name.key, name.version)) else { continue };
+        let (mut records, Holding { description, .. }) = (file::records(&file), holdings.entry(id).or_default());
+        if description.is_some() && matches!(records[..], [(DESCRIPTION, _)]) {
+            // The disk of a supplier may refuse that.
+            _ = disk.remove(&name.text());
+        }
+        for (_, record) in records.extract_if(.., |(number, _)| *number == DESCRIPTION) {
+            *description = description.take().or_else(|| postcard::from_bytes(&record.read().ok()?).ok());
+        }
+        parts.extend(records.into_iter().map(|(number, record)| (id, number as usize, record)));
+    }
+    for (id, number, record) in team.map(parts, |it| Ok(it.2.read().is_ok().then_some(it)))?.into_iter().flatten() {
+        holdings.entry(id).or_default().parts.insert(number, record);
+    }
+    Ok(holdings)
+}
+
+/// Gives one of the holders of each part.
+fn choose_readers(holders: &[Vec<usize>], ranks: usize) -> Vec<usize> {
+    let (mut loads, mut readers) = (vec![0; ranks], vec![0; holders.len()]);
+    let mut parts = Vec::from_iter(0..holders.len());
+    // The parts that leave no choice come first, so that their holders are given fewer of the others.
+    parts.sort_by_key(|&part| holders[part].len());
+    for part in parts {
+        readers[part] = *holders[part].iter().min_by_key(|&&rank| loads[rank]).expect("no part is lost");
+        loads[readers[part]] += 1;
+    }
+    readers
+}
