@@ -46,13 +46,15 @@ So I was wrong to hope that the small steps of recovery were all. Nearly every s
 
 ## The script, and single losses
 
-All of this was measured before the change was merged with the faster kernels and the passing over of slow partners. The script had six cores to itself, but a load on the others slowed those by up to a half.
+But for the rows that say so, this was measured before the change was merged with the faster kernels and the passing over of slow partners. The script had six cores to itself, but a load on the others slowed those by up to a half.
 
 | Code | Load | How each run ended |
 |---|---|---|
 | Before | 2 to 8 | Exit 75 after 35 losses |
 | With the copies refused | About 10 once, then 130 to 150 | Exit 75 four times; once right, but only after the script's last loss, the 60th |
 | After | 80 to 150 | Right after 23, 22, 20, 29 and 35 losses |
+| After, merged | 15 to 80 | **Exit 75 after 49 losses**, which was not traced; right after 31 and 27 |
+| After, merged | 1 at its start, 43 at its end | Right after 51 losses |
 
 One loss among 16 processes, under that load, against a job of 3 s and 16 CPU seconds. Each is one run, so differences of a tenth mean little. **The aim of 1.1 times the CPU time is missed in half of them.**
 
