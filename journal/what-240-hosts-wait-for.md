@@ -18,7 +18,7 @@ So about half of this excess lies where a host talks only to its four partners. 
 
 ## What was kept
 
-**None of it had been timed on separate hosts when this was written, and it changes neither the bytes nor the number of steps.**
+**None of it changes the bytes or the number of steps.** The last column holds estimates.
 
 | Change | Evidence | Expected on 240 hosts |
 |---|---|---|
@@ -27,7 +27,7 @@ So about half of this excess lies where a host talks only to its four partners. 
 | A partner with a small share gets no copies of checkpoints or parts | The host that was 2 s late had half a share. Not timed | 0 to 2 s |
 | Idle hosts take over batches in the first exchange of the piles | A host with 40% of the others' network sent 38 MB instead of 43, and the piles took 0.97 s instead of 1.01, once. It still receives its full share | 0.5 s |
 | Four buckets of marks for four threads, instead of five | Not timed | 0.2 s |
-| The rate of errors is found without a sum over the spectrum for each candidate | Every host spent 0.16 s there on one thread, presumably on those sums. Not timed | 0.2 s |
+| The rate of errors is found without a sum over the spectrum for each candidate | Every host spent 0.16 s there on one thread. On 64 hosts that fell from 37 ms to 3 | 0.2 s |
 
 Five hosts were imitated in network namespaces, each with 2 Gbases of gzip and one cap for both directions together: 700 Mbit/s, and 280 for the slow one. The machine was heavily loaded.
 
@@ -39,6 +39,23 @@ Five hosts were imitated in network namespaces, each with 2 Gbases of gzip and o
 
 **A wrong guess.** I expected the second row to gain. It frees the partners, but they still send the slow host all that it can take, and that host is the last. Even in the third row it got 340 of its 480 MB, since it is seldom behind when the
 others offer little more than it takes. With none, the phase would take about 15 s. A quicker verdict is what to try next, for instance by the time that acknowledgements take. Two further runs, of the first and the second row, gave no figure, and were not looked into.
+
+## On 64 hosts
+
+**The question.** One machine has no slow hosts but those that we make. What do these changes gain with real ones?
+
+`plant` at 2.56 Gb ran on virtual hosts of 4 cores, with the two builds in turn, twice each. All runs had one checksum and sent 1.77 bytes a base.
+
+| Seconds | Before | With all six changes |
+|---|---|---|
+| The job | 29.8, 31.8 | 26.0, 28.9 |
+| Ingest | 6.3, 7.5 | 6.0, 5.4 |
+| Piles | 2.0, 1.8 | 1.7, 1.7 |
+| Cleaning, with two checkpoints | 3.5, 3.7 | 2.6, 3.3 |
+| Scatter and count, which did not change | 5.8, 5.8 | 5.6, 6.0 |
+
+That is a tenth less, but runs of one build differ by as much, and the changes were not timed apart. **The aim of 23 s is missed.** The last reader was sent about 280 MB of copies instead of 400, and no host saved over 6% more than before.
+In the traced runs the first exchange of the piles took 0.88 s instead of 1.23.
 
 ## What was sized up and not built
 
