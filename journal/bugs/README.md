@@ -418,3 +418,4 @@ not in this repository, since the tests have taken their place.
 - [Young repeats were written as the pieces of a deep molecule](young-repeats-are-written-as-pieces-of-a-molecule.md)
 - [Adding `cram_reference` to the workflow redid the samples that have no CRAM](cram-reference-redoes-every-sample.md)
 - [Some messages misled](messages-that-mislead.md)
+- [A peer that returns as two others die stops the survivors (open)](returning-peer-stops-the-survivors.md)
