@@ -42,7 +42,7 @@ impl Run {
         match self.estimate {
             Some(estimate) => format!(
                 "genome: {} {}, {:.2}% heterozygous, covered {:.0} times by reads with {:.2}% errors",
-                if self.options.genome_size == Some(estimate.genome_size) { "given as" } else { "estimated at" },
+                if self.options.genome_size.is_some() { "given as" } else { "estimated at" },
                 text::bases(estimate.genome_size as f64),
                 100.0 * estimate.heterozygosity,
                 estimate.coverage,

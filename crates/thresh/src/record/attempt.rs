@@ -11,7 +11,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use thresh_cluster::{BEFORE_READER, Config, Declared, SourceKind, Task};
+use thresh_cluster::{BEFORE_READER, Config, Declared, SourceKind};
 use thresh_files::MarkedFolder;
 
 use super::decide::{self, Command, Decision, Inputs, decide};
@@ -100,8 +100,7 @@ impl<'a> Survey<'a> {
 
     /// Decides what a job of so many nodes does with the inputs that this `host` sees. It may fail with a [`Refusal`].
     pub fn attempt(&self, nodes: usize, host: &str) -> Result<Attempt> {
-        if let (Task::Matrix(_), Some(other)) = (&self.job.task, self.meant().filter(|it| !it.record.inputs.is_empty()))
-        {
+        if let Some(other) = self.meant().filter(|it| !self.job.task.has_reads() && !it.record.inputs.is_empty()) {
             let place = other.path.display();
             bail!(Refusal(format!(
                 "{place} is of a job with reads; give the matrix another --state-dir or --job-name"
@@ -155,7 +154,7 @@ impl<'a> Survey<'a> {
         let is_saved = |stream: &str| sources.iter().any(|it| it.closed.is_some() && it.declared.name == stream);
         let (declared, pipes) = inputs::declare(self.job, began_with, is_saved, &reader, host)?;
         ensure_none_in_state(&declared, &self.job.assembly.out)?;
-        if self.command.identity.launcher != Launcher::Peers && !matches!(self.job.task, Task::Matrix(_)) {
+        if self.command.identity.launcher != Launcher::Peers && self.job.task.has_reads() {
             inputs::ensure_any(&declared)?;
         }
         Ok((declared, Pipes::new(pipes, self.state.path(), self.job.cluster.use_saved_pipes)))
