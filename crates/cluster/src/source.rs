@@ -292,17 +292,18 @@ impl Declared {
     }
 
     /// Takes the facts of its files anew, unless they are as they were. A failure to look leaves the facts as they are,
-    /// since it does not show that the files have gone.
-    pub(crate) fn look_again(&mut self, stamper: Stamper) {
+    /// since it does not show that the files have gone. They must not be read by those facts.
+    pub(crate) fn look_again(&mut self, stamper: Stamper) -> Result<(), InputError> {
         let files = self.files();
         if matches!(self.kind, SourceKind::File(facts) if facts.are_current(&files, stamper)) {
-            return;
+            return Ok(());
         }
         match FileFacts::of(&files, self.batch_size, stamper) {
             Ok(facts) => self.kind = SourceKind::File(facts),
             Err(error) if error.is_not_found() || error.is_bad_content() => self.kind = SourceKind::AbsentFile,
-            Err(_) => {}
+            Err(error) => return Err(error),
         }
+        Ok(())
     }
 
     /// Guesses the number of bases from the size of the files: about half of FASTQ text is bases. Returns 0 for a

@@ -80,14 +80,14 @@ fn a_file_that_is_damaged_after_some_of_it_was_saved_ends_the_job_at_once() {
     }
 }
 
-/// The loss of a node costs one epoch, and finding that the file cannot be opened again costs another.
+/// The loss of a node costs one epoch. The change of the file costs another if a reader reports it well before that.
 #[test]
 fn a_file_that_no_node_can_read_any_more_pauses_the_job_without_epoch_after_epoch() {
     let mut job = start_on_gzip_files();
     let epoch = job.run_until([2], LATE);
     fs::set_permissions(job.path(STREAM), Permissions::from_mode(0o000)).unwrap();
     job.destroy(2);
-    pauses_until_it_can_be_read(job, epoch);
+    pauses_until_it_can_be_read(job, epoch + 2);
 }
 
 #[test]
@@ -99,16 +99,30 @@ fn so_does_a_file_that_loses_its_permissions_between_two_epochs() {
     [0, 1, 3].into_iter().for_each(|node| _ = job.await_hold(node));
     fs::set_permissions(job.path(STREAM), Permissions::from_mode(0o000)).unwrap();
     job.release_all();
-    pauses_until_it_can_be_read(job, epoch);
+    pauses_until_it_can_be_read(job, epoch + 1);
 }
 
-fn pauses_until_it_can_be_read(mut job: Job, epoch: u64) {
+/// Node 0 fails once because the file has changed. If it then tried to open the file, it would be left out for failing twice.
+#[test]
+fn no_node_is_left_out_for_a_file_that_loses_its_permissions_while_it_is_read() {
+    let mut job = start_on_gzip_files();
+    let epoch = job.run_until([0], LATE);
+    fs::set_permissions(job.path(STREAM), Permissions::from_mode(0o000)).unwrap();
+    job.hold(2, Spot::START.after_epoch(epoch));
+    job.release(0);
+    let epoch = job.await_hold(2);
+    job.destroy(2);
+    pauses_until_it_can_be_read(job, epoch + 1);
+}
+
+fn pauses_until_it_can_be_read(mut job: Job, most_epochs: u64) {
     job.await_pause(&format!("{STREAM}: cannot be read: Permission denied"));
     let is_late = |pause: &Pause| pause.seconds_left + 5 < job.setup.pause_limit;
     job.await_status("the pause has lasted", |status| status.pause.as_ref().is_some_and(is_late));
     fs::set_permissions(job.path(STREAM), Permissions::from_mode(0o600)).unwrap();
-    job.survives_losing(&[2]);
-    assert_eq!(last_epoch(&job), epoch + 2);
+    let faults = job.survives_losing(&[2]).job.faults;
+    assert!(faults.iter().all(|fault| fault.node.is_none_or(|node| node == 2)), "{faults:?}");
+    assert!(last_epoch(&job) <= most_epochs, "{} epochs: {faults:?}", last_epoch(&job));
 }
 
 #[test]

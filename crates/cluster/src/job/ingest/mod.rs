@@ -210,9 +210,9 @@ impl Ingest<'_> {
         let (team, store, job, mut seen) = (&self.member.team, self.store, self.updates.job(), BTreeMap::new());
         let (mut changed, arguments) = (BTreeSet::new(), self.updates.arguments());
         for (file, named) in files.iter_mut().zip(&self.config.inputs).filter(|(it, _)| it.kind != SourceKind::Stream) {
-            file.look_again(self.stamper);
+            let look = file.look_again(self.stamper);
             if let SourceKind::File(facts) = file.kind {
-                seen.extend(file.id(job).map(|id| (id, facts.stamp)));
+                seen.extend(file.id(job).map(|id| (id, look.map(|()| facts.stamp))));
                 changed.extend(named.id(job).filter(|&id| file.id(job) != Some(id)));
             }
         }
@@ -221,11 +221,13 @@ impl Ingest<'_> {
         for source in sources {
             let has_digests = store.select_versions(source).is_some();
             let held = store.replicas(source.id);
-            let stamp = seen.get(&source.id).copied();
-            let read_error = stamp.and_then(|_| cache.read_failures.try_again(&source.declared.files()).err());
-            let stamp = stamp.filter(|_| read_error.is_none());
+            let try_again = |stamp| cache.read_failures.try_again(&source.declared.files()).map(|()| stamp);
+            let (stamp, read_error) = match seen.remove(&source.id).map(|look| look.and_then(try_again)).transpose() {
+                Ok(stamp) => (stamp, None),
+                Err(error) => (None, Some(error.to_string())),
+            };
             let mut inventory = BatchInventory::of(source, &held, has_digests, team.rank(), stamp);
-            inventory.read_error = read_error.map(|error| error.to_string());
+            inventory.read_error = read_error;
             inventory.has_changed = changed.contains(&source.id);
             inventory.is_awaited = arguments.awaited_pipes.contains_key(&source.id);
             inventory.touched = arguments.touched.get(&source.id).copied();

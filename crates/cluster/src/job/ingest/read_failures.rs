@@ -1,6 +1,6 @@
 //! Remembers where reading a file has failed, so that no node fails there again.
 //!
-//! A file that has lost its permissions, or that has a bad block, keeps its size and its time of modification. Each new team
+//! A file that has a bad block, or that a file server begins to refuse, keeps its stamp. Each new team
 //! would take it for readable, and fail in the same way. So the node that fails notes the place, and tells the next team.
 //! Every member then tries that place whenever it takes an inventory, and reads the file only if that works. If it works for
 //! none, the job pauses until it does.
