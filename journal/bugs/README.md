@@ -403,6 +403,7 @@ not in this repository, since the tests have taken their place.
 - [A tetraploid lost a subgenome with no warning, and its true size did not bring it back](uneven-subgenomes-collapsed-silently.md)
 - [A diploid that is unevenly 2% heterozygous is written twice unless its size is given, which no rule can mend](unevenly-heterozygous-diploid-is-written-twice.md)
 - [A folder with unreadable batches and no manifest was not awaited, and was deleted](unread-folder-without-a-manifest-is-deleted.md)
+- [A file that lost its permissions cost a sound node its place](unreadable-file-costs-a-sound-node-its-place.md)
 - [An input that could not be looked at counted as gone, and got the last sample's contigs](unreadable-input-gets-the-old-samples-contigs.md)
 - [After an upgrade, a stream job of srun on shifted hosts began afresh](upgrade-and-shifted-hosts-start-a-stream-job-afresh.md)
 - [A local job could not restart its nodes once thresh had been installed anew](upgrade-during-a-local-job-makes-a-restart-fail.md)
@@ -418,4 +419,4 @@ not in this repository, since the tests have taken their place.
 - [Young repeats were written as the pieces of a deep molecule](young-repeats-are-written-as-pieces-of-a-molecule.md)
 - [Adding `cram_reference` to the workflow redid the samples that have no CRAM](cram-reference-redoes-every-sample.md)
 - [Some messages misled](messages-that-mislead.md)
-- [A peer that returns as two others die stops the survivors (open)](returning-peer-stops-the-survivors.md)
+- [A peer that returned as two others died stopped the survivors](returning-peer-stops-the-survivors.md)

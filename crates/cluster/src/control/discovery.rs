@@ -191,19 +191,15 @@ impl Discovery {
     /// Polls some nodes, and the rest too if those leave it open whether most are here. There has been no leader for
     /// `quiet`. At first the others may only be starting, and silent ones may be overloaded, which more polls would worsen.
     async fn poll_enough(&self, quiet: Duration) -> BTreeMap<usize, Answer> {
-        let limit = poll_limit(quiet, self.wait_for_silent_nodes());
+        let limit = poll_limit(quiet, wait_for_silent_nodes(&self.config));
         let (mut nodes, mut answers) = (Vec::from_iter(0..self.config.spec.peers.len()), BTreeMap::new());
         nodes.sort_by_cached_key(|node| hash_of(&(self.config.incarnation, node)));
         self.poll_all(&nodes[..nodes.len().min(FIRST_POLL)], limit, &mut answers).await;
         let is_open = quiet >= GATHERING && are_many_gone(&answers) && !are_convincing(&answers);
-        if (is_open || quiet >= self.wait_for_silent_nodes()) && !is_any_led(&answers) {
+        if (is_open || quiet >= wait_for_silent_nodes(&self.config)) && !is_any_led(&answers) {
             self.poll_all(&nodes, limit, &mut answers).await;
         }
         answers
-    }
-
-    fn wait_for_silent_nodes(&self) -> Duration {
-        LONGEST_WAIT_FOR_SILENT.min(self.config.pause_limit / 3)
     }
 
     fn latest_team(&self, answers: &BTreeMap<usize, Answer>) -> LastTeam {
@@ -216,7 +212,7 @@ impl Discovery {
             (self.follower.manifest.latest().unwrap_or_default(), self.follower.manifest.sealed.borrow());
         let present = || answers.iter().filter_map(|(&node, it)| Some((node, it.presence()?)));
         manifest.sources.iter().all(|source @ Source { id, .. }| {
-            let names_it = |(node, _)| manifest.arguments.namers[id].iter().any(|run| run.contains(&node));
+            let names_it = |(node, _)| manifest.arguments.names(node, source);
             let held = present().filter_map(|(_, it)| it.batches.get(id)).sum();
             !source.is_stream() && (!self.config.spec.own_inputs || present().any(names_it))
                 || sealed.as_ref().and_then(|all| all.get(id)).is_some_and(|whole| whole.batches <= held)
@@ -277,7 +273,7 @@ impl Discovery {
             is_lenient,
             has_all_reads: is_lenient && self.has_all_reads(&answers),
             was_out_of_touch: out_of_touch.is_some(),
-            is_overdue: quiet + began.elapsed() >= self.wait_for_silent_nodes(),
+            is_overdue: quiet + began.elapsed() >= wait_for_silent_nodes(&self.config),
         };
         let (voters, round_trip) = poll.founding_voters(self.config.node)?;
         let group = GroupId {
@@ -290,6 +286,10 @@ impl Discovery {
         self.raft.found(group, voters).await;
         Some(group)
     }
+}
+
+pub(super) fn wait_for_silent_nodes(config: &Config) -> Duration {
+    LONGEST_WAIT_FOR_SILENT.min(config.pause_limit / 3)
 }
 
 /// The limit of a poll after this long without a leader. It is up to halved, so that a poll ends when the `wait` for silent nodes does.

@@ -120,7 +120,11 @@ impl Arguments {
 
     /// Those of the job's sources that are listed under this node.
     pub fn named_by<'a>(&self, node: usize, sources: &'a [Source]) -> impl Iterator<Item = &'a Source> {
-        sources.iter().filter(move |source| self.namers[&source.id].iter().any(|run| run.contains(&node)))
+        sources.iter().filter(move |source| self.names(node, source))
+    }
+
+    pub fn names(&self, node: usize, source: &Source) -> bool {
+        self.namers[&source.id].iter().any(|run| run.contains(&node))
     }
 }
 

@@ -34,6 +34,16 @@ fn the_last_survivor_finishes_from_the_files() {
 }
 
 #[test]
+fn two_survivors_finish_from_the_files_though_one_of_three_dead_peers_returns() {
+    let mut job = Setup { pause_limit: 30, ..Setup::nodes(5) }.without_stream().start();
+    job.run_until([4], Spot::COUNT);
+    job.kill(0..3);
+    job.release_all();
+    job.start_node(2);
+    job.succeeds();
+}
+
+#[test]
 fn replacements_at_new_addresses_end_a_pause() {
     let mut job = Setup { racks: vec![0, 0, 0, 1, 1], ..Setup::nodes(5) }.run();
     let stream = job.half_saved();

@@ -54,9 +54,8 @@ fn a_resume_waits_for_a_late_node_and_publishes_nothing_if_that_names_other_read
 }
 
 /// Half of the processes that are there are new, and the old one is no majority of its team.
-#[test]
-fn a_resume_waits_for_a_late_node_though_one_process_of_the_old_run_has_survived() {
-    let mut job = Setup { shares_state_dir: false, ..Setup::nodes(3) }.prepare();
+fn resumed_beside_a_survivor(setup: Setup) -> Job {
+    let mut job = Setup { shares_state_dir: false, ..setup }.prepare();
     write_other_lane(&job);
     start(&mut job, 0..2, &[FILE]);
     start(&mut job, [2], &[OTHER_LANE]);
@@ -66,6 +65,19 @@ fn a_resume_waits_for_a_late_node_though_one_process_of_the_old_run_has_survived
     job.release_all();
     start(&mut job, [1], &[FILE]);
     assert_waits(&job, "nodes 2 have not");
+    job
+}
+
+/// The survivor lacks the other lane, and so would never have gone on by itself.
+#[test]
+fn a_resume_beside_a_survivor_fails_if_a_node_with_reads_of_its_own_never_comes() {
+    let mut job = resumed_beside_a_survivor(Setup { pause_limit: 12, ..Setup::nodes(3) });
+    job.gives_up_saying(&["nodes 2 have not joined"]);
+}
+
+#[test]
+fn a_resume_waits_for_a_late_node_though_one_process_of_the_old_run_has_survived() {
+    let mut job = resumed_beside_a_survivor(Setup::nodes(3));
     start(&mut job, [2], &[STREAM]);
     job.fails_saying(&[OTHER_LANE, "with --force on every host"]);
 }

@@ -28,7 +28,7 @@ use crate::control::majority::Electorate;
 use crate::protocol::job_state::JobManifest;
 use crate::protocol::messages::{Past, Phase};
 use crate::protocol::view::{View, all_but};
-use crate::source::{SourceKind, list_numbers, runs_of};
+use crate::source::{Source, SourceKind, list_numbers, runs_of};
 
 const UNREAD: &str = "cannot use their state folders, which may hold reads of a stream; repair those disks, or if all \
                       that is there is lost, remove those folders or give those nodes another --state-dir";
@@ -108,17 +108,14 @@ fn are_most_by_epoch(roster: &Roster, manifest: &JobManifest, counts: impl Fn(u6
     })
 }
 
-/// Whether the processes that still run a job would go on without the new ones, which they had left out: they are at least half
-/// of each team that may be the last, and all of its other members are unheard and on one host.
-pub(super) fn goes_on_anyway(roster: &Roster, manifest: &JobManifest) -> bool {
-    let peers = &roster.config.spec.peers;
-    let runs_job = |node| roster.followers.get(&node).is_some_and(|it| it.report.job == Some(manifest.job));
-    last_teams(roster, manifest).into_iter().all(|(epoch, absent)| {
-        let team = Electorate::new(&all_but(&absent, peers.len()), peers, &roster.hosts_in(manifest.job, epoch));
-        roster.followers.keys().all(|node| runs_job(*node) || absent.contains(node))
-            && team.by_members(runs_job).is_ge()
-            && team.lacks_only_one_host(runs_job)
-    })
+/// Whether the processes that still run a job would have gone on by now without the new ones. They must name all of its files, or
+/// be at least half of its team. A new process for a member may have spared them the wait for the absent, unless that is over.
+pub(super) fn goes_on_anyway(roster: &Roster, manifest: &JobManifest, is_wait_over: bool) -> bool {
+    let runs_job = |node: &usize| roster.followers[node].report.job == Some(manifest.job);
+    let (old, new): (Vec<usize>, Vec<usize>) = roster.followers.keys().copied().partition(runs_job);
+    let can_read = |source: &Source| !source.is_stream() && old.iter().any(|&it| manifest.arguments.names(it, source));
+    (2 * old.len() >= manifest.view.members(roster.nodes()).len() || manifest.sources.iter().all(can_read))
+        && (is_wait_over || new.iter().all(|node| manifest.view.absent.contains(node)))
 }
 
 /// Whether these nodes may draw a job. They must be most of all nodes, unless the user has said that the rest are gone.

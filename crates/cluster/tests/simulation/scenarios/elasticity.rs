@@ -61,6 +61,25 @@ pub fn any_survivors_that_can_read_the_files_finish() -> Script {
     job
 }
 
+/// The survivors would finish without the node that returns, whether or not they had left it out.
+pub fn a_peer_that_returns_as_others_die_does_not_stop_the_survivors() -> Script {
+    let hosts = pick(&[5, 5, 8]);
+    let mut job = reading(hosts, |it| (it.spec.own_inputs, it.pause_limit) = (true, seconds(30)));
+    let mut lost = some_of(hosts, hosts - 2);
+    let returning = lost.swap_remove(fastrand::usize(..lost.len()));
+    job.kill([returning]);
+    if one_in(2) {
+        job.await_status("it is left out", |status| status.epoch == 2 && status.phase == Phase::INGEST);
+    }
+    if one_in(2) {
+        job.kill(lost)
+    } else {
+        job.cut_power(lost)
+    }
+    job.start([returning]);
+    job
+}
+
 pub fn the_smaller_of_two_racks_finishes_with_its_copies() -> Script {
     let mut job = half_saved(7, |it| it.racks = vec![0, 0, 0, 0, 1, 1, 1]);
     job.save_rest();
