@@ -37,7 +37,7 @@ pub use long_reads::LongReadUse;
 pub use measurements::{ContigDepths, Measurements, RareKmers};
 pub use run::{Pairing, Round, Run};
 pub use sampled_kmers::{COMPLETENESS_K, SampledKmer};
-pub use text::exact;
+pub use text::{bases, exact};
 pub use trimming::Trimming;
 
 /// The names of the reports: for programs, for people, and for MultiQC.

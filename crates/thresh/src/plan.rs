@@ -229,10 +229,8 @@ impl Plan {
         let [memory, least, disk] = [self.memory_bytes, self.least_memory_bytes, self.disk_bytes].map(mebibytes);
         let coverage = match self.genome {
             Genome { coverage, is_assumed: false, .. } => {
-                format!(
-                    "which cover a genome of {:.1} Mb about {coverage:.0} times",
-                    self.bases as f64 / coverage / 1e6
-                )
+                let size = thresh_report::bases(self.bases as f64 / coverage);
+                format!("which cover a genome of {size} about {coverage:.0} times")
             }
             Genome { coverage, .. } => {
                 format!("taken to cover the genome {coverage:.0} times; --genome-size would tell")
