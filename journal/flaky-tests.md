@@ -142,3 +142,11 @@ entering the phase and then waiting for the other, which had been slow. So it mu
 I first made the rig count the node's next wait as its step. But a node that is held within a wait says that it is waiting, and with the race forced, a test of hung nodes then got the wrong message.
 So the tests are unchanged, and a node's last shard now waits for the end of the scatter. That costs at most the time of one shard.
 Later the wait went too: the shard is counted at once, and only its report is left to `count`.
+
+## A thin link that was not the narrowest place
+
+`a_host_with_a_thin_link_is_named_and_left_out` failed once, at a load of 150 on 24 cores. The leader warned of the host after 9 s, but did not leave it out in 100 s. The test's client sends one batch at a time.
+In the three readings of the log, the host moved only 16 to 24 kB/s where it had reached 42, and its links were busy for 24 to 32% of the time. A host may cost a third of the time, so its debt never passed 3 s.
+The likely cause of the rest is that every process waited for a core, which was not measured. The job then ended with "no client", since the harness sends none of the reminders that `submit` and pipes send.
+
+**Nothing was changed, so it can fail again under such a load.** A lower tolerance would drop hosts that are only a little slower than the rest, as most real ones are.
