@@ -334,6 +334,19 @@ fn await_published(job: &mut Script, team: &[Port]) {
     job.wait_until(&format!("nodes {team:?} have published"), |job| job.status_at(team).is_some_and(has_published));
 }
 
+/// Each node may have founded a group by then, and both may follow the leader of the earlier one.
+pub fn two_nodes_have_one_leader_soon_after_either_was_mute() -> Script {
+    let (mut job, mute) = (serving(&[0, 1]), pick(&[0, 1]));
+    job.trouble(vec![Trouble::Cut(vec![mute], vec![1 - mute])]);
+    job.wait(std::time::Duration::from_millis(fastrand::u64(3000..8000)));
+    job.heal();
+    job.wait(seconds(20));
+    assert_eq!(job.leaders().len(), 1);
+    assert!(job.answers_lookups_at(&[0, 1]));
+    job.stop_at(&[0, 1]).unwrap();
+    job
+}
+
 /// No other team can have been formed without the node that was paused.
 pub fn a_doubt_ends_once_most_of_the_last_undoubted_team_is_heard() -> Script {
     let mut job = serving(&[0, 0, 1, 1]);
