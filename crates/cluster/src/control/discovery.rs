@@ -25,6 +25,7 @@
 //!
 //! If two groups exist all the same, the earlier one gives way when they meet, unless its job has succeeded or the
 //! later one is a minority. For that, a leader keeps polling the nodes that it does not hear from, which also tells them who leads.
+//! The leader of the earlier one polls nobody if all follow it. So a group without a team gives way once its leader's own node follows another.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
@@ -119,7 +120,7 @@ impl Discovery {
                 quiet >= grace + wait && (turn < EAGER_FOUNDERS || last_poll.elapsed() >= wait)
             };
             if self.leader.is_in_office() {
-                self.give_way_to_later_group(own.group).await;
+                self.give_way_to_other_group(own.group).await;
             } else if !own.has_leader && !own.has_ended && self.turn(&own, &founders).is_some_and(is_due) {
                 last_poll = Instant::now();
                 if let Some(later) = self.try_to_found(group, quiet, &mut out_of_touch).await {
@@ -219,16 +220,19 @@ impl Discovery {
         })
     }
 
-    async fn give_way_to_later_group(&self, own: GroupId) {
+    async fn give_way_to_other_group(&self, own: GroupId) {
         let poll = async |node| (node, self.poll(node, POLL_LIMIT).await);
         let (answers, unheard) =
             (join_all(self.leader.unheard_nodes().into_iter().map(poll)).await, self.leader.unheard_nodes());
         let outranks = |it: &Presence| it.has_leader && (!it.group.is_minority, it.group) > (!own.is_minority, own);
         let is_later = |(node, it): &(usize, Answer)| unheard.contains(node) && it.presence().is_some_and(outranks);
+        let is_led = self.follower.contact.borrow().leader(&self.config).is_some_and(|it| it != self.config.node);
         // A success is final, and only its leader can tell a client that the job has been stopped.
-        let has_succeeded = || matches!(self.leader.status(), Response::Status(it) if matches!(it.outcome, Some(Outcome::Published(_))));
-        if answers.iter().any(is_later) && !has_succeeded() {
-            tracing::debug!("node {} gives way to a later Raft group", self.config.node);
+        if let Response::Status(status) = self.leader.status()
+            && !matches!(status.outcome, Some(Outcome::Published(_)))
+            && (answers.iter().any(is_later) || is_led && status.epoch == 0)
+        {
+            tracing::debug!("node {} gives way to another Raft group", self.config.node);
             self.raft.leave(own);
         }
         sleep(POLL_LIMIT).await;

@@ -140,7 +140,7 @@ scenarios! {
     splits::a_job_that_serves_outlives_the_second_of_two_hosts: 24,
     splits::the_second_of_two_hosts_publishes_alone_but_serves_only_with_the_first: 24,
     splits::the_second_of_two_hosts_publishes_alone_though_a_part_of_the_first_returns: 8,
-    splits::two_nodes_have_one_leader_soon_after_either_was_mute: 100,
+    splits::two_nodes_have_one_leader_soon_after_either_was_mute: 300,
     splits::a_doubt_ends_once_most_of_the_last_undoubted_team_is_heard: 6,
     splits::a_node_that_changes_sides_ends_no_doubt_while_its_last_team_may_go_on: 12,
     splits::a_stop_fails_while_the_first_of_a_team_of_two_serves_on: 3,
