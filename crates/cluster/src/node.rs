@@ -278,7 +278,7 @@ impl Node {
         if has_given_up && config.spec.own_inputs && !self.follower.contact.borrow().knows_of_crash {
             let _ = timeout(LINGER, self.follower.manifest.note_loss_of_touch()).await;
         }
-        let may_be_asked = !has_given_up && (has_clients || success.is_none() || !last.view.absent.is_empty());
+        let may_be_asked = !has_given_up && (has_clients || success.is_none() || last.view.absent != last.unheard);
         let is_voter = self.raft.group().is_some_and(|group| group.voters().0.iter().any(|id| id.node == config.node));
         let linger = async {
             // A lone node has no other node to tell, but its answer to a closing or a stop may still be on its way out.

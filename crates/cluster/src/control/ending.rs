@@ -23,8 +23,8 @@ use crate::protocol::view::LEAST_LINK_TIMEOUT;
 use crate::protocol::{Request, Response};
 use crate::rpc::RpcClient;
 
-/// A node that is not in the team is given this long to answer. It has most likely been silent for a while.
-const ABSENT_LIMIT: Duration = Duration::from_secs(1);
+/// A node that the leader has given up is given this long to answer. Every job that has lost a host ends that much later.
+const UNHEARD_LIMIT: Duration = Duration::from_millis(250);
 const RETRY: Duration = Duration::from_millis(20);
 
 pub(crate) struct Ending {
@@ -60,8 +60,8 @@ impl Ending {
             if node == own {
                 return;
             }
-            let is_absent = last.view.absent.contains(&node) && node != last.leader;
-            let limit = if is_absent { ABSENT_LIMIT } else { last.view.link_timeout.max(LEAST_LINK_TIMEOUT) };
+            let is_unheard = last.unheard.contains(&node) && node != last.leader;
+            let limit = if is_unheard { UNHEARD_LIMIT } else { last.view.link_timeout.max(LEAST_LINK_TIMEOUT) };
             let _ = timeout(limit, self.tell(node, news)).await;
         };
         // A process that has been restarted since has heard of no leader.

@@ -257,6 +257,8 @@ pub(crate) struct JobUpdate {
     /// Where to look if the leader is lost.
     pub voters: Vec<usize>,
     pub view: View,
+    /// Those of its absent nodes that the leader did not hear when this version was made.
+    pub unheard: Vec<usize>,
     /// Whether the process that asked is a member of the team.
     pub admitted: bool,
     /// The leader's [list of addresses](crate::addresses), if that process has another.

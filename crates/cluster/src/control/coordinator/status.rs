@@ -166,6 +166,7 @@ impl Coordinator {
             leader: roster.config.node,
             voters,
             view: manifest.view.clone(),
+            unheard: manifest.view.absent.iter().copied().filter(|it| !roster.followers.contains_key(it)).collect(),
             sources_version,
             sources: Some(manifest.sources.clone()),
             arguments: Some(manifest.arguments.clone()),

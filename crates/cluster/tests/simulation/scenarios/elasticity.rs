@@ -80,6 +80,15 @@ pub fn a_peer_that_returns_as_others_die_does_not_stop_the_survivors() -> Script
     job
 }
 
+pub fn a_silent_host_hardly_delays_the_exits_of_the_others() -> Script {
+    let mut job = reading(8, |_| ());
+    job.cut_power(some_of(8, 1));
+    job.await_status("it has succeeded", |status| status.outcome.is_some());
+    let took = job.wait_until("all have exited", |job| (0..8).all(|node| !job.is_running(node)));
+    assert!(took < seconds(3) / 4, "it took {took:?}");
+    job
+}
+
 pub fn the_smaller_of_two_racks_finishes_with_its_copies() -> Script {
     let mut job = half_saved(7, |it| it.racks = vec![0, 0, 0, 0, 1, 1, 1]);
     job.save_rest();
