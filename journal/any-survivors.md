@@ -30,4 +30,18 @@ They had 4,993 lines when what they did twice was unified, and 4,910 after that,
 `admission.rs` and `manifest.rs`. A leader now hands its successor one record, settles stops and closings alike, and answers a heartbeat in one place. One function says how far apart the hosts are, and two types are gone.
 
 No rule was deleted. Six were candidates: handing over a debt, the witnesses against a former leader, the host that keeps falling silent, the third host for a slow link, forwarded heartbeats as a sign of a broken link, and
-the finding of a cut as progress. By reading they are about 45 lines together, which would not reach the aim, and most answer a traced fault. What each gains was not measured.
+the finding of a cut as progress. By reading they are about 45 lines together, which would not reach the aim, and most answer a traced fault.
+
+Eighteen rules were then given switches in the simulator. None was deleted, and with three more bugs mended there are **4,918 lines, which is 76 too many.**
+
+| Turned off | Scripted scenarios | A sick host under load, 400 fresh seeds: failures, and mean time until it is out |
+|---|---|---|
+| Nothing | Pass | 4, 5.71 s |
+| Handing over the broken links; leaving a group whose voters have restarted; a second poll after a slow answer; awaiting an election | Each of the four fails some | |
+| The host that keeps falling silent | Seed 1312 fails | |
+| Handing over a debt | | 7, 5.75 s |
+| The witnesses against a former leader | | 4, 5.86 s |
+| Those two and the other eleven | | 8, 5.89 s |
+
+Of 600 fresh assemblies with a lossy host, 8 failed in each of the rows that have figures. The thirteen rules are about 75 lines, so the aim would take all of them. These seeds do not test most of the eleven,
+which answer faults of one seed in many thousands, or of hundreds of hosts.

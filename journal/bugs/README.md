@@ -166,6 +166,7 @@ not in this repository, since the tests have taken their place.
 - [One of 200 nodes that named 1,000 files still exceeded `--memory` now and then](leader-still-exceeds-memory-now-and-then.md)
 - [A leader whose pipe had brought other reads exited before it had told all nodes](leader-with-a-refused-pipe-exits-before-it-tells-all.md)
 - [A leader that had lacked a quorum for a while took every node for silent](leader-without-a-quorum-loses-every-node.md)
+- [A leader without followers never gave way](leader-without-followers-never-gives-way.md)
 - [Under `ulimit -v` the nodes aborted, and the job asked for a retry](limit-on-addresses-is-not-seen.md)
 - [Another user's link above OUT had a private assembly replaced](link-above-out-replaces-another-assembly.md)
 - [One link that broke just as a job with a stream began could fail the job](link-that-breaks-at-the-start-fails-a-stream-job.md)
@@ -182,6 +183,7 @@ not in this repository, since the tests have taken their place.
 - [The loss of the batch script's host was not requeued](loss-of-the-batch-host-is-not-requeued.md)
 - [A lossy host stays for as long as no other has been seen to be quicker (open)](lossy-host-that-moves-most-data-stays-long.md)
 - [If a closing was lost, a client could close the stream with other reads](lost-closing-lets-another-in-unchecked.md)
+- [A lost host delayed the exits of the voters by a second](lost-host-delays-the-exits.md)
 - [Under `--peers`, a lost or renewed secret stranded the acknowledged reads](lost-secret-strands-a-peers-jobs-acknowledged-reads.md)
 - [A machine that may bind any address took all peers of its name for its own](machine-that-may-bind-any-address-takes-all-peers-for-its-own.md)
 - [A majority that lost the race to publish exited with 75 beside the right contigs](majority-that-loses-the-race-to-publish-fails.md)

@@ -10,6 +10,7 @@
 | 27071559 | Half of the nodes found no leader for 10 s | A node did not call a leader that polled it while an earlier call, to that leader's old address, was open | It always answers a leader's poll with a heartbeat |
 | 27071728, 27071915 | A client got no answer for 20 s | Its one search for a relay met only nodes that had moved. Its pings went through the relay that another call had found, so it saw no fault | A waiting call takes any relay that is found |
 | 27022746 | A serving job stayed in doubt, though most of its team was there | By the log and by reading, the team was formed before all had found the new leader, and only a newcomer could end its doubt | A team in doubt is replaced once the rule of succession allows it |
+| 31006053, 12015586 | A serving job of two nodes published, and then made no progress | [Each had founded a group, and both followed one](leader-without-followers-never-gives-way.md) | The other gives way |
 | 21000023, 21000178, 31100604, with a thin host | It stayed for half a minute or more, or its partner was left out | A host that kept falling silent was left out only if it was accused, and not if it complained | Either end counts. 21000178 now takes 12.9 s, where 10 are allowed |
 
 ## Open
@@ -20,7 +21,6 @@
 | 27037980, 27043526 | A sound host is recorded as lost | A mute or lossy leader gives it up, and the job pauses. The fault is recorded when the job goes on, though the host is back by then |
 | 27048084 | A restarted job stays paused | It [waits for a crawling disk](restart-waits-for-a-crawling-disk.md) |
 | 27048289 | Two nodes work on after the third has finished alone | Only a minority looks for a success in OUT, and a team of two keeps its sick disk. If every short team looked, one might end before it has copied the results to a second host |
-| 31006053, 12015586 | A serving job of two nodes publishes, and then makes no progress | After one was mute, each founds a group. Both follow one, and the other leader never gives way. 31006053 passed before the first four fixes above; whether they make this likelier, or only changed its timing, is not known |
 | 31004231 | The second of two serving hosts fails in doubt | That is the stated rule. By reading, the judge wrongly takes two teams in doubt to have met. It is unchanged |
 | 31100029, 31100260, 31100280, 31100294 | A job with a lossy host takes 20 to 25 s, where 20 are allowed | It runs up no debt during the sampling, which fits [the known cause](lossy-host-that-moves-most-data-stays-long.md) |
 | 31100617, 31100859 | A lossy host is left out after 11 and 15 s, where 10 are allowed | One of its links is given a new connection first |
@@ -46,3 +46,4 @@ Six older seeds, and 27043526, pass now. Nothing shows that they were mended, si
 So fresh seeds show no gain. The causes that were mended are too rare for sweeps of this size.
 
 **Test.** `rare_seeds_are_expected_to_fail`, and the tests of the linked bugs. The mended seeds, but for 21000178, are among those that must pass.
+Each expected failure that passes is named at the end of a run. That fails no test, since any change of timing can bring it about.

@@ -9,7 +9,8 @@ They finished if that node stayed away. Nothing was lost, but P23 and P43 were b
 It had not been changed when [any survivors](../any-survivors.md) were allowed to finish.
 
 **Fix.** The old run would go on anyway if its processes name all of the job's files, or are at least half of the team. If a new process stands for a member, it may have helped them to a group before the absent nodes had their 30 s.
-So the leader then waits for that long first. If most processes are new, it is a resume, and waits as before.
+So the leader then waits for that long first. At first it still waited whenever most processes were new.
+The checker met that in 5 of 100 histories of churn, so their number no longer counts.
 
 | Other option | Why not |
 |---|---|
@@ -20,6 +21,7 @@ So the leader then waits for that long first. If most processes are new, it is a
 **What stays.** Survivors that are under half of the team, and hold all batches of files that they do not name, still wait if a peer returns before they have a leader.
 
 **Test.** `a_peer_that_returns_as_others_die_does_not_stop_the_survivors` fails in 22 of its 24 seeds without the fix. `two_survivors_finish_from_the_files_though_one_of_three_dead_peers_returns` has real processes.
+`returning_peers_do_not_stop_a_survivor_that_they_outnumber` has the second case.
 `a_resume_beside_a_survivor_fails_if_a_node_with_reads_of_its_own_never_comes` holds the wait that P26 needs to its end.
 
 **Cost.** The survivors may wait twice, for up to 60 s in all.

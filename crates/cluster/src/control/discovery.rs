@@ -25,7 +25,7 @@
 //!
 //! If two groups exist all the same, the earlier one gives way when they meet, unless its job has succeeded or the
 //! later one is a minority. For that, a leader keeps polling the nodes that it does not hear from, which also tells them who leads.
-//! The leader of the earlier one polls nobody if all follow it. So a group without a team gives way once its leader's own node follows another.
+//! The leader of the earlier one polls nobody if all follow it. So a group that is new or paused gives way once its leader's own node follows another.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
@@ -230,7 +230,7 @@ impl Discovery {
         // A success is final, and only its leader can tell a client that the job has been stopped.
         if let Response::Status(status) = self.leader.status()
             && !matches!(status.outcome, Some(Outcome::Published(_)))
-            && (answers.iter().any(is_later) || is_led && status.epoch == 0)
+            && (answers.iter().any(is_later) || is_led && (status.epoch == 0 || status.pause.is_some()))
         {
             tracing::debug!("node {} gives way to another Raft group", self.config.node);
             self.raft.leave(own);

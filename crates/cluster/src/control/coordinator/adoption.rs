@@ -160,8 +160,7 @@ impl Adoption {
                 // A new command must not succeed with the old reads of a node that is only late.
                 let is_any_new = roster.followers.values().any(|it| it.report.epoch == 0);
                 let is_wait_over = roster.now >= roster.epoch_began + wait_for_silent_nodes(&roster.config);
-                let may_be_new_run =
-                    is_being_resumed(roster) || is_any_new && !succession::goes_on_anyway(roster, first, is_wait_over);
+                let may_be_new_run = is_any_new && !succession::goes_on_anyway(roster, first, is_wait_over);
                 let could_split =
                     succession::could_split(roster, first) && !succession::may_go_on_in_doubt(roster, first);
                 if could_split || roster.config.spec.own_inputs && may_be_new_run {

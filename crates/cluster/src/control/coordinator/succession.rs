@@ -114,7 +114,8 @@ pub(super) fn goes_on_anyway(roster: &Roster, manifest: &JobManifest, is_wait_ov
     let runs_job = |node: &usize| roster.followers[node].report.job == Some(manifest.job);
     let (old, new): (Vec<usize>, Vec<usize>) = roster.followers.keys().copied().partition(runs_job);
     let can_read = |source: &Source| !source.is_stream() && old.iter().any(|&it| manifest.arguments.names(it, source));
-    (2 * old.len() >= manifest.view.members(roster.nodes()).len() || manifest.sources.iter().all(can_read))
+    !old.is_empty()
+        && (2 * old.len() >= manifest.view.members(roster.nodes()).len() || manifest.sources.iter().all(can_read))
         && (is_wait_over || new.iter().all(|node| manifest.view.absent.contains(node)))
 }
 

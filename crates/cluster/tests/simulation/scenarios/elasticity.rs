@@ -80,6 +80,16 @@ pub fn a_peer_that_returns_as_others_die_does_not_stop_the_survivors() -> Script
     job
 }
 
+pub fn returning_peers_do_not_stop_a_survivor_that_they_outnumber() -> Script {
+    let hosts = pick(&[4, 8]);
+    let mut job = reading(hosts, |it| (it.spec.own_inputs, it.pause_limit) = (true, seconds(30)));
+    let mut lost = some_of(hosts, hosts - 1);
+    fastrand::shuffle(&mut lost);
+    job.kill(lost.clone());
+    job.start(lost.into_iter().take(fastrand::usize(2..hosts - 1)));
+    job
+}
+
 pub fn a_silent_host_hardly_delays_the_exits_of_the_others() -> Script {
     let mut job = reading(8, |_| ());
     job.cut_power(some_of(8, 1));

@@ -37,6 +37,7 @@ scenarios! {
     elasticity::an_open_stream_outlives_any_rack_that_is_under_half_of_the_hosts: 16,
     elasticity::any_survivors_that_can_read_the_files_finish: 24,
     elasticity::a_peer_that_returns_as_others_die_does_not_stop_the_survivors: 24,
+    elasticity::returning_peers_do_not_stop_a_survivor_that_they_outnumber: 24,
     elasticity::a_silent_host_hardly_delays_the_exits_of_the_others: 12,
     elasticity::the_smaller_of_two_racks_finishes_with_its_copies: 8,
     elasticity::a_few_that_have_gone_on_alone_give_way_to_the_many: 8,
