@@ -15,6 +15,7 @@ A team has one process for each node, and only that process is counted. The rule
 |---|---|
 | A barrier after that step | The moment would last as long, and only end before the log says that reading has begun |
 | Count every process that was heard when the job was drawn | A leader that was stopped may go by old heartbeats. With one lost disk, two jobs could then both take reads (by reading) |
+| Go on if only one node is absent | It may be the last that knows of acknowledged reads, and the rest cannot tell that their disks were replaced (by reading) |
 
 **What stays.** If a node is lost before any survivor has finished the first step, a job of `--peers`, or a resumed one, still waits for it if it has an open stream or serves lookups.
 

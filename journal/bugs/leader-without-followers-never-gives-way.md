@@ -9,5 +9,6 @@
 **Fix.** A leader that has no team yet, or is paused, leaves its group once its own node follows another. Any other leader stays, since its node may still have an answer from before the election.
 
 **Test.** `two_nodes_have_one_leader_soon_after_either_was_mute`. Of 3,000 fresh seeds, 44 failed without the fix, and one with a fix that left out paused leaders.
+With the whole fix, none of 3,000 more did. The two seeds already passed before it, by a change of timing.
 
 **Cost.** None was seen.

@@ -21,6 +21,7 @@
 | 27037980, 27043526 | A sound host is recorded as lost | A mute or lossy leader gives it up, and the job pauses. The fault is recorded when the job goes on, though the host is back by then |
 | 27048084 | A restarted job stays paused | It [waits for a crawling disk](restart-waits-for-a-crawling-disk.md) |
 | 27048289 | Two nodes work on after the third has finished alone | Only a minority looks for a success in OUT, and a team of two keeps its sick disk. If every short team looked, one might end before it has copied the results to a second host |
+| 41031448 | The job succeeds, but a node is refused as left over | Seven of nine nodes lose their disks while the other two are paused, and draw a new job of the same files |
 | 31004231 | The second of two serving hosts fails in doubt | That is the stated rule. By reading, the judge wrongly takes two teams in doubt to have met. It is unchanged |
 | 31100029, 31100260, 31100280, 31100294 | A job with a lossy host takes 20 to 25 s, where 20 are allowed | It runs up no debt during the sampling, which fits [the known cause](lossy-host-that-moves-most-data-stays-long.md) |
 | 31100617, 31100859 | A lossy host is left out after 11 and 15 s, where 10 are allowed | One of its links is given a new connection first |
@@ -44,6 +45,7 @@ Six older seeds, and 27043526, pass now. Nothing shows that they were mended, si
 | 900 from 31100000 | Three other scenarios with a lossy or thin host | 6 | Not run |
 
 So fresh seeds show no gain. The causes that were mended are too rare for sweeps of this size.
+After the last fixes, 1 of the 5,500 from 41030000 failed: 41031448, which fails without them too. They were 2,500 with random faults, 1,500 with racks, 1,000 with pairs and 500 series of jobs.
 
 **Test.** `rare_seeds_are_expected_to_fail`, and the tests of the linked bugs. The mended seeds, but for 21000178, are among those that must pass.
 Each expected failure that passes is named at the end of a run. That fails no test, since any change of timing can bring it about.

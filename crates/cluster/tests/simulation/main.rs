@@ -280,6 +280,11 @@ fn seeds_in_which_calls_once_waited_at_an_address_that_a_node_had_left_pass() {
     campaign::run_all(vec![27_071_559, 27_071_728, 27_071_915], &Run::Elastic);
 }
 
+#[test]
+fn seeds_in_which_a_leader_once_never_gave_way_pass() {
+    campaign::run_all(vec![31_006_053, 12_015_586], &Run::Paired);
+}
+
 /// See journal/bugs/rare-seeds-of-the-simulator-still-fail.md.
 #[test]
 fn rare_seeds_are_expected_to_fail() {
@@ -289,10 +294,9 @@ fn rare_seeds_are_expected_to_fail() {
     expect_failure(27_043_526, &Run::AimedAtPairs, "a host that was given no fault is left out");
     expect_failure(27_048_289, &Run::LongReads, "does not exit");
     expect_failure(31_004_231, &Run::Elastic, "lookups must wait");
-    expect_failure(31_006_053, &Run::Paired, "no progress");
+    expect_failure(41_031_448, &Run::Random, "node 8 is left over from an earlier job");
     expect_failure(12_010_009, &Run::Random, "node 0 fails: Refused(\"stopped by a client\")");
     expect_failure(12_011_829, &Run::MatePairs, "a host that was given no fault is left out");
-    expect_failure(12_015_586, &Run::Paired, "no progress");
     expect_failure(13_005_999, &Run::GroupedShards, "no progress");
     expect_failure(13_023_633, &Run::Paired, "the job has succeeded, but node 3 fails");
     expect_failure(13_025_370, &Run::Random, "Refused(\"stopped by a client\")");
