@@ -73,7 +73,7 @@ const PORTIONS_UNDER_CHURN: usize = 3;
 pub struct Memo {
     /// Where the reads of each batch lie.
     pub placements: PlacementMemo,
-    /// Its tables of the index, until the last pass of extension is over.
+    /// Its tables of the index. If memory is short, they go after the last pass of extension.
     index: IndexMemo,
     /// The extensions by the reads of each end alone.
     first_extensions: ExtensionMemo,
@@ -135,6 +135,7 @@ pub fn contigs<const W: usize>(
         Ok(first) if first.inserts.may_have_distant_pairs() || batches.looks_ligated => first,
         other => return Ok(other),
     };
+    memo.index.clear();
     let Some(distant) = Distant::find(team, rules, batches, &first.sequences.contigs)? else { return Ok(Ok(first)) };
     let Joined { lanes, mut totals, sequences, .. } = first;
     drop(sequences);
@@ -197,7 +198,10 @@ fn join<const W: usize>(
                 store,
                 announce,
             )?;
-            index.free();
+            // A later team needs the index for the scaffolds, to place the batches of a lost node. Mate pairs need its room.
+            if team.pool().is_short() || !batches.mate_libraries.is_empty() {
+                index.free();
+            }
             let joins = layout.join(team)?;
 
             announce(Step::Spell);

@@ -113,6 +113,15 @@ fn any_team_gives_the_contigs_of_the_reference() {
             let found = crate::team::join_with_memos(&memos, &passes, &pools, &graph, &batches, true, &options);
             assert!(found == expected, "seed {seed}: on nodes with unequal memory");
         }
+        if seed % 4 == 3 {
+            let (memos, passes) = <([Memo; 4], Passes)>::default();
+            let [all, again] = [&memos[..], &memos[1..]].map(|memos| {
+                let found = crate::team::join_with_memos(memos, &passes, &[u64::MAX], &graph, &batches, true, &options);
+                assert!(found == expected, "seed {seed}: with a loss after the last pass");
+                *passes.indexed_kmers.lock()
+            });
+            assert!(again <= 20 + all / 3, "seed {seed}: {again} of {all} k-mers were indexed again");
+        }
         if seed % 2 == 0 {
             let (mut memos, mut passes): ([Memo; 4], Passes) = Default::default();
             passes.is_under_churn = seed % 4 == 2;

@@ -11,6 +11,8 @@ use thresh_pairs::{PassStore, SavedPasses};
 pub struct Passes {
     saved: Mutex<BTreeMap<usize, (u64, Parts)>>,
     pub is_under_churn: bool,
+    /// The k-mers that the latest team has added to the index.
+    pub indexed_kmers: Mutex<u64>,
 }
 
 type Parts = Vec<Vec<u8>>;

@@ -85,6 +85,7 @@ pub fn join_with_memos(
                 Err(unusable) => return Ok(Err(unusable)),
             };
             assert!(totals.iter().all(|total| total.found == total.expected), "{totals:?}");
+            *passes.indexed_kmers.lock() = totals.iter().find(|it| it.what.contains("in the index")).unwrap().found;
             assert_eq!(figures.accounted_for, figures.in_graph);
             assert_eq!(sequences.accounted_for, sequences.listed);
             let (contigs, alternates) = (&sequences.contigs, sequences.alternates.as_ref().unwrap());
