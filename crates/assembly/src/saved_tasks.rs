@@ -29,12 +29,15 @@ pub(crate) struct SavedTasks<'a> {
     supplements: Vec<(Checkpoint, Vec<usize>)>,
     /// The first supplement that has each task.
     places: BTreeMap<usize, usize>,
+    /// Whether [`Self::save`] does anything. At first this says whether the team is under churn.
+    pub takes_more: bool,
 }
 
 impl<'a> SavedTasks<'a> {
     /// The `key` must stand for all that the results depend on. This takes no step if nothing has been saved under it.
     pub fn find(context: &'a Context<'a>, key: u64) -> Result<Self> {
-        let mut saved = Self { context, key, supplements: Vec::new(), places: BTreeMap::new() };
+        let takes_more = context.tuning.is_under_churn;
+        let mut saved = Self { context, key, supplements: Vec::new(), places: BTreeMap::new(), takes_more };
         while let Some(found) = saved.next_slot().find()? {
             saved.add(found);
         }
@@ -45,17 +48,12 @@ impl<'a> SavedTasks<'a> {
         self.places.contains_key(&task)
     }
 
-    /// Whether [`Self::save`] does anything.
-    pub fn takes_more(&self) -> bool {
-        self.context.tuning.is_under_churn
-    }
-
     /// What was noted with the first tasks, if any are saved.
     pub fn note<T: DeserializeOwned>(&self) -> Option<T> {
         self.supplements.first().map(|(first, _)| first.summary::<(Vec<usize>, T)>().1)
     }
 
-    /// Saves some pieces of this node, if the team is under churn. `tasks` has the task of each, and no other node may name those.
+    /// Saves some pieces of this node, if it [takes more](Self::takes_more). `tasks` has the task of each, and no other node may name those.
     /// All nodes give the same `note`.
     pub fn save(
         &mut self,
@@ -63,7 +61,7 @@ impl<'a> SavedTasks<'a> {
         tasks: Vec<usize>,
         piece: impl Fn(usize) -> Result<Vec<Word>> + Sync,
     ) -> Result<()> {
-        if self.takes_more() {
+        if self.takes_more {
             let (own, all) = (tasks.len(), self.context.team.all_gather(tasks)?.concat());
             if !all.is_empty() {
                 self.add(self.next_slot().save(&(all, note), own, |index| Ok(piece(index)?.into_flattened()))?);

@@ -82,7 +82,12 @@ pub(crate) fn run(
 ) -> Result<Result<Finished, Unusable>> {
     // The statistics name the lanes.
     let lanes = Vec::from_iter(context.reads.lanes.iter().map(|it| (&it.files, it.place, it.given_as as u8)));
-    let saved = SavedSequences { context, k: assembly.rules.k, key: digest(&(key, context.options, lanes)) };
+    let saved = SavedSequences {
+        context,
+        k: assembly.rules.k,
+        key: digest(&(key, context.options, lanes)),
+        are_always_saved: false,
+    };
     if let Some((sequences, statistics)) = saved.restore()? {
         let measured = Some(memo.for_reads(context.reads.digest).1.clone());
         return Ok(Ok(Finished { measured, ..Assembly { statistics, ..assembly }.finish(context, sequences)? }));
@@ -216,7 +221,12 @@ fn join(
         batches,
         memo: &memo.placements,
         placements: RefCell::new(SavedTasks::find(context, digest(&(with_lanes, "placed")))?),
-        contigs: SavedSequences { context, k: rules.k, key: digest(&(with_lanes, "contigs")) },
+        contigs: SavedSequences {
+            context,
+            k: rules.k,
+            key: digest(&(with_lanes, "contigs")),
+            are_always_saved: context.node.spans_hosts,
+        },
         long_reads,
     };
     let [first, second] = [0, 1].map(|join| PassCheckpoints { context, key: digest(&(key, join)) });

@@ -104,12 +104,15 @@ pub(super) struct SavedSequences<'a> {
     pub context: &'a Context<'a>,
     pub k: usize,
     pub key: u64,
+    /// Whether they are saved even if the team is not under churn.
+    pub are_always_saved: bool,
 }
 
 impl SavedSequences<'_> {
     pub fn save<T: Serialize>(&self, sequences: &Sequences, note: impl FnOnce() -> Result<T>) -> Result<()> {
         let mut saved = SavedTasks::find(self.context, self.key)?;
-        if !saved.takes_more() {
+        saved.takes_more |= self.are_always_saved;
+        if !saved.takes_more {
             return Ok(());
         }
         let note = note()?;

@@ -88,6 +88,16 @@ pub fn twenty_losses_at_any_moments_change_no_byte() -> Script {
     job
 }
 
+pub fn a_loss_while_publishing_does_not_undo_the_contigs() -> Script {
+    let (mut job, mut is_lost) = (started(8), false);
+    let teams = churn(&mut job, |work| {
+        assert!(!(is_lost && work.contains_key(EXTEND.name())), "{work:?}");
+        work.contains_key(Phase::PUBLISH.name()) && !std::mem::replace(&mut is_lost, true)
+    });
+    assert_eq!(teams, 2);
+    job
+}
+
 pub fn hosts_that_fall_silent_together_cost_one_epoch() -> Script {
     let mut job = Script::running(&Vec::from_iter(0..16));
     let leader = job.status().leader;
