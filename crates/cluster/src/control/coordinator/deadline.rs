@@ -136,7 +136,8 @@ impl Deadline {
 
     /// Ends the job's trouble if its team, which has no known fault, has got further than any before it or has lasted.
     pub fn watch_sound_team(&mut self, roster: &Roster) {
-        let position = roster.members.iter().map(|&node| roster.report_of(node).map_or(0, |it| it.position)).min();
+        // The members go in step, so one speaks for all. Another may have died before its first report.
+        let position = roster.reports().map(|(_, it)| it.position).max();
         let serves = |&node| {
             roster.report_of(node).is_some_and(|it| matches!(it.state, State::AwaitingStreams | State::Published))
         };

@@ -1,6 +1,7 @@
 //! Hosts keep being lost and replaced, so that no team gets far.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use thresh_cluster::Phase;
 use thresh_rules::Options;
@@ -19,7 +20,10 @@ const MOST_TEAMS: usize = 30;
 
 /// The default assembly of shared files of pairs, with one node on each host.
 fn started(hosts: usize) -> Script {
-    let mut workload = Workload::streamed(&Vec::from_iter(0..hosts));
+    started_with(Workload::streamed(&Vec::from_iter(0..hosts)))
+}
+
+fn started_with(mut workload: Workload) -> Script {
     workload.spec.options = Options { gfa: one_in(2), ..Options::DEFAULT };
     lanes::share_polyploid(&mut workload);
     let mut job = Script::of(workload);
@@ -61,6 +65,18 @@ pub fn a_job_advances_though_each_team_does_only_one_long_thing() -> Script {
             || has_entered(EXTEND) && has_entered(Phase::PUBLISH)
     });
     assert!(has_piled && teams >= 5, "{teams} teams; with piles: {has_piled}");
+    job
+}
+
+/// Each team is interrupted as soon as it has got further than any before, and a host that was lost never reports that.
+pub fn a_job_that_advances_between_losses_outlasts_its_pause_limit() -> Script {
+    let pause_limit = Duration::from_secs(30);
+    let mut workload = Workload::streamed(&Vec::from_iter(0..12));
+    workload.pause_limit = pause_limit;
+    let mut job = started_with(workload);
+    let mut reached = BTreeSet::from([Phase::INGEST.to_string()]);
+    churn(&mut job, |work| work.into_keys().filter(|phase| reached.insert(phase.clone())).count() > 0);
+    assert!(job.judge().now() > pause_limit, "the job took only {:?}", job.judge().now());
     job
 }
 
