@@ -53,6 +53,8 @@ pub struct Tuning {
     pub group_shards: Option<usize>,
     /// If each thread has at least this many batches, hosts that prove to be slow are given fewer shards.
     pub balance_from_batches: usize,
+    /// Whether some member has begun the assembly in an earlier team, and so may remember some of that work.
+    pub follows_another_team: bool,
     /// Whether so many teams have been interrupted that this one is likely to be too. It then saves its work far more often.
     pub is_under_churn: bool,
 }

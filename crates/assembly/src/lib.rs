@@ -159,7 +159,7 @@ fn run_rounds<'a>(context: &'a Context, tables: &'a Tables, rounds: &[RoundSpec]
     let mut carried = Stage::first(context, Carried::default());
     if let RoundSpec { k, piling: Some(piling), .. } = rounds[0] {
         carried = carried
-            .then("piles", (piling, k), move |_| piles::gather(context, piling, k))
+            .then("piles", (piling, k), move |_| piles::gather(context, &mut tables.marks.borrow_mut(), piling, k))
             .checkpoint(carry::save_piles, carry::load);
     }
     for (&spec, &next) in rounds.iter().zip(&rounds[1..]) {

@@ -13,6 +13,7 @@ use super::input::Input;
 use super::list::KmerList;
 use super::table::Table;
 use crate::context::Context;
+use crate::piles::KeptMarks;
 use crate::stage::digest;
 
 /// The k-mers that are looked up in one partition must fit in memory too, however few the reads are. So the table is
@@ -22,6 +23,8 @@ const OCCURRENCES_PER_LOOKUP: u64 = 10;
 /// One node's part of the k-mer tables. The node passes the same value to each attempt at the assembly.
 #[derive(Default)]
 pub struct Tables {
+    /// The short words that are counted before the first round, to find the thin stretches.
+    pub(crate) marks: RefCell<KeptMarks>,
     /// The table of the first round, in a job that serves lookups. It is kept until the job ends.
     served: RefCell<Table>,
     /// That round. If the pairs prove unusable, the assembly begins again with another.

@@ -23,7 +23,7 @@ const DEEPEST_COUNT: usize = 1 << 11;
 pub(super) struct Header {
     /// In a list this is the rank of its sender, and in an answer the id of the bucket.
     pub origin: usize,
-    /// The position of the batch among those that its node has scanned.
+    /// The number of the batch.
     pub batch: usize,
     /// The number of marks.
     len: usize,
@@ -132,7 +132,7 @@ impl<'a> Counter<'a> {
         Self { team, slots: vec![[0; 2]; LEAST_SLOTS], reservation: None, most_slots, passes: 1, levels }
     }
 
-    /// Empties a bucket of lists, and visits their answers. These still have the headers of the lists.
+    /// Visits the answers to a bucket of lists. These still have the headers of the lists.
     pub fn answer(
         &mut self,
         lists: &RecordBuckets,
@@ -155,7 +155,7 @@ impl<'a> Counter<'a> {
             Answer::read_all(&answers).try_for_each(&mut visit)?;
             pass += 1;
         }
-        lists.drain(bucket, |_| Ok(()))
+        Ok(())
     }
 
     fn make_room(&mut self) -> Result<()> {

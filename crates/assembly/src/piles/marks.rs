@@ -59,12 +59,7 @@ impl Marks {
         marks * size_of::<(u32, Entry)>() + buckets * size_of::<usize>()
     }
 
-    /// The entries of each bucket, and whether it is *crowded*. One mark then has many of them, and they are sorted by key.
-    pub fn buckets(&self) -> impl Iterator<Item = (&[Entry], bool)> {
-        (0..self.ends.len()).map(|bucket| self.bucket(bucket))
-    }
-
-    /// The same for one bucket.
+    /// The entries of one bucket, and whether it is *crowded*. One mark then has many of them, and they are sorted by key.
     pub fn bucket(&self, bucket: usize) -> (&[Entry], bool) {
         let entries = &self.entries[self.range(bucket)];
         (entries, entries.len() > 16 + 3 * self.entries.len() / self.ends.len() / 2)

@@ -4,25 +4,30 @@
 //! 2. The buckets answer with their levels.
 //! 3. Each node sends the reads of its thin marks to their piles.
 //!
-//! The piles are spelt while they are saved. Under churn, the answers to each batch are [saved](crate::saved_tasks) too.
+//! The piles are spelt while they are saved. The survivors of a loss [keep](kept) their part of the first exchange.
+//! Under churn, the answers to each batch are [saved](crate::saved_tasks) too.
 
 mod counter;
 mod kept;
 mod least;
 mod marks;
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
 use parking_lot::Mutex;
-use thresh_dna::{Instructions, LETTERS, Stretches};
+use thresh_dna::{Instructions, LETTERS, Stretches, mix};
 use thresh_exchange::{Result, Team};
 use thresh_graph::shuffle::{BucketLayout, Inbox, Outbox, Record, RecordBuckets, Word, all_to_all, together};
 use thresh_reads::{Batch, BatchBuilder};
 use thresh_rules::piles::{Arm, FINGERPRINT_BITS, MARK_LENGTH, MARK_REACH, PiledRead, Piling, bases_of, fingerprint};
 
 use self::counter::{Answer, Counter, write_list};
-use self::kept::KeptMarks;
+pub(crate) use self::kept::KeptMarks;
 use self::marks::{Marks, arms};
 use crate::context::Context;
 use crate::progress::Phase;
+use crate::reads::Reads;
 use crate::saved_tasks::SavedTasks;
 use crate::stage::digest;
 
@@ -35,6 +40,8 @@ const MOST_BUCKETS: u64 = 1024;
 const MARKS_PER_BUCKET: u64 = 100_000;
 /// The reads of the piles of so many marks take at most about a megabyte.
 const MARKS_PER_PART: u64 = 200_000;
+/// With so many buckets of answers for each batch, few tasks have more than one batch.
+const BUCKETS_PER_BATCH: u64 = 4;
 
 /// This node's piles, in buckets.
 pub(crate) struct Piles {
@@ -44,43 +51,45 @@ pub(crate) struct Piles {
 }
 
 /// Gathers the piles for a round at `k`. The whole team must call this.
-pub(crate) fn gather(context: &Context, piling: Piling, k: usize) -> Result<Piles> {
+pub(crate) fn gather(context: &Context, kept: &mut KeptMarks, piling: Piling, k: usize) -> Result<Piles> {
     context.enter(0, PILE);
     let (team, reads, nodes) = (context.team, &context.reads, context.team.size());
-    let expected = reads.summary.kmers(MARK_LENGTH) / (2 * MARK_REACH as u64 + 1);
     let layout = |buckets: u64| BucketLayout::with_buckets(team, (buckets as usize).div_ceil(nodes));
-    let of_marks = BucketLayout::with_buckets(team, buckets_of_marks(expected, nodes as u64));
-    let of_batches = layout((reads.batches as u64).min(MOST_BUCKETS * nodes as u64));
-    let (of_piles, bucket_of) = (layout(expected / MARKS_PER_PART), |batch| batch % of_batches.buckets_per_node);
+    let of_batches = layout((BUCKETS_PER_BATCH * reads.batches as u64).min(MOST_BUCKETS * nodes as u64));
+    let of_piles = layout(expected_marks(reads) / MARKS_PER_PART);
 
-    let kept = KeptMarks::new(team.pool(), expected / reads.batches.max(1) as u64 * reads.share.len() as u64);
     let mut saved = SavedTasks::find(context, digest(&(reads.digest, "levels", piling)))?;
+    context.progress.expect(reads.share.len());
     let piled = if let Some(buckets) = saved.note() {
-        context.progress.expect(reads.share.len());
-        let answers = RecordBuckets::new(of_batches.buckets_per_node, team.pool());
-        saved.restore(&reads.share, |batch, piece| {
-            let mut records = Vec::with_capacity(piece.len());
-            for mut answer in Answer::read_all(piece) {
-                answer.0.batch = batch;
-                answer.write(&mut records);
-            }
-            Ok(answers.append(bucket_of(batch), &records)?)
-        })?;
-        send_to_piles(context, piling, &reads.share, (&answers, buckets), &kept, of_piles)?
+        kept.use_for(context, buckets);
+        let answers = RecordBuckets::new(reads.share.len().clamp(1, of_batches.buckets_per_node), team.pool());
+        saved.restore(&reads.share, |at, piece| Ok(answers.append(at % answers.count(), piece)?))?;
+        send_to_piles(context, piling, &answers, kept, of_piles)?
     } else {
-        context.progress.expect(reads.share.len());
-        let ((scanned, answers), buckets) =
-            (count(context, piling, of_marks, of_batches, &kept)?, of_marks.buckets_per_node * nodes);
-        saved.save(&buckets, scanned.clone(), |batch| {
-            let mut piece = Vec::new();
-            answers.buckets().scan(bucket_of(batch), |words| {
+        let missing = kept.agree(context, nodes * buckets_of_marks(expected_marks(reads), nodes as u64))?;
+        let scanned = send_lists(context, kept, &missing)?;
+        let answers = answer(context, piling, kept, (missing.len() < kept.buckets).then_some(&scanned), of_batches)?;
+        saved.save(&kept.buckets, scanned.clone(), |at| {
+            let (batch, mut piece) = (scanned[at], Vec::new());
+            answers.buckets().scan(bucket_of(batch, of_batches), |words| {
                 Answer::read_all(words).filter(|it| it.0.batch == batch).for_each(|it| it.write(&mut piece));
             })?;
             Ok(piece)
         })?;
-        send_to_piles(context, piling, &scanned, (answers.buckets(), buckets), &kept, of_piles)?
+        send_to_piles(context, piling, answers.buckets(), kept, of_piles)?
     };
+    *kept = KeptMarks::default();
     Ok(Piles { reads: piled, piling, k })
+}
+
+/// About the number of marks in all reads.
+fn expected_marks(reads: &Reads) -> u64 {
+    reads.summary.kmers(MARK_LENGTH) / (2 * MARK_REACH as u64 + 1)
+}
+
+/// Which of its node's buckets gets the answers to a batch.
+fn bucket_of(batch: usize, of_batches: BucketLayout) -> usize {
+    mix(batch as u64) as usize % of_batches.buckets_per_node
 }
 
 /// The buckets that each node has for so many marks. In a large team they are few, and each is one long task. So their number is a
@@ -90,51 +99,71 @@ fn buckets_of_marks(marks: u64, nodes: u64) -> usize {
     LEAST_BUCKETS.div_ceil(nodes).max(1 << (wanted * 3 / 2).ilog2()) as usize
 }
 
-/// Counts the marks, and gives the numbers of the batches that this node has scanned, and the [`Answer`]s to them.
-fn count(
-    context: &Context,
-    piling: Piling,
-    of_marks: BucketLayout,
-    of_batches: BucketLayout,
-    kept: &KeptMarks,
-) -> Result<(Vec<usize>, Inbox)> {
-    let (team, buckets) = (context.team, of_marks.buckets_per_node * context.team.size());
-    let scanned = Mutex::new(Vec::new());
-    let ([lists], []) = together(team, [of_marks], |[channel]| {
-        let send = |(marks, spans): &mut (Marks, Vec<_>), number, reads: &Batch| {
-            let batch = {
-                let mut scanned = scanned.lock();
-                scanned.push(number);
-                scanned.len() - 1
-            };
-            marks.find(reads.stretches(spans), buckets, Instructions::best());
-            kept.offer(batch, marks);
-            let mut filled = (0..).zip(marks.buckets()).filter(|(_, (entries, _))| !entries.is_empty());
+/// Fills the buckets that are `missing`, which are dealt out evenly. Gives the numbers of the batches that this node has scanned.
+fn send_lists(context: &Context, kept: &KeptMarks, missing: &[usize]) -> Result<Vec<usize>> {
+    let (team, scanned) = (context.team, Mutex::new(BTreeSet::new()));
+    let layout = BucketLayout::with_buckets(team, missing.len().div_ceil(team.size()));
+    let ids = Vec::from_iter((0..missing.len()).map(|at| layout.bucket_id(at % team.size(), at / team.size())));
+    let ([lists], []) = together(team, [layout], |[channel]| {
+        let send = |batch, marks: &Marks| {
+            scanned.lock().insert(batch);
+            let mut filled =
+                missing.iter().map(|&it| marks.bucket(it)).zip(&ids).filter(|(list, _)| !list.0.is_empty());
             channel.with_outbox(|outbox| {
-                filled
-                    .try_for_each(|(id, list)| outbox.send_written(id, |out| write_list(team.rank(), batch, list, out)))
+                filled.try_for_each(|(list, &id)| {
+                    outbox.send_written(id, |out| write_list(team.rank(), batch, list, out))
+                })
             })
         };
-        context.scan_reads(|_| true, Default::default, send).map(|_| [])
+        let known = context.reads.share.iter().copied().filter(|&batch| kept.of(batch).get().is_some());
+        team.map(known.collect(), |batch| kept.of(batch).get().map_or(Ok(()), |marks| send(batch, &marks)))?;
+        let sent = scanned.lock().clone();
+        let find_and_send = |(marks, spans): &mut (Marks, Vec<_>), batch, reads: &Batch| {
+            marks.find(reads.stretches(spans), kept.buckets, Instructions::best());
+            kept.offer(context, batch, marks);
+            send(batch, marks)
+        };
+        context.scan_reads(|batch| !sent.contains(&batch), Default::default, find_and_send).map(|_| [])
     })?;
-
     lists.buckets().seal();
-    let new_counter = || Counter::new(team, piling);
-    let answers = shuffle(team, of_batches, lists.non_empty(), new_counter, |counter, bucket, outbox| {
-        counter.answer(lists.buckets(), bucket, |mut answer| {
-            let rank = std::mem::replace(&mut answer.0.origin, of_marks.bucket_id(team.rank(), bucket) as usize);
-            outbox.send(of_batches.bucket_id(rank, answer.0.batch % of_batches.buckets_per_node), &answer)
-        })
-    })?;
-    Ok((scanned.into_inner(), answers))
+    let (lists, own) = (Arc::new(lists), missing.iter().skip(team.rank()).step_by(team.size()));
+    kept.lists.lock().extend(own.enumerate().map(|(at, &bucket)| (bucket, (lists.clone(), at))));
+    Ok(Vec::from_iter(scanned.into_inner()))
 }
 
-/// Gives the reads of this node's piles, from the answers that so many buckets of marks have sent for the `scanned` batches.
+/// Counts the marks, and gives the [`Answer`]s to this node's batches. Those must be given if the team has kept any lists, since
+/// these name the ranks of an earlier team.
+fn answer(
+    &Context { team, .. }: &Context,
+    piling: Piling,
+    kept: &KeptMarks,
+    scanned: Option<&[usize]>,
+    of_batches: BucketLayout,
+) -> Result<Inbox> {
+    let scanned = scanned.map_or(Ok(Vec::new()), |own| team.all_gather(own.to_vec()))?;
+    let scanners =
+        BTreeMap::from_iter((0..).zip(&scanned).flat_map(|(rank, own)| own.iter().map(move |it| (it, rank))));
+    let (buckets, new_counter) = (kept.lists.lock().keys().copied().collect(), || Counter::new(team, piling));
+    shuffle(team, of_batches, buckets, new_counter, |counter, bucket, outbox| {
+        let (lists, at) = kept.lists.lock()[&bucket].clone();
+        counter.answer(lists.buckets(), at, |mut answer| {
+            let sender = std::mem::replace(&mut answer.0.origin, bucket);
+            let rank = scanners.get(&answer.0.batch).copied().unwrap_or(sender);
+            outbox.send(of_batches.bucket_id(rank, bucket_of(answer.0.batch, of_batches)), &answer)
+        })?;
+        if team.pool().is_short() {
+            kept.lists.lock().remove(&bucket);
+            lists.buckets().clear(at);
+        }
+        Ok(())
+    })
+}
+
+/// Gives the reads of this node's piles, from the answers to its batches.
 fn send_to_piles(
     Context { team, reads, progress, .. }: &Context,
     piling: Piling,
-    scanned: &[usize],
-    (answers, buckets): (&RecordBuckets, usize),
+    answers: &RecordBuckets,
     kept: &KeptMarks,
     of_piles: BucketLayout,
 ) -> Result<Inbox> {
@@ -144,11 +173,12 @@ fn send_to_piles(
         let mut answers = Vec::from_iter(bucket.records::<Answer>());
         answers.sort_unstable_by_key(|it| it.0.batch);
         answers.chunk_by(|a, b| a.0.batch == b.0.batch).try_for_each(|answers| {
-            let batch = reads.store.get(scanned[answers[0].0.batch])?;
+            let batch = reads.store.get(answers[0].0.batch)?;
             let stretches = batch.stretches(spans);
-            let known = kept.take(answers[0].0.batch);
-            let marks = known.as_ref().unwrap_or_else(|| {
-                marks.find(stretches, buckets, Instructions::best());
+            let cache = kept.of(answers[0].0.batch);
+            let known = cache.get();
+            let marks = known.as_deref().unwrap_or_else(|| {
+                marks.find(stretches, kept.buckets, Instructions::best());
                 marks
             });
             levels.clear();

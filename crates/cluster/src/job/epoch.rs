@@ -107,6 +107,7 @@ impl EpochContext {
             tuning: Tuning {
                 group_shards: spec.group_shards,
                 balance_from_batches: spec.work_stealing_from,
+                follows_another_team: self.member.follows_another_team,
                 is_under_churn: self.member.is_under_churn,
             },
             reads,

@@ -74,6 +74,21 @@ fn a_loss_while_sampling_does_not_undo_what_the_others_have_sampled() {
     assert!(before.rsplit(' ').nth(2).unwrap().parse::<usize>().unwrap() >= 3 * 2, "{logs}");
 }
 
+/// A node is lost at every third wait of the phase in turn, until the others have had the lists of all batches by then.
+#[test]
+fn a_loss_while_piling_does_not_undo_what_the_others_have_gathered() {
+    for steps in (2..).step_by(3) {
+        let mut job = start(4);
+        job.run_until([3], Spot { steps, ..Spot::PILE });
+        job.destroy(3);
+        job.survives_losing(&[3]);
+        let log = std::fs::read_to_string(job.path("node-0.0.log")).unwrap();
+        if log.contains("% of the words that show thin stretches have been gathered already") {
+            return;
+        }
+    }
+}
+
 #[test]
 fn a_loss_while_counting_does_not_undo_the_piles() {
     let mut job = start(4);

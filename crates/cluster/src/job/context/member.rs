@@ -30,6 +30,8 @@ pub(crate) struct Member {
     pub unique_id: u64,
     /// Whether all members began the epoch with the same bindings of streams and the same known epochs, as they mostly do.
     pub are_bindings_alike: bool,
+    /// See [`thresh_assembly::Tuning::follows_another_team`].
+    pub follows_another_team: bool,
     /// See [`thresh_assembly::Tuning::is_under_churn`].
     pub is_under_churn: bool,
 }
@@ -42,20 +44,27 @@ impl Member {
         // A member that knows more than it has written is like no other.
         let distinction = if store.noted_bindings().is_empty() { 0 } else { config.incarnation };
         let epochs = store.known_epochs().iter().fold(0, |digest, epoch| digest ^ hash_of(epoch));
-        let own = (
-            config.location.clone(),
-            hash_of(&store.bindings()) ^ epochs ^ distinction,
-            attempts >= ATTEMPTS_BEFORE_CHURN,
-        );
-        let (locations, digests, have_met_churn): (Vec<_>, Vec<u64>, Vec<bool>) =
-            team.all_gather(own)?.into_iter().collect();
-        let is_under_churn = have_met_churn.contains(&true);
+        let own = (config.location.clone(), hash_of(&store.bindings()) ^ epochs ^ distinction, attempts);
+        let (locations, digests, attempts): (Vec<_>, Vec<u64>, Vec<u64>) = team.all_gather(own)?.into_iter().collect();
+        let [follows_another_team, is_under_churn] =
+            [1, ATTEMPTS_BEFORE_CHURN].map(|least| attempts.iter().any(|&it| it >= least));
         let are_bindings_alike = digests.iter().all(|&digest| digest == digests[0]);
         let suppliers = ranks_of(&view.suppliers, &nodes);
         let placement = Placement::new(team.rank(), &nodes, &locations, &suppliers, Origin::Files);
         let copies = config.spec.most_copies;
         let unique_id = hash_of(&(config.incarnation, view.epoch));
-        Ok(Self { team, view, nodes, locations, placement, copies, unique_id, are_bindings_alike, is_under_churn })
+        Ok(Self {
+            team,
+            view,
+            nodes,
+            locations,
+            placement,
+            copies,
+            unique_id,
+            are_bindings_alike,
+            follows_another_team,
+            is_under_churn,
+        })
     }
 
     /// Bounds the send buffers of the team's links, but for those to the partners. Checkpoints and parts travel over those alone, and
