@@ -55,12 +55,18 @@ pub struct Finished {
 }
 
 impl Assembly {
-    /// Takes the sequences that were made of the graph, unless they lack a kept k-mer, or sorting has lost or changed any.
-    pub(crate) fn finish(self, context: &Context, sequences: Sequences) -> Result<Finished> {
+    /// Ends the job if the sequences that were made of the graph lack a kept k-mer, or sorting has lost or changed any.
+    pub(crate) fn verify(&self, context: &Context, sequences: &Sequences) -> Result<()> {
         context.verify("the sorted contigs, with those left out,", sequences.accounted_for, sequences.listed)?;
         if !context.options.unitigs {
             context.verify("the k-mers in the contigs and the alternates", sequences.kmers, self.kmers)?;
         }
+        Ok(())
+    }
+
+    /// Takes such sequences, once they are verified.
+    pub(crate) fn finish(self, context: &Context, sequences: Sequences) -> Result<Finished> {
+        self.verify(context, &sequences)?;
         let scale = self.rules.depth_scale(context.reads.summary.bases);
         Ok(Finished { sequences, graph: self.graph, scale, statistics: self.statistics, measured: None })
     }

@@ -111,12 +111,16 @@ fn join_and_measure(
     let long_reads = Cell::new(None);
     let finish = |contigs, alternates| {
         revise_shares(context)?;
-        let Some(reads) = context.long_reads else {
-            return Sequences::of_lists(context.team, &assembly.graph, contigs, alternates);
+        let sequences = match context.long_reads {
+            None => Sequences::of_lists(context.team, &assembly.graph, contigs, alternates)?,
+            Some(reads) => {
+                let (sequences, outcome) = reads.join(&assembly.graph, &rules, [contigs, alternates])?;
+                long_reads.set(Some(outcome));
+                sequences
+            }
         };
-        let (sequences, outcome) = reads.join(&assembly.graph, &rules, [contigs, alternates])?;
-        long_reads.set(Some(outcome));
-        Ok(sequences)
+        // They may be saved next, and damaged ones would then fail every later run too.
+        assembly.verify(context, &sequences).map(|()| sequences)
     };
     let joined =
         join(context, &assembly.graph, &rules, &memo.for_reads(context.reads.digest).0, keys, &long_reads, &finish);
