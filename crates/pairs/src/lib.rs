@@ -135,7 +135,6 @@ pub fn contigs<const W: usize>(
         Ok(first) if first.inserts.may_have_distant_pairs() || batches.looks_ligated => first,
         other => return Ok(other),
     };
-    memo.index.clear();
     let Some(distant) = Distant::find(team, rules, batches, &first.sequences.contigs)? else { return Ok(Ok(first)) };
     let Joined { lanes, mut totals, sequences, .. } = first;
     drop(sequences);
