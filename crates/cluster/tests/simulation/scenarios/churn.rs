@@ -68,7 +68,7 @@ pub fn a_job_advances_though_each_team_does_only_one_long_thing() -> Script {
     job
 }
 
-/// Each team is interrupted as soon as it has got further than any before, and a host that was lost never reports that.
+/// Each team is interrupted as soon as it has got further than any before.
 pub fn a_job_that_advances_between_losses_outlasts_its_pause_limit() -> Script {
     let pause_limit = Duration::from_secs(30);
     let mut workload = Workload::streamed(&Vec::from_iter(0..12));

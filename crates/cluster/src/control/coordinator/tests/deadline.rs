@@ -17,6 +17,19 @@ fn a_job_that_keeps_failing_ends_at_the_pause_limit_however_often_its_leader_cha
 }
 
 #[test]
+fn a_job_that_advances_between_faults_goes_on_though_one_member_never_reports_that() {
+    let (mut leader, mut position) = (Leader::in_first_epoch(), 0);
+    let state = State::Broken { accused: Vec::new(), cause: "a link was reset".to_owned() };
+    while leader.now < 2 * PAUSE_LIMIT {
+        position += 1;
+        let report = |node| Report { position: if node == 3 { 0 } else { position }, ..Report::default() };
+        leader.run(3, |_, node| report(node));
+        leader.run(2, |_, node| Report { state: state.clone(), ..report(node) });
+        assert_eq!(leader.failure(), "");
+    }
+}
+
+#[test]
 fn a_job_whose_pause_is_interrupted_by_a_fault_still_ends_with_what_it_lacks() {
     let mut leader = Leader::in_first_epoch();
     let paused = Report { state: State::Paused("batches 3-5 are on no live node".to_owned()), ..Report::default() };
