@@ -2,6 +2,7 @@
 
 **The question.** [One moment](sixteen-gigabases-again.md#the-64-hosts) has been timed. Which is the worst, and do the aims of 1.15, 1.2 and 1.45 hold there?
 Recovery consists mostly of copying over a few hosts' links and of waiting for the slowest host, and processes on one machine have neither. The aims are set for 64 hosts, so fewer cannot say.
+A second set of 64 asks the same of the code that saves the contigs and keeps the piles, and what that saving costs over a real network. It also times that code against `4f0f696`.
 
 **The questions for 240 hosts.** [The changes to copying](what-240-hosts-wait-for.md) aim at send buffers that were small only in so large a team, and at its slowest hosts. What do they gain there?
 And do the longer slices and the new recovery, which only large inputs reach, still give one checksum at 16 Gb when a host or a rack is lost?
