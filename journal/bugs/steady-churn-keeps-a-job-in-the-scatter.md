@@ -42,6 +42,6 @@ take 0.12 s of the 0.17. A second copy of each counted shard, made once a job ha
 
 **What is mended.** A team under churn [saves the results of its tasks](../steady-churn.md), which divides all three stretches.
 
-**Why it is open.** The script [now holds in most runs on six cores](../what-a-new-team-repeats.md#the-script-and-single-losses), but not in all. Cleaning is still one stretch.
+**Why it is open.** The script [holds in three of six runs on eight cores](../where-a-loss-goes.md#the-eight-scripts-of-lost-hosts). Joining, cleaning, a later pass of extension and spelling are still one stretch each.
 
 **Test.** `a_job_advances_though_each_team_does_only_one_long_thing`, all of whose seeds fail without that.
