@@ -159,6 +159,7 @@ not in this repository, since the tests have taken their place.
 - [A job that was resumed with another OUT, and killed while it cleared its state away, left its batches](killed-clearing-of-a-job-with-a-new-out-is-not-finished.md)
 - [A job that was killed while it cleared its state away left its batches for good](killed-while-clearing-away-leaves-the-reads-for-good.md)
 - [Large, edited contigs of an old assembly stayed in another host's OUT](large-edited-contigs-stay-on-another-host.md)
+- [The last survivor does not finish the job if it had been left out of the team (open)](last-survivor-that-was-left-out-fails.md)
 - [A late publisher brought back the mark of a result that had been given up](late-publisher-brings-back-the-mark-of-a-given-up-result.md)
 - [A later client replaced acknowledged reads while their holders were away](later-client-displaces-acknowledged-reads.md)
 - [A later epoch on the losing side of a partition ended the wait for an unread folder](later-epoch-of-a-minority-hides-an-unread-folder.md)
@@ -385,6 +386,7 @@ not in this repository, since the tests have taken their place.
 - [A deep tandem array made good pairs unusable in a small genome](tandem-array-makes-good-pairs-unusable.md)
 - [Tandem arrays were left out of a size that had been right](tandem-arrays-now-halve-a-right-size.md)
 - [A task that computed for ever was never timed out](task-that-spins-is-never-timed-out.md)
+- [A task of `srun` that starts only as its job ends does not succeed with it (open)](task-that-starts-as-the-job-ends-fails.md)
 - [Tasks that ended together could leave an empty state folder](tasks-that-end-together-leave-the-state-folder.md)
 - [A team in doubt answered lookups once it had heard of a later team, even after `stop`](team-in-doubt-serves-once-it-hears-of-a-later-team.md)
 - [A team in doubt waited for a node that had been left out before the doubt arose](team-in-doubt-waits-for-a-node-that-was-left-out-before.md)
