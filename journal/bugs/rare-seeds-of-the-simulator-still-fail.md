@@ -47,5 +47,17 @@ Six older seeds, and 27043526, pass now. Nothing shows that they were mended, si
 So fresh seeds show no gain. The causes that were mended are too rare for sweeps of this size.
 After the last fixes, 1 of the 5,500 from 41030000 failed: 41031448, which fails without them too. They were 2,500 with random faults, 1,500 with racks, 1,000 with pairs and 500 series of jobs.
 
+At `c709326c`, 9 of the 50,000 from 43000000 failed, none with a wrong result. They were 26,000 with random faults, 10,000 with pairs, 7,000 with faults among the pairs, 2,000 with mate pairs, 3,000 evaluations and 2,000 series of jobs.
+Only the last below was traced.
+
+| Seeds | What happens |
+|---|---|
+| 43001059, 43015128 | A host that had no fault is left out |
+| 43003273 | The job succeeds, and a node does not exit |
+| 43032206, 43038586 | The job succeeds, and a node fails |
+| 43040156, 43044360 | A node fails for a reason that the judge does not allow |
+| 43049845 | A client is told that the job has no such stream, though nothing is lost |
+| 43014881 | The simulator itself hangs, so this seed has no verdict. `retry_unreadable` waits for a lock that `watch_gaps` holds while it reads, and the simulator runs both on one thread |
+
 **Test.** `rare_seeds_are_expected_to_fail`, and the tests of the linked bugs. The mended seeds, but for 21000178, are among those that must pass.
 Each expected failure that passes is named at the end of a run. That fails no test, since any change of timing can bring it about.

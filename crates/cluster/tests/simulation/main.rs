@@ -295,6 +295,10 @@ fn rare_seeds_are_expected_to_fail() {
     expect_failure(27_048_289, &Run::LongReads, "does not exit");
     expect_failure(31_004_231, &Run::Elastic, "lookups must wait");
     expect_failure(41_031_448, &Run::Random, "node 8 is left over from an earlier job");
+    expect_failure(42_001_982, &Run::Paired, "no progress: stuck at");
+    expect_failure(43_003_273, &Run::Random, "does not exit");
+    expect_failure(43_044_360, &Run::MatePairs, "promise 5: node 1 fails");
+    expect_failure(43_049_845, &Run::Series, "the job has no such stream");
     expect_failure(12_010_009, &Run::Random, "node 0 fails: Refused(\"stopped by a client\")");
     expect_failure(12_011_829, &Run::MatePairs, "a host that was given no fault is left out");
     expect_failure(13_005_999, &Run::GroupedShards, "no progress");
