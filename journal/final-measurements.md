@@ -1,10 +1,32 @@
 # Final measurements
 
-**These figures are of earlier versions.** [The benchmarks](../docs/benchmarks.md) have replaced them.
+The first section has the runs behind [the benchmarks](../docs/benchmarks.md). **The others are of earlier versions.**
 
 From `e912bd9` down, they were taken against [the baseline](baseline.md), commit `cfd9efd`, in turns, on fresh and otherwise idle virtual machines of 32 AMD EPYC cores. The inputs
 are on tmpfs. They are the simulator's at `e912bd9`, and the yardstick's in the others, whose versions used no pairs. Times are from
 launch to exit, and every timed run that was made is here.
+
+## At `c709326c`
+
+The versions ran in turn on 32 idle cores, with the reads on tmpfs. The two larger jobs kept their state on the disk. Each version gave one checksum for each job. [Separate hosts](losses-on-64-hosts.md) have their own entry.
+
+| `plant` | Seed | Seconds | `4f0f696` | Ratio of the medians | CPU s |
+|---|---|---|---|---|---|
+| 100 Mb | 9622 | 4.48, 4.55, 4.97 | 10.43, 9.45, 9.33 | 0.48 | 112, from 231 |
+| 500 Mb | 9623 | 20.5, 19.3, 21.0 | 45.9, 41.5, 41.3 | 0.49 | 570, from 1,130 |
+| 1.5 Gb in 56G | 9624 | 74.1, 65.6, 74.5 | 135.1, 118.2, 126.8 | 0.58 | 1,822, from 3,291 |
+| 2 Gb, inbred at 13x, in 8G | 9621 | 47.6, 52.5, 59.7 | 112.4, 109.3, 126.9 | 0.47 | 1,121, from 2,779 |
+
+| NGA50 in kb, at 20 Mb of seeds 9625 and 9615 | Inbred | 0.5% heterozygous |
+|---|---|---|
+| `4f0f696` | 23.1, 24.1 | 12.3, 12.6 |
+| Now | 26.7, 26.6 | 21.1, 21.5 |
+| With 5x HiFi, where the aim is 1,000 | 2,496, 1,259 | **555, 650** |
+
+Seed 9615 ran at `f8a0ccdf`, which has the same rules.
+
+**Against the reference.** `plant` at 100 Mb of seed 9712 ran with overflow checks on 3, 49 and 1,000 nodes, with and without 5x HiFi, undisturbed and with a node and its disk lost in `extend`.
+All twelve gave the reference's contigs, alternates, scaffolds, table and spectrum. The reference was that of `19942741`; none of its crates has changed since.
 
 ## At `50139cd7`
 
