@@ -17,6 +17,15 @@ The versions ran in turn on 32 idle cores, with the reads on tmpfs. The two larg
 | 1.5 Gb in 56G | 9624 | 74.1, 65.6, 74.5 | 135.1, 118.2, 126.8 | 0.58 | 1,822, from 3,291 |
 | 2 Gb, inbred at 13x, in 8G | 9621 | 47.6, 52.5, 59.7 | 112.4, 109.3, 126.9 | 0.47 | 1,121, from 2,779 |
 
+**The last job had taken 43 s at `e167fa1d`, so I suspected a regression.** Those two then ran in turn, after a warm-up, and in both orders:
+
+| Seconds | Running first | Running second |
+|---|---|---|
+| `e167fa1d` | 45.4, 46.5, 51.8, 47.9 | 58.4, 60.8, 43.3 |
+| `c709326c` | 43.0, 48.8, 44.5 | 60.6, 62.4, 61.4, 63.2 |
+
+The delay follows the position, and not the version. It lies in `extend` or `publish`, and adds no CPU time. A disk that is throttled now and then would explain it, but that was not measured. The aim is 63 s, which the worst run just misses.
+
 | NGA50 in kb, at 20 Mb of seeds 9625 and 9615 | Inbred | 0.5% heterozygous |
 |---|---|---|
 | `4f0f696` | 23.1, 24.1 | 12.3, 12.6 |

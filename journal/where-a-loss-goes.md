@@ -82,7 +82,8 @@ All but the first two held before the changes, and twice after. These are all ru
 | `steady-churn` | Exit 75 after 25 losses, twice, once traced | Right after 42 (traced), exit 75 after 40 (profiled), right after 33; on the last code exit 75 after 37, right after 30, exit 75 after 33 |
 
 The first script's spread hides any gain. In the second, a team had 0.08 to 0.16 s, of which 0.04 or more pass before it has found and loaded its checkpoints. It stuck longest in joining, in a later pass of extension and in spelling.
-The machine's other cores were always busy, so **a quiet machine, where the pace is quicker, is still untried**.
+The machine's other cores were always busy. Three rounds of all scripts then ran at `c709326c` on 32 quiet cores. `steady-churn` ended right after 34 and 21 losses, and once had not ended when its round was cut off at 200 s.
+`two-hosts-at-once` gave 1.077 and 1.195. So all eight held in one round of three.
 
 ## Fresh seeds
 
