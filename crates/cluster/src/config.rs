@@ -7,10 +7,11 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use thresh_assembly::Workload;
 use thresh_exchange::{Grid, Routing};
+use thresh_files::FolderIdentity;
 use thresh_rules::Options;
 use thresh_rules::warning::Warning;
 
-use crate::source::{Declared, hash_of};
+use crate::source::{Declared, SourceId, hash_of};
 use crate::task::Task;
 
 /// A node holds many copies of each path, so an input counts once more for so many bytes of its name.
@@ -21,6 +22,10 @@ const NAME_BYTES_PER_INPUT: usize = 256;
 pub struct JobSpec {
     /// The name that the user has given the job, to keep it apart from others at the same addresses.
     pub job_name: Option<String>,
+    /// The label of this run. Nodes that run together agree in it, but a later run may have another.
+    pub run_id: Option<String>,
+    /// Whether the saved reads outlast a success. A node that deleted its share would take copies that the others count on.
+    pub keep_state: bool,
     /// What to assemble.
     pub options: Options,
     /// What the job makes.
@@ -170,8 +175,12 @@ pub struct Config {
     pub unconfirmed_streams: Vec<String>,
     /// Whether the command says that it means the job's saved streams, even those that only other nodes name.
     pub means_saved_streams: bool,
+    /// Why the saved reads of a file must not stand in for it, if a result on this host speaks against them.
+    pub contradicted_files: BTreeMap<SourceId, String>,
     /// Where results go.
     pub out: PathBuf,
+    /// The folder that had this path when the command began. No other gets the results.
+    pub first_out: Option<FolderIdentity>,
     /// Whether the command has `--force`.
     pub force: bool,
     /// The id of the one assembly that it may then replace: the one that OUT held when the command began.

@@ -30,7 +30,7 @@ use crate::lookups::Lookups;
 use crate::out;
 use crate::platform::Platform;
 use crate::protocol::encoding::ResponseEncoder;
-use crate::protocol::job_state::Outcome;
+use crate::protocol::job_state::{Outcome, STOPPED};
 use crate::protocol::messages::{GATHERING, heartbeat_interval};
 use crate::protocol::raft::VoterId;
 use crate::protocol::status::{Role, Status};
@@ -269,6 +269,9 @@ impl Node {
             // Only the manifest can tell the next command that it may name mended files.
             let limit = self.context.job_update.borrow().view.disk_timeout();
             let _ = timeout(limit, self.follower.manifest.await_latest()).await;
+        }
+        if matches!(&outcome, Outcome::Refused(why) if why == STOPPED) {
+            out::note_stop(config, &self.follower.manifest.latest().unwrap_or_default());
         }
         let has_recorded = on_end(&outcome);
         let (last, success) = (self.context.job_update.borrow().clone(), self.follower.success.borrow().clone());

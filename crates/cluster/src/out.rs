@@ -4,10 +4,10 @@ use std::io;
 use std::path::Path;
 
 use serde::Deserialize;
-use thresh_files::{Drafts, out};
+use thresh_files::{Drafts, out, stops};
 
 use crate::config::{Config, JobSpec};
-use crate::protocol::job_state::{JobKey, Outcome, Success};
+use crate::protocol::job_state::{JobKey, JobManifest, Outcome, Success};
 use crate::provenance::Provenance;
 use crate::source::hash_of;
 use crate::task::Task;
@@ -69,6 +69,30 @@ pub(crate) fn ensure_replaceable(config: &Config, job: JobKey) -> io::Result<()>
     out::ensure_unfinished(&config.out, |found| forfeited(config, job) == Some(found) || is_of(config, job, found))
 }
 
+/// This node's drafts in an epoch. They are named for its process, because nodes of one host may or may not share a folder.
+pub(crate) fn drafts(config: &Config, job: JobKey, epoch: u64) -> Drafts {
+    Drafts::new(&config.out, assembly_id(config, job), epoch, config.incarnation).only_in(config.first_out.clone())
+}
+
+/// Notes in OUT that a client has stopped the job. That keeps those of its processes from publishing there that have not
+/// heard of it, and tells a script not to try this run again.
+pub(crate) fn note_stop(config: &Config, manifest: &JobManifest) {
+    let processes = manifest.arguments.processes.values().map(|it| process_line(it.incarnation));
+    let lines = Vec::from_iter(config.spec.run_id.iter().map(|id| format!("run {id}")).chain(processes));
+    if let Err(error) = stops::note(&config.out, &lines) {
+        tracing::warn!("cannot note the stop in {}: {error}", describe_place(config, &config.out));
+    }
+}
+
+/// Whether another node has noted that of this process.
+pub(crate) fn is_stopped(config: &Config) -> io::Result<bool> {
+    stops::have_ended(&config.out, &process_line(config.incarnation))
+}
+
+fn process_line(incarnation: u64) -> String {
+    format!("process {incarnation:016x}")
+}
+
 /// Leaves OUT as it should be after `job` has succeeded, and gives this node's outcome.
 ///
 /// A node that was not in the team that published may still have another assembly in an OUT of its own, which would be
@@ -77,7 +101,8 @@ pub(crate) fn ensure_replaceable(config: &Config, job: JobKey) -> io::Result<()>
 /// node fails.
 pub(crate) fn finish(config: &Config, job: JobKey, mut success: Success) -> Outcome {
     // A host with a manifest need not have all parts.
-    success.only_host.take_if(|host| !config.spec.parts && *host == config.location.host);
+    let own_host = success.only_host.take_if(|host| !config.spec.parts && *host == config.location.host);
+    success.is_only_here = own_host.is_some();
     let (id, place) = (assembly_id(config, job), &success.place);
     let other = match out::held_with_reads(&config.out) {
         Ok(Some((other, reads))) if !is_of(config, job, other) || reads != success.reads => other,
@@ -96,7 +121,8 @@ pub(crate) fn finish(config: &Config, job: JobKey, mut success: Success) -> Outc
     };
     let is_earlier = config.published == Some(other) && is_of(config, job, other);
     let removed = if is_earlier || forfeited(config, job) == Some(other) {
-        let drafts = Drafts::new(&config.out, id, 0, config.incarnation).with_reads(success.reads);
+        // A publisher that was paused may be amid its swap, even in this process. The last of all epochs fences it off.
+        let drafts = drafts(config, job, u64::MAX).with_reads(success.reads);
         drafts.make_private_folder().and_then(|()| drafts.remove_old_assembly(&config.spec.large_files(), Some(other)))
     } else {
         Err(io::Error::other("it has appeared since this command began"))
@@ -128,7 +154,7 @@ pub(crate) fn success_unless(config: &Config, job: JobKey, excepted: Option<u64>
     let request = out::request_of(&config.out, found)?;
     let provenance = Provenance::deserialize(&request["reads"]).ok()?;
     let (files, assemblies) = (provenance.digests(), provenance.assemblies);
-    let success = Success { place: describe_place(config, &last_file), reads, files, assemblies, only_host: None };
+    let success = Success { place: describe_place(config, &last_file), reads, files, assemblies, ..Success::default() };
     (out::looks_whole(&config.out) && !out::is_serving(&config.out, found)).then_some(success)
 }
 

@@ -15,16 +15,17 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
-use crate::destructive;
 use crate::folder::{Folder, Pulse, READABLE};
 use crate::private::{Private, SWAP, Writer, draft_name, remove_drafts};
 use crate::receipt::{Entry, REMEDY};
+use crate::{FolderIdentity, destructive};
 
 /// The drafts of one writer. Those that have not been renamed are deleted when this is dropped.
 pub struct Drafts {
     path: PathBuf,
     /// It is opened at the first use, since a node that writes nothing need not have it.
     folder: OnceLock<Folder>,
+    identity: Option<FolderIdentity>,
     /// The inode of each draft that this writer has made, by the name of its result.
     inodes: Mutex<BTreeMap<String, u64>>,
     /// See [`Drafts::hold_lock`].
@@ -40,8 +41,19 @@ impl Drafts {
     /// `id` names the result. Of two attempts at it, the one with the greater `epoch` prevails. `writer` must differ
     /// between the processes of one attempt. Nothing is made on disk yet.
     pub fn new(folder: &Path, id: u64, epoch: u64, writer: u64) -> Self {
-        let (inodes, lock, pulse) = Default::default();
-        Self { path: folder.to_owned(), folder: OnceLock::new(), inodes, lock, pulse, id, reads: None, epoch, writer }
+        let (identity, inodes, lock, pulse) = Default::default();
+        Self {
+            path: folder.to_owned(),
+            folder: OnceLock::new(),
+            identity,
+            inodes,
+            lock,
+            pulse,
+            id,
+            reads: None,
+            epoch,
+            writer,
+        }
     }
 
     /// The drafts of a result that one process makes in one attempt.
@@ -62,12 +74,19 @@ impl Drafts {
         self
     }
 
+    /// Has every step fail if the path leads to another folder than this.
+    pub fn only_in(mut self, identity: Option<FolderIdentity>) -> Self {
+        self.identity = identity;
+        self
+    }
+
     pub(crate) fn folder(&self) -> io::Result<&Folder> {
-        match self.folder.get() {
-            Some(folder) => Ok(folder),
-            None => Folder::named(&self.path)
-                .map(|folder| self.folder.get_or_init(|| folder.with_pulse(self.pulse.clone()))),
+        if let Some(folder) = self.folder.get() {
+            return Ok(folder);
         }
+        let folder = Folder::named(&self.path)?;
+        self.identity.iter().try_for_each(|it| it.ensure_is(&folder))?;
+        Ok(self.folder.get_or_init(|| folder.with_pulse(self.pulse.clone())))
     }
 
     /// Makes the private folder, without which this writer can neither remove an old result nor install a new one.

@@ -83,6 +83,11 @@ pub fn replaceable(out: &Path) -> io::Result<Vec<PathBuf>> {
     Ok(listed.chain(unlisted).map(|name| out.join(name)).collect())
 }
 
+/// The refusal of a job that reads one of those.
+pub fn would_replace(input: &Path) -> String {
+    format!("{} is an input, and would be replaced; choose another OUT", input.display())
+}
+
 /// Whether `out` holds a finished assembly whose swap is over, and all of whose files are unchanged. If its writer has died
 /// just before the end, this completes the swap.
 pub fn looks_whole(out: &Path) -> bool {
@@ -131,7 +136,8 @@ pub fn is_serving(out: &Path, id: u64) -> bool {
     own_file(&out.join(serving_mark(id))).is_some()
 }
 
-/// Records that the job that wrote assembly `id` has ended with success. It neither serves nor has been given up.
+/// Records that the job that wrote assembly `id` has ended with success, so that no power cut undoes that. It neither
+/// serves, nor has been given up or stopped.
 pub fn note_success(out: &Path, id: u64) {
     let Ok(out) = &Folder::named(out) else { return };
     let remove = |mark: &str| matches!(out.own_file(mark), Ok(Some(_))).then(|| destructive::remove_file(out, mark));
@@ -143,6 +149,7 @@ pub fn note_success(out: &Path, id: u64) {
         }
         remove(&mark);
     }
+    let _ = (crate::stops::clear(out), out.sync());
 }
 
 /// Notes that a command has set out to replace the finished assembly in `out`, if `is_alike` accepts what that was asked

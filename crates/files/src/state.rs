@@ -394,7 +394,7 @@ fn remove_in_order(folder: &Folder, is_ours: impl Fn(&str) -> bool) -> io::Resul
     folder.sync()
 }
 
-fn write_note(folder: &Folder, name: &str, content: &[u8]) -> io::Result<()> {
+pub(crate) fn write_note(folder: &Folder, name: &str, content: &[u8]) -> io::Result<()> {
     let draft = note_draft();
     folder.create(&draft, PRIVATE, content)?.sync_data()?;
     destructive::rename((folder, &draft), (folder, name))?;

@@ -145,6 +145,11 @@ impl Input {
         self.kind.is_some()
     }
 
+    /// Whether it is CRAM.
+    pub fn is_cram(&self) -> bool {
+        self.kind == Some(Kind::Cram)
+    }
+
     pub(crate) fn kind(&self) -> Option<Kind> {
         self.kind
     }

@@ -11,7 +11,7 @@ use thresh_reads::{Input, InputError, Lane, ReadFiles, Stamp, Stream, is_pipe, i
 use thresh_rules::warning::{Code, Warning};
 
 use crate::args::{Assembly, Job};
-use crate::lanes::may_be_by_name;
+use crate::lanes::{may_be_by_name, possible_mates};
 use crate::pipe_memory::PipeMemory;
 use crate::termination::WatchedPipe;
 
@@ -57,7 +57,16 @@ pub fn declare(
         lanes = begun;
     }
     crate::lanes::log(&lanes, job.assembly.pairs_nothing(), |lane, files| job.assembly.given_as(lane, files));
+    assert!(cover(&lanes, job.assembly.paths()?.iter()), "each path that is named is in exactly one lane");
     declare_as(lanes)
+}
+
+/// Whether each of these paths is in exactly one of the lanes, and no other is in any.
+fn cover<'a>(lanes: &[ReadFiles], paths: impl Iterator<Item = &'a PathBuf>) -> bool {
+    let (mut found, mut wanted) = (Vec::from_iter(lanes.iter().flat_map(Lane::files)), Vec::from_iter(paths));
+    found.sort();
+    wanted.sort();
+    found == wanted
 }
 
 /// Gives the inputs of a node of `--peers` as they are now, including those that are gone.
@@ -83,12 +92,17 @@ fn lanes_of(job: &Job, earlier: &[Declared], is_saved: impl Fn(&str) -> bool) ->
             lanes.push(lane);
             continue;
         }
-        ensure!(
-            index >= job.assembly.given_mates() && !saved.iter().any(|it| it.ignores_mates),
-            "{lane} are gone, or one of them is, and their reads were saved without pairing them; restore them and \
-             start afresh with --force, or do without the pairs by giving --single"
-        );
+        ensure!(index >= job.assembly.given_mates(), lost_pairs(&lane));
         lanes.extend(lane.into_files().map(Lane::Single));
+    }
+    // Only the files could show that they are no mates, and the command that has saved them did not look.
+    let is_unexamined = |path: &&PathBuf| saved_singly(path).is_some_and(|it| it.ignores_mates);
+    let singles = lanes.iter().filter(|it| !it.has_pairs() && !job.assembly.pairs_nothing()).map(Lane::first);
+    let unexamined = BTreeSet::from_iter(singles.filter(is_unexamined));
+    for &first in &unexamined {
+        for second in possible_mates(first).filter(|it| unexamined.contains(it)) {
+            ensure!(!is_gone(first) && !is_gone(&second), lost_pairs(&Lane::Paired(first.clone(), second)));
+        }
     }
     // Reads that can be read anew may have been given --single, or other contents, because their pairs were faulty.
     // Those of a pipe that has been saved to its end were not.
@@ -113,6 +127,13 @@ fn lanes_of(job: &Job, earlier: &[Declared], is_saved: impl Fn(&str) -> bool) ->
     Ok(lanes)
 }
 
+fn lost_pairs(lane: &ReadFiles) -> String {
+    format!(
+        "{lane} are gone, or one of them is, and their reads were saved without pairing them; restore them and start \
+         afresh with --force, or do without the pairs by giving --single"
+    )
+}
+
 /// Gives the command's `lanes` as its job began with them, if they were others then, and a new job could not read all inputs anew.
 ///
 /// Files are paired by their reads too, which those that are gone no longer show, and an earlier release paired some differently.
@@ -125,7 +146,8 @@ fn as_begun(job: &Job, earlier: &[Declared], lanes: &[ReadFiles]) -> Option<Vec<
     let named = BTreeSet::from_iter(by_name.iter().flat_map(Lane::files));
     let saved = earlier.iter().filter(|it| !it.ignores_mates).map(|it| it.paths().map(PathBuf::from));
     let begun = Vec::from_iter(saved.filter(|it| may_be_by_name(it) && it.files().all(|path| named.contains(path))));
-    begun.iter().any(|lane| !by_name.contains(lane)).then(|| [given, &begun].concat())
+    (cover(&begun, named.into_iter()) && begun.iter().any(|lane| !by_name.contains(lane)))
+        .then(|| [given, &begun].concat())
 }
 
 fn has_stream(inputs: &[Declared]) -> bool {
@@ -150,11 +172,13 @@ fn declare_all(
         ignores_mates: job.assembly.pairs_nothing(),
     };
     let stream = |name, pairing| declared(name, pairing, SourceKind::Stream);
-    // A command that pairs nothing has a lane of pairs only because that is saved, and takes it as it was saved.
+    // A command that pairs nothing has a lane of pairs only because that is saved, and takes it as it was saved. One that only
+    // counts k-mers does so with long reads too, since it treats all reads alike.
+    let is_unitigs = job.options()?.unitigs;
     let given_as = |index, names: &Lane<String>| {
         let saved = earlier.iter().find(|it| job.assembly.pairs_nothing() && it.paths().first() == names.first());
         saved
-            .filter(|_| names.has_pairs())
+            .filter(|_| names.has_pairs() || is_unitigs)
             .map_or(job.assembly.given_as(index, &names.as_ref().map(PathBuf::from)), |saved| saved.pairing.given_as())
     };
     let kind_of =

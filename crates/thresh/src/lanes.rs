@@ -130,8 +130,13 @@ impl PairedByName {
 /// Whether [`pair_by_name`] would give this lane for some reads in its files.
 pub fn may_be_by_name(lane: &ReadFiles) -> bool {
     let Lane::Paired(first, second) = lane else { return !lane.has_pairs() };
-    mate_file_names(first).iter().any(|(_, it)| it == second)
-        || numbered_file_names(first).iter().any(|run| run.contains(second))
+    possible_mates(first).any(|it| it == *second)
+}
+
+/// The paths with which [`pair_by_name`] may pair a first file.
+pub fn possible_mates(first: &Path) -> impl Iterator<Item = PathBuf> {
+    let numbered = numbered_file_names(first).into_iter().flatten().filter(move |it| it != first);
+    mate_file_names(first).into_iter().map(|(_, it)| it).chain(numbered)
 }
 
 /// Whether a file is BAM or CRAM, which holds its own pairs. One that is gone or damaged is judged by its name.

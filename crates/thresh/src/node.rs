@@ -78,16 +78,19 @@ pub fn runtime_for(config: &Config) -> Result<&'static Runtime> {
     machine::runtime(config.threads.max(2))
 }
 
-/// Runs the node that the configuration names until the job ends, and keeps its record up to date.
+/// Runs the node that the configuration names until the job ends, and keeps its record up to date. It spills
+/// into its own folder, unless the configuration names another.
 pub async fn run(
-    config: Config,
+    mut config: Config,
     disk: Arc<NodeDisk>,
     listener: TcpListener,
     endpoint: Arc<Endpoint>,
     hook: PlatformHook,
     on_end: impl Fn(&Node, &Outcome) -> bool,
 ) -> Result<(Arc<Node>, Outcome)> {
-    let config = Config { spill_dir: disk.folder.path().to_owned(), ..config };
+    if config.spill_dir.as_os_str().is_empty() {
+        config.spill_dir = disk.folder.path().to_owned();
+    }
     // The folder gets a new manifest, whatever could be read there, and another process may be the one to clear it away.
     let at_start = disk.folder.saved_job()?;
     let was_unread = disk.folder.record()?.is_some_and(|it| it.was_unread);
@@ -113,7 +116,7 @@ pub async fn run(
         }
         on_end(node, outcome)
     };
-    let ended = run_on(disk.clone(), config, listener, endpoint, hook, on_start, on_end).await;
+    let ended = run_on((disk.clone(), disk.folder.path()), config, listener, endpoint, hook, on_start, on_end).await;
     ended.iter().for_each(|(node, _)| note_if_unread(node, node.saved_job()));
     disk.close();
     ended
@@ -121,7 +124,7 @@ pub async fn run(
 
 /// The same on any disk.
 pub async fn run_on(
-    disk: Arc<dyn Disk>,
+    (disk, folder): (Arc<dyn Disk>, &Path),
     config: Config,
     listener: TcpListener,
     endpoint: Arc<Endpoint>,
@@ -129,14 +132,14 @@ pub async fn run_on(
     on_start: impl FnOnce(&Arc<Node>),
     on_end: impl Fn(&Node, &Outcome) -> bool,
 ) -> Result<(Arc<Node>, Outcome)> {
-    let (folder, config) = (config.spill_dir.clone(), Config { incarnation: fastrand::u64(..), ..config });
+    let config = Config { incarnation: fastrand::u64(..), ..config };
     memory::limit_reading(&config);
     let platform = Platform::new(endpoint.clone(), disk, Arc::new(Threads));
     let link_readers = Some(machine::runtime(config.threads)?.handle().clone());
     let platform = hook(Platform { observer: Arc::new(AllocatorTuning::new(&config)), link_readers, ..platform });
     let (node_id, startup) = (config.node, Startup::new(config));
     let work = async {
-        let node = startup.run(platform).await.map_err(|error| cannot_start(&folder, error))?;
+        let node = startup.run(platform).await.map_err(|error| cannot_start(folder, error))?;
         on_start(&node);
         let postponement = Postponement::begin();
         let leave = async {

@@ -6,10 +6,10 @@ use std::time::{Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
-use thresh_cluster::{AssemblyVersion, Provenance, ReadLane, Task, digest_of_names};
+use thresh_cluster::{AssemblyVersion, BEFORE_READER, Provenance, ReadLane, Task, digest_of_names};
 use thresh_files::Drafts;
 use thresh_files::out::{self, CONTIGS, COPIES, GRAPH, MANIFEST, RUN, SAMPLE_NAMES, SPECTRUM};
-use thresh_reads::Stamp;
+use thresh_reads::{ReadFiles, Stamp};
 use thresh_version::VERSION;
 
 use crate::args::{Assembly, Job};
@@ -84,11 +84,7 @@ fn check_for_assembly(
     may_be_own: impl Fn(u64) -> bool,
 ) -> Result<Option<u64>> {
     let (folder, options) = (&assembly.out, assembly.options()?);
-    let held = out::held_names(folder);
-    // The first release let an assembly replace an evaluation.
-    if out::kind_of(&held) != "evaluation" {
-        ensure_same_kind(folder, &held, &[CONTIGS])?;
-    }
+    ensure_same_kind(folder, &out::held_names(folder), &[CONTIGS])?;
     let files = out::large_files_of_assembly(options.unitigs, options.gfa).into_iter().chain([SPECTRUM]);
     let forfeited = check(assembly, files.chain(other_files), &[], may_be_own)?;
     if !options.gfa && out::is_foreign(folder, GRAPH)? {
@@ -110,9 +106,10 @@ fn check(
     out::ensure_unfinished(folder, |id| assembly.force || may_be_own(id))?;
 
     let replaced: Vec<_> = out::replaceable(folder)?.iter().filter_map(|path| path.canonicalize().ok()).collect();
-    for input in assembly.paths()?.iter().chain(other_inputs).filter_map(|path| path.canonicalize().ok()) {
-        let name = input.display();
-        ensure!(!replaced.contains(&input), "{name} is an input, and would be replaced; choose another OUT");
+    let reads = assembly.paths()?;
+    let inputs = reads.iter().chain(other_inputs).map(PathBuf::as_path).chain(assembly.cram_reference());
+    for input in inputs.filter_map(|path| path.canonicalize().ok()) {
+        ensure!(!replaced.contains(&input), out::would_replace(&input));
     }
     Ok(if assembly.force { out::held(folder)? } else { None })
 }
@@ -185,6 +182,7 @@ pub fn check_result(job: &Job) -> Result<()> {
     if !is_another_node {
         ["inputs", "streams"].into_iter().try_for_each(ensure_same)?;
     }
+    ensure_all_read(job, &reads)?;
 
     let began = serde_json::from_value(found["began"].clone()).unwrap_or(SystemTime::UNIX_EPOCH);
     // What cannot be compared, the user has to vouch for. A Slurm job cannot, since it may assemble many samples.
@@ -198,6 +196,20 @@ pub fn check_result(job: &Job) -> Result<()> {
         !out::is_given_up(&job.assembly.out)?,
         "{doubt}, and a later command with the same --job-name or --run-id has not succeeded; run that again"
     );
+    Ok(())
+}
+
+/// Fails unless each path that the command names is in one of the inputs that the job has read.
+fn ensure_all_read(job: &Job, reads: &Provenance) -> Result<()> {
+    let pipes = reads.streams.iter().map(|it| it.rsplit_once(BEFORE_READER).map_or(&**it, |(path, _)| path));
+    let files = reads.files.iter().flat_map(|it| it.paths.files()).map(String::as_str);
+    let read = BTreeSet::from_iter(files.chain(pipes.clone()).map(Path::new));
+    for path in job.assembly.paths()?.iter().filter(|it| !read.contains(it.as_path())) {
+        // A pipe is listed without its mates.
+        let is_piped = |lane: &ReadFiles| lane.second() == Some(path) && pipes.clone().any(|it| lane.first() == it);
+        let (place, name) = (job.assembly.out.display(), path.display());
+        ensure!(job.assembly.lanes(|_| true)?.iter().any(is_piped), "{place} was made without {name}");
+    }
     Ok(())
 }
 

@@ -115,8 +115,15 @@ fn run_without_folder(
     let config = Config { node: node_id, spill_dir, lacks_folder: true, is_folder_unread, disk_room, ..config };
     let (runtime, endpoint) = (node::runtime_for(&config)?, Arc::new(endpoint));
     let threads = config.threads;
-    let (node, outcome) =
-        runtime.block_on(node::run_on(Arc::new(disk), config, listener, endpoint, hook, |_| (), |_, _| false))?;
+    let (node, outcome) = runtime.block_on(node::run_on(
+        (Arc::new(disk), &StateDir::path_of(job)),
+        config,
+        listener,
+        endpoint,
+        hook,
+        |_| (),
+        |_, _| false,
+    ))?;
     let end = End::of(&node, (node_id, threads), outcome);
     if matches!(end.outcome, Outcome::Published(_)) && !job.cluster.keep_state {
         let cleared = if is_full {

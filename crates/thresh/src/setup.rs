@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use thresh_cluster::{Config, Declared, JobSpec, Location, SourceKind};
 use thresh_exchange::Routing;
+use thresh_files::FolderIdentity;
 
 use crate::args::Job;
 use crate::pipe_memory::PipeMemory;
@@ -69,6 +70,8 @@ pub fn configure(
         unconfirmed_streams: if are_streams_confirmed { Vec::new() } else { cluster.stream.clone() },
         means_saved_streams: cluster.use_saved_pipes,
         out: std::path::absolute(&job.assembly.out)?,
+        first_out: FolderIdentity::of(&job.assembly.out).ok(),
+        contradicted_files: Default::default(),
         force: job.assembly.force,
         forfeited: None,
         published: None,
@@ -91,6 +94,8 @@ pub fn spec(job: &Job, peers: Vec<String>) -> Result<JobSpec> {
     let cluster = &job.cluster;
     Ok(JobSpec {
         job_name: cluster.job_name.clone(),
+        run_id: cluster.run_id.clone(),
+        keep_state: cluster.keep_state,
         options: job.options()?,
         task: job.task.clone(),
         peers,

@@ -230,6 +230,8 @@ pub struct SavedJob {
     pub reading: thresh_reads::Reading,
     /// The number of nodes that it has last had, or 0 if it has had no team.
     pub nodes: usize,
+    /// That of the last team that its node has heard of.
+    pub epoch: u64,
     mending: Mending,
     /// The incarnations of the members of its last team.
     team: Vec<u64>,
@@ -243,7 +245,15 @@ impl SavedJob {
 
     pub(crate) fn of(manifest: JobManifest) -> Self {
         let (team, nodes, reading) = (incarnations_of_team(&manifest), nodes_of(&manifest), manifest.arguments.reading);
-        Self { id: manifest.job, team, nodes, reading, sources: manifest.sources, mending: manifest.arguments.mending }
+        Self {
+            id: manifest.job,
+            epoch: manifest.view.epoch,
+            team,
+            nodes,
+            reading,
+            sources: manifest.sources,
+            mending: manifest.arguments.mending,
+        }
     }
 
     /// Whether the job would go on with this input, as one of its sources or as the mending of one.

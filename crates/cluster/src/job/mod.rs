@@ -66,6 +66,7 @@ fn run_steps(context: &EpochContext, bindings: StreamBindings, cache: &mut Cache
     }
     let (spec, phases, publisher) = (&node.config.spec, context.phases(), context.publisher());
     preflight::check(&member.team, &node.config, updates, reporter)?;
+    preflight::protect_inputs(&member.team, (&node.config, node.stamper), updates, reporter)?;
     preflight::check_host_names(member, &node.config, &*node.network, updates, reporter)?;
     let set_aside = |reads| preflight::set_aside_memory(&member.team, &node.config, updates, reporter, reads);
     drop(set_aside(None)?);

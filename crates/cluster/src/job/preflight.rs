@@ -1,10 +1,12 @@
 //! The checks that have to wait until a node has joined its job, but should come before any work.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
 
 use thresh_assembly::{Workload, mebibytes};
 use thresh_exchange::{Result, Team};
 use thresh_pool::Reservation;
+use thresh_reads::{Stamp, Stamper};
 
 use crate::config::{Config, host_part};
 use crate::control::progress::Reporter;
@@ -33,6 +35,33 @@ pub(super) fn check(team: &Team, config: &Config, updates: &JobUpdates, reporter
         out::ensure_replaceable(config, job).map_err(|error| reporter.fail(Outcome::Refused(error.to_string())))?;
     }
     Ok(())
+}
+
+/// Ends the job if `--force` would have one node replace a file that another reads. Each has held its own inputs against its
+/// own OUT already. Files are known by their stamps, since hosts may reach one by different paths.
+pub(super) fn protect_inputs(
+    team: &Team,
+    (config, stamper): (&Config, Stamper),
+    updates: &JobUpdates,
+    reporter: &Reporter,
+) -> Result<()> {
+    if !config.spec.own_inputs || !updates.arguments().outs.values().any(|it| it.force) {
+        return Ok(());
+    }
+    let own = config.forfeited.and_then(|_| thresh_files::out::replaceable(&config.out).ok()).unwrap_or_default();
+    // A simulation gives all files the default stamp.
+    let own =
+        BTreeSet::from_iter(own.iter().filter_map(|path| stamper(path).ok()).filter(|&it| it != Stamp::default()));
+    let (replaced, sources) = (team.all_reduce(own, |a, b| &a | &b)?, updates.sources());
+    // The node that has named a source may be away.
+    let of_any_node = sources.iter().filter(|it| it.facts().is_some_and(|it| replaced.contains(&it.stamp)));
+    let of_this_node = config.inputs.iter().flat_map(|it| it.paths().into_files()).map(Path::new);
+    let of_this_node = of_this_node.chain(config.cram_reference.as_deref());
+    let is_replaced = |path: &&Path| !replaced.is_empty() && stamper(path).is_ok_and(|it| replaced.contains(&it));
+    match of_any_node.map(|it| Path::new(&it.declared.name)).chain(of_this_node.filter(is_replaced)).next() {
+        Some(input) => Err(reporter.fail(Outcome::Refused(thresh_files::out::would_replace(input)))),
+        None => Ok(()),
+    }
 }
 
 /// Sets aside in the pool what the job needs beyond the inputs of this node's own command, and ends the job if there is no room

@@ -202,6 +202,8 @@ pub struct Success {
     /// The one host that is known to have the results of a stream, if the job has another. In a node's own outcome it is
     /// set only if the results are in parts or are not on that node's host, whose saved reads are then the second copy.
     pub only_host: Option<String>,
+    /// In a node's own outcome, whether its host is that one. The saved reads of other hosts are then the second copy.
+    pub is_only_here: bool,
 }
 
 /// How a job ended.

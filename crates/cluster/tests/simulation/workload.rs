@@ -141,6 +141,8 @@ impl Workload {
             routing: pick(&[Routing::Direct, Routing::TwoHop]),
             group_shards: None,
             work_stealing_from: 0,
+            run_id: None,
+            keep_state: false,
             most_copies: 2,
         };
         // This draw decides nothing. Without it, each seed that once found a bug would give another job.
@@ -235,6 +237,8 @@ impl Workload {
             inputs: named.map(|input| input.declared.clone()).collect(),
             spill_dir,
             cram_reference: None,
+            first_out: None,
+            contradicted_files: Default::default(),
             threads: self.threads,
             memory: if self.has_unequal_memory { UNEQUAL_MEMORY[incarnation as usize % 3] } else { self.memory },
             send_budget: self.send_budget,

@@ -157,7 +157,7 @@ pub struct Cluster {
     #[arg(short, long, value_name = "SIZE", value_parser = parse_size)]
     pub memory: Option<u64>,
 
-    /// The scratch folder, for saved reads and all else that resuming needs [default: OUT/state; under srun, in $TMPDIR]
+    /// The scratch folder, for saved reads and all else that resuming needs [default: OUT/state; under srun, $TMPDIR without --stream or --keep-state]
     #[arg(long, value_name = "DIR")]
     pub state_dir: Option<PathBuf>,
 

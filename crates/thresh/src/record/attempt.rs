@@ -122,6 +122,20 @@ impl<'a> Survey<'a> {
         };
         match decide(&self.command, &inputs, &self.jobs) {
             Decision::Resume(found) => Ok(self.attempt_with(Some(found), nodes, declared, pipes)),
+            // Only saved reads were a reason to group the files otherwise than the command does.
+            Decision::Begin if self.meant().is_some() => {
+                let (own, own_pipes) = self.declare(None, host)?;
+                if !inputs.pipes_bring_reads {
+                    return Ok(self.attempt_with(None, nodes, own, own_pipes));
+                }
+                // The pipes are open by now.
+                let are_alike = own.iter().all(|it| it.kind != SourceKind::Stream || declared.contains(it));
+                ensure!(
+                    are_alike,
+                    Refusal("the last job paired these pipes otherwise; choose another --state-dir".into())
+                );
+                Ok(self.attempt_with(None, nodes, own, pipes))
+            }
             Decision::Begin => Ok(self.attempt_with(None, nodes, declared, pipes)),
             Decision::Refuse(reason) => bail!(Refusal(reason)),
         }
@@ -226,10 +240,11 @@ impl Attempt {
         Ok(())
     }
 
-    /// If a job of files resumes on fewer nodes, in a state folder that they share, this gives a node its share of what the
-    /// others have saved. Whatever cannot be moved is made again.
+    /// If a job resumes on fewer nodes, in a state folder that they share, this gives a node its share of what the
+    /// others have saved. Whatever cannot be moved stays where it is.
     fn inherit(&self, state: &StateDir, node: usize) -> Option<()> {
-        let (job, nodes) = (self.resumed.as_ref().filter(|it| !it.has_stream())?, self.placement.fresh.nodes?);
+        let is_closed = |it: &&Found| it.manifests.iter().any(|it| !it.has_open_stream());
+        let (job, nodes) = (self.resumed.as_ref().filter(is_closed)?, self.placement.fresh.nodes?);
         let own = job.folders.iter().find(|it| it.node == Some(node) && Some(nodes) < job.nodes())?;
         let id = own.saved_job().ok()??.id;
         for other in (node + nodes..job.nodes()?).step_by(nodes) {

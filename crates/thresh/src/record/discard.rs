@@ -1,8 +1,8 @@
 //! The one place where a node's folder is deleted.
 //!
-//! Saved batches may be the only copy of their reads: those of a stream or a pipe, or of a file that is gone or has
-//! changed. Only success deletes such batches, and only those of the job that has published, and not if its results are
-//! on just one other host. A job that is replaced keeps them where they are.
+//! Saved batches may be the [only copy](is_only_copy) of their reads: those of a stream or a pipe, or of a file that is gone or
+//! has changed. Only the success of their own job deletes such batches, and only if their folder's own record
+//! [lets them go](success_frees) and the results are not on just one other host. A job that is replaced keeps them where they are.
 
 use std::time::Duration;
 
@@ -45,9 +45,9 @@ impl Cleanup {
         Ok(())
     }
 
-    /// Does the same in the home of a job of `srun`, and removes the job's own record there if it `has_ended`. Other tasks
+    /// Does the same in the home of a job of `srun`, and applies the job's `outcome` to its own record there. Other tasks
     /// do so at the same time. A record that stays by mistake is outranked by those of later jobs.
-    pub fn tidy_home(&self, home: &StateDir, has_ended: bool) {
+    pub fn tidy_home(&self, home: &StateDir, outcome: Option<&Outcome>) {
         let (own, others): (Vec<_>, Vec<_>) =
             home.folders().into_iter().flatten().filter(|it| it.node.is_none()).partition(|it| Some(it.id) == self.id);
         for (folder, found) in others.iter().filter_map(|folder| Some((folder, self.read(folder).ok()??))) {
@@ -58,7 +58,14 @@ impl Cleanup {
                 false => folder.remove(),
             };
         }
-        own.iter().filter(|_| has_ended).for_each(|folder| drop(folder.remove()));
+        let Some((folder, outcome)) = own.first().zip(outcome) else { return };
+        match Found::read(folder, &self.identity) {
+            Ok(Some(found)) if self.leaves_after(outcome, &found) => {
+                drop(self.leave(folder, found.record));
+            }
+            Ok(_) if self.removes_state(outcome) => drop(folder.remove()),
+            _ => {}
+        }
     }
 
     pub fn removes_state(&self, outcome: &Outcome) -> bool {
@@ -104,9 +111,12 @@ impl Cleanup {
         let is_of_job = saved.is_some() || Some(folder.id) == self.id && (!is_peer || own_end.is_some());
         if !is_of_job && (self.keep_state || !self.identity.concerns(&found.record)) {
             return Ok(());
-        } else if self.keep_state {
-            let kept = Record { stage: Stage::Kept, spent_job: None, taken_up_by: None, ..found.record };
-            return folder.write_record(&kept);
+        } else if is_of_job && self.leaves_after(outcome, &found) {
+            if !self.keep_state && (own_end.is_some() || end.is_none() && folder.node == Some(0)) {
+                let place = found.path.display();
+                tracing::info!("{place} stays, since its reads may be the only copy; remove it if they are not needed");
+            }
+            return self.leave(folder, found.record);
         }
         // The job may have read no folder of another rank. A node notes for itself whether it could read its own.
         let is_stranded =
@@ -117,6 +127,10 @@ impl Cleanup {
         }
         // A job with a stream blames its input only if that holds no reads.
         let spent = saved.filter(|it| match outcome {
+            // The folder of another node may be on another disk than the only results, unless it lies among them.
+            Outcome::Published(success) if success.is_only_here && own_end.is_none() => {
+                std::path::absolute(folder.path()).is_ok_and(|path| path.starts_with(&self.identity.out))
+            }
             Outcome::Published(success) => success.only_host.is_none(),
             _ => it.has_stream(),
         });
@@ -138,24 +152,45 @@ impl Cleanup {
         }
     }
 
+    /// Whether the job has succeeded, and this folder of it stays all the same.
+    fn leaves_after(&self, outcome: &Outcome, found: &Found) -> bool {
+        matches!(outcome, Outcome::Published(_)) && (self.keep_state || !success_frees(found, &self.identity))
+    }
+
+    /// Notes that this command is done with a folder that stays.
+    fn leave(&self, folder: &NodeDir, record: Record) -> Result<()> {
+        let stage = if self.keep_state { Stage::Kept } else { record.stage };
+        folder.write_record(&Record { stage, spent_job: None, taken_up_by: None, ..record })
+    }
+
     fn read(&self, folder: &NodeDir) -> Result<Option<Found>> {
         Ok(Found::read(folder, &self.identity)?.filter(|it| self.identity.concerns(&it.record)))
     }
 
     /// Deletes a folder of which `found` has been read, but for what cannot be made again. The caller holds its node's lock.
     fn give_up(&self, folder: &NodeDir, found: Found) -> Result<()> {
-        let is_peer = found.record.launcher == Launcher::Peers;
-        let are_all_known = !found.manifests.is_empty() || !is_peer && !found.record.inputs.is_empty();
-        match found.is_spent() {
-            true if is_peer => folder.remove_all_but_record(),
-            true => folder.remove(),
-            false if !found.has_batches => folder.remove(),
-            false if are_all_known && found.sources().iter().all(|it| can_be_read_again(&it.declared)) => {
-                folder.remove()
-            }
-            false => keep(folder, found, &self.identity),
+        if found.has_batches && is_only_copy(&found) {
+            keep(folder, found, &self.identity)
+        } else if found.is_spent() && found.record.launcher == Launcher::Peers {
+            folder.remove_all_but_record()
+        } else {
+            folder.remove()
         }
     }
+}
+
+/// Whether the reads of a folder's job are still wanted, and this host cannot show that they could be read again.
+fn is_only_copy(found: &Found) -> bool {
+    let Found { record, manifests, .. } = found;
+    let are_all_known = !manifests.is_empty() || record.launcher != Launcher::Peers && !record.inputs.is_empty();
+    !(found.is_spent() || are_all_known && found.sources().iter().all(|it| can_be_read_again(&it.declared)))
+}
+
+/// Whether a command's result makes a folder of its job needless. An only copy stays if the user has had it kept, or if the
+/// command has just borrowed it from an unfinished job, to count or to evaluate.
+pub(super) fn success_frees(found: &Found, identity: &Identity) -> bool {
+    let is_borrowed = !identity.assembles && found.record.command != Some(identity.command);
+    found.record.stage != Stage::Kept && !is_borrowed || !is_only_copy(found)
 }
 
 fn takes_over(later: &Record, end: &Record) -> bool {
@@ -187,7 +222,8 @@ pub(super) fn keep(folder: &NodeDir, found: Found, identity: &Identity) -> Resul
     Ok(())
 }
 
+/// A CRAM file does not show that, since its reference may have gone.
 pub(super) fn can_be_read_again(declared: &Declared) -> bool {
     let (SourceKind::File(then), files) = (&declared.kind, declared.files()) else { return false };
-    then.are_current(&files, Stamp::of) && files.files().all(|path| Input::open(path).is_ok())
+    then.are_current(&files, Stamp::of) && files.files().all(|path| Input::open(path).is_ok_and(|it| !it.is_cram()))
 }

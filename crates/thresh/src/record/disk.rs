@@ -29,13 +29,15 @@ impl Placement {
     pub fn create(&self, state: &StateDir, node: Option<usize>) -> Result<NodeDir> {
         let folder = state.folder(self.id, node);
         folder.create(self.identity.mark())?;
-        let taken_up = |record: Record| {
+        let taken_up = |mut record: Record| {
+            // A copy may have missed the end at which the reads were kept.
+            record.stage = if self.record.stage == Stage::Kept { record.stage.max(Stage::Kept) } else { record.stage };
             let taken_up_by = (record.stage >= Stage::Kept).then_some(self.identity.command);
             Record { command: record.command.or(self.record.command), is_replaced: false, taken_up_by, ..record }
         };
         match folder.record()? {
             None => {
-                // The home only says that the job exists.
+                // The home only says that the job exists, and whether it is kept.
                 let stage = if node.is_some() { self.record.stage } else { Stage::Open };
                 let own = Record { stage, was_unread: false, copy: fastrand::u64(..), ..self.record.clone() };
                 folder.write_record(&taken_up(own))?;
@@ -86,8 +88,14 @@ impl NodeDisk {
         let _ = self.amend(|it| (it.stage, it.checksums) = (it.stage.max(Stage::Sealed), checksums));
     }
 
-    /// Notes that the job with this id has succeeded and needs its reads no more, and gives whether that has worked.
+    /// Notes that the job with this id has succeeded and needs its reads no more, unless they are to stay. Gives `false` if
+    /// that has failed.
     pub fn note_spent(&self, job: u64) -> bool {
+        match Found::read(&self.folder, &self.placement.identity) {
+            Ok(Some(found)) if !discard::success_frees(&found, &self.placement.identity) => return true,
+            Err(_) if self.placement.record.stage == Stage::Kept => return true,
+            _ => {}
+        }
         let noted = self.amend(|record| {
             discard::spend(record, job, &self.placement.identity);
             record.earlier_jobs = self.placement.fresh.earlier_jobs.iter().copied().filter(|&it| it != job).collect();

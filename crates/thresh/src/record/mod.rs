@@ -26,7 +26,7 @@ use std::collections::BTreeMap;
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
-use thresh_cluster::{Declared, SourceChecksum, SourceId};
+use thresh_cluster::{Declared, SourceChecksum, SourceId, Task};
 use thresh_files::Mark;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -126,6 +126,9 @@ pub struct Identity {
     pub command: u64,
     /// A digest of the paths and stamps of the assemblies that it evaluates.
     pub evaluated: u64,
+    pub assembles: bool,
+    /// The absolute path of its OUT.
+    pub out: std::path::PathBuf,
 }
 
 fn digest(value: &dyn std::fmt::Debug) -> u64 {
@@ -142,7 +145,8 @@ impl Identity {
         let real_out = out.canonicalize().ok().filter(|_| launcher.home().is_none());
         let command = digest(&(real_out.map_or_else(|| std::path::absolute(out), Ok)?, names));
         let evaluated = Self::evaluating(job.task.evaluated());
-        Ok(Self { name: job.cluster.job_name.clone(), launcher, names, command, evaluated })
+        let (assembles, out) = (job.task == Task::Assemble, std::path::absolute(out)?);
+        Ok(Self { name: job.cluster.job_name.clone(), launcher, names, command, evaluated, assembles, out })
     }
 
     fn evaluating(assemblies: &[std::path::PathBuf]) -> u64 {

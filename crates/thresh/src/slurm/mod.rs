@@ -1,6 +1,6 @@
 //! Makes the tasks of one `srun` the nodes of one job.
 //!
-//! They meet in `OUT/state`, which also holds the secret. Their saved batches go to node-local scratch.
+//! They meet in `OUT/state`, which also holds the secret. [`state_place`] says where their saved batches go.
 //!
 //! A job that is requeued may get other hosts, or the same in another order. So a task is not the node of its own number.
 //! It claims a folder that its host has, and the list of peers numbers the nodes to match.
@@ -8,9 +8,9 @@
 mod flags;
 mod peer_list;
 mod rendezvous;
+mod state_place;
 
-use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::thread::JoinHandle;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -26,21 +26,24 @@ use crate::node::{self, PlatformHook, StandaloneNode};
 use crate::record::{Attempt, Claims, Found, Launcher, NodeDisk, Refusal, Scope, Survey, upgrade};
 use crate::resources::Resources;
 use crate::slurm_step::Step;
-use crate::state::{NodeDir, PEERS, STATE, StateDir, unless_hung};
+use crate::state::{NodeDir, PEERS, STATE, StateDir};
 use crate::{allocation, inputs, machine};
 
 /// Runs this task's node until the job ends.
 pub fn run(job: &Job, step: &Step, hook: PlatformHook) -> Result<()> {
     let (out, scope) = (&job.assembly.out, Scope::AtMost(step.tasks_here + 1));
     let launcher = Launcher::Srun { home: std::path::absolute(out.join(STATE))?.to_string_lossy().into_owned() };
-    let claims = Claims::on_out(job, &launcher, scope, || own_state(job, &StateDir::existing(&out.join(STATE))?).ok())?;
+    let own_state = |shared: &StateDir| state_place::choose(job, &launcher, shared);
+    let claims = Claims::on_out(job, &launcher, scope, || own_state(&StateDir::existing(&out.join(STATE))?).ok())?;
     let shared = StateDir::create(&out.join(STATE))?;
-    let state = own_state(job, &shared)?;
-    let locks: [FolderLock; 2] = [shared.lock(out, Access::Shared)?, state.lock(out, Access::Shared)?];
+    let home_lock = shared.lock(out, Access::Shared)?;
     shared.ensure_replaceable(&[PEERS])?;
-    [&shared, &state].into_iter().try_for_each(|it| upgrade::run(job, launcher.clone(), it, None))?;
+    upgrade::run(job, launcher.clone(), &shared, None)?;
+    let state = own_state(&shared)?;
+    let locks: [FolderLock; 2] = [home_lock, state.lock(out, Access::Shared)?];
+    upgrade::run(job, launcher.clone(), &state, None)?;
     let survey = Survey::take(job, &state, launcher, scope)?;
-    let task = Task { job, step, state: &state, survey: &survey, claims };
+    let task = Task { job, step, state: &state, shared: &shared, survey: &survey, claims };
 
     let host = job.cluster.address.clone().unwrap_or_else(|| step.address());
     let listener = node::listen(&host, 0).with_context(|| format!("cannot listen on {host}; check --address"))?;
@@ -55,6 +58,9 @@ pub fn run(job: &Job, step: &Step, hook: PlatformHook) -> Result<()> {
     config.location = Location { host: task.host_name(), rack: job.cluster.rack.clone().or_else(allocation::rack) };
     // An earlier attempt has left its record in OUT, whatever has become of this host's disk.
     config.is_first_process = survey.meant().is_none() && !list.is_resumed && config.late_address.is_none();
+    if job.cluster.state_dir.is_none() && state.path() == shared.path() {
+        config.spill_dir = state_place::scratch_root();
+    }
     tracing::debug!("task {} has {} threads and {} MiB", step.task, config.threads, config.memory >> 20);
 
     let home = attempt.placement.record.launcher.home().filter(|&it| Some(it) != task.home());
@@ -67,7 +73,7 @@ pub fn run(job: &Job, step: &Step, hook: PlatformHook) -> Result<()> {
     // Each task writes the list, since any other may have died by now.
     shared.write_peers(&config, &rendezvous.addresses(&list), place.node)?;
     if shows_progress {
-        cleanup.tidy_home(&shared, false);
+        cleanup.tidy_home(&shared, None);
         tracing::info!("tasks keep their state in {}", state.path().display());
         list.loss.iter().for_each(|loss| tracing::warn!("{loss}"));
     }
@@ -75,9 +81,7 @@ pub fn run(job: &Job, step: &Step, hook: PlatformHook) -> Result<()> {
     let disk = NodeDisk::open(&state, &attempt.placement, place.node)?;
     let node = StandaloneNode { config, disk, listener, secret_file, shows_progress };
     let end = node.run(attempt.pipes, hook)?;
-    if cleanup.removes_state(&end.outcome) {
-        [&shared, &home].into_iter().for_each(|it| cleanup.tidy_home(it, true));
-    }
+    [&shared, &home].into_iter().for_each(|it| cleanup.tidy_home(it, Some(&end.outcome)));
     cleanup.run(&state, &end.outcome, Some(&end));
     rendezvous.clear();
     drop((node_lock, locks));
@@ -94,6 +98,8 @@ struct Task<'a> {
     job: &'a Job,
     step: &'a Step,
     state: &'a StateDir,
+    /// `OUT/state`.
+    shared: &'a StateDir,
     survey: &'a Survey<'a>,
     claims: Claims,
 }
@@ -210,14 +216,18 @@ impl Task<'_> {
         Ok(Claim { job, node, folder: found.record.copy, has_manifest })
     }
 
-    /// Gives all of a job's folders on this host if there are more than tasks. Only a host's first task looks.
+    /// Gives all of a job's folders on this host if there are more than tasks. Only a host's first task looks. If it sees
+    /// the folder of every task, the hosts share them, and each node takes over its share of any others.
     fn crowded(&self, Found { folders, .. }: &Found) -> Result<Vec<Folder>> {
         let describe = |it: &NodeDir| {
             let has_saved_reads = it.list()?.iter().any(|name| name.starts_with(NodeDir::BATCHES));
             Ok(Folder { node: it.node.unwrap_or_default(), path: it.path().display().to_string(), has_saved_reads })
         };
+        let is_of_task = |it: &&NodeDir| it.node < Some(self.step.tasks);
+        let are_shared = folders.iter().filter(is_of_task).count() == self.step.tasks;
         folders
             .iter()
+            .filter(|it| !are_shared || is_of_task(it))
             .filter(|_| self.step.local_task == 0 && folders.len() > self.step.tasks_here)
             .map(describe)
             .collect()
@@ -231,27 +241,8 @@ impl Task<'_> {
         self.job.cluster.host.clone().unwrap_or_else(|| self.step.node_name.clone())
     }
 
-    /// See [`Registration::disk`]. Slurm gives each job another `SLURM_TMPDIR`, and removes the last.
+    /// See [`Registration::disk`].
     fn disk_name(&self) -> String {
-        let is_slurms = self.job.cluster.state_dir.is_none() && std::env::var_os("SLURM_TMPDIR").is_some();
-        let path = if is_slurms { Path::new("") } else { self.state.path() };
-        format!("{}+{:x}", self.step.node_name, xxhash_rust::xxh3::xxh3_64(path.as_os_str().as_encoded_bytes()))
+        format!("{}+{:x}", self.step.node_name, state_place::digest(self.job, self.state, self.shared))
     }
-}
-
-fn own_state(job: &Job, shared: &StateDir) -> Result<StateDir> {
-    if job.cluster.state_dir.is_some() { StateDir::of(job) } else { unless_hung(job, || scratch(shared.path())) }
-}
-
-/// A folder on this machine's own disk, named so that a later attempt at the same output finds it again.
-fn scratch(shared: &Path) -> Result<StateDir> {
-    let user = rustix::process::getuid().as_raw();
-    let root = std::env::var_os("SLURM_TMPDIR").map_or_else(std::env::temp_dir, PathBuf::from);
-    let output = xxhash_rust::xxh3::xxh3_64(shared.as_os_str().as_encoded_bytes());
-    let state = StateDir::create(&root.join(format!("thresh-{user}-{output:016x}")))?;
-    // Another user could predict the name and make the folder first, in order to read what is saved there.
-    let folder = state.path().symlink_metadata()?;
-    let is_private = folder.is_dir() && folder.uid() == user && folder.mode() & 0o077 == 0;
-    ensure!(is_private, "{} is not yours alone; choose another place with --state-dir", state.path().display());
-    Ok(state)
 }

@@ -33,3 +33,11 @@ pub fn in_job(path: &Path) -> PathBuf {
     };
     entries(state.as_ref(), "job-").into_iter().min_by_key(rank).map_or(path.to_owned(), |job| job.join(rest))
 }
+
+/// Sets a field of the record in a folder.
+pub fn edit_record(folder: &Path, field: &str, value: impl Into<serde_json::Value>) {
+    let path = folder.join("record.json");
+    let mut record: serde_json::Map<_, _> = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    record.insert(field.to_owned(), value.into());
+    fs::write(path, serde_json::to_vec(&record).unwrap()).unwrap();
+}

@@ -114,6 +114,26 @@ impl Sandbox {
         hosts.iter().enumerate().map(command).collect()
     }
 
+    /// Starts the nodes of a job of `--peers`, each on a host of its own and with its own further arguments. `#` stands for the rank.
+    pub fn start_peers(&self, args: &str, own: &[&str]) -> Vec<Running> {
+        let peers = peer_addresses(own.len()).join(",");
+        let start = |(rank, own): (usize, _)| {
+            let words = format!("{args} --peers {peers} --rank # --host h# --secret-file secret {own}");
+            self.start(&words.replace('#', &rank.to_string()))
+        };
+        own.iter().enumerate().map(start).collect()
+    }
+
+    /// Runs a command with a file as its standard input, and gives its exit code.
+    pub fn pipe(&self, reads: &str, args: &str) -> i32 {
+        codes(vec![self.spawn(self.command(args).stdin(fs::File::open(self.path(reads)).unwrap()))])[0]
+    }
+
+    /// All that the processes which were started here have logged.
+    pub fn logs(&self) -> String {
+        self.list("").iter().filter(|name| name.starts_with("process-")).map(|name| self.read(name)).collect()
+    }
+
     /// A command can open `/dev/stdin` only if that belongs to its user.
     pub fn give_to_user(&self, pipe: impl std::os::fd::AsFd) {
         std::os::unix::fs::fchown(pipe, self.users_thresh.as_ref().map(|_| users::USER), None).unwrap();
@@ -235,6 +255,11 @@ fn processes_in(folder: &Path) -> Vec<u32> {
     let folder = folder.canonicalize().unwrap();
     let pids = fs::read_dir("/proc").unwrap().filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok());
     pids.filter(|pid| fs::read_link(format!("/proc/{pid}/cwd")).is_ok_and(|cwd| cwd == folder)).collect()
+}
+
+/// Waits for processes, and gives their exit codes.
+pub fn codes(processes: Vec<Running>) -> Vec<i32> {
+    processes.into_iter().map(|mut it| it.0.wait().unwrap().code().unwrap()).collect()
 }
 
 /// Waits for a condition. The limit only turns a hang into a failure.

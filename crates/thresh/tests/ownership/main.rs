@@ -3,11 +3,14 @@
 #[path = "../common/mod.rs"]
 mod common;
 
+mod ended_jobs;
 mod filesystems;
 mod kept_reads;
 mod leftovers;
 mod named_reads;
 mod neighbours;
+mod only_copies;
+mod other_inputs;
 mod safety;
 mod same_files;
 mod saved_reads;

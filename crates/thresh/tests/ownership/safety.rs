@@ -363,7 +363,7 @@ fn another_jobs_saved_reads_wait_until_it_is_resumed() {
     sandbox.run(&format!("{args} --job-name second -o second 1.fq"));
     sandbox.run(&format!("{args} --job-name first -o again 0.fq"));
     sandbox.assert_same("again", "expected", "from the batches that were set aside");
-    assert!(!sandbox.path("scratch").exists());
+    assert_eq!(sandbox.node_folders("scratch").len(), 3);
 }
 
 #[test]

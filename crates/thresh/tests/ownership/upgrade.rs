@@ -327,7 +327,7 @@ fn kept_reads_are_assembled_again_and_no_checkpoint_of_the_release_is_used() {
     case.assert_succeeds([job], "out");
     let phases = case.json("out/run.json")["phases"].to_string();
     assert!(phases.contains("\"count\""), "{phases}");
-    assert!(!case.path("state").exists());
+    assert!(case.node_folders("state").iter().any(|it| crate::common::layout::has_batches(it)));
 }
 
 #[test]

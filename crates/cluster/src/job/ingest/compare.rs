@@ -12,8 +12,8 @@
 //! batches of an earlier run. If it differs, the batches are taken to be of a damaged file that has since been mended, and
 //! are made anew. So are those of any unfinished file, if the job has ended for damage and awaits the mending.
 //!
-//! Batches that an earlier release has made by other rules have no stamp, so their file is always compared. If it differs,
-//! they too are made anew.
+//! Batches that an earlier release has made by other rules have no stamp, so their file is always compared. If it gives
+//! them by those rules alone, they too are made anew.
 
 use std::collections::BTreeSet;
 
@@ -56,6 +56,7 @@ impl Ingest<'_> {
                 } else if (source.is_compressed() || self.updates.arguments().awaits_mending())
                     && !inventory.is_complete()
                     || inventory.has_unknown_origin()
+                        && self.whole_reader().first_checksum_of(source, inventory)? == held
                 {
                     tracing::warn!("{source} no longer gives the reads that were saved of it, so all are read anew");
                     damaged.insert(source.id);

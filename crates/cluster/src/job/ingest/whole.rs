@@ -2,10 +2,11 @@
 
 use std::ops::ControlFlow;
 use std::sync::OnceLock;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use thresh_exchange::{Interrupted, Result, Team};
-use thresh_reads::{Batch, Input, InputError};
+use thresh_reads::{Batch, Input, InputError, Reading, Stream};
 
 use super::inventory::BatchInventory;
 use crate::control::progress::Reporter;
@@ -65,6 +66,25 @@ impl WholeReader<'_> {
             Ok(if has_enough { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
         })?;
         Ok(checksum.into_inner())
+    }
+
+    /// The same by the rules of the first release, which read only text.
+    pub fn first_checksum_of(&self, source: &Source, inventory: &BatchInventory) -> Result<SourceChecksum> {
+        let (checksum, batch_size) = (Mutex::new(SourceChecksum::default()), source.declared.batch_size);
+        let add = |ordinal, batch: Batch| {
+            self.note_progress();
+            if inventory.holds(ordinal) || inventory.is_complete() {
+                checksum.lock().add(ordinal, batch.digest());
+            }
+            self.team.check().map_err(ReadError::Team)
+        };
+        let files = source.declared.files();
+        let streams = files.open(batch_size, Duration::MAX).map_err(|error| self.end_job_or_epoch(error))?;
+        match streams.map(|it| Stream { reading: Reading::First, ..it }).cut(batch_size, self.team.threads(), add) {
+            Ok(_) | Err(ReadError::Enough) => Ok(checksum.into_inner()),
+            Err(ReadError::Input(error)) => Err(self.end_job_or_epoch(error)),
+            Err(ReadError::Team(cause)) => Err(cause),
+        }
     }
 
     /// A member may read for long without saving anything, and must show progress all the same.

@@ -120,6 +120,6 @@ pub(super) fn confirm(out: &OutFolder, own: &Mutex<Option<Publication>>) -> Resu
         && !(spans_hosts && copies_seen == part_copies);
     let may_get_copies = is_at_risk && !has_tried && Location::span_hosts(&member.locations);
     let only_host = (is_at_risk && has_streams && config.spec.own_inputs).then_some(host);
-    let success = Success { place, reads: Some(reads), files, assemblies, only_host };
+    let success = Success { place, reads: Some(reads), files, assemblies, only_host, is_only_here: false };
     Ok(Some(Confirmed { success, is_here, is_at_risk, may_get_copies }))
 }

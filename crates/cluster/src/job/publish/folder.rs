@@ -12,7 +12,7 @@ use crate::config::{Config, Location};
 use crate::control::progress::Reporter;
 use crate::job::context::{JobUpdates, Member, OutState};
 use crate::out;
-use crate::protocol::job_state::Outcome;
+use crate::protocol::job_state::{Outcome, STOPPED};
 use crate::provenance::Provenance;
 
 /// What is published beside the large results, and what the log says then.
@@ -49,10 +49,10 @@ pub(in crate::job) struct OutFolder<'a> {
 }
 
 impl OutFolder<'_> {
-    /// This member's drafts. They are named for its process, because nodes of one host may or may not share a folder.
+    /// This member's drafts.
     pub(super) fn drafts(&self) -> Drafts {
-        let (config, job, team) = (self.config, self.updates.key(), self.member.team.clone());
-        Drafts::new(&config.out, out::assembly_id(config, job), self.member.view.epoch, config.incarnation)
+        let team = self.member.team.clone();
+        out::drafts(self.config, self.updates.key(), self.member.view.epoch)
             .with_pulse(move || team.gauges().count_task())
     }
 
@@ -78,6 +78,9 @@ impl OutFolder<'_> {
         }
         let step = |takes_part: bool, action: &dyn Fn() -> io::Result<()>| {
             if takes_part {
+                if out::is_stopped(config).map_err(|error| self.cannot_write(error))? {
+                    return Err(self.reporter.fail(Outcome::Refused(STOPPED.to_owned())));
+                }
                 action().map_err(|error| self.cannot_write(error))?;
             }
             self.member.barrier()

@@ -64,7 +64,15 @@ fn receipt_of_stream(closings: &[u64]) -> Receipt {
 
 impl Case {
     fn new() -> Self {
-        let identity = Identity { name: None, launcher: Launcher::Local, names: 1, command: 1, evaluated: 0 };
+        let identity = Identity {
+            name: None,
+            launcher: Launcher::Local,
+            names: 1,
+            command: 1,
+            evaluated: 0,
+            assembles: true,
+            out: "".into(),
+        };
         let (force, use_saved_pipes, has_streams, lacks_files, receipts) = Default::default();
         let (folder, receipt_of_state) = (None, None);
         let command =

@@ -55,7 +55,7 @@ fn the_reads_of_a_pipe_that_force_reads_anew_stay_until_the_user_names_their_fol
     fs::remove_dir_all(sandbox.path("out")).unwrap();
     sandbox.run(&command);
     sandbox.assert_same("out", "expected", "from the folder that was named");
-    assert!(!sandbox.path(folder).exists());
+    assert!(crate::common::layout::has_batches(&sandbox.path(folder).join("node-0")));
 }
 
 #[test]
@@ -250,8 +250,8 @@ fn a_command_that_was_killed_while_it_deleted_its_batches_does_not_succeed_with_
 fn the_next_job_deletes_what_a_success_was_killed_while_deleting() {
     let (sandbox, command) = (sandbox(), format!("assemble {OPTIONS} --min-count 2 --nodes 1 --state-dir kept"));
     sandbox.run(&format!("{command} --keep-state -o first 2.fq"));
+    sandbox.run_until_it_deletes(&format!("{command} -o second 2.fq"), "/manifest-");
     fs::remove_file(sandbox.path("2.fq")).unwrap();
-    sandbox.run_until_it_deletes(&format!("{command} --use-saved-pipes -o second 2.fq"), "/manifest-");
     sandbox.list("kept/job-*/node-0").iter().filter(|name| name.starts_with("manifest-")).for_each(|name| {
         fs::remove_file(sandbox.path("kept/job-*/node-0").join(name)).unwrap();
     });

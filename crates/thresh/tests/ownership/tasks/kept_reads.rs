@@ -17,7 +17,7 @@ fn a_command_with_another_out_uses_the_kept_reads_and_only_if_it_names_them() {
     };
     assert_eq!(evaluate(1, "-o fewer 0.fq"), [1; 3]);
     assert_eq!(evaluate(2, "-o judged 0.fq 1.fq"), [0; 3]);
-    assert!(sandbox.path("judged/errors.bed").exists() && !sandbox.path("kept").exists());
+    assert!(sandbox.path("judged/errors.bed").exists() && sandbox.node_folders("kept").len() == 3);
 }
 
 /// The same with a `--state-dir` on each host's own disk. The last task comes after the others, and so draws up the list.

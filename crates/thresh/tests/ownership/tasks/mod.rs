@@ -1,24 +1,27 @@
 //! The tasks of `srun`, started by hand with the environment that Slurm gives them.
 
 mod kept_reads;
+mod sites;
 mod step_memory;
 
 use std::fs;
 use std::process::Command;
 
-use crate::common::layout::has_batches;
-use crate::common::{Running, Sandbox, until};
+use crate::common::layout::{edit_record, has_batches};
+use crate::common::{Running, Sandbox, codes, until};
 
 const OPTIONS: &str = "-k 31 --min-count 1 --unitigs -t 1";
 const STREAMS: &str = "--job-name sample --stream early --stream late --batch-size 1K --pause-limit 20 -o out";
 
+/// Each host keeps its state on its own disk, unless the command names a folder for all.
 fn start_step(sandbox: &Sandbox, step: usize, hosts: &[usize], args: &str) -> Vec<Running> {
-    let start = |mut task| sandbox.spawn(sandbox.watch_syncs(&mut task));
-    sandbox.tasks(step, hosts, args).into_iter().map(start).collect()
-}
-
-fn codes(tasks: Vec<Running>) -> Vec<i32> {
-    tasks.into_iter().map(|mut task| task.0.wait().unwrap().code().unwrap()).collect()
+    let start = |(mut task, host): (Command, _)| {
+        if !args.contains("--state-dir") {
+            task.args(["--state-dir", &format!("host-{host}/state")]);
+        }
+        sandbox.spawn(sandbox.watch_syncs(&mut task))
+    };
+    sandbox.tasks(step, hosts, args).into_iter().zip(hosts).map(start).collect()
 }
 
 fn run_step(sandbox: &Sandbox, step: usize, args: &str) {
@@ -322,7 +325,7 @@ fn the_reads_of_a_file_that_is_gone_come_back_with_their_command_after_force_has
     );
     run(3, [3, 1, 2], "--force --use-saved-pipes 0.fq 1.fq");
     sandbox.assert_same("out", "expected", "after the other job");
-    (1..=3).for_each(|host| assert_eq!(sandbox.list(&format!("host-{host}")), [""; 0]));
+    (1..=3).for_each(|host| assert_eq!(sandbox.node_folders(&format!("host-{host}/state")).len(), 1));
 }
 
 #[test]
@@ -364,12 +367,9 @@ fn a_step_that_was_killed_between_publishing_and_clearing_away_succeeds_on_other
         assert_eq!(run(0, &[0, 1, 2], "--keep-state 0.fq 1.fq"), [0; 3]);
         assert_eq!(run(1, &[0, 1, 2], "0.fq 1.fq"), [1; 3]);
         // Only this note tells state that was kept from state that a kill has left.
-        for host in (0..3).map(|host| format!("host-{host}")) {
-            for state in sandbox.list(&host).into_iter().map(|name| format!("{host}/{name}")) {
-                for note in sandbox.node_folders(&state).iter().map(|it| it.join("record.json")) {
-                    fs::write(&note, fs::read_to_string(&note).unwrap().replace("Kept", "Sealed")).unwrap();
-                }
-            }
+        let folders = (0..3).flat_map(|host| sandbox.node_folders(&format!("host-{host}/state")));
+        for folder in folders.chain([sandbox.path(&format!("{out}/state/job-*/hosts"))]) {
+            edit_record(&folder, "stage", "Sealed");
         }
         assert_eq!(run(2, &[0, 1, 2], "2.fq"), [1; 3]);
         assert_eq!(run(3, &[1, 2, 3], "0.fq 1.fq"), [0; 3]);

@@ -39,6 +39,8 @@ fn config() -> Config {
         routing: Routing::Direct,
         group_shards: None,
         work_stealing_from: 0,
+        run_id: None,
+        keep_state: false,
         most_copies: 2,
     };
     Config {
@@ -59,6 +61,8 @@ fn config() -> Config {
         out: Default::default(),
         spill_dir: Default::default(),
         cram_reference: None,
+        first_out: None,
+        contradicted_files: Default::default(),
         input_warnings: Vec::new(),
         threads: 1,
         memory: 0,
