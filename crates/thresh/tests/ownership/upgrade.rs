@@ -15,7 +15,11 @@ use thresh_transport::{Endpoint, Secret};
 
 use crate::common::{Running, Sandbox, peer_addresses};
 
-const ARCHIVE: &[u8] = include_bytes!("../../../../tests/upgrade/4f0f696.tar.zst");
+/// The archive of what one release has saved.
+type Release = &'static [u8];
+
+const FIRST: Release = include_bytes!("../../../../tests/upgrade/4f0f696.tar.zst");
+const SECOND: Release = include_bytes!("../../../../tests/upgrade/4d8eec97.tar.zst");
 const OPTIONS: &str = "-k 21 --min-count 1 --min-contig-len 1";
 const JOB: &str = "assemble -k 21 --min-count 1 --min-contig-len 1 --batch-size 1K --memory 600M";
 const LOCAL: &str = "--nodes 2 -t 2 --host n0";
@@ -40,7 +44,7 @@ impl Deref for Case {
 }
 
 impl Case {
-    fn unpack(case: &str) -> Self {
+    fn unpack(release: Release, case: &str) -> Self {
         let name = format!("thresh-upgrade-{case}");
         let lock_file = format!("/tmp/{name}.lock");
         let lock = File::create_new(&lock_file).or_else(|_| File::open(&lock_file)).unwrap();
@@ -50,7 +54,7 @@ impl Case {
         let folder = tempfile::Builder::new().prefix(&name).rand_bytes(0).tempdir_in("/tmp").unwrap();
         let arguments = ["-x", "-p", "--no-same-owner", "-f", "-", "-C", "/tmp", &name];
         let mut tar = Command::new("tar").args(arguments).stdin(Stdio::piped()).spawn().unwrap();
-        tar.stdin.take().unwrap().write_all(&zstd::decode_all(ARCHIVE).unwrap()).unwrap();
+        tar.stdin.take().unwrap().write_all(&zstd::decode_all(release).unwrap()).unwrap();
         assert!(tar.wait().unwrap().success());
         let case = Self { sandbox: Sandbox::in_folder(folder), _lock: lock };
         case.give_scratch_to_this_user();
@@ -158,9 +162,8 @@ impl Case {
     }
 }
 
-#[test]
-fn a_local_job_resumes_from_its_saved_reads_alone() {
-    let case = Case::unpack("local");
+fn a_local_job_resumes_from_its_saved_reads_alone(release: Release) {
+    let case = Case::unpack(release, "local");
     case.expect(&format!("{FILES} pipe.fq open.fq"));
     case.remove_files();
     let mut command = case.command(&format!("{JOB} {LOCAL} -o out {FILES} {STREAMS} /dev/stdin --use-saved-pipes"));
@@ -176,7 +179,7 @@ fn cut_the_upgrade_short(name: &str, kills: bool) {
     let args =
         format!("-o out {FILES} {STREAMS} {}", if is_local { "/dev/stdin --use-saved-pipes" } else { "--job-name s1" });
     for call in 1.. {
-        let case = Case::unpack(name);
+        let case = Case::unpack(FIRST, name);
         let folders = Vec::from_iter(case.list("").into_iter().filter(|it| case.path(it).is_dir()));
         folders.iter().for_each(|it| case.take_for_synced(it));
         // At the latest, it finds that the job has another number of nodes, or gives up waiting for the other tasks.
@@ -217,7 +220,7 @@ fn an_upgrade_under_srun_that_is_killed_at_any_point_loses_nothing() {
 /// The folders are as the release leaves them once a job without a manifest has displaced that of the fixture.
 #[test]
 fn a_job_that_another_had_displaced_gets_a_folder_of_its_own() {
-    let case = Case::unpack("two-jobs");
+    let case = Case::unpack(FIRST, "two-jobs");
     for node in ["out/state/node-0", "out/state/node-1"].map(|it| case.path(it)) {
         fs::rename(node.join("manifest-0"), node.join("displaced-0123456789abcdef")).unwrap();
         fs::remove_file(node.join("manifest-1")).unwrap();
@@ -241,7 +244,7 @@ fn a_job_that_another_had_displaced_gets_a_folder_of_its_own() {
 /// Node 0 has seen the job succeed and has deleted its folder, and the others have missed that.
 #[test]
 fn a_job_of_peers_that_has_finished_is_not_revived() {
-    let case = Case::unpack("peers");
+    let case = Case::unpack(FIRST, "peers");
     let folder = MarkedFolder::at(case.path("host-0/node-0"));
     let key = folder.mark().unwrap().unwrap().job;
     let id = SavedJob::read(&folder.open_to_read().unwrap(), key).unwrap().unwrap().id;
@@ -258,9 +261,8 @@ fn a_job_of_peers_that_has_finished_is_not_revived() {
     case.assert_succeeds(nodes, "out");
 }
 
-#[test]
-fn peers_resume_and_compare_their_files_and_pipes() {
-    let case = Case::unpack("peers");
+fn peers_resume_and_compare_their_files_and_pipes(release: Release) {
+    let case = Case::unpack(release, "peers");
     case.expect(&format!("{FILES} pipe.fq open.fq"));
     let nodes = case.start_peers();
     case.finish_open_stream("host-0", "secret", 3);
@@ -268,9 +270,8 @@ fn peers_resume_and_compare_their_files_and_pipes() {
     (0..3).for_each(|host| assert!(!case.path(&format!("host-{host}")).exists()));
 }
 
-#[test]
-fn a_job_of_srun_resumes_from_its_saved_reads_alone() {
-    let case = Case::unpack("srun");
+fn a_job_of_srun_resumes_from_its_saved_reads_alone(release: Release) {
+    let case = Case::unpack(release, "srun");
     case.expect(&format!("{FILES} open.fq"));
     case.remove_files();
     let tasks = case.start_tasks(1, &format!("-o out --job-name s1 {FILES} {STREAMS}"));
@@ -280,9 +281,8 @@ fn a_job_of_srun_resumes_from_its_saved_reads_alone() {
     (0..3).for_each(|host| assert_eq!(case.list(&format!("host-{host}")), [""; 0]));
 }
 
-#[test]
-fn a_job_of_srun_resumes_with_a_new_host_after_its_command_was_given_without_srun() {
-    let (case, args) = (Case::unpack("srun"), format!("{JOB} -t 1 -o out --job-name s1 {FILES} {STREAMS}"));
+fn a_job_of_srun_resumes_with_a_new_host_after_its_command_was_given_without_srun(release: Release) {
+    let (case, args) = (Case::unpack(release, "srun"), format!("{JOB} -t 1 -o out --job-name s1 {FILES} {STREAMS}"));
     case.expect(&format!("{FILES} open.fq"));
     assert!(case.fail(&format!("{args} --nodes 2")).contains("under srun"));
     let tasks = Vec::from_iter(case.tasks(1, &[0, 1, 3], &args).into_iter().map(|mut task| case.spawn(&mut task)));
@@ -290,9 +290,8 @@ fn a_job_of_srun_resumes_with_a_new_host_after_its_command_was_given_without_sru
     case.assert_succeeds(tasks, "out");
 }
 
-#[test]
-fn each_of_two_jobs_in_one_state_folder_resumes_with_its_own_reads() {
-    let case = Case::unpack("two-jobs");
+fn each_of_two_jobs_in_one_state_folder_resumes_with_its_own_reads(release: Release) {
+    let case = Case::unpack(release, "two-jobs");
     for (name, file) in [("first", ""), ("second", "single.fq")] {
         case.expect(&format!("--force open.fq {file}"));
         let job = case.start(&format!("{JOB} {LOCAL} -o out --force --job-name {name} {STREAMS} {file}"));
@@ -305,7 +304,7 @@ fn each_of_two_jobs_in_one_state_folder_resumes_with_its_own_reads() {
 /// A file is read as the reference reads it today. A stream or a pipe goes on as its acknowledged batches were read.
 #[test]
 fn text_that_the_release_read_differently_is_counted_once() {
-    let case = Case::unpack("legacy-text");
+    let case = Case::unpack(FIRST, "legacy-text");
     let text = case.read("legacy.fq");
     let piped = &text[text.find("@legacy26").unwrap()..];
     case.write("as-read.fq", format!("{text}{piped}").replace('U', "N").replace(['h', 'B'], "I"));
@@ -318,9 +317,8 @@ fn text_that_the_release_read_differently_is_counted_once() {
     case.assert_succeeds([job], "out");
 }
 
-#[test]
-fn kept_reads_are_assembled_again_and_no_checkpoint_of_the_release_is_used() {
-    let case = Case::unpack("kept");
+fn kept_reads_are_assembled_again_and_no_checkpoint_of_the_release_is_used(release: Release) {
+    let case = Case::unpack(release, "kept");
     case.run(&format!("reference {OPTIONS} -o expected {FILES}"));
     case.remove_files();
     let job = case.start(&format!("{JOB} {LOCAL} -o out --force --state-dir state {FILES}"));
@@ -330,9 +328,8 @@ fn kept_reads_are_assembled_again_and_no_checkpoint_of_the_release_is_used() {
     assert!(case.node_folders("state").iter().any(|it| crate::common::layout::has_batches(it)));
 }
 
-#[test]
-fn reads_that_srun_has_kept_evaluate_the_assembly_of_the_release() {
-    let case = Case::unpack("kept-by-srun");
+fn reads_that_srun_has_kept_evaluate_the_assembly_of_the_release(release: Release) {
+    let case = Case::unpack(release, "kept-by-srun");
     let reads = FILES.replace("--mate-pairs far1.fq,", "-1 far1.fq -2 ");
     let evaluate = format!("evaluate --assembly out/contigs.fa -k 21 --batch-size 1K --memory 600M -t 1 {reads}");
     case.run(&format!("{evaluate} -o expected"));
@@ -345,9 +342,8 @@ fn reads_that_srun_has_kept_evaluate_the_assembly_of_the_release() {
     }
 }
 
-#[test]
-fn the_out_of_the_release_is_known_as_an_assembly_and_a_users_edit_as_theirs() {
-    let case = Case::unpack("kept");
+fn the_out_of_the_release_is_known_as_an_assembly_and_a_users_edit_as_theirs(release: Release) {
+    let case = Case::unpack(release, "kept");
     let (contigs, command) = (case.read("out/contigs.fa"), format!("{JOB} {LOCAL} -o out --unitigs single.fq"));
     assert!(case.fail(&command).contains("--force"));
     case.write("out/contigs.fa", contigs.replace("ACG", "ACT"));
@@ -356,4 +352,70 @@ fn the_out_of_the_release_is_known_as_an_assembly_and_a_users_edit_as_theirs() {
 
     case.run(&format!("reference {OPTIONS} -o expected --unitigs single.fq"));
     case.assert_succeeds([case.start(&format!("{command} --force"))], "out");
+}
+
+/// Turns each function into a module with one test for each release.
+macro_rules! for_each_release {
+    ($($test:ident),* $(,)?) => {$(
+        mod $test {
+            #[test]
+            fn after_4f0f696() {
+                super::$test(super::FIRST);
+            }
+
+            #[test]
+            fn after_4d8eec97() {
+                super::$test(super::SECOND);
+            }
+        }
+    )*};
+}
+
+for_each_release!(
+    a_local_job_resumes_from_its_saved_reads_alone,
+    peers_resume_and_compare_their_files_and_pipes,
+    a_job_of_srun_resumes_from_its_saved_reads_alone,
+    a_job_of_srun_resumes_with_a_new_host_after_its_command_was_given_without_srun,
+    each_of_two_jobs_in_one_state_folder_resumes_with_its_own_reads,
+    kept_reads_are_assembled_again_and_no_checkpoint_of_the_release_is_used,
+    reads_that_srun_has_kept_evaluate_the_assembly_of_the_release,
+    the_out_of_the_release_is_known_as_an_assembly_and_a_users_edit_as_theirs,
+);
+
+#[test]
+fn reads_that_srun_has_kept_in_the_tmpdir_of_each_host_are_assembled_again() {
+    let case = Case::unpack(SECOND, "kept-in-tmpdir");
+    case.run(&format!("reference {OPTIONS} -o expected --unitigs {FILES}"));
+    case.remove_files();
+    case.assert_succeeds(case.start_tasks(1, &format!("-o out --force --keep-state --unitigs {FILES}")), "out");
+}
+
+#[test]
+fn a_closed_stream_and_a_pipe_that_were_kept_are_assembled_again() {
+    let case = Case::unpack(SECOND, "kept-stream");
+    case.expect("--prefix again pipe.fq");
+    let reads = "--stream closed /dev/stdin --use-saved-pipes";
+    let mut command = case.command(&format!("{JOB} {LOCAL} -o out --force --prefix again --job-name s1 {reads}"));
+    case.assert_succeeds([case.spawn(command.stdin(Stdio::null()))], "out");
+}
+
+#[test]
+fn tables_and_a_matrix_are_read_and_merged_with_new_tables() {
+    let case = Case::unpack(SECOND, "panel");
+    let dump = |args: &str| {
+        let output = case.command(&format!("dump {args}")).output().unwrap();
+        assert!(output.status.success() && !output.stdout.is_empty(), "{output:?}");
+        String::from_utf8(output.stdout).unwrap()
+    };
+    let (count, merge) = ("count -k 21 --min-count 1 -t 1", "matrix -t 1 --min-count 1");
+    assert_eq!(dump("single"), case.read("single.txt"));
+    assert_eq!(dump("matrix"), case.read("matrix.txt"));
+
+    case.run(&format!("{count} -o new other.fq"));
+    case.write("mixed.tsv", "single\tsingle\nother\tnew\n");
+    case.run(&format!("{merge} --samples mixed.tsv -o mixed"));
+    assert_eq!(dump("mixed"), case.read("matrix.txt"));
+    for [old, new] in [["other", "new"], ["matrix", "mixed"]] {
+        assert_eq!(dump(&format!("{old} --seqs open.fq")), dump(&format!("{new} --seqs open.fq")));
+    }
 }
