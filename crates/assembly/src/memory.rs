@@ -60,7 +60,7 @@ const SEND_BYTES_PER_LINK: usize = 128 << 10;
 const MOST_SEND_BYTES_FOR_THREADS: usize = 16 << 20;
 
 /// What the memory of a node depends on.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Workload {
     /// The bases in the reads of the whole job.
     pub bases: u64,

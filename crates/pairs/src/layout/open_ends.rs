@@ -18,14 +18,14 @@ use crate::setting::Setting;
 pub(crate) struct OpenEnds {
     /// The number of those without a next connection, on all nodes.
     pub count: u64,
-    /// How often the connections had been changed by then.
-    updates: u8,
+    /// The anchors that were last [changed](super::anchors::Anchor::changed_in) before this update have kept their connections since.
+    next_update: u8,
 }
 
 impl OpenEnds {
-    /// Those of another team, since when any chain may have changed.
+    /// Those of another team, since when any anchor may have changed, even one that has never had a connection in this layout.
     pub fn restored(count: u64) -> Self {
-        Self { count, updates: 0 }
+        Self { count, next_update: 0 }
     }
 }
 
@@ -131,7 +131,7 @@ impl Layout<'_> {
             }
             Ok(RecordList::new(requests, team.pool())?)
         })?;
-        Ok(Some((OpenEnds { count, updates: self.updates }, requests)))
+        Ok(Some((OpenEnds { count, next_update: self.updates + 1 }, requests)))
     }
 
     /// Gives the [`Step`] of each end of a bucket, and those ends that have no next connection. Tells the ends that they [pass over](PassedOver).
@@ -145,7 +145,7 @@ impl Layout<'_> {
             (self.connected(bucket)?, Sides::default(), self.evidence.setting.inserts.longest);
         let (mut steps, mut open) = (vec![0; 2 * own.anchors.len()], Vec::new());
         for id in own.with_role(Role::Anchor) {
-            let is_changed = before.is_none_or(|before| own.anchor(id).changed_in > before.updates);
+            let is_changed = before.is_none_or(|before| own.anchor(id).changed_in >= before.next_update);
             for connected @ ConnectedEnd { end, anchor, connections, .. } in own.ends(id, &mut sides) {
                 let (verdict, step) = (own.judge(connected, None), &mut steps[end.place_from(own.ids.start)]);
                 *step = IS_CHANGED * u64::from(is_changed);

@@ -133,12 +133,15 @@ fn any_team_gives_the_contigs_of_the_reference() {
                 attempt(&memos, false) == expected,
                 "seed {seed}: a team that remembers everything needed the reads"
             );
+            let undisturbed = passes.contents();
             for saved in (1..=passes.count()).rev() {
                 passes.truncate(saved);
                 assert!(attempt(&memos[saved % 3..], true) == expected, "seed {seed}: from {saved} saved passes");
+                assert!(passes.contents() == undisturbed, "seed {seed}: other passes follow {saved} saved ones");
             }
             passes.truncate(0);
             assert!(attempt(&memos[1..], true) == expected, "seed {seed}: after a node was lost");
+            assert!(passes.contents() == undisturbed, "seed {seed}: the survivors make other passes");
             memos[2] = Memo::default();
             passes.truncate(0);
             assert!(attempt(&memos, true) == expected, "seed {seed}: after it came back, and another restarted");

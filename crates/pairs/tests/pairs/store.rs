@@ -22,6 +22,16 @@ impl Passes {
         self.saved.lock().len()
     }
 
+    /// The words of each, sorted, so that it does not matter which team has saved them.
+    pub fn contents(&self) -> BTreeMap<usize, (u64, Vec<[u8; 8]>)> {
+        let sorted = |parts: &Parts| {
+            let mut words = parts.concat().as_chunks().0.to_vec();
+            words.sort_unstable();
+            words
+        };
+        self.saved.lock().iter().map(|(&number, (open, parts))| (number, (*open, sorted(parts)))).collect()
+    }
+
     /// Leaves them as a team would that was interrupted after so many.
     pub fn truncate(&self, count: usize) {
         let mut kept = 0..count;
