@@ -281,8 +281,9 @@ mod tests {
         let script = format!("{SETUP} && echo ready && exec \"$0\" a_machine_that_may_bind");
         let mut unshare = std::process::Command::new("unshare");
         unshare.args(["--net", "sh", "-c", &script]).arg(std::env::current_exe().unwrap()).env(INSIDE, "1");
-        let Ok(output) = unshare.output() else { return };
-        let log = String::from_utf8_lossy(&output.stdout);
-        assert!(output.status.success() || !log.contains("ready"), "{log}");
+        match unshare.output().ok().filter(|it| String::from_utf8_lossy(&it.stdout).contains("ready")) {
+            Some(output) => assert!(output.status.success(), "{output:?}"),
+            None => assert!(std::env::var_os("THRESH_SKIP_NOTHING").is_none(), "this takes root, unshare and ip"),
+        }
     }
 }

@@ -30,8 +30,6 @@ mod script;
 mod workload;
 mod world;
 
-use std::io::Write;
-
 use campaign::{Plant, Run};
 use schedule::{Kind, PHASES};
 
@@ -236,14 +234,19 @@ fn seeds_in_which_a_stop_once_failed_pass() {
     campaign::run_all(vec![9_304_866], &Run::MatePairs);
 }
 
-/// The seed of an open bug may fail, but only with these words.
-#[expect(clippy::explicit_write, reason = "the harness would hide `eprintln!` in a test that passes")]
+/// The seed of an open bug must fail, and with these words. One that is among the [`RACES`] may also pass.
 fn expect_failure(seed: u64, how: &Run, words: &str) {
     match campaign::run(seed, how) {
         Err(failure) => assert!(failure.contains(words), "{failure}"),
-        Ok(_) => writeln!(std::io::stderr(), "seed {seed} PASSES, though it is expected to fail").unwrap(),
+        Ok(_) => assert!(RACES.contains(&seed), "seed {seed} passes: either its bug is mended, or it is a race"),
     }
 }
+
+/// Seeds of open bugs that a change of timing has made pass. They stay until their cause has a scenario of its own.
+const RACES: &[u64] = &[
+    297, 6550, 9_020_060, 11_007_852, 12_010_009, 12_011_829, 13_005_999, 13_013_252, 13_023_633, 13_025_370,
+    27_043_526,
+];
 
 #[test]
 fn seeds_that_once_paused_for_a_node_that_was_heard_pass() {

@@ -131,6 +131,7 @@ fn a_filesystem_that_gives_files_another_owner_is_usable() {
     let folder = tempfile::tempdir().unwrap();
     let (out, nobody) = (folder.path(), 65_534);
     if !rustix::process::geteuid().is_root() || std::os::unix::fs::chown(out, Some(nobody), None).is_err() {
+        assert!(std::env::var_os("THRESH_SKIP_NOTHING").is_none(), "this takes root");
         return;
     }
     let publish_twice = || {
