@@ -42,10 +42,16 @@ use crate::task::Task;
 pub(crate) struct Cache {
     files: FileCache,
     tails: TailCache,
+    assemblies: evaluate::SavedAssemblies,
+    pooled: Pooled,
+}
+
+/// All of the [`Cache`] that is in the node's pool, and so may be spilled.
+#[derive(Default)]
+struct Pooled {
     sample: SampleMemo,
     tables: Tables,
     pairs: PairsMemo,
-    assemblies: evaluate::SavedAssemblies,
 }
 
 /// Runs the job as far as this team can take it.
@@ -53,7 +59,7 @@ pub(crate) fn run(context: &EpochContext, bindings: StreamBindings, cache: &mut 
     let result = run_steps(context, bindings, cache);
     // An error of this node's own may mean that something which it has spilled cannot be read back.
     if matches!(result, Err(Interrupted::Local(_))) {
-        (cache.tables, cache.pairs) = Default::default();
+        cache.pooled = Pooled::default();
         context.member.team.pool().trim_spills();
     }
     result
@@ -79,17 +85,18 @@ fn run_steps(context: &EpochContext, bindings: StreamBindings, cache: &mut Cache
     let (saved_reads, checkpoints) = (context.saved_reads(&reads), context.open_checkpoints()?);
     reporter.hand_over(true);
     let untrimmed = context.for_stages(&saved_reads, &checkpoints, &phases);
+    let pooled = &mut cache.pooled;
     match &spec.task {
         Task::Assemble => {}
         Task::Evaluate(spec) => {
             let (stamper, has_compared) = (node.stamper, &node.has_compared_assemblies);
             let evaluator = Evaluator { member, reporter, spec, stamper, has_compared };
             return finish(&publisher, || {
-                evaluator.run(&publisher, &reads, &untrimmed, &cache.tables, &mut cache.assemblies)
+                evaluator.run(&publisher, &reads, &untrimmed, &pooled.tables, &mut cache.assemblies)
             });
         }
         &Task::Count { max_count } => {
-            return finish(&publisher, || tables::count(&publisher, &reads, &untrimmed, &cache.tables, max_count));
+            return finish(&publisher, || tables::count(&publisher, &reads, &untrimmed, &pooled.tables, max_count));
         }
         Task::Matrix(panel) => return finish(&publisher, || tables::merge(&publisher, &reads, &untrimmed, panel)),
     }
@@ -102,11 +109,11 @@ fn run_steps(context: &EpochContext, bindings: StreamBindings, cache: &mut Cache
     }
     let stages = trimmed.context();
     if spec.serve {
-        serve_lookups(&node.query_index, member.view.epoch, &stages, cache)?;
+        serve_lookups(&node.query_index, member.view.epoch, &stages, pooled)?;
     }
     finish(&publisher, || {
-        let finished = thresh_assembly::assemble(&stages, &cache.sample, &cache.tables, &cache.pairs)?;
-        publisher.publish(&reads, trimmed.trimming(), &finished).inspect(|_| cache.pairs.clear())
+        let finished = thresh_assembly::assemble(&stages, &pooled.sample, &pooled.tables, &pooled.pairs)?;
+        publisher.publish(&reads, trimmed.trimming(), &finished).inspect(|_| pooled.pairs.clear())
     })
 }
 
@@ -160,12 +167,12 @@ fn finish(publisher: &Publisher, mut assemble_and_publish: impl FnMut() -> Resul
 
 /// Makes the table of the first round whole, and lets clients look up counts in this node's shards of it. Every epoch
 /// does this, even after the first round is over.
-fn serve_lookups(served: &Mutex<Option<Arc<QueryIndex>>>, epoch: u64, stages: &Context, cache: &Cache) -> Result<()> {
+fn serve_lookups(served: &Mutex<Option<Arc<QueryIndex>>>, epoch: u64, stages: &Context, pooled: &Pooled) -> Result<()> {
     if served.lock().take_if(|index| index.is_damaged.load(Relaxed)).is_some() {
-        cache.tables.discard_served();
+        pooled.tables.discard_served();
     }
     let ServedShards { plan, digest, owners, shards } =
-        thresh_assembly::count_for_lookups(stages, &cache.sample, &cache.tables)?;
+        thresh_assembly::count_for_lookups(stages, &pooled.sample, &pooled.tables)?;
     let directory = Directory { epoch, digest, reads: stages.reads.digest, plan, owners, is_being_replaced: false };
     *served.lock() = Some(Arc::new(QueryIndex { directory, shards, is_damaged: false.into() }));
     Ok(())

@@ -83,6 +83,11 @@ fn a_counted_shard_whose_spill_is_damaged_is_counted_again() {
 }
 
 #[test]
+fn a_sample_whose_spill_is_damaged_is_taken_again() {
+    damage_spills_at(Spot::new(Phase::named("sample"), 2000), &[]);
+}
+
+#[test]
 fn a_spill_that_cannot_be_read_while_the_results_are_written_is_not_blamed_on_out() {
     // With all errors kept, the contigs do not fit into memory.
     let mut job = damage_spills_at(Spot::PUBLISH, &["--unitigs", "--min-count=1"]);
