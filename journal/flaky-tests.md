@@ -149,4 +149,4 @@ Later the wait went too: the shard is counted at once, and only its report is le
 In the three readings of the log, the host moved only 16 to 24 kB/s where it had reached 42, and its links were busy for 24 to 32% of the time. A host may cost a third of the time, so its debt never passed 3 s.
 The likely cause of the rest is that every process waited for a core, which was not measured. The job then ended with "no client", since the harness sends none of the reminders that `submit` and pipes send.
 
-**Nothing was changed, so it can fail again under such a load.** A lower tolerance would drop hosts that are only a little slower than the rest, as most real ones are.
+Nothing was changed then. [The cause has since been measured](bugs/tests-of-sick-hosts-fail-on-a-crowded-machine.md). A lower tolerance would drop hosts that are only a little slower than the rest, as most real ones are.
