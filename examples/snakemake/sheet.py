@@ -1,4 +1,8 @@
-"""Reads a sample sheet, as spreadsheets save it."""
+"""Reads a sample sheet, as spreadsheets save it.
+
+Each row is the header, a title above it, a comment or a sample. One that may be a sample is never passed over.
+`thresh matrix` reads its own sheet by the same rules.
+"""
 
 import csv
 import io
@@ -12,10 +16,26 @@ COLUMNS = ("sample", "fastq_1", "fastq_2", "long_reads")
 # A name becomes that of a folder, of a column of the matrix, and the start of those of the contigs.
 NAME = r"[A-Za-z0-9][A-Za-z0-9._-]*"
 MOST_BYTES = 50_000_000
+COMMENT = "# "
+# R writes this for an empty cell.
+EMPTY = "NA"
+# This line is put after the last. Only a quote that is not closed keeps it from being a row.
+END = "end"
 
 
 class SheetError(Exception):
     """Says what is wrong with a sheet, and where."""
+
+
+@dataclass
+class Row:
+    line: int
+    cells: list[str]
+    is_comment: bool
+    has_stray_quote: bool
+
+    def headings(self) -> list[str]:
+        return [re.sub(r"[\s-]", "_", cell.lower()) for cell in self.cells]
 
 
 @dataclass
@@ -41,10 +61,11 @@ def read_sheet(path: str) -> dict[str, Sample]:
     samples: dict[str, Sample] = {}
     line_of_file: dict[str, int] = {}
     spellings: dict[str, str] = {}
-    for line, (name, *files) in _rows(path):
+    for line, (name, *files) in _lanes(path):
         where = f"{path}, line {line}"
         if not re.fullmatch(NAME, name):
-            raise SheetError(f"{where}: {name!r} cannot name a sample; use A to Z and digits, and after those . _ or -")
+            remedy = f"begin a comment with {COMMENT!r}" if name[:1] == "#" else "use A to Z and digits, and after those . _ or -"
+            raise SheetError(f"{where}: {name!r} cannot name a sample; {remedy}")
         if spellings.setdefault(name.lower(), name) != name:
             raise SheetError(f"{where}: {name} differs from {spellings[name.lower()]} only in case; spell them alike")
         for file in filter(None, files):
@@ -68,34 +89,68 @@ def read_sheet(path: str) -> dict[str, Sample]:
     return samples
 
 
-def _rows(path: str) -> list[tuple[int, list[str]]]:
-    """The line and the COLUMNS of each row below the header. The header shows what separates the cells."""
-    text = _text(path)
+def _lanes(path: str) -> list[tuple[int, list[str]]]:
+    """The line and the COLUMNS of each row of a sample. The header shows what separates the cells."""
+    lines = io.StringIO(f"{_text(path)}\n{END}", newline=None).readlines()
     for separator in ",;\t":
-        reader = csv.reader(io.StringIO(text, newline=None), delimiter=separator, skipinitialspace=True)
-        try:
-            rows = [(reader.line_num, [cell.strip() for cell in row]) for row in reader]
-        except csv.Error as error:
-            raise SheetError(f"{path}, line {reader.line_num}: {error}; look for a quote that is not closed") from None
-        for at, (line, cells) in enumerate(rows):
-            header = [re.sub(r"[\s-]", "_", cell.lower()) for cell in cells]
-            if "sample" in header and "fastq_1" in header:
-                if repeated := [it for it in COLUMNS if header.count(it) > 1]:
-                    raise SheetError(f"{path}, line {line}: there are two columns named {repeated[0]}")
-                if "fastq_2" not in header:
-                    raise SheetError(f"{path}, line {line}: no column is named fastq_2; it may be empty, but not absent")
-                below = [it for it in rows[at + 1 :] if any(it[1]) and it[1] != cells and not it[1][0].startswith("#")]
-                return [(line, _columns(f"{path}, line {line}", header, row)) for line, row in below]
+        rows = _rows(path, lines, separator)
+        headers = [it for it in rows if {"sample", "fastq_1"} <= set(it.headings())]
+        if not headers:
+            continue
+        if stray := [it.line for it in rows if it.has_stray_quote]:
+            raise SheetError(f"{path}, line {stray[0]}: a quote is not closed in this row; close it or remove it")
+        header = min(headers, key=lambda it: it.is_comment)
+        headings = header.headings()
+        if repeated := [it for it in COLUMNS if headings.count(it) > 1]:
+            raise SheetError(f"{path}, line {header.line}: there are two columns named {repeated[0]}")
+        if "fastq_2" not in headings:
+            raise SheetError(f"{path}, line {header.line}: no column is named fastq_2; it may be empty, but not absent")
+        filled = [it for it in rows[:-1] if any(it.cells) and it.headings() != headings]
+        return [(it.line, lane) for it in filled if (lane := _lane(f"{path}, line {it.line}", header, it))]
     raise SheetError(f"{path} has no header with the columns sample, fastq_1 and fastq_2")
 
 
-def _columns(where: str, header: list[str], row: list[str]) -> list[str]:
-    if any(row[len(header) :]):
+def _rows(path: str, lines: list[str], separator: str) -> list[Row]:
+    reader, rows, start = csv.reader(lines, delimiter=separator, skipinitialspace=True), [], 0
+    try:
+        for cells in reader:
+            is_open = reader.line_num == len(lines) and cells != [END]
+            is_stray = is_open or any(_holds_rows(cell, separator) for cell in cells)
+            rows.append(Row(start + 1, [cell.strip() for cell in cells], lines[start].startswith(COMMENT), is_stray))
+            start = reader.line_num
+    except csv.Error as error:
+        raise SheetError(f"{path}, line {start + 1}: {error}; look for a quote that is not closed") from None
+    return rows
+
+
+def _holds_rows(cell: str, separator: str) -> bool:
+    """Two ditto marks make a well-formed cell of the rows between them. Unlike a note of several lines, that names files."""
+    return "\n" in cell and separator in cell and any(_is_path(it.strip()) for it in re.split(f"[{separator}\n]", cell))
+
+
+def _lane(where: str, header: Row, row: Row) -> list[str] | None:
+    """Gives the COLUMNS of a row, unless it is a title or a comment. Sorting a sheet may have put samples above the header."""
+    cells = dict(zip(header.headings(), row.cells, strict=False))
+    name, *files = (cells.get(column, "") for column in COLUMNS)
+    has_path = any(map(_is_path, files))
+    if row.is_comment:
+        if name and has_path and header.headings()[0] not in COLUMNS:
+            raise SheetError(f"{where}: this may be a comment or a sample; remove the line, or the {COMMENT!r} at its start")
+        return None
+    if row.line < header.line and not has_path:
+        if name and any(files):
+            raise SheetError(f"{where}: this may be a title or a sample; begin it with {COMMENT!r}, or put it below the header")
+        return None
+    if any(row.cells[len(header.cells) :]):
         raise SheetError(f"{where}: there are more cells than the header has")
-    cells = [dict(zip(header, row, strict=False)).get(column, "") for column in COLUMNS]
-    if any("\n" in cell for cell in cells):
+    if any("\n" in cell for cell in (name, *files)):
         raise SheetError(f"{where}: a name has several lines; look for a quote that is not closed")
-    return cells[:1] + [os.path.expanduser(file) for file in cells[1:]]
+    return [name, *("" if file == EMPTY else os.path.expanduser(file) for file in files)]
+
+
+def _is_path(cell: str) -> bool:
+    """Whether it names reads, which may have been archived."""
+    return bool(re.search(r"(?i)\.(f(ast)?[aq]|bam|cram)(\.\w+)?$", cell)) or os.path.isfile(cell)
 
 
 def _text(path: str) -> str:

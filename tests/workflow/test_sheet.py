@@ -24,7 +24,8 @@ def draw(rng):
     for lane in range(rng.randint(1, 8)):
         name = rng.choice(["007", "1e5", "NA", "TA-1662.b", "Apr_2"])
         sample, first = samples.setdefault(name, Sample()), f"my reads/it's;{lane}_R1.fq.gz"
-        row = {"sample": name, "fastq_1": first, "note": rng.choice(["", 'a "good" one, from Zürich\nor so; yes'])}
+        note = rng.choice(["", 'a "good" one, from Zürich\nor so; yes', "#N/A", "#12", "sown late\nagain, 12/5/2026"])
+        row = {"sample": name, "fastq_1": first, "note": note}
         if rng.random() < 0.8:
             row["fastq_2"] = f"{lane}_R2.fq.gz"
             sample.pairs.append((first, row["fastq_2"]))
@@ -57,10 +58,36 @@ class Sheets(unittest.TestCase):
             except SheetError as error:
                 self.assertRegex(str(error), "line [0-9]|no header|no sample|not text")
 
+    def test_a_sheet_that_was_typed_or_sorted_loses_no_row(self):
+        accepted = 0
+        for seed in range(1000):
+            rng = random.Random(seed)
+            columns, separator = rng.sample(["sample", "fastq_1", "fastq_2", "note"], 4), rng.choice(",;\t")
+            rows = [dict(zip(columns, columns, strict=True))]
+            for name in "abcd":
+                note = rng.choice(["", "x", "x", "#N/A", "#12", "# 12", '"', '"old seed', '5" tall', '"tall" type'])
+                rows.append({"sample": name, "fastq_1": f"{name}_1.fq", "fastq_2": "", "note": note})
+            rng.shuffle(rows)
+            text = "".join(separator.join(row[it] for it in columns) + "\n" for row in rows)
+            try:
+                self.assertEqual(sorted(read(text)), list("abcd"), text)
+                accepted += 1
+            except SheetError as error:
+                self.assertRegex(text, r'(?m)(^|[,;\t])"|^# ')
+                self.assertRegex(str(error), "line [0-9].*(quote|comment)|no header", text)
+        self.assertGreater(accepted, 200)
+
+    def test_titles_comments_and_a_repeated_header_are_no_samples(self):
+        text = f"Panel A/B\n\nb,b.fq,\n# made by hand, in May\n{HEADER}# c,c.fq,\n{HEADER.upper()}a,a.fq,\n"
+        self.assertEqual(list(read(text)), ["b", "a"])
+
     def test_long_reads_are_only_for_the_assembly(self):
         sample = read("sample,fastq_1,fastq_2,long_reads\na,b1,b2\na,,,hifi\na,a1,a2\na,-x.bam\n")["a"]
         short = ["-1", "a1", "-2", "a2", "-1", "b1", "-2", "b2", "./-x.bam"]
         self.assertEqual((sample.arguments(False), sample.arguments(True)), (short, [*short, "--long-reads", "hifi"]))
+
+    def test_what_r_writes_for_an_empty_cell_is_no_file(self):
+        self.assertEqual(read("sample,fastq_1,fastq_2,long_reads\nNA,a.bam,NA,NA\n"), {"NA": Sample(singles=["a.bam"])})
 
     def test_mistakes_are_named(self):
         for content, words in [
@@ -77,6 +104,9 @@ class Sheets(unittest.TestCase):
             (HEADER + 'a,"1,3",2\n', "has a comma"),
             (HEADER + "a,1,2,3\n", "more cells"),
             (HEADER + 'a,1,"2\nb,3,4\n', "not closed"),
+            (HEADER + "#N/A,1,2\n", "line 2: '#N/A' cannot name"),
+            ("a,1,2\n" + HEADER + "b,3,4\n", "line 1: .* a title or a sample"),
+            ("plot," + HEADER + "# 12,a,1.fq,2.fq\n", "line 2: .* a comment or a sample"),
             (b"PK\3\4" + random.Random(1).randbytes(5000), "save the sheet as CSV"),
         ]:
             with self.subTest(content), self.assertRaisesRegex(SheetError, words):
