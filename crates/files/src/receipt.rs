@@ -5,11 +5,13 @@
 
 use std::fs::{File, Metadata};
 use std::io::{self, BufRead, BufReader, ErrorKind};
+use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
 use crate::folder::Folder;
-use crate::results::{is_last, is_repeatable};
+use crate::links::open_to_read;
+use crate::results::{RECEIPT, is_last, is_repeatable};
 
 const FORMAT: &str = "thresh receipt 1";
 /// What the user can do about a file that is in the way of a result.
@@ -107,6 +109,19 @@ impl Entry {
     /// It reads the file through, since an edit may keep both its size and its time of modification.
     pub(crate) fn matches(&self, folder: &Folder, name: &str) -> io::Result<bool> {
         holds(folder, name, self.bytes, self.crc32)
+    }
+}
+
+/// Whether a result in `out`, which may be anybody's, was written with this content. One that was copied without its receipt passes.
+pub fn is_as_written(out: &Path, name: &str, content: &[u8]) -> io::Result<bool> {
+    let receipt = match open_to_read(&out.join(RECEIPT)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(true),
+        file => serde_json::from_reader::<_, Receipt>(BufReader::new(file?)),
+    };
+    let found = Entry { name: name.to_owned(), bytes: content.len() as u64, crc32: crc32fast::hash(content) };
+    match receipt {
+        Err(error) if error.is_io() => Err(error.into()),
+        receipt => Ok(receipt.is_ok_and(|it| it.files.contains(&found))),
     }
 }
 

@@ -32,7 +32,7 @@ impl Description {
 
     /// The text of `kmers.names`.
     pub fn names(&self) -> String {
-        self.samples().iter().flat_map(|sample| [&sample.name, "\n"]).collect()
+        self.samples().iter().map(|sample| sample.word() + "\n").collect()
     }
 }
 
@@ -67,6 +67,13 @@ pub struct Sample {
     pub min_count: u64,
     /// The k-mers that are present in it, before any row is left out.
     pub kmers: u64,
+}
+
+impl Sample {
+    /// Its name in `kmers.names`, which kmersGWAS splits at any white space.
+    pub(crate) fn word(&self) -> String {
+        self.name.replace(char::is_whitespace, "_")
+    }
 }
 
 #[cfg(test)]

@@ -9,7 +9,7 @@
 //! | `description`, `record` | What `run.json` says of a table or a matrix, its checksum included |
 //! | `reader` | Reads a range of either |
 //! | `count` | A team counts the reads, and sorts their k-mers into a table |
-//! | `sheet`, `merge` | The inputs of a matrix, and how a team merges them |
+//! | `sheet`, `panel`, `merge` | The list of a matrix's inputs, those inputs, and how a team merges them |
 //! | `dump` | Prints either as text |
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
@@ -20,6 +20,7 @@ mod dump;
 mod key;
 mod layout;
 mod merge;
+mod panel;
 #[cfg(test)]
 mod plain;
 mod reader;
@@ -36,9 +37,9 @@ pub use crate::count::{Counted, count};
 pub use crate::description::{Contents, Description, Sample};
 pub use crate::dump::{dump, dump_sequences};
 pub use crate::merge::merge;
+pub use crate::panel::Panel;
 pub use crate::reader::Saved;
 pub use crate::record::Record;
-pub use crate::sheet::Panel;
 
 /// The reason why the input is of no use, in words for the user.
 pub type Refusal = String;

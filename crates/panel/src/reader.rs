@@ -4,14 +4,15 @@
 //! when the [`Totals`] of all ranges are compared with the description. Any other error may be this host's alone.
 
 use std::fs::File;
-use std::io::{self, BufReader, ErrorKind};
+use std::io::{self, ErrorKind, Read};
 use std::ops::{AddAssign, Range};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 use thresh_dna::{Kmer, all_ks};
-use thresh_files::out::{KMER_INDEX, KMER_RECORDS, MANIFEST, MATRIX, RUN};
+use thresh_files::out::{KMER_INDEX, KMER_RECORDS, MANIFEST, MATRIX, RECEIPT, RUN};
 
 use crate::description::{Contents, Description, FORMAT};
 use crate::key::Key;
@@ -21,6 +22,8 @@ use crate::layout::{INDEX_MARK, Layout, RECORDS_MARK, matrix_head};
 const NEAR_RECORDS: u64 = 128;
 /// The most entries of an index that are read at once.
 const INDEX_ENTRIES: u64 = 8 << 10;
+/// The description of a million samples is smaller.
+const MOST_RUN_BYTES: u64 = 256 << 20;
 
 /// A table or a matrix in its folder.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,10 +67,15 @@ impl Saved {
         if !folder.metadata().map_err(|error| unreadable(folder, error))?.is_dir() {
             return Err(refusal("is not a folder; give the OUT of `thresh count` or `thresh matrix`"));
         }
-        let run =
-            open(&folder.join(RUN)).map_err(|it| if it.kind() == ErrorKind::NotFound { foreign() } else { it })?;
-        let description: Description = serde_json::from_reader(BufReader::new(run))
-            .map_err(|error| if error.is_io() { unreadable(&folder.join(RUN), error.into()) } else { foreign() })?;
+        let (path, mut run) = (folder.join(RUN), Vec::new());
+        let file = open(&path).map_err(|it| if it.kind() == ErrorKind::NotFound { foreign() } else { it })?;
+        file.take(MOST_RUN_BYTES).read_to_end(&mut run).map_err(|error| unreadable(&path, error))?;
+        if !thresh_files::is_as_written(folder, RUN, &run).map_err(|error| unreadable(&folder.join(RECEIPT), error))? {
+            return Err(refusal(&format!(
+                "has a {RUN} that its {RECEIPT} does not list; restore both, or make it again"
+            )));
+        }
+        let description: Description = serde_json::from_slice(&run).map_err(|_| foreign())?;
         if description.format != FORMAT || !all_ks().any(|k| k == description.k) {
             return Err(refusal("was made by a later version of thresh; use that"));
         }
@@ -86,7 +94,7 @@ impl Saved {
     }
 
     pub(crate) fn open(&self) -> io::Result<Reader<'_>> {
-        let mut files = self.files().map(|path| io::Result::Ok(Source { file: open(&path)?, path }));
+        let mut files = self.files().map(Source::open);
         let (records, index) = (files.next().expect("there are records")?, files.next().transpose()?);
         let start = if index.is_some() { RECORDS_MARK.len() } else { matrix_head(0, 0).len() } as u64;
         Ok(Reader { saved: self, layout: Layout::of(&self.description), start, records, index })
@@ -106,11 +114,8 @@ impl Saved {
     }
 }
 
-/// Opening a named pipe would wait for ever.
 pub(crate) fn open(path: &Path) -> io::Result<File> {
-    let if_regular =
-        |it: std::fs::Metadata| if it.is_file() { File::open(path) } else { Err(io::Error::other("it is not a file")) };
-    path.metadata().and_then(if_regular).map_err(|error| unreadable(path, error))
+    thresh_files::open_to_read(path).map_err(|error| unreadable(path, error))
 }
 
 pub(crate) fn unreadable(path: &Path, error: io::Error) -> io::Error {
@@ -124,6 +129,10 @@ struct Source {
 }
 
 impl Source {
+    fn open(path: PathBuf) -> io::Result<Self> {
+        Ok(Self { file: open(&path)?, path })
+    }
+
     fn read(&self, bytes: &mut [u8], offset: u64) -> io::Result<()> {
         self.file.read_exact_at(bytes, offset).map_err(|error| match error.kind() {
             ErrorKind::UnexpectedEof => self.flaw("is cut short"),
@@ -195,7 +204,7 @@ impl<const W: usize> Block<W> {
 
 /// The open files of a table or a matrix.
 pub(crate) struct Reader<'a> {
-    saved: &'a Saved,
+    pub saved: &'a Saved,
     layout: Layout,
     /// The offset of the first record.
     start: u64,
@@ -204,6 +213,13 @@ pub(crate) struct Reader<'a> {
 }
 
 impl Reader<'_> {
+    /// When each file was last written to.
+    pub fn times(&self) -> io::Result<Vec<SystemTime>> {
+        let time =
+            |it: &Source| it.file.metadata().and_then(|it| it.modified()).map_err(|error| unreadable(&it.path, error));
+        self.index.iter().chain([&self.records]).map(time).collect()
+    }
+
     fn check_frames(&self) -> io::Result<()> {
         let (layout, Description { k, kmers, contents, .. }) = (self.layout, &self.saved.description);
         let body = u128::from(*kmers) * layout.record_bytes() as u128;

@@ -2,6 +2,7 @@
 //!
 //! After a fault, only the shards that were lost are counted again, and the sort is repeated.
 
+mod singletons;
 mod sort;
 
 use thresh_assembly::{Context, Course, Phase, Tables};
@@ -15,7 +16,6 @@ use crate::layout::{INDEX_MARK, Layout, RECORDS_MARK};
 use crate::{Pieces, Refusal};
 
 const SORT: Phase = Phase::named("sort");
-const GREATEST_PLOIDY: u64 = 8;
 
 /// A table, of whose two files this node has one range each.
 pub struct Counted {
@@ -36,7 +36,7 @@ pub fn count(context: &Context, tables: &Tables, max_count: u32) -> Result<Resul
     let (team, k) = (context.team, context.options.ks[0]);
     context.progress.set_course(Course { ks: vec![k], compares: true, ..Course::default() });
     let (spectrum, lists) = thresh_assembly::count_for_saving(context, tables, k)?;
-    let are_singletons_true = context.reads.summary.long_stretches().0 > 0 && !is_deep(&spectrum);
+    let are_singletons_true = singletons::are_true(context, &spectrum, &lists, k)?;
     let auto_min_count = match context.options.min_count {
         Some(1) if are_singletons_true => 1,
         _ => Rules::new(&Options::DEFAULT, k, &spectrum).min_count,
@@ -65,13 +65,4 @@ pub fn count(context: &Context, tables: &Tables, max_count: u32) -> Result<Resul
         index: Pieces::of_file(team, INDEX_MARK, index, &layout.index_tail(kmers, min_count, max_count))?,
         records: Pieces::of_file(team, RECORDS_MARK, records, RECORDS_MARK)?,
     }))
-}
-
-/// Whether most of the input is in a peak that no ploidy explains. Long sequences that are not so deep are an assembly, or a few
-/// accurate long reads, and the k-mers that they have once are mostly those of the genome.
-fn is_deep(spectrum: &Spectrum) -> bool {
-    SpectrumPeak::of(spectrum).is_some_and(|SpectrumPeak { valley, coverage_tenths }| {
-        let rare: u64 = spectrum.rows_in(..valley).map(|(count, kmers)| count * kmers).sum();
-        coverage_tenths > 10 * GREATEST_PLOIDY && 2 * rare < spectrum.occurrences()
-    })
 }

@@ -2,16 +2,19 @@
 //!
 //! A line ends with a k-mer, a tab, and its count or a 0 or 1 for each sample. All threads make text, a megabyte or so each,
 //! and that is written in order.
+//!
+//! The files are opened once, and are compared with their checksum before the first line is printed.
 
-use std::io::{self, Write};
+use std::io::{self, ErrorKind, Write};
 use std::path::Path;
+use std::time::SystemTime;
 
 use rayon::prelude::*;
 use thresh_dna::{Kmer, base_of, with_width};
 use thresh_reads::InputError;
 
 use crate::key::{Key, write_letters};
-use crate::reader::{Block, Saved, Totals};
+use crate::reader::{Block, Reader, Saved, Totals};
 
 /// One task makes about so much text.
 const TEXT_BYTES: usize = 1 << 20;
@@ -23,13 +26,50 @@ const LOOKUPS_PER_TASK: usize = 4 << 10;
 const KEYS_PER_READ: usize = 256;
 const WORDS_PER_READ: usize = 128 << 10;
 
-/// Prints every k-mer, in alphabetical order. Damage may show only at the end, when the checksum is known.
+/// Prints every k-mer, in alphabetical order.
 pub fn dump(saved: &Saved, out: &mut impl Write) -> io::Result<()> {
     with_width!(saved.description.k, W => dump_all::<W>(saved, out))
 }
 
 fn dump_all<const W: usize>(saved: &Saved, out: &mut impl Write) -> io::Result<()> {
-    let (reader, form, mut totals) = (saved.open()?, Form::of(saved), Totals::default());
+    let (files, form) = (Verified::open::<W>(saved)?, Form::of(saved));
+    let spell = |key: Key<W>, values: &[u64], text: &mut Vec<u8>| {
+        key.write_letters(form.k, text);
+        form.end_line(values, text);
+    };
+    read_through(&files.reader, spell, |texts| files.print(texts, out))
+}
+
+/// Open files that have been compared with their checksum.
+struct Verified<'a> {
+    reader: Reader<'a>,
+    times: Vec<SystemTime>,
+}
+
+impl<'a> Verified<'a> {
+    fn open<const W: usize>(saved: &'a Saved) -> io::Result<Self> {
+        let reader = saved.open()?;
+        let times = reader.times()?;
+        read_through::<W>(&reader, |_, _, _| (), |_| Ok(())).map(|()| Self { reader, times })
+    }
+
+    /// Prints what has been read, unless the files have been overwritten meanwhile, as by `cp`.
+    fn print(&self, texts: &[Vec<u8>], out: &mut impl Write) -> io::Result<()> {
+        if self.reader.times()? != self.times {
+            let place = self.reader.saved.folder.display();
+            return Err(io::Error::other(format!("{place} has changed while it was read; run this again")));
+        }
+        texts.iter().try_for_each(|text| out.write_all(text))
+    }
+}
+
+/// Makes text of every record, and hands that over in order. Damage may show only at the end, when the checksum is known.
+fn read_through<const W: usize>(
+    reader: &Reader,
+    spell: impl Fn(Key<W>, &[u64], &mut Vec<u8>) + Sync,
+    mut take: impl FnMut(&[Vec<u8>]) -> io::Result<()>,
+) -> io::Result<()> {
+    let (saved, form, mut totals) = (reader.saved, Form::of(reader.saved), Totals::default());
     let records = (TEXT_BYTES / form.line_bytes()).max(1) as u64;
     let shares = saved.description.kmers.div_ceil(records);
     let print = |block: &mut Block<W>, share| {
@@ -41,18 +81,16 @@ fn dump_all<const W: usize>(saved: &Saved, out: &mut impl Write) -> io::Result<(
         }
         for (key, values) in block.records().filter(|(key, _)| keys.contains(key)) {
             totals += Totals::of(key, values);
-            key.write_letters(form.k, &mut text);
-            form.end_line(values, &mut text);
+            spell(key, values, &mut text);
         }
         Ok((text, totals))
     };
     let at_once = 2 * rayon::current_num_threads();
     for first in (0..shares).step_by(at_once) {
         let printed = (first..shares.min(first + at_once as u64)).into_par_iter().map_init(Block::default, print);
-        for (text, more) in printed.collect::<io::Result<Vec<_>>>()? {
-            out.write_all(&text)?;
-            totals += more;
-        }
+        let (texts, more): (Vec<_>, Vec<_>) = printed.collect::<io::Result<_>>()?;
+        take(&texts)?;
+        totals = more.into_iter().fold(totals, Totals::plus);
     }
     saved.verify(totals)
 }
@@ -72,8 +110,12 @@ fn look_up_all<const W: usize, E: From<InputError> + From<io::Error>>(
     sequences: &Path,
     out: &mut impl Write,
 ) -> Result<(), E> {
-    let (form, mut asked) = (Form::of(saved), Lookups::<W>::default());
+    let (files, form, mut asked) = (Verified::open::<W>(saved)?, Form::of(saved), Lookups::<W>::default());
     thresh_reads::for_each_record(sequences, |name, letters| {
+        if name.is_empty() {
+            let flaw = format!("{} has a sequence without a name; put one right after each `>`", sequences.display());
+            return Err(io::Error::new(ErrorKind::InvalidData, flaw).into());
+        }
         let (mut kmer, mut bases) = (Kmer([0; W]), 0);
         for (end, &letter) in (1..).zip(letters) {
             (kmer, bases) = base_of(letter).map_or((kmer, 0), |base| (kmer.successor(base, form.k), bases + 1));
@@ -86,12 +128,12 @@ fn look_up_all<const W: usize, E: From<InputError> + From<io::Error>>(
             asked.kmers.push((asked.names.len() - 1, end + 1 - form.k, kmer));
             asked.bytes += name.len() + form.line_bytes();
             if asked.bytes >= LOOKUP_BYTES {
-                std::mem::take(&mut asked).answer(saved, out)?;
+                std::mem::take(&mut asked).answer(&files, out)?;
             }
         }
         Ok::<_, E>(())
     })?;
-    Ok(asked.answer(saved, out)?)
+    Ok(asked.answer(&files, out)?)
 }
 
 /// K-mers that are looked up together.
@@ -105,8 +147,8 @@ struct Lookups<const W: usize> {
 }
 
 impl<const W: usize> Lookups<W> {
-    fn answer(self, saved: &Saved, out: &mut impl Write) -> io::Result<()> {
-        let form = Form::of(saved);
+    fn answer(self, files: &Verified, out: &mut impl Write) -> io::Result<()> {
+        let (reader, form) = (&files.reader, Form::of(files.reader.saved));
         let (Self { names, kmers, .. }, k, words) = (self, form.k, form.samples.map_or(1, |it| it.div_ceil(64)));
         let mut sorted =
             Vec::from_par_iter(kmers.par_iter().map(|it| Key::of(it.2.canonical(k), k)).zip(0..kmers.len()));
@@ -114,8 +156,6 @@ impl<const W: usize> Lookups<W> {
         let (mut values, mut places) = (vec![0; kmers.len() * words], vec![0; kmers.len()]);
         let tasks = sorted.par_chunks(LOOKUPS_PER_TASK).zip(values.par_chunks_mut(LOOKUPS_PER_TASK * words));
         tasks.try_for_each_init(Block::default, |block, (keys, values)| {
-            // Threads that share a descriptor contend for it in the kernel.
-            let reader = saved.open()?;
             for (at, (&(key, _), values)) in keys.iter().zip(values.chunks_mut(words)).enumerate() {
                 if at % KEYS_PER_READ == 0 {
                     let span = reader.find(&(key..keys[keys.len().min(at + KEYS_PER_READ) - 1].0), block)?;
@@ -146,7 +186,7 @@ impl<const W: usize> Lookups<W> {
         };
         let texts =
             Vec::from_par_iter(kmers.par_chunks(LOOKUPS_PER_TASK).zip(places.par_chunks(LOOKUPS_PER_TASK)).map(print));
-        texts.iter().try_for_each(|text| out.write_all(text))
+        files.print(&texts, out)
     }
 }
 

@@ -21,8 +21,8 @@ use self::lists::{Entry, Lists};
 use crate::description::{Contents, Description, FORMAT, Sample};
 use crate::key::Key;
 use crate::layout::matrix_head;
+use crate::panel::{Input, Panel};
 use crate::reader::{Block, Reader, Span, Totals};
-use crate::sheet::{Input, Panel};
 use crate::{Pieces, Refusal};
 
 const MERGE: Phase = Phase::named("merge");

@@ -1,6 +1,7 @@
 //! `count`, `matrix` and `dump`, held against KMC and against plain counting. These tests need Debian's package `kmc`.
 
 use std::fs;
+use std::io::Write;
 use std::ops::Range;
 use std::process::{Command, Stdio};
 
@@ -119,6 +120,87 @@ fn a_k_mer_that_is_seen_once_is_present_in_an_assembly_and_not_in_deep_reads() {
 }
 
 #[test]
+fn repeats_do_not_make_an_assembly_pass_for_reads_nor_errors_reads_for_an_assembly() {
+    let sandbox = Sandbox::new();
+    sandbox.run("simulate -t 1 --profile skew --genome-size 2M --coverage 0.01 --seed 1 -o skew");
+    let long = "--long-reads nanopore --long-coverage 40";
+    sandbox.run(&format!("simulate -t 1 --profile haploid --genome-size 100k --coverage 0.1 {long} -o noisy"));
+    let genome = String::from_iter(sandbox.read("skew/genome.fa").lines().filter(|line| !line.starts_with('>')));
+    let contig = |letters| format!(">c\n{}\n", String::from_utf8_lossy(letters));
+    sandbox.write("contigs.fa", String::from_iter(genome.as_bytes().chunks(5000).map(contig)));
+    let coded = |(at, letter)| if at > 1000 && at % 300 == 0 { 'R' } else { letter };
+    sandbox.write("heterozygous.fa", format!(">c\n{}\n", String::from_iter(genome.char_indices().map(coded))));
+    // Its spectrum is that of reads at 30x.
+    let [unique, unit] =
+        [100_000, 10_000].map(|bases| random_letters(&mut fastrand::Rng::with_seed(bases as u64), bases));
+    sandbox.write("array.fa", format!(">c\n{unique}{}\n", unit.repeat(30)));
+    for (file, is_assembly) in [
+        ("skew/genome.fa", true),
+        ("contigs.fa", true),
+        ("heterozygous.fa", true),
+        ("array.fa", true),
+        ("noisy/long.fq", false),
+    ] {
+        sandbox.run(&format!("count --nodes 3 -t 3 --batch-size 300K --force --min-count 1 -o table {file}"));
+        assert_eq!(sandbox.json("table/run.json")["auto_min_count"] == 1, is_assembly, "{file}");
+    }
+    sandbox.run(&format!("count {SMALL} --force -o table noisy/long.fq"));
+    assert_eq!(sandbox.json("table/run.json")["warnings"], serde_json::json!([]));
+}
+
+#[test]
+fn a_damaged_threshold_is_refused() {
+    let sandbox = two_tables();
+    let least = sandbox.json("t1/run.json")["auto_min_count"].as_u64().unwrap();
+    let [sound, damaged] = [least, least ^ 4].map(|it| format!("\"auto_min_count\": {it}"));
+    sandbox.write("t1/run.json", sandbox.read("t1/run.json").replace(&sound, &damaged));
+    assert_refused(&sandbox, &format!("matrix {SMALL} --samples sheet -o out"), &["line 2", "t1 has a run.json that"]);
+}
+
+#[test]
+fn no_line_of_a_damaged_table_is_printed() {
+    let sandbox = two_tables();
+    let mut records = fs::read(sandbox.path("t1/kmers.kmc_suf")).unwrap();
+    *records.iter_mut().nth_back(4).unwrap() ^= 1;
+    sandbox.write("t1/kmers.kmc_suf", records);
+    for args in ["dump t1 --seqs 1.fa", "dump t1"] {
+        let output = sandbox.command(args).output().unwrap();
+        assert_eq!((output.status.code(), output.stdout.len()), (Some(1), 0), "{args}");
+    }
+}
+
+#[test]
+fn a_dump_never_mixes_a_table_with_the_one_that_replaces_it() {
+    for (change, succeeds) in [("\"$0\" count --force -t 1 -o t0 1.fa", true), ("cp t1/kmers.* t0", false)] {
+        let sandbox = two_tables();
+        let expected = sandbox.run("dump t0 --seqs 0.fa");
+        shell(&sandbox, "mkfifo asked");
+        let dump = sandbox.command("dump t0 --seqs asked").stdout(Stdio::piped()).spawn().unwrap();
+        let mut pipe = fs::File::options().write(true).open(sandbox.path("asked")).unwrap();
+        shell(&sandbox, change);
+        pipe.write_all(sandbox.read("0.fa").as_bytes()).unwrap();
+        drop(pipe);
+        let output = dump.wait_with_output().unwrap();
+        assert_eq!(output.status.success(), succeeds, "{change}");
+        assert!(output.stdout == if succeeds { expected.as_bytes() } else { b"" }, "{change}");
+    }
+}
+
+#[test]
+fn a_dump_refuses_a_sequence_without_a_name() {
+    let sandbox = two_tables();
+    sandbox.write("gene.fa", sandbox.read("0.fa").replace('>', "> "));
+    assert_refused(&sandbox, "dump t0 --seqs gene.fa", &["gene.fa has a sequence without a name"]);
+}
+
+#[test]
+fn an_unknown_header_is_named_as_a_possible_cause() {
+    let sandbox = Sandbox::new();
+    sandbox.write("sheet", "Germplasm,Counts\na,t0\n");
+    assert_refused(&sandbox, "matrix --samples sheet -o out", &["line 1", "If this is a header"]);
+}
+
+#[test]
 fn a_name_that_was_corrected_in_a_matrix_stays_corrected() {
     let sandbox = two_tables();
     sandbox.run(&format!("matrix {SMALL} --samples sheet -o batch"));
@@ -127,7 +209,9 @@ fn a_name_that_was_corrected_in_a_matrix_stays_corrected() {
     assert_refused(&sandbox, "matrix --samples sheet -o out", &["kmers.names has 1 names for 2 samples"]);
     sandbox.write("batch/kmers.names", "Paragon\r\nsample 1");
     sandbox.run(&format!("matrix {SMALL} --samples sheet -o out"));
-    assert_eq!(sandbox.read("out/kmers.names"), "Paragon\nsample 1\n");
+    assert_eq!(sandbox.read("out/kmers.names"), "Paragon\nsample_1\n");
+    sandbox.write("batch/kmers.names", "Paragon\x1b[2J\nb");
+    assert_refused(&sandbox, "matrix --force --samples sheet -o out", &["kmers.names has a tab or another control"]);
 }
 
 #[test]
@@ -172,7 +256,7 @@ fn the_matrix_is_that_of_kmcs_dumps_and_each_threshold_follows_the_depth() {
         Counts::from_iter(dump.lines().map(|line| (line[..31].to_owned(), line[32..].parse().unwrap())))
     };
     let samples = Vec::from_iter((0..8).map(counts_of));
-    let names = String::from_iter((0..8).map(|number| format!("sample {number}\n")));
+    let names = String::from_iter((0..8).map(|number| format!("sample_{number}\n")));
     assert!(bytes(&sandbox, "out", &MATRIX) == [tables::matrix(&samples, 31, 0), names.into_bytes()]);
     let text = String::from_iter(tables::rows(&samples, 0).iter().map(|(kmer, row)| format!("{kmer}\t{row}\n")));
     assert!(sandbox.run("dump out") == text && run["warnings"] == serde_json::json!([]));
@@ -229,8 +313,9 @@ fn what_cannot_be_merged_is_refused_by_name_before_any_merging() {
     shell(&sandbox, "cp -r t1 cut; truncate -s -9 cut/kmers.kmc_suf; cp -r t1 mixed; cp t0/kmers.kmc_pre mixed");
     for (line, options, words) in [
         ("x\tk21", "", "k21 has k=21"),
-        ("sample 0\tt1", "", "line 1 has a sample `sample 0` too"),
-        ("x\twhole", "", "line 1 has a sample `sample 0` too"),
+        ("sample 0\tt1", "", "line 1 has a sample `sample_0` too"),
+        ("sample_0\tt1", "", "line 1 has a sample `sample_0` too"),
+        ("x\twhole", "", "line 1 has a sample `sample_0` too"),
         ("x\t./t0/", "", "is on line 1 too"),
         ("x\tcut", "", "cut/kmers.kmc_suf is cut short"),
         ("x\tmixed", "", "mixed/kmers.kmc_pre is damaged"),

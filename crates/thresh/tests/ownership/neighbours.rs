@@ -235,3 +235,31 @@ fn a_node_keeps_to_its_own_folder_if_another_takes_that_name_meanwhile() {
         assert_eq!(sandbox.list("out/job-*/node-0").len(), traps.len(), "the neighbour has been given saved reads");
     });
 }
+
+#[test]
+fn a_matrix_follows_a_neighbours_link_only_to_what_they_could_read() {
+    beside_a_neighbour(PROJECT, |sandbox| {
+        sandbox.write("sheet", "a,table");
+        sandbox.run("count -t 1 -k 21 -o table 0.fq");
+        sandbox.run("matrix -t 1 --samples sheet -o group");
+        make_folder(sandbox, "theirs", NEIGHBOUR, 0o755);
+        for name in ["run.json", "kmers.table"] {
+            link(sandbox, &format!("theirs/{name}"), &format!("group/{name}"), NEIGHBOUR);
+        }
+        link(sandbox, "out/linked", "theirs", NEIGHBOUR);
+        make_folder(sandbox, "closed", USER, 0o700);
+        write(sandbox, "closed/notes", THESIS, USER, 0o644);
+        write(sandbox, "secret", THESIS, USER, 0o600);
+        link(sandbox, "own-link", "secret", USER);
+        sandbox.write("sheet", "all,out/linked");
+        for private in ["home/thesis", "closed/notes", "secret", "own-link"] {
+            link(sandbox, "theirs/kmers.names", private, NEIGHBOUR);
+            let complaint = sandbox.fail("matrix -t 1 --samples sheet -o all");
+            assert!(complaint.contains("kmers.names is a link that another user"), "{private}: {complaint}");
+            fs::remove_file(sandbox.path("theirs/kmers.names")).unwrap();
+        }
+        link(sandbox, "theirs/kmers.names", "group/kmers.names", NEIGHBOUR);
+        sandbox.run("matrix -t 1 --samples sheet -o all");
+        assert_eq!(sandbox.read("all/kmers.names"), "a\n");
+    });
+}

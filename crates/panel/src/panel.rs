@@ -1,0 +1,145 @@
+//! Looks at the tables and matrices that a sheet names, and refuses whatever cannot be merged before any merging begins.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use thresh_files::out::SAMPLE_NAMES;
+
+use crate::Refusal;
+use crate::description::{Contents, Sample};
+use crate::reader::{self, Saved};
+use crate::sheet::{self, Entry};
+
+/// What a matrix is made of.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Panel {
+    pub(crate) inputs: Vec<Input>,
+    /// See [`Contents::Matrix`].
+    pub min_samples: usize,
+}
+
+/// One line of the sheet.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Input {
+    pub saved: Saved,
+    /// Its columns. The k-mers of a table's are not known yet.
+    pub samples: Vec<Sample>,
+}
+
+impl Panel {
+    /// Reads a sheet, and the description of each table and matrix in it. Without a `min_count`, each table has its own.
+    pub fn read(sheet: &Path, min_count: Option<u64>, min_samples: usize) -> Result<Self, Refusal> {
+        let (mut inputs, mut names, mut folders) = (Vec::<Input>::new(), BTreeMap::new(), BTreeMap::new());
+        for Entry { line, name, folder } in sheet::read(sheet)? {
+            let refusal = |flaw: String| format!("{}, line {line} (`{name}`): {flaw}", sheet.display());
+            let input = Input::of(&name, &folder, min_count).map_err(|flaw| {
+                let may_be_header = inputs.is_empty() && !sheet::is_path(&folder);
+                refusal(flaw)
+                    + if may_be_header { ". If this is a header, call its columns `sample` and `table`" } else { "" }
+            })?;
+            let (first, k) = (&inputs.first().unwrap_or(&input).saved, input.saved.description.k);
+            if k != first.description.k {
+                let (other, other_k) = (first.folder.display(), first.description.k);
+                return Err(refusal(format!("{folder} has k={k}, and {other} has k={other_k}; count all with one -k")));
+            }
+            for name in input.samples.iter().map(Sample::word) {
+                if let Some(other) = names.insert(name.clone(), line) {
+                    return Err(refusal(format!("line {other} has a sample `{name}` too; give each its own name")));
+                }
+            }
+            if let Some(other) = input.saved.folder.canonicalize().ok().and_then(|real| folders.insert(real, line)) {
+                return Err(refusal(format!("{folder} is on line {other} too; give each sample its own table")));
+            }
+            inputs.push(input);
+        }
+        if min_samples > names.len() / 2 {
+            return Err(format!(
+                "no k-mer can be present in {min_samples} of {} samples and absent from as many; lower --min-samples",
+                names.len()
+            ));
+        }
+        Ok(Self { inputs, min_samples })
+    }
+
+    /// The length of the k-mers.
+    pub fn k(&self) -> usize {
+        self.inputs[0].saved.description.k
+    }
+
+    /// The files that hold the k-mers of the inputs.
+    pub fn files(&self) -> Vec<PathBuf> {
+        self.inputs.iter().flat_map(|input| input.saved.files()).collect()
+    }
+
+    /// A line for each input, which differs for any other content or name.
+    pub fn lines(&self) -> Vec<String> {
+        let line = |Input { saved: Saved { folder, description }, samples }: &Input| {
+            let names = Vec::from_iter(samples.iter().map(|it| format!("{} from count {}", it.name, it.min_count)));
+            let (names, kmers, checksum) = (names.join(", "), description.kmers, description.checksum);
+            format!("{names}: {}, of {kmers} k-mers with checksum {checksum}", folder.display())
+        };
+        self.inputs.iter().map(line).collect()
+    }
+
+    /// The number of columns.
+    pub fn samples(&self) -> usize {
+        self.inputs.iter().map(|input| input.samples.len()).sum()
+    }
+}
+
+impl Input {
+    fn of(name: &str, folder: &str, wanted: Option<u64>) -> Result<Self, Refusal> {
+        let saved = std::path::absolute(folder).and_then(|it| Saved::at(&it)).map_err(|error| error.to_string())?;
+        if saved.folder.to_str().is_none() {
+            return Err(format!("{} is not valid UTF-8; rename it", saved.folder.display()));
+        }
+        let samples = match saved.description.contents {
+            Contents::Table { min_count: least, max_count, auto_min_count } => {
+                let min_count = wanted.unwrap_or(auto_min_count.max(least));
+                if !(least..=max_count.into()).contains(&min_count) {
+                    return Err(format!(
+                        "{folder} has only counts from {least} to {max_count}, and the threshold is {min_count}; give \
+                         a --min-count among those, or count it again. For a threshold that only some samples get, merge \
+                         those first, and list their matrix"
+                    ));
+                }
+                vec![Sample { name: name.to_owned(), min_count, kmers: 0 }]
+            }
+            Contents::Matrix { min_samples: 1.., .. } => {
+                return Err(format!(
+                    "{folder} was filtered by --min-samples, and lacks k-mers that other samples may have; list its \
+                     tables, or merge them again without that option"
+                ));
+            }
+            Contents::Matrix { ref samples, .. } => as_named(samples, &saved.folder.join(SAMPLE_NAMES))?,
+        };
+        match samples.iter().find(|sample| wanted.is_some_and(|wanted| wanted != sample.min_count)) {
+            Some(Sample { name, min_count, .. }) => Err(format!(
+                "`{name}` was merged into {folder} with a threshold of {min_count}; leave out --min-count, or list its table"
+            )),
+            None => Ok(Self { saved, samples }),
+        }
+    }
+}
+
+/// Gives the samples of a matrix the names in its list, which the user may have corrected.
+fn as_named(samples: &[Sample], list: &Path) -> Result<Vec<Sample>, Refusal> {
+    let text =
+        reader::open(list).and_then(|file| io::read_to_string(file).map_err(|error| reader::unreadable(list, error)));
+    let text = text.map_err(|error| error.to_string())?;
+    let names =
+        Vec::from_iter(text.trim_start_matches('\u{feff}').lines().map(str::trim).filter(|name| !name.is_empty()));
+    if names.len() != samples.len() {
+        return Err(format!("{} has {} names for {} samples; restore it", list.display(), names.len(), samples.len()));
+    }
+    if names.iter().any(|name| name.contains(char::is_control)) {
+        return Err(format!("a name in {} has a tab or another control character; remove that", list.display()));
+    }
+    let named = |(sample, name): (&Sample, &str)| match sample.word() == name {
+        true => sample.clone(),
+        false => Sample { name: name.to_owned(), ..*sample },
+    };
+    Ok(samples.iter().zip(names).map(named).collect())
+}
