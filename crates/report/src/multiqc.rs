@@ -7,6 +7,7 @@ use serde_json::{Value, json};
 use thresh_dna::mix;
 
 use crate::Run;
+use crate::text::escape;
 
 /// MultiQC keeps one row for each name, and drops all of a name before its last slash. Many samples have an output folder of the
 /// same name, so the row of a job without a name is named after that folder, its parent and a hash of the whole path.
@@ -16,16 +17,17 @@ fn row_name(folder: &Path) -> String {
     format!("{} ({:06x})", Vec::from_iter(names).join(" | "), hash >> 40)
 }
 
-/// The content of `thresh_mqc.json` for the assembly in `out_dir`.
+/// The content of `thresh_mqc.json` for the assembly in `out_dir`. MultiQC takes its names and cells for HTML.
 pub fn table(out_dir: &Path, job_name: Option<&str>, run: &Run) -> Value {
     let (folder, estimate) = (out_dir.canonicalize().unwrap_or_else(|_| out_dir.to_owned()), run.estimate);
+    let size = if run.options.genome_size.is_some() { "Given genome size" } else { "Est. genome size" };
     let columns = [
         ("n50", "N50", run.nx.get(50).map(|&n50| json!(n50)), "{:,.0f}"),
         ("contigs", "Contigs", Some(json!(run.contigs)), "{:,.0f}"),
         ("contig_bases", "Assembled bases", Some(json!(run.contig_bases)), "{:,.0f}"),
         ("reads", "Reads", Some(json!(run.job.reads)), "{:,.0f}"),
         ("kmers_solid", "Solid k-mers", Some(json!(run.kmers_solid)), "{:,.0f}"),
-        ("genome_size", "Est. genome size", estimate.map(|it| json!(it.genome_size)), "{:,.0f}"),
+        ("genome_size", size, estimate.map(|it| json!(it.genome_size)), "{:,.0f}"),
         ("completeness_percent", "Completeness (%)", run.kmer_completeness.map(|it| json!(100.0 * it)), "{:,.1f}"),
         ("coverage", "Est. coverage", estimate.map(|it| json!(it.coverage)), "{:,.1f}"),
         ("heterozygosity_percent", "Est. het. (%)", estimate.map(|it| json!(100.0 * it.heterozygosity)), "{:,.2f}"),
@@ -33,7 +35,7 @@ pub fn table(out_dir: &Path, job_name: Option<&str>, run: &Run) -> Value {
         ("warnings", "Warnings", Some(json!(run.warnings.len())), "{:,.0f}"),
         ("wall_seconds", "Seconds", Some(json!(run.job.wall_seconds)), "{:,.1f}"),
         ("faults", "Faults survived", Some(json!(run.job.faults.len())), "{:,.0f}"),
-        ("folder", "Folder", Some(json!(folder.to_string_lossy())), "{}"),
+        ("folder", "Folder", Some(json!(escape(&folder.to_string_lossy()))), "{}"),
     ];
     let (mut headers, mut row) = (json!({}), json!({}));
     for (place, (key, title, value, format)) in columns.into_iter().enumerate() {
@@ -42,6 +44,7 @@ pub fn table(out_dir: &Path, job_name: Option<&str>, run: &Run) -> Value {
             row[key] = value;
         }
     }
+    let name = escape(&job_name.map_or_else(|| row_name(&folder), |name| name.replace('/', " | ")));
     json!({
         "id": "thresh",
         "section_name": "thresh",
@@ -49,6 +52,6 @@ pub fn table(out_dir: &Path, job_name: Option<&str>, run: &Run) -> Value {
         "plot_type": "table",
         "pconfig": { "id": "thresh_table", "title": "thresh: assemblies" },
         "headers": headers,
-        "data": { job_name.map_or_else(|| row_name(&folder), |name| name.replace('/', " | ")): row },
+        "data": { name: row },
     })
 }

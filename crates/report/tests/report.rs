@@ -133,7 +133,8 @@ fn the_files_agree_with_the_run() {
     assert_eq!(page.matches("<polyline class=\"fault\"").count(), 2);
     assert_eq!(json["per_node"][7]["received_bytes"], 3_000_000);
     let (name, row) = multiqc["data"].as_object().unwrap().iter().next().unwrap();
-    assert!(name.contains("sample<1>") && row["n50"] == 5_100, "{multiqc}");
+    assert!(name.contains("sample&lt;1&gt;") && row["n50"] == 5_100, "{multiqc}");
+    assert!(!multiqc.to_string().contains('<'), "{multiqc}");
 }
 
 #[test]
