@@ -2,7 +2,5 @@
 
 # A job that Slurm has ended does not stop the others.
 keep-going: true
-# A finished sample stays finished when this workflow is edited.
-rerun-triggers: [mtime, params]
 # thresh resumes a job that was interrupted.
 rerun-incomplete: true

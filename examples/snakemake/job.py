@@ -1,0 +1,110 @@
+"""Carries out one job of a run: python job.py RUN RULE SAMPLE THREADS MEMORY_MB LOG"""
+
+import json
+import os
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import files
+import runs
+import stamps
+import verdicts
+from panel import REFUSED, Job, Panel, missing
+from receipts import Origin
+from stamps import digest
+
+# The plan is for one process, but a job has up to eight, and Snakemake's own beside them.
+EXTRA_MB = 600
+# thresh is given so much of a job's memory.
+USABLE_PERCENT = 90
+# Only the second of these exit codes is worth another attempt, which resumes the job.
+REFUSAL, INTERRUPTION = 1, 75
+ATTEMPTS = 3
+# With `_ctg`, that is the longest prefix that contigs may have.
+MOST_LETTERS = 28
+
+
+def memory_mb(plan: str, most_mb: int) -> int:
+    """What to request for a sample. One whose reads gave no plan gets only enough for its job to say what is wrong."""
+    text = Path(plan).read_text()
+    planned = json.loads(text)["memory_bytes"] if text else 1e9
+    return min(most_mb, int(planned / 1e4 / USABLE_PERCENT) + EXTRA_MB)
+
+
+def plan(panel: Panel, sample: str, log: Path) -> None:
+    limits = ["--nodes", "1", "--threads", str(panel.settings["threads"]), "--memory", "1000T"]
+    command = ["thresh", "plan", "--json", *limits, *panel.option("genome_size"), *panel.job("count", sample).inputs]
+    with files.create(log) as messages:
+        done = subprocess.run(command, stdout=subprocess.PIPE, stderr=messages, text=True, check=False)
+    if done.returncode not in (0, REFUSAL):
+        sys.exit(f"thresh has ended with {done.returncode}")
+    # The first is for the user to read.
+    for path in (Path("plans", f"{sample}.json"), Path(panel.run, "plan", sample)):
+        files.write(path, done.stdout)
+
+
+def run_thresh(job: Job, arguments: list[str], log: Path) -> str:
+    """Gives the reason if thresh refuses the job. That does not fail the rule, or else Snakemake would make no matrix or report."""
+    try:
+        origin = Origin(digest(job.options), digest(job.inputs), [stamps.take(it) for it in job.reads])
+    except OSError as error:
+        # thresh would go on with what an interrupted job has saved, which may be of reads that were replaced.
+        return f"cannot read {error.filename}: {error.strerror}; restore it, or mend the sheet"
+    command = ["thresh", *arguments, "-o", str(job.folder), *job.options, "--force", "--run-id", json.dumps(origin)]
+    with files.create(log) as messages:
+        for _ in range(ATTEMPTS):
+            if (code := subprocess.call(command, stderr=messages)) != INTERRUPTION:
+                break
+        if code not in (0, REFUSAL):
+            sys.exit(f"thresh has ended with {code}")
+        messages.seek(0)
+        return f"{''.join(messages.read().splitlines()[-1:])} (see {log})" if code else ""
+
+
+def process(panel: Panel, job: Job, limits: list[str], log: Path) -> None:
+    """Assembles or counts a sample."""
+    arguments = [job.rule, *limits, *job.inputs]
+    if job.rule == "assemble":
+        stem = job.sample if len(job.sample) <= MOST_LETTERS else f"{job.sample[: MOST_LETTERS - 9]}-{digest([job.sample])[:8]}"
+        has_prefix = any(it.startswith("--prefix") for it in job.options)
+        arguments += ["--job-name", job.sample] + ([] if has_prefix else ["--prefix", f"{stem}_ctg"])
+    if scratch := panel.settings["scratch"]:
+        # Another panel may have the same scratch folder, and a sample of the same name.
+        arguments += ["--state-dir", f"{scratch}/thresh-{digest([os.getcwd()])}-{job.rule}-{job.sample}"]
+    reason = run_thresh(job, arguments, log)
+    if not reason:
+        files.remove(job.folder / REFUSED)
+    # Reads that are gone say nothing against the table that was made of them.
+    elif not missing(panel.job("count", job.sample)):
+        files.write(job.folder / REFUSED, reason + "\n")
+    files.write(panel.outcome(job), reason)
+
+
+def merge(panel: Panel, limits: list[str], log: Path) -> None:
+    """A sample that is refused once more changes no table, so the matrix may prove to be done."""
+    columns, sheet = panel.columns(), Path(panel.run, "tables.tsv")
+    job = panel.merge(columns)
+    files.write(sheet, "sample\ttable\n" + "".join(f"{it}\ttables/{it}\n" for it in columns))
+    reason = run_thresh(job, ["matrix", *limits, "--samples", str(sheet)], log) if panel.is_due(job) else ""
+    files.write(panel.outcome(job), reason)
+
+
+def main(run: str, rule: str, sample: str, threads: str, megabytes: str, log: str) -> None:
+    # Python would kill thresh at Ctrl-C, before that has ended its nodes.
+    signal.signal(signal.SIGINT, signal.SIG_DFL)
+    panel, limits = runs.load(run), ["--threads", threads, "--memory", f"{int(megabytes) * USABLE_PERCENT // 100}MB"]
+    match rule:
+        case "plan":
+            plan(panel, sample, Path(log))
+        case "merge":
+            merge(panel, limits, Path(log))
+        case "verdicts":
+            verdicts.write(panel)
+        case _:
+            process(panel, panel.job(rule, sample), limits, Path(log))
+
+
+if __name__ == "__main__":
+    main(*sys.argv[1:])

@@ -1,0 +1,107 @@
+"""Says which jobs a panel has, and which of them are done. It writes nothing."""
+
+import json
+import os
+import shlex
+from dataclasses import dataclass, field
+from functools import cached_property
+from pathlib import Path
+from typing import Any
+
+import receipts
+import stamps
+import upgrade
+from sheet import Sample
+from stamps import digest
+
+# This file stays beside a sample's result from thresh's refusal until a job succeeds there.
+REFUSED = "refused.txt"
+
+
+@dataclass
+class Job:
+    rule: str
+    sample: str
+    folder: Path
+    options: list[str]
+    # The arguments that name its reads, or the name, size and checksum of each of its tables.
+    inputs: list[str]
+    reads: list[str]
+
+
+@dataclass
+class Panel:
+    """The sheet and the settings of one run."""
+
+    samples: dict[str, Sample]
+    settings: dict[str, Any]
+    # Each job of this run leaves its *outcome* here: nothing, or why it has failed. No later run looks at those.
+    run: str
+    # The rules that the user wants to be run again.
+    forced: list[str] = field(default_factory=list)
+
+    @cached_property
+    def seen(self) -> dict[str, stamps.Stamp]:
+        return stamps.last_seen()
+
+    def option(self, key: str) -> list[str]:
+        return ["--" + key.replace("_", "-"), str(self.settings[key])] if self.settings[key] else []
+
+    def words(self, key: str) -> list[str]:
+        return shlex.split(str(self.settings[key] or ""))
+
+    def job(self, rule: str, name: str) -> Job:
+        """Only a sample with CRAM gets the reference, so that adding one to a panel redoes no other."""
+        sample, is_assembly = self.samples[name], rule == "assemble"
+        inputs = sample.arguments(is_assembly)
+        reference = self.option("cram_reference") if any(".cram" in it.lower() for it in inputs) else []
+        options = (self.option("genome_size") if is_assembly else []) + self.words(rule)
+        folder = Path("assemblies" if is_assembly else "tables", name)
+        return Job(rule, name, folder, options, reference + inputs, sorted(sample.files(is_assembly)))
+
+    def jobs(self) -> list[Job]:
+        return [self.job(rule, name) for name in self.samples for rule in ("assemble", "count")]
+
+    def wanted(self, rules: set[str]) -> list[Job]:
+        """Whatever a run is for, it tries again what thresh has refused."""
+        return [it for it in self.jobs() if it.rule in rules or self.is_refused(it)]
+
+    def columns(self) -> list[str]:
+        """The samples that belong in the matrix."""
+        counted = [it for it in self.samples if not self.failure(self.job("count", it))]
+        return [it for it in counted if not self.is_refused(self.job("assemble", it))]
+
+    def merge(self, columns: list[str]) -> Job:
+        runs = {name: json.loads(Path("tables", name, "run.json").read_bytes()) for name in columns}
+        tables = [f"{name} {run['kmers']} {run['checksum']}" for name, run in runs.items()]
+        return Job("merge", "matrix", Path("matrix"), self.words("matrix"), tables, [])
+
+    def options_of_result(self, job: Job) -> str | None:
+        """If the job's folder has a whole result of its inputs, this is the digest of the options that it was made with."""
+        request = receipts.request(job.folder)
+        origin = (receipts.origin(request) or upgrade.origin(job.folder, request, job.inputs)) if request else None
+        if not origin or origin.inputs != digest(job.inputs) or len(origin.stamps) != len(job.reads):
+            return None
+        return origin.options if stamps.are_unchanged(dict(zip(job.reads, origin.stamps, strict=True)), self.seen) else None
+
+    def is_done(self, job: Job) -> bool:
+        return self.options_of_result(job) == digest(job.options)
+
+    def is_due(self, job: Job) -> bool:
+        is_forced = job.rule in self.forced or job.rule == "merge" and "count" in self.forced
+        return not self.is_done(job) or is_forced and not missing(job)
+
+    def is_refused(self, job: Job) -> bool:
+        return os.path.lexists(job.folder / REFUSED) and bool(self.failure(job))
+
+    def outcome(self, job: Job) -> Path:
+        return Path(self.run, job.rule, job.sample)
+
+    def failure(self, job: Job) -> str:
+        """Says why the job's result is not to be had, or nothing if it is."""
+        reason = self.outcome(job).read_text() if self.outcome(job).exists() else ""
+        return reason or ("" if self.is_done(job) else "its inputs or its results have changed during this run; run it again")
+
+
+def missing(job: Job) -> list[str]:
+    return [it for it in job.reads if not os.path.exists(it)]

@@ -1,0 +1,45 @@
+"""Finds the origin of a result that the workflow of release 4d8eec97 has made, so that it is not made again.
+
+That release left a file `.made-of` beside it, with three lines: the command, and the checksums of a file of stamps and of `run.json`.
+"""
+
+import hashlib
+import json
+import os
+import re
+from pathlib import Path
+from typing import Any
+
+from receipts import Origin
+from stamps import Stamp, digest, links
+
+
+def origin(folder: Path, request: dict[str, Any], inputs: list[str]) -> Origin | None:
+    """Gives none for a sample whose reads were named otherwise than by `inputs`."""
+    try:
+        command, of_stamps, of_run = (folder / ".made-of").read_text().splitlines()
+        if not of_run.startswith(_sha256(folder / "run.json")):
+            return None
+        words = command.partition(f" -o {folder}")[2]
+        if folder == Path("matrix"):
+            tables = [re.sub(r" from count .*, of (\d+) k-mers with checksum", r" \1", it) for it in request["samples"]]
+            return Origin(digest([words.strip()]), digest(tables), [])
+        words, reads = re.sub(r" --state-dir .*/thresh-(count|assemble)-[^/]*$", "", words), " " + " ".join(inputs)
+        stamps = Path("stamps", command.split()[0], f"{folder.name}.json")
+        if not of_stamps.startswith(_sha256(stamps)) or not words.endswith(reads):
+            return None
+        return Origin(digest([words.removesuffix(reads).strip()]), digest(inputs), _stamps(stamps))
+    except (OSError, KeyError, IndexError, ValueError):
+        return None
+
+
+def _stamps(path: Path) -> list[Stamp]:
+    taken = path.stat().st_mtime
+    return [
+        Stamp(size, modified, inode, "", digest(os.readlink(it) for it in links(file) if it.lstat().st_mtime <= taken), taken)
+        for file, (size, modified, inode) in sorted(json.loads(path.read_text()).items())
+    ]
+
+
+def _sha256(path: Path) -> str:
+    return hashlib.sha256(path.read_bytes()).hexdigest()

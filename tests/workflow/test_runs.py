@@ -1,0 +1,172 @@
+"""What a run of the workflow does after each thing that may have happened to a panel."""
+
+import json
+import os
+import unittest
+
+from sandbox import SNAKEMAKE, Sandbox
+
+
+class Runs(unittest.TestCase):
+    def panel(self, *names):
+        self.box = Sandbox()
+        self.addCleanup(self.box.folder.cleanup)
+        for seed, name in enumerate(names):
+            self.box.simulate(name, seed)
+        self.box.write_sheet(names)
+        return self.box
+
+    def expect(self, words, code, jobs=None):
+        found = self.box.run(words)
+        self.assertEqual(found, (code, found[1] if jobs is None else sorted(jobs.split())), self.box.output)
+
+    def test_a_sample_whose_assembly_is_refused_is_in_no_matrix_and_fails_every_goal(self):
+        box = self.panel("a", "b")
+        box.shell("echo 'no reads' > reads/long.fq; echo b,,,reads/long.fq >> samples.csv")
+        self.expect("accept= count= -- report/verdicts.tsv", 1)
+        self.assertRegex(box.read("report/verdicts.tsv"), "\nb\tfailed")
+        for goal in ("matrix", "tables"):
+            self.assertEqual(box.columns(), ["a"])
+            self.expect(f"-- {goal}", 1, "assemblies/b")
+        box.write_sheet("ab")
+        self.expect("-- report/verdicts.tsv", 0, "assemblies/b matrix")
+        self.assertEqual(box.columns(), ["a", "b"])
+        self.assertNotIn("failed", box.read("report/verdicts.tsv"))
+
+    def test_a_refused_sample_is_tried_again_though_another_job_was_killed(self):
+        box = self.panel("a", "b")
+        box.hook("tables-a.before", "exit 143")
+        box.hook("tables-b.before", "exit 1")
+        self.expect("-- matrix", 1, "tables/a tables/b")
+        self.expect("-- matrix", 0, "tables/a tables/b matrix")
+
+    def test_long_reads_that_are_replaced_during_a_job_are_assembled_again(self):
+        box = self.panel("a")
+        box.shell(
+            "for seed in 0 1; do thresh simulate --profile haploid --genome-size 5k --long-reads hifi --seed $seed -o $seed"
+            " 2> /dev/null; done; echo a,,,1/long.fq >> samples.csv"
+        )
+        box.hook("assemblies-a.after", f"mv 0/long.fq 1; {SNAKEMAKE} --dry-run -- assemblies")
+        self.expect("-- assemblies", 1, "assemblies/a")
+        self.expect("-- assemblies", 0, "assemblies/a")
+
+    def test_a_job_that_outlives_snakemake_counts_only_for_the_reads_that_it_began_with(self):
+        box = self.panel("a")
+        box.simulate("new", 9)
+        box.hook("tables-a.before", 'kill -9 "$(cat snakemake.pid)"')
+        replacement = "for it in 1 2; do mv reads/{new,a}_$it.fq; done"
+        refused_run = f"{SNAKEMAKE} --unlock; echo exit 1 > hooks/tables-a.before; {SNAKEMAKE} -- tables"
+        box.hook("tables-a.after", f"{replacement}; {refused_run}; true")
+        self.expect("-- tables", -9, "tables/a tables/a")
+        self.expect("-- tables", 0, "tables/a")
+
+    def test_an_archived_sample_stays_finished(self):
+        box = self.panel("a")
+        self.expect("-- matrix", 0)
+        box.shell("mv reads/* archive; sed -i s,reads/,tape/,g samples.csv")
+        self.expect("--dry-run -- matrix", 0, "")
+        box.write_sheet("a")
+        self.expect("-- assemblies", 1)
+        self.expect("-- matrix", 0, "")
+        self.expect("count='-k 21' -- matrix", 1, "")
+        self.assertIn("was made with other options", box.output)
+
+    def test_an_archived_sample_stays_finished_if_one_of_its_files_is_fetched_back(self):
+        box = self.panel("a")
+        self.expect("-- tables", 0)
+        box.shell("mv reads/* archive; cp -p archive/a_1.fq reads")
+        self.expect("-- tables", 0, "")
+        box.shell("touch reads/a_1.fq")
+        self.expect("-- tables", 1)
+        box.shell("rm reads/a_1.fq")
+        self.expect("-- tables", 0, "")
+
+    def test_a_broken_link_stands_for_archived_reads_only_if_the_job_has_read_through_it(self):
+        box = self.panel("a")
+        box.shell("mv reads delivered; mkdir reads; ln -sr delivered/* reads")
+        self.expect("-- tables", 0)
+        box.shell("mv delivered archive")
+        self.expect("-- tables", 0, "")
+        box.shell("ln -sf again/a_1.fq again/a_2.fq reads")
+        self.expect("-- tables", 1)
+
+    def test_reads_that_a_run_has_seen_replaced_never_pass_for_archived(self):
+        box = self.panel("a")
+        self.expect("-- tables", 0)
+        box.hook("assemblies-a.before", 'thresh "${arguments[@]}" --keep-state; rm assemblies/a/*.*; exit 143')
+        self.expect("-- assemblies", 1)
+        box.simulate("a", 9)
+        box.hook("tables-a.before", "exit 143")
+        self.expect("-- tables", 1, "tables/a")
+        box.shell("mv reads/* archive")
+        self.expect("-- assemblies", 1)
+        self.expect("-- tables", 1)
+
+    def test_a_result_that_is_gone_or_changed_is_not_done(self):
+        box = self.panel("a", "b")
+        self.expect("-- matrix assemblies", 0)
+        box.shell("rm -r .snakemake assemblies/a/contigs.fa")
+        box.write_sheet("a")
+        self.expect("-- matrix assemblies", 0, "assemblies/a matrix")
+        self.expect("--forcerun assemble -- assemblies", 0, "assemblies/a")
+        box.shell("gzip assemblies/a/scaffolds.fa; touch tables/a/kmers.*; rm matrix/kmers.table")
+        self.expect("-- matrix assemblies", 0, "matrix")
+        box.shell("sed -i 2s/A/C/ assemblies/a/contigs.fa")
+        self.expect("-- assemblies", 1)
+
+    def test_a_refusal_to_replace_a_cut_assembly_is_no_success(self):
+        box = self.panel("a")
+        self.expect("-- assemblies", 0)
+        box.shell("truncate --size 100 assemblies/a/contigs.fa")
+        self.expect("--forcerun assemble -- assemblies", 1)
+
+    def test_a_sheet_that_changes_during_a_run_fails_it(self):
+        self.panel("a", "b").hook("matrix.after", "sed -i /^b/d samples.csv")
+        self.expect("-- matrix", 1)
+        self.expect("-- matrix", 0, "matrix")
+
+    def test_long_names_give_different_contigs(self):
+        names = [f"Triticum_aestivum_Watkins_WATDE000{it}" for it in (1, 2)]
+        box = self.panel(*names)
+        self.expect("-- assemblies", 0)
+        self.assertNotEqual(*(box.read(f"assemblies/{it}/contigs.fa").split()[0] for it in names))
+
+    def test_no_file_is_written_through_a_link(self):
+        box = self.panel("a")
+        links = "tables/a/.made-of tables/a/refused.txt stamps/count/a.new logs/count/a.log plans/a.json tables.tsv"
+        box.shell(f"echo mine > private; for it in {links}; do mkdir -p $(dirname $it); ln -s $PWD/private $it; done")
+        box.hook("tables-a.before", "exit 1")
+        self.expect("-- tables", 1)
+        self.expect("-- matrix", 0)
+        self.assertEqual([box.read("private"), box.read("tables.tsv")], ["mine\n"] * 2)
+
+    @unittest.skipUnless(os.geteuid() == 0, "acting as another user takes root")
+    def test_another_users_link_in_the_place_of_a_folder_is_refused(self):
+        box = self.panel("a")
+        box.shell("mkdir home; echo mine > home/a.json; ln -s home plans; chown -h 61002 plans")
+        self.expect("-- tables", 1, "")
+        self.assertEqual(box.read("home/a.json"), "mine\n")
+
+    def test_what_release_4d8eec97_has_finished_is_not_done_again(self):
+        box = self.panel("a", "b")
+        box.shell("mkdir -p stamps/{count,assemble}; printf 'a\ttables/a\nb\ttables/b\n' > tables.tsv")
+        commands = []
+        for name in "ab":
+            found = {it: (box.root / it).stat() for it in (f"reads/{name}_1.fq", f"reads/{name}_2.fq")}
+            stamps = json.dumps({file: [it.st_size, it.st_mtime_ns, it.st_ino] for file, it in found.items()})
+            for rule, words in [
+                ("count", "-o tables/{0} -k 21"),
+                ("assemble", "--job-name {0} --prefix {0}_ctg -o assemblies/{0}"),
+            ]:
+                (box.root / f"stamps/{rule}/{name}.json").write_text(stamps)
+                words = (words + " -1 {1} -2 {2} --state-dir scratch/thresh-{3}-{0}").format(name, *found, rule)
+                commands.append((f"{rule} {words}", f"stamps/{rule}/{name}.json"))
+        for command, first_input in [*commands, ("matrix --samples tables.tsv -o matrix", "tables.tsv")]:
+            out = command.partition(" -o ")[2].split()[0]
+            box.shell(
+                f"thresh {command} -t 1 --log error; (echo {command}; sha256sum {first_input} {out}/run.json) > {out}/.made-of"
+            )
+        box.shell("mv reads/a_* archive")
+        self.expect("count='-k 21' -- matrix assemblies", 0, "")
+        box.simulate("b", 9)
+        self.expect("count='-k 21' -- matrix assemblies", 0, "assemblies/b tables/b matrix")
