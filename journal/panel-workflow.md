@@ -1,5 +1,7 @@
 # A panel in one command
 
+[A later entry](receipts-of-the-workflow.md) replaces the stamps and outcomes that are described here.
+
 The Snakemake example looked for `reads/SAMPLE_R1.fq.gz`. On Illumina's usual names it found nothing and exited with 0. It knew nothing of lanes, tables or Slurm.
 [The workflow](../examples/snakemake/Snakefile) now takes a sample sheet.
 

@@ -1,0 +1,36 @@
+# Telling an assembly from long reads
+
+A k-mer that an assembly has once is present in it. One that deep reads have once is an error. A saved batch does not say whether it came from FASTA or FASTQ, so `count` has to tell from the sequences.
+The first rule asked whether half of all occurrences lay beyond the valley of a deep peak. Repetitive assemblies passed for reads, and Nanopore reads for an assembly.
+
+## No rule on the spectrum works
+
+My first guess was a better statistic of the spectrum. These are from 90 spectra of simulated genomes of 0.2 to 12 Mb, and 45 of long reads at 15 to 150x, at k of 21, 31 and 51:
+
+| Share of the occurrences | Assemblies | Nanopore, where the peak is the genome's | HiFi |
+|---|---|---|---|
+| From the valley to four times that | up to 0.36 | 0.15 to 0.53 | 0.00 to 0.53 |
+| Within a factor of two of the peak | up to 0.41 | 0.15 to 0.56 | 0.33 to 0.96 |
+| Below the valley | 0.40 or more, among those nearest to reads | 0.39 to 0.76 | 0.03 to 0.10 |
+
+Only HiFi stands apart. The copies of a transposon are, to a spectrum, noisy reads of it. I had built the first two rows on 18 spectra in which they did separate, and an existing test of small genomes refuted them.
+
+## Where the singletons lie
+
+Errors are strewn among deep k-mers. An assembly's unique sequence comes in long stretches. These are the shares of 300 windows that have no deep k-mer, in 75 and 36 tables:
+
+| Window, and what is deep | Assemblies | Long reads at 15x or more |
+|---|---|---|
+| 512 bases, the valley | 10% or more | up to 1%, but 37 to 95% in four whose first valley lies among the repeats |
+| 1,000 bases, over 8 | 5% or more | up to 1%, but 5 and 8% in two |
+| **512 bases, over 8** | **10% or more** | **up to 3%, but 19 and 23% in two** |
+
+Those two are Nanopore at 25x and k=51, whose k-mers have a depth of about 5. The line is drawn at a 14th, on 1,000 windows that a hash picks.
+Two signs come first, since they are surer. Half of the bases in sequences of over 250 kb make an assembly. Under a quarter of the occurrences below the valley of a deep peak make accurate reads, however contaminated.
+
+On fresh seeds, 2 of 64 assemblies still failed: their ambiguity codes cut the runs of ACGT to under 512 bases. Lengths are now those of whole sequences.
+
+## What is left
+
+It is still a guess for contigs that are nearly all young repeats, and for noisy reads of which over 7% are of something thin. All figures are from simulated reads. `run.json` gives each threshold.
+The user overrules it by merging those samples as a group with `--min-count`, so no new option was needed.
