@@ -7,11 +7,11 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use thresh_assembly::Workload;
 use thresh_exchange::{Grid, Routing};
-use thresh_files::FolderIdentity;
+use thresh_files::FirstOut;
 use thresh_rules::Options;
 use thresh_rules::warning::Warning;
 
-use crate::source::{Declared, SourceId, hash_of};
+use crate::source::{Declared, hash_of};
 use crate::task::Task;
 
 /// A node holds many copies of each path, so an input counts once more for so many bytes of its name.
@@ -163,6 +163,7 @@ pub struct Config {
     pub finished_jobs: Vec<u64>,
     /// The jobs of this name with streamed reads in folders of other nodes, which lie beside this node's own: the
     /// paths, by job and node. If that node comes without its folder, the ranks have changed, and no other reads may be taken.
+    /// Job 0 stands for whichever has saved batches in its own folder, if the manifests there are lost.
     pub jobs_beside: BTreeMap<(u64, usize), String>,
     /// Where it runs.
     pub location: Location,
@@ -175,12 +176,12 @@ pub struct Config {
     pub unconfirmed_streams: Vec<String>,
     /// Whether the command says that it means the job's saved streams, even those that only other nodes name.
     pub means_saved_streams: bool,
-    /// Why the saved reads of a file must not stand in for it, if a result on this host speaks against them.
-    pub contradicted_files: BTreeMap<SourceId, String>,
+    /// Why saved reads must not stand in for a file that is gone, if a result on this host speaks against them.
+    pub objection: Option<String>,
     /// Where results go.
     pub out: PathBuf,
     /// The folder that had this path when the command began. No other gets the results.
-    pub first_out: Option<FolderIdentity>,
+    pub first_out: Option<FirstOut>,
     /// Whether the command has `--force`.
     pub force: bool,
     /// The id of the one assembly that it may then replace: the one that OUT held when the command began.

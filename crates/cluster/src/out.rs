@@ -93,6 +93,13 @@ fn process_line(incarnation: u64) -> String {
     format!("process {incarnation:016x}")
 }
 
+/// Takes back that this command has given up the result with this id. If that was not there when it began, a later one has.
+pub(crate) fn take_back(config: &Config, id: u64) {
+    if config.first_out.as_ref().is_none_or(|it| it.has_held(id)) {
+        out::take_back(&config.out, id);
+    }
+}
+
 /// Leaves OUT as it should be after `job` has succeeded, and gives this node's outcome.
 ///
 /// A node that was not in the team that published may still have another assembly in an OUT of its own, which would be
@@ -107,7 +114,9 @@ pub(crate) fn finish(config: &Config, job: JobKey, mut success: Success) -> Outc
     let other = match out::held_with_reads(&config.out) {
         Ok(Some((other, reads))) if !is_of(config, job, other) || reads != success.reads => other,
         Ok(own) => {
-            out::note_success(&config.out, own.map_or(id, |(own, _)| own));
+            let id = own.map_or(id, |(own, _)| own);
+            take_back(config, id);
+            out::note_success(&config.out, id);
             success.only_host.take_if(|_| !config.spec.parts && is_published_here(config, job));
             return Outcome::Published(success);
         }
@@ -122,7 +131,7 @@ pub(crate) fn finish(config: &Config, job: JobKey, mut success: Success) -> Outc
     let is_earlier = config.published == Some(other) && is_of(config, job, other);
     let removed = if is_earlier || forfeited(config, job) == Some(other) {
         // A publisher that was paused may be amid its swap, even in this process. The last of all epochs fences it off.
-        let drafts = drafts(config, job, u64::MAX).with_reads(success.reads);
+        let drafts = drafts(config, job, Drafts::LAST_EPOCH).with_reads(success.reads);
         drafts.make_private_folder().and_then(|()| drafts.remove_old_assembly(&config.spec.large_files(), Some(other)))
     } else {
         Err(io::Error::other("it has appeared since this command began"))

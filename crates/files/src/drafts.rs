@@ -18,14 +18,14 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use crate::folder::{Folder, Pulse, READABLE};
 use crate::private::{Private, SWAP, Writer, draft_name, remove_drafts};
 use crate::receipt::{Entry, REMEDY};
-use crate::{FolderIdentity, destructive};
+use crate::{FirstOut, destructive};
 
 /// The drafts of one writer. Those that have not been renamed are deleted when this is dropped.
 pub struct Drafts {
     path: PathBuf,
     /// It is opened at the first use, since a node that writes nothing need not have it.
     folder: OnceLock<Folder>,
-    identity: Option<FolderIdentity>,
+    pub(crate) first_out: Option<FirstOut>,
     /// The inode of each draft that this writer has made, by the name of its result.
     inodes: Mutex<BTreeMap<String, u64>>,
     /// See [`Drafts::hold_lock`].
@@ -38,14 +38,17 @@ pub struct Drafts {
 }
 
 impl Drafts {
+    /// The epoch of a writer that acts once its job has ended, and so prevails over all of its attempts.
+    pub const LAST_EPOCH: u64 = u64::MAX;
+
     /// `id` names the result. Of two attempts at it, the one with the greater `epoch` prevails. `writer` must differ
     /// between the processes of one attempt. Nothing is made on disk yet.
     pub fn new(folder: &Path, id: u64, epoch: u64, writer: u64) -> Self {
-        let (identity, inodes, lock, pulse) = Default::default();
+        let (first_out, inodes, lock, pulse) = Default::default();
         Self {
             path: folder.to_owned(),
             folder: OnceLock::new(),
-            identity,
+            first_out,
             inodes,
             lock,
             pulse,
@@ -74,9 +77,9 @@ impl Drafts {
         self
     }
 
-    /// Has every step fail if the path leads to another folder than this.
-    pub fn only_in(mut self, identity: Option<FolderIdentity>) -> Self {
-        self.identity = identity;
+    /// Has every step fail if the path leads to another folder than this, and lets no later result there count as forfeited.
+    pub fn only_in(mut self, first_out: Option<FirstOut>) -> Self {
+        self.first_out = first_out;
         self
     }
 
@@ -84,8 +87,14 @@ impl Drafts {
         if let Some(folder) = self.folder.get() {
             return Ok(folder);
         }
-        let folder = Folder::named(&self.path)?;
-        self.identity.iter().try_for_each(|it| it.ensure_is(&folder))?;
+        let opened = Folder::named(&self.path);
+        let folder = match &self.first_out {
+            // It could be opened at the start, so this host may have lost a mount that others still have.
+            Some(first) => opened
+                .and_then(|folder| first.ensure_is(&folder).map(|()| folder))
+                .map_err(|error| io::Error::new(io::ErrorKind::NotConnected, error))?,
+            None => opened?,
+        };
         Ok(self.folder.get_or_init(|| folder.with_pulse(self.pulse.clone())))
     }
 

@@ -137,19 +137,25 @@ pub fn is_serving(out: &Path, id: u64) -> bool {
 }
 
 /// Records that the job that wrote assembly `id` has ended with success, so that no power cut undoes that. It neither
-/// serves, nor has been given up or stopped.
+/// serves, nor has been stopped.
 pub fn note_success(out: &Path, id: u64) {
-    let Ok(out) = &Folder::named(out) else { return };
-    let remove = |mark: &str| matches!(out.own_file(mark), Ok(Some(_))).then(|| destructive::remove_file(out, mark));
-    for mark in [serving_mark(id), given_up_mark(id)] {
-        // A writer that is late may have set the mark aside, and may put it back at any moment.
-        remove(&mark);
-        for writer in private::writers(out).unwrap_or_default() {
-            let _ = Private::open(out, writer).and_then(|private| private.discard(&mark));
-        }
-        remove(&mark);
+    let _ = Folder::named(out).map(|out| (crate::stops::clear(&out), remove_mark(&out, &serving_mark(id))));
+}
+
+/// Undoes [`give_up`], once the command has made the very assembly `id` again.
+pub fn take_back(out: &Path, id: u64) {
+    let _ = Folder::named(out).and_then(|out| remove_mark(&out, &given_up_mark(id)));
+}
+
+fn remove_mark(out: &Folder, mark: &str) -> io::Result<()> {
+    let remove = || matches!(out.own_file(mark), Ok(Some(_))).then(|| destructive::remove_file(out, mark));
+    // A writer that is late may have set the mark aside, and may put it back at any moment.
+    remove();
+    for writer in private::writers(out).unwrap_or_default() {
+        let _ = Private::open(out, writer).and_then(|private| private.discard(mark));
     }
-    let _ = (crate::stops::clear(out), out.sync());
+    remove();
+    out.sync()
 }
 
 /// Notes that a command has set out to replace the finished assembly in `out`, if `is_alike` accepts what that was asked

@@ -58,12 +58,26 @@ impl JobFolder {
         let (parent, name) = split(&self.0)?;
         let parent = Folder::named(parent)?;
         let list = |folder: Folder| Ok((parent.protects(&folder)?, folder.list()?));
-        match parent.users_folder(&name, REMEDY).and_then(list) {
+        match parent.again_if_replaced(|| parent.users_folder(&name, REMEDY).and_then(list)) {
             Ok((true, names)) => Ok(Some(names)),
             Ok((false, _)) => Err(parent.refusal(&name, REMEDY)),
             Err(error) if is_gone(&error) || error.kind() == ErrorKind::AlreadyExists => Ok(None),
             Err(error) => Err(error),
         }
+    }
+
+    /// Fails if it is a link of this user's, or has another owner though no other user can have made it here. The user has then
+    /// moved or restored it.
+    pub fn ensure_usable_or_foreign(&self) -> io::Result<()> {
+        let (parent, name) = split(&self.0)?;
+        let parent = Folder::named(parent)?;
+        let found = match parent.locate(&name).symlink_metadata() {
+            Err(error) if is_gone(&error) => return Ok(()),
+            found => found?,
+        };
+        let is_hidden = if parent.has_own_uid(&found) { found.is_symlink() } else { !parent.is_shared()? };
+        let remedy = "if its reads are needed, put the folder itself here, as your own";
+        if is_hidden { Err(parent.refusal(&name, remedy)) } else { Ok(()) }
     }
 
     /// Removes it if nothing is in it.
@@ -198,7 +212,9 @@ impl MarkedFolder {
         let Found { parent, name: own_name, folder, mark } = &self.find_marked()?;
         write_note(folder, name, content)?;
         // Where locks do not reach other hosts, one of those may have been removing the folder. One of the two sees the other.
-        if !mark.iter().try_fold(true, |_, &mark| folder.has(&job_mark(mark)))? {
+        // One that is upgrading it has only changed the mark.
+        let has_any_mark = || io::Result::Ok(folder.list()?.iter().any(|it| name::parse::<2>(JOB_MARK, it).is_some()));
+        if !mark.iter().try_fold(true, |_, &mark| folder.has(&job_mark(mark)))? && !has_any_mark()? {
             destructive::remove_file(folder, name)?;
             let _ = destructive::remove_folder(parent, own_name);
         }

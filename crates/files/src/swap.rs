@@ -154,7 +154,9 @@ impl Drafts {
 
     fn ensure_replaceable(&self, forfeited: Option<u64>) -> io::Result<()> {
         let remedy = "it has appeared since this command began; choose another OUT, or run it again with --force";
-        ensure_replaceable_in(self.folder()?, |id| id == self.id || Some(id) == forfeited, remedy)
+        let out = self.folder()?;
+        let is_outdated = self.first_out.as_ref().map_or(Ok(false), |it| it.is_outdated(out))?;
+        ensure_replaceable_in(out, |id| id == self.id || Some(id) == forfeited && !is_outdated, remedy)
     }
 
     /// Step 2 of the swap, given the old assembly's id and intact files. The parts that unfinished jobs have left go too.

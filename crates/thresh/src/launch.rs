@@ -102,7 +102,7 @@ fn finish_cleanup(job: &Job) -> Result<bool> {
         let is_own = |it: &Found| it.record.stage == Stage::Spent && it.record.taken_up_by == Some(identity.command);
         let jobs = Found::all(job, &identity, Some(&state), ALL_NODES).ok()?;
         let id = Some(jobs.iter().find(|it| identity.concerns(&it.record) && is_own(it))?.id);
-        Some((Cleanup { identity, id, keep_state: false, is_resuming: true }, state))
+        Some((Cleanup { identity, id, keep_state: false, is_resuming: true, earlier: None }, state))
     };
     let Some((cleanup, state)) = unless_hung(job, look) else { return Ok(false) };
     let lock = state.lock(&job.assembly.out, Access::Exclusive)?;

@@ -9,11 +9,12 @@ use serde_json::{Value, json};
 use thresh_cluster::{AssemblyVersion, BEFORE_READER, Provenance, ReadLane, Task, digest_of_names};
 use thresh_files::Drafts;
 use thresh_files::out::{self, CONTIGS, COPIES, GRAPH, MANIFEST, RUN, SAMPLE_NAMES, SPECTRUM};
-use thresh_reads::{ReadFiles, Stamp};
+use thresh_reads::{ReadFiles, Stamp, is_pipe};
 use thresh_version::VERSION;
 
-use crate::args::{Assembly, Job};
+use crate::args::{Assembly, Cluster, Job};
 use crate::lock::TIME_TO_DIE;
+use crate::slurm_step::Step;
 use crate::{inputs, machine};
 
 /// The terms of a [`request`] that all nodes of a job have in common.
@@ -31,13 +32,9 @@ pub fn check_for_job(job: &Job) -> Result<Option<u64>> {
 /// The same for a job that may have published the result with the id `own` before it was killed.
 pub fn check_for_resumed_job(job: &Job, own: Option<u64>) -> Result<Option<u64>> {
     recover(&job.assembly.out)?;
-    if job.assembly.force && (job.cluster.job_name.is_some() || job.cluster.run_id.is_some()) {
-        let (folder, wanted) = (&job.assembly.out, common_terms(job)?);
-        out::give_up(folder, |found| {
-            vouches_for(job, found) && COMMON_TERMS.iter().all(|term| found[term] == wanted[term])
-        })
-        .with_context(|| format!("cannot write in {}; choose another OUT", folder.display()))?;
-    }
+    // A task that starts after the others have succeeded does not mean to replace their result.
+    let step = step_of(job);
+    give_up(job, |found| step.is_none() || found["step"] != json!(step), own)?;
     // The assembly of a job that is still serving may be that of this very job. Its nodes find out as they join.
     let may_be_own = |id| if out::is_serving(&job.assembly.out, id) { job.cluster.serve } else { own == Some(id) };
     let parts = job.cluster.parts.then_some(MANIFEST);
@@ -61,6 +58,29 @@ pub fn check_for_resumed_job(job: &Job, own: Option<u64>) -> Result<Option<u64>>
         "{place} holds a finished evaluation, which is not replaced under --peers; choose another OUT"
     );
     check(&job.assembly, files.into_iter().chain(small_files).chain(parts), &inputs, may_be_own)
+}
+
+/// Notes that the name or the id of this command no longer vouches for the result in OUT, if that `is_meant`. The command may
+/// have other reads and then fail: under `--force`, or if it is about to be refused with a pipe, and has only an id.
+pub fn give_up(job: &Job, is_meant: impl Fn(&Value) -> bool, own: Option<u64>) -> Result<()> {
+    let Cluster { job_name, run_id, use_saved_pipes, serve, .. } = &job.cluster;
+    let may_resume = own.is_some() || job_name.is_some() || *use_saved_pipes || *serve;
+    let has_pipe = || job.assembly.paths().is_ok_and(|all| all.iter().any(|it| matches!(is_pipe(it), Ok(true))));
+    if job_name.is_none() && run_id.is_none() || !job.assembly.force && (may_resume || !has_pipe()) {
+        return Ok(());
+    }
+    let (folder, wanted) = (&job.assembly.out, common_terms(job)?);
+    let is_alike = |found: &Value| {
+        let is_shared = |term: &str| !wanted[term].is_null() && found[term] == wanted[term];
+        (is_shared("job_name") || is_shared("run_id")) && COMMON_TERMS.iter().all(|term| found[term] == wanted[term])
+    };
+    out::give_up(folder, |found| is_alike(found) && is_meant(found))
+        .with_context(|| format!("cannot write in {}; choose another OUT", folder.display()))
+}
+
+/// The step of `srun` whose tasks run this job together, if there is one.
+fn step_of(job: &Job) -> Option<String> {
+    Step::current().filter(|_| job.cluster.peers.is_none() && job.cluster.nodes.is_none()).map(|it| it.name())
 }
 
 /// `--force` gives up a result for a new one of its kind. Any other in OUT shows that the command has named the wrong folder.
@@ -128,6 +148,9 @@ fn recover(folder: &Path) -> Result<()> {
 pub fn request(job: &Job) -> Result<Value> {
     let mut request = common_terms(job)?;
     (request["inputs"], request["streams"]) = (job.assembly.describe_reads()?, json!(job.cluster.stream));
+    if let Some(step) = step_of(job) {
+        request["step"] = json!(step);
+    }
     if !job.task.evaluated().is_empty() {
         request["began"] = json!(SystemTime::now());
     }
@@ -153,10 +176,12 @@ fn common_terms(job: &Job) -> Result<Value> {
     Ok(terms)
 }
 
-/// Whether the command has the name or the id of the run that made this request.
+/// Whether the command has the id of the run that made this request or, if it has no id, the job's name.
 fn vouches_for(job: &Job, request: &Value) -> bool {
-    let is_same = |key: &str, own: &Option<String>| own.as_deref().is_some_and(|own| request[key] == own);
-    is_same("job_name", &job.cluster.job_name) || is_same("run_id", &job.cluster.run_id)
+    match (&job.cluster.run_id, &job.cluster.job_name) {
+        (Some(id), _) => request["run_id"] == **id,
+        (None, name) => name.as_deref().is_some_and(|name| request["job_name"] == name),
+    }
 }
 
 /// `thresh check`: succeeds if OUT holds the whole, unchanged result of the job with these arguments.
@@ -191,7 +216,10 @@ pub fn check_result(job: &Job) -> Result<()> {
     let doubt = format!(
         "cannot tell whether {place} is of these inputs, since {unsure} was a pipe or a stream, is gone, or is another node's"
     );
-    ensure!(vouches_for(job, &found), "{doubt}; give both the job and `check` a --job-name that no other job has");
+    ensure!(
+        vouches_for(job, &found),
+        "{doubt}; give both the job and `check` a --job-name that no other job has, and the same --run-id if any"
+    );
     ensure!(
         !out::is_given_up(&job.assembly.out)?,
         "{doubt}, and a later command with the same --job-name or --run-id has not succeeded; run that again"

@@ -17,7 +17,7 @@ use crate::exit::Transient;
 use crate::lock::{FolderLock, TIME_TO_DIE};
 use crate::node::{self, PlatformHook, StandaloneNode};
 use crate::record::{
-    Attempt, Claims, Cleanup, Found, Identity, Launcher, NodeDisk, Scope, Survey, jobs_beside, upgrade,
+    Attempt, Claims, Cleanup, Found, Identity, Launcher, NodeDisk, Refusal, Scope, Survey, jobs_beside, upgrade,
 };
 use crate::resources::Resources;
 use crate::sick_disk::SickDisk;
@@ -99,7 +99,11 @@ fn run_without_folder(
     let endpoint = Endpoint::new(&Secret::load_or_create(secret_file)?);
     let (identity, listener) = (Identity::of(job, Launcher::Peers)?, listen_as_peer(&peers[node_id])?);
     let listing = if disk.hangs() { None } else { unless_hung(job, || list_folders(job, &identity, node_id)) };
-    let saved = if disk.hangs() { None } else { unless_hung(job, || find_saved_state(job, node_id, peers.len())) };
+    let saved = if disk.hangs() {
+        None
+    } else {
+        unless_hung(job, || find_saved_state(job, node_id, peers.len())).transpose()?
+    };
     let (is_full, is_read, resources) = (disk.is_full(), saved.is_some(), resources(job, &peers, node_id)?);
     let is_folder_unread = !is_read && listing.as_ref().is_none_or(|it| it.has_own);
     let mut config = match saved {
@@ -138,14 +142,17 @@ fn run_without_folder(
 }
 
 /// Gives the folder that this command would resume on a sound disk, and the node's records of finished jobs. It gives
-/// `None` if there is none, or it cannot be read.
-fn find_saved_state(job: &Job, node_id: usize, nodes: usize) -> Option<(Attempt, NodeFiles, Vec<u64>)> {
+/// `None` if there is none, or it cannot be read, and fails if it speaks against the command.
+fn find_saved_state(job: &Job, node_id: usize, nodes: usize) -> Option<Result<(Attempt, NodeFiles, Vec<u64>)>> {
     let state = existing_state(job)?;
     let survey = Survey::take(job, &state, Launcher::Peers, Scope::Node(node_id)).ok()?;
-    let attempt = survey.attempt(nodes, &setup::host(job)).ok()?;
+    let attempt = match survey.attempt(nodes, &setup::host(job)) {
+        Err(error) if error.is::<Refusal>() => return Some(Err(error)),
+        attempt => attempt.ok()?,
+    };
     let files = attempt.resumed.as_ref()?.folders.first()?.open_to_read().ok()?;
     let can_be_opened = files.list().ok()?.iter().all(|name| files.open(name).is_ok());
-    can_be_opened.then(|| (attempt, files, survey.finished_jobs()))
+    can_be_opened.then(|| Ok((attempt, files, survey.finished_jobs())))
 }
 
 /// Which folders of the job a sick disk has.
@@ -178,7 +185,11 @@ fn clear_full_disk(job: &Job, identity: Identity, end: &End, is_read: bool) -> R
             found.path.display()
         );
     }
-    Cleanup { identity, id: None, keep_state: false, is_resuming: true }.run(&state, &end.outcome, Some(end));
+    Cleanup { identity, id: None, keep_state: false, is_resuming: true, earlier: None }.run(
+        &state,
+        &end.outcome,
+        Some(end),
+    );
     drop(locks);
     state.remove_if_unused();
     Ok(())

@@ -10,6 +10,7 @@ use crate::args::Job;
 use crate::inputs::likely_letters;
 use crate::machine;
 use crate::pipe_memory::PipeMemory;
+use crate::slurm_step::Step;
 
 /// By default a command starts one node for so many threads.
 const THREADS_PER_NODE: usize = 4;
@@ -56,7 +57,9 @@ impl Resources {
     /// Those of a command that starts its nodes on this machine. If `--nodes` is not given, a job that is being resumed
     /// keeps the `earlier_nodes` that it had.
     pub fn of_local_job(job: &Job, earlier_nodes: Option<usize>) -> Result<Self> {
-        let whole = Self::of_one_node(job, machine::cores(), 1)?;
+        // Each task of `srun` may run a job of its own.
+        let (cores, commands) = Step::current().map_or((usize::MAX, 1), |step| (step.cores, step.tasks_here));
+        let whole = Self::of_one_node(job, cores.min(machine::cores()), commands)?;
         let fewest = if job.cluster.stream.is_empty() { 1 } else { NODES_FOR_A_STREAM };
         let nodes = job.cluster.nodes.map(usize::from).or(earlier_nodes);
         let nodes = nodes.unwrap_or_else(|| whole.default_nodes().max(fewest));

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use thresh_cluster::{Config, Declared, JobSpec, Location, SourceKind};
 use thresh_exchange::Routing;
-use thresh_files::FolderIdentity;
+use thresh_files::FirstOut;
 
 use crate::args::Job;
 use crate::pipe_memory::PipeMemory;
@@ -70,8 +70,8 @@ pub fn configure(
         unconfirmed_streams: if are_streams_confirmed { Vec::new() } else { cluster.stream.clone() },
         means_saved_streams: cluster.use_saved_pipes,
         out: std::path::absolute(&job.assembly.out)?,
-        first_out: FolderIdentity::of(&job.assembly.out).ok(),
-        contradicted_files: Default::default(),
+        first_out: FirstOut::of(&job.assembly.out).ok(),
+        objection: None,
         force: job.assembly.force,
         forfeited: None,
         published: None,

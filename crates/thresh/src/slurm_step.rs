@@ -44,6 +44,11 @@ impl Step {
         })
     }
 
+    /// Tells it from any other step, also of the same job before a requeue.
+    pub fn name(&self) -> String {
+        format!("{}.{}.{}", self.job, self.restarts, self.number)
+    }
+
     /// Where the other tasks can reach this one. A step on one machine opens no port to the network.
     pub fn address(&self) -> String {
         if self.tasks_here == self.tasks { "127.0.0.1".to_owned() } else { machine::host_name() }

@@ -149,6 +149,15 @@ impl StateDir {
         Ok(folders)
     }
 
+    /// Fails if a job may be here that [`Self::folders`] passes over, since other reads would take the place of its own.
+    pub fn ensure_no_hidden_job(&self) -> Result<()> {
+        for id in self.job_ids()? {
+            let job = self.job_folder(id);
+            job.ensure_usable_or_foreign().map_err(|error| cannot_read(&job.0, error))?;
+        }
+        Ok(())
+    }
+
     pub fn names(&self) -> Result<Vec<String>> {
         names_in(self.path()).with_context(|| format!("cannot list {}", self.path().display()))
     }
@@ -300,7 +309,7 @@ impl NodeDir {
         let has_batches =
             |names: Vec<String>| names.iter().any(|it| it.starts_with(Self::BATCHES) && NodeFiles::is_ours(it));
         let is_users = || self.folder.is_surely_unmarked() && !names_in(self.path()).is_ok_and(has_batches);
-        match self.folder.mark() {
+        match again_if_stale(|| self.folder.mark()) {
             Err(error) if is_absent(&error) || is_refusal(&error) && is_users() => Ok(None),
             mark => mark.map_err(|error| cannot_read(self.path(), error)),
         }
@@ -332,7 +341,8 @@ impl NodeDir {
             Err(error) if is_absent(&error) => return Ok(None),
             read => read.map_err(|error| cannot_read(&path, error))?,
         };
-        let record: serde_json::Value = serde_json::from_slice(&text).unwrap_or_default();
+        let record: serde_json::Value =
+            serde_json::from_slice(&text).ok().filter(|_| Record::is_sound(&text)).unwrap_or_default();
         ensure!(
             record["format"].as_u64().is_none_or(|format| format == FORMAT),
             "{} was written by a later version of thresh; finish that job with it, or choose another --state-dir",
@@ -343,7 +353,7 @@ impl NodeDir {
 
     /// Replaces it in one step, and syncs it.
     pub fn write_record(&self, record: &Record) -> Result<()> {
-        let written = self.folder.write(RECORD, &serde_json::to_vec(record)?);
+        let written = self.folder.write(RECORD, record.to_text()?.as_bytes());
         written.map_err(|error| cannot_write(&self.path().join(RECORD), error))
     }
 
@@ -402,6 +412,11 @@ pub fn read_json<T: DeserializeOwned>(folder: &Path, name: &str) -> Option<T> {
 /// The host of a disk of `srun`, whose name is that of the host, a `+`, and a hash of the path.
 pub fn host_of_disk(disk: &str) -> &str {
     disk.rsplit_once('+').map_or(disk, |(host, _)| host)
+}
+
+/// NFS calls a folder stale if another host has deleted it, but also for a moment after other trouble. A second look tells which.
+fn again_if_stale<T>(look: impl Fn() -> io::Result<T>) -> io::Result<T> {
+    look().or_else(|error| if error.kind() == ErrorKind::StaleNetworkFileHandle { look() } else { Err(error) })
 }
 
 fn is_absent(error: &io::Error) -> bool {

@@ -238,7 +238,7 @@ impl Workload {
             spill_dir,
             cram_reference: None,
             first_out: None,
-            contradicted_files: Default::default(),
+            objection: None,
             threads: self.threads,
             memory: if self.has_unequal_memory { UNEQUAL_MEMORY[incarnation as usize % 3] } else { self.memory },
             send_budget: self.send_budget,

@@ -283,3 +283,25 @@ fn an_assembly_without_its_last_file_is_still_replaced_only_by_force() {
         assert_eq!(fs::read_to_string(out.join(GRAPH)).unwrap(), NEW.text());
     }
 }
+
+#[test]
+fn a_publisher_that_wakes_while_the_old_assembly_is_removed_mixes_nothing() {
+    for waking in 0.. {
+        let (folder, mut calls) = (folder_with(Some(OLD)), 0..);
+        let out = folder.path();
+        let mut sleeper = Some(crate::draft(out, NEW.0, 2, NEW.1, &NEW.text()));
+        let mut watcher = |_| {
+            let (drafts, files) = sleeper.take_if(|_| calls.next() == Some(waking))?;
+            let _ = drafts.publish(&files, &[], NEW.0.into(), Some(OLD.0));
+            None
+        };
+        let _ = watching(&mut watcher, || {
+            let drafts = Drafts::new(out, NEW.0, Drafts::LAST_EPOCH, 0);
+            drafts.make_private_folder().and_then(|()| drafts.remove_old_assembly(&[CONTIGS], Some(OLD.0)))
+        });
+        assert_ne!(finished(out), Some(OLD));
+        if sleeper.is_some() {
+            break;
+        }
+    }
+}

@@ -9,7 +9,7 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 
 use thresh_files::out::{self, CONTIGS, GRAPH, RECEIPT, SPECTRUM};
-use thresh_files::{DRAFT_PREFIX, Drafts, Entry, Mark, MarkedFolder};
+use thresh_files::{DRAFT_PREFIX, Drafts, Entry, FirstOut, Mark, MarkedFolder};
 
 /// Takes a writer as far as the end of step 1. Each file holds `text`.
 fn draft(out: &Path, id: u64, epoch: u64, names: &[&str], text: &str) -> (Drafts, Vec<Entry>) {
@@ -76,7 +76,7 @@ fn a_writer_that_wakes_after_a_success_does_not_bring_back_the_mark_of_a_result_
     out::give_up(out, |_| true).unwrap();
     let (sleeper, files) = draft(out, 1, 2, &[SPECTRUM, CONTIGS], "same");
     sleeper.publish(&files, &[], "same".into(), Some(1)).unwrap();
-    out::note_success(out, 1);
+    out::take_back(out, 1);
     drop(sleeper);
     assert!(!out::is_given_up(out).unwrap());
 }
@@ -187,4 +187,22 @@ fn an_untouched_assembly_is_not_read_through_at_the_start_nor_by_a_node_that_has
         file.write_all_at(b"a", 0).and_then(|()| file.set_modified(published)).unwrap();
     }
     assert_eq!(looks.map(|look| look(out)), [false; 2]);
+}
+
+/// Kept reads give the same id whenever they are assembled with the same options.
+#[test]
+fn a_writer_that_wakes_harms_no_later_result_with_the_id_that_it_was_to_replace() {
+    let folder = tempfile::tempdir().unwrap();
+    let out = folder.path();
+    publish(out, 1, 1, &[SPECTRUM, CONTIGS], "first", false).unwrap();
+    let (first, written) = (FirstOut::of(out).unwrap(), || out.join(RECEIPT).metadata().unwrap().modified().unwrap());
+    let then = written();
+    while written() == then {
+        publish(out, 2, 2, &[SPECTRUM, CONTIGS], "second", true).unwrap();
+    }
+    publish(out, 1, 3, &[SPECTRUM, CONTIGS], "final", true).unwrap();
+    let sleeper = Drafts::new(out, 2, Drafts::LAST_EPOCH, 0).only_in(Some(first));
+    assert!(sleeper.make_private_folder().and_then(|()| sleeper.remove_old_assembly(&[CONTIGS], Some(1))).is_err());
+    drop(sleeper);
+    assert_holds_only(out, "final");
 }

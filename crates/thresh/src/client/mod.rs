@@ -78,7 +78,7 @@ impl Contact {
 
     /// This needs no name, and so suits only a command that neither changes a job nor gives its results.
     pub fn with_client_of_any_job(&self, command: impl AsyncFnOnce(Arc<Client>) -> Result<()>) -> Result<()> {
-        self.run(false, command)
+        self.run(self.out.is_some() && self.state_dir.is_some(), command)
     }
 
     fn run(&self, checks_out: bool, command: impl AsyncFnOnce(Arc<Client>) -> Result<()>) -> Result<()> {
@@ -95,7 +95,11 @@ impl Contact {
     }
 
     fn state(&self) -> Option<PathBuf> {
-        self.state_dir.as_deref().map(StateDir::named_by).or_else(|| Some(self.out.as_ref()?.join(STATE)))
+        let (given, in_out) =
+            (self.state_dir.as_deref().map(StateDir::named_by), self.out.as_ref().map(|it| it.join(STATE)));
+        // Under `srun`, the addresses are in OUT whatever `--state-dir` the job has.
+        let is_listed = given.as_ref().is_some_and(|it| it.join(PEERS).exists());
+        in_out.clone().filter(|it| !is_listed && crate::slurm::has_met_in(it)).or(given).or(in_out)
     }
 
     fn in_state(&self, name: &str) -> PathBuf {

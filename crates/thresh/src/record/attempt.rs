@@ -77,6 +77,8 @@ pub struct Survey<'a> {
 impl<'a> Survey<'a> {
     pub fn take(job: &'a Job, state: &'a StateDir, launcher: Launcher, scope: Scope) -> Result<Self> {
         let identity = Identity::of(job, launcher)?;
+        state.ensure_no_hidden_job()?;
+        StateDir::existing(&job.assembly.out.join(STATE)).iter().try_for_each(StateDir::ensure_no_hidden_job)?;
         let jobs = Found::all(job, &identity, Some(state), scope)?;
         // Its own OUT has the state of whichever sample went there last.
         let is_other_out = |out: &&Path| out.canonicalize().ok() != job.assembly.out.canonicalize().ok();
@@ -88,7 +90,7 @@ impl<'a> Survey<'a> {
             use_saved_pipes: job.cluster.use_saved_pipes,
             has_streams: !job.cluster.stream.is_empty(),
             lacks_files: job.assembly.paths()?.iter().any(|path| inputs::is_gone(path)),
-            receipts: if jobs.is_empty() { Vec::new() } else { Receipt::named_by(job) },
+            receipts: Receipt::named_by(job),
             receipt_of_state: around_state.filter(is_other_out).and_then(Receipt::of),
         };
         Ok(Self { job, state, scope, command, jobs })
@@ -147,6 +149,26 @@ impl<'a> Survey<'a> {
         Ok(self.attempt_with(resumed, nodes, declared, pipes))
     }
 
+    /// Gives what is left to do, if a job of `srun` has published this command's result, and was killed once its record in OUT had gone.
+    pub fn unfinished_cleanup(&self, claims: Claims) -> Option<Cleanup> {
+        let (result, spec) =
+            (claims.published.filter(|_| !self.command.force)?, setup::spec(self.job, Vec::new()).ok()?);
+        let (identity, keep_state) = (self.command.identity.clone(), self.job.cluster.keep_state);
+        let has_published = |it: &&Found| it.manifests.iter().any(|it| it.may_have_published(&spec, result));
+        let job = self
+            .jobs
+            .iter()
+            .filter(|it| it.disks.is_none() && it.record.launcher == identity.launcher)
+            .find(has_published)?;
+        (!keep_state && output::check_result(self.job).is_ok()).then(|| Cleanup {
+            identity,
+            id: Some(job.id),
+            keep_state,
+            is_resuming: true,
+            earlier: Some(BTreeSet::new()),
+        })
+    }
+
     /// Whether the job that it means began with other reads than it names. Nothing shows that a pipe brings the same.
     pub fn names_other_reads(&self, host: &str) -> Result<bool> {
         let Some(job) = self.meant() else { return Ok(false) };
@@ -177,7 +199,8 @@ impl<'a> Survey<'a> {
     fn attempt_with(&self, resumed: Option<&Found>, nodes: usize, inputs: Vec<Declared>, mut pipes: Pipes) -> Attempt {
         let (identity, last) = (self.command.identity.clone(), self.jobs.iter().map(|it| it.record.generation).max());
         let fresh = identity.record(last.map_or(0, |it| it + 1), Some(nodes), inputs.clone());
-        let fresh = Record { earlier_jobs: self.finished_jobs(), ..fresh };
+        let first_results = Some(Vec::from_iter(self.command.receipts.iter().map(|it| it.id)));
+        let fresh = Record { earlier_jobs: self.finished_jobs(), first_results, ..fresh };
         let record = match resumed.map(|it| it.record.clone()) {
             Some(record) if self.command.folder.is_some() => Record { command: fresh.command, ..record },
             Some(record) if record.nodes.is_some() => record,
@@ -193,7 +216,19 @@ impl<'a> Survey<'a> {
             (None, _) => fastrand::u64(..),
         };
         let (resumed, keep_state) = (resumed.cloned(), self.job.cluster.keep_state);
-        Attempt { inputs, pipes, placement: Placement { id, identity, record, fresh, keep_state }, resumed }
+        // Streams are the reads of the command under which they are closed.
+        let takes_over = resumed.as_ref().is_some_and(|it| {
+            let is_unfilled = it.has_stream() && it.sources().iter().all(|it| it.closed.is_none());
+            it.record.stage == Stage::Open
+                && !it.manifests.is_empty()
+                && is_unfilled
+                && inputs::are_same(&it.record.inputs, &inputs, false)
+        });
+        // Only the team knows which files no host has any more. The reason is the same for each.
+        let objection = resumed.as_ref().filter(|_| identity.launcher == Launcher::Peers);
+        let objection = objection.and_then(|job| decide::doubt_of(&self.command, job, "a file that no host finds"));
+        let placement = Placement { id, identity, record, fresh, keep_state, takes_over };
+        Attempt { inputs, pipes, placement, resumed, objection, earlier: self.jobs.iter().map(|it| it.id).collect() }
     }
 }
 
@@ -203,6 +238,10 @@ pub struct Attempt {
     pub pipes: Pipes,
     pub placement: Placement,
     pub resumed: Option<Found>,
+    /// See [`Config::objection`].
+    objection: Option<String>,
+    /// See [`Cleanup::earlier`].
+    earlier: BTreeSet<u64>,
 }
 
 impl Attempt {
@@ -215,6 +254,7 @@ impl Attempt {
         }
         let config = setup::configure(job, peers, self.inputs.clone(), identity.mark().job, resources)?;
         let mut config = Config { forfeited: claims.forfeited, published: claims.published, ..config };
+        config.objection.clone_from(&self.objection);
         // A name does not vouch for the closed streams of another command, since it may be used again for the next sample.
         if record.command != Some(identity.command) && !job.cluster.use_saved_pipes {
             config.unconfirmed_streams.clone_from(&job.cluster.stream);
@@ -229,7 +269,8 @@ impl Attempt {
 
     pub fn cleanup(&self) -> Cleanup {
         let Placement { id, identity, keep_state, .. } = self.placement.clone();
-        Cleanup { identity, id: Some(id), keep_state, is_resuming: self.resumed.is_some() }
+        let earlier = identity.launcher.home().map(|_| self.earlier.clone());
+        Cleanup { identity, id: Some(id), keep_state, is_resuming: self.resumed.is_some(), earlier }
     }
 
     /// Replaces the other jobs of this name, and makes the folder of a node. A node of several hosts must hold its lock.

@@ -4,6 +4,7 @@
 //! has changed. Only the success of their own job deletes such batches, and only if their folder's own record
 //! [lets them go](success_frees) and the results are not on just one other host. A job that is replaced keeps them where they are.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -24,6 +25,9 @@ pub struct Cleanup {
     pub id: Option<u64>,
     pub keep_state: bool,
     pub is_resuming: bool,
+    /// The only other jobs that it may give up, if any may have begun after it. A task of `srun` that has hung holds no lock
+    /// that would keep them out.
+    pub earlier: Option<BTreeSet<u64>>,
 }
 
 impl Cleanup {
@@ -31,7 +35,7 @@ impl Cleanup {
     pub(super) fn replace_others(&self, state: &StateDir, own: usize) -> Result<()> {
         let is_local = self.identity.launcher == Launcher::Local;
         let mut ends = Vec::new();
-        for folder in state.folders()?.into_iter().filter(|it| Some(it.id) != self.id) {
+        for folder in self.folders_in(state)?.into_iter().filter(|it| Some(it.id) != self.id) {
             let Some(node) = folder.node.filter(|&node| is_local || node == own) else { continue };
             let _lock = is_local.then(|| state.lock_node(node, TIME_TO_DIE)).transpose()?;
             let Some(found) = self.read(&folder)? else { continue };
@@ -48,8 +52,12 @@ impl Cleanup {
     /// Does the same in the home of a job of `srun`, and applies the job's `outcome` to its own record there. Other tasks
     /// do so at the same time. A record that stays by mistake is outranked by those of later jobs.
     pub fn tidy_home(&self, home: &StateDir, outcome: Option<&Outcome>) {
-        let (own, others): (Vec<_>, Vec<_>) =
-            home.folders().into_iter().flatten().filter(|it| it.node.is_none()).partition(|it| Some(it.id) == self.id);
+        let (own, others): (Vec<_>, Vec<_>) = self
+            .folders_in(home)
+            .into_iter()
+            .flatten()
+            .filter(|it| it.node.is_none())
+            .partition(|it| Some(it.id) == self.id);
         for (folder, found) in others.iter().filter_map(|folder| Some((folder, self.read(folder).ok()??))) {
             let may_be_resumed = found.record.command.is_some_and(|it| it != self.identity.command);
             let _ = match may_be_resumed && !found.record.inputs.iter().all(can_be_read_again) {
@@ -83,7 +91,7 @@ impl Cleanup {
             return;
         }
         let warn = |error: anyhow::Error| tracing::warn!("{error:#}");
-        let folders = state.folders().map_err(warn).unwrap_or_default();
+        let folders = self.folders_in(state).map_err(warn).unwrap_or_default();
         let mut own = folders.iter().filter(|it| Some(it.id) == self.id && self.identity.launcher != Launcher::Peers);
         let job = end.and_then(|it| it.job_id).or_else(|| Some(own.find_map(|it| it.saved_job().ok()?)?.id));
         let tidy = |node: usize| {
@@ -99,7 +107,7 @@ impl Cleanup {
                 |it| self.tidy(it, job, outcome, end).or_else(|error| if is_left(it) { Err(error) } else { Ok(()) });
             of_node.into_iter().try_for_each(tidy).unwrap_or_else(warn);
         };
-        std::collections::BTreeSet::from_iter(folders.iter().filter_map(|it| it.node)).into_par_iter().for_each(tidy);
+        BTreeSet::from_iter(folders.iter().filter_map(|it| it.node)).into_par_iter().for_each(tidy);
     }
 
     fn tidy(&self, folder: &NodeDir, job: Option<u64>, outcome: &Outcome, end: Option<&End>) -> Result<()> {
@@ -150,6 +158,12 @@ impl Cleanup {
             None if is_peer && !is_of_job && own_end.is_none() && (found.has_batches || found.is_spent()) => Ok(()),
             None => self.give_up(folder, found),
         }
+    }
+
+    fn folders_in(&self, state: &StateDir) -> Result<Vec<NodeDir>> {
+        let is_known =
+            |it: &NodeDir| Some(it.id) == self.id || self.earlier.as_ref().is_none_or(|ids| ids.contains(&it.id));
+        Ok(state.folders()?.into_iter().filter(is_known).collect())
     }
 
     /// Whether the job has succeeded, and this folder of it stays all the same.

@@ -22,6 +22,8 @@ pub struct Placement {
     /// The record that the job has if the command begins it.
     pub fresh: Record,
     pub keep_state: bool,
+    /// Whether the job that it resumes counts as this command's from now on.
+    pub takes_over: bool,
 }
 
 impl Placement {
@@ -32,6 +34,9 @@ impl Placement {
         let taken_up = |mut record: Record| {
             // A copy may have missed the end at which the reads were kept.
             record.stage = if self.record.stage == Stage::Kept { record.stage.max(Stage::Kept) } else { record.stage };
+            if self.takes_over {
+                (record.command, record.evaluated) = (self.fresh.command, self.fresh.evaluated);
+            }
             let taken_up_by = (record.stage >= Stage::Kept).then_some(self.identity.command);
             Record { command: record.command.or(self.record.command), is_replaced: false, taken_up_by, ..record }
         };

@@ -147,13 +147,24 @@ impl Found {
     /// The number of nodes that it has last had. If every record is lost, the folders of a local job still show that.
     pub fn nodes(&self) -> Option<usize> {
         let is_whole = self.record.launcher == Launcher::Local && self.folders.len() > 1;
-        let last = self.manifests.iter().map(|it| it.nodes).filter(|&nodes| nodes > 0).max();
+        let last =
+            self.manifests.iter().filter(|it| it.nodes > 0).max_by_key(|it| (it.epoch, it.nodes)).map(|it| it.nodes);
         last.filter(|_| self.record.launcher != Launcher::Local).or(self.record.nodes).or(self
             .folders
             .iter()
             .filter_map(|it| Some(it.node? + 1))
             .max()
             .filter(|_| is_whole))
+    }
+
+    /// The last epoch that a manifest here knows of.
+    pub fn epoch(&self) -> Option<u64> {
+        self.manifests.iter().map(|it| it.epoch).max()
+    }
+
+    /// Whether it has batches here that are still wanted, and no manifest that says whose they are.
+    pub fn has_lost_manifests(&self) -> bool {
+        self.has_batches && self.manifests.is_empty() && !self.is_spent()
     }
 
     /// The hosts that it has had under `srun`, as `--nodelist` takes them.
@@ -185,5 +196,6 @@ pub fn jobs_beside(
         let saved = found.manifests.first().filter(|it| is_at_stake && it.has_stream())?;
         Some(((saved.id, node), folder.path().display().to_string()))
     };
-    Ok(state.folders()?.into_iter().filter_map(streamed).collect())
+    let unknown = resumed.filter(|it| it.has_lost_manifests()).map(|it| ((0, own), it.path.display().to_string()));
+    Ok(state.folders()?.into_iter().filter_map(streamed).chain(unknown).collect())
 }

@@ -46,7 +46,7 @@ pub struct Record {
     pub launcher: Launcher,
     /// It is higher than that of any other job of this name that the first command saw.
     pub generation: u64,
-    /// The [`Identity::command`] that began the job. It is `None` if that is not known, or has begun another job since.
+    /// The [`Identity::command`] that began the job, or last resumed it before any stream was closed. It is `None` if that is not known, or has begun another job since.
     pub command: Option<u64>,
     /// That command's [`Identity::names`] and [`Identity::evaluated`].
     pub names: u64,
@@ -70,6 +70,29 @@ pub struct Record {
     pub was_unread: bool,
     /// A random number. It tells this node's folder from that of a host which has stood in for the same node.
     pub copy: u64,
+    /// The ids of the results that its command was to replace or to evaluate when it began. Earlier releases did not note them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_results: Option<Vec<u64>>,
+}
+
+/// Begins the last field of a record's text, which is a checksum of all before it. Earlier releases ignore it, and write none.
+const BEFORE_CHECKSUM: &str = r#","checksum":"#;
+
+impl Record {
+    pub fn to_text(&self) -> Result<String> {
+        let text = serde_json::to_string(self)?;
+        Ok(with_checksum(text.strip_suffix('}').expect("a struct is an object")))
+    }
+
+    /// Whether a text fits its checksum, or has none.
+    pub fn is_sound(text: &[u8]) -> bool {
+        let text = String::from_utf8_lossy(text);
+        text.rsplit_once(BEFORE_CHECKSUM).is_none_or(|(fields, _)| with_checksum(fields) == text)
+    }
+}
+
+fn with_checksum(fields: &str) -> String {
+    format!("{fields}{BEFORE_CHECKSUM}{}}}", xxh3_64(fields.as_bytes()))
 }
 
 /// How far a job has come. Where the copies of a record differ, the greatest counts.
@@ -184,6 +207,7 @@ impl Identity {
             is_replaced: false,
             was_unread: false,
             copy: 0,
+            first_results: None,
         }
     }
 }

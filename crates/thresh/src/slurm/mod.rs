@@ -6,6 +6,7 @@
 //! It claims a folder that its host has, and the list of peers numbers the nodes to match.
 
 mod flags;
+mod last_step;
 mod peer_list;
 mod rendezvous;
 mod state_place;
@@ -14,11 +15,12 @@ use std::path::Path;
 use std::thread::JoinHandle;
 
 use anyhow::{Context, Result, bail, ensure};
-use thresh_cluster::{Config, Location};
+use thresh_cluster::{Config, Location, Outcome, Success};
 use thresh_files::Access;
 
-use self::peer_list::{Claim, Current, Findings, Folder, Needs, PeerList, Place, Registration};
+use self::peer_list::{Claim, Current, Findings, Folder, Needs, Objection, PeerList, Place, Registration};
 use self::rendezvous::Rendezvous;
+pub use self::rendezvous::has_met_in;
 use crate::args::Job;
 use crate::exit::Transient;
 use crate::lock::{FolderLock, TIME_TO_DIE};
@@ -27,7 +29,7 @@ use crate::record::{Attempt, Claims, Found, Launcher, NodeDisk, Refusal, Scope, 
 use crate::resources::Resources;
 use crate::slurm_step::Step;
 use crate::state::{NodeDir, PEERS, STATE, StateDir};
-use crate::{allocation, inputs, machine};
+use crate::{allocation, end, inputs, machine, output};
 
 /// Runs this task's node until the job ends.
 pub fn run(job: &Job, step: &Step, hook: PlatformHook) -> Result<()> {
@@ -43,14 +45,25 @@ pub fn run(job: &Job, step: &Step, hook: PlatformHook) -> Result<()> {
     let locks: [FolderLock; 2] = [home_lock, state.lock(out, Access::Shared)?];
     upgrade::run(job, launcher.clone(), &state, None)?;
     let survey = Survey::take(job, &state, launcher, scope)?;
+    let rendezvous = Rendezvous::new(&shared, Launcher::Local.mark(Some("rendezvous")), step, job.cluster.pause_limit);
+    if let Some(cleanup) = survey.unfinished_cleanup(claims) {
+        let outcome = Outcome::Published(Success { place: out.display().to_string(), ..Success::default() });
+        cleanup.run(&state, &outcome, None);
+        rendezvous.clear();
+        drop(locks);
+        [&state, &shared].into_iter().for_each(StateDir::remove_if_unused);
+        return end::into_result(job, outcome);
+    }
     let task = Task { job, step, state: &state, shared: &shared, survey: &survey, claims };
 
     let host = job.cluster.address.clone().unwrap_or_else(|| step.address());
     let listener = node::listen(&host, 0).with_context(|| format!("cannot listen on {host}; check --address"))?;
     let secret_file = shared.secret_file(job)?;
-    let rendezvous = Rendezvous::new(&shared, Launcher::Local.mark(Some("rendezvous")), step, job.cluster.pause_limit)?;
     let address = format!("{host}:{}", listener.local_addr()?.port());
-    let (list, place, attempt) = task.meet(&rendezvous, address.clone())?;
+    let (list, place, attempt) = task.meet(&rendezvous, address.clone(), &secret_file)?;
+    if list.tasks.contains_key(&step.task) {
+        output::give_up(job, |_| claims.forfeited.is_some(), None)?;
+    }
 
     let resources = Resources::of_one_node(job, step.cores.min(machine::cores()), step.tasks_here)?;
     let mut config = Config { node: place.node, ..attempt.configure(job, claims, list.peers.clone(), &resources)? };
@@ -58,6 +71,10 @@ pub fn run(job: &Job, step: &Step, hook: PlatformHook) -> Result<()> {
     config.location = Location { host: task.host_name(), rack: job.cluster.rack.clone().or_else(allocation::rack) };
     // An earlier attempt has left its record in OUT, whatever has become of this host's disk.
     config.is_first_process = survey.meant().is_none() && !list.is_resumed && config.late_address.is_none();
+    // A job that served has lost its state. A new one may take its place, since it gives the same result.
+    if job.cluster.serve && !list.is_resumed && job.cluster.stream.is_empty() && output::check_result(job).is_ok() {
+        config.forfeited = thresh_files::out::held(out)?;
+    }
     if job.cluster.state_dir.is_none() && state.path() == shared.path() {
         config.spill_dir = state_place::scratch_root();
     }
@@ -65,7 +82,9 @@ pub fn run(job: &Job, step: &Step, hook: PlatformHook) -> Result<()> {
 
     let home = attempt.placement.record.launcher.home().filter(|&it| Some(it) != task.home());
     let home = home.map_or_else(|| Ok(shared.clone()), |it| StateDir::create(Path::new(it)))?;
-    let (cleanup, node_lock) = (attempt.cleanup(), state.lock_node(place.node, TIME_TO_DIE)?);
+    // Where Slurm has given a host up, the last task of this node lives on until it gives up too.
+    let node_lock = state.lock_node(place.node, config.pause_limit.max(TIME_TO_DIE));
+    let (cleanup, node_lock) = (attempt.cleanup(), node_lock.map_err(|error| Transient(format!("{error:#}")))?);
     task.begin(&attempt, place)?;
     attempt.placement.create(&home, None)?.add_disk(&task.disk_name())?;
     let shows_progress = list.tasks.keys().next() == Some(&step.task);
@@ -106,7 +125,7 @@ struct Task<'a> {
 
 impl Task<'_> {
     /// Tells the other tasks what it would do, and gives what they do together, and its own part in that.
-    fn meet(&self, rendezvous: &Rendezvous, address: String) -> Result<(PeerList, Place, Attempt)> {
+    fn meet(&self, rendezvous: &Rendezvous, address: String, secret_file: &Path) -> Result<(PeerList, Place, Attempt)> {
         let Self { job, step, survey, claims, .. } = *self;
         let (command, own) = (&survey.command, survey.attempt(step.tasks, &self.host_name()));
         let (own, refusal) = match own.map_err(|error| error.downcast::<Refusal>()) {
@@ -133,15 +152,23 @@ impl Task<'_> {
         let resumed = own.as_ref().and_then(|it| it.resumed.as_ref());
         let findings = Findings {
             kept: resumed.filter(|_| current.is_none()).map(Current::of),
-            // Other hosts may have another OUT's job that this command does mean.
-            refusal: refusal.map(|reason| (reason, current.is_some())),
+            refusal: refusal.map(|reason| Objection {
+                reason,
+                is_of_own_job: current.is_some(),
+                epoch: survey.meant().and_then(Found::epoch),
+            }),
+            lacks_files: command.lacks_files,
             crowded: resumed
                 .filter(|_| needs.has_streams || needs.lacks_files)
                 .map_or(Ok(Vec::new()), |it| self.crowded(it))?,
         };
         let claim = resumed.and_then(|it| self.folder_in(it)).map(|it| self.claim(it)).transpose()?;
         let registration = Registration { address, disk: self.disk_name(), claim, findings };
-        let list = rendezvous.join(&registration, |all| PeerList::of(all, current.as_ref(), needs))?;
+        let list = rendezvous.join(&registration, |all| {
+            let list = PeerList::of(all, current.as_ref(), needs);
+            let running = last_step::refusal(self.shared, secret_file, rendezvous.follows_step_of(step.job));
+            PeerList { refusal: running.or(list.refusal), ..list }
+        })?;
         if let Some(refusal) = &list.refusal {
             bail!("{refusal}");
         }
@@ -158,7 +185,7 @@ impl Task<'_> {
         let task = self.step.task;
         let place = match (list.tasks.get(&task), &registration.findings.refusal) {
             (Some(place), _) => Some(*place).filter(|it| list.peers[it.node] == registration.address),
-            (None, Some((refusal, true))) => bail!("{refusal}"),
+            (None, Some(refusal)) if refusal.is_of_own_job => bail!("{}", refusal.reason),
             (None, _) if list.is_resumed && self.survey.command.has_streams => None,
             (None, _) => list.late_nodes().get(&task).map(|&node| Place { node, brings_folder: false }),
         };
@@ -212,8 +239,9 @@ impl Task<'_> {
 
     fn claim(&self, folder: &NodeDir) -> Result<Claim> {
         let found = Found::read(folder, &self.survey.command.identity)?.context("a node's folder has just gone")?;
-        let (job, node, has_manifest) = (folder.id, folder.node.unwrap_or_default(), !found.manifests.is_empty());
-        Ok(Claim { job, node, folder: found.record.copy, has_manifest })
+        let (job, node, has_batches) =
+            (folder.id, folder.node.unwrap_or_default(), found.has_batches && !found.is_spent());
+        Ok(Claim { job, node, folder: found.record.copy, epoch: found.epoch(), has_batches })
     }
 
     /// Gives all of a job's folders on this host if there are more than tasks. Only a host's first task looks. If it sees

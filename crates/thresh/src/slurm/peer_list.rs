@@ -1,6 +1,7 @@
 //! What the tasks of `srun` agree on: which node each of them is, and whether enough of a job's folders are in reach.
 //!
-//! Each task decides for itself, from the records that it sees. The job is resumed if any would resume it, and none refuses.
+//! Each task decides for itself, from the records that it sees. The job is resumed if any would resume it, and none refuses that
+//! knows as much.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -59,10 +60,21 @@ pub struct Registration {
 pub struct Findings {
     /// The job of another OUT whose kept reads it would use.
     pub kept: Option<Current>,
-    /// Why it would not start, and whether that holds even if another task has found such a job.
-    pub refusal: Option<(String, bool)>,
+    pub refusal: Option<Objection>,
+    /// Whether it does not find some of the files.
+    pub lacks_files: bool,
     /// If the host has more folders of the job than tasks, all of them.
     pub crowded: Vec<Folder>,
+}
+
+/// Why a task would not start.
+#[derive(PartialEq, Serialize, Deserialize)]
+pub struct Objection {
+    pub reason: String,
+    /// Whether it is about the job of this OUT. If not, other hosts may have another OUT's job that the command does mean.
+    pub is_of_own_job: bool,
+    /// The last epoch of that job which its host has heard of.
+    pub epoch: Option<u64>,
 }
 
 /// A folder on a host that has too few tasks.
@@ -80,7 +92,9 @@ pub struct Claim {
     pub node: usize,
     /// Tells it from the folder of a host that has once stood in for the same node.
     pub folder: u64,
-    pub has_manifest: bool,
+    /// That of its manifest, if it has a sound one.
+    pub epoch: Option<u64>,
+    pub has_batches: bool,
 }
 
 /// What becomes of one task.
@@ -109,16 +123,20 @@ pub struct PeerList {
 
 impl Registration {
     pub fn file_name(&self, task: usize) -> String {
-        let claim = self.claim.map(|it| format!("{:x}-{}-{}-{}", it.job, it.node, it.folder, it.has_manifest));
+        let claim = self.claim.map(|it| {
+            let epoch = it.epoch.map(|it| it.to_string()).unwrap_or_default();
+            format!("{:x}-{}-{}-{epoch}-{}", it.job, it.node, it.folder, it.has_batches)
+        });
         format!("{task}@{}@{}@{}", self.address, self.disk, claim.unwrap_or_default())
     }
 
     pub fn from_file_name(name: &str) -> Option<(usize, Self)> {
         let [task, address, disk, claim] = Vec::from_iter(name.split('@'))[..] else { return None };
         let claim = || {
-            let [job, node, folder, has_manifest] = Vec::from_iter(claim.split('-'))[..] else { return None };
-            let (job, has_manifest) = (u64::from_str_radix(job, 16).ok()?, has_manifest == "true");
-            Some(Claim { job, node: node.parse().ok()?, folder: folder.parse().ok()?, has_manifest })
+            let [job, node, folder, epoch, has_batches] = Vec::from_iter(claim.split('-'))[..] else { return None };
+            let (job, epoch, has_batches) =
+                (u64::from_str_radix(job, 16).ok()?, epoch.parse().ok(), has_batches == "true");
+            Some(Claim { job, node: node.parse().ok()?, folder: folder.parse().ok()?, epoch, has_batches })
         };
         let (address, disk) = (address.to_owned(), disk.to_owned());
         Some((task.parse().ok()?, Self { address, disk, claim: claim(), findings: Findings::default() }))
@@ -142,8 +160,7 @@ impl PeerList {
         let places = number_nodes(&Vec::from_iter(all.keys().copied()), claims, needs.tasks);
         let mut peers = vec![NOWHERE.to_owned(); needs.tasks];
         places.iter().for_each(|(task, place)| peers[place.node].clone_from(&all[task].address));
-        let mut refusals = all.values().filter_map(|it| it.findings.refusal.clone());
-        let refusal = refusals.find(|(_, is_final)| *is_final || kept.is_empty()).map(|(reason, _)| reason);
+        let refusal = objection(all, resumed, !kept.is_empty());
         let home = earlier.map(|it| it.home.clone());
         let refusal = refusal.or_else(|| match verdict {
             Err(trouble) => Some(format!("{trouble}, or remove {} to start afresh", home.as_ref()?)),
@@ -164,6 +181,20 @@ impl PeerList {
         let free = BTreeSet::from_iter((0..self.peers.len()).filter(|&node| self.peers[node] == NOWHERE));
         (&late - &free).into_iter().zip(&free - &late).chain(late.intersection(&free).map(|&it| (it, it))).collect()
     }
+}
+
+/// Gives the reason of a task that would not start, unless one that knows more would resume the job. A new host knows less than
+/// one that has worked on the job, and one that lacks a mount knows less than one that sees the files.
+fn objection(all: &BTreeMap<usize, Registration>, resumed: Option<&Current>, is_any_kept: bool) -> Option<String> {
+    let knowledge = |task: &Registration| {
+        let epoch = task.claim.filter(|it| Some(it.job) == resumed.map(|it| it.id))?.epoch?;
+        Some((!task.findings.lacks_files, Some(epoch)))
+    };
+    let most = all.values().filter_map(knowledge).max();
+    all.values().find_map(|Registration { findings, .. }| {
+        let it = findings.refusal.as_ref().filter(|it| it.is_of_own_job || !is_any_kept)?;
+        (Some((!findings.lacks_files, it.epoch)) >= most).then(|| it.reason.clone())
+    })
 }
 
 /// Gives a refusal if both copies of a batch may be out of reach, and more tasks on some hosts would mend that.
@@ -211,7 +242,7 @@ fn goes_on(
     current: &Current,
     needs: Needs,
 ) -> Result<bool, String> {
-    let has_manifest = claims.iter().any(|(_, it)| it.has_manifest);
+    let has_manifest = claims.iter().any(|(_, it)| it.epoch.is_some());
     if !current.has_streams && !needs.lacks_files {
         let folders = BTreeSet::from_iter(claims.iter().map(|(_, it)| it.folder)).len();
         // Without a manifest the nodes draw a new job, whose reads the record would pass off as those of its command.
@@ -231,6 +262,9 @@ fn goes_on(
         )),
         false if all.len() < needs.tasks => {
             Err(format!("{trouble}, and only absent tasks can have any; start them all"))
+        }
+        false if needs.has_streams && claims.iter().any(|(_, it)| it.has_batches) => {
+            Err(format!("{trouble}, and all of its manifests are lost or damaged; restore one"))
         }
         // Without a manifest, only the record in a folder can say that a file which is gone has been saved.
         false => Ok(needs.lacks_files && !claims.is_empty()),
@@ -276,7 +310,7 @@ mod tests {
     /// The list of tasks on these hosts, each of which may claim the folder `(node, id)` of a job on hosts 0 to 3.
     fn list(hosts: &[(usize, Option<(usize, u64)>)], has_streams: bool) -> PeerList {
         let register = |&(host, claim): &(usize, Option<_>)| {
-            let claim = claim.map(|(node, folder)| Claim { job: 7, node, folder, has_manifest: true });
+            let claim = claim.map(|(node, folder)| Claim { job: 7, node, folder, epoch: Some(1), has_batches: true });
             Registration { address: format!("{host}:1"), disk: host.to_string(), claim, findings: Findings::default() }
         };
         let names = hosts.iter().map(register).enumerate().map(|(task, it)| it.file_name(task));

@@ -29,43 +29,81 @@ const LONGEST_GAP: Duration = Duration::from_secs(20);
 const SHORTEST_PAUSE: Duration = Duration::from_millis(10);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
+/// Whether tasks have met in this folder, and have not seen their job end.
+pub fn has_met_in(shared: &std::path::Path) -> bool {
+    folders_in(shared).next().is_some()
+}
+
+fn folders_in(shared: &std::path::Path) -> impl Iterator<Item = MarkedFolder> {
+    let entries = fs::read_dir(shared).into_iter().flatten().flatten();
+    entries
+        .filter(|it| it.file_name().to_string_lossy().starts_with(FOLDER_PREFIX))
+        .map(|it| MarkedFolder::at(it.path()))
+}
+
 pub struct Rendezvous {
     shared: StateDir,
     folder: MarkedFolder,
+    mark: Mark,
     task: usize,
     tasks: usize,
     limit: Duration,
 }
 
 impl Rendezvous {
-    pub fn new(shared: &StateDir, mark: Mark, step: &Step, limit_seconds: u64) -> Result<Self> {
-        let name = format!("{FOLDER_PREFIX}{}.{}.{}", step.job, step.restarts, step.number);
-        let (folder, limit) = (MarkedFolder::at(shared.path().join(name)), Duration::from_secs(limit_seconds));
-        folder.create(mark).with_context(|| format!("cannot make {}", folder.path().display()))?;
-        Ok(Self { shared: shared.clone(), folder, task: step.task, tasks: step.tasks, limit })
+    pub fn new(shared: &StateDir, mark: Mark, step: &Step, limit_seconds: u64) -> Self {
+        let folder = MarkedFolder::at(shared.path().join(format!("{FOLDER_PREFIX}{}", step.name())));
+        let limit = Duration::from_secs(limit_seconds);
+        Self { shared: shared.clone(), folder, mark, task: step.task, tasks: step.tasks, limit }
+    }
+
+    /// Whether an earlier step of this Slurm job has met here, and has not seen the job end.
+    pub fn follows_step_of(&self, job: u64) -> bool {
+        let is_earlier =
+            |it: &String| it.starts_with(&format!("{FOLDER_PREFIX}{job}.")) && !self.folder.path().ends_with(it);
+        self.shared.names().is_ok_and(|names| names.iter().any(is_earlier))
     }
 
     /// Registers this task, and waits for the list of peers. If none is there yet, it may use `draw_up` to make one.
+    ///
+    /// A slow task of the last command may clear the folder away meanwhile, so a failure in it is not final at once.
     pub fn join(
         &self,
         registration: &Registration,
         draw_up: impl Fn(&BTreeMap<usize, Registration>) -> PeerList,
     ) -> Result<PeerList> {
-        let place = self.folder.path().display();
-        let leave = |name: String, content: &[u8]| {
-            let left = self.folder.write_unsynced(&name, content);
+        let mut pause = SHORTEST_PAUSE;
+        loop {
+            match self.try_to_join(registration, &draw_up) {
+                Err(error) if !error.is::<Transient>() && pause < 4 * LONGEST_PAUSE => std::thread::sleep(pause),
+                joined => return joined,
+            }
+            pause *= 2;
+        }
+    }
+
+    fn try_to_join(
+        &self,
+        registration: &Registration,
+        draw_up: impl Fn(&BTreeMap<usize, Registration>) -> PeerList,
+    ) -> Result<PeerList> {
+        let (place, own_name) = (self.folder.path().display(), registration.file_name(self.task));
+        self.folder.create(self.mark).with_context(|| format!("cannot make {place}"))?;
+        let leave = |name: &str, content: &[u8]| {
+            let left = self.folder.write_unsynced(name, content);
             left.with_context(|| format!("cannot write in {place}; make room, or choose another OUT"))
         };
         if registration.findings != Findings::default() {
-            leave(format!("{FINDINGS_PREFIX}{}", self.task), &serde_json::to_vec(&registration.findings)?)?;
+            leave(&format!("{FINDINGS_PREFIX}{}", self.task), &serde_json::to_vec(&registration.findings)?)?;
         }
-        leave(registration.file_name(self.task), b"")?;
+        leave(&own_name, b"")?;
         let (began, mut last_arrival, mut present) = (Instant::now(), Instant::now(), 0);
         loop {
             let names = self.folder.list().with_context(|| format!("cannot list {place}"))?;
             if names.iter().any(|name| name == PEER_LIST) {
                 return read_json(self.folder.path(), PEER_LIST).with_context(|| format!("cannot read {place}"));
             }
+            ensure!(names.contains(&own_name), "{place} keeps being cleared away; end any other job in this OUT");
             let mut registrations: BTreeMap<_, _> =
                 names.iter().filter_map(|name| Registration::from_file_name(name)).collect();
             if registrations.len() > present {
@@ -127,15 +165,13 @@ impl Rendezvous {
 
     /// Removes what is left of this rendezvous and of earlier ones. Other tasks do the same at the same time.
     pub fn clear(self) {
-        let entries = fs::read_dir(self.shared.path()).into_iter().flatten().flatten();
-        let folders = entries.filter(|entry| entry.file_name().to_string_lossy().starts_with(FOLDER_PREFIX));
         // Another user may have given such a name to a node's folder, whose saved reads must then stay.
         let is_ours = |name: &str| {
             name == PEER_LIST
                 || [FINDINGS_PREFIX, PROPOSAL_PREFIX].iter().any(|prefix| name.starts_with(prefix))
                 || Registration::from_file_name(name).is_some()
         };
-        for folder in folders.map(|entry| MarkedFolder::at(entry.path())) {
+        for folder in folders_in(self.shared.path()) {
             if folder.list().is_ok_and(|names| !names.iter().any(|name| NodeFiles::is_ours(name))) {
                 let _ = folder.remove(is_ours);
             }
@@ -157,7 +193,7 @@ mod tests {
         });
         saved.write("batches-0000000000000001-0", b"reads").unwrap();
         [PEER_LIST, "proposal-0", "0@host:1@host@null"].iter().for_each(|name| earlier.write(name, b"").unwrap());
-        Rendezvous { shared, folder: own, task: 0, tasks: 1, limit: Duration::ZERO }.clear();
+        Rendezvous { shared, folder: own, mark, task: 0, tasks: 1, limit: Duration::ZERO }.clear();
         assert_eq!((saved.mark().unwrap(), saved.list().unwrap().len()), (Some(mark), 2));
         assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 1);
     }

@@ -38,6 +38,7 @@ pub fn in_job(path: &Path) -> PathBuf {
 pub fn edit_record(folder: &Path, field: &str, value: impl Into<serde_json::Value>) {
     let path = folder.join("record.json");
     let mut record: serde_json::Map<_, _> = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    record.remove("checksum");
     record.insert(field.to_owned(), value.into());
     fs::write(path, serde_json::to_vec(&record).unwrap()).unwrap();
 }

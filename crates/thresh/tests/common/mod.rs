@@ -262,6 +262,19 @@ pub fn codes(processes: Vec<Running>) -> Vec<i32> {
     processes.into_iter().map(|mut it| it.0.wait().unwrap().code().unwrap()).collect()
 }
 
+/// Runs a case for each seed that a variable gives as `FIRST..END`, side by side. Gives those whose case has panicked.
+pub fn failing_seeds(variable: &str, default: &str, case: impl Fn(u64) + Sync) -> Vec<u64> {
+    let seeds = std::env::var(variable).unwrap_or_else(|_| default.to_owned());
+    let (first, end) = seeds.split_once("..").expect("give the seeds as FIRST..END");
+    let seeds = parking_lot::Mutex::new(first.parse().unwrap()..end.parse().unwrap());
+    let fails = |&seed: &u64| std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| case(seed))).is_err();
+    let work = || Vec::from_iter(std::iter::from_fn(|| seeds.lock().next()).filter(fails));
+    let threads = std::thread::available_parallelism().map_or(2, usize::from).clamp(2, 12);
+    std::thread::scope(|scope| {
+        Vec::from_iter((0..threads).map(|_| scope.spawn(work))).into_iter().flat_map(|it| it.join().unwrap()).collect()
+    })
+}
+
 /// Waits for a condition. The limit only turns a hang into a failure.
 #[track_caller]
 pub fn until(what: &str, mut holds: impl FnMut() -> bool) {
@@ -275,7 +288,8 @@ pub fn until(what: &str, mut holds: impl FnMut() -> bool) {
 /// Loopback addresses that no other test uses, on a port that the kernel does not hand out.
 pub fn peer_addresses(nodes: usize) -> Vec<String> {
     static JOBS: AtomicU16 = AtomicU16::new(0);
-    let ([.., high, low], port) = (std::process::id().to_be_bytes(), 19_000 + JOBS.fetch_add(1, Ordering::Relaxed));
+    let ([.., high, low], port) =
+        (std::process::id().to_be_bytes(), 19_000 + JOBS.fetch_add(1, Ordering::Relaxed) % 10_000);
     (1..=nodes).map(|host| format!("127.{high}.{low}.{host}:{port}")).collect()
 }
 

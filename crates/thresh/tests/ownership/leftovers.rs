@@ -4,6 +4,7 @@ use std::io::Write;
 use std::process::Stdio;
 use std::time::Duration;
 
+use crate::common::layout::edit_record;
 use crate::common::{Sandbox, peer_addresses, until};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
@@ -320,9 +321,7 @@ fn the_same_command_succeeds_after_a_kill_between_publishing_and_clearing_away()
     sandbox.run(&format!("{command} --keep-state 0.fq"));
     assert!(sandbox.fail(&format!("{command} 0.fq")).contains("holds a finished assembly"));
     // Only this note tells state that was kept from state that a kill has left.
-    for note in (0..3).map(|node| format!("out/state/job-*/node-{node}/record.json")) {
-        sandbox.write(&note, sandbox.read(&note).replace("Kept", "Sealed"));
-    }
+    sandbox.node_folders("out/state").iter().for_each(|it| edit_record(it, "stage", "Sealed"));
     for other in [command.replace("-k 21", "-k 23"), format!("{command} --job-name other")] {
         assert!(sandbox.fail(&format!("{other} 0.fq")).contains("holds a finished assembly"));
     }
@@ -349,10 +348,7 @@ fn requeue_after_publishing(args: &str) {
         sandbox.run("submit -o out --stream reads 0.fq");
     }
     assert!(job.0.wait().unwrap().success());
-    for node in 0..=usize::from(args.contains("--nodes 2")) {
-        let record = &format!("out/state/job-*/node-{node}/record.json");
-        sandbox.write(record, sandbox.read(record).replace("Kept", "Sealed"));
-    }
+    sandbox.node_folders("out/state").iter().for_each(|it| edit_record(it, "stage", "Sealed"));
     let mut script = std::process::Command::new("bash");
     script.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/thresh.sbatch")).arg("out").args(args.split(' '));
     script.env("BASH_FUNC_srun%%", r#"() { while [[ $1 = --* ]]; do shift; done; [ "$1" != thresh ] || "$@"; }"#);

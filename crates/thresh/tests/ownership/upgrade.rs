@@ -419,3 +419,18 @@ fn tables_and_a_matrix_are_read_and_merged_with_new_tables() {
         assert_eq!(dump(&format!("{old} --seqs open.fq")), dump(&format!("{new} --seqs open.fq")));
     }
 }
+
+#[test]
+fn folders_of_the_first_release_that_appear_beside_an_upgraded_job_do_not_displace_it() {
+    let case = Case::unpack(FIRST, "local");
+    let copy =
+        |paths: [&str; 2]| Command::new("cp").arg("-aTn").args(paths).current_dir(case.path("")).status().unwrap();
+    let command = format!("{JOB} {LOCAL} -o out {FILES} {STREAMS} /dev/stdin --use-saved-pipes --pause-limit 20");
+    copy(["out", "backup"]);
+    let job = case.spawn(case.command(&command).stdin(Stdio::null()));
+    case.wait_for_members("-o out", 2);
+    drop(job);
+    crate::common::until("the nodes to die", || case.processes().is_empty());
+    copy(["backup", "out"]);
+    assert!(case.fail(&command).contains("has appeared beside"));
+}

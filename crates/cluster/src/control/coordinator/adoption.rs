@@ -181,11 +181,17 @@ impl Adoption {
         if !new.has_stream() && !roster.followers.values().any(|it| it.hello.means_saved_streams) {
             return None;
         }
-        let (host, folder) = roster.followers.values().find_map(|Follower { hello, .. }| {
+        let (host, (&(job, _), folder)) = roster.followers.values().find_map(|Follower { hello, .. }| {
             let is_stranded =
                 |&(&(job, _), _): &(&(u64, usize), _)| !self.has_manifest_of(job) && !self.is_finished(job);
-            Some((&hello.location.host, hello.jobs_beside.iter().find(is_stranded)?.1))
+            Some((&hello.location.host, hello.jobs_beside.iter().find(is_stranded)?))
         })?;
+        if job == 0 {
+            return Some(Command::End(Outcome::Refused(format!(
+                "{folder} on {host} may hold streamed reads, and all manifests of its job are lost or damaged; restore one, \
+                 or remove the state folder on every host to start afresh"
+            ))));
+        }
         Some(Command::End(Outcome::Refused(format!(
             "{folder} on {host} holds streamed reads of a job with this name, which that host ran under another rank; \
              order --peers so that each host has the --rank of its folder, or remove the state folder on every host to \

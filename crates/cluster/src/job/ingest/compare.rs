@@ -40,6 +40,12 @@ impl Ingest<'_> {
         reconciled: &Reconciled,
         cache: &mut FileCache,
     ) -> Result<bool> {
+        let is_gone = |(source, inventory): (&Source, &BatchInventory)| {
+            !source.is_stream() && inventory.readers().next().is_none()
+        };
+        if let Some(reason) = self.config.objection.as_ref().filter(|_| sources.iter().zip(inventories).any(is_gone)) {
+            return Err(self.reporter.fail(Outcome::Refused(reason.clone())));
+        }
         if inventories.iter().all(|inventory| inventory.doubted().next().is_none()) {
             return Ok(false);
         }

@@ -103,7 +103,9 @@ impl OutFolder<'_> {
             }
             let parts_here = parts_of(&|holder| folders.publisher_of(holder) == Some(rank));
             let parts_here = Vec::from_iter(parts_here.into_iter().map(|(name, _)| name));
-            drafts.publish(&files, &parts_here, small.request(config), forfeited)
+            drafts.publish(&files, &parts_here, small.request(config), forfeited)?;
+            out::take_back(config, out::assembly_id(config, self.updates.key()));
+            Ok(())
         };
 
         // The swap looks at this again, but by then parts or the results of rank 0 have their names.

@@ -6,7 +6,7 @@
 //! | That job has | Without `--force` | With `--force` |
 //! |---|---|---|
 //! | The same inputs, or mended ones that it awaits | Resumed | Resumed, unless a local job can read its pipes anew |
-//! | No manifest, and so nothing to resume | A new job begins | A new job begins |
+//! | No manifest, and so nothing to resume | A new job begins, unless clients may have sent it reads | A new job begins |
 //! | Other inputs, and no saved batch | A new job begins | A new job begins |
 //! | Other inputs | Resumed, for the leader to say what differs | A new job begins, unless hosts share a stream |
 //! | A number of nodes that it [must keep](must_keep_size) | Refused on one machine. Elsewhere a new job begins, unless hosts share a stream | The same, but a new job begins on one machine |
@@ -117,6 +117,19 @@ fn goes_on(command: &Command, inputs: &Inputs, job: &Found) -> Result<bool, Stri
         ));
     }
     let other_size = job.nodes().filter(|&nodes| nodes != inputs.nodes && must_keep_size(inputs, job));
+    // Other launchers ask the other hosts first.
+    if is_local
+        && other_size.is_none()
+        && !command.force
+        && command.has_streams
+        && job.has_stream()
+        && job.has_lost_manifests()
+    {
+        return Err(format!(
+            "the job in {place} may have saved the reads of a stream, and all of its manifests are lost or damaged; \
+             restore one, or start afresh with --force"
+        ));
+    }
     let is_forced = command.force && (other_size.is_some() || !has_same_inputs(command, inputs.declared, job));
     let may_have_batches = job.has_batches || job.disks.is_some();
     // Other hosts keep their part of a stream, whichever node named it. So one node alone must not give it up.
@@ -185,10 +198,10 @@ fn has_same_inputs(command: &Command, declared: &[Declared], job: &Found) -> boo
 
 /// Says why the job's saved reads may be another sample's than the command means, if it cannot compare them and they may.
 ///
-/// A command that was interrupted, even as it cleared its job away, means what it had begun with. Any other means the reads
-/// of the results that it names. If those do not say, it takes the user's word, or the result that the state folder lies in.
+/// A command that was interrupted, even as it cleared its job away, means what it had begun with, unless a result of other
+/// reads has come since. Any other means the reads of the results that it names. If those do not say, it takes the user's word, or the result that the state folder lies in.
 fn doubt(command: &Command, inputs: &Inputs, job: &Found) -> Option<String> {
-    let (identity, record, place) = (&command.identity, &job.record, job.path.display());
+    let (record, place) = (&job.record, job.path.display());
     // The job would end at once, without waiting to see whether a client brings another sample.
     if record.stage == Stage::Kept && command.has_streams && !command.use_saved_pipes {
         return Some(format!(
@@ -196,13 +209,23 @@ fn doubt(command: &Command, inputs: &Inputs, job: &Found) -> Option<String> {
              reads again, or remove the state folder to submit others"
         ));
     }
-    let stream = || inputs.declared.iter().find(|it| it.kind == SourceKind::Stream && command.use_saved_pipes);
-    let name = gone_files(inputs.declared).next().or_else(|| Some(stream()?.name.clone()))?;
+    let stream = || {
+        let mut of_all_nodes = inputs.declared.iter().cloned().chain(job.sources().into_iter().map(|it| it.declared));
+        of_all_nodes.find(|it| it.kind == SourceKind::Stream && command.use_saved_pipes)
+    };
+    doubt_of(command, job, &gone_files(inputs.declared).next().or_else(|| Some(stream()?.name))?)
+}
+
+/// Says why the job's saved reads may not stand in for the input with this name, if they may not.
+pub fn doubt_of(command: &Command, job: &Found, name: &str) -> Option<String> {
+    let (identity, record, place) = (&command.identity, &job.record, job.path.display());
     let is_same_command = (record.command, record.evaluated) == (Some(identity.command), identity.evaluated);
+    let is_later = |receipt: &Receipt| record.first_results.as_ref().is_some_and(|ids| !ids.contains(&receipt.id));
+    let is_any_later = command.receipts.iter().any(is_later);
     let is_vouched_for = command.use_saved_pipes || command.folder.is_some() || identity.name.is_some();
     let lies_in_its_result = || command.receipt_of_state.as_ref().is_some_and(|it| it.is_of(job) == Some(true));
     match command.has_results_of(job) {
-        _ if is_same_command && record.stage != Stage::Kept => None,
+        verdict if is_same_command && record.stage != Stage::Kept && (verdict != Some(false) || !is_any_later) => None,
         Some(true) => None,
         None if is_vouched_for || lies_in_its_result() => None,
         None => Some(format!(

@@ -28,7 +28,7 @@ use self::first_release::{
     parse_folder_name, read_note,
 };
 use super::discard::can_be_read_again;
-use super::{Identity, Launcher, Record, Stage};
+use super::{FORMAT, Found, Identity, Launcher, Record, Stage};
 use crate::args::{Job, peer_list};
 use crate::lock::{self, TIME_TO_DIE};
 use crate::state::{NodeDir, STATE, StateDir};
@@ -53,6 +53,7 @@ pub fn run(job: &Job, launcher: Launcher, state: &StateDir, own: Option<usize>) 
             lock => locks.push(lock?),
         }
     }
+    folders.iter().try_for_each(|old| upgrade.ensure_no_rival_of(old))?;
     for old in &folders {
         unless_gone(&old.folder, || Ok(old.write_plan()?))?;
     }
@@ -140,6 +141,33 @@ impl<'a> Upgrade<'a> {
         Ok(found.into_iter().map(|(_, old)| old).collect())
     }
 
+    fn ensure_no_rival_of(&self, old: &OldFolder) -> Result<()> {
+        let rival = self.rival(self.state, Some(old.node), &old.plan.record.launcher, None)?;
+        // Another host may have upgraded this very folder meanwhile.
+        let is_untouched = || old.folder.seems_marked() && matches!(Plan::read(&old.folder), Ok(None));
+        rival
+            .filter(|_| !old.plan.record.is_replaced && is_untouched())
+            .map_or(Ok(()), |it| Err(two_jobs(&old.folder, &it)))
+    }
+
+    /// Finds a folder in this layout whose unfinished job has the command's name and a stream. The first release does not see such a
+    /// job, and begins its own beside it. A backup from before the upgrade looks the same.
+    fn rival(
+        &self,
+        state: &StateDir,
+        node: Option<usize>,
+        launcher: &Launcher,
+        but: Option<u64>,
+    ) -> Result<Option<Found>> {
+        for folder in state.folders()?.iter().filter(|it| it.node == node && Some(it.id) != but) {
+            let is_current = |it: &Found| it.record.launcher == *launcher && !it.record.is_replaced && !it.is_spent();
+            if let Some(found) = Found::read(folder, &self.identity)?.filter(|it| is_current(it) && it.has_stream()) {
+                return Ok(Some(found));
+            }
+        }
+        Ok(None)
+    }
+
     /// Gives `None` for the folder of a job with another name, or of a build that was never released.
     fn plan(&self, folder: &MarkedFolder, mark: Mark, ending: &str) -> Result<Option<Plan>> {
         let first: Option<FirstAttempt> = read_note(folder, FIRST_ATTEMPT)?;
@@ -148,6 +176,10 @@ impl<'a> Upgrade<'a> {
         if let Some(plan) = Plan::read(folder)? {
             return Ok(Some(plan).filter(|it| it.record.name.as_deref() == self.name()));
         }
+        anyhow::ensure!(
+            mark.build != FORMAT,
+            "the folder around it is that of one job, and has been renamed; call that job-0000000000000000, or as it was called"
+        );
         let launcher = self.launcher_of(mark, first.as_ref(), note.as_ref());
         let Some(launcher) = launcher.filter(|_| mark.build == BUILD) else { return Ok(None) };
         let manifest = SavedJob::read(&folder.open_to_read()?, mark.job)?;
@@ -222,6 +254,9 @@ impl<'a> Upgrade<'a> {
         let names = folder.list()?;
         let attempts = Vec::from_iter(names.iter().filter_map(|name| parse_attempt(name)));
         if let Some(latest) = attempts.iter().map(|&(lineage, _)| lineage).max() {
+            if let Some(rival) = self.rival(home, None, &srun_at(&path), Some(latest.id))? {
+                return Err(two_jobs(folder, &rival));
+            }
             let note = note.filter(|it| it.lineage == latest);
             // The same command counts even if it was started without `srun` by mistake.
             let is_own = note.as_ref().is_some_and(|it| it.reads == self.names)
@@ -330,6 +365,14 @@ fn mark_of(folder: &MarkedFolder) -> io::Result<Option<Mark>> {
         Err(error) if error.kind() == io::ErrorKind::AlreadyExists && !(is_own() && folder.seems_marked()) => Ok(None),
         mark => mark,
     }
+}
+
+fn two_jobs(old: &MarkedFolder, new: &Found) -> anyhow::Error {
+    let (old, new) = (old.path().display(), new.path.display());
+    anyhow::anyhow!(
+        "{old} is of an earlier version, and has appeared beside {new}, which may hold streamed reads under the same name; to \
+         resume the latter, remove the former and its like on every host, or else remove the latter"
+    )
 }
 
 fn mark_for(record: &Record) -> Mark {

@@ -21,9 +21,7 @@ mod neighbour;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
-use std::panic::catch_unwind;
 use std::sync::LazyLock;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use fastrand::Rng;
 use parking_lot::Mutex;
@@ -31,7 +29,7 @@ use parking_lot::Mutex;
 use self::command::{Command, Input, Job, OPTIONS, SAMPLES, Start, with_files};
 use self::neighbour::Neighbour;
 use crate::common::users::TwoUsers;
-use crate::common::{Sandbox, random_letters, reverse_complement, until};
+use crate::common::{Sandbox, failing_seeds, random_letters, reverse_complement, until};
 
 const IN_OUT: [&str; 17] = [
     "contigs.fa",
@@ -325,20 +323,11 @@ impl Sequence {
 
 #[test]
 fn no_sequence_of_commands_harms_a_file_or_reports_a_false_success() {
-    let seeds = std::env::var("THRESH_SEQUENCES").unwrap_or_else(|_| "0..40".to_owned());
-    let (first, end) = seeds.split_once("..").expect("give the seeds as FIRST..END");
-    let (next, end) = (AtomicU64::new(first.parse().unwrap()), end.parse().unwrap());
-    let (failed, users) = (Mutex::new(Vec::new()), TwoUsers::if_root());
-    let work = || {
-        for seed in std::iter::repeat_with(|| next.fetch_add(1, Relaxed)).take_while(|&seed| seed < end) {
-            let beside_a_neighbour = || users.iter().for_each(|users| Sequence::run(seed, Some(users)));
-            if catch_unwind(|| Sequence::run(seed, None)).and_then(|()| catch_unwind(beside_a_neighbour)).is_err() {
-                failed.lock().push(seed);
-            }
-        }
-    };
-    let threads = std::thread::available_parallelism().map_or(2, usize::from).clamp(2, 12);
-    std::thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
+    let users = TwoUsers::if_root();
+    let failed = failing_seeds("THRESH_SEQUENCES", "0..40", |seed| {
+        Sequence::run(seed, None);
+        users.iter().for_each(|users| Sequence::run(seed, Some(users)));
+    });
     println!("commands: {:?}", TALLY.lock());
-    assert_eq!(*failed.lock(), [0; 0], "these seeds have failed");
+    assert_eq!(failed, [0; 0], "these seeds have failed");
 }

@@ -1,6 +1,7 @@
 //! The tasks of `srun`, started by hand with the environment that Slurm gives them.
 
 mod kept_reads;
+mod later_steps;
 mod sites;
 mod step_memory;
 

@@ -44,3 +44,14 @@ fn a_task_warns_if_the_controller_fails_to_tell_the_memory_of_its_step() {
     let logs = sandbox.list("").into_iter().filter(|name| name.starts_with("process-"));
     assert_eq!(logs.filter(|name| sandbox.read(name).contains("--mem of srun itself may be exceeded")).count(), 2);
 }
+
+#[test]
+fn separate_jobs_in_the_tasks_of_one_host_share_its_memory() {
+    let sandbox = sandbox();
+    std::os::unix::fs::symlink("/bin/sh", sandbox.path("scontrol")).unwrap();
+    sandbox.write("show", "echo TRES=cpu=2,mem=500M,node=1");
+    let path = format!("{}:{}", sandbox.path("").display(), std::env::var("PATH").unwrap());
+    let mut tasks = sandbox.tasks(0, &[0; 2], &format!("assemble {OPTIONS} --nodes 1 -o out 0.fq"));
+    assert_eq!(codes(vec![sandbox.spawn(tasks[0].env("PATH", &path).env("SLURM_CPUS_ON_NODE", "2"))]), [0]);
+    assert!(sandbox.logs().contains("memory: 225M"));
+}

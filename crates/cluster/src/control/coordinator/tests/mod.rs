@@ -62,7 +62,7 @@ fn config() -> Config {
         spill_dir: Default::default(),
         cram_reference: None,
         first_out: None,
-        contradicted_files: Default::default(),
+        objection: None,
         input_warnings: Vec::new(),
         threads: 1,
         memory: 0,

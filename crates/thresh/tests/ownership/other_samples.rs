@@ -1,0 +1,111 @@
+//! Two samples that share a name, an id or a state folder are not taken for each other.
+
+use std::fs;
+
+use crate::common::{Sandbox, codes, until};
+
+const ASSEMBLE: &str = "assemble -k 21 --min-count 1 --unitigs -t 1";
+
+fn sandbox() -> Sandbox {
+    let sandbox = Sandbox::new();
+    sandbox.write_shares_of_reads(2);
+    sandbox
+}
+
+#[test]
+fn a_stream_belongs_to_the_command_under_which_it_was_closed() {
+    let (sandbox, job) =
+        (sandbox(), format!("{ASSEMBLE} --job-name s --stream a --stream b --pause-limit 20 --state-dir state"));
+    for out in ["first", "second"] {
+        let running = sandbox.start(&format!("{job} -o {out}"));
+        sandbox.wait_for_members(&format!("--state-dir state -o {out}"), 2);
+        if out == "second" {
+            sandbox.run("submit --state-dir state --stream a 0.fq");
+        }
+        drop(running);
+        until("the nodes to die", || sandbox.processes().is_empty());
+    }
+    assert!(sandbox.fail(&format!("{job} -o first")).contains("--use-saved-pipes"));
+    let second = sandbox.start(&format!("{job} -o second"));
+    sandbox.run("submit --state-dir state -o second --stream b 1.fq");
+    assert_eq!(codes(vec![second]), [0]);
+}
+
+#[test]
+fn status_does_not_show_the_job_of_another_out() {
+    let sandbox = sandbox();
+    let _job = sandbox.start(&format!("{ASSEMBLE} --stream s --state-dir state -o second"));
+    sandbox.wait_for_members("--state-dir state -o second", 2);
+    assert_eq!(sandbox.status("--state-dir state -o first"), None);
+}
+
+#[test]
+fn a_result_on_one_host_keeps_out_the_kept_reads_of_a_file_that_another_has_lost() {
+    let sandbox = sandbox();
+    let run = |name: &str, args: &str| {
+        let words = format!("{ASSEMBLE} --job-name {name} --keep-state --state-dir state# {args}");
+        codes(sandbox.start_peers(&words, &["", "reads.fq"]))
+    };
+    for (name, reads) in [("a", "0.fq"), ("b", "1.fq")] {
+        fs::rename(sandbox.path(reads), sandbox.path("reads.fq")).unwrap();
+        assert_eq!(run(name, &format!("-o {name}#")), [0, 0]);
+    }
+    fs::remove_file(sandbox.path("reads.fq")).unwrap();
+    assert_eq!(run("b", "--force -o a#"), [1, 1]);
+    assert_eq!(run("b", "--force -o b#"), [0, 0]);
+}
+
+#[test]
+fn an_id_does_not_vouch_for_a_pipe_that_was_refused() {
+    let (sandbox, job) = (sandbox(), format!("{ASSEMBLE} --run-id 7 -o out -"));
+    let check = job.replace("assemble", "check");
+    assert_eq!([&job, &check].map(|it| sandbox.pipe("0.fq", it)), [0, 0]);
+    assert_eq!([&job, &check].map(|it| sandbox.pipe("1.fq", it)), [1, 1]);
+}
+
+#[test]
+fn a_name_does_not_vouch_for_a_run_that_has_not_taken_place() {
+    let (sandbox, job) = (sandbox(), format!("{ASSEMBLE} --job-name s -o out -"));
+    assert_eq!(sandbox.pipe("0.fq", &format!("{job} --run-id 7")), 0);
+    let check = |id| sandbox.pipe("0.fq", &format!("{} {id}", job.replace("assemble", "check")));
+    assert_eq!(["", "--run-id 7", "--run-id 8"].map(check), [0, 0, 1]);
+}
+
+#[test]
+fn an_interrupted_command_whose_file_is_gone_replaces_only_the_result_that_it_had_given_up() {
+    for is_later in [false, true] {
+        let (sandbox, job) = (sandbox(), format!("{ASSEMBLE} --force -o out reads.fq"));
+        let run = |reads: &str, more: &str| {
+            sandbox.write("reads.fq", sandbox.read(reads));
+            sandbox.run(&format!("{job} {more}"));
+        };
+        (!is_later).then(|| run("1.fq", "--state-dir elsewhere"));
+        sandbox.write("reads.fq", sandbox.read("0.fq"));
+        let command = format!("{job} --stream s --pause-limit 20 --state-dir state");
+        let first = sandbox.start(&command);
+        sandbox.wait_for_members("--state-dir state", 2);
+        drop(first);
+        until("the nodes to die", || sandbox.processes().is_empty());
+        is_later.then(|| run("1.fq", "--state-dir elsewhere"));
+        fs::remove_file(sandbox.path("reads.fq")).unwrap();
+        if is_later {
+            assert!(sandbox.fail(&command).contains("may be another sample's"));
+        } else {
+            let _resumed = sandbox.start(&command);
+            sandbox.wait_for_members("--state-dir state", 2);
+        }
+    }
+}
+
+#[test]
+fn a_name_vouches_again_once_a_forced_job_has_published_its_own_result_anew() {
+    let (sandbox, job) = (sandbox(), format!("{ASSEMBLE} --job-name s --stream s --serve --force -o out"));
+    for _ in 0..2 {
+        until("the last nodes to die", || sandbox.processes().is_empty());
+        let _running = sandbox.start(&job);
+        sandbox.wait_for_members("-o out", 2);
+        sandbox.run("submit -o out --stream s 0.fq");
+        until("it has published", || sandbox.status("-o out").is_some_and(|it| it["published"] == true));
+        sandbox.run(&job.replace("assemble", "check"));
+    }
+}

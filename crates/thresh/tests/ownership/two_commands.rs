@@ -1,0 +1,251 @@
+//! One command is kept or interrupted, its files may change, and another command uses its state folder.
+//!
+//! - If the second succeeds, it gives what it would in a fresh folder with all of its files in place.
+//! - If it fails, every saved batch is still there. So are those of kept pipes and of kept files that are gone, if it succeeds.
+//! - It does succeed if it is the first again, and nothing has changed.
+//!
+//! `THRESH_TWO_COMMANDS=0..5000 cargo test -p thresh --test ownership two_commands -- --nocapture` runs those seeds.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::process::Command as Process;
+
+use fastrand::Rng;
+use parking_lot::Mutex;
+
+use crate::common::layout::{edit_record, has_batches};
+use crate::common::{
+    Running, Sandbox, codes, failing_seeds, peer_addresses, random_letters, reverse_complement, until,
+};
+
+/// The second lane's names show it to be one only while its files are there.
+const GROUPS: [&[&str]; 4] = [&["s_1.fq", "s_2.fq"], &["t_1.fq", "t_3.fq"], &["x.fq"], &["long.fq"]];
+const TASKS: [&str; 6] =
+    ["assemble", "assemble", "assemble --unitigs", "assemble --single", "count", "evaluate --assembly genome.fa"];
+const RESULTS: [&str; 7] =
+    ["contigs.fa", "alternates.fa", "scaffolds.fa", "spectrum.tsv", "kmers.kmc_suf", "copies.tsv", "errors.bed"];
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Launcher {
+    Local,
+    Srun,
+    Peers,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+struct Command {
+    task: &'static str,
+    launcher: Launcher,
+    k: usize,
+    /// How each group of files is given.
+    roles: [usize; 4],
+    is_named: bool,
+    out: &'static str,
+}
+
+impl Command {
+    fn random(rng: &mut Rng) -> Self {
+        Self {
+            task: rng.choice(TASKS).unwrap(),
+            launcher: rng.choice([Launcher::Local, Launcher::Local, Launcher::Srun, Launcher::Peers]).unwrap(),
+            k: rng.choice([21, 31]).unwrap(),
+            roles: [(); 4].map(|()| rng.usize(..60)),
+            is_named: rng.bool(),
+            out: rng.choice(["a", "b"]).unwrap(),
+        }
+    }
+
+    /// The same but for up to three terms.
+    fn varied(&self, rng: &mut Rng) -> Self {
+        let (mut varied, other) = (self.clone(), Self::random(rng));
+        for _ in 0..rng.usize(..4) {
+            match rng.usize(..16) {
+                group @ 0..8 => varied.roles[group / 2] = other.roles[group / 2],
+                8..12 => (varied.task, varied.out) = (other.task, "c"),
+                12 => varied.k = other.k,
+                13 => varied.out = other.out,
+                14 => varied.is_named = other.is_named,
+                _ => varied.launcher = other.launcher,
+            }
+        }
+        varied
+    }
+
+    fn reads(&self) -> String {
+        let if_assembling = |role, other| if self.task.starts_with("assemble") { role } else { other };
+        let pipe = if self.launcher == Launcher::Srun { "x.fq" } else { "-" };
+        let roles: [&[&str]; 4] = [
+            &["s_1.fq s_2.fq", "-1 s_1.fq -2 s_2.fq", "s_1.fq"],
+            &[
+                "",
+                "t_1.fq t_3.fq",
+                "t_1.fq",
+                "-1 t_1.fq -2 t_3.fq",
+                if_assembling("--mate-pairs t_1.fq,t_3.fq", "t_1.fq t_3.fq"),
+            ],
+            &["", "x.fq", pipe, pipe, "--interleaved x.fq", ""],
+            &["", "", "long.fq", if_assembling("--long-reads long.fq", "long.fq")],
+        ];
+        Vec::from_iter(roles.iter().zip(self.roles).map(|(all, role)| all[role % all.len()])).join(" ")
+    }
+
+    fn has_pipe(&self) -> bool {
+        self.reads().contains(" - ")
+    }
+
+    fn start(&self, sandbox: &Sandbox, launcher: Launcher, step: usize, more: &str) -> Vec<Running> {
+        let name = if self.is_named || self.launcher == Launcher::Peers { "--job-name s" } else { "" };
+        let (words, reads) = (format!("{} -k {} -t 1 {name} {more}", self.task, self.k), self.reads());
+        let peers = peer_addresses(2).join(",");
+        let peer = |rank: usize| {
+            let reads = if rank == 0 { "" } else { &reads };
+            sandbox.command(&format!("{words} --peers {peers} --rank {rank} --host h{rank} {reads}"))
+        };
+        let processes = match launcher {
+            Launcher::Local => vec![sandbox.command(&format!("{words} {reads}"))],
+            Launcher::Srun => sandbox.tasks(step, &[0, 1], &format!("{words} {reads}")),
+            Launcher::Peers => vec![peer(0), peer(1)],
+        };
+        let spawn = |mut it: Process| sandbox.spawn(it.stdin(File::open(sandbox.path("piped")).unwrap()));
+        processes.into_iter().map(spawn).collect()
+    }
+}
+
+/// Writes the files of a group anew, with the same size and other reads.
+fn write_reads(sandbox: &Sandbox, genome: &str, group: &[&str], rng: &mut Rng) {
+    let record =
+        |number, letters: &str| format!("@{}{number}\n{letters}\n+\n{}\n", &group[0][..1], "I".repeat(letters.len()));
+    let mut pair = |number| {
+        let (first, apart) = (rng.usize(..3560), rng.usize(260..340));
+        [record(number, &genome[first..][..100]), record(number, &reverse_complement(&genome[first + apart..][..100]))]
+    };
+    let pairs = Vec::from_iter((0..300).map(&mut pair));
+    match group {
+        ["long.fq"] => sandbox
+            .write("long.fq", String::from_iter((0..8).map(|it| record(it, &genome[rng.usize(..1500)..][..2500])))),
+        ["x.fq"] => ["x.fq", "piped"].iter().for_each(|name| sandbox.write(name, pairs.concat().concat())),
+        _ => (0..2).for_each(|mate| sandbox.write(group[mate], String::from_iter(pairs.iter().map(|it| &*it[mate])))),
+    }
+}
+
+/// The sizes of the files of saved batches.
+fn batches(sandbox: &Sandbox) -> BTreeMap<std::ffi::OsString, u64> {
+    let files = sandbox.node_folders("state").into_iter().flat_map(|it| fs::read_dir(it).unwrap().flatten());
+    let mut sizes = BTreeMap::new();
+    for file in files.filter(|it| it.file_name().to_string_lossy().starts_with("batches-")) {
+        *sizes.entry(file.file_name()).or_default() += file.metadata().unwrap().len();
+    }
+    sizes
+}
+
+/// Gives 0 if all succeed, and otherwise the first other code, since the rest may wait for that node.
+fn outcome(mut processes: Vec<Running>) -> i32 {
+    let mut code = None;
+    until("the command to end", || {
+        let codes =
+            Vec::from_iter(processes.iter_mut().map(|it| it.0.try_wait().unwrap().map(|it| it.code().unwrap())));
+        code = codes.iter().flatten().copied().find(|&it| it != 0).or(codes.iter().copied().min().unwrap());
+        code.is_some()
+    });
+    code.unwrap()
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum End {
+    Kept,
+    KilledWhileReading,
+    KilledBeforePublishing,
+}
+
+fn run_first(sandbox: &Sandbox, first: &Command, end: End) {
+    let processes =
+        first.start(sandbox, first.launcher, 0, &format!("--state-dir state --keep-state -o {}", first.out));
+    if end == End::KilledWhileReading {
+        until("a batch", || sandbox.node_folders("state").iter().any(|it| has_batches(it)));
+        drop(processes);
+    } else {
+        assert_eq!(outcome(processes), 0, "{first:?}");
+    }
+    until("all nodes to end", || sandbox.processes().is_empty());
+    // Only the results and this note tell state that was kept from state that a kill has left.
+    if end != End::Kept {
+        let home = Some(sandbox.path(&format!("{}/state/job-*/hosts", first.out)));
+        let folders = sandbox.node_folders("state").into_iter().chain(home);
+        let is_kept =
+            |it: &std::path::PathBuf| fs::read_to_string(it.join("record.json")).is_ok_and(|it| it.contains("Kept"));
+        folders.filter(is_kept).for_each(|it| edit_record(&it, "stage", "Sealed"));
+        sandbox.list(first.out).iter().for_each(|name| drop(fs::remove_file(sandbox.path(first.out).join(name))));
+    }
+}
+
+/// Gives what has become of the files, and the exit code.
+fn run_case(seed: u64) -> (&'static str, i32) {
+    let (sandbox, rng) = (Sandbox::new(), &mut Rng::with_seed(seed));
+    let (genome, first) = (random_letters(rng, 4000), Command::random(rng));
+    sandbox.write("genome.fa", format!(">g\n{genome}\n"));
+    GROUPS.iter().for_each(|group| write_reads(&sandbox, &genome, group, rng));
+    let end = rng.choice([End::Kept, End::Kept, End::KilledWhileReading, End::KilledBeforePublishing]).unwrap();
+    run_first(&sandbox, &first, end);
+
+    let (second, group) = (first.varied(rng), rng.choice(GROUPS).unwrap());
+    let change = rng.choice(["unchanged", "unchanged", "touched", "changed", "gone", "gone"]).unwrap();
+    let rename = |from: &str, to: &str| {
+        group.iter().for_each(|it| {
+            fs::rename(sandbox.path(&format!("{from}{it}")), sandbox.path(&format!("{to}{it}"))).unwrap()
+        });
+    };
+    match change {
+        "touched" => group.iter().for_each(|name| sandbox.write(name, sandbox.read(name))),
+        "changed" => write_reads(&sandbox, &genome, group, rng),
+        "gone" => rename("", "away-"),
+        _ => {}
+    }
+    let (force, vouches) =
+        (rng.bool() || end == End::Kept && first.out == second.out, rng.u8(..4) == 0 && change != "changed");
+    let is_repeated = first == second && change == "unchanged" && !vouches;
+    // Such a job may wait for reads that were never saved.
+    let may_wait = end == End::KilledWhileReading && (change == "gone" || vouches);
+    let options = [(force, " --force"), (vouches, " --use-saved-pipes"), (may_wait, " --pause-limit 3")];
+    let more = format!(
+        "--state-dir state -o {}{}",
+        second.out,
+        String::from_iter(options.iter().filter(|it| it.0).map(|it| it.1))
+    );
+    let context = format!(
+        "seed {seed}: {first:?} {}, {end:?}, {group:?} {change}, {second:?} {} {more}",
+        first.reads(),
+        second.reads()
+    );
+
+    let before = batches(&sandbox);
+    let code = outcome(second.start(&sandbox, second.launcher, 1, &more));
+    until("all nodes to end", || sandbox.processes().is_empty());
+    assert!(code == 0 || code == 1 && !is_repeated || code == 75 && may_wait, "exit {code}: {context}");
+    let is_only_copy = first.has_pipe() || ["gone", "changed"].contains(&change) && first.reads().contains(group[0]);
+    if code != 0 && (is_only_copy || !force) || is_only_copy && end == End::Kept {
+        let after = batches(&sandbox);
+        let is_whole =
+            |(name, size): (_, &u64)| after.get(name).is_some_and(|now| now >= size || end == End::KilledWhileReading);
+        assert!(before.iter().all(is_whole), "saved reads are lost: {context}");
+    }
+    if code == 0 {
+        (change == "gone").then(|| rename("away-", ""));
+        assert_eq!(codes(second.start(&sandbox, Launcher::Local, 2, "-o fresh")), [0], "{context}");
+        for name in RESULTS {
+            let [found, wanted] = [second.out, "fresh"].map(|out| fs::read(sandbox.path(out).join(name)).ok());
+            assert!(found == wanted && (found.is_some() || name != "spectrum.tsv"), "{name} differs: {context}");
+        }
+    }
+    (change, code)
+}
+
+#[test]
+fn a_command_gives_its_own_result_after_any_other_or_is_refused_without_harm() {
+    let tally = Mutex::new(BTreeMap::<_, usize>::new());
+    let failed = failing_seeds("THRESH_TWO_COMMANDS", "0..120", |seed| {
+        let ending = run_case(seed);
+        *tally.lock().entry(ending).or_default() += 1;
+    });
+    println!("files and exit codes: {:?}", tally.lock());
+    assert_eq!(failed, [0; 0], "these seeds have failed");
+}

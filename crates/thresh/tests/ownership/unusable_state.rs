@@ -1,0 +1,70 @@
+//! State that cannot be used does not count as absent, since other reads would then take the place of acknowledged ones.
+
+use std::fs;
+use std::path::PathBuf;
+
+use crate::common::{Running, Sandbox, codes, until};
+
+const JOB: &str = "assemble -k 21 --min-count 1 --unitigs -t 1 --job-name s --stream s --pause-limit 20 -o out";
+
+/// Leaves a job killed that has acknowledged `0.fq`, and gives its folder.
+fn interrupted(start: impl Fn(&Sandbox) -> Vec<Running>) -> (Sandbox, PathBuf) {
+    let sandbox = Sandbox::new();
+    sandbox.write_shares_of_reads(1);
+    let job = start(&sandbox);
+    sandbox.wait_for_members("-o out --secret-file secret", 2);
+    sandbox.run("submit -o out --secret-file secret --stream s --no-close 0.fq");
+    drop(job);
+    until("the nodes to die", || sandbox.processes().is_empty());
+    let folder = sandbox.node_folders("out/state")[0].parent().unwrap().to_owned();
+    (sandbox, folder)
+}
+
+fn local(sandbox: &Sandbox) -> Vec<Running> {
+    vec![sandbox.start(&format!("{JOB} --secret-file secret"))]
+}
+
+#[test]
+fn a_jobs_folder_that_has_been_moved_is_refused_by_name() {
+    let (sandbox, folder) = interrupted(local);
+    fs::rename(&folder, sandbox.path("larger")).unwrap();
+    assert!(sandbox.fail(&format!("{JOB} --state-dir larger")).contains("has been renamed"));
+    std::os::unix::fs::symlink(sandbox.path("larger"), &folder).unwrap();
+    assert!(sandbox.fail(JOB).contains("is a link"));
+}
+
+#[test]
+fn no_job_begins_beside_acknowledged_reads_whose_manifests_are_all_damaged() {
+    let launchers: [fn(&Sandbox, usize) -> Vec<Running>; 3] = [
+        |sandbox, _| local(sandbox),
+        |sandbox, _| sandbox.start_peers(JOB, &["", ""]),
+        |sandbox, step| {
+            sandbox
+                .tasks(step, &[0, 1], &format!("{JOB} --secret-file secret"))
+                .iter_mut()
+                .map(|it| sandbox.spawn(it))
+                .collect()
+        },
+    ];
+    for start in launchers {
+        let (sandbox, _) = interrupted(|sandbox| start(sandbox, 0));
+        for (folder, number) in sandbox.node_folders("out/state").iter().flat_map(|it| [(it, 0), (it, 1)]) {
+            let path = folder.join(format!("manifest-{number}"));
+            let Ok(mut bytes) = fs::read(&path) else { continue };
+            bytes.iter_mut().rev().take(1).for_each(|it| *it ^= 1);
+            fs::write(path, bytes).unwrap();
+        }
+        assert!(codes(start(&sandbox, 1)).iter().all(|&code| code == 1));
+        assert!(sandbox.logs().contains("are lost or damaged"));
+    }
+}
+
+#[test]
+fn a_job_resumes_though_a_digit_has_changed_in_one_record() {
+    let (sandbox, _) = interrupted(local);
+    let record = "out/state/job-*/node-0/record.json";
+    sandbox.write(record, sandbox.read(record).replace(r#""nodes":2"#, r#""nodes":0"#));
+    let job = local(&sandbox);
+    sandbox.run("submit -o out --secret-file secret --timeout 30 --stream s 0.fq");
+    assert_eq!(codes(job), [0]);
+}
