@@ -14,7 +14,7 @@ fn jobs_under_slurm() {
     slurm.run(&format!("thresh reference -o reference {ASSEMBLY} part00 part01"));
     a_job_that_is_requeued_on_shifted_hosts_keeps_its_closed_stream(&slurm);
     a_job_outlives_a_task_and_then_a_node(&slurm);
-    a_requeued_job_reads_its_files_again_if_the_scratch_is_wiped(&slurm);
+    a_requeued_job_reads_its_files_again_if_its_folders_are_wiped(&slurm);
     a_requeued_job_resumes_from_a_shared_state(&slurm);
     a_requeued_job_serves_again_and_leaves_alone_the_array_that_has_submitted_it(&slurm);
     a_job_starts_without_a_task_that_never_does_and_names_missing_flags(&slurm);
@@ -94,7 +94,7 @@ fn the_example_resumes_a_job_that_has_lost_most_of_its_tasks(slurm: &Slurm) {
     let args = "--job-name again --pause-limit 10 --stream early --stream late";
     let job = Job::start_example(slurm, "again", "", args);
     job.submit("early part00");
-    slurm.run("kill -KILL $(find scratch -name pid -exec awk 1 {} + | tail -n 5)");
+    slurm.run("kill -KILL $(find again/state -name pid -exec awk 1 {} + | tail -n 5)");
     slurm.await_output("cat again.log", |log| log.contains("attempt 2 of 3"));
     job.await_members(6);
     job.submit("late part01");
@@ -141,7 +141,7 @@ fn a_job_that_is_requeued_on_shifted_hosts_keeps_its_closed_stream(slurm: &Slurm
     job.requeue(&format!("scontrol update NodeName={first} State=DRAIN Reason=test"));
     job.submit("late part01");
     job.succeeds();
-    slurm.run(&format!("rm -r scratch/{first}/thresh-*; scontrol update NodeName={first} State=RESUME"));
+    slurm.run(&format!("scontrol update NodeName={first} State=RESUME"));
     slurm.await_output("sinfo -h -t idle -o %T/%D", |idle| idle == "idle/4");
 }
 
@@ -155,24 +155,22 @@ fn a_stream_is_vouched_for_though_sbatch_exports_only_a_list(slurm: &Slurm) {
 fn a_job_outlives_a_task_and_then_a_node(slurm: &Slurm) {
     let job = Job::start_example(slurm, "killed", "THRESH_LOG=debug", "part00 --stream late");
     job.submit("late --no-close part01");
-    slurm.run("kill -KILL $(cat scratch/*/thresh-*/job-*/node-0/pid)");
+    slurm.run("kill -KILL $(cat killed/state/job-*/node-0/pid)");
     job.await_members(5);
     let node = slurm.run(&format!("scontrol show hostnames $(squeue -h -j {} -o %N) | tail -n 1", job.id));
     slurm.run(&format!("scontrol update NodeName={node} State=DOWN Reason=test"));
     job.await_members(3);
     job.submit("late part01");
     job.succeeds();
-    // No task is left to clear the scratch of the host that is down.
-    slurm.run(&format!("rm -r scratch/{node}/thresh-*"));
     assert_eq!(slurm.run("find scratch -mindepth 2"), "");
     let (log, threads) = (slurm.log("killed"), if slurm.run("nproc") == "1" { 1 } else { 2 });
     assert!(log.contains(&format!("task 3 has {threads} threads and 450 MiB")));
     assert!(!log.contains("--no-kill"), "the example draws a warning");
 }
 
-fn a_requeued_job_reads_its_files_again_if_the_scratch_is_wiped(slurm: &Slurm) {
+fn a_requeued_job_reads_its_files_again_if_its_folders_are_wiped(slurm: &Slurm) {
     for (out, wipe) in
-        [("all-wiped", "rm -r scratch/*/thresh-*"), ("most-wiped", "rm -r scratch/*/thresh-*/job-*/node-[0-3]")]
+        [("all-wiped", "rm -r all-wiped/state/job-*/node-*"), ("most-wiped", "rm -r most-wiped/state/job-*/node-[0-3]")]
     {
         let job = Job::start_example(slurm, out, "", "part00 --stream late");
         job.submit("late --no-close part01");
@@ -262,7 +260,6 @@ fn only_the_task_of_an_array_whose_first_host_is_marked_down_is_requeued(slurm: 
     assert_eq!(slurm.run(&format!("squeue -h -j {id}_1 -o %T")), "RUNNING");
     slurm.run(&format!("scancel {id}"));
     slurm.await_output("squeue -h", str::is_empty);
-    slurm.run("rm -rf scratch/*/thresh-*");
 }
 
 /// This leaves those hosts down.
