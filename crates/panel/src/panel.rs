@@ -30,15 +30,18 @@ pub(crate) struct Input {
 
 impl Panel {
     /// Reads a sheet, and the description of each table and matrix in it. Without a `min_count`, each table has its own.
-    pub fn read(sheet: &Path, min_count: Option<u64>, min_samples: usize) -> Result<Self, Refusal> {
+    pub fn read(sheet: &Path, min_count: Option<u64>, min_samples: usize) -> io::Result<Self> {
         let (mut inputs, mut names, mut folders) = (Vec::<Input>::new(), BTreeMap::new(), BTreeMap::new());
-        for Entry { line, name, folder } in sheet::read(sheet)? {
-            let refusal = |flaw: String| format!("{}, line {line} (`{name}`): {flaw}", sheet.display());
-            let input = Input::of(&name, &folder, min_count).map_err(|flaw| {
+        for Entry { line, name, folder } in sheet::read(sheet).map_err(io::Error::other)? {
+            let place = format!("{}, line {line} (`{name}`)", sheet.display());
+            let refusal = |flaw: String| io::Error::other(format!("{place}: {flaw}"));
+            let saved = std::path::absolute(&folder).and_then(|it| Saved::at(&it)).map_err(|error| {
                 let may_be_header = inputs.is_empty() && !sheet::is_path(&folder);
-                refusal(flaw)
-                    + if may_be_header { ". If this is a header, call its columns `sample` and `table`" } else { "" }
+                let hint =
+                    if may_be_header { ". If this is a header, call its columns `sample` and `table`" } else { "" };
+                io::Error::new(error.kind(), format!("{place}: {error}{hint}"))
             })?;
+            let input = Input::of(&name, &folder, saved, min_count).map_err(refusal)?;
             let (first, k) = (&inputs.first().unwrap_or(&input).saved, input.saved.description.k);
             if k != first.description.k {
                 let (other, other_k) = (first.folder.display(), first.description.k);
@@ -55,10 +58,10 @@ impl Panel {
             inputs.push(input);
         }
         if min_samples > names.len() / 2 {
-            return Err(format!(
+            return Err(io::Error::other(format!(
                 "no k-mer can be present in {min_samples} of {} samples and absent from as many; lower --min-samples",
                 names.len()
-            ));
+            )));
         }
         Ok(Self { inputs, min_samples })
     }
@@ -90,8 +93,7 @@ impl Panel {
 }
 
 impl Input {
-    fn of(name: &str, folder: &str, wanted: Option<u64>) -> Result<Self, Refusal> {
-        let saved = std::path::absolute(folder).and_then(|it| Saved::at(&it)).map_err(|error| error.to_string())?;
+    fn of(name: &str, folder: &str, saved: Saved, wanted: Option<u64>) -> Result<Self, Refusal> {
         if saved.folder.to_str().is_none() {
             return Err(format!("{} is not valid UTF-8; rename it", saved.folder.display()));
         }

@@ -62,6 +62,11 @@ impl AddAssign for Totals {
 impl Saved {
     /// Reads the description in a folder, and checks that the files have its lengths and headers.
     pub fn at(folder: &Path) -> io::Result<Self> {
+        // A command may have been killed as it replaced them.
+        Self::read(folder).or_else(|error| thresh_files::recover(folder).map_or(Err(error), |()| Self::read(folder)))
+    }
+
+    fn read(folder: &Path) -> io::Result<Self> {
         let refusal = |why: &str| io::Error::new(ErrorKind::InvalidData, format!("{} {why}", folder.display()));
         let foreign = || refusal("holds no table and no matrix; give the OUT of `thresh count` or `thresh matrix`");
         if !folder.metadata().map_err(|error| unreadable(folder, error))?.is_dir() {
@@ -119,7 +124,9 @@ pub(crate) fn open(path: &Path) -> io::Result<File> {
 }
 
 pub(crate) fn unreadable(path: &Path, error: io::Error) -> io::Error {
-    io::Error::new(error.kind(), format!("cannot read {}: {error}", path.display()))
+    // A failing disk has no kind of its own. This one is worth another try too.
+    let kind = if thresh_files::is_disk_failure(&error) { ErrorKind::StaleNetworkFileHandle } else { error.kind() };
+    io::Error::new(kind, format!("cannot read {}: {error}", path.display()))
 }
 
 /// A file whose errors name it.

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Error, Result, ensure};
+use anyhow::{Result, ensure};
 use clap::{Args, ValueHint};
 use thresh_cluster::Task;
 use thresh_dna::{GREATEST_K, LEAST_K};
@@ -62,7 +62,7 @@ impl Count {
 
 #[derive(Args)]
 pub struct Matrix {
-    /// A file with a line for each sample: its name, a tab, and the OUT of its `count`. A line may instead give the OUT of
+    /// A file with a line for each sample: its name, a tab or a comma, and the OUT of its `count`. A line may instead give the OUT of
     /// an unfiltered matrix, whose samples keep their names
     #[arg(long, value_name = "SHEET", value_hint = ValueHint::FilePath)]
     pub(super) samples: PathBuf,
@@ -101,7 +101,7 @@ impl Matrix {
     pub fn into_job(self) -> Result<Job> {
         let Self { samples, out, min_count, min_samples, force, cluster } = self;
         ensure!(cluster.stream.is_empty(), "a matrix is made of tables, and takes no reads; leave out --stream");
-        let panel = Panel::read(&samples, min_count.0, min_samples).map_err(Error::msg)?;
+        let panel = Panel::read(&samples, min_count.0, min_samples)?;
         let assembly = Assembly::counting(Files::default(), out, Some(panel.k()), min_count, force);
         Job::without_contigs(Task::Matrix(panel.into()), assembly, cluster)
     }

@@ -158,6 +158,31 @@ fn a_damaged_threshold_is_refused() {
 }
 
 #[test]
+fn a_table_on_a_failing_disk_is_worth_another_try() {
+    let sandbox = two_tables();
+    // Reading the start of this gives EIO.
+    shell(&sandbox, "ln -sf /proc/self/mem t1/run.json");
+    for args in ["matrix --samples sheet -o out", "dump t1"] {
+        assert_eq!(sandbox.command(args).output().unwrap().status.code(), Some(75), "{args}");
+    }
+}
+
+#[test]
+fn a_table_can_be_read_wherever_its_replacement_was_killed() {
+    let sandbox = two_tables();
+    let [old, new] = ["dump t0", "dump t1"].map(|args| sandbox.run(args));
+    for call in 1.. {
+        sandbox.copy_synced("t0", "out");
+        let was_killed = sandbox.run_with_fault(&format!("count {SMALL} --force -o out 1.fa"), call, true);
+        let found = sandbox.run("dump out");
+        assert!(found == new || was_killed && found == old, "call {call}");
+        if !was_killed {
+            return assert!(call > 10, "{call}");
+        }
+    }
+}
+
+#[test]
 fn no_line_of_a_damaged_table_is_printed() {
     let sandbox = two_tables();
     let mut records = fs::read(sandbox.path("t1/kmers.kmc_suf")).unwrap();
