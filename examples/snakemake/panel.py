@@ -24,7 +24,7 @@ class Job:
     sample: str
     folder: Path
     options: list[str]
-    # The arguments that name its reads, or the name, size and checksum of each of its tables.
+    # The arguments that name its reads, or the name, size, checksum and threshold of each of its tables.
     inputs: list[str]
     reads: list[str]
 
@@ -73,7 +73,10 @@ class Panel:
 
     def merge(self, columns: list[str]) -> Job:
         runs = {name: json.loads(Path("tables", name, "run.json").read_bytes()) for name in columns}
-        tables = [f"{name} {run['kmers']} {run['checksum']}" for name, run in runs.items()]
+        tables = [
+            f"{name} {run['kmers']} {run['checksum']} {max(run['auto_min_count'], run['min_count'])}"
+            for name, run in runs.items()
+        ]
         return Job("merge", "matrix", Path("matrix"), self.words("matrix"), tables, [])
 
     def options_of_result(self, job: Job) -> str | None:
@@ -88,8 +91,7 @@ class Panel:
         return self.options_of_result(job) == digest(job.options)
 
     def is_due(self, job: Job) -> bool:
-        is_forced = job.rule in self.forced or job.rule == "merge" and "count" in self.forced
-        return not self.is_done(job) or is_forced and not missing(job)
+        return not self.is_done(job) or job.rule in self.forced and not missing(job)
 
     def is_refused(self, job: Job) -> bool:
         return os.path.lexists(job.folder / REFUSED) and bool(self.failure(job))

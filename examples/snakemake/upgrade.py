@@ -13,6 +13,9 @@ from typing import Any
 from receipts import Origin
 from stamps import Stamp, digest, links
 
+# What follows the name of a sample in the receipt of a matrix.
+TABLE = r" from count (\d+): .*, of (\d+) k-mers with checksum (\d+)"
+
 
 def origin(folder: Path, request: dict[str, Any], inputs: list[str]) -> Origin | None:
     """Gives none for a sample whose reads were named otherwise than by `inputs`."""
@@ -22,7 +25,10 @@ def origin(folder: Path, request: dict[str, Any], inputs: list[str]) -> Origin |
             return None
         words = command.partition(f" -o {folder}")[2]
         if folder == Path("matrix"):
-            tables = [re.sub(r" from count .*, of (\d+) k-mers with checksum", r" \1", it) for it in request["samples"]]
+            tables = [re.sub(TABLE, r" \2 \3 \1", it) for it in request["samples"]]
+            if re.search(r"--min-count[ =]\d", words):
+                # The tables' own thresholds did not matter.
+                tables = [f"{old.rpartition(' ')[0]} {new.split()[-1]}" for old, new in zip(tables, inputs, strict=True)]
             return Origin(digest([words.strip()]), digest(tables), [])
         words, reads = re.sub(r" --state-dir .*/thresh-(count|assemble)-[^/]*$", "", words), " " + " ".join(inputs)
         stamps = Path("stamps", command.split()[0], f"{folder.name}.json")

@@ -125,6 +125,22 @@ class Runs(unittest.TestCase):
         self.expect("-- matrix", 1)
         self.expect("-- matrix", 0, "matrix")
 
+    def test_a_table_that_gets_another_threshold_is_merged_again(self):
+        box = self.panel("a")
+        # As an earlier build may have chosen it.
+        (box.root / "raise.py").write_text(
+            "import json, pathlib, zlib\n"
+            "run, receipt = (pathlib.Path('tables/a', it) for it in ('run.json', 'thresh-assembly.json'))\n"
+            "run.write_text(json.dumps(json.loads(run.read_text()) | {'auto_min_count': 20}))\n"
+            "fields, new = json.loads(receipt.read_text()), {'bytes': run.stat().st_size, 'crc32': zlib.crc32(run.read_bytes())}\n"
+            "next(it for it in fields['files'] if it['name'] == run.name).update(new)\n"
+            "receipt.write_text(json.dumps(fields))\n"
+        )
+        box.hook("tables-a.after", "python3 raise.py")
+        self.expect("-- matrix", 0)
+        box.shell("rm -r tables/a")
+        self.expect("-- matrix", 0, "tables/a matrix")
+
     def test_long_names_give_different_contigs(self):
         names = [f"Triticum_aestivum_Watkins_WATDE000{it}" for it in (1, 2)]
         box = self.panel(*names)
