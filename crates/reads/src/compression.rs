@@ -10,7 +10,7 @@ use sirocco::Format;
 use sirocco::inflate::Decoder;
 
 use crate::bgzf;
-use crate::error::Cause;
+use crate::error::{AlignmentError, Cause};
 use crate::window::{Text, refill_by_reading};
 
 /// The number of leading bytes that identify the compression format.
@@ -56,10 +56,12 @@ impl Codec {
 
 /// Refuses a file without a byte if its name says that it is compressed. A compressor always writes some.
 pub fn ensure_may_be_empty(name: &str) -> Result<(), Cause> {
-    let codec = match name.rsplit_once('.') {
-        Some((_, "gz" | "bgz")) => Codec::Gzip,
-        Some((_, "zst")) => Codec::Zstd,
-        Some((_, "bz2")) => Codec::Bzip2,
+    let codec = match name.to_ascii_lowercase().rsplit_once('.') {
+        Some((_, "bam" | "ubam")) => return Err(AlignmentError::CutShort("BAM").into()),
+        Some((_, "cram")) => return Err(AlignmentError::CutShort("CRAM").into()),
+        Some((_, "gz" | "gzip" | "bgz" | "bgzf")) => Codec::Gzip,
+        Some((_, "zst" | "zstd")) => Codec::Zstd,
+        Some((_, "bz2" | "bzip2")) => Codec::Bzip2,
         Some((_, "xz")) => Codec::Xz,
         _ => return Ok(()),
     };
@@ -174,14 +176,18 @@ impl<'a> Decompressed<'a> {
             Codec::Plain => Self::Plain(Box::new(Raw(stream))),
             Codec::Gzip => Self::Gzip(Inflater::new(Box::new(stream))),
             Codec::Zstd => {
-                let mut decoder = zstd::Decoder::new(Raw(stream))?;
+                let mut decoder = zstd::Decoder::new(WatchedEnd::new(codec, stream))?;
                 decoder.window_log_max(window_bytes.ilog2())?;
                 Self::Other(codec, Box::new(decoder), window_bytes)
             }
             Codec::Bzip2 => Self::Other(codec, Box::new(bzip2::read::MultiBzDecoder::new(Raw(stream))), window_bytes),
             Codec::Xz => {
                 let decoder = xz_decoder(window_bytes).map_err(io::Error::from)?;
-                Self::Other(codec, Box::new(liblzma::read::XzDecoder::new_stream(Raw(stream), decoder)), window_bytes)
+                Self::Other(
+                    codec,
+                    Box::new(liblzma::read::XzDecoder::new_stream(WatchedEnd::new(codec, stream), decoder)),
+                    window_bytes,
+                )
             }
         })
     }
@@ -287,6 +293,38 @@ impl Text for Inflater<'_> {
                 self.buffer_bytes = INFLATED_BUFFER_BYTES;
                 return Ok(unread.start..unread.end + progress.output.len());
             }
+        }
+    }
+}
+
+/// Fails where a stream ends as its format allows, but as no compressor leaves it.
+struct WatchedEnd<R> {
+    codec: Codec,
+    stream: Raw<R>,
+    tail: [u8; 12],
+}
+
+impl<R> WatchedEnd<R> {
+    fn new(codec: Codec, stream: R) -> Self {
+        Self { codec, stream: Raw(stream), tail: [0; 12] }
+    }
+}
+
+impl<R: Read> Read for WatchedEnd<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let count = self.stream.read(buffer)?;
+        let new = count.min(self.tail.len());
+        self.tail[..new].copy_from_slice(&buffer[count - new..count]);
+        self.tail.rotate_left(new);
+        match (count, self.codec, self.tail) {
+            // `pzstd` writes the size of each frame before it, in a skippable one.
+            (0, Codec::Zstd, [0x50, 0x2a, 0x4d, 0x18, 4, 0, 0, 0, ..]) => {
+                Err(io::Error::other("it announces a frame that does not follow"))
+            }
+            (0, Codec::Xz, [.., 0, 0, 0, 0]) => Err(io::Error::other(
+                "it ends in zero bytes, as an unfinished download does; if you know it to be whole, pipe it in through `xz -dc`",
+            )),
+            _ => Ok(count),
         }
     }
 }

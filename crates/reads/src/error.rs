@@ -62,8 +62,10 @@ pub enum Cause {
          whole, pipe it in through `zcat`"
     )]
     PaddedGzip,
-    /// A pipe has ended without a byte.
-    #[error("holds no reads: the pipe ended without a byte. Check the command that writes to it, or leave it out")]
+    /// A pipe has ended without a byte, or with only blank lines.
+    #[error(
+        "holds no reads: the pipe ended without a byte of a record. Check the command that writes to it, or leave it out"
+    )]
     EmptyPipe,
     /// The text is not well-formed.
     #[error("{place}: {damage}. {}", damage.remedy())]
@@ -94,13 +96,18 @@ pub enum AlignmentError {
     )]
     Damaged { format: &'static str, offset: u64, detail: String },
     #[error(
-        "two primary records of one read group have the same name and are the same mate, so the pairs cannot be told. If runs \
-         were merged, give them as they were, or merge them with `samtools merge -r`"
+        "the CRAM file lacks records before byte {0}, as their numbers show. Copy or download it again; if `samtools cat` has \
+         left them out on purpose, write it anew with `samtools view -C`"
     )]
-    SharedName,
+    LacksRecords(u64),
     #[error(
-        "its reads have `=` for bases that equal the reference, as `samtools calmd -e` writes them. Give the file as it \
-         was before that step, or the reads as FASTQ"
+        "has no checksum of the sequence {0:?}, so a wrong --cram-reference would give wrong reads. If you are sure of the \
+         reference, put the @SQ lines of `samtools dict FASTA` into the header, in its order, with `samtools reheader`"
+    )]
+    NoChecksum(String),
+    #[error(
+        "its reads have `=` for bases that equal the reference, as after `samtools calmd -e`, or `embed_ref` with \
+         `multi_seq_per_slice`. Give the file as it was before that step, or the reads as FASTQ"
     )]
     BasesOfReference,
     #[error("a batch of it would hold over {most} letters. Raise --memory, or lower --threads or --batch-size")]
@@ -132,21 +139,32 @@ impl Cause {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs)]
 pub enum MateError {
-    #[error("the mates are out of step: record {record} has different names in the two files{}. {REPAIR}", both(names))]
+    #[error(
+        "the mates are out of step: record {record} has different names in the two files{}. {}",
+        both(names),
+        repair(names)
+    )]
     OutOfStep { record: u64, names: Option<[String; 2]> },
     #[error(
         "the {} file ends after {records} records, so record {} of the other has no mate. \
-         If a file was cut short, copy it again{}. {REPAIR}",
+         If a file was cut short, copy it again{}. {}",
         if *is_first_shorter { "first" } else { "second" },
         records + 1,
-        if *records == 0 { "; if it is meant to be empty, leave it out" } else { "" }
+        if *records == 0 { "; if it is meant to be empty, leave it out" } else { "" },
+        repair(&None)
     )]
     Unequal { records: u64, is_first_shorter: bool },
     #[error(
-        "the mates are out of step: record {record} and the next should be a pair, but have different names{}. {REPAIR}",
+        "the mates are out of step: record {record} and the next should be a pair, but have different names{}. Pair the reads again \
+         with BBMap's `repair.sh`, or take them as single reads with --single",
         both(names)
     )]
     NotInterleaved { record: u64, names: Option<[String; 2]> },
+    #[error(
+        "it seems to be cut short, since its last read, record {record}, is the only one without a mate. Copy it again; if you \
+         know it to be whole, leave that read out, or take all as single reads with --single"
+    )]
+    LastIsAlone { record: u64 },
     #[error(
         "a batch of pairs would hold over {} letters. Give these files with --single",
         crate::BatchBuilder::MAX_BASES
@@ -154,8 +172,16 @@ pub enum MateError {
     TooLong,
 }
 
-const REPAIR: &str =
-    "Pair the reads again with `seqkit pair` or BBMap's `repair.sh`, or assemble them as single reads with --single";
+/// `seqkit pair` finds no pair if the names end in `/1` and `/2`, unless it is told so.
+fn repair(names: &Option<[String; 2]>) -> String {
+    const OPTION: &str = r"--id-regexp '^(\S+)/[12]'";
+    let seqkit = match names {
+        Some([first, _]) if first.ends_with("/1\"") => format!("`seqkit pair {OPTION}`"),
+        Some(_) => "`seqkit pair`".to_owned(),
+        None => format!("`seqkit pair` (with {OPTION} if their names end in /1 and /2)"),
+    };
+    format!("Pair the reads again with {seqkit} or BBMap's `repair.sh`, or take them as single reads with --single")
+}
 
 fn both(names: &Option<[String; 2]>) -> String {
     names.as_ref().map_or(String::new(), |[first, second]| format!(", {first} and {second}"))

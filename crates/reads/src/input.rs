@@ -43,6 +43,7 @@ pub struct Input {
     size: u64,
     fingerprint: u64,
     long_window_bytes: u64,
+    container_bases: u64,
     codec: Codec,
     format: Format,
     is_wrapped: bool,
@@ -77,30 +78,33 @@ impl Input {
         let (long_window_bytes, kind) = (crate::compression::long_window_of(&sample), Kind::detect(&sample));
         file.read_exact_at(&mut sample, size.saturating_sub(FINGERPRINT_BYTES))?;
         let fingerprint = xxh3_64_with_seed(&sample, head_hash);
-        let direct = Direct::default();
+        let (direct, container_bases, is_wrapped) = Default::default();
+        let format = Format::Fastq;
+        let input = Self {
+            name,
+            file,
+            direct,
+            size,
+            fingerprint,
+            long_window_bytes,
+            container_bases,
+            codec,
+            format,
+            is_wrapped,
+            kind,
+        };
         if let Some(alignments) = kind {
-            let (long_window_bytes, format, is_wrapped) = (alignments.inspect(&file, &sample)?, Format::Fastq, false);
-            return Ok(Self {
-                name,
-                file,
-                direct,
-                size,
-                fingerprint,
-                long_window_bytes,
-                codec,
-                format,
-                is_wrapped,
-                kind,
-            });
+            let [long_window_bytes, container_bases] = alignments.inspect(&input.file, &sample)?;
+            return Ok(Self { long_window_bytes, container_bases, ..input });
         } else if size == 0 {
-            ensure_may_be_empty(&name)?;
+            ensure_may_be_empty(&input.name)?;
         } else if codec == Codec::Gzip && bgzf::is_cut(&sample) {
             return Err(Cause::UnclosedBgzf);
         }
-        let text = Decompressed::new(FromStart::new(&file))?;
+        let text = Decompressed::new(FromStart::new(&input.file))?;
         let parser = Parser::from_start(Window::new(text, 0, sized_buffer(&mut sample, size.min(SHORT_READ_BYTES))))?;
         let (format, is_wrapped) = (parser.format(), parser.begins_wrapped()?);
-        Ok(Self { name, file, direct, size, fingerprint, long_window_bytes, codec, format, is_wrapped, kind })
+        Ok(Self { format, is_wrapped, ..input })
     }
 
     /// Its bytes on disk when it was opened.
@@ -117,6 +121,11 @@ impl Input {
     /// BAM and CRAM need some for the reads that wait for their mates, and for the reference.
     pub fn long_window_bytes(&self) -> u64 {
         self.long_window_bytes
+    }
+
+    /// About the most bases in one container, if it is CRAM, and otherwise 0. Those all go into one batch.
+    pub fn container_bases(&self) -> u64 {
+        self.container_bases
     }
 
     /// Its text, given its bytes. A later frame of zstd may have a longer window than the first only if there is room for that.

@@ -1,16 +1,16 @@
 //! Finds the pairs in an interleaved text, and the *orphans* between them: reads whose mates have been filtered out.
 //!
 //! A read is paired with the next if their names agree, and is an orphan otherwise. A text that is not interleaved at all would
-//! pass for one of orphans, so it is refused if hardly any reads are paired, or if the mates of orphans turn up elsewhere.
+//! pass for one of orphans, so it is refused if hardly any reads are paired, or if the mates of orphans turn up elsewhere. One whose
+//! only orphan is its last read is refused as cut short.
 
 use std::collections::HashSet;
 
 use crate::error::MateError;
 use crate::names::{Template, are_mates, quoted};
 
-/// One read in this many must be paired, at the end of the text and after [`FIRST_RECORDS`].
+/// One read in this many must be paired.
 const READS_PER_PAIRED: u64 = 10;
-const FIRST_RECORDS: u64 = 100_000;
 /// So many orphans may meet their names again by chance, since `SRR1.1` to `SRR1.4` are named like the reads of one fragment.
 const MOST_NAMESAKES: u64 = 3;
 /// The names of orphans are forgotten whenever there are this many.
@@ -31,7 +31,6 @@ pub(crate) struct Neighbours {
     before: Vec<u8>,
     /// The first read that was not followed by its mate.
     first_orphan: Option<MateError>,
-    is_refused: bool,
     /// The numbers of the orphans among all records, from 0. The caller takes them away.
     pub found: Vec<u64>,
 }
@@ -58,7 +57,6 @@ impl Neighbours {
             self.is_waiting = true;
         }
         self.records += 1;
-        self.is_refused |= self.records == FIRST_RECORDS && self.has_too_few_pairs();
     }
 
     /// Returns whether a read of this name, if it comes next, completes a pair. If it does not, a read that waits is an orphan.
@@ -71,9 +69,11 @@ impl Neighbours {
         }
         let template = Template::of(&self.latest).hash();
         self.namesakes += u64::from(!self.orphans.insert(template) || are_mates(&self.before, &self.latest));
-        self.first_orphan.get_or_insert_with(|| MateError::NotInterleaved {
-            record: self.records,
-            names: next.map(|next| [&self.latest, next].map(quoted)),
+        self.first_orphan.get_or_insert_with(|| match next {
+            Some(next) => {
+                MateError::NotInterleaved { record: self.records, names: Some([&self.latest, next].map(quoted)) }
+            }
+            None => MateError::LastIsAlone { record: self.records },
         });
         self.found.push(self.records - 1);
         self.is_waiting = false;
@@ -82,7 +82,8 @@ impl Neighbours {
 
     /// Fails if the text has turned out not to be interleaved.
     pub fn check(&self, is_at_end: bool) -> Result<(), MateError> {
-        let is_refused = self.is_refused || self.namesakes > MOST_NAMESAKES || is_at_end && self.has_too_few_pairs();
+        let is_cut = matches!(self.first_orphan, Some(MateError::LastIsAlone { .. }));
+        let is_refused = is_cut || self.namesakes > MOST_NAMESAKES || is_at_end && self.has_too_few_pairs();
         self.first_orphan.clone().filter(|_| is_refused).map_or(Ok(()), Err)
     }
 

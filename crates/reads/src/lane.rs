@@ -24,8 +24,26 @@ const BUFFER_BYTES: usize = 64 << 10;
 
 /// Opens a file or a pipe. Standard input is taken as it is: opening it anew would go back to the start of a file, fail
 /// for a socket, and wait for ever for the writer of a named pipe that has finished.
+///
+/// Any other descriptor is opened anew. One that stands in the middle of a file is refused, since either that or its rest may be meant.
 pub fn open_file(path: &Path) -> io::Result<File> {
-    if is_standard_input(path) { io::stdin().as_fd().try_clone_to_owned().map(File::from) } else { File::open(path) }
+    if is_standard_input(path) {
+        return io::stdin().as_fd().try_clone_to_owned().map(File::from);
+    }
+    let file = File::open(path)?;
+    let size = file.metadata()?.len();
+    if position_of_descriptor(path).is_some_and(|at| (1..size).contains(&at)) {
+        let complaint =
+            "it is the descriptor of a file that has been read in part; give the file by its name, or its rest as `-`";
+        return Err(io::Error::new(io::ErrorKind::InvalidInput, complaint));
+    }
+    Ok(file)
+}
+
+fn position_of_descriptor(path: &Path) -> Option<u64> {
+    let descriptor = links(path).find(|it| is_descriptor(it.clone()))?;
+    let facts = std::fs::read_to_string(Path::new("/proc/self/fdinfo").join(descriptor.file_name()?)).ok()?;
+    facts.lines().find_map(|line| line.strip_prefix("pos:"))?.trim().parse().ok()
 }
 
 /// Whether this leads to descriptor 0. Another descriptor of the same file has its own place in that.

@@ -5,7 +5,7 @@
 //! batch that it has made while the next thread parses. There is no queue, so a thread holds one batch at most.
 //! Only two files of mates that have several threads go through short queues.
 
-use std::io::{BufReader, ErrorKind, Read};
+use std::io::{self, BufReader, Cursor, ErrorKind, Read};
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -56,7 +56,8 @@ impl<P: AsRef<Path>> Lane<P> {
         }
         let inputs = self.as_ref().try_map(Input::open)?;
         if inputs.second().is_none() && inputs.first().has_alignments() {
-            return Alignments::open(inputs.first(), batch_bytes, &on_rereading)?.for_each_batch(threads, deliver);
+            let alignments = Alignments::open(inputs.first(), batch_bytes, &on_rereading)?;
+            return alignments.interleaved(self.has_pairs()).for_each_batch(threads, deliver);
         }
         if let Lane::Single(input) = &inputs
             && let Some(batches) = input.batches(batch_bytes)
@@ -187,14 +188,36 @@ fn cut_texts<E: From<InputError> + Send>(
 }
 
 impl Stream<'_> {
-    /// Waits for the first byte, and gives whether there is none. It fails if there must be one.
+    /// Waits for the first byte, and gives whether there is none. It fails if there must be one, and there are only blank lines.
     fn check_start(&mut self) -> Result<bool, Cause> {
         match self.reader.fill_buf().map(<[u8]>::is_empty) {
             Ok(true) if self.must_have_bytes => Err(Cause::EmptyPipe),
             Ok(true) => ensure_may_be_empty(&self.name).map(|()| true),
             Err(error) if error.kind() != ErrorKind::Interrupted => Err(error.into()),
+            Ok(false) if self.must_have_bytes => self.ensure_not_blank().map(|()| false),
             _ => Ok(false),
         }
+    }
+
+    /// `echo "$(...)"` writes a line end even if its command has failed.
+    fn ensure_not_blank(&mut self) -> Result<(), Cause> {
+        let mut blanks = Vec::new();
+        while blanks.len() < WINDOW_BYTES {
+            let bytes = self.reader.fill_buf()?;
+            if bytes.is_empty() {
+                return Err(Cause::EmptyPipe);
+            } else if !bytes.trim_ascii().is_empty() {
+                break;
+            }
+            blanks.extend_from_slice(bytes);
+            let count = bytes.len();
+            self.reader.consume(count);
+        }
+        if !blanks.is_empty() {
+            let rest = std::mem::replace(&mut self.reader, Box::new(io::empty()));
+            self.reader = Box::new(Cursor::new(blanks).chain(rest));
+        }
+        Ok(())
     }
 }
 

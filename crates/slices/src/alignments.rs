@@ -28,7 +28,7 @@ pub(crate) fn read(team: &Team, lane: usize, task: &Task, node: &dyn Node) -> Re
         node.ensure_unmodified(lane)?;
         let on_progress = || team.check().inspect(|()| node.note_progress()).is_ok();
         let alignments = Alignments::open(&input, task.batch_bytes, &on_progress);
-        let alignments = team.check().and_then(|()| alignments.map_err(stop))?;
+        let alignments = team.check().and_then(|()| alignments.map_err(stop))?.interleaved(task.files.has_pairs());
         spans = alignments.spans();
         // Small files would all go to the last readers, so each lane begins with another.
         let (readers, place) = (task.readers.len() as u64, (place + lane) as u64 % task.readers.len() as u64);
@@ -68,11 +68,7 @@ pub(crate) fn read(team: &Team, lane: usize, task: &Task, node: &dyn Node) -> Re
         })?;
         messages.into_iter().for_each(|message| parts.entry(message.tag).or_default().push(message.bytes));
         team.map(parts.into_iter().collect(), |(group, parts)| {
-            groups
-                .batches(group, &parts, &orphans)
-                .map_err(in_file)?
-                .into_iter()
-                .try_for_each(|(ordinal, batch)| save(ordinal, batch))
+            groups.batches(group, &parts, &orphans).into_iter().try_for_each(|(ordinal, batch)| save(ordinal, batch))
         })?;
     }
     let orphans = team.all_reduce(orphans.into_inner(), |a, b| a + b)?;

@@ -64,7 +64,7 @@ impl Bam {
             }
             table
         };
-        let mut letters = Vec::new();
+        let (mut letters, header) = (Vec::new(), Default::default());
         self.for_each_record(file, range, |record| {
             let (sequence, data) = (record.sequence(), record.data());
             letters.clear();
@@ -73,6 +73,7 @@ impl Bam {
                 name: record.name().map(|name| name.as_ref()),
                 read_group: data.get(&Tag::READ_GROUP).and_then(Result::ok),
                 flags: record.flags(),
+                places: Record::places_of(record, &header),
                 letters: &mut letters.as_flattened_mut()[..sequence.len()],
                 scores: record.quality_scores().as_bytes(),
             })
@@ -136,9 +137,7 @@ impl Bam {
             if start >= range.end || text.is_empty() {
                 return Ok(None);
             }
-            // Fields that reach into the next block are looked at with the records that follow.
-            let is_candidate = |&at: &usize| text[at..].first_chunk().is_none_or(|it| self.lengths(it).is_some());
-            for at in (0..text.len()).filter(is_candidate) {
+            for at in (0..text.len()).filter(|&at| self.may_begin_record(&text[at..], at == 0)) {
                 let candidate = VirtualPosition::new(start, at as u16).ok_or_else(misfit)?;
                 if self.has_records(file, candidate)? {
                     return Ok(Some(candidate));
@@ -149,10 +148,17 @@ impl Bam {
         }
     }
 
+    /// Rules out most places without inflating anything. Fields that reach beyond `text` are left to [`Self::has_records`].
+    fn may_begin_record(&self, text: &[u8], may_be_nameless: bool) -> bool {
+        let Some((fixed, rest)) = text.split_first_chunk() else { return true };
+        let has_name = |[bytes, _]: [u64; 2]| rest.get(..bytes as usize).is_none_or(|it| is_name(it, may_be_nameless));
+        self.lengths(fixed).is_some_and(has_name)
+    }
+
     /// Whether what follows looks like records.
     fn has_records(&self, file: &File, start: VirtualPosition) -> io::Result<bool> {
         let (mut blocks, mut bytes) = (blocks_at(file, start)?, Vec::new());
-        for _ in 0..TELLING_RECORDS {
+        for record in 0..TELLING_RECORDS {
             bytes.clear();
             blocks.by_ref().take(FIXED_BYTES as u64).read_to_end(&mut bytes)?;
             let Some([name_bytes, rest]) = bytes.first_chunk().and_then(|fixed| self.lengths(fixed)) else {
@@ -160,8 +166,9 @@ impl Bam {
             };
             bytes.clear();
             blocks.by_ref().take(name_bytes).read_to_end(&mut bytes)?;
-            let is_name = matches!(&bytes[..], [name @ .., 0] if !name.iter().any(u8::is_ascii_control));
-            if !is_name || io::copy(&mut blocks.by_ref().take(rest), &mut io::sink())? < rest {
+            if !is_name(&bytes, record > 0 || start.uncompressed() == 0)
+                || io::copy(&mut blocks.by_ref().take(rest), &mut io::sink())? < rest
+            {
                 return Ok(false);
             }
         }
@@ -179,6 +186,13 @@ impl Bam {
         (are_placed && is_record_length(length) && name > 0 && 4 * cigar + bases.div_ceil(2) + bases <= rest)
             .then_some([name, rest])
     }
+}
+
+/// The tags of long reads hold arrays of 0, 1 and 255, which often pass for all other fields. They can look like an empty name
+/// too, so a search accepts that only where a record is likely.
+fn is_name(bytes: &[u8], may_be_empty: bool) -> bool {
+    let [name @ .., 0] = bytes else { return false };
+    (may_be_empty || !name.is_empty()) && !name.iter().any(|&byte| byte.is_ascii_control() || byte >= 0xf8)
 }
 
 /// The longest reads of any sequencer take a few megabytes.

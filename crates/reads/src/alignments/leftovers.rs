@@ -1,18 +1,21 @@
 //! Keeps the reads whose mates are not in their own span, until all spans have been read.
 //!
 //! They are sorted by the hashes of their names, in runs that go to a scratch file. A group is a range of hashes, so taking
-//! the groups in order reads each run once from its start to its end.
+//! the groups in order reads each run once from its start to its end. Each read there is followed by a checksum, since a group is
+//! saved before the rest of its runs has been read.
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Cursor, Read, Write};
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Positioned;
 use super::leftover::{HEADER_BYTES, Leftover, letters_after, sorted};
 use super::records::Records;
 use crate::batch::Batch;
-use crate::error::Cause;
 use crate::limits;
 
 const RUN_BYTES: usize = 4 << 20;
@@ -32,21 +35,39 @@ pub struct Leftovers {
 }
 
 struct Run {
-    /// The header of its next read, if there is one.
-    header: Option<[u8; HEADER_BYTES]>,
+    /// Its next read. This is empty if there is none.
+    next: Vec<u8>,
     rest: Box<dyn BufRead + Send>,
+    /// Where the rest is in the file.
+    range: Range<u64>,
 }
 
 impl Run {
+    fn new(rest: impl BufRead + Send + 'static, range: Range<u64>) -> io::Result<Self> {
+        let mut run = Self { next: Vec::new(), rest: Box::new(rest), range };
+        run.advance().map(|()| run)
+    }
+
     fn advance(&mut self) -> io::Result<()> {
-        let mut header = [0; HEADER_BYTES];
-        self.header = if self.rest.fill_buf()?.is_empty() {
-            None
-        } else {
-            self.rest.read_exact(&mut header).map(|()| Some(header))?
-        };
+        self.next.clear();
+        if self.range.is_empty() {
+            return Ok(());
+        }
+        let (mut header, mut sum) = ([0; HEADER_BYTES], [0; 8]);
+        self.rest.read_exact(&mut header)?;
+        self.next.extend(header);
+        self.rest.by_ref().take(letters_after(&header) as u64).read_to_end(&mut self.next)?;
+        self.rest.read_exact(&mut sum)?;
+        if sum != checksum(&self.next, self.range.start) {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "it fails its checksum"));
+        }
+        self.range.start += (self.next.len() + sum.len()) as u64;
         Ok(())
     }
+}
+
+fn checksum(read: &[u8], offset: u64) -> [u8; 8] {
+    xxh3_64_with_seed(read, offset).to_le_bytes()
 }
 
 impl Leftovers {
@@ -65,13 +86,26 @@ impl Leftovers {
                 none => none.insert(limits::scratch_file()?.into()),
             };
             file.as_ref().write_all(&run)?;
-            self.ends.push(self.ends.last().unwrap_or(&0) + run.len() as u64);
+            self.ends.push(self.end() + run.len() as u64);
         }
         Ok(())
     }
 
+    fn end(&self) -> u64 {
+        self.ends.last().copied().unwrap_or(0)
+    }
+
+    /// Makes the next run.
     fn sort(&mut self) -> Vec<u8> {
-        sorted([&std::mem::take(&mut self.unsorted)[..]]).concat()
+        let unsorted = std::mem::take(&mut self.unsorted);
+        let reads = sorted([&unsorted[..]]);
+        let mut run = Vec::with_capacity(unsorted.len() + 8 * reads.len());
+        for read in reads {
+            let sum = checksum(read, self.end() + run.len() as u64);
+            run.extend_from_slice(read);
+            run.extend(sum);
+        }
+        run
     }
 
     /// Removes the reads of a group, and returns them encoded. Every group must be taken, in ascending order.
@@ -79,11 +113,8 @@ impl Leftovers {
         let mut runs = self.runs.take().map_or_else(|| self.open_runs(), Ok)?;
         let mut reads = Vec::new();
         for run in &mut runs {
-            while let Some(header) = run.header.filter(|header| groups.of(Leftover::decode(header).key) <= group) {
-                reads.extend(header);
-                let start = reads.len();
-                reads.resize(start + letters_after(&header), 0);
-                run.rest.read_exact(&mut reads[start..])?;
+            while !run.next.is_empty() && groups.of(Leftover::decode(&run.next).key) <= group {
+                reads.extend_from_slice(&run.next);
                 run.advance()?;
             }
         }
@@ -92,15 +123,16 @@ impl Leftovers {
     }
 
     fn open_runs(&mut self) -> io::Result<Vec<Run>> {
-        let mut runs = vec![Run { header: None, rest: Box::new(Cursor::new(self.sort())) }];
+        let last = self.sort();
+        let range = self.end()..self.end() + last.len() as u64;
+        let mut runs = vec![Run::new(Cursor::new(last), range)?];
         if let Some(file) = &self.file {
             let buffer_bytes = (2 * RUN_BYTES / self.ends.len()).clamp(256, 256 << 10);
             for (start, &end) in [0].iter().chain(&self.ends).copied().zip(&self.ends) {
                 let bytes = Positioned::new(file.clone(), start).take(end - start);
-                runs.push(Run { header: None, rest: Box::new(BufReader::with_capacity(buffer_bytes, bytes)) });
+                runs.push(Run::new(BufReader::with_capacity(buffer_bytes, bytes), start..end)?);
             }
         }
-        runs.iter_mut().try_for_each(Run::advance)?;
         Ok(runs)
     }
 }
@@ -134,18 +166,13 @@ impl Groups {
 
     /// Makes the batches of a group, each with its ordinal, from what each process has [taken](Leftovers::take) of it.
     /// The reads whose mates the file lacks are added to `orphans`.
-    pub fn batches(
-        self,
-        group: u64,
-        parts: &[impl AsRef<[u8]>],
-        orphans: &AtomicU64,
-    ) -> Result<[(u64, Batch); 2], Cause> {
+    pub fn batches(self, group: u64, parts: &[impl AsRef<[u8]>], orphans: &AtomicU64) -> [(u64, Batch); 2] {
         let mut records = Records::default();
         sorted(parts.iter().map(AsRef::as_ref))
             .into_iter()
             .for_each(|read| records.add_leftover(&Leftover::decode(read)));
         let ([first, second], [pairs, singles]) =
-            (self.ordinals(group), records.into_group(group + 1 == self.count, orphans)?);
-        Ok([(first, pairs), (second, singles)])
+            (self.ordinals(group), records.into_group(group + 1 == self.count, orphans));
+        [(first, pairs), (second, singles)]
     }
 }

@@ -15,6 +15,7 @@
 //! fails unless it leads to where its own last record ends. So no record is skipped or read twice.
 
 mod bam;
+mod container;
 mod cram;
 mod leftover;
 mod leftovers;
@@ -59,16 +60,20 @@ impl Kind {
         if head.starts_with(b"CRAM") { Some(Self::Cram) } else { bam::is_bam(head).then_some(Self::Bam) }
     }
 
-    /// Fails unless a file is whole, given its last bytes. Gives the memory that reading it needs besides that of the threads.
-    pub fn inspect(self, file: &File, tail: &[u8]) -> Result<u64, Cause> {
-        let (decoder_bytes, end_mark) = match self {
-            Self::Bam => (0, bam::END_MARK),
-            Self::Cram => (Cram::open(file).map_err(|error| self.explain(error, 0))?.needed_bytes(), cram::END_MARK),
+    /// Fails unless a file is whole, given its last bytes. Gives the memory that reading it needs besides that of the threads, and
+    /// its [`Input::container_bases`].
+    pub fn inspect(self, file: &File, tail: &[u8]) -> Result<[u64; 2], Cause> {
+        let (decoder_bytes, container_bases, end_mark) = match self {
+            Self::Bam => (0, 0, bam::END_MARK),
+            Self::Cram => {
+                let cram = Cram::open(file).map_err(|error| self.explain(error, 0))?;
+                (cram.needed_bytes(), cram.container_bases(), cram::END_MARK)
+            }
         };
         if !tail.ends_with(end_mark) {
             return Err(AlignmentError::CutShort(self.name()).into());
         }
-        Ok(leftovers::MEMORY_BYTES + decoder_bytes)
+        Ok([leftovers::MEMORY_BYTES + decoder_bytes, container_bases])
     }
 
     /// The bytes of FASTQ that one byte usually stands for. A span is smaller still if its file is compressed better.
@@ -159,6 +164,7 @@ pub struct Alignments<'a> {
     decoder: Decoder,
     batch_bytes: u64,
     span_bytes: u64,
+    is_interleaved: bool,
 }
 
 impl<'a> Alignments<'a> {
@@ -174,7 +180,12 @@ impl<'a> Alignments<'a> {
         if let Decoder::Cram(cram) = &decoder {
             cram.open_reference(on_progress).map_err(|error| explain(input, error, 0))?;
         }
-        Ok(Self { input, decoder, batch_bytes, span_bytes })
+        Ok(Self { input, decoder, batch_bytes, span_bytes, is_interleaved: false })
+    }
+
+    /// Says whether the user has given the file as one in which each first mate is followed by its second.
+    pub fn interleaved(self, is_interleaved: bool) -> Self {
+        Self { is_interleaved, ..self }
     }
 
     /// The number of its spans.
@@ -196,7 +207,10 @@ impl<'a> Alignments<'a> {
         };
         let in_file = |cause: Cause| cause.in_file(self.input.name());
         read.map_err(|error| explain(self.input, error, range.start))?;
-        let (batch, rest) = records.into_span().map_err(in_file)?;
+        if self.is_interleaved {
+            records.pair_neighbours();
+        }
+        let (batch, rest) = records.into_span();
         leftovers.lock().add(&rest).map_err(|error| in_file(Cause::Scratch(error)))?;
         Ok(batch)
     }
@@ -225,7 +239,7 @@ impl<'a> Alignments<'a> {
             let Some(group) = remaining.0.next() else { return Ok(None) };
             let reads = remaining.1.take(groups, group).map_err(|error| Cause::Scratch(error).in_file(name))?;
             drop(remaining);
-            let [pairs, rest] = groups.batches(group, &[reads], &orphans).map_err(|cause| cause.in_file(name))?;
+            let [pairs, rest] = groups.batches(group, &[reads], &orphans);
             *singles = Some(rest);
             Ok(Some(pairs))
         };
@@ -237,7 +251,7 @@ impl<'a> Alignments<'a> {
 pub fn warn_of_orphans(file: &str, orphans: u64) {
     if orphans > 0 {
         tracing::warn!(
-            "{orphans} reads in {file} have no mate there, and are taken as single reads; if their mates are in other files, \
+            "{orphans} reads in {file} have no mate there, or several, and are taken as single reads; if their mates are in other files, \
              join all with `samtools merge`"
         );
     }

@@ -5,9 +5,10 @@ use std::collections::hash_map::Entry;
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use noodles_sam as sam;
 use noodles_sam::alignment::record::Flags;
 use noodles_sam::alignment::record::data::field::Value;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128_with_seed};
 
 use super::leftover::{Leftover, Mate, SINGLE};
 use crate::batch::Batch;
@@ -21,20 +22,33 @@ use crate::read::PackedRead;
 const NAME_BITS: u32 = 32;
 
 /// A record as it is stored: on the strand of the reference, and with scores that have no offset.
-pub struct Record<'a> {
+pub struct Record<'a, 'b> {
     pub name: Option<&'a [u8]>,
-    pub read_group: Option<Value<'a>>,
+    pub read_group: Option<Value<'b>>,
     pub flags: Flags,
+    /// See [`Self::places_of`].
+    pub places: u64,
     pub letters: &'a mut [u8],
     pub scores: &'a [u8],
 }
 
-impl Record<'_> {
+impl Record<'_, '_> {
     pub fn is_primary(flags: Flags) -> bool {
         !flags.is_secondary() && !flags.is_supplementary()
     }
 
-    /// Gives a hash that only its mate shares, and which mate it is. Merged runs may use the same names, each in its own read group.
+    /// A number for where a record and its mate are aligned, which is the same for both. It is 0 if either has no place.
+    pub fn places_of(record: &impl sam::alignment::Record, header: &sam::Header) -> u64 {
+        let places = [
+            (record.reference_sequence_id(header), record.alignment_start()),
+            (record.mate_reference_sequence_id(header), record.mate_alignment_start()),
+        ];
+        let numbers = places.map(|(sequence, start)| Some((sequence?.ok()? as u64) << 32 | start?.ok()?.get() as u64));
+        numbers.into_iter().sum::<Option<u64>>().unwrap_or(0)
+    }
+
+    /// Gives a hash that only its mate shares, and which mate it is. Merged runs may use the same names, and are then told apart by their read
+    /// groups, or else by their places.
     ///
     /// All but its last [`NAME_BITS`] are of the name without any mate's number, so reads such as `x.1` and `x.2` meet in one group.
     fn key(&self) -> (u128, Mate) {
@@ -42,8 +56,8 @@ impl Record<'_> {
         let group = if let Some(Value::String(group)) = self.read_group { xxh3_64(group) } else { 0 };
         let name = if let [shared @ .., b'/', b'1' | b'2'] = name { shared } else { name };
         let (is_first, is_second) = (self.flags.is_first_segment(), self.flags.is_last_segment());
-        let key = Template::of(name).long_hash(group) << NAME_BITS | u128::from(xxh3_64(name) as u32);
-        (key, if is_first == is_second { SINGLE } else { is_second.into() })
+        let (mate, places) = if is_first == is_second { (SINGLE, 0) } else { (is_second.into(), self.places) };
+        (Template::of(name).long_hash(group) << NAME_BITS | u128::from(xxh3_64_with_seed(name, places) as u32), mate)
     }
 }
 
@@ -88,8 +102,21 @@ impl Records {
         self.reads.end_read(read.low_quality_tail);
     }
 
+    /// Takes neighbours of one name for mates although their flags do not say so. The mates of the first and the last record may be in other spans.
+    pub fn pair_neighbours(&mut self) {
+        let (last, mut at) = (self.keys.len().saturating_sub(1), 0);
+        for alike in self.keys.chunk_by_mut(|a, b| a.0 >> NAME_BITS == b.0 >> NAME_BITS) {
+            match alike {
+                [first @ (_, SINGLE), second @ (_, SINGLE)] => (*first, *second) = ((first.0, 0), (first.0, 1)),
+                [(_, mate @ SINGLE)] if at == 0 || at == last => *mate = (at == 0).into(),
+                _ => {}
+            }
+            at += alike.len();
+        }
+    }
+
     /// Gives the batch of a span, and its leftovers, encoded.
-    pub fn into_span(mut self) -> Result<(Batch, Vec<u8>), Cause> {
+    pub fn into_span(mut self) -> (Batch, Vec<u8>) {
         let (all, mut rest) = (self.reads.finish(false), Vec::new());
         let reads = Vec::from_iter(all.packed_reads());
         let mut leave = |at: usize| Leftover::encode(self.keys[at], &reads[at], &mut rest);
@@ -97,20 +124,21 @@ impl Records {
             for (at, &(_, mate)) in self.keys.iter().enumerate() {
                 if mate == SINGLE { self.reads.push_read(reads[at]) } else { leave(at) }
             }
-            return Ok((self.reads.finish(false), rest));
+            return (self.reads.finish(false), rest);
         }
-        pair_up(&self.keys, &reads, &mut self.reads)?.into_iter().for_each(leave);
-        Ok((self.reads.finish_pairs(false), rest))
+        pair_up(&self.keys, &reads, &mut self.reads).into_iter().for_each(leave);
+        (self.reads.finish_pairs(false), rest)
     }
 
     /// Gives the batches of a group: that of its pairs, and that of its other reads. The reads must be sorted by their keys.
     ///
     /// Those that were sequenced with a mate, and have none here, are added to `orphans`.
-    pub fn into_group(mut self, is_last: bool, orphans: &AtomicU64) -> Result<[Batch; 2], Cause> {
+    pub fn into_group(mut self, is_last: bool, orphans: &AtomicU64) -> [Batch; 2] {
         let all = self.reads.finish(false);
         let reads = Vec::from_iter(all.packed_reads());
-        let (others, mut singles) = (pair_up(&self.keys, &reads, &mut self.reads)?, Vec::new());
-        // Mates should have the same name, but some mappers leave their numbers on. Equal names come first, since `SRR1.1` and
+        let (others, mut singles) = (pair_up(&self.keys, &reads, &mut self.reads), Vec::new());
+        // Mates should have the same name, and know each other's places, but some programs leave their numbers on, or move one.
+        // Equal names come first, since `SRR1.1` and
         // `SRR1.2` may as well be two fragments.
         for alike in others.chunk_by(|&a, &b| self.keys[a].0 >> NAME_BITS == self.keys[b].0 >> NAME_BITS) {
             let mate = |mate: Mate| alike.iter().find(|&&at| self.keys[at].1 == mate);
@@ -124,29 +152,33 @@ impl Records {
         let pairs = self.reads.finish_pairs(false);
         orphans.fetch_add(singles.iter().filter(|&&at| self.keys[at].1 != SINGLE).count() as u64, Relaxed);
         singles.into_iter().for_each(|at| self.reads.push_read(reads[at]));
-        Ok([pairs, self.reads.finish(is_last)])
+        [pairs, self.reads.finish(is_last)]
     }
 }
 
 /// Adds each pair to `pairs` once its later read comes. Returns the numbers of all other reads, ascending.
-fn pair_up(keys: &[(u128, Mate)], reads: &[PackedRead], pairs: &mut BatchBuilder) -> Result<Vec<usize>, Cause> {
-    let (mut waiting, mut others) = (HashMap::<u128, usize>::new(), Vec::new());
+///
+/// Once two reads wait for the same mate, nothing tells which is whose, and no more reads of that key are paired.
+fn pair_up(keys: &[(u128, Mate)], reads: &[PackedRead], pairs: &mut BatchBuilder) -> Vec<usize> {
+    let (mut waiting, mut others) = (HashMap::<u128, Option<usize>>::new(), Vec::new());
     for (at, &(key, mate)) in keys.iter().enumerate() {
         match waiting.entry(key) {
             _ if mate == SINGLE => others.push(at),
-            Entry::Vacant(entry) => drop(entry.insert(at)),
-            Entry::Occupied(entry) if keys[*entry.get()].1 == mate => return Err(AlignmentError::SharedName.into()),
-            Entry::Occupied(entry) => {
-                let earlier = entry.remove();
-                let [first, second] = if mate == 0 { [at, earlier] } else { [earlier, at] };
-                pairs.push_read(reads[first]);
-                pairs.push_read(reads[second]);
-            }
+            Entry::Vacant(entry) => drop(entry.insert(Some(at))),
+            Entry::Occupied(mut entry) => match entry.insert(None) {
+                Some(earlier) if keys[earlier].1 != mate => {
+                    entry.remove();
+                    let [first, second] = if mate == 0 { [at, earlier] } else { [earlier, at] };
+                    pairs.push_read(reads[first]);
+                    pairs.push_read(reads[second]);
+                }
+                earlier => others.extend(earlier.into_iter().chain([at])),
+            },
         }
     }
-    others.extend(waiting.into_values());
+    others.extend(waiting.into_values().flatten());
     others.sort_unstable();
-    Ok(others)
+    others
 }
 
 /// Any other letter stays unknown. This has no branch, so that loops over it are vectorised.

@@ -1,12 +1,11 @@
 //! Gives the decoder of CRAM the sequences of the FASTA file that the user has named. Nothing else is ever fetched or written.
 //!
 //! The decoder needs whole sequences, and copies each once. They are loaded on demand, and all are dropped when one more would not
-//! fit. Each is compared with the length and the MD5 in the header of the CRAM file.
+//! fit. Each is compared with the length and the MD5 in the header of the CRAM file. Without that MD5, it serves only slices that have one of their own.
 
-use std::collections::HashMap;
 use std::fs::File;
 use std::io::ErrorKind::{InvalidInput, NotFound, PermissionDenied};
-use std::io::{self, Write};
+use std::io::{self, BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -38,15 +37,33 @@ pub fn set_cram_reference(path: Option<&Path>) {
     *PATH.write() = path.map(Path::to_owned);
 }
 
-/// What the header of a CRAM file says of a sequence.
-#[derive(Clone)]
-pub struct Expected {
-    pub length: usize,
-    /// In hexadecimal digits of lower case.
-    pub md5: Option<Vec<u8>>,
+/// What the header of a CRAM file says.
+pub struct Dictionary {
+    /// It has only the reference sequences and the read groups.
+    pub header: noodles_sam::Header,
+    /// One for each sequence.
+    pub md5s: Vec<Option<u128>>,
+    pub is_sorted: bool,
+}
+
+impl Dictionary {
+    /// Fails unless the sequence of this number has an MD5.
+    pub fn ensure_md5(&self, number: usize) -> io::Result<()> {
+        match self.header.reference_sequences().get_index(number) {
+            Some((name, _)) if self.md5s[number].is_none() => {
+                Err(refusal(AlignmentError::NoChecksum(name.to_string())))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn number_of(&self, name: &[u8]) -> Option<usize> {
+        self.header.reference_sequences().get_index_of(name)
+    }
 }
 
 pub struct Reference {
+    dictionary: Arc<Dictionary>,
     /// Whoever decodes holds the lock, and shares it unless the sequences are to be dropped.
     sequences: RwLock<Repository>,
     fasta: Arc<OnceLock<Fasta>>,
@@ -55,28 +72,27 @@ pub struct Reference {
 }
 
 impl Reference {
-    /// If it `is_blank`, its sequences are all N, and no file is read.
-    pub fn new(expected: Vec<(Vec<u8>, Expected)>, is_sorted: bool, is_blank: bool) -> Self {
-        let lengths = || expected.iter().map(|(_, it)| (it.length + PADDING) as u64);
+    /// If it `is_blank`, no file is read, and its sequences are all `=`. So a read that takes any base from it is refused.
+    pub fn new(dictionary: Arc<Dictionary>, is_blank: bool) -> Self {
+        let lengths =
+            || dictionary.header.reference_sequences().values().map(|it| (it.length().get() + PADDING) as u64);
         let (longest, all) = (lengths().max().unwrap_or(0), lengths().sum::<u64>());
-        let needed_bytes = longest + if is_sorted { all.min(longest + SHORT_SEQUENCES_BYTES) } else { all };
+        let needed_bytes = longest + if dictionary.is_sorted { all.min(longest + SHORT_SEQUENCES_BYTES) } else { all };
         let (loaded_bytes, fasta) = (Arc::<AtomicU64>::default(), Arc::<OnceLock<_>>::default());
-        let expected = expected.into_iter().collect();
         let loader = Loader {
-            expected,
+            dictionary: dictionary.clone(),
             fasta: fasta.clone(),
             loaded_bytes: loaded_bytes.clone(),
             needed_bytes,
-            is_sorted,
             is_blank,
         };
-        Self { sequences: RwLock::new(Repository::new(loader)), fasta, loaded_bytes, needed_bytes }
+        Self { dictionary, sequences: RwLock::new(Repository::new(loader)), fasta, loaded_bytes, needed_bytes }
     }
 
     /// Opens the FASTA file, if one is named.
     pub fn open(&self, on_progress: &dyn Fn() -> bool) -> io::Result<()> {
         let Some(path) = PATH.read().clone() else { return Ok(()) };
-        let fasta = Fasta::open(&path, on_progress).map_err(|cause| unusable(&path, cause))?;
+        let fasta = Fasta::open(&path, &self.dictionary, on_progress).map_err(|cause| unusable(&path, cause))?;
         self.fasta.get_or_init(|| fasta);
         Ok(())
     }
@@ -111,11 +127,10 @@ impl Reference {
 }
 
 struct Loader {
-    expected: HashMap<Vec<u8>, Expected>,
+    dictionary: Arc<Dictionary>,
     fasta: Arc<OnceLock<Fasta>>,
     loaded_bytes: Arc<AtomicU64>,
     needed_bytes: u64,
-    is_sorted: bool,
     is_blank: bool,
 }
 
@@ -126,37 +141,35 @@ impl noodles_fasta::repository::Adapter for Loader {
 }
 
 impl Loader {
-    fn load(&mut self, name: &[u8]) -> io::Result<Vec<u8>> {
-        let length = self.expected[name].length;
+    fn load(&self, name: &[u8]) -> io::Result<Vec<u8>> {
+        let length = self.dictionary.header.reference_sequences()[name].length().get();
         // The slices of a sorted file with few reads span several long sequences.
-        let most_bytes = self.needed_bytes + if self.is_sorted { limits::spare_bytes() / 2 } else { 0 };
+        let most_bytes = self.needed_bytes + if self.dictionary.is_sorted { limits::spare_bytes() / 2 } else { 0 };
         let bytes = (length + PADDING) as u64;
         if self.loaded_bytes.load(Relaxed) + 2 * bytes > most_bytes {
             return Err(refusal(AlignmentError::ReferenceTooLarge));
         }
-        let mut letters = if self.is_blank { vec![b'N'; length + PADDING] } else { self.read(name)? };
+        let mut letters = if self.is_blank { vec![b'='; length + PADDING] } else { self.read(name, length)? };
         letters.resize(length + PADDING, b' ');
         self.loaded_bytes.fetch_add(bytes, Relaxed);
         Ok(letters)
     }
 
-    fn read(&mut self, name: &[u8]) -> io::Result<Vec<u8>> {
-        let (shown, expected) =
-            (String::from_utf8_lossy(name), self.expected.get_mut(name).expect("it is in the header"));
+    fn read(&self, name: &[u8], length: usize) -> io::Result<Vec<u8>> {
+        let (shown, number) =
+            (String::from_utf8_lossy(name), self.dictionary.number_of(name).expect("it is in the header"));
         let fasta = self.fasta.get().ok_or_else(|| refusal(AlignmentError::NoReference(shown.to_string())))?;
         let path = &fasta.path;
-        let Some(mut letters) = fasta.read(name, expected.length).map_err(|cause| unusable(path, cause))? else {
+        let Some(mut letters) = fasta.read(number, length).map_err(|cause| unusable(path, cause))? else {
             return Err(wrong(path, &format!("it has no sequence {shown:?}")));
         };
-        if letters.len() != expected.length {
-            return Err(wrong(path, &format!("its sequence {shown:?} does not have {} bases", expected.length)));
+        if letters.len() != length {
+            return Err(wrong(path, &format!("its sequence {shown:?} does not have {length} bases")));
         }
         letters.make_ascii_uppercase();
-        let hexadecimal = || String::from_iter(Md5::digest(&letters).iter().map(|byte| format!("{byte:02x}")));
-        if expected.md5.as_ref().is_some_and(|md5| md5 != hexadecimal().as_bytes()) {
+        if self.dictionary.md5s[number].is_some_and(|md5| md5.to_be_bytes() != Md5::digest(&letters)[..]) {
             return Err(wrong(path, &format!("its sequence {shown:?} has other bases")));
         }
-        expected.md5 = None;
         Ok(letters)
     }
 }
@@ -180,16 +193,16 @@ fn wrong(path: &Path, detail: &str) -> io::Error {
     refusal(AlignmentError::WrongReference { path: path.to_owned(), detail: detail.to_owned() })
 }
 
-/// A plain FASTA file, with the offset of each sequence's first letter.
+/// A plain FASTA file, with the offset of the first letter of each sequence of a [`Dictionary`].
 struct Fasta {
     path: PathBuf,
     file: File,
-    offsets: HashMap<Vec<u8>, u64>,
+    offsets: Vec<Option<u64>>,
 }
 
 impl Fasta {
     /// Takes the offsets from the index of `samtools faidx` if there is one. A compressed file is unpacked into a scratch file.
-    fn open(path: &Path, on_progress: &dyn Fn() -> bool) -> Result<Self, Cause> {
+    fn open(path: &Path, dictionary: &Dictionary, on_progress: &dyn Fn() -> bool) -> Result<Self, Cause> {
         let mut step = 0;
         let mut pass = |offset: u64| {
             let goes_on = std::mem::replace(&mut step, offset / PROGRESS_BYTES) == step || on_progress();
@@ -202,8 +215,7 @@ impl Fasta {
         let mut buffer = vec![0; WINDOW_BYTES];
         let file = if input.codec() == Codec::Plain {
             let file = input.file().try_clone()?;
-            if let Ok(index) = noodles_fasta::fai::fs::read(path.with_added_extension("fai")) {
-                let offsets = index.as_ref().iter().map(|it| (it.name().to_vec(), it.position())).collect();
+            if let Some(offsets) = offsets_in_index(path, dictionary) {
                 return Ok(Self { path: path.to_owned(), file, offsets });
             }
             file
@@ -218,10 +230,12 @@ impl Fasta {
             file
         };
         let (mut offsets, mut parser) =
-            (HashMap::new(), Parser::from_start(Window::new(text_of(&file, 0), 0, &mut buffer))?);
+            (vec![None; dictionary.md5s.len()], Parser::from_start(Window::new(text_of(&file, 0), 0, &mut buffer))?);
         while !parser.is_at_end()? {
             parser.begin_record()?;
-            offsets.entry(parser.name().to_vec()).or_insert(parser.offset());
+            if let Some(number) = dictionary.number_of(parser.name()) {
+                offsets[number].get_or_insert(parser.offset());
+            }
             while parser.fasta_letters(&mut ())? {
                 pass(parser.offset())?;
             }
@@ -231,8 +245,8 @@ impl Fasta {
     }
 
     /// Reads a sequence, but not much more of it than the `expected` letters.
-    fn read(&self, name: &[u8], expected: usize) -> Result<Option<Vec<u8>>, Cause> {
-        let Some(&offset) = self.offsets.get(name) else { return Ok(None) };
+    fn read(&self, number: usize, expected: usize) -> Result<Option<Vec<u8>>, Cause> {
+        let Some(offset) = self.offsets[number] else { return Ok(None) };
         let (mut buffer, mut letters) =
             (vec![0; WINDOW_BYTES.min(expected + PADDING)], Vec::with_capacity(expected + PADDING));
         let mut parser =
@@ -240,6 +254,19 @@ impl Fasta {
         while letters.len() <= expected && parser.fasta_letters(&mut letters)? {}
         Ok(Some(letters))
     }
+}
+
+/// Reads the index beside a FASTA file line by line, since a draft genome may have millions of sequences.
+fn offsets_in_index(fasta: &Path, dictionary: &Dictionary) -> Option<Vec<Option<u64>>> {
+    let mut offsets = vec![None; dictionary.md5s.len()];
+    for line in BufReader::new(File::open(fasta.with_added_extension("fai")).ok()?).split(b'\n') {
+        for entry in noodles_fasta::fai::io::Reader::new(&line.ok()?[..]).read_index().ok()?.as_ref() {
+            if let Some(number) = dictionary.number_of(entry.name()) {
+                offsets[number] = Some(entry.position());
+            }
+        }
+    }
+    Some(offsets)
 }
 
 fn text_of(file: &File, offset: u64) -> Decompressed<'_> {

@@ -1,30 +1,31 @@
 //! BAM and CRAM, as samtools writes them, give the reads and the pairs that were sequenced.
 
 use std::io::Read;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use fastrand::Rng;
 use parking_lot::Mutex;
 use tempfile::TempDir;
-use thresh_reads::alignments::{estimate, set_cram_reference};
-use thresh_reads::{Batch, Input, PackedRead, for_each_batch, low_quality_tail};
+use thresh_reads::alignments::{Alignments, Groups, estimate, set_cram_reference};
+use thresh_reads::{Batch, Input, InputError, Lane, PackedRead, for_each_batch, low_quality_tail};
 
 use crate::texts::*;
 
 /// The reference is set for a whole process.
-static TURN: Mutex<()> = Mutex::new(());
+pub static TURN: Mutex<()> = Mutex::new(());
 
 /// The letters and the low-quality tail of a single read, or of each mate.
 type Fragment = Vec<(Vec<u8>, usize)>;
 
 /// A folder with `genome.fa` and `reads.sam`, and the fragments that were sequenced, sorted.
-struct Run {
+pub struct Run {
     folder: TempDir,
-    fragments: Vec<Fragment>,
+    pub fragments: Vec<Fragment>,
 }
 
-fn reverse_complement(letters: &[u8]) -> Vec<u8> {
+pub fn reverse_complement(letters: &[u8]) -> Vec<u8> {
     letters
         .iter()
         .rev()
@@ -63,7 +64,7 @@ fn record(
 
 impl Run {
     /// One fragment in `single_in` is a single read. Two read groups use the same names.
-    fn new(seed: u64, fragments: usize, single_in: u8) -> Self {
+    pub fn new(seed: u64, fragments: usize, single_in: u8) -> Self {
         let (random, folder) = (&mut Rng::with_seed(seed), tempfile::tempdir().unwrap());
         let genome = [30_000, 400, 500, 20_000].map(|length| pick(random, b"ACGTACGTacgt", length));
         let (mut fasta, mut sam) = (String::new(), "@RG\tID:a\n@RG\tID:b\n".to_owned());
@@ -107,20 +108,23 @@ impl Run {
         Self { folder, fragments }
     }
 
-    fn path(&self, name: &str) -> PathBuf {
+    pub fn path(&self, name: &str) -> PathBuf {
         self.folder.path().join(name)
     }
 
     /// Runs samtools on `reads.sam`, and gives the file that it has written.
-    fn convert(&self, arguments: &str) -> PathBuf {
-        let mut command = Command::new("samtools");
-        command.args(arguments.split(' ')).args(["--reference", "genome.fa", "-o", "converted", "reads.sam"]);
-        let output = command.current_dir(&self.folder).output().expect("these tests need samtools");
-        assert!(output.status.success(), "{arguments}: {}", output.stderr.escape_ascii());
+    pub fn convert(&self, arguments: &str) -> PathBuf {
+        self.samtools(&format!("{arguments} --reference genome.fa -o converted reads.sam"));
         self.path("converted")
     }
 
-    fn assert_read(&self, path: &Path, what: &str) {
+    pub fn samtools(&self, arguments: &str) {
+        let output = Command::new("samtools").args(arguments.split(' ')).current_dir(&self.folder).output();
+        let output = output.expect("these tests need samtools");
+        assert!(output.status.success(), "{arguments}: {}", output.stderr.escape_ascii());
+    }
+
+    pub fn assert_read(&self, path: &Path, what: &str) {
         for batch_bytes in [30_000, 500_000, 8 << 20] {
             let batches = batches_of(path, batch_bytes, 1).unwrap_or_else(|error| panic!("{what}: {error}"));
             assert_eq!(batches_of(path, batch_bytes, 3).unwrap(), batches, "{what}");
@@ -140,14 +144,14 @@ fn batches_of(path: &Path, batch_bytes: u64, threads: usize) -> Outcome {
     gather(|deliver| for_each_batch(path, batch_bytes, threads, deliver))
 }
 
-fn complaint(path: &Path) -> String {
+pub fn complaint(path: &Path) -> String {
     let error = batches_of(path, 500_000, 2).unwrap_err();
     assert!(error.is_bad_content(), "{error}");
     error.to_string()
 }
 
 /// Writes BAM again in blocks that end anywhere within the records, as those of Picard do.
-fn reblocked(bam: &[u8], block_bytes: usize, edit: impl FnOnce(&mut Vec<u8>)) -> Vec<u8> {
+pub fn reblocked(bam: &[u8], block_bytes: usize, edit: impl FnOnce(&mut Vec<u8>)) -> Vec<u8> {
     let mut text = Vec::new();
     flate2::read::MultiGzDecoder::new(bam).read_to_end(&mut text).unwrap();
     edit(&mut text);
@@ -281,14 +285,6 @@ fn damage_within_sound_blocks_of_bam_gives_every_batch_size_the_same_verdict() {
 }
 
 #[test]
-fn runs_that_were_merged_with_the_same_names_are_refused() {
-    let run = Run::new(10, 500, 10);
-    let sam = std::fs::read_to_string(run.path("reads.sam")).unwrap();
-    std::fs::write(run.path("reads.sam"), sam.replace("RG:Z:b", "RG:Z:a")).unwrap();
-    assert!(complaint(&run.convert("sort -O bam")).contains("samtools merge -r"));
-}
-
-#[test]
 fn bases_that_are_given_only_as_those_of_the_reference_are_refused() {
     let run = Run::new(13, 0, 1);
     let sam = "@SQ\tSN:chr0\tLN:30000\nr\t0\tchr0\t1\t60\t8M\t*\t0\t0\t===A====\tFFFFFFFF\n";
@@ -329,5 +325,102 @@ fn mates_meet_although_their_names_have_kept_their_numbers() {
         };
         std::fs::write(run.path("reads.sam"), String::from_iter(sam.split_inclusive('\n').map(rename))).unwrap();
         run.assert_read(&run.convert("sort -O bam"), style[0]);
+    }
+}
+
+#[test]
+fn a_reference_that_nothing_verifies_is_refused_until_the_header_vouches_for_it() {
+    let (_turn, run) = (TURN.lock(), Run::new(14, 500, 10));
+    set_cram_reference(Some(&run.path("genome.fa")));
+    run.samtools("view -H -o bare.sam reads.sam");
+    run.samtools("dict -o dictionary.sam genome.fa");
+    let vouching = std::fs::read_to_string(run.path("dictionary.sam")).unwrap() + "@RG\tID:a\n@RG\tID:b\n";
+    std::fs::write(run.path("vouching.sam"), vouching).unwrap();
+
+    let cram = run.convert("sort -O cram,multi_seq_per_slice=1");
+    run.samtools("reheader -i bare.sam converted");
+    assert!(complaint(&cram).contains("samtools dict"));
+    run.samtools("reheader -i vouching.sam converted");
+    run.assert_read(&cram, "with the checksums of the user's reference");
+
+    run.convert("sort -O cram,multi_seq_per_slice=0");
+    run.samtools("reheader -i bare.sam converted");
+    run.assert_read(&cram, "with a checksum in each slice");
+}
+
+/// Some versions of samtools write a sound file here, and others leave out the bases that equal the reference.
+#[test]
+fn cram_that_claims_to_have_all_its_bases_never_gives_others() {
+    let (_turn, run) = (TURN.lock(), Run::new(15, 500, 10));
+    set_cram_reference(Some(&run.path("genome.fa")));
+    let cram = run.convert("sort -O cram,embed_ref=1,multi_seq_per_slice=1");
+    match batches_of(&cram, 500_000, 1) {
+        Ok(_) => run.assert_read(&cram, "embedded"),
+        Err(error) => assert!(error.to_string().contains("`=` for bases"), "{error}"),
+    }
+}
+
+#[test]
+fn cram_without_one_of_its_containers_is_refused_and_joined_files_are_not() {
+    let (_turn, run) = (TURN.lock(), Run::new(16, 500, 10));
+    set_cram_reference(Some(&run.path("genome.fa")));
+    let whole = std::fs::read(run.convert("sort -O cram,seqs_per_slice=100,multi_seq_per_slice=0")).unwrap();
+    run.samtools("index converted");
+    let mut index = String::new();
+    let compressed = std::fs::read(run.path("converted.crai")).unwrap();
+    flate2::read::MultiGzDecoder::new(&compressed[..]).read_to_string(&mut index).unwrap();
+    let starts = Vec::from_iter(index.lines().map(|line| line.split('\t').nth(3).unwrap().parse::<usize>().unwrap()));
+    for ends in starts[1..].windows(2) {
+        assert!(complaint(file(&[&whole[..ends[0]], &whole[ends[1]..]].concat()).path()).contains("lacks records"));
+    }
+    run.samtools("cat -o joined converted converted");
+    let reads = batches_of(&run.path("joined"), 30_000, 1).unwrap().iter().map(Batch::read_count).sum::<u64>();
+    assert_eq!(reads as usize, 2 * run.fragments.iter().flatten().count());
+}
+
+#[test]
+fn neighbours_without_flags_are_mates_if_their_file_is_given_as_interleaved() {
+    let (run, random) = (Run::new(17, 0, 1), &mut Rng::with_seed(1));
+    let mut pairs = Vec::from_iter((0..2000).map(|_| [(); 2].map(|()| pick(random, b"ACGT", 100))));
+    let record = |(read, letters): (usize, &Vec<u8>)| {
+        format!("r{}\t4\t*\t0\t0\t*\t*\t0\t0\t{}\t*\n", read / 2, letters.escape_ascii())
+    };
+    std::fs::write(run.path("reads.sam"), String::from_iter(pairs.iter().flatten().enumerate().map(record))).unwrap();
+    pairs.sort();
+    for arguments in ["view -b", "view -O cram,seqs_per_slice=333"] {
+        let lane = Lane::Interleaved(run.convert(arguments));
+        let batches = gather(|deliver| lane.for_each_batch::<InputError>(30_000, 2, || true, deliver)).unwrap();
+        let mut found = Vec::from_iter(batches.iter().flat_map(Batch::pairs).map(|pair| pair.map(|it| it.letters())));
+        found.sort();
+        assert!(found == pairs, "{arguments}: {} pairs", found.len());
+    }
+}
+
+#[test]
+fn no_damaged_read_comes_out_of_the_scratch_file() {
+    let (_turn, run, random) = (TURN.lock(), Run::new(18, 0, 1), &mut Rng::with_seed(1));
+    let record = |read| format!("r{read}\t77\t*\t0\t0\t*\t*\t0\t0\t{}\t*\n", "A".repeat(100));
+    std::fs::write(run.path("reads.sam"), String::from_iter((0..40_000).map(record))).unwrap();
+    let input = Input::open(run.convert("view -b")).unwrap();
+    let alignments = Alignments::open(&input, 1 << 20, &|| true).unwrap();
+    let groups = |damage: &mut dyn FnMut(&std::fs::File)| {
+        let leftovers = Mutex::default();
+        (0..alignments.spans()).for_each(|span| drop(alignments.read_span(span, &leftovers).unwrap()));
+        // No other test has such reads.
+        let is_scratch = |path: &PathBuf| {
+            path.read_link().is_ok_and(|it| it.to_string_lossy().ends_with("(deleted)"))
+                && std::fs::read(path).is_ok_and(|bytes| bytes.get(23..123) == Some(&[b'A'; 100]))
+        };
+        let path = std::fs::read_dir("/proc/self/fd").unwrap().map(|it| it.unwrap().path()).find(is_scratch).unwrap();
+        damage(&std::fs::File::options().write(true).open(path).unwrap());
+        let mut leftovers = leftovers.into_inner();
+        let groups = Groups::new(alignments.spans(), leftovers.bytes(), 1 << 20);
+        Vec::from_iter((0..groups.count()).map_while(|group| leftovers.take(groups, group).ok()))
+    };
+    let sound = groups(&mut |_| ());
+    for case in 0..20 {
+        let at = random.u64(..4 << 20);
+        let found = groups(&mut |file| if case == 0 { file.set_len(0) } else { file.write_all_at(b"CC", at) }.unwrap());
+        assert!(found.len() < sound.len() && sound.starts_with(&found), "at {at}");
     }
 }

@@ -5,6 +5,7 @@ mod batches;
 mod layouts;
 mod mutations;
 mod pairs;
+mod random_alignments;
 mod refusals;
 mod sources;
 mod texts;

@@ -123,7 +123,12 @@ fn orphans_between_interleaved_pairs_are_single_reads_wherever_the_batches_end()
         let sample = Sample::with_names(random, names.len(), true, |number| format!("r{}", names[number]));
         let is_orphan = |number: usize| names.iter().filter(|&&name| name == names[number]).count() == 1;
         let batch_bytes = [random.u64(5..20), random.u64(100..900), 1 << 20][random.usize(..3)];
-        let batches = from_lane(&Lane::Interleaved(sample.text), batch_bytes, random.usize(1..5)).unwrap();
+        let outcome = from_lane(&Lane::Interleaved(sample.text), batch_bytes, random.usize(1..5));
+        if (0..names.len()).position(is_orphan) == Some(names.len() - 1) {
+            assert!(outcome.unwrap_err().to_string().contains("cut short"), "seed {seed}");
+            continue;
+        }
+        let batches = outcome.unwrap();
         for is_paired in [true, false] {
             let mut found = thresh_reads::BatchBuilder::default();
             let of_kind = batches.iter().filter(|batch| batch.is_paired() == is_paired);
@@ -131,5 +136,20 @@ fn orphans_between_interleaved_pairs_are_single_reads_wherever_the_batches_end()
             let records = sample.records.iter().enumerate().filter(|&(number, _)| is_orphan(number) != is_paired);
             assert_eq!(found.finish(true), packed(records.map(|it| it.1)).finish(true), "seed {seed}");
         }
+    }
+}
+
+#[test]
+fn an_interleaved_text_may_begin_with_all_its_orphans() {
+    let text = [fastq(0..110_000), fastq((110_000..130_000).flat_map(|name| [name; 2]))].concat();
+    let batches = from_lane(&Lane::Interleaved(text), 1 << 20, 2).unwrap();
+    assert_eq!(batches.iter().map(|batch| batch.summary().pairs).sum::<u64>(), 20_000);
+}
+
+#[test]
+fn the_advice_for_seqkit_fits_the_names() {
+    for (first, second, needs_option) in [(">a/1\nA\n", ">b/2\nA\n", true), (">a\nA\n", ">b\nA\n", false)] {
+        let complaint = from_lane(&Lane::Paired(first.into(), second.into()), 100, 1).unwrap_err().to_string();
+        assert_eq!(complaint.contains("--id-regexp"), needs_option, "{complaint}");
     }
 }

@@ -79,7 +79,10 @@ impl Sample {
             text.extend(ending);
         }
         match random.u8(..4) {
-            0 => text.truncate(text.len().saturating_sub(ending.len())),
+            // A header needs its line end.
+            0 if fastq || placed.last().is_some_and(|it| !it.letters.is_empty()) => {
+                text.truncate(text.len().saturating_sub(ending.len()))
+            }
             1 if blank_lines => text.extend(ending.repeat(random.usize(..200))),
             _ => {}
         }
