@@ -99,7 +99,7 @@ impl SourceChecksum {
 }
 
 /// What can be told of a source's one or two files without reading them through.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Eq, Serialize, Deserialize)]
 pub struct FileFacts {
     /// The total size in bytes.
     pub size: u64,
@@ -116,6 +116,16 @@ pub struct FileFacts {
     pub likely_text_bytes: u64,
     /// What their decoders need, if they were compressed with long windows.
     pub(crate) long_window_bytes: u64,
+    /// See [`Input::container_bases`].
+    #[serde(default)]
+    pub(crate) container_bases: u64,
+}
+
+/// All else follows from these, by estimates that another release may make otherwise.
+impl PartialEq for FileFacts {
+    fn eq(&self, other: &Self) -> bool {
+        (self.size, self.stamp, self.fingerprint) == (other.size, other.stamp, other.fingerprint)
+    }
 }
 
 /// The size of a file's text as a node guesses it, without reading any.
@@ -140,6 +150,7 @@ impl FileFacts {
             is_compressed: inputs.files().any(Input::is_compressed),
             likely_text_bytes: inputs.files().map(likely_text_bytes).sum(),
             long_window_bytes: inputs.files().map(Input::long_window_bytes).sum(),
+            container_bases: inputs.first().container_bases(),
         })
     }
 
@@ -222,6 +233,12 @@ pub struct FileIdentity {
     pub(crate) path: String,
     /// A digest of its first records, which its copies share however they are compressed or added to.
     pub(crate) start: u64,
+    /// What that would be if it ended after its first record, after its second, and so on.
+    #[serde(default)]
+    pub(crate) shorter_starts: Vec<u64>,
+    /// Whether it is BAM or CRAM. Its start is then that of its bytes, since decoding may take a whole reference.
+    #[serde(default)]
+    pub(crate) has_alignments: bool,
     /// A digest of the host's name.
     pub(crate) host: u64,
     pub(crate) device_and_inode: (u64, u64),
@@ -240,10 +257,13 @@ impl FileIdentity {
         if let Some(error) = read.err().flatten().filter(|error| !error.is_bad_content()) {
             return Err(error);
         }
+        let has_alignments = Input::open(path).is_ok_and(|input| input.has_alignments());
         let (path, device_and_inode) = (path.to_owned(), (metadata.dev(), metadata.ino()));
         Ok((!records.is_empty()).then(|| Self {
             path,
             start: hash_of(&records),
+            shorter_starts: (1..records.len()).map(|count| hash_of(&&records[..count])).collect(),
+            has_alignments,
             host: hash_of(&host),
             device_and_inode,
         }))
@@ -330,6 +350,9 @@ impl Declared {
     pub fn largest_batch_bytes(&self) -> u64 {
         match self.kind {
             SourceKind::File(facts) if !facts.is_compressed => self.batch_size.min(facts.size),
+            SourceKind::File(facts) if facts.container_bases > self.batch_size / 2 => {
+                facts.container_bases + self.batch_size / 2
+            }
             _ => self.batch_size.min(BatchBuilder::MAX_BASES as u64),
         }
     }

@@ -6,6 +6,7 @@ use std::os::unix::fs::symlink;
 use std::process::Stdio;
 use std::time::SystemTime;
 
+use crate::common::alignments::samtools;
 use crate::common::{Sandbox, gzip, peer_addresses, random_letters};
 
 const EXACT: &str = "-k 21 --min-count 1 --unitigs -t 2";
@@ -235,6 +236,50 @@ fn one_path_on_two_hosts_counts_twice_only_if_it_holds_different_reads() {
         assert!(complaint.contains("would count twice"), "{complaint}");
     }
     assert_eq!(Hosts::assemble([reads(1).as_bytes(), reads(2).as_bytes()]), Ok(5000));
+}
+
+#[test]
+fn a_file_of_few_records_does_not_count_beside_its_grown_copy() {
+    let grown = reads(1);
+    for records in 1..4 {
+        let short = String::from_iter(grown.split_inclusive('\n').take(4 * records));
+        let complaint = Hosts::assemble([grown.as_bytes(), short.as_bytes()]).unwrap_err();
+        assert!(complaint.contains("would count twice"), "{complaint}");
+    }
+}
+
+#[test]
+fn the_reads_of_bam_or_cram_do_not_count_twice_in_any_format_or_order() {
+    let sandbox = Sandbox::new();
+    let convert = |text: &str, format: &str| {
+        sandbox.write("reads.fq", text);
+        samtools(&sandbox.path(""), &format!("import -O {format} -o converted reads.fq"));
+        fs::read(sandbox.path("converted")).unwrap()
+    };
+    let (text, bam) = (reads(1), convert(&reads(1), "bam,level=6"));
+    let reversed = String::from_iter(Vec::from_iter(text.split_inclusive('\n')).chunks(4).rev().map(<[_]>::concat));
+    let copies =
+        [convert(&text, "bam,level=1"), convert(&reversed, "cram"), convert(&(reads(2) + &text), "bam"), text.into()];
+    for copy in copies {
+        let complaint = Hosts::assemble([&bam, &copy]).unwrap_err();
+        assert!(complaint.contains("would count twice"), "{complaint}");
+    }
+    assert_eq!(Hosts::assemble([&bam, &convert(&reads(2), "bam")]), Ok(5000));
+}
+
+#[test]
+fn a_pipe_that_joins_files_which_another_host_names_is_refused() {
+    for (piped, is_refused) in [([1, 2], true), ([3, 2], true), ([3, 4], false)] {
+        let hosts = Hosts::with([reads(1).as_bytes(), piped.map(reads).concat().as_bytes()]);
+        hosts.sandbox.write("host0/second", reads(2));
+        thresh_transport::Secret::load_or_create(&hosts.sandbox.path("secret")).unwrap();
+        let mut commands = [(0, "own second"), (1, "-")]
+            .map(|(rank, reads)| hosts.command(rank, &format!("assemble {EXACT} {reads}")));
+        commands[1].stdin(File::open(hosts.sandbox.path("host1/own")).unwrap());
+        let codes = commands.each_mut().map(|it| hosts.sandbox.spawn(it)).map(|mut it| it.0.wait().unwrap().code());
+        assert_eq!(codes, [Some(is_refused.into()); 2], "{piped:?}");
+        assert_eq!(hosts.sandbox.read("process-00.log").contains("would count twice"), is_refused);
+    }
 }
 
 #[test]

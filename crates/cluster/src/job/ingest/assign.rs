@@ -183,6 +183,7 @@ mod tests {
             is_compressed: true,
             likely_text_bytes: 5 * size,
             long_window_bytes: 0,
+            container_bases: 0,
         };
         let source = |id| {
             let (name, pairing, kind) = (format!("{id}"), pairing.clone(), SourceKind::File(facts));
