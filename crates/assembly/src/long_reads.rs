@@ -46,8 +46,13 @@ impl<'a> SplitReads<'a> {
         if !given.options.unitigs {
             reads.take_from(GivenAs::LongReads)?;
             let Summary { reads: all, pairs, .. } = reads.short;
-            reads.rule = LongReads::among(pairs, all - 2 * pairs, reads.short.long_stretches());
+            reads.rule = LongReads::among(pairs, all - 2 * pairs, reads.short.long_stretches().0);
+            let before = (reads.long.clone(), reads.short.clone());
             reads.take_from(GivenAs::Ordinary)?;
+            if let Some(rule) = LongReads::if_most(all - reads.short.reads, all - 2 * pairs) {
+                (reads.rule, (reads.long, reads.short)) = (rule, before);
+                reads.take_from(GivenAs::Ordinary)?;
+            }
         }
         // Long reads alone are assembled like any others.
         if reads.long.is_empty() || reads.short.reads == 0 {

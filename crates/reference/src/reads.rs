@@ -121,7 +121,13 @@ impl Reads {
 
     fn take_out_long_reads(&mut self) {
         let Summary { reads, pairs, .. } = self.summary;
-        let rule = LongReads::among(pairs, reads - 2 * pairs, self.summary.long_stretches());
+        let rule = LongReads::among(pairs, reads - 2 * pairs, self.summary.long_stretches().0);
+        let count = |batch: &Batch| {
+            let least = rule.least_len(GivenAs::Ordinary, batch.is_paired())?;
+            Some(batch.packed_reads().filter(|read| read.len() >= least).count() as u64)
+        };
+        let rule =
+            LongReads::if_most(self.ordinary().iter().filter_map(count).sum(), reads - 2 * pairs).unwrap_or(rule);
         for number in 0..self.ordinary().len() {
             let batch = self.batches[number].clone();
             if let Some(least) = rule.least_len(GivenAs::Ordinary, batch.is_paired()) {

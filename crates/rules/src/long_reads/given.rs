@@ -15,13 +15,16 @@ impl LongReads {
     /// Only those that were given as such.
     pub const AS_GIVEN: Self = Self { least_ordinary: None };
 
-    /// Decides by the totals of the reads that were not given as long ones. `long_runs` are the number and the bases of their runs
-    /// of over 512 letters of ACGT.
-    pub fn among(pairs: u64, singles: u64, (long_runs, their_bases): (u64, u64)) -> Self {
-        let are_present = pairs > 0 && singles > 0 && their_bases > long_runs * LONGEST_INSERT as u64;
-        // The few short reads of a library of long ones are as noisy as the rest.
-        let least = if 2 * long_runs > singles { 0 } else { LONGEST_INSERT + 1 };
-        Self { least_ordinary: are_present.then_some(least) }
+    /// Decides by the totals of the reads that were not given as long ones. `long_runs` is the number of their runs of over 512
+    /// letters of ACGT. Merged mates may have those too, but are never longer than an insert.
+    pub fn among(pairs: u64, singles: u64, long_runs: u64) -> Self {
+        Self { least_ordinary: (pairs > 0 && singles > 0 && long_runs > 0).then_some(LONGEST_INSERT + 1) }
+    }
+
+    /// The rule that replaces that one, if it has `found` most of the single reads to be long. The few short reads of a library
+    /// of long ones are as noisy as the rest.
+    pub fn if_most(found: u64, singles: u64) -> Option<Self> {
+        (2 * found > singles).then_some(Self { least_ordinary: Some(0) })
     }
 
     /// The least length from which single or paired reads are long reads, if any are.

@@ -269,3 +269,21 @@ fn long_reads_are_part_of_what_a_job_is() {
     sandbox.run(&format!("assemble --nodes 2 -t 2 --state-dir paired --use-saved-pipes -o again {BOTH}"));
     sandbox.assert_same("again", "paired-out", "from the saved batches");
 }
+
+#[test]
+fn merged_mates_are_no_long_reads_and_hide_none() {
+    for coverage in [2, 20] {
+        let sandbox = plant(&format!("--genome-size 60k --long-reads hifi --long-coverage {coverage}"));
+        let (genome, mut rng) = (records(&sandbox, "reads/genome.fa").remove(0).1, fastrand::Rng::with_seed(1));
+        let merged = (0..1000).map(|name| format!(">m{name}\n{}\n", &genome[rng.usize(..genome.len() - 550)..][..550]));
+        sandbox.write("merged.fa", String::from_iter(merged));
+        let text = sandbox.read("reads/long.fq");
+        let long = text.lines().skip(1).step_by(4).filter(|read| read.len() > 1200);
+        sandbox.write("reads/long.fq", String::from_iter(long.map(|read| format!(">long\n{read}\n"))));
+        let named = assemble(&sandbox, "named", &format!("merged.fa {BOTH}"));
+        let among = assemble(&sandbox, "among", &format!("merged.fa {PAIRS} reads/long.fq"));
+        assert_eq!((&among["reads"], &among["long_reads"]), (&named["reads"], &named["long_reads"]));
+        sandbox.run(&format!("reference -t 4 -o expected merged.fa {PAIRS} reads/long.fq"));
+        ["among", "expected"].iter().for_each(|out| sandbox.assert_same(out, "named", out));
+    }
+}
