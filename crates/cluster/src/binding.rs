@@ -11,10 +11,19 @@
 //! only on proof that it was never acknowledged: a later binding of other reads, or a [limit](Bindings::limits).
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::source::{BatchDigests, Source};
+use crate::source::{BatchDigests, Source, SourceId};
+
+/// All that a node has saved of the streams besides their batches.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct StreamRecords {
+    /// The lists with which clients have asked to close them, each with the epoch in which it came.
+    pub lists: Vec<(u64, SourceId, Arc<BatchDigests>)>,
+    pub bindings: BTreeMap<SourceId, Bindings>,
+}
 
 /// The reads that one ordinal stands for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

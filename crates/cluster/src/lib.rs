@@ -7,6 +7,7 @@
 //! | `startup` | Answers for a node while it checks its disk |
 //! | `node`, `client` | The two ends of every request |
 //! | `lookups` | Answers lookups, and notices one that hangs |
+//! | `copier` | Copies batches where no team does |
 //! | `epochs` | Forms each team, and runs the program on it |
 //! | `job` | What every member of a team runs: save the reads, call the `assembly` crate, publish |
 //! | `control` | Who is in the team, and whether the job is over |
@@ -25,6 +26,7 @@ mod binding;
 mod client;
 mod config;
 mod control;
+mod copier;
 mod duplicates;
 mod epochs;
 mod greeting;

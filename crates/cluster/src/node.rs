@@ -23,6 +23,7 @@ use crate::control::leader::Leader;
 use crate::control::manifest::{ManifestFile, SavedJob};
 use crate::control::progress::Progress;
 use crate::control::raft::RaftNode;
+use crate::copier::Copier;
 use crate::epochs::{Epochs, PendingLinks};
 use crate::greeting::Greeting;
 use crate::job::context::{NodeContext, RunStats};
@@ -49,6 +50,8 @@ const SUBMIT_WAIT: Duration = Duration::from_millis(500);
 const LINGER: Duration = Duration::from_secs(1);
 /// A node that is leaving waits this long to hand over its reads, and longer only while that advances.
 const TIME_TO_LEAVE: Duration = Duration::from_secs(10);
+/// A node looks this often for files that have been deleted from its folder.
+const FOLDER_CHECK: Duration = Duration::from_secs(10);
 /// No stream may have more batches, because the inventory of batches has a bit for each.
 const MOST_BATCHES: u64 = 1 << 26;
 
@@ -61,6 +64,7 @@ pub struct Node {
     discovery: Arc<Discovery>,
     leader: Arc<Leader>,
     follower: Arc<Follower>,
+    copier: Arc<Copier>,
     ending: Ending,
     /// See [`Node::must_keep_record`].
     must_keep_record: AtomicBool,
@@ -153,6 +157,7 @@ impl Node {
             raft,
             discovery,
             leader,
+            copier: Arc::new(Copier::new(follower.clone())),
             follower,
             ending,
             must_keep_record: true.into(),
@@ -225,6 +230,8 @@ impl Node {
         tasks.spawn(self.follower.manifest.clone().keep_saving());
         tasks.spawn(self.follower.progress.clone().keep_measuring(self.platform.scheduler.clone()));
         tasks.spawn(epochs.run());
+        tasks.spawn(self.copier.clone().run());
+        tasks.spawn(guard_folder(self.context.clone(), self.follower.clone()));
         // A node that cannot write might be left out of the team before it had listed what it has found.
         if self.context.store.has_gaps() && !self.context.config.lacks_folder {
             tasks.spawn(self.context.store.clone().watch_gaps());
@@ -240,7 +247,7 @@ impl Node {
     /// Has the team take over whatever only this node has, while [`Node::run`] runs. The process should end once this returns.
     ///
     /// The leader makes the node a supplier for one epoch. Then it gives its place and its vote to others if it can,
-    /// since its host may fall silent at any moment.
+    /// since its host may fall silent at any moment. Whatever no team has taken, it gives to any node that stays.
     pub async fn leave(&self) {
         let (Follower { config, progress, contact, job_update, .. }, began) = (&*self.follower, Instant::now());
         progress.ask_to_leave();
@@ -250,12 +257,20 @@ impl Node {
             let View { epoch, absent, suppliers, .. } = &update.view;
             let is_done = suppliers.contains(&config.node) && report.epoch == *epoch && report.has_handed_over;
             let has_heirs = absent.len() + suppliers.len() < config.spec.peers.len();
-            let has_waited = (is_done || !update.admitted) && done.get_or_insert_with(Instant::now).elapsed() > grace;
-            (update.admitted || update.voters.contains(&config.node)) && !contact.has_ended && has_heirs && !has_waited
+            let is_fit = |node| !absent.contains(&node) && !suppliers.contains(&node);
+            let is_needed =
+                update.admitted || update.manifest().is_some_and(|it| report.may_owe_file(config.node, &it, is_fit));
+            let has_waited = (is_done || !is_needed) && done.get_or_insert_with(Instant::now).elapsed() > grace;
+            (is_needed || update.voters.contains(&config.node)) && !contact.has_ended && has_heirs && !has_waited
         };
-        while is_awaited() && (began.elapsed() < TIME_TO_LEAVE || progress.is_advancing()) {
+        let mut deadline = began + TIME_TO_LEAVE;
+        while is_awaited() && (Instant::now() < deadline || progress.is_advancing()) {
+            if self.context.traffic.calls.is_any_open() {
+                deadline = Instant::now() + TIME_TO_LEAVE;
+            }
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
+        self.copier.hand_over(deadline).await;
     }
 
     /// Acts on the job's outcome, tells others of it, and gives this node's own.
@@ -382,14 +397,27 @@ impl Node {
             Request::Close { source, checksum } => self.leader.close(source, checksum).await,
             Request::Submit { epoch, id, batch } => self.submit(epoch, id, batch).await,
             Request::Bind { epoch, source, bindings } => {
-                self.in_epoch(epoch, source, |it, stream| async move { it.bind(&stream, bindings).await }).await
+                self.in_epoch(epoch, source, &caller, |it, stream| async move { it.bind(&stream, bindings).await })
+                    .await
             }
             Request::PrepareClose { epoch, source, digests } => {
-                self.in_epoch(epoch, source, |it, stream| async move { it.prepare_close(&stream, digests).await }).await
+                self.in_epoch(
+                    epoch,
+                    source,
+                    &caller,
+                    |it, stream| async move { it.prepare_close(&stream, digests).await },
+                )
+                .await
             }
             Request::Replicate { epoch, version, batch, durability } => {
                 self.store_replica(epoch, version, batch, durability).await
             }
+            Request::Sync => context
+                .store
+                .sync()
+                .await
+                .map_or_else(|error| context.blame_own_disk(None, &error), |()| Response::Done),
+            Request::Spare { job, request } => self.copier.answer(job, request).await,
             Request::Copy { key, version, part, body } => {
                 let limit = context.job_update.borrow().view.disk_timeout();
                 context.incoming_copies.take(&context.scheduler, limit, (key, version), (part, body)).await
@@ -501,15 +529,19 @@ impl Node {
         }
     }
 
-    /// Answers a request that a client makes of all members of one epoch.
+    /// Answers a request that a client makes of all members of one epoch. The client waits for as long as the disk may take, since
+    /// each retry would only queue another sync.
     async fn in_epoch<F: Future<Output = Response>>(
         &self,
         epoch: u64,
         source: SourceId,
+        caller: &Caller,
         answer: impl FnOnce(Arc<SubmitHandler>, Source) -> F,
     ) -> Response {
         match self.stream_handler(epoch, source).await {
-            Ok((handler, stream)) if handler.replicator.epoch == epoch => answer(handler, stream).await,
+            Ok((handler, stream)) if handler.replicator.epoch == epoch => {
+                caller.keep_waiting(|| self.context.store.is_disk_busy(), answer(handler, stream)).await
+            }
             Ok(_) => Response::Later("the epoch is over".to_owned()),
             Err(answer) => answer,
         }
@@ -530,15 +562,20 @@ impl Node {
         match if is_member { self.context.store.write(put, durability, limit).await } else { Ok(false) } {
             Ok(true) => Response::Done,
             Ok(false) => Response::Later("the epoch is over".to_owned()),
-            Err(error) => {
-                // The sender blames the link, and of its two ends the leader could pick the wrong one.
-                if let Some(handler) =
-                    self.context.submit_handler.borrow().as_ref().filter(|handler| handler.replicator.epoch == epoch)
-                {
-                    handler.interrupter.interrupt(Interrupted::Local(error.to_string()));
-                }
-                Response::Later(error.to_string())
-            }
+            Err(error) => self.context.blame_own_disk(Some(epoch), &error),
+        }
+    }
+}
+
+/// Saves again what is deleted from the node's folder, in a team or not. A node that cannot has a broken disk.
+async fn guard_folder(context: Arc<NodeContext>, follower: Arc<Follower>) {
+    loop {
+        tokio::time::sleep(FOLDER_CHECK).await;
+        if follower.contact.borrow().has_ended {
+            return;
+        }
+        if let Err(error) = context.store.restore_folder(context.manifest.clone().restore()).await {
+            context.blame_own_disk(None, &error);
         }
     }
 }

@@ -160,7 +160,7 @@ impl Disk for NodeFiles {
     }
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        Ok(Arc::new(NodeFiles::open(self, name)?))
+        Ok(Arc::new(NamedFile { file: NodeFiles::open(self, name)?, is_name_gone: self.watch_name(name) }))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -187,6 +187,49 @@ pub(crate) fn disk_in(folder: &std::path::Path) -> Arc<dyn Disk> {
     let folder = thresh_files::MarkedFolder::at(folder.to_owned());
     folder.create(thresh_files::Mark { build: 0, job: 0 }).unwrap();
     Arc::new(folder.open().unwrap())
+}
+
+/// A file in a node's folder. NFS renames one that is deleted while it is open, and a cleaner may only move it, so its count
+/// of links does not always tell.
+struct NamedFile<F> {
+    file: fs::File,
+    is_name_gone: F,
+}
+
+impl<F: Fn() -> bool + Send + Sync> File for NamedFile<F> {
+    fn size(&self) -> io::Result<u64> {
+        self.file.size()
+    }
+
+    fn truncate(&self, size: u64) -> io::Result<()> {
+        self.file.truncate(size)
+    }
+
+    fn read_at(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
+        File::read_at(&self.file, offset, bytes)
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        File::write_at(&self.file, offset, bytes)
+    }
+
+    fn write_back(&self, on_progress: &dyn Fn()) -> io::Result<()> {
+        self.file.write_back(on_progress)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.file.sync()?;
+        let complaint = "a file in the state folder has been deleted; keep cleaners away from that folder";
+        if self.is_deleted() { Err(io::Error::other(complaint)) } else { Ok(()) }
+    }
+
+    fn is_deleted(&self) -> bool {
+        self.file.metadata().is_ok_and(|it| it.nlink() == 0) || (self.is_name_gone)()
+    }
+
+    fn uncache(&self) {
+        self.file.uncache();
+    }
 }
 
 impl File for fs::File {
@@ -232,13 +275,7 @@ impl File for fs::File {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.sync_data()?;
-        let complaint = "a file in the state folder has been deleted; keep cleaners away from that folder";
-        if self.is_deleted() { Err(io::Error::other(complaint)) } else { Ok(()) }
-    }
-
-    fn is_deleted(&self) -> bool {
-        self.metadata().is_ok_and(|it| it.nlink() == 0)
+        self.sync_data()
     }
 
     #[cfg(target_os = "linux")]
@@ -255,6 +292,15 @@ mod tests {
     fn endpoint() -> Endpoint {
         let folder = tempfile::tempdir().unwrap();
         Endpoint::new(&thresh_transport::Secret::load_or_create(&folder.path().join("secret")).unwrap())
+    }
+
+    #[test]
+    fn a_file_that_nfs_has_renamed_counts_as_deleted() {
+        let folder = tempfile::tempdir().unwrap();
+        let file = disk_in(folder.path()).open("manifest-0").unwrap();
+        file.sync().unwrap();
+        fs::rename(folder.path().join("manifest-0"), folder.path().join(".nfs0001")).unwrap();
+        assert!(file.is_deleted() && file.sync().is_err());
     }
 
     /// The last address is reserved for documentation. Nothing is sent to it.

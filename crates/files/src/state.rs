@@ -7,6 +7,7 @@ use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{RwLock, RwLockReadGuard};
@@ -161,14 +162,20 @@ impl MarkedFolder {
         for name in folder.own_names(|name| name == RECORD)? {
             notes.push((name.clone(), folder.read(&name, REMEDY)?));
         }
-        parent.sync().map(|()| NodeFiles { folder, mark, notes, may_write: true, is_closed: false.into() })
+        parent.sync().map(|()| NodeFiles {
+            folder: folder.into(),
+            mark,
+            notes,
+            may_write: true,
+            is_closed: false.into(),
+        })
     }
 
     /// Opens it for somebody who only looks, and who therefore makes no file in a folder that another is deleting.
     pub fn open_to_read(&self) -> io::Result<NodeFiles> {
         let Found { parent, folder, mark, .. } = self.find_marked()?;
         parent.sync()?;
-        Ok(NodeFiles { folder, mark, notes: Vec::new(), may_write: false, is_closed: false.into() })
+        Ok(NodeFiles { folder: folder.into(), mark, notes: Vec::new(), may_write: false, is_closed: false.into() })
     }
 
     /// The names of the files in it.
@@ -300,7 +307,7 @@ struct Found {
 
 /// What a node may do to its own files. Its folder stays open, so it does not matter what becomes of the folder's name.
 pub struct NodeFiles {
-    folder: Folder,
+    folder: Arc<Folder>,
     mark: Option<Mark>,
     /// The names and the contents of the notes, as they were when the folder was opened.
     notes: Vec<(String, Vec<u8>)>,
@@ -330,6 +337,12 @@ impl NodeFiles {
         let _open = self.keep_open()?;
         let may_write = self.may_write;
         self.folder.open(name, File::options().read(true).write(may_write).create(may_write).mode(PRIVATE), REMEDY)
+    }
+
+    /// Gives a test of whether no file has this name any more.
+    pub fn watch_name(&self, name: &str) -> impl Fn() -> bool + Send + Sync + use<> {
+        let (folder, name) = (self.folder.clone(), name.to_owned());
+        move || matches!(folder.has(&name), Ok(false))
     }
 
     /// Replaces `to` in one step.

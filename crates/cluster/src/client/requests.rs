@@ -250,6 +250,15 @@ impl Client {
             self.is_interrupted.store(matches!(latest.outcome, Some(Outcome::Failed(_))), Relaxed);
             return Err(ClientError::Refused(format!("the job has failed: {reason}")));
         }
+        // Every node is a member or absent. A client that knew only some would take those for all members.
+        let members = latest.arguments.iter().flat_map(|it| it.processes.keys());
+        if let Some(last) = members.chain(&latest.view.absent).max().filter(|&&last| last >= self.nodes) {
+            return Err(ClientError::Refused(format!(
+                "the job has {} nodes, but --peers lists {}; give the list that the job's nodes were given",
+                last + 1,
+                self.nodes
+            )));
+        }
         Ok(self.job_update.lock().insert(latest).clone())
     }
 

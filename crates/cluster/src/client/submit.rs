@@ -10,8 +10,10 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use fixedbitset::FixedBitSet;
 use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use thresh_reads::{Batch, Reading};
@@ -23,7 +25,7 @@ use crate::binding::{Binding, cannot_confirm};
 use crate::protocol::messages::{JobUpdate, heartbeat_interval};
 use crate::protocol::view::View;
 use crate::protocol::{Request, Response, primary};
-use crate::source::{BatchDigests, BatchId, Source, SourceChecksum};
+use crate::source::{BatchDigests, BatchId, Source, SourceChecksum, list_numbers};
 
 /// A client has this many batches of a stream on their way at once.
 pub const BATCHES_IN_FLIGHT: usize = 8;
@@ -69,6 +71,7 @@ pub struct Submission<'a> {
     gathering: Duration,
     is_awaited: bool,
     reading: Reading,
+    has_warned_of_copies: AtomicBool,
 }
 
 impl Client {
@@ -85,15 +88,6 @@ impl Client {
     /// Finds one of the streams that the job was started with.
     pub async fn stream(&self, name: &str) -> Result<Submission<'_>, ClientError> {
         let job_update = self.job_update(None).await?;
-        // Every node is a member or absent. A client that knew only some would take those for all members.
-        let members = job_update.arguments.iter().flat_map(|it| it.processes.keys());
-        if let Some(last) = members.chain(&job_update.view.absent).max().filter(|&&last| last >= self.nodes) {
-            return Err(ClientError::Refused(format!(
-                "the job has {} nodes, but --peers lists {}; give the list that the job's nodes were given",
-                last + 1,
-                self.nodes
-            )));
-        }
         let streams =
             || job_update.sources.iter().flat_map(|sources| sources.iter()).filter(|source| source.is_stream());
         let source = streams().find(|source| source.declared.name == name).ok_or_else(|| {
@@ -106,7 +100,14 @@ impl Client {
         let gathering = gathering.clamp(SHORTEST_GATHERING, LONGEST_GATHERING);
         let is_awaited = job_update.arguments.iter().any(|it| it.awaited_pipes.contains_key(&source.id));
         let reading = job_update.arguments.as_ref().map(|it| it.reading).unwrap_or_default();
-        Ok(Submission { client: self, source: source.clone(), gathering, is_awaited, reading })
+        Ok(Submission {
+            client: self,
+            source: source.clone(),
+            gathering,
+            is_awaited,
+            reading,
+            has_warned_of_copies: false.into(),
+        })
     }
 }
 
@@ -155,7 +156,13 @@ impl Submission<'_> {
             };
             let saved = client.routes.call(LIMITS_WHILE_THERE * limit, node, &request);
             match tokio::select! { biased; answer = saved => answer, answer = is_lost => answer } {
-                Ok(answer @ (Response::Done | Response::SavedInDoubt)) => {
+                Ok(answer @ (Response::Done | Response::SavedInDoubt | Response::SavedTwice)) => {
+                    if matches!(answer, Response::SavedTwice) && !self.has_warned_of_copies.swap(true, Relaxed) {
+                        tracing::warn!(
+                            "the job has no third host at work, so {} is saved with two copies until one is back",
+                            self.source
+                        );
+                    }
                     let (reads, bases, epoch) = (summary.reads, summary.bases, job_update.view.epoch);
                     let (is_in_doubt, kept) = (matches!(answer, Response::SavedInDoubt), Some(batch.clone()));
                     return Ok(SavedBatch { ordinal, reads, bases, is_in_doubt, digest, is_last, epoch, kept });
@@ -205,7 +212,7 @@ impl Submission<'_> {
         loop {
             let epoch = job_update.view.epoch;
             if self.save_again(&mut batches, epoch).await? {
-                (retries, job_update) = (client.retries(), client.job_update(None).await?);
+                job_update = client.job_update(None).await?;
                 continue;
             }
             if batches.iter().any(|it| it.is_in_doubt) {
@@ -218,8 +225,8 @@ impl Submission<'_> {
             let bind = |it: &SavedBatch| (it.ordinal, Binding { digest: it.digest, is_last: it.is_last, epoch });
             let request = Request::Bind { epoch, source, bindings: batches.iter().map(bind).collect() };
             match self.tell_members(&job_update.view, &request, &retries).await {
-                Ok(Response::Done) => return Ok(()),
-                failure => retries.after(failure).await?,
+                Ok(_) => return Ok(()),
+                Err(failure) => retries.after(failure).await?,
             }
             job_update = client.job_update(Some(&job_update)).await?;
         }
@@ -245,29 +252,58 @@ impl Submission<'_> {
 
     /// Says that the stream consists of these batches, all of which have been saved.
     ///
-    /// Every member of the team first checks the list and syncs it. The leader then closes the stream for good.
+    /// Every member of the team first checks the list and syncs it. The leader then closes the stream for good. That waits
+    /// while lost copies are being restored. If a batch has none left, the stream is closed so that the job looks for it, and
+    /// this fails unless it is found.
     pub async fn close(&self, digests: &BatchDigests) -> Result<(), ClientError> {
-        let (client, source) = (self.client, self.source.id);
+        let (client, source, checksum) = (self.client, self.source.id, digests.checksum());
         let (mut retries, mut job_update) = (client.retries(), client.job_update(None).await?);
-        loop {
+        let (close, mut is_in_want, mut fewest_short) = (Request::Close { source, checksum }, false, usize::MAX);
+        while !(is_in_want && job_update.outcome.is_some()) {
             let request = Request::PrepareClose { epoch: job_update.view.epoch, source, digests: digests.clone() };
-            let answer = self.tell_members(&job_update.view, &request, &retries).await;
-            let has_list = matches!(answer, Ok(Response::Done));
-            // The leader may have lost that closing since, and would then take any other unchecked.
-            let (checksum, closing) = (digests.checksum(), self.closing_in(&job_update));
-            if !has_list && closing.is_some_and(|it| it != checksum) {
-                return Err(ClientError::Refused(format!("{} was closed with other reads than these", self.source)));
-            } else if has_list || closing.is_some() {
-                client.tell(&Request::Close { source, checksum }).await?;
-                if !has_list {
-                    // A job whose stream is closed already may end at any moment, so this is not waited for to the end.
-                    let _ = tokio::time::timeout(SAVING_LIMIT, self.offer_list(digests, job_update)).await;
-                }
-                return Ok(());
-            }
-            retries.after(answer).await?;
+            let failure =
+                match (self.tell_members(&job_update.view, &request, &retries).await, self.closing_in(&job_update)) {
+                    (Ok(held), _) => {
+                        let with_fewer = |copies: usize| {
+                            let is_short = |&ordinal: &u64| {
+                                held.iter().filter(|it| it.contains(ordinal as usize)).count() < copies
+                            };
+                            Vec::from_iter((0..digests.batches()).filter(is_short))
+                        };
+                        let (lost, short) = (with_fewer(1), with_fewer(held.len().min(2)));
+                        if short.is_empty() {
+                            return if is_in_want { Ok(()) } else { client.tell(&close).await };
+                        } else if short.len() < fewest_short {
+                            fewest_short = short.len();
+                            retries.note_progress();
+                        }
+                        if !lost.is_empty() && !std::mem::replace(&mut is_in_want, true) {
+                            client.tell(&close).await?;
+                        }
+                        let (batches, place) =
+                            if lost.is_empty() { (short, "only one node") } else { (lost, "no live node") };
+                        let (batches, remedy) = (list_numbers(batches), "keep the reads, and submit them again");
+                        Ok(Response::Later(format!("batches {batches} of {} are on {place}; {remedy}", self.source)))
+                    }
+                    // The leader may have lost that closing since, and would then take any other unchecked.
+                    (Err(_), Some(closing)) if closing != checksum => {
+                        return Err(ClientError::Refused(format!(
+                            "{} was closed with other reads than these",
+                            self.source
+                        )));
+                    }
+                    (Err(_), Some(_)) if !is_in_want => {
+                        client.tell(&close).await?;
+                        // A job whose stream is closed already may end at any moment, so this is not waited for to the end.
+                        let _ = tokio::time::timeout(SAVING_LIMIT, self.offer_list(digests, job_update)).await;
+                        return Ok(());
+                    }
+                    (Err(failure), _) => failure,
+                };
+            retries.after(failure).await?;
             job_update = client.job_update(Some(&job_update)).await?;
         }
+        Ok(())
     }
 
     /// Says whether the pipe of a closed stream has brought the same reads again, if the job is waiting to hear that. It
@@ -289,8 +325,8 @@ impl Submission<'_> {
             let request =
                 Request::PrepareClose { epoch: latest.view.epoch, source: self.source.id, digests: digests.clone() };
             match self.tell_members(&latest.view, &request, &retries).await {
-                answer if matches!(answer, Ok(Response::Done)) || latest.outcome.is_some() => return Ok(()),
-                failure => retries.after(failure).await?,
+                Err(failure) if latest.outcome.is_none() => retries.after(failure).await?,
+                _ => return Ok(()),
             }
             stale = latest;
         }
@@ -300,17 +336,29 @@ impl Submission<'_> {
         job_update.sources.as_ref()?.iter().find(|it| it.id == self.source.id)?.closed
     }
 
-    /// Asks the first member of a team, and if that agrees, all the others. Gives the worst of the answers.
-    async fn tell_members(&self, view: &View, request: &Request, retries: &Retries) -> io::Result<Response> {
+    /// Asks the first member of a team, and if that agrees, all the others. Gives the batches that each says it holds. The
+    /// error is the worst of the answers.
+    async fn tell_members(
+        &self,
+        view: &View,
+        request: &Request,
+        retries: &Retries,
+    ) -> Result<Vec<FixedBitSet>, io::Result<Response>> {
         let (members, limit) = (view.members(self.client.nodes), retries.limit(SAVING_LIMIT));
-        let (first, others) = members.split_at(members.len().min(1));
+        let ((first, others), mut held) = (members.split_at(members.len().min(1)), Vec::new());
         for nodes in [first, others] {
-            let answers = join_all(nodes.iter().map(|&node| self.client.routes.call(limit, node, request))).await;
-            let failures = answers.into_iter().filter(|answer| !matches!(answer, Ok(Response::Done)));
-            if let Some(failure) = failures.max_by_key(|answer| matches!(answer, Ok(Response::Refused(_)))) {
-                return failure;
+            let mut failures = Vec::new();
+            for answer in join_all(nodes.iter().map(|&node| self.client.routes.call(limit, node, request))).await {
+                match answer {
+                    Ok(Response::Done) => {}
+                    Ok(Response::Held(batches)) => held.push(batches),
+                    failure => failures.push(failure),
+                }
+            }
+            if let Some(worst) = failures.into_iter().max_by_key(|answer| matches!(answer, Ok(Response::Refused(_)))) {
+                return Err(worst);
             }
         }
-        Ok(Response::Done)
+        Ok(held)
     }
 }

@@ -6,7 +6,7 @@
 //! 2. they are a [`majority`](super::majority) of the last known team, or of all nodes if no team is known;
 //! 3. the last known voters that are silent are too few to be a quorum, or have had some time to come back.
 //!
-//! Nodes that the user has said are gone are not waited for. A running job that has only files, or has had all of its reads,
+//! Nodes that the user has said are gone are not waited for. A running job that has only files, or whose streams are all closed,
 //! needs no majority, since both sides of a partition would give the same bytes. Any nodes that have or can read all reads go
 //! on with it, once the others have had that time.
 //!
@@ -42,11 +42,12 @@ use super::majority::Electorate;
 use super::poll::{Answer, Poll, are_convincing, are_many_gone, is_any_led, may_have_quorum};
 use super::raft::{RaftNode, failover_time, voters};
 use crate::config::Config;
+use crate::protocol::holdings::{Holdings, have_all_reads};
 use crate::protocol::job_state::{Outcome, hosts_in};
 use crate::protocol::messages::{GATHERING, heartbeat_interval};
 use crate::protocol::raft::{GroupId, LastTeam, Presence};
 use crate::protocol::{Request, Response};
-use crate::source::{Source, hash_of};
+use crate::source::hash_of;
 
 /// A node that has not answered a poll within this time is silent. The limit grows while no leader is found.
 const POLL_LIMIT: Duration = Duration::from_secs(1);
@@ -72,7 +73,6 @@ impl Discovery {
     pub fn presence(&self) -> Presence {
         let contact = *self.follower.contact.borrow();
         let has_leader = contact.leader(&self.config).is_some() || self.leader.is_in_office();
-        let sources = if has_leader { BTreeSet::new() } else { self.follower.store.sources() };
         Presence {
             incarnation: self.config.incarnation,
             location: self.config.location.clone(),
@@ -80,7 +80,7 @@ impl Discovery {
             has_leader,
             has_ended: contact.has_ended,
             last_team: self.last_team(),
-            batches: sources.into_iter().map(|id| (id, self.follower.store.replicas(id).len() as u64)).collect(),
+            holdings: if has_leader { Holdings::default() } else { self.follower.holdings() },
         }
     }
 
@@ -157,7 +157,7 @@ impl Discovery {
         let (began, address) = (Instant::now(), self.config.address().to_owned());
         let request = Request::Presence { from: self.config.node, address, leads: self.leader.is_in_office() };
         match self.follower.rpc.call_within(limit, node, &request).await {
-            Ok(Response::Presence(presence)) => Answer::Present(*presence, began.elapsed()),
+            Ok(Response::Presence(presence)) => Answer::Present(presence, began.elapsed()),
             Err(error) if error.kind() == ErrorKind::ConnectionRefused => Answer::Gone,
             Ok(Response::Advancing(_)) => {
                 self.leader.tell(Event::NodeStarting);
@@ -207,17 +207,9 @@ impl Discovery {
         answers.values().filter_map(Answer::presence).map(|it| it.last_team.clone()).fold(self.last_team(), Ord::max)
     }
 
-    /// Whether the nodes that are here may have or read every batch. Two copies of one count twice.
     fn has_all_reads(&self, answers: &BTreeMap<usize, Answer>) -> bool {
-        let (manifest, sealed) =
-            (self.follower.manifest.latest().unwrap_or_default(), self.follower.manifest.sealed.borrow());
-        let present = || answers.iter().filter_map(|(&node, it)| Some((node, it.presence()?)));
-        manifest.sources.iter().all(|source @ Source { id, .. }| {
-            let names_it = |(node, _)| manifest.arguments.names(node, source);
-            let held = present().filter_map(|(_, it)| it.batches.get(id)).sum();
-            !source.is_stream() && (!self.config.spec.own_inputs || present().any(names_it))
-                || sealed.as_ref().and_then(|all| all.get(id)).is_some_and(|whole| whole.batches <= held)
-        })
+        let present = Vec::from_iter(answers.iter().filter_map(|(&node, it)| Some((node, &it.presence()?.holdings))));
+        have_all_reads(&self.follower.manifest.latest().unwrap_or_default(), self.config.spec.own_inputs, &present)
     }
 
     async fn give_way_to_other_group(&self, own: GroupId) {
@@ -266,7 +258,7 @@ impl Discovery {
         let (arguments, has_only_files) = known.unwrap_or_default();
         // A process that has just started may have missed the end of its job.
         let is_lenient = has_only_files && self.follower.contact.borrow().last_leader().is_some()
-            || self.follower.progress.report().has_had_all_reads;
+            || self.follower.progress.report().are_reads_settled;
         let poll = Poll {
             answers: &answers,
             nodes,

@@ -21,6 +21,7 @@ use super::progress::Progress;
 use super::search::{OVERDUE, Route, Search};
 use crate::config::Config;
 use crate::out;
+use crate::protocol::holdings::Holdings;
 use crate::protocol::job_state::{JobManifest, Out, Outcome, STOPPED, Success};
 use crate::protocol::messages::{
     Handover, Heartbeat, Hello, JobUpdate, Past, Phase, Report, State, heartbeat_interval,
@@ -67,6 +68,7 @@ pub(crate) struct Contact {
     /// The version of that answer.
     version: u64,
     handover: Handover,
+    does_team_copy: bool,
     /// Whether that leader's address has refused a connection since, which means that its process has ended.
     pub is_leader_gone: bool,
     /// Whether this node or another has found a process gone while it was still in touch, and so would have heard had the
@@ -87,6 +89,11 @@ impl Contact {
     /// leader that went on counting its trouble would then end it at the next fault.
     pub fn handover(&self) -> Handover {
         if self.is_in_touch(HANDOVER_VALID_FOR) { self.handover } else { Handover::default() }
+    }
+
+    /// See [`JobUpdate::does_team_copy`].
+    pub fn does_team_copy(&self, config: &Config) -> bool {
+        self.does_team_copy && self.leader(config).is_some()
     }
 
     fn is_in_touch(&self, limit: Duration) -> bool {
@@ -213,6 +220,9 @@ impl Follower {
             // The id of the assembly depends on the closings, so none is forgotten while a new leader catches up.
             latest.sources = self.manifest.latest().map(|merged| merged.sources);
         }
+        if latest.are_reads_settled {
+            self.progress.note_settled_reads(latest.job);
+        }
         let outcome = latest.outcome.clone();
         self.job_update.send_replace(latest);
         outcome.map_or(Ok(()), Err)
@@ -261,8 +271,8 @@ impl Follower {
                     }
                     match answer {
                         Ok(Response::JobUpdate(latest)) => {
-                            let answered = Some((route, Instant::now()));
-                            self.contact.send_replace(Contact { answered, asked: Some(began), version: latest.version, handover: latest.handover, ..Contact::default() });
+                            let (answered, does_team_copy) = (Some((route, Instant::now())), latest.does_team_copy);
+                            self.contact.send_replace(Contact { answered, asked: Some(began), version: latest.version, handover: latest.handover, does_team_copy, ..Contact::default() });
                             return Ok(*latest);
                         }
                         Ok(Response::Refused(reason)) => {
@@ -384,6 +394,7 @@ impl Follower {
                 _ => Past::OnDisk,
             },
             has_all_lists: self.has_all_lists(),
+            holdings: if self.config.spec.own_inputs { self.holdings() } else { Holdings::default() },
             disk_room: self.config.disk_room,
             gone: self.config.gone.clone(),
             // A leader has taken up the job that this process goes by, though it knew of these records.
@@ -427,6 +438,12 @@ impl Follower {
     async fn call(&self, route: Route, request: Request) -> io::Result<Response> {
         let request = if route.via.is_some() { request.forwarded_to(route.to) } else { request };
         self.rpc.call_within(CALL_LIMIT, route.via.unwrap_or(route.to), &request).await
+    }
+
+    pub fn holdings(&self) -> Holdings {
+        let sealed = self.manifest.sealed.borrow();
+        let sizes = sealed.iter().flatten().map(|(&source, whole)| (source, whole.batches)).collect();
+        Holdings::new(self.store.all_replicas().iter().map(|it| it.version.id), sizes)
     }
 
     fn has_all_lists(&self) -> bool {

@@ -37,6 +37,8 @@ pub(crate) struct ManifestFile {
     seed: u64,
     latest: watch::Sender<Option<JobManifest>>,
     synced: watch::Sender<Synced>,
+    /// The job of the latest manifest on the disk.
+    saved_job: Mutex<Option<u64>>,
     /// The sequence number of the last write that succeeded. The lock is held while writing.
     sequence: Mutex<u64>,
     /// The file that the last write which succeeded went to.
@@ -62,12 +64,14 @@ impl ManifestFile {
     pub fn open(platform: Platform, seed: u64, nodes: usize) -> io::Result<Self> {
         let (sequence, mut manifest) = read_latest(&*platform.disk, seed)?.unzip();
         manifest.iter_mut().for_each(|manifest| resize(manifest, nodes));
+        let saved_job = Mutex::new(manifest.as_ref().map(|it| it.job));
         let (latest, synced) = (watch::Sender::new(manifest), watch::Sender::new(Ok(None)));
         Ok(Self {
             platform,
             seed,
             latest,
             synced,
+            saved_job,
             sequence: Mutex::new(sequence.unwrap_or(0)),
             latest_file: Mutex::default(),
             other_jobs: Mutex::default(),
@@ -107,6 +111,7 @@ impl ManifestFile {
         self.latest.send_modify(|latest| {
             let known = latest.iter().filter(|known| known.job == heard.job).flat_map(JobManifest::closings);
             Vec::from_iter(known).into_iter().for_each(|(source, checksum)| heard.close(source, checksum));
+            heard.is_blank &= latest.as_ref().is_none_or(|known| known.job != heard.job || known.is_blank);
             *latest = Some(heard);
         });
     }
@@ -114,6 +119,11 @@ impl ManifestFile {
     /// The [`JobManifest::sources_version`] of the copy that this process last synced.
     pub fn synced_version(&self) -> Option<u64> {
         self.synced.borrow().as_ref().ok()?.map(|(_, version)| version)
+    }
+
+    /// Whether the node goes by this job, and its next process would too.
+    pub fn has_saved(&self, job: u64) -> bool {
+        *self.saved_job.lock() == Some(job) && self.inspect(|it| it.job) == Some(job)
     }
 
     /// Wakes after each attempt to sync.
@@ -191,6 +201,7 @@ impl ManifestFile {
             let next = *sequence + 1;
             let file = this.write_file(next, &manifest, sync)?;
             (*sequence, *this.latest_file.lock()) = (next, Some(file));
+            *this.saved_job.lock() = Some(manifest.job);
             Ok(())
         };
         self.platform.scheduler.offload(write).await

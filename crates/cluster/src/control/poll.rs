@@ -11,7 +11,7 @@ use crate::protocol::raft::{Presence, VoterId};
 /// What came of polling one node.
 pub(super) enum Answer {
     /// With the time that it took.
-    Present(Presence, Duration),
+    Present(Box<Presence>, Duration),
     Gone,
     Silent,
 }
@@ -117,14 +117,14 @@ mod tests {
     /// Each letter is a node that is present, led, gone or silent. The first node is the founder.
     fn answers(nodes: &str) -> BTreeMap<usize, Answer> {
         let answer = |letter| {
-            let (group, last_team, location, batches) = Default::default();
+            let (group, last_team, location, holdings) = Default::default();
             let has_leader = letter == 'l';
             let presence =
-                Presence { incarnation: 1, location, batches, group, has_leader, has_ended: false, last_team };
+                Presence { incarnation: 1, location, holdings, group, has_leader, has_ended: false, last_team };
             match letter {
                 'g' => Answer::Gone,
                 's' => Answer::Silent,
-                _ => Answer::Present(presence, Duration::ZERO),
+                _ => Answer::Present(presence.into(), Duration::ZERO),
             }
         };
         nodes.chars().map(answer).enumerate().collect()

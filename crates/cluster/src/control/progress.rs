@@ -81,11 +81,20 @@ impl Progress {
 
     pub fn begin_epoch(self: &Arc<Self>, epoch: u64) -> Reporter {
         self.report.send_modify(|report| {
-            let Report { job, has_had_all_reads, published, is_leaving, .. } = std::mem::take(report);
-            *report = Report { job, epoch, has_had_all_reads, published, is_leaving, ..Report::default() }
+            let Report { job, has_had_all_reads, are_reads_settled, published, is_leaving, .. } =
+                std::mem::take(report);
+            *report =
+                Report { job, epoch, has_had_all_reads, are_reads_settled, published, is_leaving, ..Report::default() }
         });
         *self.team.lock() = Default::default();
         Reporter { progress: self.clone(), epoch }
+    }
+
+    pub fn note_settled_reads(&self, job: u64) {
+        self.report.send_if_modified(|report| {
+            report.are_reads_settled |= report.job == Some(job);
+            false
+        });
     }
 
     pub fn ask_to_leave(&self) {
@@ -180,7 +189,7 @@ impl Reporter {
 
     /// This too holds for later epochs.
     pub fn have_all_reads(&self) {
-        self.progress.report.send_modify(|report| report.has_had_all_reads = true);
+        self.progress.report.send_modify(|report| (report.has_had_all_reads, report.are_reads_settled) = (true, true));
     }
 
     /// Moves on to the position of the stage that has `number` stages before it.

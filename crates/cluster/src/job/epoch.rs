@@ -27,7 +27,8 @@ pub(crate) struct EpochContext {
 impl EpochContext {
     /// The whole team must call this.
     pub fn new(node: Arc<NodeContext>, team: Arc<Team>, view: View, reporter: Reporter) -> Result<Self> {
-        let member = Member::new(&node.config, team, view, &node.store, node.attempts.load(Relaxed))?;
+        let updates = JobUpdates(node.job_update.clone());
+        let member = Member::new(&node.config, team, (view, &updates), &node.store, node.attempts.load(Relaxed))?;
         let [caller, prober] = [(); 2].map(|()| node.rpc.unconnected());
         let replicator = Arc::new(Replicator {
             caller,
@@ -41,7 +42,7 @@ impl EpochContext {
             traffic: node.traffic.clone(),
             disk_timeout: member.view.disk_timeout(),
         });
-        Ok(Self { updates: JobUpdates(node.job_update.clone()), node, member, reporter, replicator })
+        Ok(Self { updates, node, member, reporter, replicator })
     }
 
     /// See [`Ingest::share_bindings`].

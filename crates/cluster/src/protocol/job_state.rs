@@ -36,6 +36,9 @@ pub(crate) struct JobManifest {
     pub faults: Vec<Fault>,
     /// Whether a process has since given up for want of a leader, and could not tell whether the job went on.
     pub has_lost_touch: bool,
+    /// Whether no process with the folder of this copy has been a member.
+    #[serde(default)]
+    pub is_blank: bool,
 }
 
 /// Says which reads a job has, as far as that is known.
@@ -140,6 +143,12 @@ pub(crate) struct Process {
     pub host: u64,
     /// Each epoch in which the node came to another host, in order, with the host that it had before.
     pub moves: Vec<(u64, u64)>,
+    /// A digest of its address, if the user has chosen that.
+    #[serde(default)]
+    pub address: Option<u64>,
+    /// Whether it has said that it leaves the job.
+    #[serde(default)]
+    pub has_left: bool,
 }
 
 /// The host of each node in the team of an epoch.

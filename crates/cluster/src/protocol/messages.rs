@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use thresh_assembly::Phase;
 use thresh_report::Fault;
 
+use super::holdings::Holdings;
 use super::job_state::{Arguments, JobManifest, Out, Outcome, Stop, Success};
 use super::view::View;
 use crate::config::{DiskRoom, Location};
@@ -58,6 +59,8 @@ pub(crate) struct Hello {
     pub past: Past,
     /// Whether every stream of its manifest is closed, and it has their lists of digests.
     pub has_all_lists: bool,
+    /// It is empty unless each node names its own inputs.
+    pub holdings: Holdings,
     /// See [`crate::Config::disk_room`].
     pub disk_room: Option<DiskRoom>,
     /// See [`crate::Config::gone`].
@@ -199,6 +202,8 @@ pub(crate) struct Report {
     pub has_met_damage: bool,
     /// Whether this process has been in a team that had all reads. Every member of that knew how the streams were closed.
     pub has_had_all_reads: bool,
+    /// Whether that is so, or it has worked on the job and been told that the [reads are settled](JobUpdate::are_reads_settled).
+    pub are_reads_settled: bool,
     /// Where the contigs are, if the work is over and this node has seen them in its own output folder.
     pub published: Option<Success>,
     /// Whether a sync has been under way for longer than a link may be silent, a lookup hangs, or the node has been left out and its
@@ -212,6 +217,19 @@ pub(crate) struct Report {
     pub is_superseded: bool,
     /// The [`JobManifest::sources_version`] of the manifest that it has synced.
     pub synced_manifest: Option<u64>,
+}
+
+impl Report {
+    /// Whether its `node` is leaving with a file that may be unread, and that no fit member names.
+    pub fn may_owe_file(&self, node: usize, manifest: &JobManifest, is_fit: impl Fn(usize) -> bool) -> bool {
+        let arguments = &manifest.arguments;
+        let is_its_own =
+            |it: &Source| !it.is_stream() && !arguments.namers[&it.id].iter().cloned().flatten().any(&is_fit);
+        self.is_leaving
+            && !(self.has_handed_over || self.has_had_all_reads)
+            && arguments.naming_nodes > 1
+            && arguments.named_by(node, &manifest.sources).any(is_its_own)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -247,9 +265,11 @@ impl Heartbeat {
 /// What the leader tells a node.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct JobUpdate {
-    /// Differs whenever the rest does, apart from `handover`.
+    /// Differs whenever the rest does, apart from the next two.
     pub version: u64,
     pub handover: Handover,
+    /// Whether there is a team at work that can spread copies as widely as all live nodes could.
+    pub does_team_copy: bool,
     pub job: u64,
     /// The earlier jobs that some node knows to have succeeded, so that their batches are no longer needed.
     pub finished_jobs: Vec<u64>,
@@ -264,6 +284,8 @@ pub(crate) struct JobUpdate {
     /// The leader's [list of addresses](crate::addresses), if that process has another.
     pub addresses: Option<Arc<Vec<String>>>,
     pub sources_version: u64,
+    /// Whether the job has streams, and most of the team have saved that all are closed.
+    pub are_reads_settled: bool,
     /// How a client has asked the job to end, if one has.
     pub stop: Option<Stop>,
     pub outcome: Option<Outcome>,
@@ -279,6 +301,15 @@ impl JobUpdate {
     pub fn manifest(&self) -> Option<JobManifest> {
         let (sources, arguments) = self.sources.clone().zip(self.arguments.clone()).filter(|_| self.job != 0)?;
         let (view, voters, faults) = (self.view.clone(), self.voters.clone(), self.faults.clone());
-        Some(JobManifest { job: self.job, sources, arguments, view, voters, faults, has_lost_touch: false })
+        Some(JobManifest {
+            job: self.job,
+            sources,
+            arguments,
+            view,
+            voters,
+            faults,
+            has_lost_touch: false,
+            is_blank: !self.admitted,
+        })
     }
 }

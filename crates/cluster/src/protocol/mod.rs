@@ -2,8 +2,10 @@
 //!
 //! Every request may be repeated, delayed or overtaken without harm.
 
+pub mod copies;
 pub mod directory;
 pub mod encoding;
+pub mod holdings;
 pub mod job_state;
 pub mod messages;
 pub mod raft;
@@ -15,13 +17,15 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use bytes::Bytes;
+use fixedbitset::FixedBitSet;
 use serde::{Deserialize, Serialize};
 
 use self::directory::Directory;
 use self::messages::{Heartbeat, JobUpdate};
 use self::raft::{GroupId, Presence, RaftRequest, RaftResponse, VoterId};
 use self::status::Status;
-use crate::binding::Binding;
+use crate::binding::{Binding, StreamRecords};
+use crate::config::Location;
 use crate::source::{BatchDigests, BatchId, BatchVersion, SourceChecksum, SourceId, hash_of};
 
 /// Names one pass over the reads: the epoch, and the number of passes that its team made before.
@@ -105,6 +109,19 @@ pub(crate) enum Request {
     Echo(Bytes),
     /// To a fellow member: keep a further copy of a part of a checkpoint.
     Copy { key: u64, version: u64, part: u64, body: Bytes },
+    /// To any node: sync the replicas that it has been sent.
+    Sync,
+    /// To any node of the job with this id that is not leaving, whether or not there is a team.
+    Spare { job: u64, request: SpareRequest },
+}
+
+/// What the [copier](crate::copier) asks.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum SpareRequest {
+    /// Which of these batches, each with its digest, does it hold?
+    Holds(Vec<(BatchId, u64)>),
+    KeepRecords(StreamRecords),
+    KeepBatch(BatchVersion, Bytes),
 }
 
 impl Request {
@@ -150,4 +167,10 @@ pub(crate) enum Response {
     SavedInDoubt,
     /// The answer to a request for the directory, with the id of the job that gives it.
     OfJob(u64, Box<Response>),
+    /// The batch is saved, but without the third copy that the job asks for.
+    SavedTwice,
+    /// The list of a stream's digests is saved, and this member holds the batches with these ordinals.
+    Held(FixedBitSet),
+    /// The answer to [`SpareRequest::Holds`], with where the node runs.
+    HeldAt(Location, FixedBitSet),
 }

@@ -1,6 +1,5 @@
 //! The types with which `openraft` is instantiated, and the messages that voters send each other.
 
-use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
@@ -8,9 +7,9 @@ use openraft::alias::{LogIdOf, VoteOf};
 use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse};
 use serde::{Deserialize, Serialize};
 
+use super::holdings::Holdings;
 use super::job_state::Command;
 use crate::config::Location;
-use crate::source::SourceId;
 
 openraft::declare_raft_types!(pub(crate) Types: D = Command, R = (), NodeId = VoterId, Node = ());
 
@@ -76,8 +75,8 @@ pub(crate) struct Presence {
     /// Whether its job is over, and it only stays to tell others.
     pub has_ended: bool,
     pub last_team: LastTeam,
-    /// How many batches of each source it holds, if it has no leader.
-    pub batches: BTreeMap<SourceId, u64>,
+    /// It is empty while the node has a leader.
+    pub holdings: Holdings,
 }
 
 /// Who ran the job in the latest epoch that a node knows of, in this run or an earlier one. A later one is greater.

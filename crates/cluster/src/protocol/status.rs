@@ -30,7 +30,7 @@ pub struct Status {
     pub total: u64,
     /// The bytes of input text in a batch, which is the unit of ingesting and of scattering.
     pub batch_size: u64,
-    /// Whether all input is synced on two nodes.
+    /// Whether all input is synced on as many live hosts and racks as the job keeps it on.
     pub saved: bool,
     /// Whether the contigs are in place.
     pub published: bool,

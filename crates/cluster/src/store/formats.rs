@@ -117,6 +117,14 @@ fn a_manifest_of_the_first_release_is_read_whole_and_written_in_the_present_form
 }
 
 #[test]
+fn a_manifest_without_the_marks_of_blank_and_leaving_nodes_still_opens() {
+    let earlier = MANIFEST.replace(r#", "address": null, "has_left": false"#, "").replace(r#", "is_blank": false"#, "");
+    let rewrite = |text: &str| decode(&frame(text.as_bytes(), 99), 99).unwrap().map(|(_, it)| encode(0, &it, 99));
+    assert!(!earlier.contains("has_left") && !earlier.contains("is_blank"));
+    assert_eq!(rewrite(&earlier).unwrap(), rewrite(MANIFEST).unwrap());
+}
+
+#[test]
 fn a_damaged_manifest_is_absent_but_one_of_a_later_format_is_an_error() {
     for whole in [from_hex(FIRST_MANIFEST), frame(MANIFEST.as_bytes(), 99)] {
         assert!(decode(&whole, 98).unwrap().is_none());

@@ -8,7 +8,9 @@
 //! | [`submit`] | Takes batches from clients, and refuses other reads than those that were acknowledged |
 //! | [`placement`] | Chooses the nodes that hold the further replicas |
 //! | [`replicator`] | Sends those |
-//! | `patrol` | Looks for damage to the replicas of streams, and saves again what has been deleted |
+//! | `spares` | Takes the replicas that nodes send each other without a team |
+//! | `syncing` | Makes all that durable, and saves again what has been deleted |
+//! | `patrol` | Looks for damage to the replicas of streams |
 //! | `segment` | The format of the files |
 //! | [`manifest_format`], `first_manifest` | The formats of the record of their sources |
 //!
@@ -32,7 +34,9 @@ mod patrol;
 pub mod placement;
 pub mod replicator;
 mod segment;
+mod spares;
 pub mod submit;
+mod syncing;
 #[cfg(test)]
 mod tests;
 
@@ -43,7 +47,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use thresh_reads::{Batch, Summary};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -74,17 +78,22 @@ pub(crate) struct Replica {
     pub summary: Arc<Summary>,
     /// The size of the encoded batch.
     pub bytes: u64,
+    /// Whether it has come [without a team](spares) since the last inventory, and so is hidden from the job's program.
+    is_spare: bool,
     file: Arc<dyn File>,
     offset: u64,
 }
 
 /// The name of a batch and the digest of one of its versions.
 type Key = (BatchId, u64);
+/// A segment, and the offset at which a record begins.
+type Place = (Arc<dyn File>, u64);
 
 impl Replica {
-    fn new(version: BatchVersion, is_first: bool, batch: &Batch, (file, offset): (Arc<dyn File>, u64)) -> Self {
+    fn new(version: BatchVersion, is_first: bool, batch: &Batch, (file, offset): Place) -> Self {
         let bytes = batch.bytes().len() as u64;
-        Self { version, is_first, is_last: batch.is_last(), summary: batch.summary().into(), bytes, file, offset }
+        let (is_last, summary) = (batch.is_last(), batch.summary().into());
+        Self { version, is_first, is_last, summary, bytes, is_spare: false, file, offset }
     }
 
     fn key(&self) -> Key {
@@ -110,8 +119,6 @@ pub(crate) struct Store {
     writing: Arc<Semaphore>,
     /// Held by the one thread that is checking every replica.
     scrubbing: Mutex<()>,
-    /// Held by the one thread that is trying the gaps again. It says whether an epoch has begun.
-    rescanning: Mutex<bool>,
     /// Whatever waits for the disk holds a clone of this, and leaves in it when it began and ended.
     disk_work: Arc<Mutex<Option<Range<Instant>>>>,
     activity: Arc<AtomicU64>,
@@ -135,8 +142,11 @@ struct State {
     unscanned: Vec<(Arc<dyn File>, segment::Gap)>,
     /// Whether some of those may have hidden bindings.
     has_had_gaps: bool,
-    /// The lists with which clients have asked to close streams. The job's state says which of them counts.
-    digest_lists: BTreeMap<(SourceId, SourceChecksum), Arc<BatchDigests>>,
+    /// Whether this process has begun an epoch.
+    has_begun: bool,
+    /// The lists with which clients have asked to close streams, each with the latest epoch in which it came. The job's
+    /// state says which of them counts.
+    digest_lists: BTreeMap<(SourceId, SourceChecksum), (u64, Arc<BatchDigests>)>,
     /// For each closed stream, the list that counts.
     selected: BTreeMap<SourceId, Arc<BatchDigests>>,
     /// What the records in the segments bind each stream to.
@@ -161,6 +171,8 @@ struct State {
     has_unsynced_names: bool,
     syncing_since: Option<Instant>,
     sync_failure: Option<String>,
+    /// Whether segments have been deleted, and could not be saved again.
+    has_lost_segments: bool,
 }
 
 impl Store {
@@ -182,10 +194,10 @@ impl Store {
             state.add_segment(file);
         }
         state.has_had_gaps = state.has_gaps();
-        let (syncing, scrubbing, rescanning, disk_work) = Default::default();
+        let (syncing, scrubbing, disk_work) = Default::default();
         let writing = Arc::new(Semaphore::new(MOST_WRITES));
         let state = Mutex::new(state);
-        Ok(Self { platform, incarnation, state, syncing, writing, scrubbing, rescanning, disk_work, activity })
+        Ok(Self { platform, incarnation, state, syncing, writing, scrubbing, disk_work, activity })
     }
 
     pub fn is_empty(&self) -> bool {
@@ -206,10 +218,7 @@ impl Store {
     pub async fn watch_gaps(self: Arc<Self>) {
         loop {
             let store = self.clone();
-            let try_again = move || {
-                let has_begun = store.rescanning.lock();
-                (!*has_begun).then(|| store.scan_gaps(&AtomicU64::default())).is_some()
-            };
+            let try_again = move || store.scan_gaps(&AtomicU64::default(), |state| !state.has_begun);
             if !self.platform.scheduler.offload(try_again).await || !self.has_gaps() {
                 return;
             }
@@ -217,15 +226,19 @@ impl Store {
         }
     }
 
-    fn scan_gaps(&self, activity: &AtomicU64) {
-        let (unscanned, mut left) = (self.state.lock().unscanned.clone(), Vec::new());
-        for (file, gap) in unscanned {
+    /// Lists what it finds for as long as that `is_wanted`, and gives whether it still is.
+    fn scan_gaps(&self, activity: &AtomicU64, is_wanted: impl Fn(&State) -> bool) -> bool {
+        let state = || Some(self.state.lock()).filter(|state| is_wanted(state));
+        let (unscanned, mut left) = (state().map(|it| it.unscanned.clone()), Vec::new());
+        for (file, gap) in unscanned.unwrap_or_default() {
             let gaps = segment::scan(&*file, gap.part, activity, |offset, record| {
-                self.state.lock().take_in(&file, offset, record)
+                if let Some(mut state) = state() {
+                    state.take_in(&file, offset, record);
+                }
             });
             left.extend(gaps.into_iter().map(|gap| (file.clone(), gap)));
         }
-        self.state.lock().unscanned = left;
+        state().map(|mut it| it.unscanned = left).is_some()
     }
 
     /// Rises during work that goes through whole files, which is checking them and syncing them.
@@ -265,21 +278,22 @@ impl Store {
             let mut state = self.state.lock();
             state.check_syncs()?;
             // A sync would show it if the replica's file has been deleted meanwhile.
-            if let Some(file) = state.replicas.get(&key).map(|replica| replica.file.clone()) {
+            let is_in_time = epoch >= state.fence;
+            if let Some(replica) = state.replicas.get_mut(&key) {
+                replica.is_spare &= !is_in_time;
+                let file = replica.file.clone();
                 state.note_unsynced(&file);
             }
-            if epoch < state.fence || is_here {
-                return Ok(epoch >= state.fence);
+            if !is_in_time || is_here {
+                return Ok(is_in_time);
             }
         }
-        let place = self.append(|file, offset| segment::write_replica(file, offset, version, is_first, batch))?;
-        let replica = Replica::new(version, is_first, batch, place);
-
-        let mut state = self.state.lock();
+        let write = |file: &dyn File, offset| segment::write_replica(file, offset, version, is_first, batch);
+        let (mut state, place) = self.append(write)?;
         let is_in_time = epoch >= state.fence;
         if is_in_time {
             state.unreadable.retain(|other| other.key() != key);
-            state.list(replica);
+            state.replicas.insert(key, Replica::new(version, is_first, batch, place));
         }
         Ok(is_in_time)
     }
@@ -287,20 +301,26 @@ impl Store {
     /// Writes the list with which a client wants to close a stream, and does not sync it. The list binds the whole stream.
     /// Returns `false` if `epoch`, in which it came, is over.
     pub fn put_digests(&self, epoch: u64, source: SourceId, digests: Arc<BatchDigests>) -> io::Result<bool> {
-        self.append(|file, offset| segment::write_of_stream(file, offset, epoch, source, &*digests))?;
-        self.note_digests(source, digests.clone());
-        Ok(self.state.lock().bind(epoch, source, Bindings::of_closing(&digests, epoch)))
+        let (key, bindings) = ((source, digests.checksum()), Bindings::of_closing(&digests, epoch));
+        let is_written = self.state.lock().digest_lists.get(&key).is_some_and(|&(latest, _)| latest == epoch);
+        let mut state = match is_written {
+            true => self.state.lock(),
+            false => self.append(|file, offset| segment::write_of_stream(file, offset, epoch, source, &*digests))?.0,
+        };
+        state.note_list(epoch, source, digests);
+        Ok(state.bind(epoch, source, bindings))
     }
 
     /// Keeps such a list in memory only.
-    pub fn note_digests(&self, source: SourceId, digests: Arc<BatchDigests>) {
-        self.state.lock().digest_lists.insert((source, digests.checksum()), digests);
+    pub fn note_digests(&self, epoch: u64, source: SourceId, digests: Arc<BatchDigests>) {
+        self.state.lock().note_list(epoch, source, digests);
     }
 
     /// Writes bindings of a stream, and does not sync them. Returns `false` if `epoch`, in which they came, is over.
     pub fn put_bindings(&self, epoch: u64, source: SourceId, bindings: Bindings) -> io::Result<bool> {
-        self.append(|file, offset| segment::write_of_stream(file, offset, epoch, source, &bindings))?;
-        Ok(self.state.lock().bind(epoch, source, bindings))
+        let (mut state, _) =
+            self.append(|file, offset| segment::write_of_stream(file, offset, epoch, source, &bindings))?;
+        Ok(state.bind(epoch, source, bindings))
     }
 
     /// Keeps bindings in memory only. Returns `false` if `epoch`, in which they came, is over.
@@ -350,13 +370,17 @@ impl Store {
     /// If the stream is closed and its list of digests is here, hides all other versions and returns that list.
     pub fn select_versions(&self, stream: &Source) -> Option<Arc<BatchDigests>> {
         let mut state = self.state.lock();
-        let digests = state.digest_lists.get(&(stream.id, stream.closed?))?.clone();
+        let (_, digests) = state.digest_lists.get(&(stream.id, stream.closed?))?.clone();
         state.selected.insert(stream.id, digests.clone());
         Some(digests)
     }
 
-    /// Lets `write` add a record at the end of a segment, and returns the file and offset at which the record begins.
-    fn append(&self, write: impl FnOnce(&dyn File, u64) -> io::Result<u64>) -> io::Result<(Arc<dyn File>, u64)> {
+    /// Lets `write` add a record at the end of a segment. The caller lists it before it gives up the lock, so that a sync
+    /// which finds the segment deleted knows all that was in it.
+    fn append(
+        &self,
+        write: impl FnOnce(&dyn File, u64) -> io::Result<u64>,
+    ) -> io::Result<(MutexGuard<'_, State>, Place)> {
         let (idle, _running) = (self.state.lock().idle_segments.pop(), self.begin_disk_work());
         let (file, offset) = idle.map_or_else(|| self.new_segment(), Ok)?;
         let written = write(&*file, offset);
@@ -365,7 +389,7 @@ impl Store {
         state.idle_segments.push((file.clone(), *written.as_ref().unwrap_or(&offset)));
         written.map_err(|error| io::Error::new(error.kind(), format!("cannot save a batch: {error}")))?;
         state.note_unsynced(&file);
-        Ok((file, offset))
+        Ok((state, (file, offset)))
     }
 
     fn new_segment(&self) -> io::Result<(Arc<dyn File>, u64)> {
@@ -436,13 +460,14 @@ impl Store {
         }
     }
 
-    /// Tries again to read the replicas that could not be read, and lists those that now can be.
+    /// Tries again to read the replicas that could not be read, and lists those that now can be, along with the spares.
     pub fn retry_unreadable(&self) {
-        self.state.lock().has_dropped_replicas = false;
-        let mut has_begun = self.rescanning.lock();
-        *has_begun = true;
-        self.scan_gaps(&self.activity);
-        drop(has_begun);
+        {
+            let mut state = self.state.lock();
+            (state.has_dropped_replicas, state.has_begun) = (false, true);
+            state.replicas.values_mut().for_each(|replica| replica.is_spare = false);
+        }
+        self.scan_gaps(&self.activity, |_| true);
         let unreadable = std::mem::take(&mut self.state.lock().unreadable);
         for replica in unreadable {
             match replica.read() {
@@ -459,34 +484,6 @@ impl Store {
     /// Drops a replica from the list. It stays on the disk.
     pub fn forget(&self, version: BatchVersion) {
         self.state.lock().replicas.remove(&(version.id, version.digest));
-    }
-
-    /// Makes durable all that was put before the call. Callers that come together share one sync.
-    pub async fn sync(self: &Arc<Self>) -> io::Result<()> {
-        let (store, turn) = (self.clone(), self.syncing.clone().lock_owned().await);
-        self.state.lock().syncing_since = Some(Instant::now());
-        let sync = move || {
-            let _turn = turn;
-            let (files, names) = {
-                let mut state = store.state.lock();
-                (std::mem::take(&mut state.unsynced), std::mem::take(&mut state.has_unsynced_names))
-            };
-            // After a failed sync Linux still serves the lost writes from its cache, and the next process would take
-            // them to be saved.
-            let sync = |file: &dyn File| file.write_back(&|| store.note_activity()).and_then(|()| file.sync());
-            let synced = files.iter().try_for_each(|file| sync(&**file).inspect_err(|_| file.uncache()));
-            let synced = synced.and_then(|()| if names { store.platform.disk.sync() } else { Ok(()) });
-            let mut state = store.state.lock();
-            state.syncing_since = None;
-            state.sync_failure = state.sync_failure.take().or(synced.err().map(|error| error.to_string()));
-            state.check_syncs()
-        };
-        self.platform.scheduler.offload(sync).await
-    }
-
-    /// For how long the present sync has been running, or zero if there is none.
-    pub fn sync_age(&self) -> Duration {
-        self.state.lock().syncing_since.map_or(Duration::ZERO, |since| since.elapsed())
     }
 
     /// Whether anything is waiting for this node's disk.
@@ -538,7 +535,7 @@ impl State {
             }
             Record::Digests { epoch, source, digests } => {
                 self.found_bindings.push((epoch, source, Bindings::of_closing(&digests, epoch)));
-                self.digest_lists.insert((source, digests.checksum()), Arc::new(digests));
+                self.note_list(epoch, source, Arc::new(digests));
             }
             Record::Bindings { epoch, source, bindings } => self.found_bindings.push((epoch, source, bindings)),
         }
@@ -553,6 +550,11 @@ impl State {
         is_in_time
     }
 
+    fn note_list(&mut self, epoch: u64, source: SourceId, digests: Arc<BatchDigests>) {
+        let (latest, _) = self.digest_lists.entry((source, digests.checksum())).or_insert((epoch, digests));
+        *latest = epoch.max(*latest);
+    }
+
     fn has_gaps(&self) -> bool {
         self.unscanned.iter().any(|(_, gap)| !gap.is_batch)
     }
@@ -561,12 +563,15 @@ impl State {
         self.replicas.entry(replica.key()).or_insert(replica);
     }
 
-    /// The replicas under these names of one source, without the versions that its closing has ruled out.
+    /// The replicas under these names that the job's program may use.
     fn visible(&self, names: RangeInclusive<BatchId>) -> impl Iterator<Item = &Replica> {
-        let selected = self.selected.get(&names.start().source);
         let all = self.replicas.range((*names.start(), 0)..=(*names.end(), u64::MAX));
-        all.filter(move |&(&(id, digest), _)| selected.is_none_or(|digests| digests.get(id.ordinal) == Some(digest)))
-            .map(|(_, replica)| replica)
+        all.filter(|&(&key, replica)| !replica.is_spare && !self.is_ruled_out(key)).map(|(_, replica)| replica)
+    }
+
+    /// Whether its stream has been closed without this version.
+    fn is_ruled_out(&self, (id, digest): Key) -> bool {
+        self.selected.get(&id.source).is_some_and(|digests| digests.get(id.ordinal) != Some(digest))
     }
 
     fn add_segment(&mut self, file: Arc<dyn File>) {

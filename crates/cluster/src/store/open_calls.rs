@@ -42,6 +42,10 @@ impl OpenCalls {
         self.0.lock().entry(node).and_modify(|owed| owed.bytes += bytes as u64);
     }
 
+    pub fn is_any_open(&self) -> bool {
+        self.0.lock().values().any(|owed| owed.calls > 0)
+    }
+
     /// Whether a node owes several acknowledgements, and more than all others together.
     pub fn is_behind(&self, node: usize) -> bool {
         let all = self.0.lock();

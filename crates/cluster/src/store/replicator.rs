@@ -1,6 +1,6 @@
 //! Sends replicas to other members.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -126,16 +126,15 @@ impl Replicator {
         durability: Durability,
     ) -> Result<(), Interrupted> {
         let request = Request::Replicate { epoch: self.epoch, version, batch: batch.bytes().clone(), durability };
-        let cause = match self.call(self.members[peer], &request).await {
-            Ok(Response::Done) => {
-                self.traffic.calls.count_taken(self.members[peer], batch.bytes().len());
-                return Ok(());
-            }
-            Ok(Response::Later(cause)) => cause,
-            Ok(other) => format!("an unexpected answer, {other:?}"),
-            Err(error) => error.to_string(),
-        };
-        Err(Interrupted::Link { peer, cause })
+        ensure_done(peer, self.call(self.members[peer], &request).await)?;
+        self.traffic.calls.count_taken(self.members[peer], batch.bytes().len());
+        Ok(())
+    }
+
+    /// Has each of these ranks sync what it has been sent, however long that takes.
+    pub async fn sync(&self, targets: BTreeSet<usize>) -> Result<(), Interrupted> {
+        let sync = |peer| async move { ensure_done(peer, self.caller.call(self.members[peer], &Request::Sync).await) };
+        try_join_all(targets.into_iter().map(sync)).await.map(drop)
     }
 
     /// Calls a member, and waits long if it is busy but not if it is out of reach. Pings tell the two apart. The team's
@@ -150,6 +149,16 @@ impl Replicator {
         let call = self.caller.call_within(self.disk_timeout, node, request);
         tokio::select! { biased; answer = call => answer, lost = pings => lost }
     }
+}
+
+fn ensure_done(peer: usize, answer: io::Result<Response>) -> Result<(), Interrupted> {
+    let cause = match answer {
+        Ok(Response::Done) => return Ok(()),
+        Ok(Response::Later(cause)) => cause,
+        Ok(other) => format!("an unexpected answer, {other:?}"),
+        Err(error) => error.to_string(),
+    };
+    Err(Interrupted::Link { peer, cause })
 }
 
 #[cfg(test)]

@@ -4,7 +4,7 @@
 //! 2. Once all earlier batches are saved too, it has every member [bind](crate::binding) the batch, and only then calls it
 //!    acknowledged. The member of rank 0 is asked before the rest, so it decides between clients that race.
 //! 3. To close the stream, it sends every member the list of all its digests, in the same way. That binds the whole stream
-//!    and its end, so the leader may get the closing in any later epoch.
+//!    and its end, so the leader may get the closing in any later epoch. Each says which of the batches it holds.
 //! 4. The leader closes the stream with the list's checksum. From then on only the listed versions are accepted or counted.
 
 use std::collections::BTreeMap;
@@ -32,6 +32,8 @@ pub(crate) struct SubmitHandler {
     pub ensure_room: Box<dyn Fn(u64) -> Result<(), Interrupted> + Send + Sync>,
     /// Why this team cannot acknowledge batches, if it cannot.
     pub hindrance: Option<String>,
+    /// Whether the job asks for a third copy, and this team has no host for it.
+    pub lacks_third_copy: bool,
     /// Whether this member keeps bindings and lists in memory only, since its disk is unfit and the others' are enough.
     pub spares_disk: bool,
     /// Those that the team knew when the epoch began, and those that this member has agreed to since.
@@ -62,6 +64,7 @@ impl SubmitHandler {
         }
         match self.answer(is_in_time) {
             Response::Done if self.is_in_doubt(stream, ordinal) => Response::SavedInDoubt,
+            Response::Done if self.lacks_third_copy => Response::SavedTwice,
             answer => answer,
         }
     }
@@ -96,9 +99,18 @@ impl SubmitHandler {
         self.record(move |store| store.put_bindings(epoch, source, new)).await
     }
 
-    /// Checks the list with which a client wants to close a stream, and answers [`Response::Done`] once it is synced.
+    /// Checks the list with which a client wants to close a stream, and answers [`Response::Held`] once it is synced.
     pub async fn prepare_close(&self, stream: &Source, digests: BatchDigests) -> Response {
-        let (epoch, source, digests) = (self.replicator.epoch, stream.id, Arc::new(digests));
+        let digests = Arc::new(digests);
+        let version = |ordinal| Some((BatchId { source: stream.id, ordinal }, digests.get(ordinal)?));
+        match self.take_list(stream, digests.clone()).await {
+            Response::Done => Response::Held(self.store.holds((0..).map_while(version)).unwrap_or_default()),
+            failure => failure,
+        }
+    }
+
+    async fn take_list(&self, stream: &Source, digests: Arc<BatchDigests>) -> Response {
+        let (epoch, source) = (self.replicator.epoch, stream.id);
         let agreed = match stream.closed {
             Some(checksum) if checksum == digests.checksum() => Ok(()),
             Some(_) => Err(format!("{stream} was closed with other reads than these")),
@@ -108,7 +120,7 @@ impl SubmitHandler {
             return Response::Refused(refusal);
         }
         if self.spares_disk {
-            self.store.note_digests(source, digests.clone());
+            self.store.note_digests(epoch, source, digests.clone());
             return self.answer(Ok(self.store.note_bindings(epoch, source, Bindings::of_closing(&digests, epoch))));
         }
         self.record(move |store| store.put_digests(epoch, source, digests)).await

@@ -59,6 +59,8 @@ pub enum Run {
     LongReads,
     /// Like `Random`, in racks, and with hosts that leave, move and are replaced.
     Elastic,
+    /// A stream in racks, often with three copies, and with hosts that stand by, leave together and are swept by cleaners.
+    Copies,
     /// Run the scenario of this name.
     Scripted(String),
 }
@@ -175,6 +177,13 @@ fn simulate(seed: u64, how: Run) -> Verdict {
         workload.spec.job_name = Some("elastic".to_owned());
         workload.draw_racks();
         schedule::make_elastic(&mut schedule, workload.spec.own_inputs);
+    }
+    if let Run::Copies = how {
+        workload.outs().iter().for_each(|out| std::fs::remove_dir(out).unwrap());
+        workload = Workload::streamed(&Vec::from_iter(0..fastrand::usize(2..=8)));
+        (workload.spec.own_inputs, workload.spec.most_copies) = (entropy::one_in(2), entropy::pick(&[2, 3]));
+        workload.draw_racks();
+        schedule = schedule::draw_losses_of_copies();
     }
     if let Run::Evaluation = how {
         crate::evaluation::evaluate_instead(&mut workload, &mut schedule);

@@ -43,6 +43,8 @@ pub struct Cluster {
     pub is_calm: Arc<AtomicBool>,
     /// The value of `--gone` for the nodes that are started from now on.
     pub said_to_be_gone: BTreeSet<Port>,
+    /// The nodes that the user has moved, knowing that their earlier processes are dead. Each gets `--gone` for its own rank.
+    pub known_to_have_moved: BTreeSet<Port>,
     /// The number of nodes that processes are told of from now on. The rest take no part.
     pub size: usize,
     /// The addresses that each client was given.
@@ -55,6 +57,10 @@ pub struct Cluster {
     pub earlier_records: BTreeMap<Port, Vec<u64>>,
     /// The ports whose last process has exited with 0.
     pub succeeded: BTreeSet<Port>,
+    /// The nodes that have left at SIGTERM since this was last emptied.
+    pub have_left: Vec<Port>,
+    /// Of any node.
+    pub last_start_or_exit: Duration,
     /// Whether clients are given the OUT of node 0, as well as the job's name.
     clients_know_out: bool,
     strangers: BTreeMap<Port, strangers::Stranger>,
@@ -71,6 +77,8 @@ struct Window {
     node: Option<Arc<Node>>,
     is_first_process: bool,
     has_had_all_reads: bool,
+    /// Whether it has got SIGTERM, or its job is over.
+    is_ending: bool,
     has_left: bool,
     /// The units of work that it has done in each place so far.
     work: Vec<(Place, usize)>,
@@ -107,16 +115,20 @@ impl Cluster {
         roles.extend(workload.streams().next().map(|_| Role::Forger));
         Self {
             network: Network::new(pick(&[200, 4 << 10, 1 << 20])),
-            pauses: vec![0; roles.len()],
+            // A script may have a client though its job needs none.
+            pauses: vec![0; roles.len() + 1],
             roles,
             is_calm: Arc::default(),
             said_to_be_gone: BTreeSet::new(),
+            known_to_have_moved: BTreeSet::new(),
             size: workload.nodes(),
             lists: BTreeMap::new(),
             started: BTreeSet::new(),
             records: BTreeMap::new(),
             earlier_records: BTreeMap::new(),
             succeeded: BTreeSet::new(),
+            have_left: Vec::new(),
+            last_start_or_exit: Duration::ZERO,
             clients_know_out: false,
             strangers: BTreeMap::new(),
             running: BTreeMap::new(),
@@ -136,6 +148,11 @@ impl Cluster {
         self.running.contains_key(&port)
     }
 
+    /// Whether a node has started, and is not about to end.
+    pub fn stays(&self, node: Port) -> bool {
+        !self.is_starting(node) && self.running.get(&node).is_some_and(|(_, window)| !window.lock().is_ending)
+    }
+
     /// Starts a node of another job at this port, on a disk of its own.
     pub fn start_stranger(&mut self, port: Port) {
         tracing::info!("a stranger starts at {port}");
@@ -148,6 +165,7 @@ impl Cluster {
     }
 
     fn start_node(&mut self, config: Config, disk: Disk) {
+        self.last_start_or_exit = self.judge.now();
         let (port, window) = (config.node, Arc::<Mutex<Window>>::default());
         self.running.insert(
             port,
@@ -172,6 +190,7 @@ impl Cluster {
                     config.late_address = self.network.lock().moved.get(&port).cloned();
                 }
                 config.gone = self.said_to_be_gone.clone();
+                config.gone.extend(self.known_to_have_moved.get(&port));
                 config.finished_jobs = self.earlier_records.get(&port).cloned().unwrap_or_default();
                 if self.judge.workload.doubts_saved_streams && self.judge.has_inherited(port) {
                     config.unconfirmed_streams = config.inputs.iter().map(|it| it.name.clone()).collect();
@@ -201,6 +220,7 @@ impl Cluster {
         let Some((process, window)) = self.running.get(&port) else { return };
         let (node, window) = (window.lock().node.clone(), window.clone());
         let Some(node) = node else { return self.kill(port) };
+        window.lock().is_ending = true;
         let leave = async move {
             node.leave().await;
             window.lock().has_left = true;
@@ -240,6 +260,7 @@ impl Cluster {
                 }
             });
             let record = |it: &Outcome| {
+                window.lock().is_ending = true;
                 if matches!(it, Outcome::Published(success) if success.only_host.is_none()) {
                     judge.may_delete_reads(port);
                 }
@@ -273,6 +294,9 @@ impl Cluster {
 
     pub fn kill(&mut self, port: Port) {
         self.forget_stranger(port);
+        if port < self.judge.workload.nodes() {
+            self.last_start_or_exit = self.judge.now();
+        }
         let record = self.running.remove(&port).and_then(|(_, window)| window.lock().record);
         self.records.entry(port).or_default().extend(record);
         self.network.lock().close(port);
@@ -289,7 +313,10 @@ impl Cluster {
         }
         exits.iter().for_each(|&(port, _)| self.kill(port));
         let left = self.running.iter().filter(|(_, (_, window))| window.lock().has_left).map(|(&port, _)| port);
-        Vec::from_iter(left).into_iter().for_each(|port| self.kill(port));
+        for port in Vec::from_iter(left) {
+            self.kill(port);
+            self.have_left.push(port);
+        }
         self.succeeded.extend(exits.iter().filter(|(_, exit)| exit.is_ok()).map(|&(port, _)| port));
         self.run_strangers(from, until);
         self.quiet_turns = if programs_have_run() { 0 } else { self.quiet_turns + 1 };

@@ -24,6 +24,8 @@ pub enum Ailment {
     Failing,
     /// Each call takes up to this many milliseconds.
     Slow(u64),
+    /// Each sync of a file takes this long.
+    SlowSyncs(Duration),
     /// Syncs do nothing. No system could keep its promises on this: it tests the simulator.
     Lying,
 }
@@ -38,6 +40,7 @@ struct Volume {
     /// As last synced, and after each change since.
     name_history: Vec<BTreeMap<String, usize>>,
     ailment: Option<Ailment>,
+    has_rotted: bool,
 }
 
 #[derive(Default)]
@@ -92,6 +95,10 @@ impl Disk {
         self.0.lock().ailment = ailment;
     }
 
+    pub fn has_rotted(&self) -> bool {
+        self.0.lock().has_rotted
+    }
+
     pub fn is_failing(&self) -> bool {
         self.0.lock().ailment == Some(Ailment::Failing)
     }
@@ -134,6 +141,7 @@ impl Disk {
 
     /// Flips a few bits of what each file has on the disk.
     pub fn rot(&self) {
+        self.0.lock().has_rotted = true;
         for file in self.0.lock().files.iter_mut().filter(|file| !file.durable.is_empty()) {
             for _ in 0..fastrand::usize(..4) {
                 let (at, bit) = (fastrand::usize(..file.durable.len()), 1 << fastrand::u8(..8));
@@ -142,6 +150,14 @@ impl Disk {
                     .flat_map(|it| it.get_mut(at))
                     .for_each(|it| *it ^= bit);
             }
+        }
+    }
+
+    /// Deletes the files whose names begin so, for good. Those that are open can still be used.
+    pub fn clean(&self, prefix: &str) {
+        let volume = &mut *self.0.lock();
+        for names in volume.name_history.iter_mut().chain([&mut volume.names]) {
+            names.retain(|name, _| !name.starts_with(prefix));
         }
     }
 
@@ -173,6 +189,7 @@ impl thresh_cluster::Disk for Disk {
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
+        assert!(!name.starts_with("batches-") && !name.starts_with("manifest-"), "promise 1: a node deletes {name}");
         self.0.lock().change_names(|names| _ = names.remove(name));
         Ok(())
     }
@@ -236,13 +253,20 @@ impl thresh_cluster::File for File {
 
     fn sync(&self) -> io::Result<()> {
         let ailment = self.disk.access(millis(0..=10));
+        if let Some(Ailment::SlowSyncs(time)) = ailment {
+            stall(time);
+        }
         let changes = self.with(|file| std::mem::take(&mut file.unsynced));
         match ailment {
             Some(Ailment::Failing) => return Err(failure()),
             Some(Ailment::Lying) => {}
             _ => self.with(|file| changes.iter().for_each(|change| change.apply(&mut file.durable))),
         }
-        Ok(())
+        if self.is_deleted() { Err(io::Error::other("the file has been deleted")) } else { Ok(()) }
+    }
+
+    fn is_deleted(&self) -> bool {
+        !self.disk.0.lock().names.values().any(|&number| number == self.number)
     }
 
     fn uncache(&self) {

@@ -84,6 +84,7 @@ impl Blow {
             }
             if matches!(self.kind, Kind::Replacement | Kind::Relocation) {
                 cluster.network.lock().move_port(port);
+                cluster.known_to_have_moved.insert(port);
             }
             if matches!(self.kind, Kind::PowerLoss | Kind::Replacement) || self.kind == Kind::LostForGood && is_silent {
                 cluster.network.lock().unpowered.insert(port);
@@ -93,6 +94,7 @@ impl Blow {
                 Kind::WipedDisk | Kind::LostForGood | Kind::Replacement => judge.harm(port, false, |_| Disk::default()),
                 Kind::OldDisk => judge.harm(port, false, |_| Disk::holding(backups[port].clone())),
                 Kind::FlippedBits => judge.harm(port, true, |disk| (disk.rot(), disk).1),
+                Kind::Cleaner => judge.harm(port, true, |disk| (disk.clean("batches-"), disk).1),
                 Kind::FullDisk => judge.disk(port).set_ailment(Some(Ailment::Full)),
                 Kind::FailingDisk => judge.disk(port).set_ailment(Some(Ailment::Failing)),
                 Kind::SlowDisk => judge.disk(port).set_ailment(Some(Ailment::Slow(pick(&[50, 1000, 10_000])))),

@@ -20,6 +20,9 @@ use crate::workload::Workload;
 
 /// The size of a record's header in a file of batches.
 const HEADER_BYTES: usize = 72;
+/// How a header begins, and the flags of one whose record is no batch.
+const MAGIC: &[u8] = b"thresh\x00\x01";
+const OF_WHOLE_STREAM: u64 = 2 | 8;
 /// A team that nothing disturbs finds a damaged copy of a stream's batch within this time.
 const PATROL_LIMIT: Duration = Duration::from_secs(30);
 
@@ -56,7 +59,7 @@ struct Harm {
     when: Duration,
     node: usize,
     before: Image,
-    /// Flipped bits show only when they are read.
+    /// Flipped bits show only when they are read, and a deleted file only when it is looked for.
     is_hidden: bool,
 }
 
@@ -214,14 +217,46 @@ impl Judge {
         }
     }
 
-    /// Promise 1: a node gives up the reads of a stream only if the results are on its own host, or on two others.
+    /// Promise 1: a node gives up the reads of a stream only if the results are on its own host, or on as many others as it keeps copies.
     pub fn may_delete_reads(&self, node: usize) {
         let workload = &self.workload;
         let with_results = Vec::from_iter(workload.outs().into_iter().filter(|out| finished(out).unwrap().is_some()));
         let own = workload.out_of(&format!("host{}", workload.hosts[node]));
-        if let ([only], true) = (&with_results[..], workload.spec.own_inputs && workload.streams().count() > 0) {
-            assert!(*only == own, "promise 1: node {node} deletes its reads, and only {} has results", only.display());
+        if workload.spec.own_inputs && workload.streams().count() > 0 {
+            let are_safe = with_results.contains(&own) || with_results.len() >= workload.spec.most_copies;
+            assert!(are_safe, "promise 1: node {node} deletes its reads, and only {with_results:?} have results");
         }
+    }
+
+    /// The nodes that have synced each batch of a file or a stream, by its source and its ordinal. It goes by the headers.
+    pub fn copies(&self) -> BTreeMap<(u64, u64), BTreeSet<usize>> {
+        let mut copies = BTreeMap::<_, BTreeSet<_>>::new();
+        for (node, image) in self.record.lock().images().iter().enumerate() {
+            for file in image.values() {
+                for at in memchr::memmem::find_iter(file, MAGIC).filter(|at| at + HEADER_BYTES <= file.len()) {
+                    let field = |number: usize| u64::from_le_bytes(*file[at + 8 * number..].first_chunk().unwrap());
+                    let [source, ordinal, flags, length] = [1, 2, 4, 6].map(field);
+                    if flags & OF_WHOLE_STREAM == 0 && length <= (file.len() - at - HEADER_BYTES) as u64 {
+                        copies.entry((source, ordinal)).or_default().insert(node);
+                    }
+                }
+            }
+        }
+        copies
+    }
+
+    /// Names each acknowledged batch, and the nodes that have written it.
+    pub fn holders_of_acknowledged(&self) -> Vec<(String, BTreeSet<usize>)> {
+        let record = self.record.lock();
+        let images = Vec::from_iter(record.disks.iter().map(Disk::written));
+        let entry =
+            |&(input, ordinal)| (format!("batch {ordinal} of input {input}"), self.holders(&images, input, ordinal));
+        record.acknowledged.iter().map(entry).collect()
+    }
+
+    /// Of any batch among the [`Self::copies`].
+    pub fn fewest_copies(&self) -> usize {
+        self.copies().values().map(BTreeSet::len).min().unwrap_or(0)
     }
 
     fn holders(&self, images: &[Image], input: usize, ordinal: usize) -> BTreeSet<usize> {
@@ -261,10 +296,6 @@ impl Judge {
         phases.extend((!phases.contains(&phase)).then_some(phase));
     }
 
-    pub fn has_any_team_had_all_reads(&self) -> bool {
-        self.record.lock().courses.values().flat_map(|(_, phases)| phases).any(|&phase| is_past_ingest(phase))
-    }
-
     /// Whether a node has synced a manifest of this job, and no fault has touched its disk.
     pub fn has_manifest(&self, node: usize) -> bool {
         let record = self.record.lock();
@@ -294,8 +325,12 @@ impl Judge {
         self.record.lock().closing.insert(input);
     }
 
+    pub fn are_streams_being_closed(&self) -> bool {
+        self.record.lock().closing.len() == self.workload.streams().count()
+    }
+
     fn check_streams_are_closed(&self) {
-        assert!(self.record.lock().closing.len() == self.workload.streams().count(), "promise 5: a stream is left out");
+        assert!(self.are_streams_being_closed(), "promise 5: a stream is left out");
     }
 
     /// Promises 2 and 3.

@@ -70,6 +70,15 @@ fn seeds_with_racks_and_changing_hosts_keep_every_promise() {
 }
 
 #[test]
+fn seeds_that_lose_copies_keep_every_promise() {
+    let seeds = campaign::chosen_seeds().unwrap_or(0..100);
+    let tally = campaign::run_all(seeds.clone().collect(), &Run::Copies);
+    for what in ["faults of kind Cleaner", world::copies::AT_REST, world::copies::HANDED_OVER] {
+        assert!(seeds.clone().count() < 100 || tally.get(what).is_some_and(|&times| times > 10), "few {what}");
+    }
+}
+
+#[test]
 fn seeds_with_shards_in_groups_keep_every_promise() {
     campaign::run_all(campaign::chosen_seeds().unwrap_or(2000..2100).collect(), &Run::GroupedShards);
 }
@@ -325,6 +334,11 @@ fn a_seed_in_which_a_node_is_stopped_beyond_a_lasting_partition_passes() {
 fn a_seed_that_once_stayed_in_doubt_passes() {
     campaign::run_all(vec![9_201_941], &Run::Series);
     campaign::run_all(vec![27_022_746], &Run::Random);
+}
+
+#[test]
+fn a_seed_that_once_hung_on_a_lock_of_the_store_passes() {
+    campaign::run_all(vec![43_014_881], &Run::Random);
 }
 
 #[test]

@@ -59,6 +59,8 @@ pub enum Kind {
     Replacement,
     /// Killed, and back at another address with its own disk.
     Relocation,
+    /// The files of batches are deleted under the running process.
+    Cleaner,
 }
 
 impl Kind {
@@ -103,7 +105,8 @@ impl Kind {
     }
 
     pub fn destroys_data(self) -> bool {
-        matches!(self, Kind::WipedDisk | Kind::OldDisk | Kind::LostForGood | Kind::FlippedBits | Kind::Replacement)
+        use Kind::*;
+        matches!(self, WipedDisk | OldDisk | LostForGood | FlippedBits | Replacement | Cleaner)
     }
 }
 
@@ -198,6 +201,31 @@ pub fn make_elastic(faults: &mut Vec<Fault>, may_move: bool) {
     if faults.iter().any(|fault| fault.kind.destroys_data()) {
         faults.retain(|fault| fault.lasts.is_some());
     }
+}
+
+/// Draws faults that cost copies. A host may first be made to stand by, and the clients may never close their streams, so
+/// that the job lasts.
+pub fn draw_losses_of_copies() -> Vec<Fault> {
+    let fault = |kind, victims, delay| Fault {
+        kind,
+        victims,
+        trigger: Trigger::After(delay),
+        lasts: Some(millis(1000..=20_000)),
+    };
+    let first = Fault {
+        trigger: Trigger::During { phase: Phase::INGEST, odds: pick(&[10, 30, 100]) },
+        lasts: Some(millis(500..=3000)),
+        ..fault(pick(&[Kind::FullDisk, Kind::FullDisk, Kind::Cleaner]), Victims::AnyNode, Duration::ZERO)
+    };
+    let losses = (0..pick(&[1, 2, 3])).map(|_| {
+        let kind = pick(&[Kind::Departure, Kind::Departure, Kind::LostForGood, Kind::Cleaner]);
+        fault(
+            kind,
+            pick(&[Victims::AnyHost, Victims::AnyRack, Victims::AnyHalf]),
+            pick(&[millis(0..=3000), millis(0..=25_000)]),
+        )
+    });
+    [first, fault(Kind::ClientsDieForGood, Victims::All, millis(50..=1500))].into_iter().chain(losses).collect()
 }
 
 /// Moves half of the faults that wait for a phase after ingest to one of these.

@@ -393,6 +393,11 @@ impl Script {
         self.try_to_close().unwrap();
     }
 
+    /// For a script whose closing has had its effect, though the client has failed.
+    pub fn take_for_closed(self) -> Self {
+        Self { is_closed: true, ..self }
+    }
+
     // Waiting and looking
 
     fn turn(&mut self) {

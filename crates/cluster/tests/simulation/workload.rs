@@ -189,8 +189,37 @@ impl Workload {
 
     /// Gives a script's job one file that all nodes see, in place of its stream.
     pub fn share_file(&mut self) {
+        self.inputs = vec![self.file_of(0, &self.reads)];
+    }
+
+    /// The same with a file that only this node names.
+    pub fn give_file_to(&mut self, node: usize) {
+        self.share_file();
+        (self.inputs[0].named_by, self.spec.own_inputs) = (Some(node), true);
+    }
+
+    /// Moves so many reads of a script's stream to a file, which one node names, or all.
+    pub fn add_file(&mut self, named_by: Option<usize>, reads: usize) {
+        let (streamed, rest) = self.reads.split_at(self.reads.len() - reads);
+        let file = Input { named_by, ..self.file_of(1, rest) };
+        self.inputs = vec![Input::draw(0, streamed, &self.spec, true, 1), file];
+        self.spec.own_inputs |= named_by.is_some();
+    }
+
+    fn file_of(&self, number: usize, reads: &[Vec<u8>]) -> Input {
         let one_node = JobSpec { peers: self.spec.peers[..1].to_vec(), own_inputs: false, ..self.spec.clone() };
-        self.inputs = vec![Input::draw(0, &self.reads, &one_node, false, 1)];
+        Input::draw(number, reads, &one_node, false, 1)
+    }
+
+    /// Gives the last input, which has about all reads, about so many batches.
+    pub fn cut_into(&mut self, batches: usize) {
+        let (text, input) = (fasta(&self.reads), self.inputs.last_mut().unwrap());
+        let Declared { name, kind, batch_size, .. } = &mut input.declared;
+        *batch_size = (text.len() / batches) as u64;
+        match kind {
+            SourceKind::File(facts) => *facts = FileFacts::of(&Lane::Single(&*name), *batch_size, FIXED_STAMP).unwrap(),
+            _ => input.batches = batches_of(name, &text, *batch_size),
+        }
     }
 
     pub fn nodes(&self) -> usize {
@@ -267,15 +296,11 @@ impl Workload {
 
 impl Input {
     fn draw(number: usize, reads: &[Vec<u8>], spec: &JobSpec, must_stream: bool, scale: u64) -> Self {
-        let text: Vec<u8> = reads.iter().flat_map(|read| [b">r\n", &read[..], b"\n"].concat()).collect();
+        let text = fasta(reads);
         let (name, batch_size) = (format!("reads-{number}"), scale * pick(&[300, 700, 2000]));
-        let batches = Mutex::new(Vec::new());
+        let mut batches = Vec::new();
         let kind = if must_stream || spec.peers.len() > 1 && one_in(2) {
-            let keep = |_, batch| {
-                batches.lock().push(batch);
-                Ok::<_, InputError>(())
-            };
-            thresh_reads::for_each_batch_of(&name, &text[..], batch_size, 1, keep).unwrap();
+            batches = batches_of(&name, &text, batch_size);
             SourceKind::Stream
         } else {
             write_file(Path::new(&name), &text, one_in(3));
@@ -292,9 +317,23 @@ impl Input {
                 ignores_mates: false,
             },
             named_by,
-            batches: batches.into_inner(),
+            batches,
         }
     }
+}
+
+fn fasta(reads: &[Vec<u8>]) -> Vec<u8> {
+    reads.iter().flat_map(|read| [b">r\n", &read[..], b"\n"].concat()).collect()
+}
+
+fn batches_of(name: &str, text: &[u8], batch_size: u64) -> Vec<Batch> {
+    let batches = Mutex::new(Vec::new());
+    let keep = |_, batch| {
+        batches.lock().push(batch);
+        Ok::<_, InputError>(())
+    };
+    thresh_reads::for_each_batch_of(name, text, batch_size, 1, keep).unwrap();
+    batches.into_inner()
 }
 
 fn write_file(path: &Path, text: &[u8], is_compressed: bool) {

@@ -1,5 +1,6 @@
 //! Runs one seed: starts the job, lets the faults strike, mends them, and demands that the job then ends as it should.
 
+pub mod copies;
 pub mod series;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -122,6 +123,7 @@ impl World {
             let exits = self.cluster.turn();
             self.observe();
             self.observe_strangers();
+            std::mem::take(&mut self.cluster.have_left).into_iter().for_each(|node| self.check_hand_over(node));
             if is_left(self) {
                 break;
             }
@@ -273,6 +275,7 @@ impl World {
         self.history.observe(&self.cluster);
         if now >= self.last_review + REVIEW_INTERVAL {
             self.review();
+            self.check_copies_at_rest();
         }
         if self.cluster.is_busy() && now >= self.next_backup {
             let node = fastrand::usize(self.nodes());
@@ -286,7 +289,7 @@ impl World {
         }
     }
 
-    /// Nodes that have all reads may go on without those that they cannot reach. If the fault is with the leader's own host,
+    /// Nodes whose streams are closed may go on without those that they cannot reach. If the fault is with the leader's own host,
     /// and it hears no sound host or there is only one, that may leave out sound ones. Under `--serve` they must be the other host of its last team.
     fn may_go_on_alone(&self, status: &Status) -> bool {
         let (judge, workload) = (&self.judge, &self.judge.workload);
@@ -300,7 +303,7 @@ impl World {
         let needs_no_majority =
             !workload.spec.serve || last_team().filter(has_two_hosts).is_some_and(has_one_sound_host);
         let is_cut_off = status.nodes.iter().all(|it| it.host.is_none() || judge.is_struck(it.node));
-        let has_all_reads = workload.streams().count() == 0 || judge.has_any_team_had_all_reads();
+        let has_all_reads = judge.are_streams_being_closed();
         has_all_reads
             && judge.is_struck(status.leader)
             && (has_one_sound_host(self.nodes().collect()) || is_cut_off && needs_no_majority)
@@ -464,6 +467,11 @@ impl World {
         self.judge.check_second_copies(&self.cluster.succeeded, self.calm_for());
         self.judge.count("published", 1);
         self.judge.count("epochs", self.epoch as usize);
+        let isolates = |blow: &&Blow| {
+            matches!(blow.kind, Kind::Partition | Kind::Deafness | Kind::Muteness)
+                && self.cluster.succeeded.range(self.nodes()).all(|node| blow.ports.contains(node))
+        };
+        let cut_off = self.in_force.iter().find(isolates).map(|blow| blow.ports.clone());
         self.in_force.drain(..).for_each(|blow| blow.mend(&mut self.cluster));
         let (began, limit) = (self.judge.now(), self.judge.workload.pause_limit + AFTERMATH);
         let mut since = vec![began; self.nodes().len()];
@@ -483,7 +491,11 @@ impl World {
         assert!(self.judge.check_output(), "promise 5: the output has been taken away");
         let succeeded = BTreeSet::from_iter(exits.iter().filter(|(_, exit)| exit.is_ok()).map(|&(port, _)| port));
         for (node, exit) in exits.into_iter().filter(|(port, _)| self.nodes().contains(port)) {
-            exit.unwrap_or_else(|reason| self.judge_failure_after_success(node, &reason));
+            // Any few nodes may finish the job while they are cut off, and exit before they can tell the rest.
+            let is_beyond_cut = cut_off
+                .as_ref()
+                .is_some_and(|few| !few.contains(&node) && succeeded.range(self.nodes()).all(|it| few.contains(it)));
+            exit.unwrap_or_else(|reason| self.judge_failure_after_success(node, &reason, is_beyond_cut));
         }
         let has_record = self.cluster.records.values().any(|jobs| !jobs.is_empty());
         let is_undisturbed = self.nodes().all(|node| !self.judge.is_struck(node))
@@ -498,7 +510,7 @@ impl World {
     }
 
     /// A node may fail only if nobody could tell it of the success, and it could not see that in its OUT either.
-    fn judge_failure_after_success(&self, node: Port, reason: &str) {
+    fn judge_failure_after_success(&self, node: Port, reason: &str, is_beyond_cut: bool) {
         let workload = &self.judge.workload;
         let out = workload.out_of(&format!("host{}", workload.hosts[node]));
         // Contigs that are marked as being served do not show that the job has been stopped.
@@ -510,7 +522,7 @@ impl World {
             && self.lasting_fault.as_ref().is_some_and(|it| it.kind == Kind::Partition)
             && Need::Witnesses.is_named_in(reason)
             && self.needs.contains_key(&Need::Witnesses);
-        let was_away = self.judge.is_struck(node) || self.exited.contains(&node) || is_left_behind;
+        let was_away = self.judge.is_struck(node) || self.exited.contains(&node) || is_left_behind || is_beyond_cut;
         assert!(was_away && !could_see, "promise 5: the job has succeeded, but node {node} fails: {reason}");
         self.judge.count("nodes that could not learn of the end", 1);
     }

@@ -53,9 +53,39 @@ fn replacements_at_new_addresses_end_a_pause() {
         job.move_node(node);
         job.start_node(node);
     }
+    // To the others, those three might only be cut off, and acknowledge other reads.
+    job.await_pause("--gone 0-2");
+    job.kill([0]);
+    job.setup.args.push("--gone=0-2");
+    job.start_node(0);
     job.all().for_each(|node| drop(job.await_role(node, Role::Member)));
     stream.finish();
     job.succeeds();
+}
+
+#[test]
+fn the_saved_reads_of_a_lost_peer_are_not_dropped_when_the_number_of_peers_changes() {
+    let start = |job: &mut Job, node: usize, args: &[&'static str]| {
+        job.setup.args = args.to_vec();
+        job.start_node(node);
+    };
+    for peers in [2, 4] {
+        let mut job = Setup { shares_state_dir: false, ..Setup::nodes(3) }.without_stream().prepare();
+        job.release_all();
+        job.hold(0, Spot::COUNT);
+        [&[FILE][..], &[], &[STREAM]].into_iter().enumerate().for_each(|(node, files)| start(&mut job, node, files));
+        job.await_status("all is saved", |status| status.saved);
+        job.kill(job.all());
+        job.wipe(2);
+        job.release_all();
+        job.resize(peers);
+        (0..peers).for_each(|node| start(&mut job, node, &[FILE][node.min(1)..]));
+        if peers == 2 {
+            job.fails_saying(&["whose peer is no longer listed", "--use-saved-pipes"]);
+            (0..peers).for_each(|node| start(&mut job, node, &[FILE, "--use-saved-pipes"][node..]));
+        }
+        job.succeeds();
+    }
 }
 
 #[test]
@@ -147,6 +177,9 @@ fn the_reads_that_only_a_left_out_host_named_are_not_in_the_result() {
     interrupt(&mut job);
     job.setup.args.pop();
     job.resize(2);
+    job.start_all();
+    job.fails_saying(&["whose peer is no longer listed", "--force"]);
+    job.setup.args.push("--force");
     job.start_all();
     assert_eq!(job.succeeds().job.sources.len(), 2);
 }

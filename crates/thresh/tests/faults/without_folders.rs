@@ -219,6 +219,21 @@ fn unread_batches_are_awaited_beside_two_old_disks_and_without_any_manifest() {
 }
 
 #[test]
+fn a_folder_that_cannot_be_listed_is_awaited_though_no_other_has_a_trace_of_the_job() {
+    let mut job = known_only_to_node_2(&[], &[]);
+    [0, 1].into_iter().for_each(|node| job.wipe(node));
+    job.change(|script| script.disks = [(2, DiskFault::Unusable(Some(libc::EIO)))].into());
+    job.start_all();
+    job.await_pause("nodes 2 cannot use their state folders");
+
+    job.kill([0]);
+    job.setup.args.push("--gone=2");
+    job.start_node(0);
+    job.half_saved().finish();
+    job.succeeds();
+}
+
+#[test]
 fn a_disk_that_has_always_been_full_or_read_only_is_not_awaited() {
     for fault in [DiskFault::FullFromTheStart, DiskFault::Unusable(Some(libc::EROFS))] {
         let mut job = Setup { shares_state_dir: false, ..Setup::nodes(3) }.prepare();

@@ -255,18 +255,37 @@ fn is_resized(roster: &Roster, manifest: &JobManifest) -> bool {
 }
 
 /// Such a job goes on if they name its inputs between them, and no others. If not, they mean a new job.
+///
+/// A replacement that names nothing keeps the reads of its node. Those of a peer that is no longer listed may be meant too,
+/// since its host may merely be lost, so the user must say.
 fn resize(roster: &Roster, manifest: &JobManifest) -> Result<Command, String> {
     let (named, mut resized) = (job_of_commands(roster, manifest.job)?.arguments, manifest.clone());
-    if named.namers.keys().eq(manifest.arguments.namers.keys()) {
+    let unnamed = Vec::from_iter(manifest.sources.iter().filter(|it| !named.namers.contains_key(&it.id)));
+    let namers = |source| roster.followers.iter().filter(move |(node, _)| manifest.arguments.names(**node, source));
+    let are_inputs_kept = named.namers.keys().all(|&id| manifest.source(id).is_some())
+        && unnamed.iter().flat_map(|it| namers(it)).all(|(_, it)| it.hello.inputs.is_empty());
+    let is_vouched_for = roster.followers.values().any(|it| it.hello.means_saved_streams);
+    let orphan = unnamed.iter().find(|it| namers(it).next().is_none() && !is_vouched_for);
+    if are_inputs_kept && orphan.is_none() {
         succession::await_absent(roster, manifest)?;
         let arguments = Arc::make_mut(&mut resized.arguments);
         (arguments.naming_nodes, arguments.namers) = (named.naming_nodes, named.namers.clone());
+        arguments
+            .namers
+            .extend(unnamed.iter().map(|it| (it.id, namers(it).map(|(&node, _)| node..node + 1).collect())));
         resumption(roster, &resized)
     } else if manifest.has_stream() {
         Ok(Command::End(Outcome::Refused(format!(
             "the job may have saved the reads of a stream, and had {} peers, which named other inputs than these do; give \
              those, or remove the state folder on every host to start afresh",
             manifest.arguments.naming_nodes
+        ))))
+    } else if let Some(source) =
+        orphan.filter(|_| are_inputs_kept && !roster.followers.values().all(|it| it.hello.out.force))
+    {
+        Ok(Command::End(Outcome::Refused(format!(
+            "the job may have saved reads of {source}, whose peer is no longer listed; add --use-saved-pipes to go on with \
+             those too, or start afresh without them with --force on every host"
         ))))
     } else {
         new_job(roster).map(Command::Adopt)

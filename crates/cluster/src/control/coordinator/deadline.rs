@@ -108,7 +108,7 @@ impl Deadline {
         }
         let is_new = pause.as_ref().is_some_and(|reason| {
             let last = self.latest_pause.replace((reason.clone(), roster.now));
-            last.is_none_or(|(last, held)| last != *reason || Some(held) < self.troubled_since)
+            last.is_none_or(|(last, held)| last != *reason || self.pause.is_none() && Some(held) < self.troubled_since)
         });
         self.pause = pause;
         let warn =

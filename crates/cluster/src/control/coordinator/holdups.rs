@@ -168,7 +168,11 @@ impl Holdups {
         let would_pause = needs_two_hosts && rest.iter().all(|&it| it == rest[0])
             || view.lacks_second_rack(others().map(|it| &roster.followers[it].hello.location))
                 && !roster.open_streams().is_empty();
-        if !sick.is_empty() && rest.len() >= 2 && !would_pause {
+        // Nor is a third copy of what is yet to be acknowledged given up for the sake of speed.
+        let hosts = |nodes: BTreeSet<&usize>| roster.redundancy(|node| nodes.contains(&node)).hosts;
+        let would_cost_copy =
+            || roster.manifest().has_open_stream() && hosts(others().collect()) < hosts(ready.iter().collect());
+        if !sick.is_empty() && rest.len() >= 2 && !would_pause && !would_cost_copy() {
             self.is_evicting = true;
             orders.extend(sick.into_iter().map(|(node, complaint)| Order::Evict(node, complaint, Some(cost))));
         }

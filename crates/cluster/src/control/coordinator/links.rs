@@ -192,8 +192,8 @@ fn accusations(roster: &Roster) -> impl Iterator<Item = Link> {
     })
 }
 
-/// Some links of every member of a host that has several, and has been complained of. Complaints seldom name all of its
-/// nodes, and those may all complain of one sound node.
+/// Some links of every member of a host that has been complained of. Complaints seldom name all of its nodes, and may
+/// all be of its links to one sound node.
 fn links_of_suspects(roster: &Roster) -> Vec<Link> {
     let (members, is_far) = (Vec::from_iter(&roster.members), |&(a, b): &Link| roster.host_of(a) != roster.host_of(b));
     let ends = accusations(roster).filter(is_far).flat_map(|(a, b)| [a, b]);
@@ -202,7 +202,7 @@ fn links_of_suspects(roster: &Roster) -> Vec<Link> {
     let link_of = |at: usize, part: usize| {
         link(*members[at], *members[(at + part * members.len() / PARTS_CHECKED) % members.len()])
     };
-    let suspects = places.into_values().filter(|it| it.len() > 1).flatten();
+    let suspects = places.into_values().flatten();
     suspects.flat_map(|at| (1..PARTS_CHECKED).map(move |part| link_of(at, part))).filter(is_far).collect()
 }
 

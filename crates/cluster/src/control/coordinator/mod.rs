@@ -36,7 +36,7 @@ mod succession;
 mod tests;
 mod view_change;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -65,6 +65,12 @@ pub(crate) struct Coordinator {
     quarantine: Quarantine,
     /// The last process of each node whose address has refused the leader.
     given_up_for_dead: BTreeMap<usize, u64>,
+    /// The nodes whose addresses have refused the leader since it has known of a stop.
+    refusing: BTreeSet<usize>,
+    /// See [`crate::protocol::messages::JobUpdate::does_team_copy`].
+    pub does_team_copy: bool,
+    /// See [`crate::protocol::messages::JobUpdate::are_reads_settled`].
+    are_reads_settled: bool,
     is_proposing: bool,
     /// When this leader first knew of a client's stop, and whether that has been [final](succession::is_stop_final) since.
     stop: Option<(Duration, bool)>,
@@ -87,6 +93,9 @@ impl Coordinator {
             quarantine: Quarantine::resume(now, &job.team.quarantine),
             roster: Roster::new(now, config),
             given_up_for_dead: BTreeMap::new(),
+            refusing: BTreeSet::new(),
+            does_team_copy: false,
+            are_reads_settled: false,
             is_proposing: false,
             stop: None,
             unannounced: Vec::new(),
@@ -155,7 +164,11 @@ impl Coordinator {
             let latest = &self.roster.followers[&node].report;
             self.deadline.note_progress(&before, latest);
             self.effects.extend(self.links.take_complaint(&self.roster, node));
-            let has_changed = before.state != latest.state;
+            let (has_changed, manifest) = (before.state != latest.state, self.roster.manifest());
+            if before.synced_manifest != latest.synced_manifest && !self.are_reads_settled {
+                self.are_reads_settled =
+                    manifest.has_stream() && !manifest.has_open_stream() && self.are_closings_saved();
+            }
             if let Some(State::CannotCopy(why)) = self.roster.report_of(node).map(|it| &it.state) {
                 self.roster.break_down(format!("no further copies of the results can be made: {why}"));
             }
@@ -191,19 +204,25 @@ impl Coordinator {
         if self.roster.state.outcome.is_some() {
             return;
         }
+        let (roster, stays) = (&self.roster, |node| !self.roster.followers[&node].report.is_leaving);
+        self.does_team_copy = roster.is_whole() && !roster.redundancy_of_team().is_short_of(roster.redundancy(stays));
         let orders = self.links.watch(&self.roster, &self.liveness, &self.quarantine);
         self.carry_out(orders);
         let orders = self.deadline.watch(&self.roster, &self.quarantine, passed);
         self.carry_out(orders);
         if self.roster.is_whole() && !self.links.has_complaints() {
             self.deadline.watch_sound_team(&self.roster);
-            self.holdups.tick(&self.roster, &self.deadline, passed);
+            // The hosts that take over from a leaving one are the busiest, and must not be taken for sick.
+            if !self.roster.reports().any(|(_, it)| it.is_leaving) {
+                self.holdups.tick(&self.roster, &self.deadline, passed);
+            }
             self.effects.extend(self.holdups.mention(&self.roster));
             // A node beyond a partition goes with the rest of its side, in one epoch.
             if self.holdups.debtor().is_none_or(|(node, _)| !self.liveness.silent_together(now).contains(&node)) {
                 let stays = |node| self.roster.stays(node);
+                let staying = self.roster.followers.iter().filter(|(_, it)| !it.report.is_leaving);
                 let ready =
-                    self.roster.followers.keys().copied().filter(|&it| stays(it) || self.may_join(it, stays)).collect();
+                    staying.map(|(&node, _)| node).filter(|&it| stays(it) || self.may_join(it, stays)).collect();
                 let orders = self.holdups.judge(&self.roster, &self.quarantine, &self.deadline, ready);
                 if orders.iter().any(|order| matches!(order, Order::Evict(..))) {
                     self.deadline.note_retry();
@@ -232,6 +251,7 @@ impl Coordinator {
     /// A node's address has refused the leader. If its process has been heard again since that last happened, the fault is
     /// with the link, and a job that needs to hear every node can go on without one of its ends.
     fn take_refusal(&mut self, node: usize) {
+        self.refusing.extend(self.stop.map(|_| node));
         let process = self.roster.followers.get(&node).map(|it| it.incarnation);
         if process.is_some_and(|it| self.given_up_for_dead.insert(node, it) == Some(it)) {
             self.links.presume_broken(self.roster.config.node, node);
@@ -286,8 +306,11 @@ impl Coordinator {
     fn is_spreading_stop(&mut self) -> bool {
         let roster = &self.roster;
         roster.state.stop.is_some() && {
+            if self.stop.is_none() {
+                self.effects.extend(roster.unheard_nodes().into_iter().map(Effect::Probe));
+            }
             let (since, is_final) = self.stop.get_or_insert((roster.now, false));
-            *is_final = *is_final || succession::is_stop_final(roster);
+            *is_final = *is_final || succession::is_stop_final(roster, &self.refusing);
             !*is_final && roster.now < *since + roster.manifest().view.link_timeout.max(LEAST_LINK_TIMEOUT)
         }
     }

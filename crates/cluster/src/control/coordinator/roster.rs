@@ -8,6 +8,7 @@ use thresh_report::Fault;
 
 use super::inputs::Inputs;
 use crate::config::Config;
+use crate::protocol::copies::Redundancy;
 use crate::protocol::job_state::{JobManifest, JobState, Outcome, Process, Touched, hosts_in};
 use crate::protocol::messages::{Effort, Heartbeat, Hello, Past, Phase, Report, State, heartbeat_interval};
 use crate::source::{Declared, SourceKind, hash_of, list_numbers};
@@ -23,6 +24,8 @@ pub(super) struct Follower {
     pub hello: Hello,
     /// The job of that manifest.
     pub manifest_job: Option<u64>,
+    /// See [`JobManifest::is_blank`].
+    is_manifest_blank: bool,
     /// Why its inputs do not fit the job, if they do not. It is told at its next heartbeat.
     pub misfit: Option<String>,
     heartbeat_number: u64,
@@ -37,6 +40,11 @@ pub(super) struct Follower {
 impl Follower {
     pub fn has_other_out(&self, node: usize, manifest: &JobManifest) -> bool {
         manifest.has_other_out(node, self.hello.out.digest)
+    }
+
+    /// Whether nothing shows that its folder has been that of a member of this job.
+    pub fn is_blank(&self, job: u64) -> bool {
+        self.report.job.is_none() && (self.manifest_job != Some(job) || self.is_manifest_blank)
     }
 
     pub fn absent_file(&self) -> Option<&str> {
@@ -141,6 +149,7 @@ impl Roster {
             address: heartbeat.address.clone(),
             hello,
             manifest_job,
+            is_manifest_blank: manifest.as_ref().is_some_and(|it| it.is_blank),
             misfit,
             heartbeat_number: 0,
             knows_of_stop: false,
@@ -185,8 +194,13 @@ impl Roster {
                 let former = listed.map(|it| it.host).or((self.manifest().view.epoch > 0).then_some(0));
                 moves.extend(former.filter(|&it| it != host).map(|it| (epoch, it)));
                 let has_returned = follower.report.job.is_some();
-                processes.insert(node, Process { since, incarnation, has_returned, host, moves });
+                let address = self.config.spec.own_inputs.then(|| hash_of(&follower.address));
+                processes
+                    .insert(node, Process { since, incarnation, has_returned, host, moves, address, has_left: false });
             }
+        }
+        for (&node, process) in &mut processes {
+            process.has_left |= self.knows(node, process.incarnation) && self.followers[&node].report.is_leaving;
         }
         processes
     }
@@ -277,6 +291,22 @@ impl Roster {
     /// It is empty unless the node is a follower.
     pub fn host_of(&self, node: usize) -> &str {
         self.followers.get(&node).map_or("", |it| &it.hello.location.host)
+    }
+
+    /// That of copies on the followers that `count`.
+    pub fn redundancy(&self, counts: impl Fn(usize) -> bool) -> Redundancy {
+        let counted = self.followers.iter().filter(|(node, _)| counts(**node));
+        Redundancy::of(counted.map(|(_, it)| &it.hello.location), self.config.spec.most_copies)
+    }
+
+    /// That of the copies which the members that stay make among themselves. Suppliers get only second copies that no others can take.
+    pub fn redundancy_of_team(&self) -> Redundancy {
+        let stays = |node| self.stays(node) && !self.followers[&node].report.is_leaving;
+        let (all, fit) = (
+            self.redundancy(stays),
+            self.redundancy(|node| stays(node) && !self.manifest().view.suppliers.contains(&node)),
+        );
+        Redundancy { hosts: fit.hosts.max(all.hosts.min(2)), nodes: fit.nodes.max(all.nodes.min(2)), ..fit }
     }
 
     /// Whether this node has found the leader, or has been given up.

@@ -7,6 +7,7 @@ use super::roster::Follower;
 use super::{Coordinator, succession};
 use crate::control::raft::voters;
 use crate::protocol::Response;
+use crate::protocol::copies::Redundancy;
 use crate::protocol::job_state::{JobState, Outcome, Stop};
 use crate::protocol::messages::{Handover, JobUpdate, Phase};
 use crate::protocol::raft::VoterId;
@@ -158,7 +159,8 @@ impl Coordinator {
         let roster = &self.roster;
         let (manifest, state) = (roster.manifest(), &roster.state);
         let sources_version = manifest.sources_version();
-        let content = (manifest.view.epoch, sources_version, &voters, state.stop, &state.outcome);
+        let content =
+            (manifest.view.epoch, sources_version, &voters, state.stop, &state.outcome, self.are_reads_settled);
         JobUpdate {
             version: hash_of(&(roster.config.incarnation, content)) & !1 | u64::from(state.stop.is_some()),
             job: manifest.job,
@@ -168,6 +170,7 @@ impl Coordinator {
             view: manifest.view.clone(),
             unheard: manifest.view.absent.iter().copied().filter(|it| !roster.followers.contains_key(it)).collect(),
             sources_version,
+            are_reads_settled: self.are_reads_settled,
             sources: Some(manifest.sources.clone()),
             arguments: Some(manifest.arguments.clone()),
             faults: manifest.faults.clone(),
@@ -199,6 +202,7 @@ impl Coordinator {
                 phase: roster.report_of(node).map(|report| report.phase),
             }
         };
+        let wanted = Redundancy::of_job(&roster.config.spec, &manifest.view, &manifest.arguments.processes);
         Status {
             epoch,
             leader: roster.config.node,
@@ -212,8 +216,11 @@ impl Coordinator {
             done: in_phase().map(|report| report.done).sum(),
             total: in_phase().map(|report| report.total).sum(),
             batch_size: manifest.sources.first().map_or(0, |source| source.declared.batch_size),
-            saved: !roster.members.is_empty()
-                && roster.members.iter().all(|&node| roster.report_of(node).is_some_and(|it| it.is_saved)),
+            saved: roster.lost.is_empty()
+                && !roster.redundancy_of_team().is_short_of(wanted)
+                && roster.members.iter().all(|&node| {
+                    roster.report_of(node).is_some_and(|it| it.is_saved) && roster.complaint_of(node).is_none()
+                }),
             published: roster.is_published(),
             open_streams: roster.open_streams(),
             waiting_for: self.holdups.awaited(manifest.view.link_timeout),

@@ -13,9 +13,10 @@
 //!
 //! Any other process cannot know whether its disk is old, or whether its predecessor has helped a team elsewhere to a majority.
 //! It counts only if every node is heard, so that there is no elsewhere, or if the user has said that the rest are gone. Nor is a
-//! process a witness if a team has had another in its place, since a host that was given up and replaced may live on.
+//! process a witness if a team has had another in its place, since a host that was given up and replaced may live on. For the
+//! same reason, hearing a blank process in a new place does not show that its node is nowhere else.
 //!
-//! The rule ends once a whole team has had all reads. Every later team then knows how the streams were closed, so two would
+//! The rule ends once most of a team have saved the closing of every stream. Every later team then knows how the streams were closed, so two would
 //! give the same bytes, as those of a job with only files do. But it holds for the whole life of a job that serves lookups,
 //! since one of two teams would answer on after the other had been stopped. If such a job has only two hosts, the one that
 //! lacks the majority still assembles and publishes. But its teams are *in doubt*, and answer nothing until every node is heard,
@@ -25,13 +26,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::roster::{Follower, Roster};
 use crate::control::majority::Electorate;
-use crate::protocol::job_state::JobManifest;
+use crate::protocol::holdings::have_all_reads;
+use crate::protocol::job_state::{JobManifest, Stop};
 use crate::protocol::messages::{Past, Phase};
 use crate::protocol::view::{View, all_but};
-use crate::source::{Source, SourceKind, list_numbers, runs_of};
+use crate::source::{hash_of, list_numbers, runs_of};
 
 const UNREAD: &str = "cannot use their state folders, which may hold reads of a stream; repair those disks, or if all \
-                      that is there is lost, remove those folders or give those nodes another --state-dir";
+                      that is there is lost, remove those folders, give those nodes another --state-dir, or name them with --gone";
 
 /// The absent nodes of each team that may be the last to have met, by epoch. The first of them is known to have met, or
 /// is that of epoch 0, in which all nodes stand in for a team.
@@ -70,7 +72,8 @@ pub(super) fn could_split(roster: &Roster, manifest: &JobManifest) -> bool {
 }
 
 fn awaits_reads(roster: &Roster, manifest: &JobManifest) -> bool {
-    manifest.has_stream() && !roster.followers.values().any(|it| has_had_all_reads(it, manifest))
+    manifest.has_stream()
+        && !roster.followers.values().any(|it| it.report.job == Some(manifest.job) && it.report.are_reads_settled)
 }
 
 fn has_had_all_reads(follower: &Follower, manifest: &JobManifest) -> bool {
@@ -108,14 +111,15 @@ fn are_most_by_epoch(roster: &Roster, manifest: &JobManifest, counts: impl Fn(u6
     })
 }
 
-/// Whether the processes that still run a job would have gone on by now without the new ones. They must name all of its files, or
+/// Whether the processes that still run a job would have gone on by now without the new ones. They must have or name all of its reads, or
 /// be at least half of its team. A new process for a member may have spared them the wait for the absent, unless that is over.
 pub(super) fn goes_on_anyway(roster: &Roster, manifest: &JobManifest, is_wait_over: bool) -> bool {
     let runs_job = |node: &usize| roster.followers[node].report.job == Some(manifest.job);
     let (old, new): (Vec<usize>, Vec<usize>) = roster.followers.keys().copied().partition(runs_job);
-    let can_read = |source: &Source| !source.is_stream() && old.iter().any(|&it| manifest.arguments.names(it, source));
+    let holdings = Vec::from_iter(old.iter().map(|&node| (node, &roster.followers[&node].hello.holdings)));
     !old.is_empty()
-        && (2 * old.len() >= manifest.view.members(roster.nodes()).len() || manifest.sources.iter().all(can_read))
+        && (2 * old.len() >= manifest.view.members(roster.nodes()).len()
+            || have_all_reads(manifest, roster.config.spec.own_inputs, &holdings))
         && (is_wait_over || new.iter().all(|node| manifest.view.absent.contains(node)))
 }
 
@@ -145,28 +149,75 @@ pub(super) fn may_go_on(roster: &Roster, manifest: &JobManifest, is_member: impl
             && !teams.iter().any(has_had_another)
     };
     let are_all_heard = unaccounted_for(roster).is_empty() && unread_folders(roster, manifest).is_none();
+    let unconfirmed = unconfirmed_replacements(roster, manifest);
     let has_moved_on = |epoch, it: &Follower| epoch < it.report.epoch && it.report.epoch == manifest.view.epoch;
     are_most_by_epoch(roster, manifest, |epoch, node| match roster.followers.get(&node) {
-        Some(it) => (is_member(node) || has_moved_on(epoch, it)) && (are_all_heard || is_witness(node, it)),
+        Some(it) => {
+            (is_member(node) || has_moved_on(epoch, it))
+                && (are_all_heard && !unconfirmed.contains(&node) || is_witness(node, it))
+        }
         None => are_all_heard,
     }) && remembers_streams(roster, manifest, is_member)
 }
 
-/// Whether so many processes know of a client's stop that the others cannot go on as a team that takes reads or serves lookups.
-pub(super) fn is_stop_final(roster: &Roster) -> bool {
+/// The nodes whose new processes are blank, while those that they replace may only be cut off. One that had the same address, has
+/// said that it leaves or is said to be gone is not. Where the launcher draws the ports, the same host stands for the address.
+///
+/// The processes of a single host cannot acknowledge anything by themselves, so one host may always be replaced.
+fn unconfirmed_replacements(roster: &Roster, manifest: &JobManifest) -> Vec<usize> {
+    let spec = &roster.config.spec;
+    let replaced = roster.followers.iter().filter(|(_, it)| it.is_blank(manifest.job)).filter_map(|(&node, it)| {
+        let former = roster.latest_process(manifest.job, node)?;
+        let is_in_its_place = former
+            .address
+            .map_or(former.host == hash_of(&it.hello.location.host), |address| address == hash_of(&it.address));
+        (!is_in_its_place && !former.has_left && !is_said_to_be_gone(roster, node)).then_some((node, former.host))
+    });
+    let (nodes, hosts): (Vec<_>, BTreeSet<_>) = replaced.unzip();
+    if hosts.len() > 1 && (manifest.has_open_stream() || spec.serve && spec.own_inputs) { nodes } else { Vec::new() }
+}
+
+/// Says so if every node is heard, but the job cannot count on some of them.
+pub(super) fn doubt_of_replacements(roster: &Roster, manifest: &JobManifest) -> Option<String> {
+    let nodes = runs_of(unconfirmed_replacements(roster, manifest).into_iter().map(|node| node as u64)).join(",");
+    (!nodes.is_empty() && unaccounted_for(roster).is_empty()).then(|| {
+        format!(
+            "nodes {nodes} have come elsewhere and without their folders, so most of the team may be going on, or know more of \
+             this job; bring back their hosts or their folders; or make sure that their earlier processes are not running, since \
+             the job would otherwise split, and start any node again with --gone {nodes}"
+        )
+    })
+}
+
+/// Whether so many processes know of a client's stop that the others can neither take reads, nor serve lookups, nor publish.
+/// The addresses of some nodes are `refusing` connections.
+pub(super) fn is_stop_final(roster: &Roster, refusing: &BTreeSet<usize>) -> bool {
     let (manifest, knows) = (roster.manifest(), |node| roster.followers.get(&node).is_some_and(|it| it.knows_of_stop));
     if unaccounted_for(roster).is_empty() && roster.followers.values().all(|it| it.knows_of_stop) {
         true
     } else if manifest.job == 0 {
-        // Nodes that have lost their disks cannot know whether the others run the job already, nor which streams those name.
-        let has_stream = |it: &Follower| it.hello.inputs.iter().any(|input| input.kind == SourceKind::Stream);
-        let could_run_on =
-            roster.config.spec.serve || roster.config.spec.own_inputs || roster.followers.values().any(has_stream);
+        // Nodes that have lost their disks cannot know whether the others run the job already.
         roster.followers.values().all(|it| it.manifest_job.is_none())
             && may_begin(roster, knows)
-            && (!could_run_on || may_go_on(roster, manifest, knows))
+            && may_go_on(roster, manifest, knows)
     } else {
-        !could_split(roster, manifest) || may_go_on(roster, manifest, knows)
+        let informed_hosts =
+            BTreeSet::from_iter((0..roster.nodes()).filter(|&it| knows(it)).map(|it| hash_of(&roster.host_of(it))));
+        let has_ended = |node| {
+            let process = roster.latest_process(manifest.job, node);
+            // A firewall may refuse too. That does no harm if the node finds the stop in its OUT, as all but peers do.
+            let shares_out =
+                !roster.config.spec.own_inputs || process.is_some_and(|it| informed_hosts.contains(&it.host));
+            !roster.followers.contains_key(&node)
+                && (refusing.contains(&node) && shares_out
+                    || process.is_some_and(|it| it.has_left)
+                    || is_said_to_be_gone(roster, node))
+        };
+        // Any one node may finish a job that has all of its reads.
+        let may_publish = roster.state.stop == Some(Stop::WithoutContigs)
+            && !manifest.has_open_stream()
+            && !(0..roster.nodes()).all(|node| knows(node) || has_ended(node));
+        !may_publish && (!could_split(roster, manifest) || may_go_on(roster, manifest, knows))
     }
 }
 
@@ -198,12 +249,14 @@ pub(super) fn remembers_streams(roster: &Roster, manifest: &JobManifest, is_memb
     })
 }
 
-/// The nodes that are neither heard nor said to be gone. A process's word lapses once it has worked on the job, since
-/// those nodes may be replaced later.
+/// The nodes that are neither heard nor said to be gone.
 pub(super) fn unaccounted_for(roster: &Roster) -> Vec<usize> {
-    let newcomers = || roster.followers.values().filter(|it| it.report.job.is_none());
-    let is_gone = |node: &usize| newcomers().any(|it| it.hello.gone.contains(node));
-    roster.unheard_nodes().into_iter().filter(|node| !is_gone(node)).collect()
+    roster.unheard_nodes().into_iter().filter(|&node| !is_said_to_be_gone(roster, node)).collect()
+}
+
+/// A process's word lapses once it has worked on the job, since that node may be replaced later.
+fn is_said_to_be_gone(roster: &Roster, node: usize) -> bool {
+    roster.followers.values().any(|it| it.report.job.is_none() && it.hello.gone.contains(&node))
 }
 
 /// Says which folders may have all that is left of some streamed reads, though no node has read them.
@@ -215,9 +268,8 @@ fn unread_folders(roster: &Roster, manifest: &JobManifest) -> Option<String> {
 /// only a blank process may have taken its place, since the others may merely share their state folder with it.
 fn folder_of_other_rank(roster: &Roster, manifest: &JobManifest) -> Option<String> {
     // A leader gives its manifest even to a node that it never takes into a team.
-    let is_blank = |it: &Follower| {
-        it.report.job.is_none() && (it.manifest_job != Some(manifest.job) || it.hello.past == Past::NoBatches)
-    };
+    let is_blank =
+        |it: &Follower| it.is_blank(manifest.job) || it.report.job.is_none() && it.hello.past == Past::NoBatches;
     let mut new = roster.followers.values().filter(|it| it.report.job.is_none() && manifest.has_open_stream());
     new.find_map(|seer| {
         let is_stranded = |&(&(job, node), _): &(&(u64, usize), _)| match roster.followers.get(&node) {
@@ -235,7 +287,8 @@ fn folder_of_other_rank(roster: &Roster, manifest: &JobManifest) -> Option<Strin
 
 /// Names the new processes that have not read their folders, if those may have all that is left of some streamed reads.
 fn without_folders(roster: &Roster, manifest: &JobManifest) -> Option<String> {
-    let new = || roster.followers.iter().filter(|(_, it)| it.report.job.is_none());
+    let new =
+        || roster.followers.iter().filter(|&(&node, it)| it.report.job.is_none() && !is_said_to_be_gone(roster, node));
     let has_state = |it: &Follower| it.manifest_job == Some(manifest.job);
     let is_resumed = roster.followers.values().any(has_state);
     // Other reads can take the place of acknowledged ones while a stream is open, unless most of the team have run on, or all
@@ -247,8 +300,6 @@ fn without_folders(roster: &Roster, manifest: &JobManifest) -> Option<String> {
         manifest.job == 0 || manifest.has_open_stream() && could_acknowledge && !are_most(roster, manifest, has_run_on);
     let has_gaps = |it: &Follower| may_forget && matches!(it.hello.past, Past::PartlyRead { .. });
     let is_unread = |it: &Follower| it.hello.past == Past::OutOfReach || has_gaps(it);
-    // A job of which no disk has a trace is new.
-    let is_at_stake = may_forget && (is_resumed || new().any(|(_, it)| has_gaps(it)));
     let nodes = Vec::from_iter(new().filter(|(_, it)| is_unread(it)).map(|(&node, _)| node as u64));
 
     // Otherwise both copies must be missing. They were on two nodes, and on two hosts if the job has two.
@@ -260,7 +311,7 @@ fn without_folders(roster: &Roster, manifest: &JobManifest) -> Option<String> {
     let place = |node: usize| (roster.host_of(node), former_hosts.get(&node), (!spans_hosts).then_some(node));
     let blank = BTreeSet::from_iter(new().filter(|(_, it)| is_blank(it)).map(|(&node, _)| place(node)));
     let lacks_both = blank.len() > 1 && (manifest.job == 0 || manifest.has_stream());
-    (!nodes.is_empty() && (is_at_stake || lacks_both)).then(|| format!("nodes {} {UNREAD}", list_numbers(nodes)))
+    (!nodes.is_empty() && (may_forget || lacks_both)).then(|| format!("nodes {} {UNREAD}", list_numbers(nodes)))
 }
 
 /// Says how to get past the want of nodes that [`may_go_on`] has found.
@@ -280,7 +331,7 @@ pub(super) fn await_absent(roster: &Roster, manifest: &JobManifest) -> Result<()
     if may_go_on(roster, manifest, |_| true) {
         return Ok(());
     }
-    if let Some(reason) = unread_folders(roster, manifest) {
+    if let Some(reason) = unread_folders(roster, manifest).or_else(|| doubt_of_replacements(roster, manifest)) {
         return Err(reason);
     }
     let absent = list_numbers(unaccounted_for(roster).into_iter().map(|node| node as u64));

@@ -28,11 +28,20 @@ const SECONDS_WORTH_AN_EPOCH: f64 = 10.0;
 impl Coordinator {
     /// Whether a follower may join a team that has these members so far.
     pub(super) fn may_join(&self, node: usize, is_member: impl Fn(usize) -> bool) -> bool {
-        let (roster, is_paused) = (&self.roster, self.deadline.pause(&self.roster).is_some());
+        let (roster, is_needed) = (&self.roster, self.deadline.pause(&self.roster).is_some() || self.owes_file(node));
         let is_still_slow = roster.departures.contains_key(&node) && roster.is_late(node);
+        let report = &roster.followers[&node].report;
         refusal(roster, &self.adoption, node).or_else(|| doubt_under_force(roster, node)).is_none()
-            && !self.quarantine.holds(roster.now, node, is_paused)
-            && (is_paused || self.is_fit(node, is_member) && !is_still_slow)
+            && !(report.is_leaving && report.has_handed_over)
+            && !self.quarantine.holds(roster.now, node, is_needed)
+            && (is_needed || self.is_fit(node, is_member) && !is_still_slow)
+    }
+
+    /// Whether a follower would leave with a file for which the team will later pause.
+    fn owes_file(&self, node: usize) -> bool {
+        let roster = &self.roster;
+        [Phase::START, Phase::INGEST].contains(&roster.reached.1)
+            && roster.followers[&node].report.may_owe_file(node, roster.manifest(), |it| roster.stays(it))
     }
 
     fn is_fit(&self, node: usize, is_member: impl Fn(usize) -> bool) -> bool {
@@ -85,6 +94,7 @@ impl Coordinator {
         // Safer copies of a stream are worth another try with a doubtful node, once the job has got over its loss.
         let may_hold_copies = |node| !is_doubtful(node) || !is_flapping(node) && self.deadline.trouble(now).is_none();
         let is_worth_admitting = newcomers > 0 && !must_settle && (is_idle || has_slow_link && brings_third_host())
+            || team.keys().any(|&node| !roster.stays(node) && self.owes_file(node))
             || would_pay && !self.adoption.are_more_arriving(roster)
             || team.keys().any(|&node| !roster.stays(node) && may_hold_copies(node) && self.spreads_copies(node));
         // A follower that has heard of a later epoch, from another group, ignores this one.
@@ -96,9 +106,16 @@ impl Coordinator {
         let want = || self.want_of_batches().or_else(|| self.want_of_certainty());
         // A sound team that wants nothing goes on as it is, if it may not take in a newcomer.
         let pause = |reason| (!is_sound || want().is_some()).then_some(reason);
-        // The last node that is left goes on alone, unless it would have to acknowledge a client's batches.
-        let is_last = (roster.followers.len(), team.len()) == (1, 1)
-            && (kept == 1 || succession::unaccounted_for(roster).is_empty())
+        // The last node that stays and does not keep failing goes on alone, unless it would have to acknowledge a client's batches.
+        let is_last = team.len() == 1
+            && team.keys().all(|node| roster.followers.contains_key(node))
+            && roster
+                .followers
+                .iter()
+                .all(|(&node, it)| team.contains_key(&node) || it.report.is_leaving || self.quarantine.times(node) > 2)
+            && (kept == 1
+                || team.keys().all(|node| roster.followers[node].report.job.is_some())
+                || succession::unaccounted_for(roster).is_empty())
             && roster.open_streams().is_empty();
         if team.len() < roster.config.spec.copies() && !is_last {
             return Err(Some(format!(
@@ -111,7 +128,8 @@ impl Coordinator {
         let is_in_doubt = succession::could_split(roster, roster.manifest()) && !may_go_on();
         if is_in_doubt && !succession::may_go_on_in_doubt(roster, roster.manifest()) {
             let (missing, way_out) = (self.missing(), succession::way_out(roster));
-            return Err(pause(format!("most of the team may be going on elsewhere: {missing}; {way_out}")));
+            let reason = format!("most of the team may be going on elsewhere: {missing}; {way_out}");
+            return Err(pause(succession::doubt_of_replacements(roster, roster.manifest()).unwrap_or(reason)));
         } else if !succession::remembers_streams(roster, roster.manifest(), |it| team.contains_key(&it)) {
             let missing = self.missing();
             return Err(pause(format!(
@@ -160,14 +178,14 @@ impl Coordinator {
         Ok(ViewChange { view, incarnations: team, outs, processes, touched, broken_links, quarantine, faults })
     }
 
-    /// Whether the job has a stream, whose reads and results this node would bring to a second host or rack.
+    /// Whether the job has a stream, whose reads and results this node would bring to a further host or rack.
     fn spreads_copies(&self, node: usize) -> bool {
         let roster = &self.roster;
-        let location = |node: &usize| roster.followers.get(node).map(|it| &it.hello.location);
-        let first = roster.members.first().and_then(location);
-        let distance = |node: &usize| Some(first?.distance(location(node)?));
-        let is_nearer = |member| distance(member).is_some_and(|it| Some(it) < distance(&node));
-        roster.manifest().has_stream() && roster.members.iter().all(is_nearer)
+        let [without, with] =
+            [None, Some(node)].map(|new| roster.redundancy(|it| roster.members.contains(&it) || Some(it) == new));
+        roster.manifest().has_stream()
+            && roster.members.iter().all(|member| roster.followers.contains_key(member))
+            && (with.racks, with.hosts) > (without.racks, without.hosts)
     }
 
     fn want_of_batches(&self) -> Option<String> {
@@ -205,10 +223,15 @@ impl Coordinator {
     fn spread(&self) -> Spread {
         let (roster, view) = (&self.roster, &self.roster.manifest().view);
         let (unheard, awaited) = (roster.unheard_nodes(), succession::unaccounted_for(roster));
-        let address = |&node: &usize| host_part(&roster.config.spec.peers[node]);
-        let seen = BTreeSet::from_iter(roster.followers.keys().map(address));
-        let is_unseen = |address: &&str| view.epoch == 0 && !seen.contains(address);
-        let unseen = |nodes: &[usize]| BTreeSet::from_iter(nodes.iter().map(address).filter(is_unseen)).len();
+        let address = |&node: &usize| &*roster.config.spec.peers[node];
+        let seen = BTreeSet::from_iter(roster.followers.values().map(|it| host_part(&it.address)));
+        let unseen = |nodes: &[usize]| {
+            let all =
+                Vec::from_iter(nodes.iter().map(address).filter(|it| view.epoch == 0 && !seen.contains(host_part(it))));
+            // Tasks that are late share one address, which stands for any host.
+            let late = all.len() - BTreeSet::from_iter(&all).len();
+            late + BTreeSet::from_iter(all.into_iter().map(host_part)).len()
+        };
         let mut racks = BTreeMap::<_, BTreeSet<_>>::new();
         for location in roster.followers.values().map(|it| &it.hello.location) {
             racks.entry(&location.rack).or_default().insert(&location.host);

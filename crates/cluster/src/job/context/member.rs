@@ -6,9 +6,11 @@ use std::time::Duration;
 use thresh_exchange::{Result, Team};
 use thresh_transport::SendBuffer;
 
+use super::JobUpdates;
 use crate::config::{Config, Location};
+use crate::protocol::copies::Redundancy;
 use crate::protocol::view::View;
-use crate::source::hash_of;
+use crate::source::{Source, hash_of};
 use crate::store::Store;
 use crate::store::placement::{Origin, Placement};
 
@@ -24,8 +26,11 @@ pub(crate) struct Member {
     pub locations: Vec<Location>,
     /// Where the further copies of this member's checkpoints, parts and batches of files go.
     pub placement: Placement,
+    origin: Origin,
     /// How many copies each batch is to have, if the team has as many nodes.
     pub copies: usize,
+    /// See [`Redundancy::of_job`]. It is the same for all members.
+    pub wanted: Redundancy,
     /// A number that differs for every process and epoch.
     pub unique_id: u64,
     /// Whether all members began the epoch with the same bindings of streams and the same known epochs, as they mostly do.
@@ -38,19 +43,35 @@ pub(crate) struct Member {
 
 impl Member {
     /// The whole team must call this, each member with the number of its earlier `attempts` at the assembly.
-    pub fn new(config: &Config, team: Arc<Team>, view: View, store: &Store, attempts: u64) -> Result<Self> {
+    pub fn new(
+        config: &Config,
+        team: Arc<Team>,
+        (view, updates): (View, &JobUpdates),
+        store: &Store,
+        attempts: u64,
+    ) -> Result<Self> {
         let nodes = view.members(config.spec.peers.len());
         store.retry_unreadable();
         // A member that knows more than it has written is like no other.
         let distinction = if store.noted_bindings().is_empty() { 0 } else { config.incarnation };
         let epochs = store.known_epochs().iter().fold(0, |digest, epoch| digest ^ hash_of(epoch));
-        let own = (config.location.clone(), hash_of(&store.bindings()) ^ epochs ^ distinction, attempts);
-        let (locations, digests, attempts): (Vec<_>, Vec<u64>, Vec<u64>) = team.all_gather(own)?.into_iter().collect();
+        let wanted = Redundancy::of_job(&config.spec, &view, &updates.arguments().processes);
+        let own = (config.location.clone(), hash_of(&store.bindings()) ^ epochs ^ distinction, attempts, wanted);
+        let (locations, digests, attempts, wanted): (Vec<Location>, Vec<u64>, Vec<u64>, Vec<_>) =
+            team.all_gather(own)?.into_iter().collect();
         let [follows_another_team, is_under_churn] =
             [1, ATTEMPTS_BEFORE_CHURN].map(|least| attempts.iter().any(|&it| it >= least));
         let are_bindings_alike = digests.iter().all(|&digest| digest == digests[0]);
         let suppliers = ranks_of(&view.suppliers, &nodes);
-        let placement = Placement::new(team.rank(), &nodes, &locations, &suppliers, Origin::Files);
+        let (sources, arguments) = (updates.sources(), updates.arguments());
+        let is_in_one_rack = |source: &Source| {
+            let mut racks =
+                nodes.iter().zip(&locations).filter(|(node, _)| arguments.names(**node, source)).map(|it| &it.1.rack);
+            !source.is_stream() && racks.next().is_none_or(|first| racks.all(|rack| rack == first))
+        };
+        let is_local = config.spec.own_inputs && sources.iter().any(is_in_one_rack);
+        let origin = if is_local { Origin::Streams } else { Origin::Files };
+        let placement = Placement::new(team.rank(), &nodes, &locations, &suppliers, origin);
         let copies = config.spec.most_copies;
         let unique_id = hash_of(&(config.incarnation, view.epoch));
         Ok(Self {
@@ -59,7 +80,9 @@ impl Member {
             nodes,
             locations,
             placement,
+            origin,
             copies,
+            wanted: wanted[0],
             unique_id,
             are_bindings_alike,
             follows_another_team,
@@ -97,6 +120,11 @@ impl Member {
         self.view.spans_hosts() && !Location::span_hosts(&self.locations)
     }
 
+    /// Whether the job asks for a third copy, and this team has no place for it.
+    pub fn lacks_third_copy(&self) -> bool {
+        self.wanted.nodes > 2 && Redundancy::of(&self.fit_locations(), self.copies).is_short_of(self.wanted)
+    }
+
     /// Where the members run that are not suppliers.
     fn fit_locations(&self) -> Vec<Location> {
         let fit = self.nodes.iter().zip(&self.locations).filter(|(node, _)| !self.view.suppliers.contains(node));
@@ -105,7 +133,7 @@ impl Member {
 
     /// Where the further copies go of the files that this member reads alone, if those are the shares of so many members.
     pub fn placement_for_reader(&self, shares: usize) -> Placement {
-        self.place(&self.suppliers(), Origin::Files).over_hosts(shares)
+        self.place(&self.suppliers(), self.origin).over_hosts(shares)
     }
 
     /// Where the further copies of a new checkpoint or part go. A partner that has a small share of the hashes, since it is slow, would

@@ -1,10 +1,11 @@
 //! What a node shares with the program of each epoch.
 
+use std::io;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use thresh_exchange::{Gauges, Scheduler};
+use thresh_exchange::{Gauges, Interrupted, Scheduler};
 use thresh_pool::Pool;
 use thresh_reads::Stamper;
 use tokio::sync::watch;
@@ -17,6 +18,7 @@ use crate::config::Config;
 use crate::control::manifest::ManifestFile;
 use crate::job::IncomingCopies;
 use crate::platform::{Disk, Network, Observer};
+use crate::protocol::Response;
 use crate::protocol::messages::JobUpdate;
 use crate::provenance::ComparedFiles;
 use crate::rpc::RpcClient;
@@ -65,5 +67,15 @@ impl NodeContext {
     /// As last heard from the leader.
     pub fn sources(&self) -> Arc<Vec<Source>> {
         self.job_update.borrow().sources.clone().unwrap_or_default()
+    }
+
+    /// Ends the present epoch, unless another is named, and gives the answer for a caller that has met this error. That
+    /// blames the link, and of its two ends the leader could pick the wrong one.
+    pub fn blame_own_disk(&self, epoch: Option<u64>, error: &io::Error) -> Response {
+        let handler = self.submit_handler.borrow().clone();
+        if let Some(handler) = handler.filter(|it| epoch.is_none_or(|epoch| it.replicator.epoch == epoch)) {
+            handler.interrupter.interrupt(Interrupted::Local(error.to_string()));
+        }
+        Response::Later(error.to_string())
     }
 }

@@ -29,8 +29,8 @@ pub(crate) struct Outline {
     pub file_count: usize,
     /// The number of all copies of all parts, which is 0 without `--parts`.
     pub part_copies: usize,
-    /// Whether every file was put on two hosts, or where two hosts see it.
-    pub spans_hosts: bool,
+    /// On how many hosts every file was put, as far as the job asks for that.
+    pub hosts: usize,
     /// A digest of the text of the manifest, under `--parts`.
     pub manifest: Option<u64>,
 }

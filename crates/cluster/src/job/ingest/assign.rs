@@ -86,6 +86,10 @@ impl Assignment {
             };
             (!inventory.is_complete() && !readable.readers.is_empty()).then_some(readable)
         });
+        // A supplier may be gone at any moment, so what only it can read does not wait for the rest.
+        let (urgent, others): (Vec<_>, Vec<_>) =
+            readable.partition(|file| members.suppliers.contains(&file.readers[0]));
+        let readable = if urgent.is_empty() { others } else { urgent }.into_iter();
         let can_be_sliced = |file: &Readable| !unsliceable.contains(&file.source.id);
         // A member that reads alone has only one thread for each uncompressed file of mates, and after a fault it has
         // to inflate a compressed file again from its start.
@@ -172,8 +176,8 @@ mod tests {
     use super::*;
     use crate::source::{Declared, Pairing, SourceKind};
 
-    /// Returns whether equal lanes of gzip files, which every node can see, are read in slices.
-    fn are_sliced(lanes: u64, pairing: &Pairing, nodes: usize, threads: usize) -> bool {
+    /// Assigns equal lanes of gzip files, given whether a rank `sees` a lane.
+    fn assign(lanes: u64, pairing: &Pairing, members: &Members, sees: impl Fn(usize, u64) -> bool) -> Assignment {
         let size = 1 << 30;
         let facts = FileFacts {
             size,
@@ -201,15 +205,29 @@ mod tests {
             }
         };
         let sources: Vec<_> = (0..lanes).map(source).collect();
-        let inventory = |source| {
-            (0..nodes)
-                .map(|rank| BatchInventory::of(source, &[], false, rank, Some(Stamp::default())))
+        let inventory = |source: &Source| {
+            (0..members.count)
+                .map(|rank| BatchInventory::of(source, &[], false, rank, sees(rank, source.id).then(Stamp::default)))
                 .reduce(BatchInventory::merge)
                 .unwrap()
         };
         let inventories: Vec<_> = sources.iter().map(inventory).collect();
+        Assignment::new(&sources, &inventories, &BTreeSet::new(), members)
+    }
+
+    /// Returns whether such lanes, which every node can see, are read in slices.
+    fn are_sliced(lanes: u64, pairing: &Pairing, nodes: usize, threads: usize) -> bool {
         let members = Members { count: nodes, threads, suppliers: Vec::new() };
-        !Assignment::new(&sources, &inventories, &BTreeSet::new(), &members).sliced.is_empty()
+        !assign(lanes, pairing, &members, |_, _| true).sliced.is_empty()
+    }
+
+    #[test]
+    fn what_only_a_supplier_can_read_comes_before_all_else() {
+        let members = Members { count: 3, threads: 1, suppliers: vec![2] };
+        let Assignment { sliced, tasks, .. } =
+            assign(2, &Pairing::Single, &members, |rank, lane| lane == 0 || rank == 2);
+        let source = |&(ReadTask::Whole { source } | ReadTask::Batch { source, .. }): &ReadTask| source;
+        assert_eq!(Vec::from_iter(sliced.iter().map(|it| it.0).chain(tasks.iter().flatten().map(source))), [1]);
     }
 
     #[test]

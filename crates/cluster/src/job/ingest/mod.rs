@@ -5,7 +5,7 @@
 //!
 //! A batch from a client is synced before it is acknowledged. A batch from a file can be made again, so the job goes on
 //! while it is being synced, and only publishing waits for the sync. Nor does the job wait while lost replicas of such batches
-//! are restored.
+//! are restored, unless their file is gone or the job is to keep them.
 
 mod assign;
 mod batch_writer;
@@ -92,6 +92,8 @@ impl Ingest<'_> {
         let (mut unsliceable, mut compared) = (BTreeSet::new(), BTreeSet::new());
         // The replicas that are left to be restored once nothing is being read.
         let mut lacking = Vec::new();
+        // The ranks that are sent any, and have yet to be told to sync them.
+        let mut targets = BTreeSet::new();
         loop {
             let sources = self.updates.sources();
             let Some((replicas, inventories, members)) = self.take_inventory(&sources, &mut files, cache)? else {
@@ -123,10 +125,15 @@ impl Ingest<'_> {
                 }
                 let unreadable = sources.iter().zip(&inventories).filter(|(_, it)| it.readers().next().is_none());
                 let unreadable = BTreeSet::from_iter(unreadable.map(|(source, _)| source.id));
+                // Other sources may take hours, and a file that has been read may be deleted meanwhile.
+                let read_early = BTreeSet::from_iter(complete().filter(|_| !is_complete).map(|(source, _)| source.id));
                 let is_urgent = |it: &mut Lacking| {
-                    it.is_streamed || it.would_be_lost || !is_complete && unreadable.contains(&it.version.id.source)
+                    let is_file_at_risk =
+                        [&unreadable, &read_early].iter().any(|all| all.contains(&it.version.id.source));
+                    it.is_streamed || it.would_be_lost || is_file_at_risk || self.config.spec.keep_state
                 };
                 lacking = std::mem::take(&mut reconciled.to_replicate);
+                targets.extend(lacking.iter().flat_map(|it| it.targets.clone()));
                 self.batch_writer().restore(lacking.extract_if(.., is_urgent).collect())?;
                 if reconciled.totals.has_forgotten || self.compare_files(&sources, &inventories, &reconciled, cache)? {
                     // The inventory counted replicas that have since been dropped.
@@ -142,7 +149,7 @@ impl Ingest<'_> {
                     self.manifest.sealed.send_replace(Some(reconciled.totals.checksums.clone()));
                     let pairs_nothing = self.config.spec.options.single;
                     let provenance = provenance(&sources, &inventories, &reconciled, self.updates, pairs_nothing);
-                    self.finish_saving(lacking, replicas.iter().map(|it| it.bytes).max().unwrap_or(0));
+                    self.finish_saving(lacking, targets, replicas.iter().map(|it| it.bytes).max().unwrap_or(0));
                     return Ok(number_batches(&sources, &replicas, reconciled, provenance));
                 }
             }
@@ -182,8 +189,11 @@ impl Ingest<'_> {
                 if members.suppliers.is_empty() {
                     continue;
                 }
+                // That is a copy short.
+                is_checked = false;
             } else {
                 self.batch_writer().restore(std::mem::take(&mut lacking))?;
+                self.sync_meanwhile(std::mem::take(&mut targets));
                 self.await_rest(&sources, &inventories, ambiguity)?;
             }
             self.member.barrier()?;

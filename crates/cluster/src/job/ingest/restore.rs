@@ -1,8 +1,9 @@
 //! Restores the replicas of files' batches while the team goes on with the assembly.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use thresh_exchange::Result;
 
 use super::Ingest;
@@ -12,15 +13,17 @@ use crate::store::replicator::{Replicator, at_once_in_background};
 
 impl Ingest<'_> {
     /// Sends the lacking replicas, of which none is larger than `bytes`, and syncs the saved batches, all in the background.
+    /// The `targets`, which have been sent any since the last inventory, sync them too.
     ///
     /// A replica that cannot be sent ends the epoch. A sync that fails is met again by the one that publishing waits for.
-    pub(super) fn finish_saving(&self, lacking: Vec<Lacking>, bytes: u64) {
+    pub(super) fn finish_saving(&self, lacking: Vec<Lacking>, targets: BTreeSet<usize>, bytes: u64) {
         let (store, replicator) = (self.store.clone(), self.replicator.clone());
         let (team, reporter) = (self.member.team.clone(), self.reporter.clone());
         let at_once = at_once_in_background(bytes);
         self.member.team.spawn(async move {
             let restore = |lacking| restore(store.clone(), replicator.clone(), lacking);
-            let restoring = stream::iter(lacking).map(Ok).try_for_each_concurrent(at_once, restore);
+            let sending = stream::iter(lacking).map(Ok).try_for_each_concurrent(at_once, restore);
+            let restoring = sending.and_then(|()| replicator.sync(targets));
             let restored = async move {
                 let restored =
                     tokio::select! { biased; done = restoring => done, cause = team.interruption() => Err(cause) };
@@ -29,6 +32,15 @@ impl Ingest<'_> {
             if let (Ok(()), Ok(())) = tokio::join!(biased; restored, store.sync()) {
                 reporter.all_saved();
             }
+        });
+    }
+
+    /// Syncs in the background, here and at the `targets`, while the team waits. A sync that fails is met again by the next.
+    pub(super) fn sync_meanwhile(&self, targets: BTreeSet<usize>) {
+        let (store, replicator, team) = (self.store.clone(), self.replicator.clone(), self.member.team.clone());
+        self.member.team.spawn(async move {
+            let synced = async { tokio::join!(biased; store.sync(), replicator.sync(targets)) };
+            tokio::select! { biased; _ = team.interruption() => {}, _ = synced => {} }
         });
     }
 }

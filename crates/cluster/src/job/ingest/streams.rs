@@ -63,22 +63,20 @@ impl Ingest<'_> {
             on_saved: Box::new(move |stream| reporter.count_submitted_batch(stream.is_open())),
             ensure_room: Box::new(self.limit_on_batches()),
             hindrance: self.hindrance_to_streams(),
+            lacks_third_copy: self.member.lacks_third_copy(),
             spares_disk: self.member.spares_disk(),
             bindings: Mutex::new(bindings),
             earlier_epochs: self.store.known_epochs().range(..self.member.view.epoch).copied().collect(),
         })));
-        if !streams.is_empty() {
-            let manifest = self.manifest.clone();
-            let patrol = self.store.clone().patrol(streams, move || manifest.clone().restore());
-            // The next team finds that a replica is missing, and makes another.
-            self.member.team.spawn(async move {
-                tokio::select! {
-                    biased;
-                    _ = team.interruption() => {}
-                    damage = patrol => team.interrupter().interrupt(damage.into()),
-                }
-            });
-        }
+        let patrol = self.store.clone().patrol(streams);
+        // The next team finds that a replica is missing, and makes another.
+        self.member.team.spawn(async move {
+            tokio::select! {
+                biased;
+                _ = team.interruption() => {}
+                damage = patrol => team.interrupter().interrupt(damage.into()),
+            }
+        });
     }
 
     /// Passes the list with which a stream was closed to the members that were not there to get it from the client.
@@ -89,7 +87,7 @@ impl Ingest<'_> {
             let digests = self.member.team.all_reduce(own.clone(), Option::or)?;
             let digests = digests.expect("the inventory has shown that a member has them");
             if self.member.spares_disk() {
-                self.store.note_digests(stream.id, digests);
+                self.store.note_digests(self.member.view.epoch, stream.id, digests);
             } else if own.is_none() {
                 self.store.put_digests(self.member.view.epoch, stream.id, digests)?;
             }

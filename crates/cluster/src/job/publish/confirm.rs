@@ -5,8 +5,8 @@
 //! So each member remembers the files that were published, and the team looks at them again before it reports success.
 //! If any is missing, the team publishes again. But a part whose holders have been restarted is first looked for by its checksum.
 //!
-//! Parts, and the results of a stream, must also outlast any one host. If they would not, and the team that is about to end
-//! the job is a later one with two hosts, it tries to publish again too. If it has one, or that fails, the job succeeds all the
+//! Parts, and the results of a stream, must also be on as many hosts as the reads. If they would not, and the team that is about to end
+//! the job is a later one with more hosts, it tries to publish again too. If it has no more, or that fails, the job succeeds all the
 //! same, and each host that lacks the whole results keeps its batches of the streams.
 
 use fixedbitset::FixedBitSet;
@@ -16,10 +16,10 @@ use thresh_files::out::MANIFEST;
 
 use super::folder::OutFolder;
 use super::folders::Folders;
-use super::manifest::{Manifest, text_of};
-use crate::config::Location;
+use super::manifest::{Copy, Manifest, text_of};
 use crate::job::context::{FileVersion, Outline, Publication, PublishedFile};
 use crate::out;
+use crate::protocol::copies::Redundancy;
 use crate::protocol::job_state::Success;
 use crate::provenance::Provenance;
 use crate::source::{Source, hash_of};
@@ -56,7 +56,7 @@ pub(super) fn list_published(
         (1 + parts.len(), look_at(0, MANIFEST).into_iter().chain(own_parts).collect())
     } else {
         // Rank 0 has written the files. Those of a second copy are numbered after them.
-        let publishers = Vec::from_iter([0].into_iter().chain(folders.second));
+        let publishers = Vec::from_iter([0].iter().chain(&folders.further).copied());
         let copy = publishers.iter().position(|&rank| folders.publisher_of(member.rank()) == Some(rank));
         let numbers =
             copy.filter(|_| out::is_published_here(config, job)).into_iter().flat_map(|it| it * manifest.len()..);
@@ -66,11 +66,15 @@ pub(super) fn list_published(
         (publishers.len() * manifest.len(), files.collect())
     };
     let part_copies = parts.iter().map(|part| part.copies.len()).sum();
-    let spans_hosts =
-        if config.spec.parts { Location::span_hosts(&member.locations) } else { folders.span_hosts(&member.locations) };
+    let hosts_of =
+        |copies: &[Copy]| Redundancy::of(copies.iter().map(|it| &member.locations[it.holder]), member.copies).hosts;
+    let hosts = match config.spec.parts {
+        true => parts.iter().map(|part| hosts_of(&part.copies)).min().unwrap_or(member.copies),
+        false => folders.hosts_with_results(&member.locations, member.copies),
+    };
     let inputs = (provenance.digests(), provenance.assemblies.clone());
     let manifest = config.spec.parts.then(|| hash_of(&text_of(manifest).as_slice()));
-    let outline = Outline { epoch: member.view.epoch, reads, inputs, file_count, part_copies, spans_hosts, manifest };
+    let outline = Outline { epoch: member.view.epoch, reads, inputs, file_count, part_copies, hosts, manifest };
     Publication { outline, files }
 }
 
@@ -84,7 +88,7 @@ pub(super) fn confirm(out: &OutFolder, own: &Mutex<Option<Publication>>) -> Resu
     let mut seen = remembered.filter(|it| it.outline == outline).map_or_else(Vec::new, |it| it.files);
     // The outline thus outlasts the restart of all nodes in turn.
     own.lock().get_or_insert_with(|| Publication { outline: outline.clone(), files: Vec::new() });
-    let Outline { epoch, reads, inputs: (files, assemblies), file_count, part_copies, spans_hosts, manifest } = outline;
+    let Outline { epoch, reads, inputs: (files, assemblies), file_count, part_copies, hosts, manifest } = outline;
 
     seen.retain(|file| FileVersion::of(&file.path) == Some(file.version));
     let own_parts = seen.iter().filter(|file| config.spec.parts && file.number > 0).count();
@@ -117,8 +121,10 @@ pub(super) fn confirm(out: &OutFolder, own: &Mutex<Option<Publication>>) -> Resu
     // Only under `--peers` may a whole result be in a folder that not all hosts share.
     let is_at_risk = (config.spec.parts || has_streams && config.spec.own_inputs)
         && member.view.spans_hosts()
-        && !(spans_hosts && copies_seen == part_copies);
-    let may_get_copies = is_at_risk && !has_tried && Location::span_hosts(&member.locations);
+        && (hosts < member.wanted.hosts || copies_seen != part_copies);
+    let are_more_here =
+        Redundancy::of(&member.locations, member.copies).hosts > if copies_seen == part_copies { hosts } else { 1 };
+    let may_get_copies = is_at_risk && !has_tried && are_more_here;
     let only_host = (is_at_risk && has_streams && config.spec.own_inputs).then_some(host);
     let success = Success { place, reads: Some(reads), files, assemblies, only_host, is_only_here: false };
     Ok(Some(Confirmed { success, is_here, is_at_risk, may_get_copies }))

@@ -68,7 +68,7 @@ impl OutFolder<'_> {
         let (team, config) = (&*self.member.team, self.config);
         let (rank, parts) = (team.rank(), config.spec.parts);
         let forfeited = out::forfeited(config, self.updates.key());
-        let publishes = rank == 0 || parts && folders.is_publisher(rank) || folders.second == Some(rank);
+        let publishes = rank == 0 || parts && folders.is_publisher(rank) || folders.further.contains(&rank);
         // An older assembly must not stay in another folder, to be taken for this one.
         let changes_folder = publishes || folders.is_publisher(rank) && forfeited.is_some();
         let results = config.spec.large_files();
@@ -86,7 +86,7 @@ impl OutFolder<'_> {
             self.member.barrier()
         };
         let mut reports = Vec::from_iter(small.reports.iter().map(|(name, text)| (name.to_string(), text.clone())));
-        if parts && folders.are_several() || folders.second.is_some() {
+        if parts && folders.are_several() || !folders.further.is_empty() {
             reports = share_reports(team, &reports)?;
         }
         let files =
@@ -126,9 +126,9 @@ impl OutFolder<'_> {
             tracing::info!("wrote {} in {} on {}", names.join(", "), config.out.display(), config.location.host);
             Ok(())
         })?;
-        if let Some(second) = folders.second.filter(|_| rank == 0) {
-            let host = &self.member.locations[second].host;
-            tracing::info!("{host} keeps a second copy of the results, since streamed reads cannot be read again");
+        for (&holder, which) in folders.further.iter().zip(["second", "third"]).filter(|_| rank == 0) {
+            let host = &self.member.locations[holder].host;
+            tracing::info!("{host} keeps a {which} copy of the results, since streamed reads cannot be read again");
         }
         if folders.are_several() {
             let replace = || if publishes { publish() } else { drafts.remove_old_assembly(&results, forfeited) };

@@ -7,7 +7,7 @@ use thresh_exchange::Result;
 use thresh_files::Drafts;
 
 use super::folder::OutFolder;
-use super::folders::{Folders, second_of};
+use super::folders::{Folders, further_of};
 use crate::config::Location;
 use crate::source::Source;
 
@@ -21,7 +21,7 @@ impl Folders {
             if is_needed {
                 drafts.make_private_folder().map_err(|error| out.cannot_write(error))?;
             }
-            return Ok(Self { publishers: vec![Some(0); team.size()], second: None, has_stand_ins: false });
+            return Ok(Self { publishers: vec![Some(0); team.size()], further: Vec::new(), has_stand_ins: false });
         }
         let made = drafts.make_private_folder();
         let writers = team.all_gather(made.is_ok().then_some(out.config.incarnation))?;
@@ -46,10 +46,11 @@ impl Folders {
         let has_streams = out.updates.sources().iter().any(Source::is_stream);
         let (publishers, have_streams): (Vec<_>, Vec<_>) =
             team.all_gather((publisher, has_streams))?.into_iter().unzip();
-        let second = second_of(&publishers, &out.member.locations).filter(|_| have_streams[0] && !spec.parts);
+        let copies = if have_streams[0] && !spec.parts { out.member.copies } else { 1 };
+        let further = further_of(&publishers, &out.member.locations, copies);
         let has_stand_ins = are_enough(out, |rank| publishers[rank].is_some() && publishers[rank] != publisher);
-        let folders = Self { publishers, second, has_stand_ins };
-        if second == Some(team.rank()) {
+        let folders = Self { publishers, further, has_stand_ins };
+        if folders.further.contains(&team.rank()) {
             out.reporter.become_publisher();
         }
         if !folders.is_publisher(team.rank()) {

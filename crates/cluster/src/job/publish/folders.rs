@@ -1,15 +1,16 @@
 //! Which members share an output folder, and who publishes in each. A [survey](super::folder_survey) finds that out.
 
 use crate::config::Location;
+use crate::protocol::copies::Redundancy;
 
 pub(super) struct Folders {
     /// For each rank that has an output folder, the lowest rank that shares it. That is the folder's publisher.
     pub publishers: Vec<Option<usize>>,
-    /// The publisher of a folder that gets a second copy of the whole results.
+    /// The publishers of the folders that get further copies of the whole results.
     ///
     /// Success deletes the saved reads, and those of a stream cannot be read again. So the results of such a job must
-    /// outlast any one host, as its reads did.
-    pub second: Option<usize>,
+    /// outlast as many hosts as its reads did.
+    pub further: Vec<usize>,
     /// See [`OutFolder::has_stand_ins`](super::OutFolder::has_stand_ins).
     pub has_stand_ins: bool,
 }
@@ -23,9 +24,9 @@ impl Folders {
         self.publishers[rank] == Some(rank)
     }
 
-    /// Whether the folders that get the whole results are seen from two hosts.
-    pub fn span_hosts(&self, locations: &[Location]) -> bool {
-        self.second.is_some() || is_first_shared(&self.publishers, locations)
+    /// The number of hosts that get the whole results. A folder that hosts share is as good as all `copies`.
+    pub fn hosts_with_results(&self, locations: &[Location], copies: usize) -> usize {
+        if is_first_shared(&self.publishers, locations) { copies } else { 1 + self.further.len() }
     }
 
     pub fn are_several(&self) -> bool {
@@ -33,11 +34,18 @@ impl Folders {
     }
 }
 
-/// The first of the publishers that are farthest from rank 0, if the folder of rank 0 is seen from one host only.
-pub(super) fn second_of(publishers: &[Option<usize>], locations: &[Location]) -> Option<usize> {
-    let distance = |rank: usize| locations[0].distance(&locations[rank]);
-    let elsewhere = (0..publishers.len()).rev().filter(|&rank| distance(rank) > 0 && publishers[rank] == Some(rank));
-    elsewhere.max_by_key(|&rank| distance(rank)).filter(|_| !is_first_shared(publishers, locations))
+/// The first publishers that make so many `copies` safest, each on a host of its own, if the folder of rank 0 is seen from one
+/// host only.
+pub(super) fn further_of(publishers: &[Option<usize>], locations: &[Location], copies: usize) -> Vec<usize> {
+    let mut chosen = vec![0];
+    for _ in (1..copies).filter(|_| !is_first_shared(publishers, locations)) {
+        let with = |rank: usize| Redundancy::of(chosen.iter().chain([&rank]).map(|&it| &locations[it]), copies);
+        let elsewhere = (0..publishers.len())
+            .rev()
+            .filter(|&rank| publishers[rank] == Some(rank) && with(rank).hosts > chosen.len());
+        chosen.extend(elsewhere.max_by_key(|&rank| with(rank)));
+    }
+    chosen.split_off(1)
 }
 
 /// Whether another host sees the folder of rank 0.

@@ -33,15 +33,15 @@ pub(super) struct Route {
 }
 
 /// Sends all ranges of each result into one draft, which rank 0 makes. Its name is that of no other file, so a member
-/// that can open it shares a filesystem with rank 0. If a `second` rank makes a draft too, all text is sent to both.
+/// that can open it shares a filesystem with rank 0. If `further` ranks make drafts too, all text is sent to each.
 pub(super) fn to_whole(
     out: &OutFolder,
     drafts: &Drafts,
-    second: Option<usize>,
+    further: &[usize],
     texts: &[(&'static str, Text)],
 ) -> Result<Vec<Route>> {
     let (team, config) = (&*out.member.team, out.config);
-    let holders = Vec::from_iter([0].into_iter().chain(second));
+    let holders = Vec::from_iter([0].iter().chain(further).copied());
     let make = |(name, _): &(&str, _)| holders.contains(&team.rank()).then(|| create(out, drafts, name)).transpose();
     let made = texts.iter().map(make).collect::<Result<Vec<_>>>()?;
     let own: Vec<u64> = texts.iter().map(|(_, text)| text.sizes.iter().sum()).collect();
@@ -54,7 +54,7 @@ pub(super) fn to_whole(
         let (name, end) = (texts[number].0, start + sizes[team.rank()][number]);
         let alignment = if out.member.shares_host_with(0) { 1 } else { BLOCK_BYTES };
         let direct = start.next_multiple_of(alignment)..end / alignment * alignment;
-        let is_direct = second.is_none() && !direct.is_empty();
+        let is_direct = further.is_empty() && !direct.is_empty();
         let draft = is_direct.then(|| drafts.open_by(*first_writer, name, inodes[number]).ok()).flatten();
         Route {
             range: start..end,
@@ -68,17 +68,25 @@ pub(super) fn to_whole(
     Ok(made.into_iter().enumerate().map(route).collect())
 }
 
-/// Sends each member's range into a part on its own host, and into a copy on one of its partners. The results go to
+/// Sends each member's range into a part on its own host, and into copies on its partners. The results go to
 /// different partners, since each link's text is written by one thread.
 pub(super) fn to_parts(out: &OutFolder, drafts: &Drafts, texts: &[(&'static str, Text)]) -> Result<Vec<Route>> {
     let (team, placement) = (&*out.member.team, out.member.placement_by_speed());
-    let partners = team.all_gather(Vec::from_iter(placement.partners().iter().copied().cycle().take(texts.len())))?;
+    let own_holders = |number: usize| {
+        let mut holders =
+            Vec::from_iter([team.rank()].into_iter().chain(placement.partners().iter().copied().cycle().nth(number)));
+        if out.member.copies > 2 {
+            holders.extend(placement.targets(&holders, out.member.copies, number));
+        }
+        holders
+    };
+    let holders = team.all_gather(Vec::from_iter((0..texts.len()).map(own_holders)))?;
     let route = |(number, (name, text)): (usize, &(&str, Text))| {
-        let holders_of = |rank: usize| Vec::from_iter([rank].into_iter().chain(partners[rank].get(number).copied()));
+        let holders_of = |rank: usize| holders[rank][number].clone();
         let (mut made, mut copies) = (BTreeMap::new(), vec![Vec::new(); team.size()]);
         for (rank, copies) in copies.iter_mut().enumerate() {
             for (copy, holder) in holders_of(rank).into_iter().enumerate() {
-                let file = drafts.part_name(rank, &[["", "copy-"][copy], name].concat());
+                let file = drafts.part_name(rank, &[["", "copy-", "copy2-"][copy], name].concat());
                 if holder == team.rank() {
                     made.insert(rank, create(out, drafts, &file)?);
                 }

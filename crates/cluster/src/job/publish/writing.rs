@@ -42,7 +42,7 @@ impl DraftWriter<'_> {
     ) -> Result<(Manifest, T)> {
         let routes = match self.out.config.spec.parts {
             true => routes::to_parts(self.out, drafts, texts)?,
-            false => routes::to_whole(self.out, drafts, self.folders.second, texts)?,
+            false => routes::to_whole(self.out, drafts, &self.folders.further, texts)?,
         };
         let checksums = deliver(self.out, texts, &routes)?;
 

@@ -29,6 +29,7 @@ const GOLDEN_STEP: u64 = 0x9e37_79b9_7f4a_7c15;
 pub(crate) enum Origin {
     /// Their copies need not leave a rack with over three quarters of a ring's hosts, since they would swamp the rest.
     Files,
+    /// Or files that only one rack can read.
     Streams,
 }
 
@@ -175,6 +176,11 @@ impl Placement {
         let lacks_fit_member = self.has_fit_member && !holders.iter().any(|&it| self.places[it].is_fit);
         (0..self.room.len()).map(short_of).sum::<usize>() + usize::from(lacks_fit_member)
     }
+}
+
+/// How far apart on the ring the hosts are that have these first nodes.
+pub(crate) fn distance_on_ring(a: usize, b: usize) -> u64 {
+    ((a.abs_diff(b) as u64).wrapping_mul(GOLDEN_STEP) as i64).unsigned_abs()
 }
 
 fn distinct(numbers: impl Iterator<Item = usize>) -> Vec<usize> {

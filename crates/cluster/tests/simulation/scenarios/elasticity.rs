@@ -4,12 +4,13 @@ use thresh_cluster::Phase;
 
 use crate::disk::Ailment;
 use crate::entropy::{millis, one_in, pick};
+use crate::judge::is_past_ingest;
 use crate::network::Port;
 use crate::script::{Script, seconds};
 use crate::workload::Workload;
 
 /// A job with a name, and one node on each host. None is started.
-fn job_of(hosts: usize, change: impl FnOnce(&mut Workload)) -> Script {
+pub fn job_of(hosts: usize, change: impl FnOnce(&mut Workload)) -> Script {
     let mut workload = Workload::streamed(&Vec::from_iter(0..hosts));
     (workload.spec.job_name, workload.spec.own_inputs) = (Some("job".to_owned()), one_in(2));
     change(&mut workload);
@@ -17,7 +18,7 @@ fn job_of(hosts: usize, change: impl FnOnce(&mut Workload)) -> Script {
     Script::of(workload)
 }
 
-fn half_saved(hosts: usize, change: impl FnOnce(&mut Workload)) -> Script {
+pub fn half_saved(hosts: usize, change: impl FnOnce(&mut Workload)) -> Script {
     let mut job = job_of(hosts, change);
     job.start_all();
     job.await_whole_team();
@@ -26,7 +27,7 @@ fn half_saved(hosts: usize, change: impl FnOnce(&mut Workload)) -> Script {
 }
 
 /// A job of a shared file, all of whose nodes have begun to read that.
-fn reading(hosts: usize, change: impl FnOnce(&mut Workload)) -> Script {
+pub fn reading(hosts: usize, change: impl FnOnce(&mut Workload)) -> Script {
     let mut job = job_of(hosts, |workload| {
         workload.share_file();
         change(workload);
@@ -36,7 +37,7 @@ fn reading(hosts: usize, change: impl FnOnce(&mut Workload)) -> Script {
     job
 }
 
-fn some_of(hosts: usize, count: usize) -> Vec<Port> {
+pub fn some_of(hosts: usize, count: usize) -> Vec<Port> {
     fastrand::choose_multiple(0..hosts, count)
 }
 
@@ -169,6 +170,13 @@ pub fn every_node_may_be_replaced_at_a_new_address_in_turn() -> Script {
 pub fn replacements_at_new_addresses_end_a_want_of_leader() -> Script {
     let mut job = half_saved(8, |it| (it.spec.own_inputs, it.racks) = (true, vec![0, 0, 0, 0, 0, 1, 1, 1]));
     replace(&mut job, &[0, 1, 2, 3, 4]);
+    // To the others, those five might only be cut off, and acknowledge other reads.
+    assert!(job.wait_until("it asks for the user's word", |job| job.is_paused_saying("--gone 0-4")) < seconds(15));
+    job.wait(seconds(20));
+    assert!((0..5).all(|node| job.epoch_at_work(node).is_none()));
+    let any = fastrand::usize(..8);
+    job.kill([any]);
+    job.start_without([any], &[0, 1, 2, 3, 4]);
     assert!(job.await_whole_team() < seconds(15));
     job
 }
@@ -230,5 +238,56 @@ pub fn a_job_resumes_on_any_number_of_hosts() -> Script {
             _ => {}
         }
     }
+    job
+}
+
+/// It would have only the first two bind its batches, and the other three could then take other reads.
+pub fn a_client_that_outlives_a_resume_on_more_hosts_is_refused() -> Script {
+    let mut job = job_of(5, |_| ());
+    job.restart_with(2);
+    let client = job.save_unacknowledged(seconds(20));
+    job.restart_with(5);
+    let refusal = job.await_exit(client).unwrap_err();
+    assert!(refusal.contains("the job has 5 nodes"), "{refusal}");
+    job.save(0..job.batches()).unwrap();
+    job
+}
+
+pub fn a_rack_finishes_a_closed_stream_beside_a_file_that_is_still_being_read() -> Script {
+    let mut job = job_of(4, |it| {
+        it.add_file(None, it.reads.len() - 1);
+        it.cut_into(100);
+        it.racks = vec![0, 0, 1, 1];
+    });
+    job.afflict(0..4, Some(Ailment::Slow(500)));
+    job.start_all();
+    job.save_rest();
+    job.close();
+    job.wait(millis(100..=100));
+    job.kill([0, 1]);
+    job.afflict(0..4, None);
+    job
+}
+
+pub fn the_last_survivor_finishes_though_it_had_been_left_out() -> Script {
+    let mut job = reading(5, |it| it.pause_limit = seconds(30));
+    job.pause(4, true);
+    job.await_status("it is left out", |status| status.epoch == 2);
+    job.afflict(0..4, Some(Ailment::Slow(3000)));
+    job.pause(4, false);
+    job.wait(seconds(1));
+    job.kill(0..4);
+    job
+}
+
+pub fn a_returning_peer_does_not_stop_a_rack_that_holds_all_batches() -> Script {
+    let mut job = job_of(5, |it| {
+        it.give_file_to(4);
+        (it.racks, it.pause_limit) = (vec![0, 0, 1, 1, 1], seconds(45));
+    });
+    job.start_all();
+    job.wait_until("all have the reads", |job| (0..5).all(|node| job.phase_of(node).is_some_and(is_past_ingest)));
+    job.cut_power(2..5);
+    job.start([2]);
     job
 }

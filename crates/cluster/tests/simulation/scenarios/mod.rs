@@ -5,6 +5,7 @@
 //! never sends that half again.
 
 mod churn;
+mod copies;
 mod elasticity;
 mod endurance;
 mod latency;
@@ -36,10 +37,28 @@ scenarios! {
     churn::twenty_losses_at_any_moments_change_no_byte: 12,
     churn::a_loss_while_publishing_does_not_undo_the_contigs: 4,
     churn::hosts_that_fall_silent_together_cost_one_epoch: 12,
+    copies::leaving_hosts_hand_over_to_a_host_that_stands_by: 8,
+    copies::the_only_heir_gets_all_batches_however_slow_it_is: 6,
+    copies::a_leaving_host_stays_until_its_own_file_has_arrived: 6,
+    copies::a_host_that_leaves_is_lost_once_and_its_replacement_gets_copies: 12,
+    copies::survivors_without_a_team_restore_their_copies: 8,
+    copies::a_host_that_leaves_without_a_team_hands_over: 8,
+    copies::what_a_host_with_a_full_disk_supplies_gets_two_copies: 8,
+    copies::a_cleaner_costs_no_batch_of_a_stream_or_a_file: 12,
+    copies::reads_are_called_saved_only_with_all_of_their_copies_synced: 16,
+    copies::a_slow_host_stays_if_a_stream_needs_it_for_its_third_copy: 4,
+    copies::a_closing_fails_while_batches_of_its_stream_are_on_no_disk: 6,
+    copies::a_small_rack_gets_a_copy_of_what_only_the_large_one_can_read: 4,
+    copies::the_results_of_a_stream_get_as_many_copies_as_its_reads: 4,
+    copies::a_job_that_keeps_its_reads_restores_their_copies_before_it_succeeds: 6,
+    elasticity::a_client_that_outlives_a_resume_on_more_hosts_is_refused: 4,
     elasticity::an_open_stream_outlives_any_rack_that_is_under_half_of_the_hosts: 16,
     elasticity::any_survivors_that_can_read_the_files_finish: 24,
     elasticity::a_peer_that_returns_as_others_die_does_not_stop_the_survivors: 24,
     elasticity::returning_peers_do_not_stop_a_survivor_that_they_outnumber: 24,
+    elasticity::a_rack_finishes_a_closed_stream_beside_a_file_that_is_still_being_read: 8,
+    elasticity::the_last_survivor_finishes_though_it_had_been_left_out: 8,
+    elasticity::a_returning_peer_does_not_stop_a_rack_that_holds_all_batches: 8,
     elasticity::a_silent_host_hardly_delays_the_exits_of_the_others: 12,
     elasticity::the_smaller_of_two_racks_finishes_with_its_copies: 8,
     elasticity::a_few_that_have_gone_on_alone_give_way_to_the_many: 8,
@@ -148,6 +167,7 @@ scenarios! {
     splits::a_doubt_ends_once_most_of_the_last_undoubted_team_is_heard: 6,
     splits::a_node_that_changes_sides_ends_no_doubt_while_its_last_team_may_go_on: 12,
     splits::a_stop_fails_while_the_first_of_a_team_of_two_serves_on: 3,
+    splits::a_stop_fails_while_a_node_that_is_cut_off_may_finish_the_job: 12,
     splits::a_stop_fails_on_a_host_that_has_come_back_blank_and_cut_off: 3,
     splits::a_paused_side_that_is_stopped_too_finds_the_success_in_its_out: 4,
     splits::a_stop_reaches_both_sides_as_a_partition_heals: 16,
@@ -166,5 +186,6 @@ scenarios! {
     streams::machines_that_share_a_name_acknowledge_nothing: 3,
     streams::a_client_waits_for_a_batch_that_fills_its_thin_link: 6,
     streams::a_client_waits_for_a_lookup_that_its_link_carries_in_bursts: 6,
+    streams::a_client_waits_for_a_disk_that_takes_long_to_bind_its_batch: 3,
     streams::the_answers_of_some_owners_are_progress: 6,
 }

@@ -2,6 +2,8 @@
 
 use thresh_cluster::Status;
 
+use super::elasticity::reading;
+use crate::disk::Ailment;
 use crate::entropy::{millis, one_in, pick};
 use crate::network::{Port, Trouble};
 use crate::script::{Script, seconds};
@@ -508,4 +510,20 @@ pub fn a_node_that_comes_back_does_not_hold_up_what_is_left_of_a_team_of_two() -
     job.start([outsider]);
     job.wait_until("the other member succeeds", |job| job.knows_of_success(left));
     job
+}
+
+/// Any one node may finish a job of files, so a majority is not enough.
+pub fn a_stop_fails_while_a_node_that_is_cut_off_may_finish_the_job() -> Script {
+    let (hosts, is_cut) = (pick(&[3, 5]), !one_in(3));
+    let mut job = reading(hosts, |_| ());
+    job.afflict(0..hosts, Some(Ailment::Slow(6000)));
+    if is_cut {
+        job.partition(&[hosts - 1]);
+    }
+    let verdict = job.stop_at(&job.others(&[hosts - 1]));
+    let names_it = |why: &String| why.contains(&format!("nodes {} may not have heard", hosts - 1));
+    assert!(if is_cut { verdict.as_ref().is_err_and(names_it) } else { verdict.is_ok() }, "{verdict:?}");
+    job.wait_until("the others have ended", |job| (0..hosts - 1).all(|node| !job.is_running(node)));
+    (0..hosts).filter(|&it| !is_cut || it < hosts - 1).for_each(|node| _ = job.await_exit(node).unwrap_err());
+    job.abandon()
 }

@@ -208,3 +208,12 @@ fn look_up_over_thin_link(start: fn(&mut Script) -> Port, rates: &[(u64, u64)]) 
     job.stop_at(&[0, 1, 2]).unwrap();
     job
 }
+
+pub fn a_client_waits_for_a_disk_that_takes_long_to_bind_its_batch() -> Script {
+    let mut job = Script::half_saved(&[0, 1]);
+    let client = job.save_unacknowledged(seconds(1));
+    job.afflict([1], Some(crate::disk::Ailment::SlowSyncs(seconds(15))));
+    job.await_exit(client).unwrap();
+    job.afflict([1], None);
+    job
+}

@@ -226,3 +226,11 @@ fn a_node_that_is_always_back_before_it_is_missed_does_not_fail_a_long_phase() {
     }
     assert_eq!((leader.failure(), leader.team()), ("", (4, vec![0, 1, 2])));
 }
+
+#[test]
+fn a_pause_is_announced_once_though_a_client_keeps_it_from_running_out() {
+    let mut leader = Leader::in_first_epoch();
+    let state = State::Paused("batches are missing".to_owned());
+    leader.run(10, |leader, _| Report { state: state.clone(), done: leader.now.as_secs(), ..Report::default() });
+    assert_eq!(leader.warnings.len(), 1, "{:?}", leader.warnings);
+}

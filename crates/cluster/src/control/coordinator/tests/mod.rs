@@ -121,6 +121,7 @@ impl Leader {
             jobs_beside: Default::default(),
             has_published: false,
             has_all_lists: false,
+            holdings: Default::default(),
             stop: None,
         });
         let (incarnation, number) = (node as u64, 1 + self.now.as_millis() as u64);

@@ -121,3 +121,24 @@ fn a_new_raft_group_keeps_the_running_team() {
     assert_eq!(leader.view().epoch, manifest.view.epoch);
     assert!((0..NODES).all(|node| leader.coordinator.roster.is_admitted(node)));
 }
+
+#[test]
+fn late_tasks_may_be_a_second_rack_though_they_share_an_address() {
+    let mut config = config();
+    let peers = ["host0:1", "host1:1", "host2:1", "127.0.0.1:0", "127.0.0.1:0"];
+    (config.spec.peers, config.spec.own_inputs) = (peers.map(String::from).to_vec(), false);
+    let mut leader = Leader::new();
+    leader.coordinator = Coordinator::new(leader.now, Arc::new(config), Arc::default(), None, Handover::default());
+    while leader.view().epoch == 0 {
+        leader.now += Duration::from_millis(250);
+        assert!(leader.now < PAUSE_LIMIT);
+        for node in 0..3 {
+            let mut heartbeat = leader.heartbeat_of(node, Report::default(), None);
+            heartbeat.hello.as_mut().unwrap().location.rack = Some("second".to_owned());
+            let effects = leader.coordinator.on_heartbeat(leader.now, heartbeat).unwrap();
+            leader.carry_out(effects);
+        }
+        leader.on(Event::Tick);
+    }
+    assert_eq!(leader.view().spread, crate::protocol::view::Spread::Racks);
+}

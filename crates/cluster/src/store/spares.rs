@@ -1,0 +1,65 @@
+//! Takes the replicas that other nodes send [without a team](crate::copier), and says what there is to send.
+//!
+//! Such a *spare* belongs to no epoch. A team relies on its inventory, so the job's program sees it only from the next one on.
+
+use std::io;
+use std::sync::Arc;
+
+use fixedbitset::FixedBitSet;
+use thresh_reads::Batch;
+
+use super::{Key, Replica, Store, segment};
+use crate::binding::StreamRecords;
+use crate::source::BatchVersion;
+
+impl Store {
+    /// All replicas that may be needed, spares included.
+    pub fn all_replicas(&self) -> Vec<Replica> {
+        let state = self.state.lock();
+        state.replicas.values().filter(|it| !state.is_ruled_out(it.key())).cloned().collect()
+    }
+
+    /// Which of these versions it holds. It gives `None` if what it holds may not outlive the process.
+    pub fn holds(&self, versions: impl IntoIterator<Item = Key>) -> Option<FixedBitSet> {
+        let state = self.state.lock();
+        let held = versions.into_iter().enumerate().filter(|(_, key)| state.replicas.contains_key(key));
+        (state.sync_failure.is_none() && !state.has_lost_segments).then(|| held.map(|(at, _)| at).collect())
+    }
+
+    /// Reads a replica for which no program waits. If that fails, the patrol tells the team.
+    pub async fn fetch_unawaited(self: &Arc<Self>, version: BatchVersion) -> Option<Batch> {
+        self.fetch(version).await.inspect_err(|_| self.state.lock().has_dropped_replicas = true).ok()
+    }
+
+    /// Writes a spare, unless a sound replica is already here, and does not sync it.
+    pub fn put_spare(&self, version: BatchVersion, batch: &Batch) -> io::Result<()> {
+        self.state.lock().check_syncs()?;
+        if self.get_version(version).is_err() {
+            let (mut state, place) = self.append(|file, at| segment::write_replica(file, at, version, false, batch))?;
+            state.list(Replica { is_spare: true, ..Replica::new(version, false, batch, place) });
+        }
+        Ok(())
+    }
+
+    pub fn stream_records(&self) -> StreamRecords {
+        let lists = self.state.lock().digest_lists.clone();
+        let lists = lists.into_iter().map(|((source, _), (epoch, digests))| (epoch, source, digests)).collect();
+        StreamRecords { lists, bindings: self.bindings() }
+    }
+
+    /// Writes these records and takes them on, as if their node had joined a team with this one. It does not sync them.
+    pub fn put_stream_records(&self, StreamRecords { lists, bindings }: StreamRecords) -> io::Result<()> {
+        for (epoch, source, digests) in lists {
+            let (mut state, _) =
+                self.append(|file, at| segment::write_of_stream(file, at, epoch, source, &*digests))?;
+            state.note_list(epoch, source, digests);
+        }
+        let epoch = self.state.lock().fence;
+        for (source, bindings) in bindings {
+            let (mut state, _) =
+                self.append(|file, at| segment::write_of_stream(file, at, epoch, source, &bindings))?;
+            state.bindings.entry(source).or_default().merge(bindings);
+        }
+        Ok(())
+    }
+}

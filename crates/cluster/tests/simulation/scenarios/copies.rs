@@ -1,0 +1,198 @@
+//! Batches get their copies from any host that lives, and are called saved only if they have them.
+
+use thresh_cluster::{Phase, Role};
+
+use super::elasticity::{half_saved, job_of, reading, some_of};
+use crate::disk::Ailment;
+use crate::entropy::{one_in, pick};
+use crate::network::Port;
+use crate::script::{Script, seconds};
+
+/// Sends SIGTERM, and takes the disks away once the nodes have left.
+fn take_away(job: &mut Script, nodes: &[Port]) {
+    job.terminate(nodes.to_vec());
+    job.wait_until("they have left", |job| nodes.iter().all(|&node| !job.is_running(node)));
+    job.destroy(nodes.to_vec());
+    assert!(!job.judge().has_lost_batch(), "they have left with the only copies");
+}
+
+fn await_copies(job: &mut Script, copies: usize) {
+    job.wait_until("each batch has its copies", |job| job.judge().fewest_copies() >= copies);
+}
+
+pub fn leaving_hosts_hand_over_to_a_host_that_stands_by() -> Script {
+    let mut job = Script::running(&[0, 1, 2]);
+    job.afflict([2], Some(Ailment::Full));
+    job.save_half();
+    job.afflict([2], None);
+    assert_eq!(job.status().nodes[2].role, Role::Standby);
+    take_away(&mut job, &[0, 1]);
+    job.start_crashed();
+    job
+}
+
+pub fn the_only_heir_gets_all_batches_however_slow_it_is() -> Script {
+    let mut job = half_saved(3, |it| it.cut_into(60));
+    job.save_rest();
+    let heir = pick(&[0, 1, 2]);
+    job.afflict([heir], Some(Ailment::Slow(2000)));
+    let leaving = job.others(&[heir]);
+    take_away(&mut job, &leaving);
+    job.afflict([heir], None);
+    job.start_crashed();
+    assert!(job.status().faults.iter().all(|it| it.node != Some(heir)), "{:?}", job.status().faults);
+    job
+}
+
+pub fn a_leaving_host_stays_until_its_own_file_has_arrived() -> Script {
+    let mut job = job_of(3, |it| {
+        it.give_file_to(2);
+        it.cut_into(60);
+    });
+    job.afflict([0, 1], Some(Ailment::Slow(2000)));
+    job.start_all();
+    job.wait_until("it reads", |job| job.phase_of(2) == Some(Phase::INGEST));
+    take_away(&mut job, &[2]);
+    job.afflict([0, 1], None);
+    job
+}
+
+pub fn a_host_that_leaves_is_lost_once_and_its_replacement_gets_copies() -> Script {
+    let hosts = pick(&[2, 3]);
+    let (mut job, leaving) = (half_saved(hosts, |_| ()), some_of(hosts, hosts - 1));
+    take_away(&mut job, &leaving);
+    job.start_crashed();
+    let faults = job.status().faults;
+    for node in leaving {
+        assert!(faults.iter().filter(|it| it.node == Some(node)).count() <= 1, "{faults:?}");
+    }
+    await_copies(&mut job, 2);
+    job
+}
+
+/// The first rack wins a tie, so the second can form no team.
+fn without_first_rack() -> Script {
+    let mut job = half_saved(4, |it| it.racks = vec![0, 0, 1, 1]);
+    job.save_rest();
+    if one_in(2) {
+        job.cut_power([0, 1]);
+    }
+    job.destroy([0, 1]);
+    job
+}
+
+pub fn survivors_without_a_team_restore_their_copies() -> Script {
+    let mut job = without_first_rack();
+    await_copies(&mut job, 2);
+    job.destroy([pick(&[2, 3])]);
+    job.start_crashed();
+    job
+}
+
+pub fn a_host_that_leaves_without_a_team_hands_over() -> Script {
+    let mut job = without_first_rack();
+    take_away(&mut job, &[pick(&[2, 3])]);
+    job.start_crashed();
+    job
+}
+
+pub fn what_a_host_with_a_full_disk_supplies_gets_two_copies() -> Script {
+    let mut job = job_of(4, |it| it.add_file(Some(3), 20));
+    job.afflict([3], Some(Ailment::Full));
+    job.start_all();
+    job.wait(seconds(20));
+    await_copies(&mut job, 2);
+    job
+}
+
+pub fn a_cleaner_costs_no_batch_of_a_stream_or_a_file() -> Script {
+    let mut job = half_saved(3, |it| it.add_file(None, 20));
+    let batches = job.judge().copies().len();
+    (0..3).for_each(|node| job.judge().disk(node).clean("batches-"));
+    if one_in(2) {
+        job.save_rest();
+    }
+    job.wait_until("all are back", |job| job.judge().copies().len() >= batches && job.judge().fewest_copies() >= 2);
+    let sources = std::collections::BTreeSet::from_iter(job.judge().copies().into_keys().map(|(source, _)| source));
+    assert_eq!((sources.len(), job.status().epoch), (2, 1));
+    job
+}
+
+pub fn reads_are_called_saved_only_with_all_of_their_copies_synced() -> Script {
+    let (hosts, copies) = pick(&[(2, 2), (3, 3), (4, 2), (4, 3)]);
+    let mut job = reading(hosts, |it| {
+        it.serve();
+        it.spec.most_copies = copies;
+    });
+    job.await_status("it has published", |status| status.published && status.saved);
+    job.destroy([hosts - 1]);
+    let end = job.judge().now() + seconds(20);
+    job.await_status("the loss is known", |status| status.nodes[hosts - 1].role == Role::Absent);
+    job.wait_until("the time is up", |job| {
+        let is_called_saved = job.status_at(&job.others(&[])).is_some_and(|it| it.saved);
+        assert!(!is_called_saved || job.judge().fewest_copies() >= copies, "`saved` is said too soon");
+        is_called_saved || job.judge().now() > end
+    });
+    assert_eq!(job.status().saved, hosts > copies);
+    job.abandon()
+}
+
+pub fn a_slow_host_stays_if_a_stream_needs_it_for_its_third_copy() -> Script {
+    let mut job = half_saved(3, |it| it.spec.most_copies = 3);
+    job.load();
+    job.afflict([2], Some(Ailment::Slow(400)));
+    job.wait(seconds(30));
+    job.afflict([2], None);
+    job.end_load();
+    job.save_rest();
+    assert_eq!(job.judge().fewest_copies(), 3);
+    job
+}
+
+pub fn a_closing_fails_while_batches_of_its_stream_are_on_no_disk() -> Script {
+    let mut job = half_saved(5, |_| ());
+    job.save_rest();
+    job.destroy(job.judge().copies().into_values().next().unwrap());
+    job.start_crashed();
+    let refusal = job.try_to_close().unwrap_err();
+    assert!(refusal.contains("are on no live node"), "{refusal}");
+    job.save(0..job.batches()).unwrap();
+    job.take_for_closed()
+}
+
+pub fn a_small_rack_gets_a_copy_of_what_only_the_large_one_can_read() -> Script {
+    let mut job = job_of(9, |it| {
+        it.give_file_to(8);
+        it.serve();
+        it.racks = vec![0, 0, 1, 1, 1, 1, 1, 1, 1];
+    });
+    job.start_all();
+    job.await_status("all is saved", |status| status.saved);
+    assert!(job.judge().copies().values().all(|holders| holders.first() < Some(&2)));
+    job.abandon()
+}
+
+pub fn the_results_of_a_stream_get_as_many_copies_as_its_reads() -> Script {
+    let mut job = half_saved(4, |it| {
+        (it.spec.most_copies, it.spec.own_inputs, it.spec.parts, it.has_shared_out) = (3, true, false, false);
+    });
+    job.assemble();
+    let has_results = |out: &&std::path::PathBuf| thresh_files::out::finished(out).unwrap().is_some();
+    assert_eq!(job.judge().workload.outs().iter().filter(has_results).count(), 3);
+    job
+}
+
+/// The second run has its checkpoints, and so needs less time than the copying does.
+pub fn a_job_that_keeps_its_reads_restores_their_copies_before_it_succeeds() -> Script {
+    let mut job = reading(3, |it| {
+        it.cut_into(200);
+        it.spec.keep_state = true;
+    });
+    (0..3).for_each(|node| job.await_exit(node).unwrap());
+    job.clear_away(&[1]);
+    job.afflict([1], Some(Ailment::Slow(100)));
+    job.start_all();
+    job.wait_until("it succeeds again", |job| (0..3).all(|node| !job.is_running(node)));
+    assert_eq!(job.judge().fewest_copies(), 2);
+    job.take_for_closed()
+}

@@ -1,0 +1,70 @@
+//! Demands of every seed that no acknowledged batch stays short of copies while a live, sound host could take one.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use super::World;
+use crate::network::Port;
+use crate::schedule::Kind;
+
+/// Entries in the tally.
+pub const AT_REST: &str = "batches whose copies were counted in a job at rest";
+pub const HANDED_OVER: &str = "batches whose holder has left";
+/// Copies must be restored within this time, with a team or without.
+const RESTORING_LIMIT: Duration = Duration::from_secs(45);
+/// Connections and disks may still suffer from a fault for this long after it has been mended.
+const AFTER_EFFECTS: Duration = Duration::from_secs(20);
+
+impl World {
+    pub(super) fn check_copies_at_rest(&self) {
+        let since = self.last_disturbed.max(self.cluster.last_start_or_exit);
+        if !self.in_force.is_empty() || self.judge.now() < since + RESTORING_LIMIT || self.finished.is_some() {
+            return;
+        }
+        let (sound, workload) = (self.sound_nodes(), &self.judge.workload);
+        let hosts = |nodes: &BTreeSet<Port>| BTreeSet::from_iter(nodes.iter().map(|&node| workload.hosts[node])).len();
+        for (batch, holders) in self.judge.holders_of_acknowledged() {
+            let copies = hosts(&holders.iter().copied().filter(|&node| self.cluster.stays(node)).collect());
+            self.judge.count(AT_REST, 1);
+            assert!(
+                holders.is_disjoint(&sound) || copies >= hosts(&sound).min(workload.spec.most_copies),
+                "promise 1: {batch} stays on nodes {holders:?}, though nodes {sound:?} are sound"
+            );
+        }
+    }
+
+    /// Call this once a node has left at SIGTERM.
+    pub(super) fn check_hand_over(&self, node: Port) {
+        let may_hinder = |&(fault, struck): &(crate::schedule::Fault, Option<Duration>)| {
+            // A disk that has room again takes copies at once.
+            let after = if fault.kind == Kind::FullDisk { Duration::from_secs(2) } else { AFTER_EFFECTS };
+            ![Kind::Departure, Kind::LostForGood, Kind::ClientsDie, Kind::ClientsDieForGood].contains(&fault.kind)
+                && struck.is_some_and(|at| fault.lasts.is_none_or(|lasts| self.judge.now() < at + lasts + after))
+        };
+        let heirs = BTreeSet::from_iter(self.sound_nodes().into_iter().filter(|&it| self.cluster.has_worked(it)));
+        if heirs.is_empty()
+            || self.schedule.iter().any(may_hinder)
+            || self.finished.is_some()
+            || !self.judge.has_manifest(node)
+        {
+            return;
+        }
+        for (batch, holders) in self.judge.holders_of_acknowledged().into_iter().filter(|(_, it)| it.contains(&node)) {
+            self.judge.count(HANDED_OVER, 1);
+            let is_held = holders.iter().any(|&it| self.cluster.is_running(it));
+            assert!(is_held, "promise 1: node {node} has left with {batch}, though nodes {heirs:?} stay");
+        }
+    }
+
+    /// Those that run, stay, know of the job, and have a disk without hidden damage.
+    fn sound_nodes(&self) -> BTreeSet<Port> {
+        let (cluster, judge) = (&self.cluster, &self.judge);
+        let is_sound = |&node: &Port| {
+            cluster.stays(node)
+                && !self.forsaken.contains(&node)
+                && (cluster.has_worked(node) || judge.has_manifest(node))
+                && !judge.disk(node).has_rotted()
+        };
+        self.nodes().filter(is_sound).collect()
+    }
+}
