@@ -8,6 +8,6 @@
 
 **Fix.** Whoever fails to open a table undoes such a swap of their own, and looks again.
 
-**Test.** `a_table_can_be_read_wherever_its_replacement_was_killed`. It fails without the fix.
+**Test.** `a_table_can_be_read_after_a_kill_amid_its_replacement`. It fails without the fix. Its first form did not, since it killed only the launcher.
 
 **Cost.** None.

@@ -168,18 +168,20 @@ fn a_table_on_a_failing_disk_is_worth_another_try() {
 }
 
 #[test]
-fn a_table_can_be_read_wherever_its_replacement_was_killed() {
+fn a_table_can_be_read_after_a_kill_amid_its_replacement() {
     let sandbox = two_tables();
     let [old, new] = ["dump t0", "dump t1"].map(|args| sandbox.run(args));
-    for call in 1.. {
+    // Only the command's own process is killed, and a peer publishes in that.
+    let count = format!("count -t 1 --peers {} --rank 0 --job-name a --force -o out 1.fa", peer_addresses(1)[0]);
+    let leaves_the_old = |&call: &usize| {
         sandbox.copy_synced("t0", "out");
-        let was_killed = sandbox.run_with_fault(&format!("count {SMALL} --force -o out 1.fa"), call, true);
+        let was_killed = sandbox.run_with_fault(&count, call, true);
         let found = sandbox.run("dump out");
         assert!(found == new || was_killed && found == old, "call {call}");
-        if !was_killed {
-            return assert!(call > 10, "{call}");
-        }
-    }
+        found == old
+    };
+    // The search closes in on the swap.
+    assert!(Vec::from_iter(1..4000).partition_point(leaves_the_old) > 10);
 }
 
 #[test]
