@@ -83,6 +83,8 @@ pub struct Statistics {
     pub last_spectrum: Spectrum,
     /// The k-mers of the alleles that were merged in it.
     pub merged_kmers: u64,
+    /// Whether a given size of the genome has fitted a graph. If not, it has changed no contig.
+    pub fits_size: bool,
     /// One entry for each round.
     pub rounds: Vec<Round>,
     /// What the pairs have shown and done, if they were used.

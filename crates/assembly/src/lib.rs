@@ -54,10 +54,12 @@ use thresh_dna::Spectrum;
 use thresh_exchange::Result;
 use thresh_graph::Sequences;
 use thresh_rules::RoundSpec;
+use thresh_rules::pairs::{PairRules, Unusable};
 use thresh_rules::warning::Code;
 
 use crate::carry::Carried;
 pub use crate::checkpoint::{Checkpoint, Checkpoints, Role};
+use crate::checkpoint::{Slot, save_value};
 pub use crate::context::{Context, Node, Tuning};
 use crate::contigs::Assembly;
 pub use crate::contigs::{Finished, Statistics};
@@ -72,7 +74,7 @@ use crate::round::Use;
 pub use crate::sample_memo::SampleMemo;
 pub use crate::series::LocalSample;
 use crate::series::Sample;
-use crate::stage::Stage;
+use crate::stage::{Stage, digest};
 pub use crate::trim::{TailCache, TrimmedReads};
 
 /// Assembles the reads. Gives this node's share of the contigs, and of the graph that they were made from. The whole team
@@ -87,7 +89,7 @@ pub fn assemble(context: &Context, sampled: &SampleMemo, tables: &Tables, memo: 
         context.progress.set_course(course(context, rounds, true));
         let graph = build_graph(context, tables, rounds, sample.as_ref(), Use::Pairs(context.options.haplotypes));
         let join = |graph, key| pairs::run(context, memo, graph, key);
-        match graph.then_with_key("pairs", pairs::options(context.options), join).run()? {
+        match unless_unusable(context, graph.then_with_key("pairs", pairs::options(context.options), join))? {
             Ok(mut finished) => {
                 (finished.statistics.sample, finished.statistics.lookup_k) = (sample, lookup_k);
                 return Ok(finished);
@@ -107,6 +109,25 @@ pub fn assemble(context: &Context, sampled: &SampleMemo, tables: &Tables, memo: 
         false => pairs::scaffold_unitigs(context, &mut assembly)?,
     };
     assembly.finish(context, sequences)
+}
+
+/// Runs the stages for pairs, unless an earlier team has found that those cannot be used. Their checkpoints would replace the ones
+/// that have been made without pairs since.
+fn unless_unusable(context: &Context, stages: Stage<Result<Finished, Unusable>>) -> Result<Result<Finished, Unusable>> {
+    let key = digest(&(
+        context.reads.digest,
+        "unusable pairs",
+        series::key_options(context.options),
+        round::options(context.options),
+    ));
+    let verdict = Slot { checkpoints: context.checkpoints, key, role: Role::Replacement };
+    if let Some(saved) = verdict.find()? {
+        return Ok(Err(saved.summary()));
+    }
+    match stages.run()? {
+        Ok(finished) => Ok(Ok(finished)),
+        Err(unusable) => save_value(unusable, verdict).map(Err),
+    }
 }
 
 fn course(context: &Context, rounds: &[RoundSpec], uses_pairs: bool) -> Course {
@@ -133,8 +154,10 @@ fn build_graph<'a>(
 ) -> Stage<'a, Assembly> {
     let graph = run_rounds(context, tables, guessed, used);
     let Some(sample) = sample else { return graph };
-    let check = move |assembly: Assembly| {
-        let (k, has_pairs, copy_tenths) = (assembly.rules.k, used != Use::Contigs, copy_tenths(context, &assembly)?);
+    let check = move |mut assembly: Assembly| {
+        let (PairRules { k, copy_tenths, fits_size, .. }, has_pairs) =
+            (surveyed(context, &assembly)?, used != Use::Contigs);
+        assembly.statistics.fits_size = fits_size;
         let Some(rounds) = sample.corrected(context, guessed, has_pairs, copy_tenths) else { return Ok(assembly) };
         drop(assembly);
         if context.team.rank() == 0 {
@@ -144,7 +167,9 @@ fn build_graph<'a>(
             );
         }
         context.progress.set_course(course(context, &rounds, has_pairs));
-        run_rounds(context, tables, &rounds, used).run()
+        let mut assembly = run_rounds(context, tables, &rounds, used).run()?;
+        assembly.statistics.fits_size = fits_size || surveyed(context, &assembly)?.fits_size;
+        Ok(assembly)
     };
     graph
         .then("check the guess", series::key_options(context.options), check)
@@ -175,12 +200,12 @@ fn run_rounds<'a>(context: &'a Context, tables: &'a Tables, rounds: &[RoundSpec]
     })
 }
 
-/// The depth of one copy that the last graph has shown, in tenths. The whole team must call this.
-fn copy_tenths(context: &Context, Assembly { graph, rules, surveyed, .. }: &Assembly) -> Result<u64> {
+/// What the depths of the last graph have shown. The whole team must call this.
+fn surveyed(context: &Context, Assembly { graph, rules, surveyed, .. }: &Assembly) -> Result<PairRules> {
     let occurrences = |k| context.reads.summary.kmers(k);
     Ok(match surveyed {
-        Some(surveyed) => surveyed.rules.copy_tenths,
-        None => graph.survey(context.team, rules.copy_tenths)?.rules(context.options, rules.k, occurrences).copy_tenths,
+        Some(surveyed) => surveyed.rules,
+        None => graph.survey(context.team, rules.copy_tenths)?.rules(context.options, rules.k, occurrences),
     })
 }
 

@@ -10,6 +10,7 @@ use thresh_graph::{Sequences, StoredContigs, UnitigGraph};
 use thresh_long_reads::{Collector, Joined};
 use thresh_reads::{Batch, Summary};
 use thresh_report::{Library, LongReadUse, UsedFor};
+use thresh_rules::Options;
 use thresh_rules::library::{GivenAs, Kind};
 use thresh_rules::long_reads::spelling::Figures;
 use thresh_rules::long_reads::{LongReads, Survey};
@@ -20,6 +21,7 @@ use crate::context::Context;
 use crate::contigs::Statistics;
 use crate::progress::Phase;
 use crate::reads::{BatchStore, Lane, Reads, WorkStealing};
+use crate::stage::digest;
 
 /// The long reads are placed, and the gaps that they span are filled.
 const SPAN: Phase = Phase::named("span");
@@ -28,6 +30,8 @@ const SPAN: Phase = Phase::named("span");
 pub struct SplitReads<'a> {
     given: &'a Context<'a>,
     rule: LongReads,
+    /// Those of the other stages, if there are long reads.
+    options: Options,
     lanes: Vec<Lane>,
     /// The totals of the long reads in each lane that has any.
     long: BTreeMap<usize, Summary>,
@@ -42,7 +46,8 @@ impl<'a> SplitReads<'a> {
     /// Finds the long reads among those of `given`. The whole team must call this. It takes no step in a job that has none.
     pub fn new(given: &'a Context<'a>) -> Result<Self> {
         let (lanes, short) = (given.reads.lanes.to_vec(), given.reads.summary.clone());
-        let mut reads = Self { given, rule: LongReads::AS_GIVEN, lanes, long: BTreeMap::new(), short };
+        let options = given.options.before_long_reads();
+        let mut reads = Self { given, rule: LongReads::AS_GIVEN, options, lanes, long: BTreeMap::new(), short };
         if !given.options.unitigs {
             reads.take_from(GivenAs::LongReads)?;
             let Summary { reads: all, pairs, .. } = reads.short;
@@ -68,12 +73,15 @@ impl<'a> SplitReads<'a> {
 
     /// The context in which stages see only the other reads.
     pub fn context(&self) -> Context<'_> {
-        let (mut reads, long_reads) =
-            (Reads { lanes: &self.lanes, ..self.given.reads.clone() }, (!self.long.is_empty()).then_some(self));
-        if long_reads.is_some() {
-            reads = Reads { summary: &self.short, store: self, ..reads };
+        let reads = Reads { lanes: &self.lanes, ..self.given.reads.clone() };
+        let all = Context { reads, long_reads: None, node: self.given.node.clone(), ..*self.given };
+        if self.long.is_empty() {
+            return all;
         }
-        Context { reads, long_reads, node: self.given.node.clone(), ..*self.given }
+        // The stages see neither of these, and yet what they save depends on both.
+        let digest = digest(&(all.reads.digest, Vec::from_iter(self.long.keys()), all.options.min_contig_len));
+        let reads = Reads { digest, summary: &self.short, store: self, ..all.reads };
+        Context { reads, long_reads: Some(self), options: &self.options, ..all }
     }
 
     /// The bases of the long reads for each thousand of the others.
@@ -117,7 +125,7 @@ impl<'a> SplitReads<'a> {
         rules: &PairRules,
         [contigs, alternates]: [Vec<StoredContigs>; 2],
     ) -> Result<(Sequences, Outcome)> {
-        let Context { team, reads, .. } = self.given;
+        let Context { team, reads, options, .. } = self.given;
         self.given.enter(rules.k, SPAN);
         let collect = |collector: &mut Collector, number, batch: &Batch| {
             let least = self.least_len(number, batch).unwrap_or(usize::MAX);
@@ -125,7 +133,9 @@ impl<'a> SplitReads<'a> {
         };
         let has_any = |number| self.long.contains_key(&reads.lane_of(number));
         let collectors = self.given.scan_reads(has_any, Collector::default, collect)?;
-        let Joined { lists, survey, figures } = thresh_long_reads::join(team, graph, rules, contigs, collectors)?;
+        let Joined { lists, survey, figures, totals } =
+            thresh_long_reads::join(team, graph, rules, options, contigs, collectors)?;
+        totals.iter().try_for_each(|total| self.given.verify(total.what, total.found, total.expected))?;
         Ok((Sequences::of_lists(team, graph, lists, alternates)?, Outcome(survey, figures)))
     }
 

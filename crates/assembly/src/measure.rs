@@ -81,6 +81,7 @@ pub fn measure(team: &Team, finished: &Finished, reads: u64) -> Result<(Lengths,
     let measurements = Measurements {
         spectrum: statistics.tally.spectrum.clone(),
         genome,
+        fits_size: statistics.fits_size,
         sampled_kmers: counts
             .enumerate()
             .map(|(kmer, (count, variant_count))| {
@@ -90,6 +91,7 @@ pub fn measure(team: &Team, finished: &Finished, reads: u64) -> Result<(Lengths,
             .collect(),
         rare_kmers: sample.map(|it| it.sketch.rare_kmers).unwrap_or_default(),
         depths,
+        reads_per_count: finished.scale.read_bases as f64 / finished.scale.solid_occurrences.max(1) as f64,
         ..Measurements::default()
     };
     Ok((lengths, measurements))

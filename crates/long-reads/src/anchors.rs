@@ -3,11 +3,11 @@
 use thresh_dna::mix;
 use thresh_exchange::{Result, Team};
 use thresh_graph::shuffle::{BucketLayout, Inbox, Outbox, Record, RecordList, Word, together};
-use thresh_graph::{Contig, Contigs, Sequence, UnitigEnd};
+use thresh_graph::{Contig, Contigs, Sequence, UnitigEnd, UnitigGraph};
 use thresh_rules::Coverage;
-use thresh_rules::long_reads::may_be_joined;
 use thresh_rules::long_reads::placing::{Hit, LONGEST_READ};
 use thresh_rules::long_reads::seeds::{self, ANCHOR_BASES, ANCHOR_SPACING};
+use thresh_rules::long_reads::{may_be_joined, may_have_copies};
 use thresh_rules::pairs::PairRules;
 
 use crate::bases::{unpack, windows};
@@ -41,15 +41,22 @@ pub(crate) fn coverage(contig: &Contig) -> Coverage {
     Coverage::new((contig.sequence.len() + 1 - contig.k) as u64, contig.total_count)
 }
 
-pub(crate) fn look_up(team: &Team, rules: &PairRules, contigs: &Contigs, reads: &ReadLists) -> Result<Found> {
+pub(crate) fn look_up(
+    team: &Team,
+    graph: &UnitigGraph,
+    rules: &PairRules,
+    contigs: &Contigs,
+    reads: &ReadLists,
+) -> Result<Found> {
     let [in_contigs, in_reads] =
         [contigs.team_words(), reads.team_words].map(|words| 32 * words / ANCHOR_SPACING as u64);
     // Only the seeds of the contigs must fit in the cache.
     let layout = BucketLayout::for_words(team, in_contigs).with_volume(team, 2 * (in_contigs + in_reads));
     let mut contig_bases = 0;
-    let ([known, asked], []) = together(team, [layout; 2], |[known, asked]| {
+    let ([known, repeated, asked], []) = together(team, [layout; 3], |[known, repeated, asked]| {
         let chunks = (0..contigs.chunks()).collect();
         contig_bases = known.map(chunks, |chunk, outbox| send_contigs(rules, contigs, chunk, outbox))?.iter().sum();
+        repeated.map(graph.buckets(), |bucket, outbox| send_repeats(rules, graph, bucket, outbox))?;
         asked.map(reads.numbers(), |list, outbox| {
             for (address, read) in
                 (reads.first_address(team, list)..).zip(Sequence::read_all(&reads.lists[list].read()?))
@@ -68,7 +75,7 @@ pub(crate) fn look_up(team: &Team, rules: &PairRules, contigs: &Contigs, reads: 
     let layouts = [names.layout(team, in_contigs), reads.layout(team, 2 * in_reads)];
     let ([anchors, hits], []) = together(team, layouts, |[anchors, hits]| {
         hits.map(known.indices(), |bucket, outbox| {
-            let table = Table::of(&known, bucket)?;
+            let table = Table::of(&known, &repeated, bucket)?;
             let mut places = table.0.iter().filter_map(Table::anchor);
             anchors
                 .with_outbox(|it| places.try_for_each(|at| it.send(names.bucket_of(at >> (CONTIG_BITS + 1)), &at)))?;
@@ -95,7 +102,7 @@ fn send_contigs(rules: &PairRules, contigs: &Contigs, chunk: usize, outbox: &mut
             contig.sequence.len() >> CONTIG_BITS == 0 && name >> u32::BITS == 0,
             "a place in a contig fits in a word"
         );
-        let has_anchors = may_be_joined(rules, coverage(&contig), contig.sequence.gc_bases(), contig.is_circular);
+        let has_anchors = may_be_joined(rules, coverage(&contig), contig.sequence.gc_bases());
         joinable += if has_anchors { contig.sequence.len() as u64 } else { 0 };
         contig.sequence.for_each_window(ANCHOR_BASES, |first, window| {
             for (start, bases) in windows(window, ANCHOR_BASES) {
@@ -111,16 +118,33 @@ fn send_contigs(rules: &PairRules, contigs: &Contigs, chunk: usize, outbox: &mut
     Ok(joinable)
 }
 
+/// Sends the seeds of those unitigs of a bucket that may have several copies.
+fn send_repeats(rules: &PairRules, graph: &UnitigGraph, bucket: usize, outbox: &mut Outbox) -> Result<()> {
+    for unitig in graph.bucket(bucket)?.iter().filter(|it| may_have_copies(rules, it.corrected(rules))) {
+        for seed in windows(unitig.sequence, ANCHOR_BASES).flat_map(|(_, bases)| seeds::anchors(&bases)) {
+            outbox.send_by_hash(mix(seed.key), &mix(seed.key))?;
+        }
+    }
+    Ok(())
+}
+
 /// The hashes and the places of one bucket's seeds, with linear probing. No place is zero, so that marks an empty slot.
 struct Table(Vec<[u64; 2]>);
 
 impl Table {
-    fn of(seeds: &Inbox, bucket: usize) -> Result<Self> {
+    fn of(seeds: &Inbox, repeated: &Inbox, bucket: usize) -> Result<Self> {
         let mut table = Self(vec![[0; 2]; (seeds.buckets().words_in(bucket) + 1).next_power_of_two()]);
         seeds.buckets().drain(bucket, |records| {
             for [hash, place] in <[u64; 2]>::read_all(records) {
                 let at = table.slot(hash);
                 table.0[at] = [hash, if table.0[at][1] == 0 { place } else { NOWHERE }];
+            }
+            Ok(())
+        })?;
+        repeated.buckets().drain(bucket, |hashes| {
+            for hash in u64::read_all(hashes) {
+                let at = table.slot(hash);
+                table.0[at][1] = if table.0[at][1] == 0 { 0 } else { NOWHERE };
             }
             Ok(())
         })?;

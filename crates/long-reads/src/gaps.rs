@@ -4,9 +4,12 @@
 
 use std::ops::Range;
 
+use serde::{Deserialize, Serialize};
 use thresh_dna::mix;
 use thresh_exchange::{Result, Team};
-use thresh_graph::shuffle::{Bucket, BucketLayout, Channel, Compact, Inbox, Record, RecordList, Word, together};
+use thresh_graph::shuffle::{
+    Bucket, BucketLayout, Compact, Inbox, Outbox, Record, RecordList, Word, all_to_all, together,
+};
 use thresh_graph::{Sequence, UnitigEnd};
 use thresh_rules::long_reads::draft::{Draft, FLANK_BASES, Flank, Source};
 use thresh_rules::long_reads::joins::{self, Excerpt};
@@ -24,8 +27,17 @@ pub(crate) struct Drafts {
     pub read_bases: u64,
     /// The errors of the reads in this node's gaps, and the bases among which those were counted.
     pub errors: [u64; 2],
-    /// For each chunk of the pieces, the ids of those that lie in a gap.
-    pub covered: Inbox,
+    /// For each chunk of the pieces, the [`Effect`]s on them.
+    pub effects: Inbox,
+}
+
+/// What a gap that is filled does to a piece.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum Effect {
+    /// It replaces so many bases at this end.
+    Replaces(UnitigEnd, usize),
+    /// The piece with this id lies in it.
+    Covers(u64),
 }
 
 pub(crate) struct Gap {
@@ -58,16 +70,18 @@ impl Record<'_> for Gap {
     }
 }
 
-/// An end that is joined, the name of its gap, the label of its chain, and its [tip](Flank::tip).
-type Side = (UnitigEnd, UnitigEnd, u64, usize);
+/// An end that is joined, the name of its gap, the label of its chain, its [tip](Flank::tip), and the pieces that
+/// its reads show to lie in the gap.
+type Side = (UnitigEnd, UnitigEnd, u64, usize, Vec<u64>);
 
 pub(crate) fn draft(team: &Team, pieces: &Pieces, joins: &Joins, reads: ReadLists) -> Result<Drafts> {
     let (words, mut sides) = (reads.team_words / 8, Vec::new());
-    let layouts = [reads.layout(team, words), pieces.ids.layout(team, words)];
-    let ([requests, covered], [read_bases, ends]) = together(team, layouts, |channels| {
+    let ([requests], [read_bases, ends]) = together(team, [reads.layout(team, words)], |[requests]| {
         let totals: Vec<[u64; 2]>;
-        (sides, totals) =
-            team.map(pieces.chunks(), |chunk| request(team, pieces, joins, chunk, channels))?.into_iter().unzip();
+        (sides, totals) = requests
+            .map(pieces.chunks(), |chunk, outbox| request(team, pieces, joins, chunk, outbox))?
+            .into_iter()
+            .unzip();
         Ok([0, 1].map(|at| totals.iter().map(|it| it[at]).sum()))
     })?;
 
@@ -76,7 +90,8 @@ pub(crate) fn draft(team: &Team, pieces: &Pieces, joins: &Joins, reads: ReadList
         flanks.map(sides.into_iter().enumerate().collect(), |(chunk, sides), outbox| {
             let mut sides = load::<Side>(&sides)?.into_iter().peekable();
             pieces.try_for_each(chunk, |id, contig, ranges, number| {
-                while let Some(side @ (own, name, _, tip)) = sides.next_if(|side| side.0.unitig() == id) {
+                while let Some(side) = sides.next_if(|side| side.0.unitig() == id) {
+                    let (own, name, _, tip, _) = side;
                     let (Range { start, end }, len) = (&ranges[number], ranges[number].len().min(tip + FLANK_BASES));
                     let bases =
                         contig.sequence.part(if own.is_last() { end - len..*end } else { *start..start + len })?;
@@ -103,22 +118,23 @@ pub(crate) fn draft(team: &Team, pieces: &Pieces, joins: &Joins, reads: ReadList
         Ok([])
     })?;
     drop(reads);
-    let drafted = flanks.map(team, |flanks| {
-        let (records, errors) = drafts_of(&flanks, &versions.take(flanks.index)?);
-        Ok((RecordList::new(records, team.pool())?, errors))
-    })?;
+    let (drafted, effects) =
+        all_to_all(team, pieces.ids.layout(team, 8 * ends), flanks.indices(), |bucket, outbox| {
+            let (records, errors) = drafts_of(&flanks.take(bucket)?, &versions.take(bucket)?, pieces, outbox)?;
+            Ok((RecordList::new(records, team.pool())?, errors))
+        })?;
     let errors = [0, 1].map(|at| drafted.iter().map(|(_, errors)| errors[at]).sum());
-    Ok(Drafts { lists: drafted.into_iter().map(|(list, _)| list).collect(), layout, read_bases, errors, covered })
+    Ok(Drafts { lists: drafted.into_iter().map(|(list, _)| list).collect(), layout, read_bases, errors, effects })
 }
 
-/// Asks for the parts of reads that the joined ends of a chunk give to their gaps, and tells the pieces that lie in those.
+/// Asks for the parts of reads that the joined ends of a chunk give to their gaps.
 /// Gives the [`Side`]s, and the numbers of the bases that were asked for and of the ends.
 fn request(
     team: &Team,
     pieces: &Pieces,
     joins: &Joins,
     chunk: usize,
-    [requests, covered]: &[Channel; 2],
+    outbox: &mut Outbox,
 ) -> Result<(RecordList, [u64; 2])> {
     let (joined, mut sides, mut bases) = (joins.of_chunk(pieces, chunk)?, Vec::<Side>::new(), 0);
     for exits in joins.exits(chunk)?.chunk_by(|a, b| a.end == b.end) {
@@ -127,20 +143,21 @@ fn request(
             continue;
         };
         let (name, given) = (end.min(partner), joins::contribution(exits, partner, |piece| joins.is_aside(piece)));
-        sides.push((end, name, label, given.tip));
-        covered
-            .with_outbox(|outbox| given.covered.iter().try_for_each(|id| outbox.send(pieces.ids.bucket_of(*id), id)))?;
+        sides.push((end, name, label, given.tip, given.covered));
         bases += given.excerpts.iter().map(|it| it.bases.len() as u64).sum::<u64>();
         let mut excerpts = given.excerpts.into_iter();
-        requests.with_outbox(|outbox| {
-            excerpts.try_for_each(|it| outbox.send(list_of(it.source.read.address), &Compact((name, it))))
-        })?;
+        excerpts.try_for_each(|it| outbox.send(list_of(it.source.read.address), &Compact((name, it))))?;
     }
     Ok((store(team, &sides)?, [bases, sides.len() as u64]))
 }
 
-/// The records of the gaps of one bucket, and its share of [`Drafts::errors`].
-fn drafts_of(flanks: &Bucket, versions: &Bucket) -> (Vec<Word>, [u64; 2]) {
+/// The records of the gaps of one bucket, and its share of [`Drafts::errors`]. Sends off their [`Effect`]s.
+fn drafts_of(
+    flanks: &Bucket,
+    versions: &Bucket,
+    pieces: &Pieces,
+    outbox: &mut Outbox,
+) -> Result<(Vec<Word>, [u64; 2])> {
     let mut errors = [0; 2];
     let mut flanks = Vec::<(Compact<Side>, Sequence)>::from_iter(flanks.records());
     let mut versions = Vec::<(UnitigEnd, Compact<Source>, Sequence)>::from_iter(versions.records());
@@ -148,13 +165,18 @@ fn drafts_of(flanks: &Bucket, versions: &Bucket) -> (Vec<Word>, [u64; 2]) {
     versions.sort_unstable_by_key(|version| version.0);
     let (mut records, whole) = (Vec::new(), |sequence: Sequence| unpack(sequence, 0..sequence.len()));
     for (two, versions) in flanks.as_chunks::<2>().0.iter().zip(versions.chunk_by(|a, b| a.0 == b.0)) {
-        let (_, name, label, _) = two[1].0.0;
+        let (_, name, label, ..) = two[1].0.0;
         assert!(two[0].0.0.0 == name && versions[0].0 == name, "each gap has two flanks and a read");
-        let flanks = two.each_ref().map(|&(Compact((.., tip)), bases)| Flank { bases: whole(bases), tip });
+        let flanks = two.each_ref().map(|&(Compact((.., tip, _)), bases)| Flank { bases: whole(bases), tip });
         let versions = versions.iter().map(|&(_, Compact(source), bases)| (source, whole(bases)));
         let (draft, more) = Draft::new(flanks, versions.collect());
         errors = [0, 1].map(|at| errors[at] + more[at]);
+        for (Compact((end, _, _, tip, covered)), _) in two.iter().filter(|_| !draft.is_refuted) {
+            let covered = covered.iter().map(|&id| (id, Effect::Covers(id)));
+            let mut effects = covered.chain([(end.unitig(), Effect::Replaces(*end, *tip))]);
+            effects.try_for_each(|(id, effect)| outbox.send(pieces.ids.bucket_of(id), &Compact(effect)))?;
+        }
         Gap { name, label, draft }.write(&mut records);
     }
-    (records, errors)
+    Ok((records, errors))
 }

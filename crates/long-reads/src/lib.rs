@@ -3,7 +3,7 @@
 //!
 //! | Module | Who does the work | What travels |
 //! |---|---|---|
-//! | `anchors` | The owner of each seed's hash | 16 bytes for every twelfth base of the contigs and of the reads, and as many back for each hit |
+//! | `anchors` | The owner of each seed's hash | 16 bytes for every twelfth base of the contigs, the deep unitigs and the reads, and as many back for each hit |
 //! | `placing` | The node that holds each read, and the owner of each contig | A few words for each chain, there and back |
 //! | `joins` | The same | A few words for each placement, and a bit for each piece |
 //! | `gaps` | The owner of each gap | The parts of the reads that lie in it, and the ends of its two pieces |
@@ -28,6 +28,8 @@ mod spell;
 
 use thresh_exchange::{Result, Team};
 use thresh_graph::{Contigs, StoredContigs, UnitigGraph};
+use thresh_pairs::Total;
+use thresh_rules::Options;
 use thresh_rules::long_reads::Survey;
 use thresh_rules::long_reads::spelling::Figures;
 use thresh_rules::long_reads::tiles::Tiling;
@@ -45,6 +47,8 @@ pub struct Joined {
     pub survey: Survey,
     /// What they have done.
     pub figures: Figures,
+    /// What must have been conserved.
+    pub totals: Vec<Total>,
 }
 
 /// Joins the contigs in the `lists` of all nodes. If the survey finds that the reads cannot be used, the contigs stay as they were.
@@ -52,20 +56,25 @@ pub fn join(
     team: &Team,
     graph: &UnitigGraph,
     rules: &PairRules,
+    options: &Options,
     lists: Vec<StoredContigs>,
     reads: Vec<Collector>,
 ) -> Result<Joined> {
-    let (contigs, reads) = (Contigs::sorted(team, rules.k, lists)?, ReadLists::new(team, reads)?);
-    let found = anchors::look_up(team, rules, &contigs, &reads)?;
+    let total = |what, [expected, found]: [u64; 2]| Total { what, expected, found };
+    let ((contigs, checksums), reads) = (Contigs::sorted(team, rules.k, lists)?, ReadLists::new(team, reads)?);
+    let mut totals = vec![total("the contigs in which long reads are placed", checksums)];
+    let found = anchors::look_up(team, graph, rules, &contigs, &reads)?;
     let (placements, [of_chains, mut own]) = placing::place(team, &contigs, &reads, &found)?;
     let (pieces, passages) = Pieces::cut(team, &contigs, found.anchors, placements, &reads, &mut own)?;
     let survey = of_chains.merge(team.all_reduce(own, Survey::merge)?);
     if survey.verdict().is_err() {
-        return Ok(Joined { lists: spell::unchanged(team, &contigs)?, survey, figures: Figures::default() });
+        let lists = spell::unchanged(team, &contigs, options)?;
+        return Ok(Joined { lists, survey, figures: Figures::default(), totals });
     }
     let joins = Joins::choose(team, &pieces, passages)?;
     let drafts = gaps::draft(team, &pieces, &joins, reads)?;
     let drafts = polish::polish(team, graph, Tiling::new(rules.k, &survey), drafts)?;
-    let (lists, figures) = spell::spell(team, rules, &pieces, &joins, drafts)?;
-    Ok(Joined { lists, survey, figures })
+    let (lists, figures, checksums) = spell::spell(team, options, &pieces, &joins, drafts)?;
+    totals.push(total("the pieces and the fills in the contigs", checksums));
+    Ok(Joined { lists, survey, figures, totals })
 }

@@ -33,8 +33,12 @@ pub(crate) fn place(team: &Team, contigs: &Contigs, reads: &ReadLists, found: &F
     let words = questions.team_words();
     let (_, answers) = all_to_all(team, reads.layout(team, words), questions.non_empty(), |chunk, outbox| {
         let (anchors, first) = (found.anchors.of_chunk(chunk)?, names.of_local_bucket(chunk).start);
-        for (name, extent, list, number) in received::<(u64, Extent, _, usize)>(questions.take(chunk)?) {
-            outbox.send(list, &Compact((number, extent.expected(&anchors[(name - first) as usize]))))?;
+        let (questions, mut chains) = (questions.take(chunk)?, vec![0; anchors.len()]);
+        let all = || questions.records::<Compact<(u64, Extent, _, usize)>>();
+        all().for_each(|Compact((name, ..))| chains[(name - first) as usize] += 1);
+        for Compact((name, extent, list, number)) in all() {
+            let at = (name - first) as usize;
+            outbox.send(list, &Compact((number, extent.expected(&anchors[at], chains[at]))))?;
         }
         Ok(())
     })?;

@@ -2,20 +2,26 @@
 //! nothing stays where it is.
 //!
 //! A chain may be a whole chromosome. So it is first laid out without its bases, which [`Segments`] then puts in order.
+//!
+//! Each piece and each fill is read back from the finished contig. The checksum of those must be that of what was to be spelt, so
+//! each is there once and letter for letter.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
+use std::num::Wrapping;
+use std::ops::Range;
 
 use thresh_dna::mix;
 use thresh_exchange::{Result, Team};
 use thresh_graph::shuffle::{BucketLayout, Channel, Compact, Outbox, Record, Word, together};
 use thresh_graph::{Bases, BasesBuf, ContigList, Contigs, SequenceBuf, StoredContigs, UnitigEnd};
+use thresh_rules::Options;
 use thresh_rules::format::Visit;
 use thresh_rules::long_reads::draft::Fill;
-use thresh_rules::long_reads::spelling::{Figures, Piece, Spelling};
-use thresh_rules::pairs::PairRules;
+use thresh_rules::long_reads::spelling::{Figures, Piece, Shape, Spelling};
 
 use crate::anchors::coverage;
-use crate::gaps::{Drafts, Gap};
+use crate::bases::received;
+use crate::gaps::{Drafts, Effect, Gap};
 use crate::joins::{Joined, Joins, Pieces};
 use crate::segments::{self, Part, Place, Segments};
 
@@ -46,37 +52,33 @@ impl Record<'_> for Member {
 /// The name of a gap, and its fill.
 type Filled = (UnitigEnd, Compact<Fill>);
 
-/// Gives this node's contigs, and the figures of all nodes.
+type Checksum = Wrapping<u64>;
+
+/// Gives this node's contigs, and of all nodes the figures, and the checksums of what was to be spelt and of what was read back.
 pub(crate) fn spell(
     team: &Team,
-    rules: &PairRules,
+    options: &Options,
     pieces: &Pieces,
     joins: &Joins,
     drafts: Drafts,
-) -> Result<(Vec<StoredContigs>, Figures)> {
-    let (layout, mut lists) = (BucketLayout::for_words(team, pieces.contigs.team_words()), Vec::new());
-    let Drafts { lists: gaps, covered, errors, .. } = drafts;
-    let ([members, fills, segments], sums) = together(team, [layout; 3], |[members, fills, segments]| {
-        lists = segments.map(pieces.chunks(), |chunk, outbox| {
-            let (joined, covered) = (joins.of_chunk(pieces, chunk)?, covered.take(chunk)?.records().collect());
+) -> Result<(Vec<StoredContigs>, Figures, [u64; 2])> {
+    let (layout, k) = (BucketLayout::for_words(team, pieces.contigs.team_words()), pieces.contigs.k());
+    let (Drafts { lists: gaps, effects, errors, .. }, writer) = (drafts, || Writer::new(team, options, k));
+    let (mut written, mut of_pieces, mut figures, mut of_fills) = <(Vec<_>, Vec<_>, Vec<_>, Vec<_>)>::default();
+    let ([members, fills, segments], []) = together(team, [layout; 3], |[members, fills, segments]| {
+        let sent = segments.map(pieces.chunks(), |chunk, outbox| {
+            let (joined, effects) =
+                (joins.of_chunk(pieces, chunk)?, Effects::new(received(effects.take(chunk)?), options));
             send_joined(pieces, chunk, &joined, members, outbox)?;
-            list_others(team, rules, pieces, chunk, &joined, &covered)
+            let is_alone = |id| joined(id).is_none() && !effects.left_out.contains(&id);
+            Ok((list_others(writer(), pieces, chunk, is_alone)?, effects.checksum_of_rest(pieces, chunk)?))
         })?;
-        let figures = segments.map(gaps, |gaps, outbox| {
-            let mut figures = Figures::default();
-            for gap in Gap::read_all(&gaps.read()?).filter(|gap| !gap.draft.is_refuted) {
-                let (fill, bases) = gap.draft.finish();
-                let (hash, bases) = (mix(gap.label), SequenceBuf::from_bases(bases));
-                figures = figures.merge(Figures::of(&fill));
-                segments::send(Part::Fill(gap.name), Bases::Whole(bases.sequence()), 0..fill.len, hash, outbox)?;
-                fills.with_outbox(|outbox| outbox.send_by_hash(hash, &(gap.name, Compact(fill))))?;
-            }
-            Ok(figures)
-        })?;
-        let own = figures.into_iter().fold(Figures::default(), Figures::merge);
-        Ok([own.joins, own.filled_bases, own.unsupported_bases, errors[0], errors[1]])
+        (written, of_pieces) = sent.into_iter().unzip();
+        let sent = segments.map(gaps, |gaps, outbox| send_fills(&gaps.read()?, fills, outbox))?;
+        (figures, of_fills) = sent.into_iter().unzip();
+        Ok([])
     })?;
-    lists.extend(team.map(members.non_empty(), |bucket| {
+    written.extend(team.map(members.non_empty(), |bucket| {
         let (members, fills) = (members.take(bucket)?, fills.take(bucket)?);
         let _layout = team.pool().reserve(LAYOUT_BYTES_PER_WORD * (members.words() + fills.words()))?;
         let (mut members, mut fills) =
@@ -84,19 +86,71 @@ pub(crate) fn spell(
         members.sort_unstable_by_key(|member| (member.joined.label, member.id));
         fills.sort_unstable_by_key(|fill| fill.0);
         let (chains, mut places) = (members.chunk_by(|a, b| a.joined.label == b.joined.label), Vec::new());
-        let contigs = Vec::from_iter(chains.flat_map(|chain| Layout::of_chain(rules.k, chain, &fills, &mut places)));
+        let contigs = Vec::from_iter(chains.flat_map(|chain| Layout::of_chain(k, chain, &fills, &mut places)));
         drop((members, fills));
-        let (mut segments, mut list) = (Segments::sort(team, places, &segments, bucket)?, ContigList::new(rules.k));
+        let (mut segments, mut writer) = (Segments::sort(team, places, &segments, bucket)?, writer());
         for contig in contigs {
             let mut bases = BasesBuf::new(team.pool());
-            segments.spell(contig.len, &mut bases)?;
-            contig.add_to(&mut list, rules, bases)?;
+            segments.spell(contig.parts.iter().map(|(len, _)| len).sum(), &mut bases)?;
+            writer.add(contig, bases)?;
         }
-        list.store(team)
+        writer.finish()
     })?);
-    let [joins, filled_bases, unsupported_bases, errors @ ..] = sums;
+    let (lists, read_back): (_, Vec<_>) = written.into_iter().unzip();
+    let checksums = [[of_pieces, of_fills].concat(), read_back].map(|all| all.into_iter().sum::<Checksum>());
+    let own = (figures.into_iter().fold(Figures { errors, ..Figures::default() }, Figures::merge), checksums);
+    let (figures, checksums) = team.all_reduce(own, |a, b| (a.0.merge(b.0), [0, 1].map(|at| a.1[at] + b.1[at])))?;
     let cuts = pieces.ids.total() - pieces.contigs.names().total();
-    Ok((lists, Figures { cuts, joins, filled_bases, unsupported_bases, errors }))
+    Ok((lists, Figures { cuts, ..figures }, checksums.map(|it| it.0)))
+}
+
+/// What the gaps do to the pieces of one chunk.
+#[derive(Default)]
+struct Effects {
+    /// The bases that they replace at an end.
+    tips: HashMap<UnitigEnd, usize>,
+    left_out: HashSet<u64>,
+}
+
+impl Effects {
+    fn new(all: Vec<Effect>, options: &Options) -> Self {
+        let mut effects = Self::default();
+        for effect in all {
+            match effect {
+                Effect::Replaces(end, tip) => effects.tips.extend([(end, tip)]),
+                Effect::Covers(id) => effects.left_out.extend(options.leaves_out_covered_pieces().then_some(id)),
+            }
+        }
+        effects
+    }
+
+    /// The checksum of what they leave of the pieces.
+    fn checksum_of_rest(&self, pieces: &Pieces, chunk: usize) -> Result<Checksum> {
+        let mut checksum = Wrapping(0);
+        pieces.try_for_each(chunk, |id, contig, ranges, number| {
+            let [first, last] = UnitigEnd::both(id).map(|end| self.tips.get(&end).unwrap_or(&0));
+            let Range { start, end } = ranges[number];
+            if !self.left_out.contains(&id) {
+                checksum += contig.sequence.checksum_of(start + first..end - last)?;
+            }
+            Ok(())
+        })?;
+        Ok(checksum)
+    }
+}
+
+/// Sends off the fills of some gaps.
+fn send_fills(gaps: &[Word], fills: &Channel, segments: &mut Outbox) -> Result<(Figures, Checksum)> {
+    let (mut figures, mut checksum) = (Figures::default(), Wrapping(0));
+    for gap in Gap::read_all(gaps).filter(|gap| !gap.draft.is_refuted) {
+        let (fill, bases) = gap.draft.finish();
+        let (hash, bases) = (mix(gap.label), SequenceBuf::from_bases(bases));
+        figures = figures.merge(Figures::of(&fill));
+        checksum += bases.sequence().checksum();
+        segments::send(Part::Fill(gap.name), Bases::Whole(bases.sequence()), 0..fill.len, hash, segments)?;
+        fills.with_outbox(|outbox| outbox.send_by_hash(hash, &(gap.name, Compact(fill))))?;
+    }
+    Ok((figures, checksum))
 }
 
 /// Sends off the joined pieces of a chunk.
@@ -115,34 +169,33 @@ fn send_joined(
     })
 }
 
-/// Lists those of its other pieces that lie in no gap.
+/// Lists those of its pieces that are contigs by themselves.
 fn list_others(
-    team: &Team,
-    rules: &PairRules,
+    mut writer: Writer,
     pieces: &Pieces,
     chunk: usize,
-    joined: impl Fn(u64) -> Option<Joined>,
-    covered: &HashSet<u64>,
-) -> Result<StoredContigs> {
-    let mut list = ContigList::new(rules.k);
+    is_alone: impl Fn(u64) -> bool,
+) -> Result<(StoredContigs, Checksum)> {
     pieces.try_for_each(chunk, |id, contig, ranges, number| {
-        if joined(id).is_some() || covered.contains(&id) {
+        if !is_alone(id) {
             return Ok(());
         }
         let piece = Piece::new(ranges, number, coverage(contig), contig.visits());
-        let (mut spelling, mut bases) = (Spelling::default(), BasesBuf::new(team.pool()));
-        spelling.add(rules.k, &piece, false, [None; 2]);
+        let (mut spelling, mut bases) = (Spelling::default(), BasesBuf::new(writer.team.pool()));
+        spelling.add(contig.k, &piece, false, [None; 2]);
         bases.append(contig.sequence, ranges[number].clone())?;
-        Layout { spelling, len: piece.len, is_circular: contig.is_circular }.add_to(&mut list, rules, bases)
+        let shape = Shape::of_piece(contig.is_circular, ranges);
+        writer.add(Layout { spelling, parts: vec![(piece.len, false)], shape }, bases)
     })?;
-    list.store(team)
+    writer.finish()
 }
 
 /// A contig without its bases.
 struct Layout {
     spelling: Spelling,
-    len: usize,
-    is_circular: bool,
+    /// The bases that it has of each piece and fill, and whether they are of the other strand.
+    parts: Vec<(usize, bool)>,
+    shape: Shape,
 }
 
 impl Layout {
@@ -175,25 +228,59 @@ impl Layout {
                 next = after.map(|(to, _)| to);
             }
             if places.len() > earlier {
-                let len = places[earlier..].iter().map(|it| it.kept.len()).sum();
-                contigs.push(Self { spelling, len, is_circular: beyond(first).is_some() });
+                let parts = places[earlier..].iter().map(|it| (it.kept.len(), it.is_reversed)).collect();
+                let shape = if beyond(first).is_some() { Shape::NewCircle } else { Shape::Linear };
+                contigs.push(Self { spelling, parts, shape });
             }
         }
         contigs
     }
+}
 
-    fn add_to(mut self, list: &mut ContigList, rules: &PairRules, bases: BasesBuf) -> Result<()> {
-        let Some(total_count) = self.spelling.finish(rules.k, rules.min_contig_len) else { return Ok(()) };
-        let Spelling { visits, lower_case, .. } = &self.spelling;
-        bases.finish(|bases| list.push_with_case(bases, total_count, visits, self.is_circular, lower_case))
+/// Makes one list of contigs.
+struct Writer<'a> {
+    team: &'a Team,
+    k: usize,
+    min_contig_len: usize,
+    list: ContigList,
+    read_back: Checksum,
+}
+
+impl<'a> Writer<'a> {
+    fn new(team: &'a Team, options: &Options, k: usize) -> Self {
+        Self { team, k, min_contig_len: options.min_contig_len, list: ContigList::new(k), read_back: Wrapping(0) }
+    }
+
+    fn add(&mut self, Layout { mut spelling, parts, shape }: Layout, mut bases: BasesBuf<'a>) -> Result<()> {
+        let repeated = spelling.close(self.k, shape);
+        if repeated > 0 {
+            let once = std::mem::replace(&mut bases, BasesBuf::new(self.team.pool()));
+            once.finish(|once| [once.len(), repeated].into_iter().try_for_each(|len| bases.append(once, 0..len)))?;
+        }
+        bases.finish(|bases| {
+            let mut start = 0;
+            for (len, is_reversed) in parts {
+                self.read_back += bases.checksum_on_strand(start..start + len, is_reversed)?;
+                start += len;
+            }
+            let Some(total_count) = spelling.finish(self.k, self.min_contig_len) else { return Ok(()) };
+            self.list.push_with_case(bases, total_count, &spelling.visits, shape != Shape::Linear, &spelling.lower_case)
+        })
+    }
+
+    fn finish(self) -> Result<(StoredContigs, Checksum)> {
+        Ok((self.list.store(self.team)?, self.read_back))
     }
 }
 
-/// Lists this node's contigs as they are.
-pub(crate) fn unchanged(team: &Team, contigs: &Contigs) -> Result<Vec<StoredContigs>> {
+/// Lists those of this node's contigs that are long enough, as they are.
+pub(crate) fn unchanged(team: &Team, contigs: &Contigs, options: &Options) -> Result<Vec<StoredContigs>> {
     team.map((0..contigs.chunks()).collect(), |chunk| {
         let mut list = ContigList::new(contigs.k());
         contigs.try_for_each(chunk, |_, it| {
+            if it.sequence.len() < options.min_contig_len {
+                return Ok(());
+            }
             list.push_with_case(it.sequence, it.total_count, &Vec::from_iter(it.visits()), it.is_circular, &[])
         })?;
         list.store(team)

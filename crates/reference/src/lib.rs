@@ -80,7 +80,9 @@ fn assemble_trimmed(reads: &Reads, given: &Summary, options: &Options, facts: &R
                 (sequences, Vec::new())
             } else {
                 let rules = || pairs::rules(&built.graph, reads, options, built.rules.copy_tenths);
-                scaffold(sequences.joined_by(&reads.long, &built.graph, rules).completed(&built.graph).sorted())
+                scaffold(
+                    sequences.joined_by(&reads.long, &built.graph, options, rules).completed(&built.graph).sorted(),
+                )
             },
             built,
         )
@@ -124,7 +126,7 @@ fn checked_graph(reads: &Reads, options: &Options, facts: &ReadFacts, guessed: &
 
 fn build_graph(reads: &Reads, options: &Options, specs: &[RoundSpec], has_pairs: bool) -> Built {
     // Short unitigs can be anchors, so with pairs the length filter waits for the contigs.
-    let min_len = if has_pairs { 0 } else { options.min_contig_len };
+    let min_len = if has_pairs { 0 } else { reads.options_of_short_ones(options).min_contig_len };
     let run = |spec: RoundSpec, previous: &[_]| {
         let is_last = specs.last() == Some(&spec);
         let outcome = with_width!(spec.k, W => round::run::<W>(reads, options, spec, has_pairs && is_last, previous));

@@ -7,47 +7,69 @@ use thresh_dna::with_width;
 use thresh_rules::long_reads::draft::{Draft, FLANK_BASES, Fill, Flank};
 use thresh_rules::long_reads::joins::{self, ASIDE_ROUNDS, Excerpt, Exit};
 use thresh_rules::long_reads::placing::{self, Chain, Hit, Placement, Read, SHORTEST_READ};
-use thresh_rules::long_reads::spelling::{Piece, Spelling};
+use thresh_rules::long_reads::spelling::{Piece, Shape, Spelling};
 use thresh_rules::long_reads::tiles::{Tile, Tiling, Trie};
-use thresh_rules::long_reads::{POLISHING_ROUNDS, Survey, may_be_joined, pieces, reverse_complement, seeds};
+use thresh_rules::long_reads::{
+    POLISHING_ROUNDS, Survey, may_be_joined, may_have_copies, pieces, reverse_complement, seeds,
+};
 use thresh_rules::pairs::PairRules;
-use thresh_rules::{Coverage, UnitigEnd};
+use thresh_rules::{Coverage, Options, UnitigEnd};
 
 use crate::contigs::{Contig, Sequences, sorted};
 use crate::graph::UnitigGraph;
+use crate::reads::Reads;
 
-/// A piece with its bases, and whether it is a whole circle.
-type Part<'a> = (Piece, &'a [u8], bool);
+/// A piece with its bases, and the shape that it has by itself.
+type Part<'a> = (Piece, &'a [u8], Shape);
 /// For each joined end, its partner and what lies on the way there.
 type Gaps = BTreeMap<UnitigEnd, (UnitigEnd, Fill, Vec<u8>)>;
 
+impl Reads {
+    /// The options of the steps that come before any long reads.
+    pub(crate) fn options_of_short_ones(&self, options: &Options) -> Options {
+        if self.long.is_empty() { options.clone() } else { options.before_long_reads() }
+    }
+}
+
 impl Sequences {
     /// Cuts and joins the contigs by long reads, if there are any.
-    pub(crate) fn joined_by(self, reads: &[Vec<u8>], graph: &UnitigGraph, rules: impl FnOnce() -> PairRules) -> Self {
+    pub(crate) fn joined_by(
+        self,
+        reads: &[Vec<u8>],
+        graph: &UnitigGraph,
+        options: &Options,
+        rules: impl FnOnce() -> PairRules,
+    ) -> Self {
         if reads.is_empty() {
             return self;
         }
         Self {
-            contigs: join(with_width!(self.k, W => sorted::<W>(self.contigs, self.k)), graph, &rules(), reads),
+            contigs: join(with_width!(self.k, W => sorted::<W>(self.contigs, self.k)), graph, &rules(), options, reads),
             ..self
         }
     }
 }
 
 /// Takes sorted contigs, and gives those that the reads make of them, in no particular order.
-fn join(contigs: Vec<Contig>, graph: &UnitigGraph, rules: &PairRules, reads: &[Vec<u8>]) -> Vec<Contig> {
-    let (anchors, placements, mut survey) = place(&contigs, rules, reads);
+fn join(
+    contigs: Vec<Contig>,
+    graph: &UnitigGraph,
+    rules: &PairRules,
+    options: &Options,
+    reads: &[Vec<u8>],
+) -> Vec<Contig> {
+    let (anchors, placements, mut survey) = place(&contigs, graph, rules, reads);
     let (mut parts, mut passages) = (Vec::<Part>::new(), vec![Vec::new(); reads.len()]);
     for ((contig, anchors), placements) in contigs.iter().zip(anchors).zip(placements) {
         let (ranges, found) = pieces::cut(contig.bases.len(), &anchors, &placements, &mut survey);
         found.iter().for_each(|it| passages[it.read.address as usize].push(it.numbered_from(parts.len() as u64)));
         for (number, range) in ranges.iter().cloned().enumerate() {
             let piece = Piece::new(&ranges, number, coverage(contig, rules.k), contig.visits.iter().copied());
-            parts.push((piece, &contig.bases[range], contig.is_circular));
+            parts.push((piece, &contig.bases[range], Shape::of_piece(contig.is_circular, &ranges)));
         }
     }
     if survey.verdict().is_err() {
-        return contigs;
+        return contigs.into_iter().filter(|it| it.bases.len() >= options.min_contig_len).collect();
     }
     let mut exits = BTreeMap::<UnitigEnd, Vec<Exit>>::new();
     passages.iter_mut().flat_map(|it| joins::exits(it)).for_each(|exit| exits.entry(exit.end).or_default().push(exit));
@@ -64,29 +86,33 @@ fn join(contigs: Vec<Contig>, graph: &UnitigGraph, rules: &PairRules, reads: &[V
 
     let (mut covered, mut unfilled) = (BTreeSet::new(), Vec::new());
     for ends in joined {
-        let mut versions = Vec::new();
+        let (mut versions, mut within) = (Vec::new(), Vec::new());
         let flanks = [0, 1].map(|side| {
             let given = joins::contribution(&exits[&ends[side]], ends[1 - side], is_aside);
-            covered.extend(given.covered);
+            within.extend(given.covered);
             for Excerpt { bases, is_reversed, source } in given.excerpts {
                 versions.push((source, turned(&reads[source.read.address as usize][bases], is_reversed)));
             }
             let bases = turned(parts[ends[side].unitig() as usize].1, !ends[side].is_last());
             Flank { bases: bases[bases.len().saturating_sub(given.tip + FLANK_BASES)..].to_vec(), tip: given.tip }
         });
-        unfilled.push((ends, flanks, versions));
+        unfilled.push((ends, flanks, versions, within));
     }
     let tiling = Tiling::new(rules.k, &survey);
     let (tiles, mut gaps) = (all_tiles(graph, tiling), Gaps::new());
-    let fill = |(ends, flanks, versions)| (ends, polished(Draft::new(flanks, versions).0, &tiles, tiling));
-    for ([lesser, greater], draft) in
+    let fill =
+        |(ends, flanks, versions, within)| (ends, polished(Draft::new(flanks, versions).0, &tiles, tiling), within);
+    for ([lesser, greater], draft, within) in
         unfilled.into_par_iter().map(fill).filter(|it| !it.1.is_refuted).collect::<Vec<_>>()
     {
         let (fill, bases) = draft.finish();
+        if options.leaves_out_covered_pieces() {
+            covered.extend(within);
+        }
         gaps.insert(greater, (lesser, fill.clone().reversed_if(true), turned(bases, true)));
         gaps.insert(lesser, (greater, fill, bases.to_vec()));
     }
-    spell(rules, &parts, &gaps, covered)
+    spell(rules.k, options, &parts, &gaps, covered)
 }
 
 fn turned(bases: &[u8], reverse: bool) -> Vec<u8> {
@@ -98,15 +124,23 @@ fn coverage(contig: &Contig, k: usize) -> Coverage {
 }
 
 /// Gives the positions of the anchors in each contig, and the reads that lie in it.
-fn place(contigs: &[Contig], rules: &PairRules, reads: &[Vec<u8>]) -> (Vec<Vec<i32>>, Vec<Vec<Placement>>, Survey) {
+fn place(
+    contigs: &[Contig],
+    graph: &UnitigGraph,
+    rules: &PairRules,
+    reads: &[Vec<u8>],
+) -> (Vec<Vec<i32>>, Vec<Vec<Placement>>, Survey) {
     let (mut index, mut survey) = (HashMap::new(), Survey::default());
     for (name, contig) in contigs.iter().enumerate() {
         let gc_bases = contig.bases.iter().filter(|&&base| base == 1 || base == 2).count() as u64;
-        let is_joinable = may_be_joined(rules, coverage(contig, rules.k), gc_bases, contig.is_circular);
+        let is_joinable = may_be_joined(rules, coverage(contig, rules.k), gc_bases);
         survey.contig_bases += if is_joinable { contig.bases.len() as u64 } else { 0 };
         for seed in seeds::anchors(&contig.bases) {
             index.entry(seed.key).and_modify(|it| *it = None).or_insert(is_joinable.then_some((name, seed)));
         }
+    }
+    for unitig in graph.unitigs.iter().filter(|it| may_have_copies(rules, it.corrected(rules))) {
+        index.extend(seeds::anchors(&unitig.bases).iter().map(|seed| (seed.key, None)));
     }
     let mut anchors = vec![Vec::new(); contigs.len()];
     index.values().flatten().for_each(|&(name, seed)| anchors[name].push(seed.centre as i32));
@@ -118,14 +152,21 @@ fn place(contigs: &[Contig], rules: &PairRules, reads: &[Vec<u8>]) -> (Vec<Vec<i
             let entry = UnitigEnd::both(name as u64)[usize::from(seed.is_reversed != anchor.is_reversed)];
             Some(Hit { entry, in_read: seed.centre as i32, in_contig: anchor.centre as i32 })
         }));
-        let with_expected = |chain: Chain| {
-            let expected = chain.extent(bases.len()).expected(&anchors[chain.entry.unitig() as usize]);
-            (chain, expected)
-        };
-        (Read::new(bases, address as u64), Vec::from_iter(placing::chains(&mut hits).into_iter().map(with_expected)))
+        (Read::new(bases, address as u64), placing::chains(&mut hits))
     };
     let chained: Vec<_> =
         reads.par_iter().enumerate().filter(|it| it.1.len() >= SHORTEST_READ).map(chains_of).collect();
+    let mut counts = vec![0; contigs.len()];
+    chained.iter().flat_map(|it| &it.1).for_each(|chain| counts[chain.entry.unitig() as usize] += 1);
+    let with_expected = |read: Read, chain: Chain| {
+        let name = chain.entry.unitig() as usize;
+        let expected = chain.extent(read.len).expected(&anchors[name], counts[name]);
+        (chain, expected)
+    };
+    let chained = chained
+        .into_iter()
+        .map(|(read, all)| (read, Vec::from_iter(all.into_iter().map(|it| with_expected(read, it)))));
+    let chained = Vec::from_iter(chained);
     chained.iter().for_each(|(_, chains)| survey.add_chains(chains));
     let mut placements = vec![Vec::new(); contigs.len()];
     for (read, chains) in &chained {
@@ -159,7 +200,7 @@ fn polished(mut draft: Draft, tiles: &[Tile], tiling: Tiling) -> Draft {
     draft
 }
 
-fn spell(rules: &PairRules, parts: &[Part], gaps: &Gaps, covered: BTreeSet<u64>) -> Vec<Contig> {
+fn spell(k: usize, options: &Options, parts: &[Part], gaps: &Gaps, covered: BTreeSet<u64>) -> Vec<Contig> {
     let (mut contigs, mut done) = (Vec::new(), covered);
     let ends = || (0..parts.len() as u64).flat_map(UnitigEnd::both);
     // What no walk from an open end reaches is a circle.
@@ -168,14 +209,15 @@ fn spell(rules: &PairRules, parts: &[Part], gaps: &Gaps, covered: BTreeSet<u64>)
         while let Some(entry) = next.filter(|entry| done.insert(entry.unitig())) {
             let ((piece, own, _), after) = (&parts[entry.unitig() as usize], gaps.get(&entry.opposite()));
             let before = gaps.get(&entry).map(|it| it.1.clone().reversed_if(true));
-            let kept = spelling.add(rules.k, piece, entry.is_last(), [before.as_ref(), after.map(|it| &it.1)]);
+            let kept = spelling.add(k, piece, entry.is_last(), [before.as_ref(), after.map(|it| &it.1)]);
             bases.extend(&turned(own, entry.is_last())[kept]);
             bases.extend(after.iter().flat_map(|it| &it.2));
             next = after.map(|it| it.0);
         }
-        if let Some(total_count) = spelling.finish(rules.k, rules.min_contig_len) {
-            let is_circular = gaps.contains_key(&first) || parts[first.unitig() as usize].2;
-            let Spelling { visits, lower_case, .. } = spelling;
+        let shape = if gaps.contains_key(&first) { Shape::NewCircle } else { parts[first.unitig() as usize].2 };
+        bases.extend_from_within(..spelling.close(k, shape));
+        if let Some(total_count) = spelling.finish(k, options.min_contig_len) {
+            let (Spelling { visits, lower_case, .. }, is_circular) = (spelling, shape != Shape::Linear);
             contigs.push(Contig { bases, total_count, visits, is_circular, lower_case, ..Contig::default() });
         }
     }

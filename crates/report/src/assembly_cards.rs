@@ -52,8 +52,7 @@ fn completeness(run: &Run, measurements: &Measurements) -> String {
 fn depth_against_gc(measurements: &Measurements) -> String {
     let note = "Strong colour means many bases. One genome makes one cloud, with repeats above it. Organelles lie far \
                 above, and contaminants usually to one side.";
-    let copy_depth = measurements.genome.map(|it| it.copy_depth);
-    card("Depth against GC content", note, &assembly_plots::depth_against_gc(&measurements.depths, copy_depth))
+    card("Depth against GC content", note, &assembly_plots::depth_against_gc(measurements))
 }
 
 fn trimming(run: &Run) -> String {

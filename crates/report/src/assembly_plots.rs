@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use crate::chart::{Axis, Chart};
 use crate::measurements::DEPTH_BINS_PER_DOUBLING;
 use crate::plots::{TALL, curve, largest};
-use crate::{ContigDepths, Run, SampledKmer, text};
+use crate::{Measurements, Run, SampledKmer, text};
 
 /// The k-mers are a sample, so narrower bars would show mostly chance.
 const MOST_KMER_BARS: u32 = 100;
@@ -67,8 +67,9 @@ pub fn kmers_in_contigs(kmers: &[SampledKmer], depth: Option<f64>) -> String {
 }
 
 /// Plots the bases of the contigs as a heat map. Each shade stands for ten times as many bases as the next fainter one.
-pub fn depth_against_gc(depths: &ContigDepths, copy_depth: Option<f64>) -> String {
-    let depth_of = |bin: f64| (bin / DEPTH_BINS_PER_DOUBLING).exp2();
+pub fn depth_against_gc(Measurements { depths, genome, reads_per_count, .. }: &Measurements) -> String {
+    let scale = reads_per_count.max(1.0);
+    let depth_of = |bin: f64| scale * (bin / DEPTH_BINS_PER_DOUBLING).exp2();
     let deepest = largest(depths.0.keys().map(|&(_, bin)| depth_of(f64::from(bin) + 1.0)));
     let y = Axis::logarithmic(deepest.max(100.0), |depth| text::count(depth) + "×");
     let mut chart = Chart::new("Depth against GC content", TALL, "G and C in the contig", percent_axis(), y);
@@ -83,7 +84,7 @@ pub fn depth_against_gc(depths: &ContigDepths, copy_depth: Option<f64>) -> Strin
         };
         chart.boxes(&format!("solid shade-{shade}"), cells.map(corners));
     }
-    copy_depth.inspect(|&depth| chart.level("guide", depth, "one copy"));
+    genome.inspect(|it| chart.level("guide", scale * it.copy_depth, "one copy"));
     chart.finish()
 }
 

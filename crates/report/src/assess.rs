@@ -2,7 +2,7 @@
 
 use thresh_rules::warning::{Code, Warning};
 
-use crate::sample_warnings::{has_thin_contaminant, sample_warnings};
+use crate::sample_warnings::{has_thin_contaminant, is_near_size, sample_warnings};
 use crate::sampled_kmers::{completeness, has_minor_variants, unassembled_share, usual_count};
 use crate::text::{self, exact, percent, rounded};
 use crate::{COMPLETENESS_K, Estimate, Measurements, Run};
@@ -15,6 +15,10 @@ const LEAST_MEASURED_COVERAGE: f64 = 5.0;
 const LEAST_GOOD_COVERAGE: f64 = 15.0;
 /// The sizes of a sound assembly, as shares of the genome. Short reads always miss some satellites and young repeats.
 const GOOD_SIZES: std::ops::RangeInclusive<f64> = 0.8..=1.25;
+/// The genome's size, as a multiple of a given one that is right to within a quarter.
+const TIMES_GIVEN_SIZE: [f64; 2] = [0.8, 4.0 / 3.0];
+/// Contigs of the given size that have a smaller share of the genome's k-mers have merged its subgenomes.
+const LEAST_GOOD_COMPLETENESS: f64 = 0.62;
 /// No short-read sequencer gives longer reads, even with overlapping mates merged.
 const LONGEST_SHORT_READ: f64 = 600.0;
 /// A few long sequences among the reads are not worth a warning.
@@ -58,8 +62,10 @@ impl Run {
             return;
         }
         self.warn(Code::RepeatedReads.if_any(rare_kmers.share_given_twice().map(given_twice)));
+        let is_settled = |&size: &u64| measurements.fits_size || genome.is_some_and(|it| is_near_size(size, &it));
+        let settled_size = self.options.genome_size.filter(is_settled);
         if let (Some(genome), Some(estimate)) = (genome, self.estimate) {
-            self.warn(sample_warnings(&genome, unassembled, estimate.coverage, &self.options));
+            self.warn(sample_warnings(&genome, unassembled, estimate.coverage, &self.options, settled_size));
             // The errors of noisy reads recur often enough to pass for such variants.
             if genome.error_rate <= GREATEST_GOOD_ERROR_RATE
                 && usual.is_some_and(|it| has_minor_variants(sampled_kmers, it))
@@ -79,7 +85,8 @@ impl Run {
             Code::UnsuitableMinCount.if_any(self.high_min_count()),
         ];
         self.warn(causes.into_iter().flatten());
-        let effect = self.wrong_size().or_else(|| Code::ShortContigs.if_any(self.short_contigs()));
+        let wrong_size = genome.and_then(|it| self.wrong_size(it.size, settled_size));
+        let effect = wrong_size.or_else(|| Code::ShortContigs.if_any(self.short_contigs()));
         let no_pairs = Code::UnpairedReads.if_any(self.no_pairs(measurements.may_have_overlooked_mates));
         self.warn(no_pairs.into_iter().chain(effect));
     }
@@ -216,8 +223,14 @@ impl Run {
         })
     }
 
-    fn wrong_size(&self) -> Option<Warning> {
-        let (estimate, share) = (self.estimate?, self.share_of_genome().filter(|it| !GOOD_SIZES.contains(it))?);
+    /// A given size is only rough, so the `measured` one counts too, as far as that allows.
+    fn wrong_size(&self, measured: f64, given: Option<u64>) -> Option<Warning> {
+        let (estimate, size) = (self.estimate?, given.map_or(measured, |it| it as f64));
+        let [least, most] = TIMES_GIVEN_SIZE.map(|times| times * size);
+        let [share, of_measured] = [size, measured.clamp(least, most)].map(|it| self.contig_bases as f64 / it);
+        if GOOD_SIZES.contains(&share) || GOOD_SIZES.contains(&of_measured) {
+            return Code::UnlikelyGenomeSize.if_any(given.and_then(|_| self.too_small_size(size)));
+        }
         let collapsed = self.pairing.as_ref().is_some_and(|pairing| pairing.collapsed_alleles);
         let advice = if share < 1.0 {
             self.advice_on_repeats()
@@ -227,14 +240,22 @@ impl Run {
             "look for contaminants in the report's chart of depth against GC, and for alleles that were written twice, \
              which purge_dups or Redundans can remove"
         };
-        let genome = text::bases(estimate.genome_size as f64);
+        let genome = match given {
+            Some(_) => format!("--genome-size {}; check that size, and if it is right,", text::bases(size)),
+            None => format!("the estimated genome of {};", text::bases(size)),
+        };
         let code = if share < 1.0 { Code::SmallAssembly } else { Code::LargeAssembly };
-        Some(
-            code.saying(format!(
-                "the contigs add up to {} of the estimated genome of {genome}; {advice}",
-                percent(share)
-            )),
-        )
+        Some(code.saying(format!("the contigs add up to {} of {genome} {advice}", percent(share))))
+    }
+
+    fn too_small_size(&self, given: f64) -> Option<String> {
+        let completeness = self.kmer_completeness.filter(|&it| it < LEAST_GOOD_COMPLETENESS)?;
+        Some(format!(
+            "with --genome-size {}, the contigs have only {} of the genome's k-mers, and the rest is in alternates.fa; if the \
+             genome has subgenomes, give the size of all of them together",
+            text::bases(given),
+            percent(completeness),
+        ))
     }
 
     fn short_contigs(&self) -> Option<String> {

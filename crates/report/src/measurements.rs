@@ -20,6 +20,8 @@ pub struct Measurements {
     pub spectrum: Spectrum,
     /// What the last graph shows of the genome, unless the coverage is too low to tell.
     pub genome: Option<Genome>,
+    /// Whether the assembly has found a given size of the genome to fit, and has gone by it.
+    pub fits_size: bool,
     /// Some of the k-mers of length [`COMPLETENESS_K`](crate::COMPLETENESS_K) that the reads have more than once.
     pub sampled_kmers: Vec<SampledKmer>,
     /// The rarest of the sampled k-mers.
@@ -30,6 +32,8 @@ pub struct Measurements {
     pub may_have_overlooked_mates: bool,
     /// The depth and the GC content of the contigs.
     pub depths: ContigDepths,
+    /// The depth in reads, as `contigs.tsv` has it, of a contig whose k-mers have a mean count of one.
+    pub reads_per_count: f64,
 }
 
 /// The numbers of sampled k-mers that a single read accounts for. Nearly all of them hold an error.

@@ -20,14 +20,13 @@ fn row_name(folder: &Path) -> String {
 /// The content of `thresh_mqc.json` for the assembly in `out_dir`. MultiQC takes its names and cells for HTML.
 pub fn table(out_dir: &Path, job_name: Option<&str>, run: &Run) -> Value {
     let (folder, estimate) = (out_dir.canonicalize().unwrap_or_else(|_| out_dir.to_owned()), run.estimate);
-    let size = if run.options.genome_size.is_some() { "Given genome size" } else { "Est. genome size" };
     let columns = [
         ("n50", "N50", run.nx.get(50).map(|&n50| json!(n50)), "{:,.0f}"),
         ("contigs", "Contigs", Some(json!(run.contigs)), "{:,.0f}"),
         ("contig_bases", "Assembled bases", Some(json!(run.contig_bases)), "{:,.0f}"),
         ("reads", "Reads", Some(json!(run.job.reads)), "{:,.0f}"),
         ("kmers_solid", "Solid k-mers", Some(json!(run.kmers_solid)), "{:,.0f}"),
-        ("genome_size", size, estimate.map(|it| json!(it.genome_size)), "{:,.0f}"),
+        ("genome_size", run.title_of_size(), estimate.map(|it| json!(it.genome_size)), "{:,.0f}"),
         ("completeness_percent", "Completeness (%)", run.kmer_completeness.map(|it| json!(100.0 * it)), "{:,.1f}"),
         ("coverage", "Est. coverage", estimate.map(|it| json!(it.coverage)), "{:,.1f}"),
         ("heterozygosity_percent", "Est. het. (%)", estimate.map(|it| json!(100.0 * it.heterozygosity)), "{:,.2f}"),

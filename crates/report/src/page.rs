@@ -102,10 +102,7 @@ fn key_figures(run: &Run) -> [(&'static str, Option<String>); 10] {
         ("Longest contig", Some(text::bases(run.longest_contig as f64))),
         ("Contigs", Some(text::count(run.contigs as f64))),
         ("K-mers found", run.kmer_completeness.map(percent)),
-        (
-            if run.options.genome_size.is_some() { "Given genome size" } else { "Est. genome size" },
-            estimate.map(|it| text::bases(it.genome_size as f64)),
-        ),
+        (run.title_of_size(), estimate.map(|it| text::bases(it.genome_size as f64))),
         ("Heterozygosity", estimate.map(|it| format!("{:.2}%", 100.0 * it.heterozygosity))),
         ("Coverage", estimate.map(|it| format!("{:.0}×", it.coverage))),
         ("Error rate", estimate.map(|it| format!("{:.2}%", 100.0 * it.error_rate))),

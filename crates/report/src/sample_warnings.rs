@@ -30,10 +30,15 @@ pub(crate) fn has_thin_contaminant(genome: &Genome, unassembled: f64) -> bool {
     genome.thinner.share_of_reads + unassembled >= LEAST_FOREIGN_SHARE
 }
 
-/// The warnings about a genome that has this coverage.
-pub(crate) fn sample_warnings(genome: &Genome, unassembled: f64, coverage: f64, options: &Options) -> Vec<Warning> {
-    let unlikely_size = options.genome_size.and_then(|size| unlikely_size(size as f64, genome));
-    let settled_size = options.genome_size.filter(|_| unlikely_size.is_none());
+/// The warnings about a genome that has this coverage. `settled_size` is the given size, unless that is unlikely.
+pub(crate) fn sample_warnings(
+    genome: &Genome,
+    unassembled: f64,
+    coverage: f64,
+    options: &Options,
+    settled_size: Option<u64>,
+) -> Vec<Warning> {
+    let unlikely_size = options.genome_size.xor(settled_size).map(|size| unlikely_size(size as f64, genome));
     let ploidy = doubtful_ploidy(genome, coverage, options.haplotypes).filter(|_| settled_size.is_none());
     let contaminants =
         [thin_contaminant(genome, unassembled, coverage, settled_size), deep_contaminant(genome, coverage)];
@@ -127,15 +132,17 @@ fn doubtful_ploidy(genome: &Genome, coverage: f64, haplotypes: Haplotypes) -> Op
     ))
 }
 
-/// The user may well have counted what was left out as foreign.
-fn unlikely_size(given: f64, genome: &Genome) -> Option<String> {
+/// Whether a given size is near the measured one. The user may well have counted what was left out as foreign.
+pub(crate) fn is_near_size(given: u64, genome: &Genome) -> bool {
     let sizes = [genome.size, genome.size + genome.thinner.bases + genome.deeper.bases + genome.circles.bases];
-    (!sizes.iter().any(|size| SIZE_TOLERANCE.contains(&(size / given)))).then(|| {
-        format!(
-            "--genome-size {} fits no peak of the k-mer spectrum, so the thresholds are those for the estimate of {}; give \
-             the size of one haplotype, with all of its subgenomes",
-            text::bases(given),
-            text::bases(genome.size),
-        )
-    })
+    sizes.iter().any(|size| SIZE_TOLERANCE.contains(&(size / given as f64)))
+}
+
+fn unlikely_size(given: f64, genome: &Genome) -> String {
+    format!(
+        "--genome-size {} fits no peak of the k-mer spectrum, so the thresholds are those for the estimate of {}; give \
+         the size of one haplotype, with all of its subgenomes",
+        text::bases(given),
+        text::bases(genome.size),
+    )
 }

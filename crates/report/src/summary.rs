@@ -38,6 +38,15 @@ impl Run {
         )
     }
 
+    /// What the genome's size is called in a table.
+    pub(crate) fn title_of_size(&self) -> &'static str {
+        if self.options.genome_size.is_some() && !self.options.unitigs {
+            "Given genome size"
+        } else {
+            "Est. genome size"
+        }
+    }
+
     fn describe_genome(&self) -> String {
         match self.estimate {
             Some(estimate) => format!(

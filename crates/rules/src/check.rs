@@ -15,6 +15,8 @@ use crate::depths::{Depths, LEAST_PEAK, MOST_COPIES};
 pub(crate) const LEAST_RATIO_OF_PEAKS: f64 = 1.4;
 /// A depth of so many times that of one haplotype is neither its own nor that of two.
 const BETWEEN_PEAKS: std::ops::Range<f64> = LEAST_RATIO_OF_PEAKS..1.65;
+/// What two copies share has so many times the depth of one.
+const TWO_COPIES: std::ops::Range<f64> = 1.8..2.25;
 /// Similar copies seldom leave a unitig of so many k-mers uncut.
 const LEAST_LONG_KMERS: u64 = 4000;
 /// The last k is chosen to leave the genome less than this depth, if the reads are long enough.
@@ -24,7 +26,7 @@ const AMPLE_DEPTH: f64 = 16.0;
 const GREATEST_HETEROZYGOSITY: f64 = 0.009;
 /// A guess that takes them for haplotypes stands up to this share.
 const GREATEST_GUESSED_HETEROZYGOSITY: f64 = 0.02;
-/// So does a given size up to this one.
+/// So does a given size up to this one, if they are two. Three that differ so much are mostly those of a hexaploid.
 const GREATEST_GIVEN_HETEROZYGOSITY: f64 = 0.03;
 /// A unitig of half a k-mer's length that is so many copies deep is of an organelle or a plasmid. The variants of a repeat
 /// would have cut it.
@@ -57,14 +59,16 @@ impl UnitigDepths {
         self.0.iter().map(|it| it.at_least(0)).sum()
     }
 
-    /// The depth of one copy, in tenths. That is the guessed one, unless the graph or the size shows it to be of another peak.
-    pub fn copy_tenths(&self, k: usize, guessed_tenths: Option<u64>, genome_size: Option<u64>) -> u64 {
-        let guessed = guessed_tenths.map(|tenths| tenths as f64 / 10.0);
+    /// The depth of one copy, in tenths, and whether a given size fits the graph. That depth is the guessed one, unless the graph or
+    /// the size shows it to be of another peak. A size that does not fit changes nothing.
+    pub fn copy_tenths(&self, k: usize, guessed_tenths: Option<u64>, genome_size: Option<u64>) -> (u64, bool) {
+        let (guessed, size) = (guessed_tenths.map(|tenths| tenths as f64 / 10.0), genome_size.map(|size| size as f64));
         let own = self.own_depth(k, guessed).or(guessed).unwrap_or(1.0);
-        let depth = genome_size.and_then(|size| self.depth_for_size(k, own, size as f64)).unwrap_or(own);
+        let for_size = size.and_then(|size| self.depth_for_size(k, own, size));
+        let depth = for_size.unwrap_or(own);
         let depth = guessed.filter(|&guessed| is_same_peak(guessed, depth)).unwrap_or(depth);
-        let of_alleles = genome_size.and_then(|size| self.twice_that_of_alleles(depth, size as f64));
-        ((10.0 * of_alleles.unwrap_or(depth)).round() as u64).max(1)
+        let of_alleles = size.and_then(|size| self.twice_that_of_alleles(depth, size));
+        (((10.0 * of_alleles.unwrap_or(depth)).round() as u64).max(1), for_size.or(of_alleles).is_some())
     }
 
     /// In thin reads of a very heterozygous diploid, the guess may lie between the peak of the alleles and that of one copy. Gives
@@ -72,7 +76,8 @@ impl UnitigDepths {
     fn twice_that_of_alleles(&self, depth: f64, size: f64) -> Option<f64> {
         let (alleles, size_at) = (self.of(0..2).fullest(AMPLE_DEPTH)?, self.size_by_depth(depth));
         let misfit = |depth| log(size_at(depth) / size).abs();
-        (BETWEEN_PEAKS.contains(&(depth / alleles)) && misfit(2.0 * alleles) < misfit(depth)).then_some(2.0 * alleles)
+        let fits = SIZE_TOLERANCE.contains(&(size_at(2.0 * alleles) / size)) && misfit(2.0 * alleles) < misfit(depth);
+        (BETWEEN_PEAKS.contains(&(depth / alleles)) && fits).then_some(2.0 * alleles)
     }
 
     /// The depths of the unitigs of some of the three lengths.
@@ -101,7 +106,11 @@ impl UnitigDepths {
             false => could_share(&genome, k, [fullest, guessed], GREATEST_GUESSED_HETEROZYGOSITY),
         };
         let is_of_alleles = could_share(&genome, k, [fullest, 2.0 * fullest], GREATEST_HETEROZYGOSITY);
-        Some(guessed.filter(stands).unwrap_or(if is_of_alleles { 2.0 * fullest } else { fullest }))
+        let own = if is_of_alleles { 2.0 * fullest } else { fullest };
+        // Long unitigs with just half of that depth are no contaminant by chance, but what two copies do not have in common.
+        let unshared = others.fullest(AMPLE_DEPTH).filter(|long| TWO_COPIES.contains(&(own / long)));
+        let is_of_unshared = |guessed| unshared.is_some_and(|long| is_same_peak(guessed, long));
+        Some(guessed.filter(|it| stands(it) || is_of_unshared(*it)).unwrap_or(own))
     }
 
     /// The size of the genome for any depth of one copy, given the graph's own.
@@ -125,8 +134,13 @@ impl UnitigDepths {
         };
         let has_share = |depth: f64, share: f64| all.occurrences_near(depth) > share * all.occurrences_near(own);
         // The copies that have the graph's own depth may be haplotypes after all, or several subgenomes may share it.
-        let haplotypes = [2.0, 3.0, 4.0].into_iter().map(|copies| copies * own);
-        let haplotypes = haplotypes.filter(|&it| could_share(&all, k, [own, it], GREATEST_GIVEN_HETEROZYGOSITY));
+        // The size says how many haplotypes: that of one of three subgenomes must not merge two of them.
+        let copies = (size_at(own) / size).round();
+        let could_be_haplotypes = |&copies: &f64| {
+            let most = if copies == 2.0 { GREATEST_GIVEN_HETEROZYGOSITY } else { GREATEST_GUESSED_HETEROZYGOSITY };
+            copies > 1.0 && could_share(&all, k, [own, copies * own], most)
+        };
+        let haplotypes = [copies, copies + 1.0].into_iter().filter(could_be_haplotypes).map(|copies| copies * own);
         let is_subgenome =
             |&it: &f64| (own / MOST_COPIES..own / LEAST_RATIO_OF_PEAKS).contains(&it) && has_share(it, 0.1);
         let subgenomes = all.peaks(|depth| depth).into_iter().map(|it| it.0).filter(is_subgenome);
@@ -161,7 +175,7 @@ mod tests {
         for (unitigs, mean) in [(6000, 6), (2000, 12)] {
             (0..unitigs).for_each(|_| depths.add(Coverage::new(100, 100 * mean), 55));
         }
-        let [between, right] = [88, 115].map(|guess| depths.copy_tenths(55, Some(guess), Some(540_000)));
+        let [between, right] = [88, 115].map(|guess| depths.copy_tenths(55, Some(guess), Some(540_000)).0);
         assert!((115..=125).contains(&between) && right == 115, "{between} and {right}");
     }
 }

@@ -27,6 +27,10 @@ const MOST_REPEAT_COPIES: f64 = 50.0;
 const LEAST_THIN_COUNT: u64 = 4;
 /// Greater counts lie closer together by their ratio, which moves the peak of a Poisson distribution up by so much.
 const SHIFT_OF_PEAK: f64 = 0.5;
+/// A peak is that of a guessed depth if their ratio is in this range.
+const AT_PEAK: Range<f64> = 0.83..1.2;
+/// Chance can feign a lesser divergence [beside shared k-mers](Guess::divergences).
+const LEAST_DIVERGENCE: f64 = 0.002;
 
 /// A peak that is taken for the k-mers of single subgenomes, below the peak of those that all share.
 struct OwnPeak {
@@ -38,13 +42,22 @@ struct OwnPeak {
     least_divergence: f64,
     /// The least ratio of the whole divergence to that one.
     least_crowding: f64,
+    /// Whether the subgenomes must show [alleles of their own](has_alleles_below), which haplotypes cannot have.
+    needs_alleles: bool,
 }
 
 /// Those of two subgenomes and of three. The alleles of a hybrid of rice crowd together as much, but reach a height of only 0.7. Those
 /// of a triploid of 1% reach 0.5. `journal/uneven-subgenomes.md` has the figures.
-const OWN_PEAKS: [OwnPeak; 2] = [
-    OwnPeak { ratios: 1.7..2.2, least_height: 0.83, least_divergence: 0.002, least_crowding: 1.9 },
-    OwnPeak { ratios: 2.4..3.4, least_height: 0.6, least_divergence: 0.005, least_crowding: 0.0 },
+const OWN_PEAKS: [OwnPeak; 3] = [
+    OwnPeak {
+        ratios: 1.7..2.2,
+        least_height: 0.76,
+        least_divergence: 0.002,
+        least_crowding: 1.9,
+        needs_alleles: false,
+    },
+    OwnPeak { ratios: 1.7..2.2, least_height: 0.7, least_divergence: 0.008, least_crowding: 0.0, needs_alleles: true },
+    OwnPeak { ratios: 2.4..3.4, least_height: 0.6, least_divergence: 0.005, least_crowding: 0.0, needs_alleles: false },
 ];
 /// Such a peak is looked for only if the shared k-mers have this depth at k=63. In thinner reads, evenly spread alleles seem to crowd together.
 const LEAST_SHARED_DEPTH: f64 = 12.0;
@@ -108,7 +121,17 @@ impl Guess {
     /// Gives `None` if no peak stands clear of the errors, as at very low coverage.
     pub fn of(facts: &ReadFacts) -> Option<Self> {
         let guess = KS.into_iter().find_map(|k| Some(Self::at(facts, k, Self::depth_in(&facts.spectrum(k), k)?)))?;
-        Some(guess.of_one_subgenome(facts).unwrap_or(guess))
+        Some(guess.of_one_subgenome(facts).or_else(|| guess.of_uneven_reads(facts)).unwrap_or(guess))
+    }
+
+    /// The right guess, if this one has taken the thinner half of one wide peak for alleles. Those would take a greater share of the
+    /// k-mers at a greater k.
+    fn of_uneven_reads(self, facts: &ReadFacts) -> Option<Self> {
+        let (depths, guessed) = (Depths::new(&facts.spectrum(KS[0]), 1), self.depth(facts, KS[0]));
+        let fullest = depths.fullest(AMPLE_COUNT as f64)? - SHIFT_OF_PEAK;
+        let has_peak = depths.peaks(|_| 1.0).iter().any(|it| AT_PEAK.contains(&((it.0 - SHIFT_OF_PEAK) / guessed)));
+        let has_alleles = self.divergences(facts).1? >= LEAST_DIVERGENCE;
+        (!has_peak && !has_alleles && (LEAST_PEAK..guessed).contains(&fullest)).then(|| Self::at(facts, KS[0], fullest))
     }
 
     /// The right guess, if this one has the depth of what two or three subgenomes share.
@@ -125,6 +148,7 @@ impl Guess {
                     && height >= it.least_height * shared_height
                     && beside_shared >= it.least_divergence
                     && whole >= it.least_crowding * beside_shared
+                    && (!it.needs_alleles || has_alleles_below(&depths, shared))
             })
         };
         let peaks = depths.peaks(|_| 1.0).into_iter().map(|(depth, height)| (depth - SHIFT_OF_PEAK, height));
@@ -225,6 +249,14 @@ impl Guess {
         let with_thin = of_counts_from(valley.min(LEAST_THIN_COUNT.max((0.15 * depth) as u64)));
         with_thin.clamp(3 * of_peak / 4, of_peak)
     }
+}
+
+/// Whether many k-mers have a quarter of the `shared` depth. Uneven coverage gives those too, but also fills the valley between the
+/// two peaks above them.
+fn has_alleles_below(depths: &Depths, shared: f64) -> bool {
+    let [quarter, half, valley, whole] =
+        [0.25, 0.5, 0.75, 1.0].map(|it| depths.near(it * shared + SHIFT_OF_PEAK, |_| 1.0));
+    3.0 * quarter > half && valley < half.min(0.78 * whole)
 }
 
 /// The occurrences of the k-mers that have so many times the depth of one copy. A count stands for the depths that round to it.

@@ -85,6 +85,9 @@ pub struct Args {
 #[derive(Serialize)]
 struct Plan {
     bases: u64,
+    /// Those of them that the coverage is of.
+    #[serde(skip)]
+    counted_bases: u64,
     genome: Genome,
     nodes: usize,
     threads: usize,
@@ -133,17 +136,20 @@ pub fn run(args: &Args) -> Result<()> {
     } else {
         inputs::ensure_any(&paths).map_err(|error| anyhow!("{error}, or give --genome-size and --coverage"))?;
         let sizes: Vec<_> = paths.par_iter().map(|path| InputSize::of(path)).collect::<Result<_>>()?;
-        // Long reads are counted only if there are no others.
-        let counted =
-            Some(paths.len() - args.assembly.paths_of_long_reads()).filter(|&it| it > 0).unwrap_or(paths.len());
+        let counted = counted(args, &sizes);
         let are_pairs = args.assembly.lanes(|_| true)?.iter().any(|lane| !matches!(lane, Lane::Single(_)));
-        let genome = Genome::of(&paths[..counted], &sizes[..counted], &options, are_pairs)?;
+        let genome = Genome::of(&paths[..counted.len()], counted, &options, are_pairs)?;
         (sizes, genome)
     };
     genome.heterozygosity = args.heterozygosity.unwrap_or(genome.heterozygosity);
     let plan = Plan::new(args, &sizes, genome)?;
     let text = if args.json { serde_json::to_string_pretty(&plan)? } else { plan.describe() };
     Ok(stdout().write_all(format!("{text}\n").as_bytes())?)
+}
+
+/// The inputs whose k-mers are counted. Long reads are among them only if there are no others.
+fn counted<'a>(args: &Args, sizes: &'a [InputSize]) -> &'a [InputSize] {
+    Some(&sizes[..sizes.len() - args.assembly.paths_of_long_reads()]).filter(|it| !it.is_empty()).unwrap_or(sizes)
 }
 
 impl Plan {
@@ -211,6 +217,7 @@ impl Plan {
         let to_owners = bases as f64 * share_sent * genome.traffic_per_base(&options) * mean_hops(&workload(nodes));
         Ok(Self {
             bases,
+            counted_bases: counted(args, sizes).iter().map(InputSize::bases).sum(),
             genome,
             sent_bytes: (to_owners as u64 + (copies(nodes) - 1) * packed) / nodes as u64,
             nodes,
@@ -229,7 +236,7 @@ impl Plan {
         let [memory, least, disk] = [self.memory_bytes, self.least_memory_bytes, self.disk_bytes].map(mebibytes);
         let coverage = match self.genome {
             Genome { coverage, is_assumed: false, .. } => {
-                let size = thresh_report::bases(self.bases as f64 / coverage);
+                let size = thresh_report::bases(self.counted_bases as f64 / coverage);
                 format!("which cover a genome of {size} about {coverage:.0} times")
             }
             Genome { coverage, .. } => {

@@ -123,6 +123,15 @@ impl<'a> Bases<'a> {
             .try_fold(range.len() as u64, |state, range| Ok(self.part(range)?.sequence().continue_checksum(state)))
     }
 
+    /// The same for the other strand of those bases, if `reverse` is set.
+    pub fn checksum_on_strand(self, range: Range<usize>, reverse: bool) -> Result<u64> {
+        self.reversed_if(reverse).checksum_of(if reverse {
+            self.len() - range.end..self.len() - range.start
+        } else {
+            range
+        })
+    }
+
     /// Copies some of the bases.
     pub fn part(self, range: Range<usize>) -> Result<SequenceBuf> {
         let mut part = SequenceBuf::with_capacity(range.len());

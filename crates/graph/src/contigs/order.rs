@@ -114,11 +114,12 @@ struct Summary {
 }
 
 impl Contigs {
-    /// Sorts and names the contigs in the lists of all nodes, for a stage that goes on to make others of them.
-    pub fn sorted(team: &Team, k: usize, lists: Vec<StoredContigs>) -> Result<Self> {
+    /// Sorts and names the contigs in the lists of all nodes, for a stage that goes on to make others of them. Also gives
+    /// their checksums before and after, which must be equal.
+    pub fn sorted(team: &Team, k: usize, lists: Vec<StoredContigs>) -> Result<(Self, [u64; 2])> {
         let lists = lists.into_iter().map(|list| (list, Vec::new())).collect();
         let ([sorted], _) = sort(team, k, [k], [lists], Default::default())?;
-        Ok(sorted.contigs)
+        Ok((sorted.contigs, [sorted.listed, sorted.accounted_for]))
     }
 }
 

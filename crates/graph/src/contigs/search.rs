@@ -7,15 +7,17 @@
 //! 2. The buckets [match](super::matching) them, and tell the lists that they came from.
 //!
 //! Most unitigs of the last graph are *visited* by a contig, which holds them whole. No other unitig has their k-mers, so they
-//! are left out on both sides.
+//! are left out on both sides, and are read back from their contigs instead.
 //!
 //! Each kept k-mer enters a checksum where it is found or where it is written, so none can be lost on the way unnoticed.
 
 use std::collections::BTreeMap;
+use std::num::Wrapping;
 
 use serde::{Deserialize, Serialize};
 use thresh_dna::with_width;
 use thresh_exchange::{Result, Team};
+use thresh_rules::format::Visit;
 
 use super::list::{Contig, StoredContigs};
 use super::matching::{Outboxes, match_bucket};
@@ -68,14 +70,22 @@ pub(super) fn search(
     Ok((kmers, held))
 }
 
-/// Gives this node's unitigs that no contig visits, and the checksum of the others.
+/// Gives this node's unitigs that no contig visits, and the checksum of the others. Over all nodes, that is off unless each
+/// contig has the bases of the unitigs that it visits.
 fn unvisited(team: &Team, graph: &UnitigGraph, contigs: &[StoredContigs]) -> Result<(Vec<KeptList>, KmerChecksum)> {
     let (k, ids) = (graph.k(), graph.ids());
-    let (_, visits) = all_to_all(team, ids.layout(team, ids.total()), contigs.iter().collect(), |list, outbox| {
-        let records = list.records.read()?;
-        let mut visits = Contig::read_all(&records, &list.shelf).flat_map(|contig| contig.visits());
-        visits.try_for_each(|visit| outbox.send(ids.bucket_of(visit.unitig), &visit.unitig))
-    })?;
+    let (in_contigs, visits) =
+        all_to_all(team, ids.layout(team, ids.total()), contigs.iter().collect(), |list, outbox| {
+            let records = list.records.read()?;
+            let mut read_back = Wrapping(0);
+            for contig in Contig::read_all(&records, &list.shelf) {
+                for Visit { start, len, unitig, is_reversed } in contig.visits() {
+                    read_back += contig.sequence.checksum_on_strand(start..start + len, is_reversed)?;
+                    outbox.send(ids.bucket_of(unitig), &unitig)?;
+                }
+            }
+            Ok(read_back)
+        })?;
     let parts = team.map(graph.buckets(), |bucket| {
         let own = ids.of_local_bucket(bucket);
         let (mut is_visited, mut records) = (vec![false; (own.end - own.start) as usize], Vec::new());
@@ -85,10 +95,13 @@ fn unvisited(team: &Team, graph: &UnitigGraph, contigs: &[StoredContigs]) -> Res
         let chunk = graph.chunks()[bucket].read()?;
         let those = |wanted| chunk.pieces().zip(&is_visited).filter(move |&(_, &it)| it == wanted).map(|it| it.0);
         those(false).for_each(|piece| piece.write(&mut records));
-        Ok((KeptList::new(team, k, records)?, with_width!(k, W => KmerChecksum::of::<W>(those(true), k))))
+        let in_graph: Wrapping<u64> = those(true).map(|piece| Wrapping(piece.sequence.checksum())).sum();
+        Ok((KeptList::new(team, k, records)?, with_width!(k, W => KmerChecksum::of::<W>(those(true), k)), in_graph))
     })?;
-    let (lists, visited): (_, Vec<_>) = parts.into_iter().unzip();
-    Ok((lists, visited.into_iter().sum()))
+    let (lists, visited, in_graph): (_, Vec<_>, Vec<_>) = parts.into_iter().collect();
+    let [in_contigs, in_graph] = [in_contigs, in_graph].map(|sums| sums.into_iter().sum::<Wrapping<u64>>());
+    let difference = KmerChecksum { kmers: 0, checksum: (in_contigs - in_graph).0 };
+    Ok((lists, visited.into_iter().sum::<KmerChecksum>() + difference))
 }
 
 /// What the layouts follow from.

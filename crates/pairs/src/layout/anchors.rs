@@ -38,7 +38,9 @@ impl Anchor {
         let is_anchor = rules.is_anchor(coverage);
         let doubts = || {
             let both = UnitigEnd::both(unitig.id).map(|end| extended(extensions.get(end)).0);
-            let is_shared = rules.stops_show_copies(coverage, both.map(|it| it.stop))
+            let first_hit = |end| extended(extensions.get(end)).1.hits().next().map(|(_, hit)| hit);
+            let is_shared = rules.lies_within_array(coverage, UnitigEnd::both(unitig.id).map(first_hit))
+                || rules.stops_show_copies(coverage, both.map(|it| it.stop))
                 || rules.seems_shared(coverage, both.map(|it| it.stop.is_disputed(it.bases.len(), it.uncontested)));
             let is_on_one_strand = rules.is_on_one_strand(coverage, both.map(|it| it.counts));
             u8::from(is_on_one_strand) * ON_ONE_STRAND + u8::from(is_shared) * SHARED

@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use thresh_exchange::{Result, Team};
 use thresh_graph::shuffle::{Record, RecordList, Word, all_to_all};
 use thresh_graph::{Sequence, UnitigEnd};
-use thresh_rules::pairs::Role;
 use thresh_rules::pairs::loops::{Approach, joins_through_repeat};
+use thresh_rules::pairs::{Depth, Role};
 
 use super::join::{Join, Joins, Outcome};
 use crate::chains::Labelled;
@@ -20,13 +20,24 @@ struct Sent<'a>(Approach, Sequence<'a>);
 
 impl<'a> Record<'a> for Sent<'a> {
     fn write(&self, out: &mut Vec<Word>) {
-        let Approach { repeat, from, chain, gap, is_deep } = self.0;
-        ((repeat, from, chain, u64::from(gap as u32) << 1 | u64::from(is_deep)), self.1).write(out);
+        let Approach { repeat, from, chain, gap, depth, reads } = self.0;
+        ((repeat, from, chain, u64::from(gap as u32) << 32 | u64::from(depth.0) << 16 | u64::from(reads)), self.1)
+            .write(out);
     }
 
     fn take(words: &mut &'a [Word]) -> Self {
         let ((repeat, from, chain, rest), bases): ((_, _, _, u64), _) = Record::take(words);
-        Self(Approach { repeat, from, chain, gap: (rest >> 1) as i32, is_deep: rest & 1 == 1 }, bases)
+        Self(
+            Approach {
+                repeat,
+                from,
+                chain,
+                gap: (rest >> 32) as i32,
+                depth: Depth((rest >> 16) as u8),
+                reads: rest as u16,
+            },
+            bases,
+        )
     }
 }
 

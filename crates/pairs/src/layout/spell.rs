@@ -270,6 +270,9 @@ fn spell_chain(
         *joins += usize::from(after.neighbour.is_some());
         (next, overlap) = (after.neighbour.filter(|&end| end != first_entry), after.overlap);
     }
+    if side(first_entry).neighbour.is_some() {
+        contig.append(member(first_entry).unitig.towards(first_entry.opposite()), rules.repeated_by_circle(overlap));
+    }
 
     let read_back = |(mut unitig, place, is_reversed): (SequenceBuf, _, _)| {
         unitig.append(contig.sequence(), place);

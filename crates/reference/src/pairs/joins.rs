@@ -51,6 +51,10 @@ impl Layout {
             });
             is_on_one_strand(anchors, ends, id)
                 || anchors.rules.seems_shared(anchors.coverage(id), are_disputed)
+                || anchors.rules.lies_within_array(
+                    anchors.coverage(id),
+                    [2 * id, 2 * id + 1].map(|end| ends[end].path.first().copied()),
+                )
                 || stops_show_copies(anchors, ends, id)
         };
         let are_doubted = (0..ends.len() / 2).map(is_doubted).collect();
@@ -209,6 +213,7 @@ impl Layout {
             while let Some(join) = &self.joins[exit] {
                 bases.extend(&join.between);
                 if join.neighbour == entry {
+                    bases.extend_from_within(rules.repeated_by_circle((-join.gap).max(0) as usize));
                     break;
                 }
                 exit = join.neighbour ^ 1;

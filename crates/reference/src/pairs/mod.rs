@@ -44,7 +44,7 @@ pub fn contigs(
     let coverages = graph.unitigs.par_iter().map(|unitig| unitig.corrected(&rules)).collect();
     let anchors = Anchors { graph, rules, coverages };
 
-    let join = |batches: &[Batch]| with_width!(k, W => join::<W>(&anchors, &Vec::from_iter(batches), reads));
+    let join = |batches: &[Batch]| with_width!(k, W => join::<W>(&anchors, &Vec::from_iter(batches), reads, options));
     let pairs = reads.ordinary_pairs(k);
     let (first, inserts) = join(&pairs)?;
     let without = || mate_pairs::without_distant_pairs(&first.0.contigs, &rules, &pairs);
@@ -72,13 +72,14 @@ pub fn scaffold_unitigs(
 pub fn rules(graph: &UnitigGraph, reads: &Reads, options: &Options, copy_tenths: Option<u64>) -> PairRules {
     let (k, mut survey) = (graph.k, DepthSurvey::new(copy_tenths));
     graph.unitigs.iter().for_each(|unitig| unitig.add_to(&mut survey, k));
-    survey.rules(options, k, |k| reads.summary.kmers(k))
+    survey.rules(&reads.options_of_short_ones(options), k, |k| reads.summary.kmers(k))
 }
 
 fn join<const W: usize>(
     anchors: &Anchors,
     batches: &[&Batch],
     reads: &Reads,
+    options: &Options,
 ) -> Result<(Scaffolded, Inserts), Unusable> {
     let index = AnchorIndex::<W>::new(anchors);
     let inserts = index.sample_inserts(batches).inserts()?;
@@ -102,7 +103,8 @@ fn join<const W: usize>(
     loops::close_loops(&mut layout, anchors, &ends);
     let (k, [contigs, alternates]) = (anchors.rules.k, layout.spell(anchors, &ends));
     let sequences =
-        Sequences { k, contigs, alternates, scaffolds: None }.joined_by(&reads.long, anchors.graph, || anchors.rules);
+        Sequences { k, contigs, alternates, scaffolds: None }
+            .joined_by(&reads.long, anchors.graph, options, || anchors.rules);
     let sequences = sequences.completed(anchors.graph).sorted();
 
     let reaches = |rules: &ScaffoldRules| index.reaches(batches, rules);

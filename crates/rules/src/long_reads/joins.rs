@@ -17,6 +17,8 @@ const DENIED_ANCHORS: usize = 25;
 const DENYING_BASES: i32 = 500;
 /// An end sees so many pieces along each read.
 const MOST_NEIGHBOURS: usize = 16;
+/// It sees none that is further away. That bounds the memory in which a gap is filled.
+const LONGEST_GAP: u32 = 100_000;
 /// So many of the best reads of each end vote in its gap.
 const MOST_VOTERS: usize = 10;
 
@@ -54,6 +56,7 @@ pub fn exits(passages: &mut [Passage]) -> Vec<Exit> {
             let is_linked = |two: &&[Passage]| {
                 two[0].tips[far].is_some()
                     && two[1].tips[near].is_some()
+                    && two[1].in_read[near].abs_diff(from.in_read[far]) <= LONGEST_GAP
                     && two[1].entry.unitig() != from.entry.unitig()
             };
             let linked = passages[at..].windows(2).take(MOST_NEIGHBOURS).take_while(is_linked).map(|two| &two[1]);
@@ -75,13 +78,24 @@ pub fn exits(passages: &mut [Passage]) -> Vec<Exit> {
 }
 
 impl Exit {
-    /// Whether another read from the same end goes elsewhere: it has none of this one's pieces, and should have had several anchors.
+    /// Whether another read from the same end goes elsewhere: beyond the last piece that both have, it should have had several
+    /// anchors of this one's.
     fn is_denied_by(&self, other: &Self) -> bool {
-        let reach =
-            if other.is_reversed { other.in_read } else { other.read.len as i32 - other.in_read } - other.tip as i32;
-        let passed = self.neighbours.iter().take_while(|it| self.distance(it) + DENYING_BASES < reach);
+        let own =
+            self.neighbours.iter().rev().take_while(|own| other.neighbours.iter().all(|it| it.entry != own.entry));
+        let passed = own.filter(|it| self.distance(it) + DENYING_BASES < other.reach());
         passed.map(|it| it.anchors).sum::<usize>() > DENIED_ANCHORS
-            && self.neighbours.iter().all(|own| other.neighbours.iter().all(|it| it.entry != own.entry))
+    }
+
+    /// How far beyond the end its neighbours are known.
+    fn reach(&self) -> i32 {
+        let rest = if self.is_reversed { self.in_read } else { self.read.len as i32 - self.in_read };
+        self.neighbours.get(MOST_NEIGHBOURS - 1).map_or(rest - self.tip as i32, |last| self.distance(last))
+    }
+
+    /// Whether its read has left by the same end before or after, as in a tandem array.
+    fn is_repeated_by(&self, other: &Self) -> bool {
+        self.read == other.read && self.is_reversed == other.is_reversed && self.in_read != other.in_read
     }
 
     fn distance(&self, to: &Neighbour) -> i32 {
@@ -95,14 +109,15 @@ impl Exit {
 
 /// The pieces that one end sets aside in a round, given all its exits.
 ///
-/// If two of its reads fork, its own piece is a repeat. Otherwise, while they lead to different pieces, some have passed by the
+/// If two of its reads fork, or one leaves it twice, its own piece is a repeat. Otherwise, while they lead to different pieces, some have passed by the
 /// nearest. That one is an allele or is easily missed, and those reads bridge its place. The first round relies only on bridges
 /// between pieces with more anchors, so that no two pieces rely on each other.
 pub fn doubtful(exits: &[Exit], is_aside: impl Fn(u64) -> bool, round: usize) -> Vec<u64> {
     let (own, mut doubtful) = ((exits[0].anchors, exits[0].end.unitig()), Vec::new());
     let leading = || exits.iter().filter(|exit| !exit.neighbours.is_empty());
     let forks = || leading().any(|one| leading().any(|other| one.is_denied_by(other) && other.is_denied_by(one)));
-    if round == 0 && own.0 <= MOST_ASIDE_ANCHORS && forks() {
+    let is_passed_twice = || exits.iter().any(|one| exits.iter().any(|other| one.is_repeated_by(other)));
+    if round == 0 && own.0 <= MOST_ASIDE_ANCHORS && (forks() || is_passed_twice()) {
         return vec![own.1];
     }
     let strength = |it: &Neighbour| (it.anchors, it.entry.unitig());

@@ -103,7 +103,7 @@ struct Misjoin {
     unopposed: usize,
 }
 
-/// A read that leaves its contig.
+/// A read that leaves its contig for another place.
 struct Stray {
     /// The position of its last hit.
     at: i32,
@@ -155,7 +155,7 @@ impl Stray {
 fn misjoins(placements: &[Placement]) -> Vec<Misjoin> {
     let mut strays = Vec::new();
     for placement in placements.iter().filter(|it| it.span() >= TELLING_SPAN) {
-        for side in (0..2).filter(|&side| placement.strays[side] > 0) {
+        for side in (0..2).filter(|&side| placement.strays[side] > 0 && placement.goes_elsewhere[side]) {
             let (at, is_sure) = (placement.in_contig[side], placement.strays[side] >= SURELY_STRAYING);
             let way = if placement.in_contig[1 - side] < at { 1 } else { -1 };
             strays.push(Stray { at, way, span: placement.span(), is_sure });
@@ -191,6 +191,7 @@ mod tests {
             in_read: [0, (to - from).abs()],
             in_contig: [from, to],
             strays: [0, usize::from(strays)],
+            goes_elsewhere: [false, strays],
             surveyed: Vec::new(),
         };
         misjoins(&Vec::from_iter(reads.iter().map(place))).iter().map(|it| it.last).collect()

@@ -30,6 +30,12 @@ const POOREST_PERCENT: usize = 60;
 const UNSEEN_MISSES: usize = 40;
 /// A read strays if the hits that it lacks beyond a chain stand for so many bases.
 const STRAYING_BASES: usize = 100;
+/// A contig takes about so many chains at most, and one more for each of its anchors. An enriched locus has far more.
+const MOST_CHAINS: usize = 500;
+/// So many bases at each end of a read may be adapters and barcodes, and are expected to hit nothing.
+const LONGEST_ADAPTER: i32 = 200;
+/// A read *folds back* if it returns on the other strand of a contig, within so many bases of where it has left it.
+const LONGEST_FOLD: i32 = 1000;
 
 /// An anchor that a read has.
 #[derive(Clone, Copy, Debug)]
@@ -78,6 +84,8 @@ pub struct Expected {
     /// Those that the read reaches beyond these.
     beyond: [usize; 2],
     all: usize,
+    /// The contig takes only one read in so many.
+    thinning: u64,
 }
 
 impl Chain {
@@ -89,18 +97,20 @@ impl Chain {
     /// Where it puts a read of this length.
     pub fn extent(&self, read_len: usize) -> Extent {
         let ([first, last], way) = (ends(&self.hits), if self.entry.is_last() { -1 } else { 1 });
-        Extent([first[1] - way * first[0], first[1], last[1], last[1] + way * (read_len as i32 - last[0])])
+        let [before, after] = [first[0], read_len as i32 - last[0]].map(|bases| (bases - LONGEST_ADAPTER).max(0));
+        Extent([first[1] - way * before, first[1], last[1], last[1] + way * after])
     }
 }
 
 impl Extent {
-    /// Counts the anchors, given the ascending positions of all in the contig.
-    pub fn expected(&self, anchors: &[i32]) -> Expected {
+    /// Counts the anchors, given the ascending positions of all in the contig, and the number of the `chains` of all reads there.
+    pub fn expected(&self, anchors: &[i32], chains: usize) -> Expected {
         let [before, within, after] = [0, 1, 2].map(|part| {
             let (one, other) = (self.0[part], self.0[part + 1]);
             anchors.partition_point(|&at| at <= one.max(other)) - anchors.partition_point(|&at| at < one.min(other))
         });
-        Expected { within, beyond: [before - 1, after - 1], all: anchors.len() }
+        let thinning = chains.div_ceil(MOST_CHAINS + anchors.len()).next_power_of_two() as u64;
+        Expected { within, beyond: [before - 1, after - 1], all: anchors.len(), thinning }
     }
 }
 
@@ -149,6 +159,8 @@ pub struct Placement {
     pub(super) in_contig: [i32; 2],
     /// How many times over it has missed enough anchors to stray.
     pub(super) strays: [usize; 2],
+    /// Whether it goes on into another placement. A poor tail and a read that folds back stray too, but contradict nothing.
+    pub(super) goes_elsewhere: [bool; 2],
     /// The positions in the contig of those of its hits that are [surveyed](is_surveyed).
     pub(super) surveyed: Vec<i32>,
 }
@@ -185,7 +197,7 @@ pub fn place(read: Read, chains: &[(Chain, Expected)], survey: &Survey) -> Vec<P
     let read = Read { missed: 1000 - own as u16, ..read };
     let is_fair = |(chain, expected): &&(Chain, Expected)| {
         let anchors = if chain.span() >= SELF_SUFFICIENT_SPAN { expected.within } else { expected.all };
-        chain.hits.len() * 100_000 >= FAIR_PERCENT * survival * anchors
+        chain.hits.len() * 100_000 >= FAIR_PERCENT * survival * anchors && read.digest.is_multiple_of(expected.thinning)
     };
     let mut fair = Vec::from_iter(chains.iter().filter(is_fair));
     fair.sort_by_key(|(chain, _)| Reverse(chain.hits.len()));
@@ -206,6 +218,7 @@ pub fn place(read: Read, chains: &[(Chain, Expected)], survey: &Survey) -> Vec<P
                 in_read: [first[0], last[0]],
                 in_contig: [first[1], last[1]],
                 surveyed: chain.hits[start..end].iter().map(|hit| hit[1]).filter(|&at| is_surveyed(at)).collect(),
+                goes_elsewhere: [false; 2],
                 strays: expected.beyond.map(|missed| missed * survival * ANCHOR_SPACING / (1000 * STRAYING_BASES)),
             });
         }
@@ -221,5 +234,11 @@ pub fn place(read: Read, chains: &[(Chain, Expected)], survey: &Survey) -> Vec<P
         }
         is_one
     });
+    for at in 1..placements.len() {
+        let [one, next] = [&placements[at - 1], &placements[at]];
+        let folds_back =
+            next.entry == one.entry.opposite() && (next.in_contig[0] - one.in_contig[1]).abs() < LONGEST_FOLD;
+        (placements[at - 1].goes_elsewhere[1], placements[at].goes_elsewhere[0]) = (!folds_back, !folds_back);
+    }
     placements
 }

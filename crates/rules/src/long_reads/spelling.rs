@@ -62,6 +62,24 @@ impl Figures {
     }
 }
 
+/// Whether a contig is a circle.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Shape {
+    /// It is none.
+    Linear,
+    /// It was one before the long reads, so its last bases repeat its first.
+    OldCircle,
+    /// Its last gap leads back to its first piece.
+    NewCircle,
+}
+
+impl Shape {
+    /// That of one of the `pieces` of a contig, if it is joined to nothing.
+    pub fn of_piece(is_contig_circular: bool, pieces: &[Range<usize>]) -> Self {
+        if is_contig_circular && pieces.len() == 1 { Self::OldCircle } else { Self::Linear }
+    }
+}
+
 /// A contig, as far as it has been spelt.
 #[derive(Default)]
 pub struct Spelling {
@@ -103,6 +121,15 @@ impl Spelling {
             self.len += fill.len;
         }
         kept
+    }
+
+    /// Gives the number of its first bases that the contig has once more at its end, once all pieces have been added.
+    pub fn close(&mut self, k: usize, shape: Shape) -> usize {
+        let repeated = if shape == Shape::NewCircle { self.len.min(k - 1) } else { 0 };
+        let again = self.lower_case.iter().take_while(|it| it.start < repeated);
+        self.lower_case.extend(Vec::from_iter(again.map(|it| self.len + it.start..self.len + it.end.min(repeated))));
+        self.len += repeated;
+        repeated
     }
 
     /// Ends the contig. Gives the sum of its counts, with the mean of its pieces for each k-mer, unless it is too short to be written.

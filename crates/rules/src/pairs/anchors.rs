@@ -105,7 +105,7 @@ impl DepthSurvey {
     /// The rules for the surveyed graph, given the number of k-mers in its reads at any k. They have the
     /// [checked](UnitigDepths) depth of one copy.
     pub fn rules(&self, options: &Options, k: usize, occurrences: impl Fn(usize) -> u64) -> PairRules {
-        let copy_tenths = self.depths.copy_tenths(k, self.copy_tenths, options.genome_size);
+        let (copy_tenths, fits_size) = self.depths.copy_tenths(k, self.copy_tenths, options.genome_size);
         let [half_depth, full_depth] = self.substitutions(copy_tenths);
         let has_alleles = half_depth >= LEAST_ALLELES.max(self.depths.kmers() / MOST_KMERS_PER_ALLELE);
         let outnumber = has_alleles && 3 * half_depth > full_depth;
@@ -124,6 +124,7 @@ impl DepthSurvey {
         PairRules {
             k,
             copy_tenths,
+            fits_size,
             gc_bias: self.gc_bias(copy_tenths, is_heterozygous),
             kmers_per_read,
             is_heterozygous,
@@ -131,6 +132,7 @@ impl DepthSurvey {
             is_mostly_alleles: is_heterozygous && self.by_gc.is_mostly_at_half(copy_tenths, 1),
             is_highly_heterozygous,
             collapses,
+            keeps_alleles: options.haplotypes == Haplotypes::Keep,
             min_contig_len: options.min_contig_len,
         }
     }
@@ -167,6 +169,11 @@ impl Depth {
     #[inline]
     pub fn is_deep(self) -> bool {
         self > Self::percent(160)
+    }
+
+    /// Whether chance would sooner give this depth to two copies than to one.
+    pub(crate) fn is_nearer_to_two_copies(self) -> bool {
+        self > Self::percent(140)
     }
 
     /// An anchor keeps only one in 2 to this power of its reads, so that it never has more than four copies' worth.

@@ -217,6 +217,8 @@ impl PairRules {
     /// those of its own extension. Two ends are joined if both offer, and if they [may overlap](Self::may_overlap).
     ///
     /// Only mates reach a far neighbour, and may have strayed. The end's own extension must then find it too, if it is long enough.
+    /// An anchor of several copies whose one neighbour has one copy has other neighbours that were not seen. In a tandem array, that is
+    /// the anchor itself.
     #[inline]
     pub fn offers_join(&self, connected: ConnectedEnd, by: &Connection, len: usize, stop: Stop) -> bool {
         let ConnectedEnd { end, anchor, connections, .. } = connected;
@@ -225,7 +227,11 @@ impl PairRules {
             && within_neighbour >= KMERS_PER_PROBE
             && !self.expects_alleles(anchor.has_alleles)
             && connections.iter().all(|it| it.source != end);
-        self.step_back(end, anchor, by).is_some() && (within_neighbour >= 0 || stop != Stop::Repeat) && !goes_elsewhere
+        let has_other_copies = self.depth(anchor) > Depth::percent(200) && !by.depth.is_deep();
+        self.step_back(end, anchor, by).is_some()
+            && (within_neighbour >= 0 || stop != Stop::Repeat)
+            && !goes_elsewhere
+            && !has_other_copies
     }
 
     /// How far the neighbour of an end lies from the anchor's other end. Gives `None` if it is the anchor itself, or covers it.

@@ -4,9 +4,10 @@
 //! copy's. No end then has two neighbours, and yet the join is false. Its depth cannot settle that alone, so the anchor is also
 //! asked whether its reads disagree. A mistake costs little, since the paths step over it. `journal/false-joins.md` has the figures.
 
-use super::PairRules;
 use super::connections::LONGEST_REPEAT_KMERS;
 use super::consensus::Stop;
+use super::loops::DEEPEST_REPEAT;
+use super::{Depth, Hit, PairRules};
 use crate::Coverage;
 
 /// The least odds of one copy, in tenths, at which an anchor is joined although its reads disagree.
@@ -23,6 +24,13 @@ impl PairRules {
         let is_disputed =
             self.expects_alleles(anchor.has_alleles) && !self.is_mostly_alleles && are_disputed == [true; 2];
         anchor.kmers <= k && is_disputed && odds() < LEAST_ODDS_IF_DISPUTED || anchor.kmers < 4 * k / 5 && odds() <= 0
+    }
+
+    /// Whether an anchor is stepped over because it lies between the units of a tandem array, given the first hits of its two first
+    /// paths. It is passed only once if the array has two units, and the depth of those says that more surely than its own.
+    pub fn lies_within_array(&self, anchor: Coverage, first_hits: [Option<Hit>; 2]) -> bool {
+        let [Some(before), Some(after)] = first_hits else { return false };
+        anchor.kmers < self.k as u64 && before.exit == after.exit.opposite() && Depth(after.depth) > DEEPEST_REPEAT
     }
 
     /// Whether an anchor is stepped over because its first or its final extensions have ended for these reasons.

@@ -10,7 +10,11 @@ use super::{Depth, Hit, PairRules};
 use crate::{Coverage, UnitigEnd};
 
 /// A deeper repeat may well have a third copy, whose neighbours have not been seen.
-const DEEPEST_REPEAT: Depth = Depth::percent(250);
+pub(super) const DEEPEST_REPEAT: Depth = Depth::percent(250);
+/// Two anchors may be of different molecules if one has this percentage of the other's depth, and exceeds it by so many standard
+/// deviations.
+const LEAST_PERCENT_OF_OTHER_MOLECULE: u128 = 112;
+const DEVIATIONS: u128 = 4;
 
 /// An open end whose extension runs into a repeat of two copies. Those of one repeat are ordered by the side that they enter.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -23,8 +27,21 @@ pub struct Approach {
     pub chain: u64,
     /// The number of bases between the open end and the repeat. It is negative if they overlap.
     pub gap: i32,
-    /// Whether the anchor of the open end is deep too.
-    pub is_deep: bool,
+    /// The depth of the anchor of the open end.
+    pub depth: Depth,
+    /// About the number of its reads, as far as this holds it.
+    pub reads: u16,
+}
+
+impl Approach {
+    /// Whether its anchor is clearly deeper than another's.
+    fn is_deeper_than(&self, other: &Self) -> bool {
+        let ([own, others], [own_reads, other_reads]) =
+            ([self, other].map(|it| it.depth.parts() as u128), [self, other].map(|it| u128::from(it.reads)));
+        100 * own > LEAST_PERCENT_OF_OTHER_MOLECULE * others
+            && (own - others).pow(2) * own_reads * other_reads
+                > DEVIATIONS.pow(2) * own * others * (own_reads + other_reads)
+    }
 }
 
 impl PairRules {
@@ -38,7 +55,8 @@ impl PairRules {
             from,
             chain,
             gap: hit.start,
-            is_deep: self.depth(anchor).is_deep(),
+            depth: self.depth(anchor),
+            reads: (anchor.total_count / self.kmers_per_read).min(u16::MAX.into()) as u16,
         })
     }
 }
@@ -54,10 +72,13 @@ pub fn joins_through_repeat(approaches: &[Approach], len: usize) -> Option<[[usi
         return None;
     };
     // A deep loop is passed more than once.
-    let is_passed_once = !approaches[first].is_deep && !approaches[last].is_deep;
+    let is_passed_once = !approaches[first].depth.is_deep() && !approaches[last].depth.is_deep();
     // Each end of the loop is joined to the approach on the far side that is not its own.
     let other_on_same_side = |approach: usize| approach ^ 1;
     let joins = [[first, other_on_same_side(last)], [other_on_same_side(first), last]];
     let overlap = |join: [usize; 2]| join.iter().map(|&at| (-approaches[at].gap).max(0) as usize).sum::<usize>();
-    (is_passed_once && joins.into_iter().all(|join| overlap(join) <= len)).then_some(joins)
+    // A loop that is deeper than both of its neighbours, or thinner, is a plasmid.
+    let sides = [first, last].map(|at| [&approaches[at], &approaches[other_on_same_side(at)]]);
+    let is_molecule = [0, 1].into_iter().any(|deeper| sides.iter().all(|it| it[deeper].is_deeper_than(it[1 - deeper])));
+    (is_passed_once && !is_molecule && joins.into_iter().all(|join| overlap(join) <= len)).then_some(joins)
 }

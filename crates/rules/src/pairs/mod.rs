@@ -103,6 +103,8 @@ pub struct PairRules {
     /// The mean count, in tenths, of the k-mers of single-copy sequence. In a heterozygous sample, this is the count
     /// of a k-mer that both haplotypes have.
     pub copy_tenths: u64,
+    /// Whether that count was chosen to fit a given size of the genome.
+    pub fits_size: bool,
     /// How that count varies with GC.
     pub gc_bias: GcBias,
     /// The mean number of k-mers in a read, which is at least 1.
@@ -117,6 +119,8 @@ pub struct PairRules {
     pub is_highly_heterozygous: bool,
     /// Whether alleles are looked for, and collapsed where they are found.
     pub collapses: bool,
+    /// Whether the user wants both alleles in the contigs.
+    pub keeps_alleles: bool,
     /// The least length of a contig that is written.
     pub min_contig_len: usize,
 }

@@ -1,5 +1,7 @@
 //! Which sequences are written, once the anchors have been joined.
 
+use std::ops::Range;
+
 use super::anchors::THIN_TENTHS;
 use super::connections::LONGEST_REPEAT_KMERS;
 use super::{Depth, PairRules, Role};
@@ -17,7 +19,7 @@ impl PairRules {
     ///
     /// An anchor of at most k k-mers, which is what one substitution makes, may be an error that recurs in the reads of
     /// a large repeat, or an allele, so it must have nearly the depth of one copy, and the more so unless its mates agree on both
-    /// sides. A thin sample has too few mates to show that. If its paths `has_hits` where alleles are
+    /// sides. A thin sample has too few mates to show that, and one whose alleles are wanted asks only for half of theirs. If its paths `has_hits` where alleles are
     /// collapsed, it adds little to the contigs that they run into. Two such errors near each
     /// other make an anchor of up to twice that length, which only a few reads share. One that is thinner still would have been
     /// cleaned away beside such a repeat, so it is a piece of a thinly read stretch.
@@ -25,7 +27,7 @@ impl PairRules {
         let k = self.k as u64;
         let mates_agree = extensions.iter().all(|&len| len as u64 > self.kmers_per_read);
         let least_depth = match self.is_heterozygous {
-            true if !self.collapses && mates_agree => Depth::percent(30),
+            _ if self.keeps_alleles => Depth::percent(25),
             _ if !mates_agree && self.copy_tenths >= THIN_TENTHS => Depth::percent(88),
             false if !has_hits => Depth::percent(60),
             _ => Depth::OF_BOTH_HAPLOTYPES,
@@ -52,6 +54,12 @@ impl PairRules {
         let from_mates = flank.saturating_sub(self.kmers_per_read as usize - 1);
         let is_doubtful = from_mates > 0 && has_tandem_repeat(SEARCHED_BASES);
         if is_doubtful { from_mates } else { 0 }
+    }
+
+    /// Which of its first bases are added to the end of a circle whose last anchor overlaps its first by so many. Every circle
+    /// then ends with at least k-1 bases that it begins with.
+    pub fn repeated_by_circle(&self, overlap: usize) -> Range<usize> {
+        overlap.min(self.k - 1)..self.k - 1
     }
 
     /// The total count of a contig of `len` bases whose unitigs have this coverage together. The k-mers between them

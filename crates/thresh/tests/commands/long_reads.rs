@@ -244,11 +244,15 @@ fn a_circle_is_closed_through_a_repeat_that_is_longer_than_the_inserts() {
     sandbox.write("pairs.fa", pairs);
     let read = |start: usize| format!(">{start}\n{}N{}\n", &twice[start..][..4000], &twice[start + 4001..][..6000]);
     sandbox.write("long.fa", (0..circle.len()).step_by(2500).map(read).collect::<String>());
-    assemble(&sandbox, "out", "--nodes 3 --gfa --interleaved pairs.fa --long-reads long.fa");
+    let run = assemble(&sandbox, "out", "--nodes 3 --gfa --interleaved pairs.fa --long-reads long.fa");
     sandbox.run("reference -t 2 -o expected --gfa --interleaved pairs.fa --long-reads long.fa");
     sandbox.assert_same("out", "expected", "a circle");
     let [(_, contig)] = &records(&sandbox, "out/contigs.fa")[..] else { panic!("there are several contigs") };
-    assert!(contig.len() == circle.len() && both_strands([twice]).iter().any(|it| it.contains(&contig.to_uppercase())));
+    let k = number(&run["rounds"].as_array().unwrap().last().unwrap()["k"]) as usize;
+    assert!(
+        contig.len() == circle.len() + k - 1
+            && both_strands([twice]).iter().any(|it| it.contains(&contig.to_uppercase()))
+    );
     assert!(sandbox.read("out/contigs.tsv").contains("\tyes\t"));
 }
 

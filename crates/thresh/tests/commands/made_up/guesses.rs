@@ -176,3 +176,20 @@ fn a_repeat_rich_diploid_is_collapsed_up_to_the_documented_heterozygosity() {
         assert_near(&sandbox.json("out/run.json"), "contig_bases", 500_000, 0.2);
     }
 }
+
+#[test]
+fn a_much_duplicated_inbred_genome_is_not_taken_for_a_diploid() {
+    for seed in 1..=3 {
+        let mut sample = Sample::new(seed);
+        for _ in 0..6 {
+            let segment = sample.random(20_000);
+            for _ in 0..2 {
+                let chromosome = sample.random(13_000) + &sample.mutated(&segment, 1500) + &sample.random(13_000);
+                sample.read(&chromosome, 20);
+            }
+        }
+        let (run, _) = sample.assemble_and_tell("");
+        assert_near(&run, "estimated_genome_size", 12 * 46_000, 0.05);
+        assert_eq!(run["pairing"]["collapsed_alleles"], false);
+    }
+}

@@ -2,7 +2,9 @@
 
 mod figures;
 mod guesses;
+mod joins;
 mod losses;
+mod options;
 mod subgenomes;
 
 use std::collections::HashSet;
@@ -129,7 +131,7 @@ impl Sample {
     }
 
     fn sequences(&self, file: &str) -> Vec<String> {
-        self.sandbox.read(file).lines().skip(1).step_by(2).map(str::to_owned).collect()
+        self.sandbox.read(file).lines().skip(1).step_by(2).map(str::to_uppercase).collect()
     }
 }
 

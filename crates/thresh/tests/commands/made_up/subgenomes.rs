@@ -142,3 +142,28 @@ fn a_given_size_keeps_close_heterozygous_subgenomes_apart_and_a_wrong_one_is_not
         assert!(warnings.contains("fits no peak"), "{count}: {warnings}");
     }
 }
+
+#[test]
+fn two_subgenomes_stay_apart_if_they_differ_in_long_stretches_or_have_alleles_of_their_own() {
+    for seed in 1..=2 {
+        let mut maker = Sample::new(seed);
+        let in_long_stretches = copies(&mut maker, 2, &[25, 25, 25, 900, 300, 900, 900, 300, 900, 900]);
+        let uneven = copies(&mut maker, 2, &[20, 2000, 500, 2000, 60, 2000, 2000]);
+        for cell in [in_long_stretches, heterozygous(&mut maker, &uneven, 250)] {
+            let sample = sequence(&cell, 70);
+            let run = sample.assemble_like_reference("");
+            assert!(copies_written(&run) > 1.8, "{seed}, {} haplotypes: {}", cell.len(), copies_written(&run));
+        }
+    }
+}
+
+#[test]
+fn the_true_size_finds_a_genome_that_is_a_mere_shoulder_of_the_peak_of_its_alleles() {
+    let mut sample = Sample::new(10);
+    let haplotypes = copies(&mut sample, 2, &[143]);
+    for (start, coverage) in (0..COPY - 2500).step_by(2000).zip([6, 9, 12, 8, 11, 7, 10].into_iter().cycle()) {
+        haplotypes.iter().for_each(|it| sample.read_from(&it[start..], 2000, coverage));
+    }
+    let written = settle(&sample, 1);
+    assert!((0.8..1.3).contains(&written), "{written}");
+}

@@ -1,0 +1,141 @@
+//! Neither pairs nor long reads join what does not belong together, and long reads cut nothing that does.
+
+use serde_json::Value;
+
+use super::{Sample, both_strands};
+use crate::common::reverse_complement;
+
+const SEEDS: [u64; 3] = [1, 2, 3];
+const LONG: &str = "--long-reads long.fa";
+
+impl Sample {
+    /// Reads of either strand, with errors, that have this length unless their chromosome ends.
+    pub(super) fn long_reads(&mut self, chromosome: &str, len: usize, coverage: usize) -> Vec<String> {
+        let mut read = |_| {
+            let end = self.rng.usize(1..chromosome.len() + len);
+            let read = self.mutated(&chromosome[end.saturating_sub(len)..end.min(chromosome.len())], 1000);
+            if self.rng.bool() { reverse_complement(&read) } else { read }
+        };
+        (0..(chromosome.len() + len) * coverage / len).map(&mut read).collect()
+    }
+
+    pub(super) fn write_long_reads(&self, reads: &[String]) {
+        self.sandbox
+            .write("long.fa", String::from_iter(reads.iter().zip(0..).map(|(it, name)| format!(">{name}\n{it}\n"))));
+    }
+
+    pub(super) fn assemble_like_reference(&self, options: &str) -> Value {
+        let run = self.assemble(options);
+        self.assert_same_as_reference(options);
+        run
+    }
+
+    /// A chromosome with so many arrays, and the places of two probes around each.
+    fn with_arrays(
+        &mut self,
+        count: usize,
+        apart: usize,
+        array: impl Fn(&mut Self) -> String,
+    ) -> (String, Vec<[usize; 2]>) {
+        let (mut genome, mut probes) = (self.random(apart), Vec::new());
+        for _ in 0..count {
+            let start = genome.len();
+            genome += &array(self);
+            probes.push([start - 1000, genome.len() + 1000]);
+            genome += &self.random(apart);
+        }
+        (genome, probes)
+    }
+
+    /// For each two probes that one contig has, by how many bases their distance is wrong.
+    fn errors_of_distance(&self, genome: &str, probes: &[[usize; 2]]) -> Vec<usize> {
+        let contigs = both_strands(&self.sequences("out/contigs.fa"));
+        let error = |places: &[usize; 2], contig: &String| {
+            let [left, right] = places.map(|at| contig.find(&genome[at..at + 40]));
+            Some((right? + places[0]).abs_diff(left? + places[1]))
+        };
+        probes.iter().filter_map(|places| contigs.iter().find_map(|it| error(places, it))).collect()
+    }
+
+    /// For each contig, the number of the molecules of which it has a probe at any of these places.
+    fn molecules_in_contigs(&self, molecules: &[String], places: &[usize]) -> Vec<usize> {
+        let count = |contig: &String| {
+            let strands = both_strands(std::slice::from_ref(contig));
+            let has = |molecule: &&String| {
+                places.iter().any(|&at| strands.iter().any(|it| it.contains(&molecule[at..at + 40])))
+            };
+            molecules.iter().filter(has).count()
+        };
+        self.sequences("out/contigs.fa").iter().map(count).collect()
+    }
+}
+
+#[test]
+fn pairs_do_not_write_a_tandem_array_as_one_copy() {
+    for (seed, (unit, copies)) in SEEDS.into_iter().zip([(500, 4), (1000, 3), (600, 5)]) {
+        let mut sample = Sample::new(seed);
+        let (genome, probes) = sample.with_arrays(40, 6000, |it| it.random(unit).repeat(copies));
+        sample.read(&genome, 25);
+        sample.assemble_like_reference("");
+        let errors = sample.errors_of_distance(&genome, &probes);
+        assert!(errors.iter().all(|&it| it == 0), "{unit}: {errors:?}");
+    }
+}
+
+#[test]
+fn long_reads_keep_all_copies_of_a_tandem_duplication() {
+    for seed in SEEDS {
+        let mut sample = Sample::new(seed);
+        let (genome, probes) = sample.with_arrays(20, 15_000, |it| {
+            let gene = it.random(3000);
+            (0..3).map(|_| it.mutated(&gene, 1000)).collect()
+        });
+        sample.read(&genome, 25);
+        let reads = sample.long_reads(&genome, 15_000, 5);
+        sample.write_long_reads(&reads);
+        sample.assemble_like_reference(LONG);
+        let errors = sample.errors_of_distance(&genome, &probes);
+        assert!(errors.len() >= 10 && errors.iter().all(|&it| it < 50), "{seed}: {errors:?}");
+    }
+}
+
+#[test]
+fn long_reads_do_not_join_two_chromosomes_through_a_duplication() {
+    for seed in SEEDS {
+        let (mut sample, mut chromosomes, mut reads) = (Sample::new(seed), Vec::new(), Vec::new());
+        for _ in 0..6 {
+            let segment = sample.random(30_000);
+            for _ in 0..2 {
+                let chromosome = sample.random(30_000) + &sample.mutated(&segment, 667) + &sample.random(30_000);
+                sample.read(&chromosome, 13);
+                reads.extend(sample.long_reads(&chromosome, 15_000, 5));
+                chromosomes.push(chromosome);
+            }
+        }
+        sample.write_long_reads(&reads);
+        let run = sample.assemble_like_reference(LONG);
+        let found = sample.molecules_in_contigs(&chromosomes, &[20_000, 25_000, 65_000, 70_000]);
+        assert!(!found.contains(&2) && run["n50"].as_u64() > Some(60_000), "{seed}: an N50 of {}", run["n50"]);
+    }
+}
+
+#[test]
+fn adapters_poor_tails_and_reads_that_fold_back_cut_no_contig() {
+    for seed in SEEDS {
+        let mut sample = Sample::new(seed);
+        let (genome, adapter) = (sample.random(300_000), sample.random(130));
+        sample.read(&genome, 25);
+        let mut reads = sample.long_reads(&genome, 4000, 3);
+        for (number, read) in reads.iter_mut().enumerate() {
+            *read = match (seed, number % 5) {
+                (1, _) => adapter.clone() + read,
+                (2, 0) => read.clone() + &sample.random(1500),
+                (3, 0) => read.clone() + &reverse_complement(&read[read.len() / 2..]),
+                _ => continue,
+            };
+        }
+        sample.write_long_reads(&reads);
+        let run = sample.assemble_like_reference(LONG);
+        assert!(run["long_reads"]["used"] == true && run["long_reads"]["cuts"] == 0, "{seed}: {}", run["long_reads"]);
+    }
+}
