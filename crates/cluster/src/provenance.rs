@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
-use std::fs::File;
 use std::io::{self, BufRead, BufReader, ErrorKind};
 use std::path::{Path, PathBuf};
 
@@ -51,7 +50,10 @@ impl AssemblyVersion {
     /// Gives the version that this host has, if any, and the path of each of its files that is here.
     pub fn find(path: &Path, stamper: Stamper) -> io::Result<Option<(Self, Vec<Option<PathBuf>>)>> {
         match stamper(path) {
-            Ok(stamp) => File::open(path).map(|_| Some((Self::File(stamp), vec![Some(path.to_owned())]))),
+            Ok(stamp) => {
+                thresh_files::parts::ensure_not_displaced(path)?;
+                thresh_files::open_input(path).map(|_| Some((Self::File(stamp), vec![Some(path.to_owned())])))
+            }
             Err(error) if error.kind() == ErrorKind::NotFound => {
                 Ok(thresh_files::parts::locate(path).map(|(crc32, paths)| (Self::Parts(crc32), paths)))
             }
@@ -65,7 +67,7 @@ impl AssemblyVersion {
         path: &Path,
         mut on_block: impl FnMut() -> Result<(), E>,
     ) -> io::Result<Result<Self, E>> {
-        let (mut file, mut digest) = (BufReader::with_capacity(4 << 20, File::open(path)?), Xxh3::new());
+        let (mut file, mut digest) = (BufReader::with_capacity(4 << 20, thresh_files::open_input(path)?), Xxh3::new());
         while let block @ [_, ..] = file.fill_buf()? {
             digest.update(block);
             let bytes = block.len();
@@ -97,11 +99,16 @@ impl AssemblyVersion {
 pub struct ReadLane {
     /// Their absolute paths.
     pub paths: Lane<String>,
+    #[serde(deserialize_with = "not_zero")]
     pub(crate) batch_size: u64,
     pub(crate) fingerprint: u64,
     pub(crate) checksum: SourceChecksum,
     /// The stamps under which the files are known to have given those batches. That of the copy that was read comes first.
     pub(crate) stamps: Vec<Stamp>,
+}
+
+fn not_zero<'de, D: serde::Deserializer<'de>>(number: D) -> Result<u64, D::Error> {
+    std::num::NonZeroU64::deserialize(number).map(Into::into)
 }
 
 /// The short form of a [`ReadLane`], which goes to every node with the news of a success.

@@ -61,7 +61,7 @@ impl Drafts {
 
     /// The drafts of a result that one process makes in one attempt.
     pub fn of_lone_writer(folder: &Path) -> Self {
-        Self::new(folder, fastrand::u64(..), 0, 0)
+        Self::new(folder, crate::unique_number(), 0, 0)
     }
 
     /// Gives the digest of the reads that the result is made of. One of other reads is another result, whatever its id.

@@ -30,7 +30,7 @@ impl FirstOut {
     /// Looks at the folder which has this path now.
     pub fn of(path: &Path) -> io::Result<Self> {
         let folder = Folder::named(path)?;
-        let held = File::open(folder.locate("."))?;
+        let held = crate::open_input(folder.locate("."))?;
         Ok(Self { inode: held.metadata()?.ino(), held: Some(Arc::new(held)), result: result_in(&folder)? })
     }
 

@@ -10,6 +10,7 @@ use rustix::io::Errno;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::folder::{Folder, PRIVATE};
+use crate::state::REMEDY;
 use crate::{DRAFT_PREFIX, destructive, name};
 
 /// What filesystems without hard links answer.
@@ -39,7 +40,11 @@ impl Folder {
         while !is_taken()? {
             let turn = turn(began.elapsed().div_duration_f64(patience) as u64);
             match self.create(&turn, PRIVATE, b"").map(drop) {
-                Err(error) if error.kind() == ErrorKind::AlreadyExists => std::thread::sleep(PAUSE),
+                Err(error) if error.kind() == ErrorKind::AlreadyExists => {
+                    // Another user could take all turns in advance.
+                    self.ensure_free_or_own(&turn, REMEDY)?;
+                    std::thread::sleep(PAUSE);
+                }
                 Err(error) => return Err(error),
                 Ok(()) => {
                     let rename = || destructive::rename((self, draft), (self, name)).map(|()| true);

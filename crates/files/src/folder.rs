@@ -19,12 +19,14 @@ use std::time::Duration;
 use rustix::fs::{Mode, OFlags};
 use rustix::process::geteuid;
 
+use crate::{first_names, unique_number};
+
 /// The mode of a result. The umask decides who may read it, but it cannot let others write.
 pub(crate) const READABLE: u32 = 0o644;
 /// The mode of a file of the state.
 pub(crate) const PRIVATE: u32 = 0o600;
 
-const OTHERS_WRITE: u32 = 0o022;
+pub(crate) const OTHERS_WRITE: u32 = 0o022;
 const OTHERS_ENTER: u32 = 0o011;
 pub(crate) const ROOT: u32 = 0;
 /// Every task of a job may replace one file. The pauses between so many tries to use it add up to half a minute.
@@ -32,6 +34,13 @@ const MOST_REPLACEMENTS: u64 = 350;
 
 /// Is called whenever a file is about to be reached, and while a large one is read.
 pub(crate) type Pulse = Arc<dyn Fn() + Send + Sync>;
+
+/// The numbers of a device and of a file on it.
+pub(crate) type Inode = (u64, u64);
+
+pub(crate) fn inode_of(found: &Metadata) -> Inode {
+    (found.dev(), found.ino())
+}
 
 pub(crate) struct Folder {
     file: File,
@@ -42,16 +51,17 @@ pub(crate) struct Folder {
     pulse: Option<Pulse>,
 }
 
+#[expect(clippy::disallowed_methods, reason = "these open single names in a folder that the guard has reached")]
 impl Folder {
-    /// Opens the folder that holds `path`, by whatever links, and gives the name that `path` has in it.
+    /// Opens the folder that holds `path`, and gives the name that `path` has in it.
     pub fn above(path: &Path) -> io::Result<(Self, String)> {
         let (parent, name) = split(path)?;
-        Ok((Self::open_at(parent, parent.to_owned(), OFlags::empty())?, name))
+        Ok((Self::named(parent)?, name))
     }
 
     /// Opens a folder inside this one that belongs to this user. Anything else under that name is refused with `remedy`.
     pub fn users_folder(&self, name: &str, remedy: &str) -> io::Result<Self> {
-        match Self::open_at(&self.locate(name), self.path.join(name), OFlags::NOFOLLOW) {
+        match Self::open_at(&self.locate(name), self.path.join(name)) {
             Ok(inner) if self.has_own_uid(&inner.file.metadata()?) => Ok(inner.with_pulse(self.pulse.clone())),
             Err(error) if !self.is_refusal(name, &error, Metadata::is_dir) => Err(error),
             _ => Err(self.refusal(name, remedy)),
@@ -68,9 +78,35 @@ impl Folder {
         self.file.set_permissions(fs::Permissions::from_mode(0o700))
     }
 
-    pub fn open_at(place: &Path, path: PathBuf, flags: OFlags) -> io::Result<Self> {
-        let file = rustix::fs::open(place, OFlags::DIRECTORY | OFlags::CLOEXEC | flags, Mode::empty())?.into();
-        Ok(Self { file, path, new_file: OnceLock::new(), pulse: None })
+    /// Whether other users may be able to enter it. They cannot if it, or a folder of this user's above it, is closed.
+    pub fn is_within_reach(&self) -> io::Result<bool> {
+        let (mut place, mut found) = (self.locate("."), self.file.metadata()?);
+        let mut is_closed = found.mode() & OTHERS_ENTER == 0;
+        while !is_closed {
+            place.push("..");
+            let below = std::mem::replace(&mut found, place.metadata()?);
+            if inode_of(&below) == inode_of(&found) {
+                return Ok(true);
+            }
+            is_closed = found.mode() & OTHERS_ENTER == 0 && found.uid() == geteuid().as_raw();
+        }
+        Ok(false)
+    }
+
+    /// Lets a folder inside this one [keep its name](first_names), if other users could change that.
+    pub fn fix_name(&self, name: &str, inner: &Self) -> io::Result<()> {
+        if self.is_shared()? { first_names::note(&self.file, name, &inner.file) } else { Ok(()) }
+    }
+
+    /// Opens the folder at `place`, unless that ends in a link. Its `path` ends in its own name.
+    pub fn open_at(place: &Path, path: PathBuf) -> io::Result<Self> {
+        let opened = rustix::fs::open(place, OFlags::DIRECTORY | OFlags::CLOEXEC | OFlags::NOFOLLOW, Mode::empty())?;
+        Ok(Self { file: first_names::folder_for(&path, opened.into())?, path, new_file: OnceLock::new(), pulse: None })
+    }
+
+    /// Has messages call it by this path.
+    pub fn known_as(self, path: &Path) -> Self {
+        Self { path: path.into(), ..self }
     }
 
     /// The folders inside it get the same pulse.
@@ -132,6 +168,11 @@ impl Folder {
         }
     }
 
+    /// Fails if something of another user's has this name.
+    pub fn ensure_not_anothers(&self, name: &str, remedy: &str) -> io::Result<()> {
+        if self.find(name)?.is_none_or(|it| self.has_own_uid(&it)) { Ok(()) } else { Err(self.refusal(name, remedy)) }
+    }
+
     /// Opens an own, plain file. Anything else under that name is refused with `remedy`.
     pub fn open(&self, name: &str, options: &mut OpenOptions, remedy: &str) -> io::Result<File> {
         // Without O_NONBLOCK, a named pipe in the file's place would hold the call for ever. Plain files ignore it.
@@ -159,7 +200,7 @@ impl Folder {
         for tries in 0..MOST_REPLACEMENTS {
             match work() {
                 Err(error) if is_stale(&error) && File::open(self.locate(".")).is_ok() => {
-                    std::thread::sleep(Duration::from_millis(fastrand::u64(..=tries)));
+                    std::thread::sleep(Duration::from_millis(unique_number() % (tries + 1)));
                 }
                 result => return result,
             }

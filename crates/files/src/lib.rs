@@ -1,4 +1,4 @@
-//! Decides which files thresh has made. No other crate deletes or replaces a file.
+//! Decides which files thresh has made. No other crate opens, deletes or replaces a file.
 //!
 //! thresh shares its folders with the user's files, so a familiar name such as `report.html` proves nothing. A file
 //! counts as made by thresh only on one of three kinds of evidence:
@@ -12,14 +12,16 @@
 //! Another user who can write to the folder could forge all three. So both the evidence and the file must belong to this
 //! user, and be closed to writing by others. `folder` sees to that, and every other module reaches files through it.
 //!
-//! The system calls that destroy data are all in `destructive`. `clippy.toml` lists them, and every crate of the
-//! product denies `clippy::disallowed_methods`, so a call anywhere else fails the lint.
+//! The system calls that destroy data are all in `destructive`, and every path is opened through `links`. `clippy.toml`
+//! lists both kinds, and every crate of the product denies `clippy::disallowed_methods`, so a call
+//! anywhere else fails the lint.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
 mod destructive;
 mod drafts;
 mod failure;
+mod first_names;
 mod first_out;
 mod first_writer;
 mod folder;
@@ -31,6 +33,7 @@ pub mod parts;
 mod private;
 mod receipt;
 mod results;
+mod rights;
 mod secret;
 mod shared;
 mod simulation;
@@ -41,12 +44,14 @@ mod swap;
 pub use destructive::scratch_file;
 pub use drafts::Drafts;
 pub use failure::is_disk_failure;
+pub use first_names::FirstNames;
 pub use first_out::FirstOut;
-pub use links::open_to_read;
+pub use links::{ensure_may_follow, open_input, open_to_read, read_text};
 pub use lock::{Access, Lock};
+pub use name::unique_number;
 pub use private::DRAFT_PREFIX;
 pub use receipt::{Entry, is_as_written};
-pub use secret::read_secret;
+pub use secret::{create_secret, read_secret};
 pub use shared::{SharedFolder, read_own};
 pub use simulation::SimulatedFiles;
 pub use state::{JobFolder, Mark, MarkedFolder, NodeFiles, RECORD};

@@ -6,172 +6,227 @@
 use std::ffi::{OsStr, OsString};
 use std::fs::{File, Metadata};
 use std::io::{self, ErrorKind};
-use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::os::unix::ffi::OsStringExt;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::rc::Rc;
 
-use rustix::fs::{CWD, Mode, OFlags, ResolveFlags, mkdirat, openat, openat2, readlinkat};
+use rustix::fs::{CWD, Mode, OFlags, PROC_SUPER_MAGIC, fstatfs, mkdirat, readlinkat};
 use rustix::io::Errno;
 use rustix::process::geteuid;
 
-use crate::folder::{Folder, ROOT};
+use crate::first_names;
+use crate::folder::{Folder, OTHERS_WRITE, ROOT, inode_of};
+use crate::rights::{self, Right};
 
 /// The most symbolic links that are followed for one path. Linux has the same limit.
 const MOST_LINKS: usize = 40;
-/// Opens a name without following it, and without the right to read it.
-const ONLY_NAME: OFlags = OFlags::PATH.union(OFlags::NOFOLLOW).union(OFlags::CLOEXEC);
-/// Bits of a mode.
-const READ: u32 = 0o4;
-const ENTER: u32 = 0o1;
+/// A file may be replaced between the walk to it and its opening.
+const MOST_WALKS: usize = 20;
+/// Only the administrator makes links directly in these.
+const SYSTEM_FOLDERS: [&str; 4] = ["/", "/dev", "/proc", "/home"];
 
 impl Folder {
     /// Opens a folder that the user has named. It may be anybody's, and its path may have links of the user's own or of
     /// root's.
     pub fn named(path: &Path) -> io::Result<Self> {
-        Self::walked(path, Aim::Folder)
+        walk(path, Aim::Writing)?.0.folder(path)
     }
 
     /// The same, but the folder is made if it is not there, and so are those above it.
     pub fn named_or_new(path: &Path) -> io::Result<Self> {
-        Self::walked(path, Aim::NewFolder)
+        walk(path, Aim::NewFolder { mode: 0o777 })?.0.folder(path)
     }
 
-    fn walked(path: &Path, aim: Aim) -> io::Result<Self> {
-        // Opening it by its name makes NFS ask the server what it holds now.
-        let (parent, name) = walk(path, aim, &mut Vec::new())?;
-        Self::open_at(&place(parent.as_ref(), &name), path.into(), OFlags::NOFOLLOW)
+    /// The same, but only this user can enter the folders that are made.
+    pub fn named_or_private(path: &Path) -> io::Result<Self> {
+        walk(path, Aim::NewFolder { mode: 0o700 })?.0.folder(path)
+    }
+
+    /// Opens the folder of the file that a path leads to by such links, and gives the file's name there.
+    pub fn of_file(path: &Path) -> io::Result<(Self, String)> {
+        let (place, _) = walk(path, Aim::Writing)?;
+        Ok((place.parent()?, crate::folder::split(&place.path())?.1))
     }
 }
 
-/// Opens a plain file, which may be anybody's.
+/// Opens a file, a pipe or a device for reading. It may be anybody's.
+pub fn open_input(path: impl AsRef<Path>) -> io::Result<File> {
+    open(path.as_ref(), OFlags::empty())
+}
+
+/// The same for what has to be a plain file.
 pub fn open_to_read(path: &Path) -> io::Result<File> {
     // Without O_NONBLOCK, a named pipe would hold the call for ever.
-    let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-    let mut foreign = Vec::new();
-    // Most paths have no link, and take one call.
-    let file = File::from(openat2(CWD, path, flags, Mode::empty(), ResolveFlags::NO_SYMLINKS).or_else(|_| {
-        let (parent, name) = walk(path, Aim::Reading, &mut foreign)?;
-        io::Result::Ok(openat(parent.as_ref().map_or(CWD, AsFd::as_fd), name, flags, Mode::empty())?)
-    })?);
-    foreign.iter().rev().try_for_each(|link| link.ensure_maker_may(READ, &file))?;
+    let file = open(path, OFlags::NONBLOCK)?;
     if file.metadata()?.is_file() { Ok(file) } else { Err(io::Error::other("it is not a file")) }
+}
+
+/// Reads all of what [`open_input`] opens.
+pub fn read_text(path: impl AsRef<Path>) -> io::Result<String> {
+    open_input(path).and_then(io::read_to_string)
+}
+
+/// Fails where [`open_input`] would refuse a link, but opens nothing.
+pub fn ensure_may_follow(path: &Path) -> io::Result<()> {
+    walk(path, Aim::Reading).map(drop)
+}
+
+/// The system opens the path, and the file counts only if it is the one that the walk has reached.
+#[expect(clippy::disallowed_methods, reason = "this is the guard")]
+fn open(path: &Path, flags: OFlags) -> io::Result<File> {
+    for _ in 0..MOST_WALKS {
+        let (_, reached) = walk(path, Aim::Reading)?;
+        let file = File::options().read(true).custom_flags(flags.bits() as i32).open(path)?;
+        let opened = inode_of(&file.metadata()?);
+        if reached.metadata().is_ok_and(|it| inode_of(&it) == opened) {
+            return Ok(file);
+        }
+    }
+    Err(io::Error::other("it is replaced again and again"))
 }
 
 #[derive(Clone, Copy, PartialEq)]
 enum Aim {
-    Folder,
-    NewFolder,
     Reading,
+    Writing,
+    NewFolder { mode: u32 },
 }
 
-/// Gives the last name that a path leads to, and the folder that has it. Other users' links on the way are added to `foreign`.
-fn walk(path: &Path, aim: Aim, foreign: &mut Vec<Link>) -> io::Result<(Option<File>, OsString)> {
+/// Gives the last name that a path leads to, and a descriptor of what has that name.
+fn walk(path: &Path, aim: Aim) -> io::Result<(Place, File)> {
     let names_of = |path: &Path| Vec::from_iter(path.components().rev().map(|it| it.as_os_str().to_owned()));
-    let (mut names, mut walked, mut links) = (names_of(path), PathBuf::new(), 0);
-    // The working folder is opened only if the path is relative, since this user may have no right to enter it.
-    let mut parent: Option<File> = None;
+    let (mut names, mut place, mut links) = (names_of(path), Place::default(), 0);
+    let mut foreign = Vec::<Link>::new();
     while let Some(name) = names.pop() {
-        let at = parent.as_ref().map_or(CWD, AsFd::as_fd);
-        let enter = || openat(at, &name, ONLY_NAME | OFlags::DIRECTORY, Mode::empty());
-        let entered = match enter() {
-            Err(Errno::NOENT) if aim == Aim::NewFolder => match mkdirat(at, &name, Mode::from_raw_mode(0o777)) {
-                Ok(()) | Err(Errno::EXIST) => enter(),
-                Err(error) => Err(error),
-            },
-            entered => entered,
-        };
-        match entered.map(File::from) {
-            Ok(_) if names.is_empty() => return Ok((parent, name)),
-            Ok(folder) => {
-                foreign.iter().rev().try_for_each(|link| link.ensure_maker_may(ENTER, &folder))?;
-                (parent, walked) = (Some(folder), walked.join(name));
+        place.name = name;
+        let mut reached = place.reach(aim)?;
+        let found = reached.metadata()?;
+        if found.is_symlink() {
+            links += 1;
+            if links > MOST_LINKS {
+                return Err(Errno::LOOP.into());
             }
-            Err(Errno::NOTDIR | Errno::LOOP) if links < MOST_LINKS => {
-                let Some(link) = Link::of(openat(at, &name, ONLY_NAME, Mode::empty())?, walked.join(&name))? else {
-                    let is_wanted = aim == Aim::Reading && names.is_empty();
-                    return if is_wanted { Ok((parent, name)) } else { Err(Errno::NOTDIR.into()) };
-                };
+            // Its owner and its target are both read from the open link, which cannot be exchanged in between.
+            let target = OsString::from_vec(readlinkat(&reached, "", Vec::new())?.into_bytes()).into();
+            let link = Link { place: place.clone(), target, found };
+            let is_trusted = link.is_trusted();
+            if !is_trusted || fstatfs(&reached)?.f_type != PROC_SUPER_MAGIC {
+                link.refuse_unless(is_trusted || aim == Aim::Reading)?;
                 names.extend(names_of(&link.target));
-                links += 1;
-                match link.is_trusted() {
-                    true => {}
-                    false if aim == Aim::Reading => foreign.push(link),
-                    false => return Err(link.refusal()),
-                }
+                foreign.extend((!is_trusted && aim == Aim::Reading).then_some(link));
+                continue;
             }
-            Err(error) => return Err(error.into()),
+            // A link in /proc leads to what a process has open, and that need have no name. Only the system can follow it.
+            foreign.iter().rev().try_for_each(|link| link.refuse_unless(false))?;
+            reached = place.open_name(OFlags::empty())?;
         }
+        let right = if names.is_empty() { Right::Read } else { Right::Enter };
+        for link in foreign.iter().rev() {
+            link.refuse_unless(link.maker()?.has(right, &reached)?)?;
+        }
+        if names.is_empty() {
+            return Ok((place, reached));
+        }
+        let folder = first_names::folder_for(&place.path(), reached)?;
+        place = Place { above: place.path(), parent: Some(folder.into()), name: OsString::new() };
     }
     Err(Errno::NOENT.into())
 }
 
-fn place(parent: Option<&File>, name: &OsStr) -> PathBuf {
-    parent.map_or_else(PathBuf::new, |it| format!("/proc/self/fd/{}", it.as_raw_fd()).into()).join(name)
+/// A name in an open folder.
+#[derive(Clone, Default)]
+struct Place {
+    /// `None` is the working folder. That is not opened, since this user may have no right to enter it.
+    parent: Option<Rc<File>>,
+    /// The path of the parent, for messages.
+    above: PathBuf,
+    name: OsString,
 }
 
-/// Follows the link that the path of a file ends in, and any that this leads to.
-pub(crate) fn follow_own_links(path: &Path) -> io::Result<PathBuf> {
-    // A slash or a dot at the end would make the system follow the link.
-    let mut path: PathBuf = path.components().collect();
-    for _ in 0..MOST_LINKS {
-        if !path.is_symlink() {
-            break;
-        }
-        let link = Link::of(openat(CWD, &path, ONLY_NAME, Mode::empty())?, path)?.ok_or(Errno::NOTDIR)?;
-        if !link.is_trusted() {
-            return Err(link.refusal());
-        }
-        path = link.path.with_file_name(link.target).components().collect();
+impl Place {
+    fn path(&self) -> PathBuf {
+        self.above.join(&self.name)
     }
-    Ok(path)
+
+    fn at(&self) -> BorrowedFd<'_> {
+        self.parent.as_ref().map_or(CWD, AsFd::as_fd)
+    }
+
+    fn locate(&self, name: &OsStr) -> PathBuf {
+        self.parent
+            .as_ref()
+            .map_or_else(PathBuf::new, |it| format!("/proc/self/fd/{}", it.as_raw_fd()).into())
+            .join(name)
+    }
+
+    /// Opens the name without the right to read what has it.
+    #[expect(clippy::disallowed_methods, reason = "this is the guard")]
+    fn open_name(&self, flags: OFlags) -> rustix::io::Result<File> {
+        rustix::fs::openat(self.at(), &self.name, OFlags::PATH | OFlags::CLOEXEC | flags, Mode::empty()).map(File::from)
+    }
+
+    /// Opens the name without following it. It first asks for a folder, since only that wakes an automounter.
+    fn reach(&self, aim: Aim) -> rustix::io::Result<File> {
+        match (self.open_name(OFlags::NOFOLLOW | OFlags::DIRECTORY), aim) {
+            (Err(Errno::NOENT), Aim::NewFolder { mode }) => match mkdirat(self.at(), &self.name, mode.into()) {
+                Ok(()) | Err(Errno::EXIST) => self.reach(Aim::Writing),
+                Err(error) => Err(error),
+            },
+            (Err(Errno::NOTDIR | Errno::LOOP), _) => self.open_name(OFlags::NOFOLLOW),
+            (opened, _) => opened,
+        }
+    }
+
+    /// Opening a folder by its name makes NFS ask the server what it holds now.
+    fn folder(&self, known_as: &Path) -> io::Result<Folder> {
+        Ok(Folder::open_at(&self.locate(&self.name), self.path())?.known_as(known_as))
+    }
+
+    fn parent(&self) -> io::Result<Folder> {
+        Folder::open_at(&self.locate(".".as_ref()), self.above.clone())
+    }
 }
 
 struct Link {
-    path: PathBuf,
+    place: Place,
     target: PathBuf,
     found: Metadata,
 }
 
 impl Link {
-    /// Gives `None` for anything but a link. Its owner and its target are both read from the open one, which cannot be exchanged
-    /// in between.
-    fn of(opened: OwnedFd, path: PathBuf) -> io::Result<Option<Self>> {
-        let opened = File::from(opened);
-        let found = opened.metadata()?;
-        if !found.is_symlink() {
-            return Ok(None);
-        }
-        let target = OsString::from_vec(readlinkat(&opened, "", Vec::new())?.into_bytes()).into();
-        Ok(Some(Self { path, target, found }))
-    }
-
+    /// Whether this user or root has made it. A container may show root and all other users as one, and only its place then tells.
     fn is_trusted(&self) -> bool {
-        let Self { path, found, .. } = self;
-        let is_trusted_there =
-            |(folder, _): (Folder, _)| folder.has_own_uid(found) || is_roots_alone(&folder, found.uid());
-        [ROOT, geteuid().as_raw()].contains(&found.uid()) || Folder::above(path).is_ok_and(is_trusted_there)
+        if !rights::is_unmapped_user(self.found.uid()) {
+            return [ROOT, geteuid().as_raw()].contains(&self.found.uid());
+        }
+        let Ok(folder) = self.folder() else { return false };
+        let is_here = |path: &&str| Path::new(path).metadata().is_ok_and(|it| inode_of(&it) == inode_of(&folder));
+        folder.mode() & OTHERS_WRITE == 0 && SYSTEM_FOLDERS.iter().any(is_here)
     }
 
-    /// Fails unless the mode of what has been reached gives the link's maker this right. Of their groups, only that of the link
-    /// is known.
-    fn ensure_maker_may(&self, right: u32, reached: &File) -> io::Result<()> {
-        let reached = reached.metadata()?;
-        let rights = if reached.gid() == self.found.gid() { reached.mode() >> 3 } else { reached.mode() };
-        if reached.uid() == self.found.uid() || rights & right != 0 { Ok(()) } else { Err(self.refusal()) }
+    fn folder(&self) -> io::Result<Metadata> {
+        self.place.locate(".".as_ref()).metadata()
     }
 
-    fn refusal(&self) -> io::Error {
-        let (path, uid, target) = (self.path.display(), self.found.uid(), self.target.display());
-        let message =
-            format!("{path} is a link that another user (uid {uid}) has made; if you mean {target}, name that");
-        io::Error::new(ErrorKind::PermissionDenied, message)
+    fn maker(&self) -> io::Result<rights::User> {
+        Ok(rights::User::who_made(&self.found, &self.folder()?))
     }
-}
 
-/// In a container, root's files may seem to be another user's. Whoever seems to own `/` is then trusted with a link, if
-/// that is in a folder of theirs to which no other can write.
-fn is_roots_alone(folder: &Folder, owner: u32) -> bool {
-    let is_closed = |path: &Path| path.metadata().is_ok_and(|it| it.uid() == owner && it.mode() & 0o022 == 0);
-    is_closed(Path::new("/")) && is_closed(&folder.locate("."))
+    fn refuse_unless(&self, is_harmless: bool) -> io::Result<()> {
+        let uid = self.found.uid();
+        // Some filesystems give this user's files another owner.
+        let is_own =
+            || !rights::is_unmapped_user(uid) && self.place.parent().is_ok_and(|it| it.has_own_uid(&self.found));
+        if is_harmless || is_own() {
+            return Ok(());
+        }
+        let (path, target) = (self.place.path(), self.target.display());
+        let message = format!(
+            "{} is a link that another user (uid {uid}) has made; if you mean {target}, name that",
+            path.display()
+        );
+        Err(io::Error::new(ErrorKind::PermissionDenied, message))
+    }
 }

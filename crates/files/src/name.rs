@@ -4,6 +4,12 @@
 //! `part-0001-00c0ffee-0003-5e1f29b4-contigs.fa`. A user's `part-1.fa` does not pass for one, and neither does an index
 //! that another tool has made of a part by adding `.fai` to its name.
 
+/// A number for an id or a name that no other process may draw. A generator that is seeded by the clock would not do, since
+/// the tasks of a job start at the same instant.
+pub fn unique_number() -> u64 {
+    getrandom::u64().expect("the system gives random bytes")
+}
+
 /// Builds a name. The prefix must end with a hyphen.
 pub(crate) fn checked<const N: usize>(prefix: &str, numbers: [u64; N], ending: &str) -> String {
     let numbers: String = numbers.iter().map(|number| format!("{number:04x}-")).collect();

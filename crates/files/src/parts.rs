@@ -1,16 +1,17 @@
 //! Finds and checks the parts that a manifest lists, as far as they belong in one folder.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::File;
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use rustix::process::geteuid;
 use serde::Deserialize;
 
 use crate::drafts::Drafts;
 use crate::folder::Folder;
+use crate::links::open_to_read;
 use crate::receipt::{REMEDY, crc32_of, holds};
 use crate::results::MANIFEST;
 
@@ -38,7 +39,31 @@ struct Replica {
 type Manifest = BTreeMap<String, Document>;
 
 fn manifest_beside(path: &Path) -> io::Result<Manifest> {
-    Ok(serde_json::from_slice(&std::fs::read(path.with_file_name(MANIFEST))?)?)
+    parse(io::read_to_string(open_to_read(&path.with_file_name(MANIFEST))?)?.as_bytes())
+}
+
+/// Whoever wrote a manifest could otherwise name any file of this user's as a part.
+fn parse(text: &[u8]) -> io::Result<Manifest> {
+    let manifest: Manifest = serde_json::from_slice(text)?;
+    if copies(&manifest).any(|(name, _)| name.contains('/')) {
+        return Err(io::Error::new(io::ErrorKind::InvalidData, format!("{MANIFEST} lists a file in another folder")));
+    }
+    Ok(manifest)
+}
+
+/// Whether neither this user nor the owner of the manifest beside it has put this file there.
+fn is_planted(path: &Path) -> bool {
+    let owner = |path: &Path| path.symlink_metadata().ok().map(|it| it.uid());
+    ![None, Some(geteuid().as_raw()), owner(&path.with_file_name(MANIFEST))].contains(&owner(path))
+}
+
+/// Fails if a result is in parts, and another user has put a file of their own at the path by which those are named.
+pub fn ensure_not_displaced(whole: &Path) -> io::Result<()> {
+    if !is_planted(whole) || !matches!(document_of(whole), Ok(Some(_))) {
+        return Ok(());
+    }
+    let complaint = "it belongs to another user than the parts of that name beside it; have it moved away";
+    Err(io::Error::new(io::ErrorKind::PermissionDenied, complaint))
 }
 
 fn document_of(whole: &Path) -> io::Result<Option<Document>> {
@@ -58,7 +83,7 @@ pub fn locate(whole: &Path) -> Option<(u32, Vec<Option<PathBuf>>)> {
     let document = document_of(whole).ok()??;
     let find = |part: &Part| {
         let mut paths = part.copies.iter().map(|copy| whole.with_file_name(&copy.file));
-        paths.find(|path| path.metadata().is_ok_and(|it| it.len() == part.bytes))
+        paths.find(|path| path.metadata().is_ok_and(|it| it.len() == part.bytes) && !is_planted(path))
     };
     Some((document.crc32, document.parts.iter().filter(|part| part.bytes > 0).map(find).collect()))
 }
@@ -68,7 +93,7 @@ pub fn are_sound(whole: &Path, read: SystemTime) -> io::Result<bool> {
     for part in document_of(whole)?.iter().flat_map(|it| &it.parts) {
         let (mut checksums, mut passed_over) = (Vec::new(), 0);
         for copy in &part.copies {
-            let file = match File::open(whole.with_file_name(&copy.file)) {
+            let file = match open_to_read(&whole.with_file_name(&copy.file)) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
                 file => file?,
             };
@@ -87,7 +112,7 @@ pub fn are_sound(whole: &Path, read: SystemTime) -> io::Result<bool> {
 
 /// Reads a copy of a part through, and says whether it is as the manifest beside it lists it.
 pub fn is_sound(path: &Path) -> io::Result<bool> {
-    let (manifest, crc32) = (manifest_beside(path)?, crc32_of(File::open(path)?, || ())?);
+    let (manifest, crc32) = (manifest_beside(path)?, crc32_of(open_to_read(path)?, || ())?);
     Ok(copies(&manifest).any(|(name, part)| part.crc32 == crc32 && path.ends_with(name)))
 }
 
@@ -103,7 +128,7 @@ impl Drafts {
         let find = || {
             let folder = self.folder().ok()?;
             let text = folder.read(MANIFEST, REMEDY).ok().filter(|text| is_listing(text))?;
-            let manifest: Manifest = serde_json::from_slice(&text).ok()?;
+            let manifest = parse(&text).ok()?;
             let has_sound_copy = |part: &Part| {
                 let mut copies = part.copies.iter().filter(|copy| copy.host == host);
                 copies.any(|copy| holds(folder, &copy.file, part.bytes, part.crc32).unwrap_or(false))
@@ -122,7 +147,7 @@ pub(crate) fn first_damaged(
     manifest: &[u8],
     is_chosen: impl Fn(&str, u64) -> bool,
 ) -> io::Result<Option<String>> {
-    for (name, part) in copies(&serde_json::from_slice(manifest)?) {
+    for (name, part) in copies(&parse(manifest)?) {
         if is_chosen(name, part.bytes) && !holds(folder, name, part.bytes, part.crc32)? {
             return Ok(Some(name.clone()));
         }
@@ -132,5 +157,5 @@ pub(crate) fn first_damaged(
 
 /// The names of the copies that a text lists, if that is a manifest.
 pub(crate) fn listed(manifest: &[u8]) -> Option<BTreeSet<String>> {
-    Some(copies(&serde_json::from_slice(manifest).ok()?).map(|(name, _)| name.clone()).collect())
+    Some(copies(&parse(manifest).ok()?).map(|(name, _)| name.clone()).collect())
 }

@@ -58,7 +58,7 @@ impl<'a> Private<'a> {
 
     /// Takes a file out of OUT, if it is still there.
     pub fn set_aside(&self, name: &str) -> io::Result<()> {
-        let hidden = draft_name([0, 0, fastrand::u64(..)], &[ASIDE, name].concat());
+        let hidden = draft_name([0, 0, crate::unique_number()], &[ASIDE, name].concat());
         match destructive::rename((self.out, name), (&self.folder, &hidden)) {
             Err(error) if error.kind() == ErrorKind::NotFound && !self.out.has(name)? => Ok(()),
             moved => moved,

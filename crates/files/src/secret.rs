@@ -1,19 +1,18 @@
-//! Reads a file whose content no other user may know or choose.
+//! Makes and reads a file whose content no other user may know or choose.
 
 use std::fs::File;
-use std::io::{self, ErrorKind, Read};
+use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use crate::folder::Folder;
-use crate::links::follow_own_links;
 
 const LONGEST: u64 = 4096;
 
 /// The content of a secret file, without the white space that copying it to another host may have changed.
 pub fn read_secret(path: &Path) -> io::Result<Vec<u8>> {
     let refuse = |reason: String| Err(io::Error::new(ErrorKind::PermissionDenied, reason));
-    let (folder, name) = Folder::above(&follow_own_links(path)?)?;
+    let (folder, name) = Folder::of_file(path)?;
     let file = folder.open(&name, File::options().read(true), "name another --secret-file")?;
     let found = file.metadata()?;
     if found.mode() & 0o077 != 0 {
@@ -38,4 +37,17 @@ pub fn read_secret(path: &Path) -> io::Result<Vec<u8>> {
         ));
     }
     Ok(content.trim_ascii().to_vec())
+}
+
+/// Makes a secret file unless there is one. It is written under a temporary name, and gets its real one only if that is still free. So
+/// no process reads half a secret, and of several that race, the first wins.
+#[expect(clippy::disallowed_methods, reason = "the guard has reached the folder")]
+pub fn create_secret(path: &Path, content: &[u8]) -> io::Result<()> {
+    let (folder, name) = Folder::above(path)?;
+    let mut draft = tempfile::NamedTempFile::new_in(folder.locate("."))?;
+    draft.write_all(content).and_then(|()| draft.as_file().sync_all())?;
+    match draft.persist_noclobber(folder.locate(&name)) {
+        Err(refusal) if refusal.error.kind() != ErrorKind::AlreadyExists => Err(refusal.error),
+        _ => Ok(()),
+    }
 }

@@ -1,7 +1,7 @@
 //! The folder that `--state-dir` names. It may be anything, even the user's home or a folder that everybody writes to,
 //! so thresh claims only single files in it.
 
-use std::fs::{DirBuilder, File};
+use std::fs::DirBuilder;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
@@ -126,7 +126,7 @@ pub fn read_own(folder: &Path, name: &str) -> io::Result<Vec<u8>> {
 fn sync_names_above(path: &Path) -> io::Result<()> {
     let device = path.metadata()?.dev();
     for above in path.ancestors().skip(1) {
-        match File::open(above) {
+        match crate::open_input(above) {
             Ok(folder) if folder.metadata()?.dev() == device => folder.sync_all()?,
             // The rest are on another filesystem, or are not this user's work.
             Err(error) if error.kind() != ErrorKind::PermissionDenied => return Err(error),

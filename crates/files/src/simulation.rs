@@ -34,7 +34,7 @@ impl SimulatedFiles {
         names.iter().try_for_each(|name| ensure_replaceable(folder, name))?;
         ensure_no_other(folder, &receipt, &simulation, names)?;
         remove_drafts(folder, |[_, owner, _]| owner == id)?;
-        let drafts = Drafts::new(path, id, 0, fastrand::u64(..));
+        let drafts = Drafts::new(path, id, 0, crate::unique_number());
         drafts.make_private_folder()?;
         Ok(Self { drafts, receipt, simulation, finished: Vec::new() })
     }

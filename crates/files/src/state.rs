@@ -58,7 +58,10 @@ impl JobFolder {
     pub fn list(&self) -> io::Result<Option<Vec<String>>> {
         let (parent, name) = split(&self.0)?;
         let parent = Folder::named(parent)?;
-        let list = |folder: Folder| Ok((parent.protects(&folder)?, folder.list()?));
+        let list = |folder: Folder| {
+            parent.fix_name(&name, &folder)?;
+            Ok((parent.protects(&folder)?, folder.list()?))
+        };
         match parent.again_if_replaced(|| parent.users_folder(&name, REMEDY).and_then(list)) {
             Ok((true, names)) => Ok(Some(names)),
             Ok((false, _)) => Err(parent.refusal(&name, REMEDY)),
@@ -146,6 +149,24 @@ impl MarkedFolder {
             Some(_) => Err(io::Error::other(format!("{} belongs to another job; {REMEDY}", self.0.display()))),
             None => found.folder.touch(&job_mark(mark), REMEDY).and_then(|_| found.folder.sync()),
         }
+    }
+
+    /// The same for a folder that is to hold reads. It is closed to other users, and is not begun where that has no effect.
+    pub fn create_closed(&self, mark: Mark) -> io::Result<()> {
+        self.create(mark)?;
+        let Found { folder, .. } = self.find()?;
+        // A filesystem with fixed modes may refuse the change, or ignore it.
+        let stays_open = || io::Result::Ok(folder.close_to_others().is_err() || folder.is_within_reach()?);
+        // A job that an earlier release has begun there can still be finished.
+        if !folder.is_within_reach()? || !stays_open()? || folder.list()?.iter().any(|it| NodeFiles::is_ours(it)) {
+            return Ok(());
+        }
+        self.remove(|_| false)?;
+        let complaint = format!(
+            "other users could read the reads in {}, since its filesystem does not keep the mode 700; {REMEDY}",
+            self.0.display()
+        );
+        Err(io::Error::new(ErrorKind::AlreadyExists, complaint))
     }
 
     /// Replaces the mark in one step.
@@ -432,7 +453,7 @@ pub(crate) fn write_note(folder: &Folder, name: &str, content: &[u8]) -> io::Res
 
 /// A fresh name for the draft of a small file of the state.
 pub(crate) fn note_draft() -> String {
-    name::checked(DRAFT_PREFIX, [0, 0, fastrand::u64(..)], "note")
+    name::checked(DRAFT_PREFIX, [0, 0, crate::unique_number()], "note")
 }
 
 fn job_mark(Mark { build, job }: Mark) -> String {

@@ -129,6 +129,7 @@ mod system {
 
     /// Opens the same file again for direct I/O. It goes through the descriptor, because the path may name another file
     /// by now.
+    #[expect(clippy::disallowed_methods, reason = "the file has passed the guard")]
     pub fn reopen(file: &File) -> Option<File> {
         let flags = OFlags::RDONLY | OFlags::DIRECT | OFlags::CLOEXEC;
         rustix::fs::open(format!("/proc/self/fd/{}", file.as_raw_fd()), flags, Mode::empty()).ok().map(File::from)

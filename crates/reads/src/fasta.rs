@@ -3,7 +3,6 @@
 //! Unlike a batch of reads, such a batch keeps the names, and may end in the middle of a sequence. The next batch then
 //! repeats the last letters before the cut, so that each k-mer is whole in one of the two.
 
-use std::fs::File;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
@@ -34,7 +33,7 @@ pub struct Labels {
 /// The memory that is needed to read an assembly that was compressed with a long window, as by `zstd --long`.
 /// It is 0 for any other, and for one that cannot be read.
 pub fn long_window_bytes(path: &Path) -> u64 {
-    File::open(path).map_or(0, |file| longest_window_of(&file))
+    thresh_files::open_input(path).map_or(0, |file| longest_window_of(&file))
 }
 
 /// Calls `deliver` with each batch of a FASTA file, in order. A batch has at most `batch_letters` new letters, and fewer
@@ -45,7 +44,7 @@ pub fn for_each_fasta_batch<E: From<InputError>>(
     mut deliver: impl FnMut(Labels, Batch) -> Result<(), E>,
 ) -> Result<(), E> {
     let in_file = |cause: Cause| cause.in_file(&path.display().to_string());
-    let text = File::open(path).map_err(Cause::from).and_then(Decompressed::new).map_err(in_file)?;
+    let text = thresh_files::open_input(path).map_err(Cause::from).and_then(Decompressed::new).map_err(in_file)?;
     let mut buffer = vec![0; WINDOW_BYTES];
     let mut parser = Parser::from_start(Window::new(text, 0, &mut buffer)).map_err(in_file)?;
     let (mut labels, mut builder, mut letters) = (Labels::default(), BatchBuilder::default(), Vec::new());

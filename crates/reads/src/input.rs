@@ -70,7 +70,7 @@ impl Input {
         if !fs::metadata(path)?.is_file() {
             return Err(io::Error::new(io::ErrorKind::InvalidInput, "not a regular file").into());
         }
-        let file = File::open(path)?;
+        let file = thresh_files::open_to_read(path)?;
         let size = file.metadata()?.len();
         let mut sample = vec![0; size.min(FINGERPRINT_BYTES) as usize];
         file.read_exact_at(&mut sample, 0)?;

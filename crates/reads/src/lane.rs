@@ -28,9 +28,13 @@ const BUFFER_BYTES: usize = 64 << 10;
 /// Any other descriptor is opened anew. One that stands in the middle of a file is refused, since either that or its rest may be meant.
 pub fn open_file(path: &Path) -> io::Result<File> {
     if is_standard_input(path) {
+        // A container may have nothing under that name.
+        if path != STANDARD_INPUT {
+            thresh_files::ensure_may_follow(path)?;
+        }
         return io::stdin().as_fd().try_clone_to_owned().map(File::from);
     }
-    let file = File::open(path)?;
+    let file = thresh_files::open_input(path)?;
     let size = file.metadata()?.len();
     if position_of_descriptor(path).is_some_and(|at| (1..size).contains(&at)) {
         let complaint =
@@ -42,7 +46,7 @@ pub fn open_file(path: &Path) -> io::Result<File> {
 
 fn position_of_descriptor(path: &Path) -> Option<u64> {
     let descriptor = links(path).find(|it| is_descriptor(it.clone()))?;
-    let facts = std::fs::read_to_string(Path::new("/proc/self/fdinfo").join(descriptor.file_name()?)).ok()?;
+    let facts = thresh_files::read_text(Path::new("/proc/self/fdinfo").join(descriptor.file_name()?)).ok()?;
     facts.lines().find_map(|line| line.strip_prefix("pos:"))?.trim().parse().ok()
 }
 

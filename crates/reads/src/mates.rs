@@ -1,7 +1,6 @@
 //! Tells from their first reads whether two files are mates.
 
 use std::collections::HashSet;
-use std::fs::File;
 use std::path::Path;
 
 use crate::error::{Damage, InputError};
@@ -25,7 +24,7 @@ impl FileStart {
     /// Looks at so many reads at most.
     pub fn of(path: &Path, most: usize) -> Result<Self, InputError> {
         let (mut templates, mut shortest, mut longest) = (Vec::new(), u64::MAX, 0);
-        let file = File::open(path).map_err(|error| InputError::unreadable(path, error))?;
+        let file = thresh_files::open_input(path).map_err(|error| InputError::unreadable(path, error))?;
         let end = for_each_in_sink(&path.display().to_string(), file, |name, Length(length)| {
             templates.push(Template::of(name.as_bytes()).hash());
             (shortest, longest) = (shortest.min(*length), longest.max(std::mem::take(length)));

@@ -26,7 +26,10 @@ impl Stamp {
 
     /// Looks at the file that a path leads to now.
     pub fn of(path: &Path) -> io::Result<Self> {
-        path.metadata().map(Self::from_metadata)
+        let cached = path.metadata()?;
+        // NFS asks its server only when a file is opened. Opening a pipe would disturb its writer.
+        let opened = cached.is_file().then(|| thresh_files::open_to_read(path).ok()).flatten();
+        opened.map_or(Ok(cached), |file| file.metadata()).map(Self::from_metadata)
     }
 
     pub(crate) fn from_metadata(it: Metadata) -> Self {

@@ -1,6 +1,5 @@
 //! The options of `thresh simulate`, and the steps of that command.
 
-use std::fs;
 use std::io::{Write, stderr, stdout};
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
@@ -286,7 +285,7 @@ fn verify(simulation: &Simulation, args: &Args, threads: usize) -> Result<()> {
 }
 
 fn read_truth(path: &Path) -> Result<Truth> {
-    let read = || anyhow::Ok(serde_json::from_slice(&fs::read(path)?)?);
+    let read = || anyhow::Ok(serde_json::from_str(&thresh_files::read_text(path)?)?);
     read().with_context(|| format!("cannot read {}", path.display()))
 }
 

@@ -54,7 +54,7 @@ pub fn step() -> Option<u32> {
 
 /// A batch job inherits the variables of the step that has submitted it, and no variable tells the two apart.
 fn is_in_batch_script() -> bool {
-    let read = |path: String| std::fs::read_to_string(path).unwrap_or_default();
+    let read = |path: String| thresh_files::read_text(path).unwrap_or_default();
     let task = read(format!("/proc/{}/status", variable("SLURM_TASK_PID").unwrap_or(0)));
     let parent = task.lines().find_map(|line| line.strip_prefix("PPid:")).unwrap_or_default().trim();
     let (title, cgroups) = (read(format!("/proc/{parent}/cmdline")), read("/proc/self/cgroup".to_owned()));

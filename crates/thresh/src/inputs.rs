@@ -247,6 +247,7 @@ pub fn check_assemblies(job: &Job) -> Result<()> {
         }
         let is_pipe = is_pipe(path).with_context(|| format!("cannot read {}; check the path", path.display()))?;
         ensure!(!is_pipe, "{} is not a regular file; give the assembly as one, compressed or not", path.display());
+        thresh_files::parts::ensure_not_displaced(path).with_context(|| format!("cannot use {}", path.display()))?;
         Input::open(path)?.ensure_fasta()?;
     }
     let files: Vec<_> = job.task.evaluated().iter().map(|path| path.canonicalize().unwrap_or(path.clone())).collect();

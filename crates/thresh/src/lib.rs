@@ -174,10 +174,13 @@ enum Command {
 fn parse(args: Vec<OsString>) -> Cli {
     let matches = ignoring_empty_variables(Cli::command()).try_get_matches_from(&args);
     matches.and_then(|matches| Cli::from_arg_matches(&matches)).unwrap_or_else(|error| {
-        if !error.use_stderr() || !args.iter().any(|arg| arg.to_string_lossy().contains(char::is_control)) {
+        let cause = std::error::Error::source(&error).map(|it| it.to_string().into());
+        if !error.use_stderr() || !args.iter().chain(&cause).any(|it| it.to_string_lossy().contains(char::is_control)) {
             error.exit();
         }
-        let _ = write!(std::io::stderr(), "{}", log::without_controls(&error.to_string()));
+        // The parser's own line ends cannot be told from those of a name.
+        let line = Vec::from_iter(error.to_string().split_whitespace()).join(" ");
+        let _ = writeln!(std::io::stderr(), "{}", log::without_controls(&line));
         std::process::exit(error.exit_code())
     })
 }

@@ -15,6 +15,8 @@ use tracing_subscriber::prelude::*;
 
 /// Wipes the progress bar, which another process may have drawn. It is drawn again beneath the message.
 const CLEAR_LINE: &[u8] = b"\r\x1b[2K";
+/// Some readers of a log end a line at these too.
+const LINE_SEPARATORS: [char; 2] = ['\u{2028}', '\u{2029}'];
 /// A log that takes longer than this over a message counts as blocked until it has caught up.
 const PATIENCE: Duration = Duration::from_millis(500);
 /// A blocked log drops the messages that come after so many.
@@ -83,18 +85,20 @@ fn write(message: &[u8]) {
     let _ = io::stderr().write_all(message);
 }
 
-/// Spells out the control characters of a message, so that a file's name cannot give orders to the terminal.
+/// Spells out the control characters of a message, so that a name in it can neither give orders to the terminal nor forge a line.
 pub fn without_controls(message: &str) -> String {
-    let spell = |it: char| if it.is_control() && it != '\n' { it.escape_default().to_string() } else { it.into() };
+    let is_control = |it: char| it.is_control() || LINE_SEPARATORS.contains(&it);
+    let spell = |it: char| if is_control(it) { it.escape_default().to_string() } else { it.into() };
     message.chars().map(spell).collect()
 }
 
-/// Writes each message with its prefix in one system call, so that the messages of different nodes do not mix.
+/// Writes each message as one line, with its prefix, in one system call, so that the messages of different nodes do not mix.
 struct Prefixed(&'static [u8]);
 
 impl Write for Prefixed {
     fn write(&mut self, message: &[u8]) -> io::Result<usize> {
-        send([self.0, message].concat());
+        let line = without_controls(&String::from_utf8_lossy(message.strip_suffix(b"\n").unwrap_or(message)));
+        send([self.0, line.as_bytes(), b"\n"].concat());
         Ok(message.len())
     }
 

@@ -1,6 +1,5 @@
 //! The cores, memory and other resources that this process may use on its machine.
 
-use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
@@ -29,7 +28,8 @@ pub fn cores() -> usize {
 /// with this `patience`.
 pub fn memory(patience: Duration, bound: allocation::Bound) -> u64 {
     let system = rustix::system::sysinfo();
-    let limit = cgroup_limit(Path::new("/sys/fs/cgroup"), &fs::read_to_string("/proc/self/cgroup").unwrap_or_default());
+    let limit =
+        cgroup_limit(Path::new("/sys/fs/cgroup"), &thresh_files::read_text("/proc/self/cgroup").unwrap_or_default());
     limit
         .into_iter()
         .chain(allocation::memory(patience, bound))
@@ -44,7 +44,7 @@ fn cgroup_limit(root: &Path, groups: &str) -> Option<u64> {
         let first_version = root.join("memory").join(group).join("memory.limit_in_bytes");
         [root.join(group).join("memory.max"), root.join(group).join("memory.high"), first_version]
     });
-    files.filter_map(|file| fs::read_to_string(file).ok()?.trim().parse().ok()).min()
+    files.filter_map(|file| thresh_files::read_text(file).ok()?.trim().parse().ok()).min()
 }
 
 /// The memory that a process with so many threads can count on under `ulimit -v` and `ulimit -d`. Those count addresses
@@ -116,7 +116,9 @@ mod tests {
         ];
         for (file, limit, expected) in limits {
             let path = root.path().join(file);
-            fs::create_dir_all(path.parent().unwrap()).and_then(|()| fs::write(path, format!("{limit}\n"))).unwrap();
+            std::fs::create_dir_all(path.parent().unwrap())
+                .and_then(|()| std::fs::write(path, format!("{limit}\n")))
+                .unwrap();
             assert_eq!(cgroup_limit(root.path(), "4:memory:/c/d\n0::/a/b\n"), expected, "{file}");
         }
     }

@@ -132,7 +132,7 @@ pub async fn run_on(
     on_start: impl FnOnce(&Arc<Node>),
     on_end: impl Fn(&Node, &Outcome) -> bool,
 ) -> Result<(Arc<Node>, Outcome)> {
-    let config = Config { incarnation: fastrand::u64(..), ..config };
+    let config = Config { incarnation: thresh_files::unique_number(), ..config };
     memory::limit_reading(&config);
     let platform = Platform::new(endpoint.clone(), disk, Arc::new(Threads));
     let link_readers = Some(machine::runtime(config.threads)?.handle().clone());

@@ -1,7 +1,7 @@
 //! Starts one node of a job whose addresses the user has listed with `--peers`.
 
 use std::collections::BTreeMap;
-use std::net::TcpListener;
+use std::net::{TcpListener, ToSocketAddrs};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -53,7 +53,7 @@ pub fn run(job: &Job, hook: PlatformHook) -> Result<()> {
 
     let survey = Survey::take(job, &state, Launcher::Peers, Scope::Node(node_id))?;
     let mut attempt = survey.attempt(peers.len(), &setup::host(job))?;
-    let (listener, resources) = (listen_as_peer(&peers[node_id])?, resources(job, &peers, node_id)?);
+    let (listener, resources) = (listen_as_peer(&peers, node_id)?, resources(job, &peers, node_id)?);
     let config = attempt.configure(job, claims, peers, &resources)?;
     let mut config = Config { node: node_id, finished_jobs: survey.finished_jobs(), ..config };
     if attempt.pipes.must_be_compared() {
@@ -97,7 +97,7 @@ fn run_without_folder(
     tracing::warn!("{}; this node only supplies its reads, and leaves the work to the others", disk.trouble);
     let _lock = FolderLock::take(&[&job.assembly.out], Access::Shared)?;
     let endpoint = Endpoint::new(&Secret::load_or_create(secret_file)?);
-    let (identity, listener) = (Identity::of(job, Launcher::Peers)?, listen_as_peer(&peers[node_id])?);
+    let (identity, listener) = (Identity::of(job, Launcher::Peers)?, listen_as_peer(&peers, node_id)?);
     let listing = if disk.hangs() { None } else { unless_hung(job, || list_folders(job, &identity, node_id)) };
     let saved = if disk.hangs() {
         None
@@ -222,11 +222,16 @@ fn end_run_with_other_reads(job: &Job, state: &StateDir, peers: &[String], node_
     Ok(())
 }
 
-fn listen_as_peer(address: &str) -> Result<TcpListener> {
+/// A host often gives its own name a loopback address, though others reach it by that name. So the job is on one host only if all
+/// names have one.
+fn listen_as_peer(peers: &[String], node_id: usize) -> Result<TcpListener> {
+    let address = &peers[node_id];
+    let is_loopback = |peer: &String| peer.to_socket_addrs().is_ok_and(|mut all| all.all(|it| it.ip().is_loopback()));
     let (host, port) = address.rsplit_once(':').expect("peers have ports");
     ensure!(port != "0", "the peer `{address}` needs a fixed port");
-    node::listen(host, port.parse()?)
-        .with_context(|| format!("cannot listen on {address}; check --rank, or choose another port"))
+    let is_one_host = is_loopback(address) && peers.iter().all(is_loopback);
+    let listener = if is_one_host { thresh_transport::listen(address) } else { node::listen(host, port.parse()?) };
+    listener.with_context(|| format!("cannot listen on {address}; check --rank, or choose another port"))
 }
 
 fn host_of(address: &str) -> Option<&str> {

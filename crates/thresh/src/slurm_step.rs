@@ -1,7 +1,5 @@
 //! This process's place in a step of a Slurm job, as its environment says.
 
-use std::fs::File;
-
 use rustix::process::getpgrp;
 
 use crate::allocation::{self, variable};
@@ -61,7 +59,7 @@ impl Step {
 /// that is started from such a shell inherits the variable, but its tasks have no terminal.
 fn is_typed_into_a_shell() -> bool {
     let task = variable::<u16>("SLURM_PTY_PORT").and(variable::<i32>("SLURM_TASK_PID"));
-    task.is_some_and(|task| task != getpgrp().as_raw_nonzero().get()) && File::open("/dev/tty").is_ok()
+    task.is_some_and(|task| task != getpgrp().as_raw_nonzero().get()) && thresh_files::open_input("/dev/tty").is_ok()
 }
 
 /// Finds a host's number of tasks in one of Slurm's lists. `2(x3),1` means three hosts with two tasks and one with one.

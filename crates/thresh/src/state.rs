@@ -317,7 +317,8 @@ impl NodeDir {
 
     pub fn create(&self, mark: Mark) -> Result<()> {
         // Another node removes the job's folder if it finds that empty.
-        let create = || self.job_folder().create().and_then(|()| self.folder.create(mark));
+        let create_own = if self.node.is_some() { MarkedFolder::create_closed } else { MarkedFolder::create };
+        let create = || self.job_folder().create().and_then(|()| create_own(&self.folder, mark));
         let created = create().or_else(|error| if is_absent(&error) { create() } else { Err(error) });
         created.map_err(|error| cannot_write(self.path(), error))
     }

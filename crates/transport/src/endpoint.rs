@@ -16,14 +16,17 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use rustix::process::{Resource, getrlimit};
+use rustls::ServerConfig;
 use rustls::pki_types::ServerName;
+use rustls::server::Acceptor;
 use socket2::{Domain, Type};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{AbortHandle, JoinSet};
-use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+use tokio_rustls::{LazyConfigAcceptor, TlsConnector, TlsStream};
 
 use crate::socket::Socket;
+use crate::tags::Tags;
 use crate::{Secret, tls};
 
 /// The most handshakes under way at once. All nodes of a job may dial at the same time, and this is twice the number of
@@ -52,15 +55,18 @@ pub type Stream = Box<dyn Duplex>;
 #[derive(Clone)]
 pub struct Endpoint {
     connector: TlsConnector,
-    acceptor: TlsAcceptor,
+    server: Arc<ServerConfig>,
+    tags: Arc<Tags>,
     sent: Arc<AtomicU64>,
 }
 
 impl Endpoint {
     /// An endpoint that admits exactly those who hold `secret`.
     pub fn new(secret: &Secret) -> Self {
-        let (client, server) = tls::configure(secret).expect("any seed is an Ed25519 key, and ring has TLS 1.3");
-        Self { connector: Arc::new(client).into(), acceptor: Arc::new(server).into(), sent: Arc::default() }
+        let tags = Arc::new(Tags::new(secret));
+        let (client, server) =
+            tls::configure(secret, tags.clone()).expect("any seed is an Ed25519 key, and ring has TLS 1.3");
+        Self { connector: Arc::new(client).into(), server: server.into(), tags, sent: Arc::default() }
     }
 
     fn socket(&self, tcp: TcpStream) -> io::Result<Socket> {
@@ -92,7 +98,7 @@ impl Endpoint {
     async fn dial_once(&self, address: &str) -> io::Result<Stream> {
         let socket = self.socket(TcpStream::connect(address).await?)?;
         let unused_name = ServerName::try_from("thresh").expect("a valid host name");
-        let mut stream = self.connector.connect(unused_name, socket).await?;
+        let mut stream = self.connector.with_alpn(self.tags.for_new_connection()).connect(unused_name, socket).await?;
         let (socket, session) = stream.get_mut();
         socket.trust();
         session.set_buffer_limit(Some(WRITE_BYTES_MAX));
@@ -131,13 +137,21 @@ fn was_dropped(error: &io::Error) -> bool {
 async fn admit(endpoint: Endpoint, tcp: TcpStream) -> io::Result<Stream> {
     // TLS state is allocated only once the peer has sent something, so idle connections cost little.
     tcp.readable().await?;
-    let mut stream = Box::pin(endpoint.acceptor.accept(endpoint.socket(tcp)?)).await?;
+    let mut stream = Box::pin(shake_hands(&endpoint, tcp)).await?;
     let (socket, session) = stream.get_mut();
     socket.trust();
     session.set_buffer_limit(Some(WRITE_BYTES_MAX));
     stream.write_u8(WELCOME).await?;
     stream.flush().await?;
     Ok(Box::new(TlsStream::Server(stream)))
+}
+
+async fn shake_hands(endpoint: &Endpoint, tcp: TcpStream) -> io::Result<tokio_rustls::server::TlsStream<Socket>> {
+    let begun = LazyConfigAcceptor::new(Acceptor::default(), endpoint.socket(tcp)?).await?;
+    let tag = endpoint.tags.number_in(&begun.client_hello());
+    let stream = begun.into_stream(endpoint.server.clone()).await?;
+    tag.into_iter().for_each(|it| endpoint.tags.forget(it));
+    Ok(stream)
 }
 
 /// The TLS handshakes that have begun and not yet ended, in their order of arrival.

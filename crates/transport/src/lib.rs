@@ -11,6 +11,7 @@ mod frame;
 mod secret;
 mod send_buffer;
 mod socket;
+mod tags;
 mod tls;
 
 pub use endpoint::{Duplex, Endpoint, PortReservation, Stream, listen};

@@ -1,8 +1,7 @@
 //! The job's secret and the file that holds it.
 
 use std::fmt;
-use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::io::{self, ErrorKind};
 use std::path::Path;
 
 use ring::rand::{self, SystemRandom};
@@ -39,7 +38,7 @@ impl Secret {
     pub fn load_or_create(path: &Path) -> io::Result<Self> {
         match Self::load(path) {
             Err(error) if error.kind() == ErrorKind::NotFound => {
-                create(path).map_err(|error| name_file(path, error))?;
+                thresh_files::create_secret(path, Self::random_text()?.as_bytes()).map_err(|it| name_file(path, it))?;
                 Self::load(path)
             }
             loaded => loaded,
@@ -54,10 +53,9 @@ impl Secret {
         Ok(random.iter().map(|byte| format!("{byte:02x}")).collect::<String>() + "\n")
     }
 
-    /// A value that only holders of the secret can work out, and that tells nothing about it.
-    pub(crate) fn tag(&self) -> [u8; 16] {
-        let tag = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &self.seed), b"tag");
-        *tag.as_ref().first_chunk().expect("a digest has 32 bytes")
+    /// The key of the tags, which tell nothing about the secret.
+    pub(crate) fn key_of_tags(&self) -> hmac::Key {
+        hmac::Key::new(hmac::HMAC_SHA256, &self.seed)
     }
 
     pub(crate) fn seed(&self) -> &[u8; 32] {
@@ -83,19 +81,6 @@ fn read_material(path: &Path) -> io::Result<Vec<u8>> {
     Ok(material)
 }
 
-/// Creates a secret file with random content. The file is written under a temporary name and gets its real name only if
-/// that is still free. So no process reads half a secret, and of several that race, the first wins.
-fn create(path: &Path) -> io::Result<()> {
-    let folder = path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."));
-    let mut draft = tempfile::Builder::new().permissions(PermissionsExt::from_mode(0o600)).tempfile_in(folder)?;
-    draft.write_all(Secret::random_text()?.as_bytes())?;
-    draft.as_file().sync_all()?;
-    match draft.persist_noclobber(path) {
-        Err(refusal) if refusal.error.kind() != ErrorKind::AlreadyExists => Err(refusal.error),
-        _ => Ok(()),
-    }
-}
-
 fn name_file(path: &Path, error: io::Error) -> io::Error {
     io::Error::new(error.kind(), format!("secret file {}: {error}", path.display()))
 }
@@ -103,6 +88,7 @@ fn name_file(path: &Path, error: io::Error) -> io::Error {
 #[cfg(test)]
 mod tests {
     use std::fs;
+    use std::os::unix::fs::PermissionsExt;
     use std::sync::Barrier;
 
     use super::*;

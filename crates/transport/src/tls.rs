@@ -1,9 +1,6 @@
 //! Configures TLS 1.3 so that both ends must prove that they hold the Ed25519 key derived from the job's secret.
 //!
 //! The key travels as a raw public key (RFC 7250), so there is no certificate to expire and no name to match.
-//!
-//! A server has to do a key exchange and sign before it learns the client's key. So a client's first message also has a
-//! tag that follows from the secret, and without that the server does neither. The tag admits nobody by itself.
 
 use std::sync::Arc;
 
@@ -19,12 +16,13 @@ use rustls::{CertificateError, ClientConfig, DigitallySignedStruct, Distinguishe
 use rustls::{PeerIncompatible, ServerConfig, SignatureScheme};
 
 use crate::Secret;
+use crate::tags::Tags;
 
 /// What precedes the seed in the PKCS #8 encoding of an Ed25519 key (RFC 8410, section 7).
 const PKCS8_PREFIX: [u8; 16] = [0x30, 0x2e, 2, 1, 0, 0x30, 5, 6, 3, 0x2b, 0x65, 0x70, 4, 0x22, 4, 0x20];
 
 /// Returns the client's and the server's configuration.
-pub(crate) fn configure(secret: &Secret) -> Result<(ClientConfig, ServerConfig), Error> {
+pub(crate) fn configure(secret: &Secret, tags: Arc<Tags>) -> Result<(ClientConfig, ServerConfig), Error> {
     #[allow(deprecated, reason = "ring has no post-quantum key exchange, but it builds with a C compiler alone")]
     let provider = Arc::new(CryptoProvider {
         cipher_suites: vec![cipher_suite::TLS13_AES_128_GCM_SHA256, cipher_suite::TLS13_CHACHA20_POLY1305_SHA256],
@@ -43,34 +41,26 @@ pub(crate) fn configure(secret: &Secret) -> Result<(ClientConfig, ServerConfig),
         .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(key.clone())));
     client.resumption = Resumption::disabled();
     client.enable_sni = false;
-    client.alpn_protocols = vec![secret.tag().to_vec()];
 
     let mut server = ServerConfig::builder_with_provider(provider)
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .with_client_cert_verifier(verifier)
-        .with_cert_resolver(Arc::new(KeyForTag { key, tag: secret.tag() }));
+        .with_cert_resolver(Arc::new(KeyForTag { key, tags }));
     server.session_storage = Arc::new(NoServerSessionStorage {});
     server.send_tls13_tickets = 0;
     Ok((client, server))
 }
 
-/// Gives the server's key only to a client that shows the tag.
+/// Gives the server's key only to a client that shows an unspent tag.
+#[derive(Debug)]
 struct KeyForTag {
     key: Arc<CertifiedKey>,
-    tag: [u8; 16],
-}
-
-impl std::fmt::Debug for KeyForTag {
-    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
-        out.write_str("KeyForTag(..)")
-    }
+    tags: Arc<Tags>,
 }
 
 impl ResolvesServerCert for KeyForTag {
     fn resolve(&self, hello: ClientHello) -> Option<Arc<CertifiedKey>> {
-        // Two numbers are compared in a time that does not tell how many of their bytes agree.
-        let shown = u128::from_le_bytes(hello.alpn()?.next()?.try_into().ok()?);
-        (shown == u128::from_le_bytes(self.tag)).then(|| self.key.clone())
+        self.tags.spend(self.tags.number_in(&hello)?).then(|| self.key.clone())
     }
 
     fn only_raw_public_keys(&self) -> bool {
@@ -164,8 +154,14 @@ mod tests {
 
     use super::*;
 
+    fn configure_for(secret: &[u8]) -> (ClientConfig, ServerConfig) {
+        let secret = Secret::from_bytes(secret);
+        configure(&secret, Tags::new(&secret).into()).unwrap()
+    }
+
     /// Whether the client, and whether the server, takes the other for a member of its job.
-    async fn shake(client: ClientConfig, server: ServerConfig) -> (bool, bool) {
+    async fn shake(mut client: ClientConfig, server: ServerConfig) -> (bool, bool) {
+        client.alpn_protocols = Tags::new(&Secret::from_bytes(b"job")).for_new_connection();
         let (near, far) = tokio::io::duplex(1 << 16);
         let (dialled, accepted) = tokio::join!(
             TlsConnector::from(Arc::new(client)).connect("thresh".try_into().unwrap(), near),
@@ -179,13 +175,13 @@ mod tests {
     fn forgeries(job: &ClientConfig) -> [Arc<CertifiedKey>; 2] {
         let key_of =
             |config: &ClientConfig| config.client_auth_cert_resolver.resolve(&[], &[SignatureScheme::ED25519]).unwrap();
-        let own = key_of(&configure(&Secret::from_bytes(b"stranger")).unwrap().0);
+        let own = key_of(&configure_for(b"stranger").0);
         [own.clone(), Arc::new(CertifiedKey::new(key_of(job).cert.clone(), own.key.clone()))]
     }
 
     #[tokio::test]
     async fn a_stranger_who_trusts_us_is_refused_at_either_end() {
-        let (client, server) = configure(&Secret::from_bytes(b"job")).unwrap();
+        let (client, server) = configure_for(b"job");
         assert_eq!(shake(client.clone(), server.clone()).await, (true, true));
         for forgery in forgeries(&client) {
             let mut intruder = client.clone();

@@ -67,6 +67,25 @@ async fn a_stranger_is_turned_away_before_the_key_exchange() {
 }
 
 #[tokio::test]
+async fn a_hello_that_is_replayed_gets_one_key_exchange_at_most() {
+    let eavesdropper = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let overheard = eavesdropper.local_addr().unwrap().to_string();
+    tokio::spawn(async move { endpoint("job").dial(&overheard).await.is_ok() });
+    let (mut member, mut hello) = (eavesdropper.accept().await.unwrap().0, vec![0; 5]);
+    member.read_exact(&mut hello).await.unwrap();
+    hello.resize(5 + usize::from(u16::from_be_bytes([hello[3], hello[4]])), 0);
+    member.read_exact(&mut hello[5..]).await.unwrap();
+
+    let (address, [alert, handshake]) = (start_echo(), [21, 22]);
+    for answer in [handshake, alert, alert] {
+        let mut replay = TcpStream::connect(&address).await.unwrap();
+        replay.write_all(&hello).await.unwrap();
+        assert_eq!(replay.read_u8().await.unwrap(), answer);
+    }
+    assert_echoes(address, 10).await;
+}
+
+#[tokio::test]
 async fn a_reserved_port_outlasts_its_listeners_and_refuses_dials_between_them() {
     let port = PortReservation::new().unwrap();
     let address = port.address().unwrap();

@@ -259,7 +259,7 @@ impl Fasta {
 /// Reads the index beside a FASTA file line by line, since a draft genome may have millions of sequences.
 fn offsets_in_index(fasta: &Path, dictionary: &Dictionary) -> Option<Vec<Option<u64>>> {
     let mut offsets = vec![None; dictionary.md5s.len()];
-    for line in BufReader::new(File::open(fasta.with_added_extension("fai")).ok()?).split(b'\n') {
+    for line in BufReader::new(thresh_files::open_to_read(&fasta.with_added_extension("fai")).ok()?).split(b'\n') {
         for entry in noodles_fasta::fai::io::Reader::new(&line.ok()?[..]).read_index().ok()?.as_ref() {
             if let Some(number) = dictionary.number_of(entry.name()) {
                 offsets[number] = Some(entry.position());

@@ -130,7 +130,7 @@ fn note_allocation(bytes: usize, fresh_bytes: usize) {
 pub fn open_heap(memory: u64, ceiling: u64, threads: usize) {
     // A block needs consecutive addresses, so there must be more of those than of memory.
     if NODE.get().is_none()
-        && let Ok(statm) = File::open("/proc/self/statm")
+        && let Ok(statm) = thresh_files::open_input("/proc/self/statm")
         && let Ok(heap) = PageHeap::new(2 * memory as usize)
     {
         let (addresses, ceiling) = (heap.addresses(), ceiling as usize);

@@ -18,7 +18,7 @@ pub fn spec(cluster: &Cluster, assemblies: Vec<PathBuf>) -> EvaluationSpec {
         Some(step) if cluster.nodes.is_none() => {
             xxhash_rust::xxh3::xxh3_64(format!("{}.{}.{}", step.job, step.number, step.restarts).as_bytes())
         }
-        _ => fastrand::u64(..),
+        _ => thresh_files::unique_number(),
     };
     let batch_letters = (cluster.batch_size / BATCH_BYTES_PER_LETTER) as usize;
     EvaluationSpec { assemblies, batch_letters, command }

@@ -35,7 +35,7 @@ pub fn read_list(list: PathBuf) -> Result<List, String> {
 pub fn peer_list(given: &str) -> Result<Vec<String>> {
     let text = match given.strip_prefix('@') {
         Some(path) => {
-            std::fs::read_to_string(path).with_context(|| format!("cannot read the list of peers, {path}"))?
+            thresh_files::read_text(path).with_context(|| format!("cannot read the list of peers, {path}"))?
         }
         None => given.replace(',', "\n"),
     };

@@ -11,7 +11,6 @@
 //! Only the running job can tell whether it has lost batches of the pipe, so they are kept in a spool until it has. A
 //! pipe that is vouched for is left unread until then, unless its writer may have another pipe still to fill.
 
-use std::fs::File;
 use std::io::IsTerminal;
 use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
@@ -416,5 +415,6 @@ fn has_reads(pipe: &Pipe, opened: &mut Option<Lane<Stream<'static>>>) -> bool {
 
 /// Only a device is opened to find this out, because opening a named pipe once more would disturb its writer.
 fn is_terminal(path: &Path) -> bool {
-    path.metadata().is_ok_and(|it| it.file_type().is_char_device()) && File::open(path).is_ok_and(|it| it.is_terminal())
+    path.metadata().is_ok_and(|it| it.file_type().is_char_device())
+        && thresh_files::open_input(path).is_ok_and(|it| it.is_terminal())
 }

@@ -1,6 +1,5 @@
 //! `thresh submit`, which cuts reads into batches and streams them into a running job.
 
-use std::fs::File;
 use std::io::{Seek, Write, stdout};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -99,7 +98,7 @@ pub fn run(args: &Args) -> Result<()> {
 fn ensure_sound(files: &ReadFiles) -> Result<Vec<Option<SoundFile>>, InputError> {
     // Standard input may be a file too, unless it stands in the middle of that, or this user may not open it anew.
     let is_at_start = |path: &Path| open_file(path).and_then(|mut it| it.stream_position()).is_ok_and(|at| at == 0);
-    let is_regular = |path: &Path| path.is_file() && File::open(path).is_ok() && is_at_start(path);
+    let is_regular = |path: &Path| path.is_file() && thresh_files::open_input(path).is_ok() && is_at_start(path);
     let threads = crate::machine::cores() / files.files().count();
     let check = |path: &PathBuf| is_regular(path).then(|| SoundFile::new(Input::open(path)?, threads)).transpose();
     Vec::from_iter(files.files()).into_par_iter().map(check).collect()

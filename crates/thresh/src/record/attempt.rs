@@ -213,7 +213,7 @@ impl<'a> Survey<'a> {
             (Some(found), _) => found.id,
             // Peers that share a state folder have no other way to agree on the job's.
             (None, Scope::Node(node)) => self.state.free_folder(identity.mark().job, node).id,
-            (None, _) => fastrand::u64(..),
+            (None, _) => thresh_files::unique_number(),
         };
         let (resumed, keep_state) = (resumed.cloned(), self.job.cluster.keep_state);
         // Streams are the reads of the command under which they are closed.

@@ -44,7 +44,8 @@ impl Placement {
             None => {
                 // The home only says that the job exists, and whether it is kept.
                 let stage = if node.is_some() { self.record.stage } else { Stage::Open };
-                let own = Record { stage, was_unread: false, copy: fastrand::u64(..), ..self.record.clone() };
+                let own =
+                    Record { stage, was_unread: false, copy: thresh_files::unique_number(), ..self.record.clone() };
                 folder.write_record(&taken_up(own))?;
             }
             // The job can run without this, so a full disk is no reason to fail.
@@ -127,7 +128,7 @@ impl NodeDisk {
             self.folder.move_to(&aside)?;
             Found::read(&aside, identity)?.map_or(Ok(()), |found| discard::keep(&aside, found, identity))?;
         }
-        let fresh = Record { copy: fastrand::u64(..), ..fresh.clone() };
+        let fresh = Record { copy: thresh_files::unique_number(), ..fresh.clone() };
         self.folder.create(identity.mark()).and_then(|()| self.folder.write_record(&fresh))?;
         (*self.files.write(), *record) = (Arc::new(self.folder.open()?), Some(fresh));
         self.folder.note_process()

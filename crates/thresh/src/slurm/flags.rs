@@ -66,7 +66,7 @@ fn srun_arguments(step: &str) -> Option<String> {
     let description = scontrol(&["show", "step", step])?;
     let (host, pid) = description.split_once("SrunHost:Pid=")?.1.split_whitespace().next()?.split_once(':')?;
     let is_here = host.split('.').next() == machine::host_name().split('.').next();
-    let command_line = std::fs::read_to_string(format!("/proc/{pid}/cmdline")).ok().filter(|_| is_here)?;
+    let command_line = thresh_files::read_text(format!("/proc/{pid}/cmdline")).ok().filter(|_| is_here)?;
     Some(command_line.replace('\0', " "))
 }
 

@@ -171,7 +171,7 @@ impl PeerList {
             )),
             _ => stranded_reads(all, &places, resumed?, needs.tasks),
         });
-        let id = resumed.map_or_else(|| fastrand::u64(..), |it| it.id);
+        let id = resumed.map_or_else(thresh_files::unique_number, |it| it.id);
         Self { peers, tasks: places, id, is_resumed: resumed.is_some(), home, refusal, loss }
     }
 

@@ -431,6 +431,41 @@ fn extreme_options_odd_names_and_full_disks_are_refused_in_words() {
 }
 
 #[test]
+fn a_name_cannot_forge_a_line_of_the_log() {
+    let (sandbox, name) = (Sandbox::new(), "a\nforged\rforged\u{2028}forged");
+    sandbox.write_shares_of_reads(1);
+    sandbox.write(name, sandbox.read("0.fq"));
+    for args in ["assemble -t 1 -k 21 --unitigs -o out", "check 0.fq -o", "assemble -o out -k"] {
+        let log = String::from_utf8(sandbox.command(args).arg(name).output().unwrap().stderr).unwrap();
+        let is_forged = log.split(['\n', '\r', '\u{2028}']).any(|line| line.starts_with("forged"));
+        assert!(log.contains("forged") && !is_forged, "{args}: {log}");
+    }
+}
+
+/// The resolver knows `127.1`, but thresh takes it for a name.
+#[test]
+fn peers_whose_names_all_mean_loopback_listen_only_there() {
+    let (sandbox, reserved) = (Sandbox::new(), thresh_transport::PortReservation::new().unwrap());
+    let address = reserved.address().unwrap();
+    let contact = format!("--peers {} --job-name a --secret-file secret", address.replace("127.0.0.1", "127.1"));
+    sandbox.write_shares_of_reads(1);
+    let _job = sandbox.start(&format!("assemble -t 1 {contact} --rank 0 -k 21 --serve -o out 0.fq"));
+    sandbox.wait_for_members(&contact, 1);
+    let port: u16 = address.rsplit_once(':').unwrap().1.parse().unwrap();
+    assert!(!std::fs::read_to_string("/proc/net/tcp").unwrap().contains(&format!(": 00000000:{port:04X}")));
+}
+
+#[test]
+fn a_receipt_with_a_batch_size_of_nothing_is_refused() {
+    let (sandbox, args) = (Sandbox::new(), "-t 1 -k 21 --unitigs -o out 0.fq");
+    sandbox.write_shares_of_reads(1);
+    sandbox.run(&format!("assemble {args}"));
+    sandbox.write("out/thresh-assembly.json", sandbox.read("out/thresh-assembly.json").replace(": 8388608", ": 0"));
+    sandbox.write_shares_of_reads(1);
+    assert!(sandbox.fail(&format!("check {args}")).contains("assemble again"));
+}
+
+#[test]
 fn escapes_in_the_name_of_a_file_do_not_reach_the_terminal() {
     let complaint = Sandbox::new().fail("assemble -o out \x1b[2J.fq");
     assert!(complaint.contains("[2J.fq") && !complaint.contains("\x1b[2J"), "{complaint:?}");

@@ -11,7 +11,10 @@
 //   LAST_UNLINK the process is killed once it has deleted a file whose path contains this
 //   UNREADABLE  no read at an offset succeeds in the file with this path
 //   HUNG        no folder whose path contains this is ever listed
+//   CACHED      a look at a path that ends in this shows the file `CACHED.before`, as NFS shows attributes that it has cached
 //   NO_LINKS    if this is set, no hard link can be made
+//   FIXED_MODES if this is set, every new folder has the mode 755, and no mode can be changed
+//   LOST_ANSWER if this is set, every rename that is done says that its file is gone, as one does that NFS has sent twice
 //   STALE       the first reads of files whose paths end in this fail, as they do on NFS while other hosts replace those
 
 #define _GNU_SOURCE
@@ -73,9 +76,18 @@ static int note_unlink(const char *path, int result) {
 
 int fsync(int file) { return fails() ? -1 : trace("sync", note_sync(file, REAL(fsync)(file))); }
 int fdatasync(int file) { return fails() ? -1 : note_sync(file, REAL(fdatasync)(file)); }
-int rename(const char *from, const char *to) { return fails() ? -1 : REAL(rename)(from, to); }
 int unlink(const char *path) { return fails() ? -1 : note_unlink(path, REAL(unlink)(path)); }
 int rmdir(const char *path) { return fails() ? -1 : REAL(rmdir)(path); }
+
+int mkdir(const char *path, mode_t mode) { return REAL(mkdir)(path, getenv("FIXED_MODES") ? 0755 : mode); }
+int fchmod(int file, mode_t mode) { return getenv("FIXED_MODES") ? 0 : REAL(fchmod)(file, mode); }
+
+int rename(const char *from, const char *to) {
+    if (fails() || REAL(rename)(from, to) != 0) return -1;
+    if (!getenv("LOST_ANSWER")) return 0;
+    errno = ENOENT;
+    return -1;
+}
 
 int linkat(int from_folder, const char *from, int to_folder, const char *to, int flags) {
     if (!getenv("NO_LINKS")) return REAL(linkat)(from_folder, from, to_folder, to, flags);
@@ -98,6 +110,17 @@ ssize_t read(int file, void *bytes, size_t count) {
     if (!is_stale(file)) return real(file, bytes, count);
     errno = ESTALE;
     return -1;
+}
+
+int statx(int folder, const char *path, int flags, unsigned mask, struct statx *found) {
+    // The standard library tries the call out with a null pointer.
+    const char *volatile named = path, *name = getenv("CACHED");
+    char before[4096];
+    if (!name || !named || strlen(path) < strlen(name) || strcmp(path + strlen(path) - strlen(name), name) != 0) {
+        return REAL(statx)(folder, named, flags, mask, found);
+    }
+    sprintf(before, "%s.before", path);
+    return REAL(statx)(folder, before, flags, mask, found);
 }
 
 DIR *opendir(const char *path) {

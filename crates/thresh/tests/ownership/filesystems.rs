@@ -41,3 +41,26 @@ fn no_task_dies_since_others_replace_the_list_of_peers_while_it_reads_that() {
         assert!(sandbox.path("out/state/peers").exists());
     }
 }
+
+#[test]
+fn a_rename_whose_answer_is_lost_counts_as_done() {
+    let sandbox = sandbox();
+    for _ in 0..2 {
+        let command = sandbox.command(&format!("assemble {JOB} -o out --force -t 3"));
+        assert_all_succeed(&sandbox, vec![command], ("LOST_ANSWER", "1"));
+    }
+}
+
+#[test]
+fn cached_attributes_do_not_hide_an_edit_of_the_reads_from_the_check() {
+    let sandbox = sandbox();
+    let (end, middle) = (sandbox.read("0.fq").repeat(4), sandbox.read("1.fq"));
+    let succeeds = |command: &str| {
+        let mut command = sandbox.command(&format!("{command} -k 31 --unitigs -t 1 -o out reads.fq"));
+        sandbox.spawn(sandbox.watch_syncs(&mut command).env("CACHED", "reads.fq")).0.wait().unwrap().success()
+    };
+    ["reads.fq", "reads.fq.before"].iter().for_each(|name| sandbox.write(name, format!("{end}{middle}{end}")));
+    assert!(succeeds("assemble") && succeeds("check"));
+    sandbox.write("reads.fq", format!("{end}{}{end}", middle.replace('A', "C")));
+    assert!(!succeeds("check"));
+}

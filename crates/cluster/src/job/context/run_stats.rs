@@ -71,6 +71,6 @@ pub(crate) fn resources_used() -> (Duration, u64) {
 
 /// The peak resident memory of this process alone. `getrusage` would give its parent's, if that is higher.
 fn own_peak_kibibytes() -> Option<u64> {
-    let status = std::fs::read_to_string("/proc/self/status").ok()?;
+    let status = thresh_files::read_text("/proc/self/status").ok()?;
     status.split_once("VmHWM:")?.1.split_whitespace().next()?.parse().ok()
 }

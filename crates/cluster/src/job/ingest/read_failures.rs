@@ -6,7 +6,6 @@
 //! none, the job pauses until it does.
 
 use std::collections::BTreeSet;
-use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
@@ -56,7 +55,7 @@ impl ReadFailures {
 
 /// Returns the number of bytes that the file has there.
 fn read_place(path: &str, offset: u64) -> io::Result<u64> {
-    let file = File::open(path)?;
+    let file = thresh_files::open_input(path)?;
     let bytes = file.metadata()?.len().saturating_sub(offset).min(PLACE_BYTES);
     file.read_exact_at(&mut vec![0; bytes as usize], offset).map(|()| bytes)
 }

@@ -193,7 +193,7 @@ impl<'a> Upgrade<'a> {
         record.is_replaced = !first_release::serves_any_command(ending, mark);
         // Batches whose manifest was lost may be anybody's, so no success of this job may delete them.
         record.was_unread = folder.list()?.contains(&format!("{DISPLACED}{:016x}", 0));
-        record.copy = first.as_ref().map_or_else(|| fastrand::u64(..), |it| it.id);
+        record.copy = first.as_ref().map_or_else(thresh_files::unique_number, |it| it.id);
         if let Some(first) = &first {
             self.take_over(first, manifest.as_ref(), &mut record);
         }

@@ -1,5 +1,8 @@
 //! Promise 6 in folders that another user can write to, case by case. These tests need root, to act as two users.
 
+mod links;
+mod names_and_modes;
+
 use std::fs;
 use std::os::unix::fs::{MetadataExt, symlink};
 use std::os::unix::process::CommandExt;

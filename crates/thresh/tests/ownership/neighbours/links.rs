@@ -1,0 +1,127 @@
+//! A neighbour's link is followed only for reading, and only to what they could read.
+
+use std::os::unix::fs::chown;
+use std::process::Command;
+
+use super::*;
+
+const REFUSAL: &str = "is a link that another user";
+/// The neighbour is not in this one.
+const OTHER_GROUP: u32 = 61_005;
+
+/// Runs a line of bash as the user, in a namespace that maps nobody else. Gives the complaint if it fails.
+fn in_container(sandbox: &Sandbox, line: &str) -> Result<(), String> {
+    let mut command = Command::new("unshare");
+    command.args(["--user", "--map-current-user", "bash", "-c", &format!("\"$0\" {line}")]);
+    command.arg(sandbox.command("").get_program()).uid(USER).gid(GROUP).current_dir(sandbox.path(""));
+    let output = command.output().unwrap();
+    if output.status.success() { Ok(()) } else { Err(String::from_utf8_lossy(&output.stderr).into_owned()) }
+}
+
+#[test]
+fn no_command_reads_a_private_file_through_a_neighbours_link() {
+    beside_a_neighbour(STICKY, |sandbox| {
+        make_folder(sandbox, "closed", USER, 0o700);
+        write(sandbox, "closed/private.fa", &format!(">work\n{}\n", "ACGGT".repeat(30)), USER, 0o644);
+        link(sandbox, "out/text", "home/thesis", NEIGHBOUR);
+        link(sandbox, "out/their.fa", "closed/private.fa", NEIGHBOUR);
+        link(sandbox, "out/folder", "closed", NEIGHBOUR);
+        link(sandbox, "out/input", "/dev/stdin", NEIGHBOUR);
+        link(sandbox, "out/process", "/proc/self/maps", NEIGHBOUR);
+        sandbox.run("count -t 1 -k 21 -o table 0.fq");
+        for args in [
+            "assemble -t 1 -o a --list out/text",
+            "assemble -t 1 -o a --list out/input",
+            "assemble -t 1 -o a --list out/process",
+            "assemble -t 1 -o a --peers @out/text --rank 0 --job-name a 0.fq",
+            "assemble -t 1 -o a out/their.fa",
+            "count -t 1 -o a out/folder/private.fa",
+            "evaluate -t 1 -o a --assembly out/their.fa 0.fq",
+            "reference -o a out/their.fa",
+            "plan out/their.fa",
+            "matrix -t 1 -o a --samples out/text",
+            "dump table --seqs out/their.fa",
+        ] {
+            let complaint = sandbox.fail(args);
+            assert!(complaint.contains(REFUSAL) && !complaint.contains("Three"), "{args}: {complaint}");
+        }
+    });
+}
+
+#[test]
+fn a_neighbours_link_is_followed_as_far_as_modes_groups_and_access_lists_let_them_read() {
+    let list = |neighbour: u16, group: u16| {
+        let entries = [(1_u16, 6_u16, 0), (2, neighbour, NEIGHBOUR), (4, group, 0), (0x10, 4, 0), (0x20, 0, 0)];
+        let bytes =
+            entries.map(|(tag, bits, id)| [&tag.to_le_bytes()[..], &bits.to_le_bytes(), &id.to_le_bytes()].concat());
+        Some([vec![2, 0, 0, 0], bytes.concat()].concat())
+    };
+    beside_a_neighbour(STICKY, |sandbox| {
+        link(sandbox, "out/reads.fq", "shared.fq", NEIGHBOUR);
+        for (owner, group, mode, list, is_followed) in [
+            (NEIGHBOUR, OTHER_GROUP, 0o644, None, true),
+            (USER, GROUP, 0o640, None, true),
+            (USER, OTHER_GROUP, 0o644, None, true),
+            (USER, OTHER_GROUP, 0o640, None, false),
+            (USER, GROUP, 0o604, None, false),
+            (USER, OTHER_GROUP, 0o640, list(4, 0), true),
+            (USER, GROUP, 0o640, list(0, 4), false),
+        ] {
+            let (path, case) = (sandbox.path("shared.fq"), format!("{owner}:{group} {mode:o} {list:?}"));
+            write(sandbox, "shared.fq", &sandbox.read("0.fq"), owner, mode);
+            chown(&path, None, Some(group)).unwrap();
+            let set = |it: Vec<u8>| {
+                rustix::fs::setxattr(&path, "system.posix_acl_access", &it, rustix::fs::XattrFlags::empty())
+            };
+            if list.map(set) != Some(Err(rustix::io::Errno::OPNOTSUPP)) {
+                assert_eq!(acting_as(NEIGHBOUR, || fs::read(&path).is_ok()), is_followed, "{case}");
+                let output = sandbox.command("count -t 1 -k 21 --force -o table out/reads.fq").output().unwrap();
+                let is_refused = String::from_utf8_lossy(&output.stderr).contains(REFUSAL);
+                assert_eq!((output.status.success(), is_refused), (is_followed, !is_followed), "{case}");
+            }
+            fs::remove_file(path).unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_container_takes_no_neighbour_for_root_and_still_reads_pipes_and_shared_reads() {
+    beside_a_neighbour(STICKY, |sandbox| {
+        if let Err(reason) = in_container(sandbox, "--version") {
+            assert!(std::env::var_os("THRESH_SKIP_NOTHING").is_none(), "{reason}");
+            return;
+        }
+        make_folder(sandbox, "out/theirs", NEIGHBOUR, 0o755);
+        link(sandbox, "out/theirs/run", "home", NEIGHBOUR);
+        for args in ["-o out/theirs/run", "-o a --state-dir out/theirs/run", "-o a --list out/theirs/run/thesis"] {
+            let complaint = in_container(sandbox, &format!("{ASSEMBLE} {args} 0.fq")).unwrap_err();
+            assert!(complaint.contains(REFUSAL), "{args}: {complaint}");
+        }
+        write(sandbox, "out/theirs/reads.fq", &sandbox.read("0.fq"), NEIGHBOUR, 0o640);
+        link(sandbox, "out/reads.fq", "out/theirs/reads.fq", NEIGHBOUR);
+        in_container(sandbox, &format!("{ASSEMBLE} -o shared out/reads.fq")).unwrap();
+        in_container(sandbox, &format!("{ASSEMBLE} -o piped <(cat 0.fq)")).unwrap();
+        sandbox.assert_same("piped", "shared", "in a container");
+    });
+}
+
+#[test]
+fn no_secret_is_made_or_read_through_a_neighbours_link_above_it() {
+    beside_a_neighbour(STICKY, |sandbox| {
+        link(sandbox, "out/keys", "home", NEIGHBOUR);
+        for name in ["secret", "thesis"] {
+            is_refused(sandbox, &format!("--secret-file out/keys/{name} -o a"), &[REFUSAL]);
+        }
+    });
+}
+
+#[test]
+fn a_neighbours_manifest_cannot_name_a_private_file_as_a_part() {
+    beside_a_neighbour(STICKY, |sandbox| {
+        make_folder(sandbox, "closed", USER, 0o700);
+        sandbox.run(&format!("{ASSEMBLE} --parts -o closed 0.fq"));
+        let manifest = sandbox.read("closed/manifest.json").replace("\"part-", "\"../closed/part-");
+        write(sandbox, "out/manifest.json", &manifest, NEIGHBOUR, 0o644);
+        assert!(sandbox.fail("evaluate -t 1 -o judged --assembly out/contigs.fa 0.fq").contains("out/contigs.fa"));
+    });
+}

@@ -1,0 +1,110 @@
+//! Neither a name that a neighbour can change is trusted, nor a mode that has not taken effect.
+
+use super::*;
+use crate::common::{Running, until};
+
+/// Leaves a job in `out` that was killed after it had acknowledged `0.fq`, and gives its folder.
+fn interrupt_a_job(sandbox: &Sandbox) -> String {
+    let job = sandbox.start(&format!("{ASSEMBLE} --state-dir out --stream s -o first"));
+    sandbox.run("submit --state-dir out --stream s --no-close 0.fq");
+    drop(job);
+    until("the nodes to die", || sandbox.processes().is_empty());
+    job_folders(sandbox).remove(0)
+}
+
+fn job_folders(sandbox: &Sandbox) -> Vec<String> {
+    sandbox.list("out").iter().filter(|it| it.starts_with("job-")).map(|it| format!("out/{it}")).collect()
+}
+
+/// Starts a second job, which has `1.fq`, and has the neighbour exchange its folder with that of the first.
+fn exchange_two_jobs(sandbox: &Sandbox) -> Running {
+    sandbox.write_shares_of_reads(2);
+    let first = interrupt_a_job(sandbox);
+    let job = sandbox.start(&format!("{ASSEMBLE} --state-dir out --stream t --force -o second"));
+    sandbox.run("submit --state-dir out -o second --stream t --no-close 1.fq");
+    let second = job_folders(sandbox).into_iter().find(|it| *it != first).unwrap();
+    for (from, to) in [(&*second, "out/aside"), (&first, &second), ("out/aside", &first)] {
+        neighbour_renames(sandbox, from, to);
+    }
+    job
+}
+
+fn assert_first_job_has_its_reads(sandbox: &Sandbox) {
+    let mut job = sandbox.start(&format!("{ASSEMBLE} --state-dir out --stream s -o first"));
+    sandbox.fail("submit --state-dir out -o first --stream s 1.fq");
+    sandbox.run("submit --state-dir out -o first --stream s 0.fq");
+    assert!(job.0.wait().unwrap().success());
+}
+
+#[test]
+fn a_success_deletes_its_own_reads_whatever_their_folder_is_called_by_then() {
+    beside_a_neighbour(PROJECT, |sandbox| {
+        let mut job = exchange_two_jobs(sandbox);
+        sandbox.run("submit --state-dir out -o second --stream t 1.fq");
+        assert!(job.0.wait().unwrap().success());
+        assert_eq!(sandbox.node_folders("out").len(), 3);
+        assert_first_job_has_its_reads(sandbox);
+    });
+}
+
+#[test]
+fn a_node_that_restarts_does_not_take_the_folder_of_another_job_for_its_own() {
+    beside_a_neighbour(PROJECT, |sandbox| {
+        let mut job = exchange_two_jobs(sandbox);
+        for node in sandbox.processes().into_iter().filter(|&it| it != job.0.id()) {
+            let node = rustix::process::Pid::from_raw(node as i32).unwrap();
+            rustix::process::kill_process(node, rustix::process::Signal::KILL).unwrap();
+        }
+        until("the job to fail", || {
+            assert_eq!(sandbox.status("--state-dir out"), None, "the nodes work in the other job's folder");
+            job.0.try_wait().unwrap().is_some()
+        });
+        assert!(sandbox.logs().contains("when this command began"));
+        assert_first_job_has_its_reads(sandbox);
+    });
+}
+
+#[test]
+fn a_neighbours_file_under_the_name_of_a_result_is_neither_passed_nor_judged() {
+    beside_a_neighbour(STICKY, |sandbox| {
+        let args = format!("{ASSEMBLE} --parts -o out 0.fq");
+        let (check, evaluate) =
+            (args.replace("assemble", "check"), "evaluate -t 1 -o judged --assembly out/contigs.fa 0.fq");
+        sandbox.run(&args);
+        for name in ["out/scaffolds.fa", "out/contigs.fa"] {
+            write(sandbox, name, &format!(">theirs\n{}\n", "ACGGT".repeat(30)), NEIGHBOUR, 0o664);
+            assert!(sandbox.fail(&check).contains(&format!("{name} belongs to another user")));
+            assert!(name != "out/contigs.fa" || sandbox.fail(evaluate).contains("belongs to another user"));
+            // The user may have joined the parts.
+            give(&sandbox.path(name), USER, 0o664);
+            sandbox.run(&check);
+        }
+    });
+}
+
+#[test]
+fn no_reads_are_saved_where_others_could_read_them() {
+    beside_a_neighbour(STICKY, |sandbox| {
+        let run = |args: &str| {
+            let mut command = sandbox.command(&format!("{ASSEMBLE} --keep-state --force {args} 0.fq"));
+            // The library is in a folder that only root can enter.
+            let output = sandbox.watch_syncs(command.uid(0)).env("FIXED_MODES", "1").output().unwrap();
+            (output.status.code(), String::from_utf8_lossy(&output.stderr).contains("other users could read"))
+        };
+        assert_eq!(run("-o share"), (Some(1), true));
+        assert_eq!(sandbox.list("share"), [""; 0]);
+        make_folder(sandbox, "closed", 0, 0o700);
+        assert_eq!(run("-o share --state-dir closed/share"), (Some(0), false));
+    });
+}
+
+#[test]
+fn a_neighbour_cannot_keep_a_job_waiting_where_there_are_no_hard_links() {
+    beside_a_neighbour(STICKY, |sandbox| {
+        let turn = forged_name(".draft-", &[0, 0, xxhash_rust::xxh3::xxh3_64(b"secret")], "note");
+        write(sandbox, &format!("out/{turn}"), "", NEIGHBOUR, 0o644);
+        let mut command = sandbox.command(&format!("{ASSEMBLE} --state-dir out -o a 0.fq"));
+        let output = sandbox.watch_syncs(command.uid(0)).env("NO_LINKS", "1").output().unwrap();
+        assert!(String::from_utf8_lossy(&output.stderr).contains("belongs to another user"));
+    });
+}
