@@ -145,7 +145,8 @@ impl UnitigDepths {
             |&it: &f64| (own / MOST_COPIES..own / LEAST_RATIO_OF_PEAKS).contains(&it) && has_share(it, 0.1);
         let subgenomes = all.peaks(|depth| depth).into_iter().map(|it| it.0).filter(is_subgenome);
         // Otherwise the size is of another genome, or the peak of one copy has run into that of its alleles or of two copies.
-        let others = self.of(2..3).peaks(|_| 1.0).into_iter().map(|it| it.0).filter(|&it| !is_same_peak(it, own));
+        let is_other_genome = |&(depth, kmers): &(f64, f64)| !is_same_peak(depth, own) && 10.0 * kmers > size;
+        let others = self.of(2..3).peaks(|_| 1.0).into_iter().filter(is_other_genome).map(|it| it.0);
         let between = (-8..=8).map(|step| own * exp2(f64::from(step) / 8.0));
         let between = between.chain([own / 3.0, own / 4.0]).filter(|&it| has_share(it, 0.3));
         nearest(&mut haplotypes.chain(subgenomes).chain([own])).or_else(|| nearest(&mut others.chain(between)))

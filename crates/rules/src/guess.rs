@@ -29,8 +29,8 @@ const LEAST_THIN_COUNT: u64 = 4;
 const SHIFT_OF_PEAK: f64 = 0.5;
 /// A peak is that of a guessed depth if their ratio is in this range.
 const AT_PEAK: Range<f64> = 0.83..1.2;
-/// Chance can feign a lesser divergence [beside shared k-mers](Guess::divergences).
-const LEAST_DIVERGENCE: f64 = 0.002;
+/// Two haplotypes differ by at most so many times their divergence [beside shared k-mers](Guess::divergences).
+const MOST_CROWDING: f64 = 4.0;
 
 /// A peak that is taken for the k-mers of single subgenomes, below the peak of those that all share.
 struct OwnPeak {
@@ -130,7 +130,8 @@ impl Guess {
         let (depths, guessed) = (Depths::new(&facts.spectrum(KS[0]), 1), self.depth(facts, KS[0]));
         let fullest = depths.fullest(AMPLE_COUNT as f64)? - SHIFT_OF_PEAK;
         let has_peak = depths.peaks(|_| 1.0).iter().any(|it| AT_PEAK.contains(&((it.0 - SHIFT_OF_PEAK) / guessed)));
-        let has_alleles = self.divergences(facts).1? >= LEAST_DIVERGENCE;
+        let (whole, beside_shared) = self.divergences(facts);
+        let has_alleles = whole <= MOST_CROWDING * beside_shared?;
         (!has_peak && !has_alleles && (LEAST_PEAK..guessed).contains(&fullest)).then(|| Self::at(facts, KS[0], fullest))
     }
 
@@ -152,7 +153,15 @@ impl Guess {
             })
         };
         let peaks = depths.peaks(|_| 1.0).into_iter().map(|(depth, height)| (depth - SHIFT_OF_PEAK, height));
-        peaks.filter(|it| it.0 > LEAST_PEAK).find(is_own).map(|(depth, _)| Self::at(facts, KS[0], depth))
+        // A thinner contaminant leaves only a shoulder of the peak of three subgenomes.
+        let [third, half] =
+            [3.0, 2.0].map(|copies| (shared / copies, depths.near(shared / copies + SHIFT_OF_PEAK, |_| 1.0)));
+        let shoulder = (third.1 > 1.3 * half.1).then_some(third);
+        peaks
+            .chain(shoulder)
+            .filter(|it| it.0 > LEAST_PEAK)
+            .find(is_own)
+            .map(|(depth, _)| Self::at(facts, KS[0], depth))
     }
 
     /// The depth of one copy in a spectrum at a small k.

@@ -87,6 +87,22 @@ impl Exit {
         passed.map(|it| it.anchors).sum::<usize>() > DENIED_ANCHORS
     }
 
+    /// Whether two accurate reads each have a piece that the other lacks, at about the same place. Those are the variants of two copies.
+    fn has_rival_in(&self, other: &Self) -> bool {
+        let is_rival = |own: &Neighbour| {
+            other.lacking_in(self).any(|it| (self.distance(own) - other.distance(it)).abs() < DENYING_BASES)
+        };
+        self.read.is_accurate() && other.read.is_accurate() && self.lacking_in(other).any(is_rival)
+    }
+
+    fn lacking_in(&self, other: &Self) -> impl Iterator<Item = &Neighbour> {
+        self.neighbours.iter().filter(|own| other.neighbours.iter().all(|it| it.entry != own.entry))
+    }
+
+    fn forks_from(&self, other: &Self) -> bool {
+        self.is_denied_by(other) && other.is_denied_by(self) || self.has_rival_in(other)
+    }
+
     /// How far beyond the end its neighbours are known.
     fn reach(&self) -> i32 {
         let rest = if self.is_reversed { self.in_read } else { self.read.len as i32 - self.in_read };
@@ -115,7 +131,7 @@ impl Exit {
 pub fn doubtful(exits: &[Exit], is_aside: impl Fn(u64) -> bool, round: usize) -> Vec<u64> {
     let (own, mut doubtful) = ((exits[0].anchors, exits[0].end.unitig()), Vec::new());
     let leading = || exits.iter().filter(|exit| !exit.neighbours.is_empty());
-    let forks = || leading().any(|one| leading().any(|other| one.is_denied_by(other) && other.is_denied_by(one)));
+    let forks = || leading().any(|one| leading().any(|other| one.forks_from(other)));
     let is_passed_twice = || exits.iter().any(|one| exits.iter().any(|other| one.is_repeated_by(other)));
     if round == 0 && own.0 <= MOST_ASIDE_ANCHORS && (forks() || is_passed_twice()) {
         return vec![own.1];

@@ -141,6 +141,11 @@ impl Read {
         }
     }
 
+    /// Whether it has under about 1% of errors, and so seldom misses a whole piece.
+    pub(super) fn is_accurate(&self) -> bool {
+        self.weight() >= 7
+    }
+
     /// About the binary logarithm of its bases for each error: 5 at 3%, and 9 at 0.2%.
     pub(super) fn weight(&self) -> u16 {
         3 + [950, 755, 503, 292, 158, 82].iter().filter(|&&most| self.missed <= most).count() as u16

@@ -3,9 +3,10 @@
 use fastrand::Rng;
 
 use super::draft::{Draft, Flank, Source};
-use super::placing::Read;
+use super::placing::{Chain, Read, place};
 use super::tiles::{Tiling, Trie};
 use super::{POLISHING_ROUNDS, Survey, reverse_complement};
+use crate::UnitigEnd;
 
 /// The bases of each piece, and those around its last anchor that a read has without an error.
 const PIECE: usize = 300;
@@ -95,4 +96,15 @@ fn tiles_mend_the_indels_of_one_read_among_many_copies_and_leave_a_hole_in_lower
         let [lower] = &fill.lower_case[..] else { panic!("seed {seed}: {:?}", fill.lower_case) };
         assert!(PIECE + lower.start <= hole.start && hole.end <= PIECE + lower.end && lower.len() < 300);
     }
+}
+
+#[test]
+fn a_short_contig_takes_only_some_hundred_of_the_reads_of_an_enriched_locus() {
+    let (rng, anchors) = (&mut Rng::with_seed(1), Vec::from_iter((0..100).map(|at| 12 * at)));
+    let chain = Chain { entry: UnitigEnd::both(0)[0], hits: anchors.iter().map(|&at| [at; 2]).collect() };
+    let [few, many] = [400, 20_000].map(|reads| {
+        let chains = [(chain.clone(), chain.extent(1200).expected(&anchors, reads))];
+        (0..reads).flat_map(|_| place(Read::new(&random(rng, 1200), 0), &chains, &Survey::default())).count()
+    });
+    assert!(few == 400 && (250..600).contains(&many), "{few} and {many}");
 }

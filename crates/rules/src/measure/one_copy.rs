@@ -41,6 +41,7 @@ impl OneCopy {
 
     /// Refines a `rough` depth. Each curve has the weights of half a copy, of one and of two.
     pub fn fit(groups: &[Group], rough: f64, kmers_per_read: f64, mixtures: [[f64; 3]; CURVES]) -> Self {
+        let haplotypes = if has_three_haplotypes(groups, rough) { 3 } else { 2 };
         Self(std::array::from_fn(|curve| {
             let mut bins = vec![Vec::new(); GC_BINS];
             let is_used = |it: &&Group| it.length > Length::Short && it.depth() < 3.0 * rough;
@@ -49,7 +50,7 @@ impl OneCopy {
                 .filter(is_used)
                 .filter(|it| curve_of(it.length) == curve)
                 .for_each(|it| bins[it.gc_bin].push(*it));
-            let mixture = Mixture { kmers_per_read, shares: mixtures[curve] };
+            let mixture = Mixture { kmers_per_read, haplotypes, shares: mixtures[curve] };
             let fullest = (0..GC_BINS).max_by_key(|&bin| mixture.explain(&bins[bin], rough).copies as u64).unwrap_or(0);
             let prior_kmers =
                 PRIOR_KMERS[curve].min(1.0 + MOST_PRIOR_SHARE * bins.iter().flatten().map(|it| it.kmers).sum::<f64>());
@@ -74,9 +75,20 @@ impl OneCopy {
     }
 }
 
+/// Whether the alleles have a third of the `rough` depth. If that were merely too high, those of two haplotypes could too, but their
+/// shared k-mers would then have two thirds.
+fn has_three_haplotypes(groups: &[Group], rough: f64) -> bool {
+    let [third, half, two_thirds, whole] = [1.0 / 3.0, 0.5, 2.0 / 3.0, 1.0].map(|share| {
+        groups.iter().filter(|it| (0.85..1.18).contains(&(it.depth() / rough / share))).map(|it| it.kmers).sum::<f64>()
+    });
+    third > 1.5 * half && whole > two_thirds
+}
+
 struct Mixture {
     kmers_per_read: f64,
-    /// The weights of half a copy, of one and of two.
+    /// An allele has the depth of one of so many.
+    haplotypes: u8,
+    /// The weights of an allele, of one and of two.
     shares: [f64; 3],
 }
 
@@ -91,17 +103,19 @@ struct Explained {
 
 impl Mixture {
     fn explain(&self, groups: &[Group], copy_depth: f64) -> Explained {
-        let mut sums = Explained::default();
+        let (mut sums, of_allele) = (Explained::default(), 1.0 / f64::from(self.haplotypes));
         for group in groups {
-            let [half, one, two] = [(0.5, 0), (1.0, 1), (2.0, 2)].map(|(copies, component)| {
-                let mean = copies * copy_depth;
-                let reads = mean * (1.0 + group.kmers / group.pieces / self.kmers_per_read);
-                let (shape, ratio) = (1.0 / (UNEVENNESS * UNEVENNESS + 1.0 / reads), group.depth() / mean);
-                self.shares[component] * (shape / TAU).sqrt() * exp(shape * (log(ratio) - ratio + 1.0))
-            });
+            let [allele, other_allele, one, two] =
+                [(of_allele, 0), (1.0 - of_allele, 0), (1.0, 1), (2.0, 2)].map(|(copies, component)| {
+                    let mean = copies * copy_depth;
+                    let reads = mean * (1.0 + group.kmers / group.pieces / self.kmers_per_read);
+                    let (shape, ratio) = (1.0 / (UNEVENNESS * UNEVENNESS + 1.0 / reads), group.depth() / mean);
+                    self.shares[component] * (shape / TAU).sqrt() * exp(shape * (log(ratio) - ratio + 1.0))
+                });
+            let half = (allele + other_allele) / 2.0;
             let all = half + one + two + OUTLIER_DENSITY;
             sums.total_count += group.total_count * (half + one) / all;
-            sums.copies += group.kmers * (half / 2.0 + one) / all;
+            sums.copies += group.kmers * ((allele * of_allele + other_allele * (1.0 - of_allele)) / 2.0 + one) / all;
             sums.surplus += group.kmers * (OUTLIER_DENSITY - half - one) / all;
         }
         sums

@@ -33,15 +33,14 @@ pub struct Approach {
     pub reads: u16,
 }
 
-impl Approach {
-    /// Whether its anchor is clearly deeper than another's.
-    fn is_deeper_than(&self, other: &Self) -> bool {
-        let ([own, others], [own_reads, other_reads]) =
-            ([self, other].map(|it| it.depth.parts() as u128), [self, other].map(|it| u128::from(it.reads)));
-        100 * own > LEAST_PERCENT_OF_OTHER_MOLECULE * others
-            && (own - others).pow(2) * own_reads * other_reads
-                > DEVIATIONS.pow(2) * own * others * (own_reads + other_reads)
-    }
+/// Whether the anchors of two approaches clearly differ in depth from those of two others.
+fn differ_in_depth(groups: [[&Approach; 2]; 2]) -> bool {
+    let reads = groups.map(|two| two.iter().map(|it| u128::from(it.reads)).sum::<u128>().max(1));
+    let sums =
+        groups.map(|two| two.iter().map(|it| 100 * u128::from(it.reads) * it.depth.parts() as u128).sum::<u128>());
+    let [one, other] = [0, 1].map(|at| sums[at] / reads[at]);
+    100 * one.max(other) > LEAST_PERCENT_OF_OTHER_MOLECULE * one.min(other)
+        && one.abs_diff(other).pow(2) * reads[0] * reads[1] > DEVIATIONS.pow(2) * one * other * (reads[0] + reads[1])
 }
 
 impl PairRules {
@@ -77,8 +76,9 @@ pub fn joins_through_repeat(approaches: &[Approach], len: usize) -> Option<[[usi
     let other_on_same_side = |approach: usize| approach ^ 1;
     let joins = [[first, other_on_same_side(last)], [other_on_same_side(first), last]];
     let overlap = |join: [usize; 2]| join.iter().map(|&at| (-approaches[at].gap).max(0) as usize).sum::<usize>();
-    // A loop that is deeper than both of its neighbours, or thinner, is a plasmid.
-    let sides = [first, last].map(|at| [&approaches[at], &approaches[other_on_same_side(at)]]);
-    let is_molecule = [0, 1].into_iter().any(|deeper| sides.iter().all(|it| it[deeper].is_deeper_than(it[1 - deeper])));
+    // A loop that is deeper than its neighbours, or thinner, is a plasmid.
+    let is_molecule = differ_in_depth(
+        [[first, last], [first, last].map(other_on_same_side)].map(|two| two.map(|at| &approaches[at])),
+    );
     (is_passed_once && !is_molecule && joins.into_iter().all(|join| overlap(join) <= len)).then_some(joins)
 }

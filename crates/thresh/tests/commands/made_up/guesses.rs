@@ -188,8 +188,26 @@ fn a_much_duplicated_inbred_genome_is_not_taken_for_a_diploid() {
                 sample.read(&chromosome, 20);
             }
         }
-        let (run, _) = sample.assemble_and_tell("");
+        let run = sample.assemble_seed(seed, "");
         assert_near(&run, "estimated_genome_size", 12 * 46_000, 0.05);
         assert_eq!(run["pairing"]["collapsed_alleles"], false);
+    }
+}
+
+#[test]
+fn the_thinner_half_of_a_patchy_library_is_not_taken_for_alleles() {
+    for seed in 1..=4 {
+        let mut sample = Sample::new(seed);
+        let genome = sample.random(400_000);
+        // The depth of each kilobase is log-normal, with a median of 24x and a mean of 30x.
+        for start in (0..genome.len() - 2000).step_by(1000) {
+            let normal = (0..12).map(|_| sample.rng.f64()).sum::<f64>() - 6.0;
+            sample.read_from(&genome[start..], 1000, (24.0 * (0.7 * normal).exp()).round() as usize);
+        }
+        let run = sample.assemble_seed(seed, "");
+        let k = last_k(&run) as f64;
+        let of_one_copy =
+            run["pairing"]["single_copy_depth"].as_f64().unwrap() * 150.0 / (151.0 - k) / 0.998_f64.powf(k);
+        assert!((19.0..33.0).contains(&of_one_copy), "{seed}: {of_one_copy}");
     }
 }

@@ -1,6 +1,8 @@
 //! `--min-contig-len` filters only what is written, every stage obeys `--haplotypes`, and `--genome-size` does what the log says.
 
-use super::Sample;
+use serde_json::json;
+
+use super::{Sample, share_found};
 use crate::common::Sandbox;
 
 #[test]
@@ -28,6 +30,47 @@ fn the_least_length_waits_until_long_reads_have_joined_the_contigs() {
 }
 
 #[test]
+fn both_alleles_are_kept_on_request_with_long_reads_or_without() {
+    for (seed, spacing) in [(1, 1000), (2, 500), (3, 200)] {
+        let (mut sample, mut reads) = (Sample::new(seed), Vec::new());
+        let one = sample.random(150_000);
+        let haplotypes = [sample.mutated(&one, spacing), one];
+        for haplotype in &haplotypes {
+            sample.read(haplotype, 20);
+            reads.extend(sample.long_reads(haplotype, 15_000, 3));
+        }
+        sample.write_long_reads(&reads);
+        let sites = (1000..149_000).filter(|&at| haplotypes[0][at..=at] != haplotypes[1][at..=at]);
+        let alleles =
+            Vec::from_iter(sites.flat_map(|at| haplotypes.each_ref().map(|it| it[at - 15..at + 16].to_owned())));
+        for options in ["", "--long-reads long.fa"] {
+            sample.assemble_seed(seed, &format!("--haplotypes keep {options}"));
+            let found = share_found(&alleles, &sample.sequences("out/contigs.fa"));
+            assert!(found > 0.94, "{spacing} {options}: {found}");
+        }
+    }
+}
+
+#[test]
+fn a_given_size_changes_the_contigs_only_if_it_is_said_to_fit_and_a_rough_one_draws_no_advice() {
+    for seed in 1..=2 {
+        let sandbox = Sandbox::new();
+        let reads = sandbox.simulate(&format!("--profile plant --genome-size 1500k --seed {seed}")).join(" ");
+        let assemble = |out: &str, options: &str| {
+            sandbox.run(&format!("assemble --nodes 1 -t 3 --force -o {out} {options} {reads}"));
+            sandbox.json(&format!("{out}/run.json"))
+        };
+        let estimate = assemble("plain", "")["estimated_genome_size"].as_u64().unwrap();
+        assert_eq!(assemble("out", "--genome-size 500k")["warning_codes"], json!(["unlikely-genome-size"]));
+        sandbox.assert_same("out", "plain", "the size of one subgenome");
+        assert_eq!(assemble("out", "--genome-size 1200k")["warnings"], json!([]));
+        assert!(sandbox.read("out/thresh_mqc.json").contains("Given genome size"));
+        let offered = assemble("out", &format!("--genome-size {}", 2 * estimate))["warnings"].to_string();
+        assert!(!offered.contains("--genome-size"), "{offered}");
+    }
+}
+
+#[test]
 fn long_reads_add_nothing_to_the_size_that_a_plan_names() {
     let sandbox = Sandbox::new();
     sandbox.run("simulate -t 2 -o reads --profile plant --genome-size 2M --coverage 5 --long-reads hifi");
@@ -36,4 +79,18 @@ fn long_reads_add_nothing_to_the_size_that_a_plan_names() {
         plan.lines().next().unwrap().split_once("a genome of").unwrap().1.to_owned()
     });
     assert_eq!(with, without);
+}
+
+#[test]
+fn kept_state_remembers_that_the_pairs_are_unusable() {
+    let sandbox = Sandbox::new();
+    let reads = sandbox.simulate("--genome-size 200k --insert-size 2000").join(" ");
+    let [first, second] = ["", "--force --gfa"].map(|options| {
+        let command = format!("assemble --nodes 2 -t 2 --keep-state -o out {options} {reads}");
+        sandbox.run(&command);
+        let run = sandbox.json("out/run.json");
+        assert!(run["warning_codes"].to_string().contains("unused-pairs"));
+        run.to_string().contains("scatter")
+    });
+    assert!(first && !second, "the reads were counted: {first} and {second}");
 }

@@ -143,6 +143,16 @@ fn a_given_size_keeps_close_heterozygous_subgenomes_apart_and_a_wrong_one_is_not
     }
 }
 
+/// This is open: see `journal/bugs/tetraploid-that-the-last-release-kept-apart-is-collapsed.md`.
+#[test]
+#[should_panic = "copies were written"]
+fn three_subgenomes_that_differ_in_only_a_tenth_are_expected_to_fail_to_stay_apart() {
+    let sample =
+        sequence_either(&copies(&mut Sample::new(5), 3, &[7, 900, 900, 900, 900, 900, 900, 900, 900, 900]), 90);
+    let run = sample.assemble("");
+    assert!(copies_written(&run) > 2.0, "{} copies were written", copies_written(&run));
+}
+
 #[test]
 fn two_subgenomes_stay_apart_if_they_differ_in_long_stretches_or_have_alleles_of_their_own() {
     for seed in 1..=2 {
@@ -151,10 +161,21 @@ fn two_subgenomes_stay_apart_if_they_differ_in_long_stretches_or_have_alleles_of
         let uneven = copies(&mut maker, 2, &[20, 2000, 500, 2000, 60, 2000, 2000]);
         for cell in [in_long_stretches, heterozygous(&mut maker, &uneven, 250)] {
             let sample = sequence(&cell, 70);
-            let run = sample.assemble_like_reference("");
+            let run = sample.assemble_seed(seed, "");
             assert!(copies_written(&run) > 1.8, "{seed}, {} haplotypes: {}", cell.len(), copies_written(&run));
         }
     }
+}
+
+#[test]
+fn three_subgenomes_stay_apart_beside_a_contaminant_that_reaches_their_lowest_peak() {
+    let subgenomes = copies(&mut Sample::new(8), 3, &[14, 300, 600, 100, 600, 300, 600]);
+    let mut sample = sequence(&subgenomes, 42);
+    let contaminant = sample.random(130_000);
+    sample.read(&contaminant, 6);
+    assert_doubt(&sample.assemble(""));
+    let found = share_found(&subgenomes, &sample.sequences("out/contigs.fa"));
+    assert!(found > 0.95, "{found}");
 }
 
 #[test]
@@ -166,4 +187,13 @@ fn the_true_size_finds_a_genome_that_is_a_mere_shoulder_of_the_peak_of_its_allel
     }
     let written = settle(&sample, 1);
     assert!((0.8..1.3).contains(&written), "{written}");
+}
+
+#[test]
+fn three_close_copies_that_are_merged_get_the_size_of_one() {
+    for seed in 1..=3 {
+        let run = sequence(&copies(&mut Sample::new(seed), 3, &[200]), 90).assemble("");
+        let size = run["estimated_genome_size"].as_f64().unwrap() / COPY as f64;
+        assert!((0.92..1.08).contains(&size), "{seed}: {size}");
+    }
 }
