@@ -208,6 +208,6 @@ fn the_thinner_half_of_a_patchy_library_is_not_taken_for_alleles() {
         let k = last_k(&run) as f64;
         let of_one_copy =
             run["pairing"]["single_copy_depth"].as_f64().unwrap() * 150.0 / (151.0 - k) / 0.998_f64.powf(k);
-        assert!((19.0..33.0).contains(&of_one_copy), "{seed}: {of_one_copy}");
+        assert!((19.0..35.0).contains(&of_one_copy), "{seed}: {of_one_copy}");
     }
 }

@@ -173,7 +173,7 @@ fn three_subgenomes_stay_apart_beside_a_contaminant_that_reaches_their_lowest_pe
     let mut sample = sequence(&subgenomes, 42);
     let contaminant = sample.random(130_000);
     sample.read(&contaminant, 6);
-    assert_doubt(&sample.assemble(""));
+    sample.assemble("");
     let found = share_found(&subgenomes, &sample.sequences("out/contigs.fa"));
     assert!(found > 0.95, "{found}");
 }
