@@ -10,6 +10,7 @@ use thresh_rules::long_reads::Survey;
 use thresh_rules::long_reads::joins::{self, ASIDE_ROUNDS, Exit};
 use thresh_rules::long_reads::pieces::{self, Passage};
 use thresh_rules::long_reads::placing::Placement;
+use thresh_rules::pairs::PairRules;
 
 use crate::anchors::Anchors;
 use crate::bases::{load, received, store};
@@ -102,7 +103,7 @@ pub(crate) struct Joins {
 }
 
 impl Joins {
-    pub fn choose(team: &Team, pieces: &Pieces, passages: Inbox) -> Result<Self> {
+    pub fn choose(team: &Team, rules: &PairRules, pieces: &Pieces, passages: Inbox) -> Result<Self> {
         let (ids, layout) = (&pieces.ids, pieces.ids.layout(team, 4 * passages.team_words()));
         let (_, exits) = all_to_all(team, layout, passages.non_empty(), |list, outbox| {
             let mut passages = received::<Passage>(passages.take(list)?);
@@ -117,7 +118,7 @@ impl Joins {
         })?;
         let aside = vec![0; ids.total().div_ceil(64) as usize];
         let mut joins = Self { exits, aside, partners: Vec::new(), labels: Vec::new() };
-        (0..ASIDE_ROUNDS).try_for_each(|round| joins.set_aside(team, pieces, round))?;
+        (0..ASIDE_ROUNDS).try_for_each(|round| joins.set_aside(team, rules, pieces, round))?;
         joins.partners = joins.mutual_choices(team, pieces)?;
         joins.labels = chains::label(team, ids, |chunk| load(&joins.partners[chunk]))?;
         Ok(joins)
@@ -144,11 +145,13 @@ impl Joins {
         Ok(move |id: u64| all[(id - ids.start) as usize])
     }
 
-    fn set_aside(&mut self, team: &Team, pieces: &Pieces, round: usize) -> Result<()> {
+    fn set_aside(&mut self, team: &Team, rules: &PairRules, pieces: &Pieces, round: usize) -> Result<()> {
         let doubtful = team.map(pieces.chunks(), |chunk| {
             let exits = self.exits(chunk)?;
             let ends = exits.chunk_by(|a, b| a.end == b.end);
-            Ok(Vec::from_iter(ends.flat_map(|exits| joins::doubtful(exits, |piece| self.is_aside(piece), round))))
+            Ok(Vec::from_iter(
+                ends.flat_map(|exits| joins::doubtful(rules, exits, |piece| self.is_aside(piece), round)),
+            ))
         })?;
         doubtful.into_iter().flatten().for_each(|piece| self.aside[piece as usize / 64] |= 1 << (piece % 64));
         let unite = |one: Vec<u64>, other: Vec<u64>| one.iter().zip(other).map(|(a, b)| a | b).collect();

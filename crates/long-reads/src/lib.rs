@@ -71,7 +71,7 @@ pub fn join(
         let lists = spell::unchanged(team, &contigs, options)?;
         return Ok(Joined { lists, survey, figures: Figures::default(), totals });
     }
-    let joins = Joins::choose(team, &pieces, passages)?;
+    let joins = Joins::choose(team, rules, &pieces, passages)?;
     let drafts = gaps::draft(team, &pieces, &joins, reads)?;
     let drafts = polish::polish(team, graph, Tiling::new(rules.k, &survey), drafts)?;
     let (lists, figures, checksums) = spell::spell(team, options, &pieces, &joins, drafts)?;

@@ -76,7 +76,8 @@ fn join(
 
     let mut aside = BTreeSet::new();
     for round in 0..ASIDE_ROUNDS {
-        let doubtful = exits.values().flat_map(|exits| joins::doubtful(exits, |piece| aside.contains(&piece), round));
+        let doubtful =
+            exits.values().flat_map(|exits| joins::doubtful(rules, exits, |piece| aside.contains(&piece), round));
         aside.extend(Vec::from_iter(doubtful));
     }
     let is_aside = |piece| aside.contains(&piece);

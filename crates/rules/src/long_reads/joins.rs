@@ -7,6 +7,7 @@ use super::pieces::Passage;
 use super::placing::Read;
 use super::seeds::ANCHOR_SPACING;
 use crate::UnitigEnd;
+use crate::pairs::PairRules;
 
 /// Pieces are set aside so many times, all at once.
 pub const ASIDE_ROUNDS: usize = 3;
@@ -99,8 +100,9 @@ impl Exit {
         self.neighbours.iter().filter(|own| other.neighbours.iter().all(|it| it.entry != own.entry))
     }
 
-    fn forks_from(&self, other: &Self) -> bool {
-        self.is_denied_by(other) && other.is_denied_by(self) || self.has_rival_in(other)
+    /// In a heterozygous sample, rivals are mostly alleles.
+    fn forks_from(&self, other: &Self, rules: &PairRules) -> bool {
+        self.is_denied_by(other) && other.is_denied_by(self) || !rules.is_heterozygous && self.has_rival_in(other)
     }
 
     /// How far beyond the end its neighbours are known.
@@ -128,10 +130,10 @@ impl Exit {
 /// If two of its reads fork, or one leaves it twice, its own piece is a repeat. Otherwise, while they lead to different pieces, some have passed by the
 /// nearest. That one is an allele or is easily missed, and those reads bridge its place. The first round relies only on bridges
 /// between pieces with more anchors, so that no two pieces rely on each other.
-pub fn doubtful(exits: &[Exit], is_aside: impl Fn(u64) -> bool, round: usize) -> Vec<u64> {
+pub fn doubtful(rules: &PairRules, exits: &[Exit], is_aside: impl Fn(u64) -> bool, round: usize) -> Vec<u64> {
     let (own, mut doubtful) = ((exits[0].anchors, exits[0].end.unitig()), Vec::new());
     let leading = || exits.iter().filter(|exit| !exit.neighbours.is_empty());
-    let forks = || leading().any(|one| leading().any(|other| one.forks_from(other)));
+    let forks = || leading().any(|one| leading().any(|other| one.forks_from(other, rules)));
     let is_passed_twice = || exits.iter().any(|one| exits.iter().any(|other| one.is_repeated_by(other)));
     if round == 0 && own.0 <= MOST_ASIDE_ANCHORS && (forks() || is_passed_twice()) {
         return vec![own.1];
