@@ -174,6 +174,8 @@ pub struct Config {
     /// The streams among those inputs for which this command may mean other reads than an earlier run has saved. The
     /// job is not resumed if one of them is closed.
     pub unconfirmed_streams: Vec<String>,
+    /// Whether this node's folder no longer says which command began its job. The folders of others may.
+    pub has_lost_record: bool,
     /// Whether the command says that it means the job's saved streams, even those that only other nodes name.
     pub means_saved_streams: bool,
     /// Why saved reads must not stand in for a file that is gone, if a result on this host speaks against them.

@@ -277,7 +277,9 @@ impl Node {
     async fn end(&self, mut outcome: Outcome, on_end: impl FnOnce(&Outcome) -> bool) -> Outcome {
         let (config, peers) = (&self.context.config, &self.context.config.spec.peers);
         if let Outcome::Published(success) = outcome {
-            let _ = timeout(LINGER, self.follower.manifest.note_success(peers.len())).await;
+            let limit =
+                if config.spec.keep_state { self.context.job_update.borrow().view.disk_timeout() } else { LINGER };
+            let _ = timeout(limit, self.follower.manifest.note_success(peers.len())).await;
             let job = self.follower.manifest.latest().unwrap_or_default().key();
             outcome = out::finish(config, job, success);
         } else if self.follower.manifest.inspect(|it| it.arguments.awaits_mending()) == Some(true) {

@@ -68,6 +68,7 @@ pub fn configure(
         inputs,
         input_warnings,
         unconfirmed_streams: if are_streams_confirmed { Vec::new() } else { cluster.stream.clone() },
+        has_lost_record: false,
         means_saved_streams: cluster.use_saved_pipes,
         out: std::path::absolute(&job.assembly.out)?,
         first_out: FirstOut::of(&job.assembly.out).ok(),

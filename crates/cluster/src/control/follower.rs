@@ -377,6 +377,7 @@ impl Follower {
             !self.store.was_read_whole() && !self.store.has_gaps() && self.progress.report().job.is_none();
         let hello = (with_hello || has_recovered).then(|| Hello {
             unconfirmed_streams: self.config.unconfirmed_streams.clone(),
+            has_lost_record: self.config.has_lost_record,
             means_saved_streams: self.config.means_saved_streams,
             location: location.clone(),
             inputs: inputs.iter().cloned().map(Arc::new).collect(),

@@ -11,7 +11,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -44,6 +44,8 @@ pub(crate) struct ManifestFile {
     /// The file that the last write which succeeded went to.
     latest_file: Mutex<Option<Arc<dyn File>>>,
     other_jobs: Mutex<OtherJobs>,
+    /// The number of nodes, once the run has succeeded. Every later write says so.
+    success: OnceLock<usize>,
     /// The checksum of each source, once a team with this node has had all reads.
     pub sealed: watch::Sender<Option<BTreeMap<SourceId, SourceChecksum>>>,
 }
@@ -75,6 +77,7 @@ impl ManifestFile {
             sequence: Mutex::new(sequence.unwrap_or(0)),
             latest_file: Mutex::default(),
             other_jobs: Mutex::default(),
+            success: OnceLock::new(),
             sealed: watch::Sender::default(),
         })
     }
@@ -177,11 +180,13 @@ impl ManifestFile {
     }
 
     /// Notes that the run has succeeded, so that a later run on kept state does not report this one's faults as its own.
-    /// Nothing depends on that, so it is not synced.
+    /// Nothing depends on that, so it is not synced. It waits for a write that is under way.
     pub async fn note_success(self: &Arc<Self>, nodes: usize) {
-        if let Some(mut manifest) = self.latest() {
-            (manifest.view.absent, manifest.faults) = ((0..nodes).collect(), Vec::new());
-            let _ = self.write(manifest, false).await;
+        self.success.get_or_init(|| nodes);
+        while let Some(manifest) = self.latest()
+            && self.write(manifest, false).await.is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock)
+        {
+            sleep(heartbeat_interval(0) / 10).await;
         }
     }
 
@@ -192,11 +197,14 @@ impl ManifestFile {
         }
     }
 
-    async fn write(self: &Arc<Self>, manifest: JobManifest, sync: bool) -> io::Result<()> {
+    async fn write(self: &Arc<Self>, mut manifest: JobManifest, sync: bool) -> io::Result<()> {
         let this = self.clone();
         let write = move || {
-            // A write that is under way may hang in its sync. Only the last write of all can meet it, and is skipped.
+            // A write that is under way may hang in its sync. Only the last write of all can meet it.
             let mut sequence = this.sequence.try_lock().ok_or(io::ErrorKind::WouldBlock)?;
+            if let Some(&nodes) = this.success.get() {
+                (manifest.view.absent, manifest.faults) = ((0..nodes).collect(), Vec::new());
+            }
             this.prepare_folder(manifest.job)?;
             let next = *sequence + 1;
             let file = this.write_file(next, &manifest, sync)?;

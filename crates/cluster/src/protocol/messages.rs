@@ -50,6 +50,8 @@ pub(crate) struct Hello {
     pub out: Out,
     /// See [`crate::Config::unconfirmed_streams`].
     pub unconfirmed_streams: Vec<String>,
+    /// See [`crate::Config::has_lost_record`].
+    pub has_lost_record: bool,
     /// See [`crate::Config::means_saved_streams`].
     pub means_saved_streams: bool,
     /// What it knows of the job, from earlier leaders or from its disk.

@@ -277,6 +277,7 @@ impl Workload {
             request: Default::default(),
             input_warnings: Vec::new(),
             unconfirmed_streams: Vec::new(),
+            has_lost_record: false,
             means_saved_streams: !self.doubts_saved_streams,
             pause_limit: self.pause_limit,
         }

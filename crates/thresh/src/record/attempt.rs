@@ -259,6 +259,8 @@ impl Attempt {
         if record.command != Some(identity.command) && !job.cluster.use_saved_pipes {
             config.unconfirmed_streams.clone_from(&job.cluster.stream);
         }
+        config.has_lost_record =
+            identity.launcher == Launcher::Peers && record.command.is_none() && !record.is_replaced;
         let gone = Vec::from_iter(decide::gone_files(&self.inputs).filter(|_| self.resumed.is_some()));
         if let Some((name, others)) = gone.split_first() {
             let more = if others.is_empty() { String::new() } else { format!(" and {} more", others.len()) };

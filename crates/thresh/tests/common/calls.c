@@ -1,6 +1,7 @@
 // Loaded into a command, this makes one of its calls to the filesystem fail, and notes the files that it syncs.
 //
 //   SYNCED      a file to which the inode and the time of birth of each synced file are appended
+//   SLOW_SYNC   each sync of a file whose path contains this takes a second and a half
 //   FAULT_AT    the number of the call that fails, counted in the first process only
 //   FAULT_KILLS if this is set, the process is killed there instead
 //   FAULT_SPARES the calls of threads whose names begin with this are not counted
@@ -51,6 +52,11 @@ static int fails(void) {
 }
 
 static int note_sync(int file, int result) {
+    if (getenv("SLOW_SYNC")) {
+        char link[32], path[4096] = "";
+        sprintf(link, "/proc/self/fd/%d", file);
+        if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, getenv("SLOW_SYNC"))) usleep(1500000);
+    }
     struct statx found;
     if (result == 0 && getenv("SYNCED") && statx(file, "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &found) == 0) {
         int log = open(getenv("SYNCED"), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0600);

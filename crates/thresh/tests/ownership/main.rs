@@ -12,6 +12,7 @@ mod neighbours;
 mod only_copies;
 mod other_inputs;
 mod other_samples;
+mod resuming;
 mod safety;
 mod same_files;
 mod saved_reads;

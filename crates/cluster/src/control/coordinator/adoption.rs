@@ -320,12 +320,20 @@ pub(super) fn news_of_damage(roster: &Roster) -> Option<Command> {
 fn resumption(roster: &Roster, manifest: &JobManifest) -> Result<Command, String> {
     let own_inputs = roster.config.spec.own_inputs;
     let closed = || manifest.sources.iter().filter(|source| source.closed.is_some());
+    // A node that has lost only its record goes by those of the others, as one does that has lost its whole folder.
+    let is_on_record = roster.followers.iter().any(|(&node, it)| {
+        let has_record = it.manifest_job == Some(manifest.job) && !it.hello.has_lost_record;
+        has_record && !it.hello.means_saved_streams && !it.has_other_out(node, manifest)
+    });
     let objection = |(&node, it): (&usize, &Follower)| {
+        let is_vouched_for = is_on_record && it.hello.has_lost_record && !it.has_other_out(node, manifest);
         // A node that has lost its folder cannot see for itself that its OUT is another, as the next sample's would be.
         let has_moved = own_inputs && it.manifest_job != Some(manifest.job) && it.has_other_out(node, manifest);
         let is_unconfirmed = |source: &&Source| {
             let is_named = it.hello.inputs.iter().any(|input| input.name == source.declared.name);
-            it.hello.unconfirmed_streams.contains(&source.declared.name) && !source.declared.is_pipe_of_peer()
+            it.hello.unconfirmed_streams.contains(&source.declared.name)
+                && !source.declared.is_pipe_of_peer()
+                && !is_vouched_for
                 || has_moved && is_named && !it.hello.means_saved_streams
         };
         let misfit = roster.misfit(manifest, node, &it.hello.inputs).filter(|_| own_inputs);
@@ -381,8 +389,10 @@ fn with_doubts(roster: &Roster, manifest: &JobManifest) -> JobManifest {
     arguments.touched = roster.touched_files(manifest, |_| true);
     for (node, hello) in roster.newcomers() {
         arguments.awaited_pipes.retain(|_, reader| *reader != node && !hello.gone.contains(reader));
-        let is_unconfirmed =
-            |it: &&Source| it.closed.is_some() && hello.unconfirmed_streams.contains(&it.declared.name);
+        let is_unconfirmed = |it: &&Source| {
+            let is_vouched_for = hello.has_lost_record && !it.declared.is_pipe_of_peer();
+            it.closed.is_some() && hello.unconfirmed_streams.contains(&it.declared.name) && !is_vouched_for
+        };
         arguments.awaited_pipes.extend(manifest.sources.iter().filter(is_unconfirmed).map(|it| (it.id, node)));
     }
     resumed

@@ -173,7 +173,8 @@ fn goes_on(command: &Command, inputs: &Inputs, job: &Found) -> Result<bool, Stri
     Err(format!("the job in {place} {trouble}"))
 }
 
-/// A job of several hosts goes on with any number, if its inputs are as they were. But a node that is left out may have the
+/// A job of several hosts goes on with any number, if its inputs are as they were. If it has a stream, it reads a file that has
+/// been touched through to find that out, since it cannot start afresh. But a node that is left out may have the
 /// last word on whether a stream is closed, and would never be waited for. Under `--peers`, nothing would tell it of the job's end
 /// either, so it might bring its streamed reads to the next job of that name.
 fn must_keep_size(inputs: &Inputs, job: &Found) -> bool {
@@ -182,7 +183,7 @@ fn must_keep_size(inputs: &Inputs, job: &Found) -> bool {
     };
     job.record.launcher == Launcher::Local
         || gone_files(inputs.declared).next().is_some()
-        || !are_same(&job.record.inputs, inputs.declared, false)
+        || !are_same(&job.record.inputs, inputs.declared, job.has_stream())
         || Some(inputs.nodes) < job.nodes() && job.sources().iter().any(is_at_stake)
 }
 

@@ -72,6 +72,7 @@ fn config() -> Config {
         published: None,
         request: Default::default(),
         unconfirmed_streams: Vec::new(),
+        has_lost_record: false,
         means_saved_streams: true,
         pause_limit: PAUSE_LIMIT,
     }
@@ -108,6 +109,7 @@ impl Leader {
         let location = Location { host: format!("host{node}"), rack: None };
         let hello = Some(Hello {
             unconfirmed_streams: Vec::new(),
+            has_lost_record: false,
             means_saved_streams: true,
             location,
             inputs: Vec::new(),

@@ -1,0 +1,72 @@
+//! The same command resumes its job after changes that leave the reads as they were, and reports no fault that it has not had.
+
+use std::fs::{self, File};
+use std::time::SystemTime;
+
+use crate::common::{Running, Sandbox, codes};
+
+const OPTIONS: &str = "-k 21 --min-count 1 --unitigs -t 1";
+const CONTACT: &str = "--state-dir s0 --secret-file secret";
+
+fn start(sandbox: &Sandbox, peers: usize, out: &str) -> Vec<Running> {
+    let job = format!("assemble {OPTIONS} --job-name s --stream early --stream late --pause-limit 20 --state-dir s#");
+    sandbox.start_peers(&format!("{job} -o {out}"), &["", "2.fq", "", ""][..peers])
+}
+
+/// Leaves three peers killed, with their first stream closed.
+fn interrupted() -> Sandbox {
+    let sandbox = Sandbox::new();
+    sandbox.write_shares_of_reads(3);
+    sandbox.run(&format!("reference {OPTIONS} -o expected 0.fq 1.fq 2.fq"));
+    let peers = start(&sandbox, 3, "out");
+    sandbox.wait_for_members(CONTACT, 3);
+    sandbox.run(&format!("submit {CONTACT} --timeout 40 --stream early 0.fq"));
+    drop(peers);
+    sandbox
+}
+
+#[track_caller]
+fn assert_resumes(sandbox: &Sandbox, size: usize) {
+    let peers = start(sandbox, size, "out");
+    sandbox.run(&format!("submit {CONTACT} --timeout 40 --stream late 1.fq"));
+    assert_eq!(codes(peers), vec![0; size]);
+    sandbox.assert_same("out", "expected", "after resuming");
+}
+
+fn lose_record(sandbox: &Sandbox, node: usize) {
+    fs::remove_file(sandbox.path(&format!("s{node}/job-*/node-{node}/record.json"))).unwrap();
+}
+
+#[test]
+fn a_peer_that_has_lost_its_record_goes_by_those_of_the_others() {
+    let sandbox = interrupted();
+    lose_record(&sandbox, 1);
+    assert_resumes(&sandbox, 3);
+}
+
+#[test]
+fn a_lost_record_lets_no_other_command_take_a_closed_stream() {
+    for (lost, out) in [(1..2, "other"), (0..3, "out")] {
+        let sandbox = interrupted();
+        lost.for_each(|node| lose_record(&sandbox, node));
+        assert_eq!(codes(start(&sandbox, 3, out)), [1; 3]);
+        assert!(sandbox.logs().contains("add --use-saved-pipes"));
+    }
+}
+
+#[test]
+fn a_job_with_a_stream_takes_more_peers_though_its_file_has_been_touched() {
+    let sandbox = interrupted();
+    File::open(sandbox.path("2.fq")).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
+    assert_resumes(&sandbox, 4);
+}
+
+#[test]
+fn a_run_on_kept_reads_reports_no_fault_though_the_last_was_still_syncing_as_it_ended() {
+    let (sandbox, job) = (Sandbox::new(), format!("assemble {OPTIONS} -o out 0.fq"));
+    sandbox.write_shares_of_reads(1);
+    let mut first = sandbox.command(&format!("{job} --keep-state"));
+    assert_eq!(codes(vec![sandbox.spawn(sandbox.watch_syncs(&mut first).env("SLOW_SYNC", "manifest-"))]), [0]);
+    sandbox.run(&format!("{job} --force"));
+    assert_eq!(sandbox.json("out/run.json")["faults"], serde_json::json!([]));
+}
