@@ -76,6 +76,13 @@ fn ask_for_mebibytes(patience: Duration) -> [Option<u64>; 2] {
         std::thread::spawn(move || sender.send(scontrol(&["show", kind, &id])));
         move || answer.recv_timeout(patience.saturating_sub(began.elapsed())).ok().flatten()
     };
+    // Each component of a heterogeneous job is a job, and all tasks are given the id of the first.
+    let components = variable::<usize>("SLURM_HET_SIZE").and_then(|_| ask("job", job.clone())());
+    let is_here = |hosts: &str| {
+        let hosts = ask("hostnames", hosts.to_owned())().unwrap_or_default();
+        variable::<String>("SLURMD_NODENAME").is_some_and(|own| hosts.lines().any(|it| it == own))
+    };
+    let job = components.and_then(|it| own_component(&it, cores, is_here)).unwrap_or(job);
     let of_step = step().map(|step| ask("step", format!("{job}.{step}")));
     let of_job = ask("job", job)().map_or(in_environment, |it| share_of_job(&it, cores));
     let of_step = of_step.map(|wait| wait());
@@ -93,15 +100,26 @@ fn ask_for_mebibytes(patience: Duration) -> [Option<u64>; 2] {
     })
 }
 
+fn field<'a>(description: &'a str, name: &str) -> Option<&'a str> {
+    description.split_whitespace().find_map(|word| word.strip_prefix(name))
+}
+
+/// The id of the component that has this host. Of several, it is the one with the least memory.
+fn own_component(descriptions: &str, cores_here: usize, is_here: impl Fn(&str) -> bool) -> Option<String> {
+    let here = descriptions.split("\n\n").filter(|it| field(it, "NodeList=").is_some_and(&is_here));
+    let least = here.min_by_key(|it| share_of_job(it, cores_here).map_or(u64::MAX, |it| it as u64))?;
+    field(least, "JobId=").map(str::to_owned)
+}
+
 fn share_of_job(description: &str, cores_here: usize) -> Option<f64> {
-    let size = |name| mebibytes(description.split_whitespace().find_map(|word| word.strip_prefix(name))?);
+    let size = |name| mebibytes(field(description, name)?);
     size("MinMemoryNode=").or_else(|| Some(size("MinMemoryCPU=")? * cores_here as f64))
 }
 
 /// A step's description has only its total, which may have been asked for by the host or by the core, in whole mebibytes.
 /// If both would give that total, this gives the lesser share and the greater. But one that is all `of_job` has been inherited.
 fn shares_of_step(description: &str, cores_here: usize, of_job: Option<f64>) -> Option<[f64; 2]> {
-    let resources = description.split_whitespace().find_map(|word| word.strip_prefix("TRES="))?;
+    let resources = field(description, "TRES=")?;
     let value = |name: &str| resources.split(',').find_map(|it| it.strip_prefix(name));
     let (hosts, cores): (f64, f64) = (value("node=")?.parse().ok()?, value("cpu=")?.parse().ok()?);
     let total = mebibytes(value("mem=")?)?;

@@ -55,3 +55,23 @@ fn separate_jobs_in_the_tasks_of_one_host_share_its_memory() {
     assert_eq!(codes(vec![sandbox.spawn(tasks[0].env("PATH", &path).env("SLURM_CPUS_ON_NODE", "2"))]), [0]);
     assert!(sandbox.logs().contains("memory: 225M"));
 }
+
+#[test]
+fn each_task_of_a_heterogeneous_job_has_the_memory_of_its_own_component() {
+    let sandbox = sandbox();
+    std::os::unix::fs::symlink("/bin/sh", sandbox.path("scontrol")).unwrap();
+    let script = r#"case "$*" in
+        "job 1") echo JobId=1 NodeList=n0 MinMemoryNode=600M; echo; sh show job 2 ;;
+        "job 2") echo JobId=2 NodeList=n1 MinMemoryNode=300M ;;
+        "step 1.0") echo TRES=cpu=1,mem=600M,node=1 ;;
+        "step 2.0") echo TRES=cpu=1,mem=300M,node=1 ;;
+        hostnames*) echo $2 ;;
+    esac"#;
+    sandbox.write("show", script);
+    let path = format!("{}:{}", sandbox.path("").display(), std::env::var("PATH").unwrap());
+    let variables = [("PATH", &*path), ("SLURM_CPUS_ON_NODE", "1"), ("SLURM_HET_SIZE", "2")];
+    let mut tasks = sandbox.tasks(0, &[0, 1], &format!("assemble {OPTIONS} --log debug -o out 0.fq 1.fq"));
+    assert_eq!(codes(tasks.iter_mut().map(|task| sandbox.spawn(task.envs(variables))).collect()), [0; 2]);
+    let logs = sandbox.logs();
+    assert!(logs.contains("task 0 has 1 threads and 540 MiB") && logs.contains("task 1 has 1 threads and 270 MiB"));
+}
