@@ -177,6 +177,13 @@ impl StateDir {
         lock::acquire(self.path(), &format!("{NODE_PREFIX}{node_id}"), Access::Exclusive, patience)
     }
 
+    /// The same for one job's folder, under `srun`. Jobs with other OUTs may be running a node of that number here.
+    pub fn lock_task(&self, job: u64, node_id: usize, patience: Duration) -> Result<[Lock; 2]> {
+        let node = format!("{NODE_PREFIX}{node_id}");
+        let take = |subject: &str, access| lock::acquire(self.path(), subject, access, patience);
+        Ok([take(&format!("{JOB_PREFIX}{job:016x}-{node}"), Access::Exclusive)?, take(&node, Access::Shared)?])
+    }
+
     /// Gives the path of the job's secret, which is made if it is not there.
     pub fn secret_file(&self, job: &Job) -> Result<PathBuf> {
         let path = job.cluster.secret_file.clone().unwrap_or_else(|| self.path().join(SECRET));

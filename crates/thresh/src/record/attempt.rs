@@ -291,7 +291,7 @@ impl Attempt {
         let own = job.folders.iter().find(|it| it.node == Some(node) && Some(nodes) < job.nodes())?;
         let id = own.saved_job().ok()??.id;
         for other in (node + nodes..job.nodes()?).step_by(nodes) {
-            let (lock, folder) = (state.lock_node(other, Duration::ZERO), state.folder(job.id, Some(other)));
+            let (lock, folder) = (state.lock_task(job.id, other, Duration::ZERO), state.folder(job.id, Some(other)));
             if lock.is_ok() && folder.saved_job().ok()?.is_some_and(|it| it.id == id) {
                 folder.hand_work_to(own).ok()?;
             }

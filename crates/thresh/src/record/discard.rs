@@ -10,6 +10,7 @@ use std::time::Duration;
 use anyhow::Result;
 use rayon::prelude::*;
 use thresh_cluster::{Declared, Outcome, SourceKind};
+use thresh_files::Lock;
 use thresh_reads::{Input, Stamp};
 
 use super::{Found, Identity, Launcher, Record, Stage};
@@ -39,6 +40,7 @@ impl Cleanup {
             let Some(node) = folder.node.filter(|&node| is_local || node == own) else { continue };
             let _lock = is_local.then(|| state.lock_node(node, TIME_TO_DIE)).transpose()?;
             let Some(found) = self.read(&folder)? else { continue };
+            let Ok(_lock) = self.lock_task(state, &folder) else { continue };
             ends.extend(found.is_spent().then(|| (folder.clone(), found.record.clone())));
             self.give_up(&folder, found)?;
         }
@@ -95,7 +97,8 @@ impl Cleanup {
         let mut own = folders.iter().filter(|it| Some(it.id) == self.id && self.identity.launcher != Launcher::Peers);
         let job = end.and_then(|it| it.job_id).or_else(|| Some(own.find_map(|it| it.saved_job().ok()?)?.id));
         let tidy = |node: usize| {
-            let lock = (end.is_none_or(|it| it.node != node)).then(|| state.lock_node(node, Duration::ZERO));
+            let (is_own, is_of_srun) = (end.is_some_and(|it| it.node == node), self.identity.launcher.home().is_some());
+            let lock = (!is_own && !is_of_srun).then(|| state.lock_node(node, Duration::ZERO));
             let mut of_node =
                 Vec::from_iter(folders.iter().filter(|it| it.node == Some(node) && !matches!(lock, Some(Err(_)))));
             // Other nodes delete their records of earlier jobs too, so this one's manifest must have gone first.
@@ -103,8 +106,11 @@ impl Cleanup {
             // Where locks do not reach other hosts, several may tidy one folder at once.
             let is_left =
                 |it: &NodeDir| it.list().is_ok_and(|names| names.iter().any(|it| it.starts_with(NodeDir::BATCHES)));
-            let tidy =
-                |it| self.tidy(it, job, outcome, end).or_else(|error| if is_left(it) { Err(error) } else { Ok(()) });
+            let tidy = |it: &NodeDir| {
+                let lock = if is_own && Some(it.id) == self.id { Ok(None) } else { self.lock_task(state, it) };
+                let Ok(_lock) = lock else { return Ok(()) };
+                self.tidy(it, job, outcome, end).or_else(|error| if is_left(it) { Err(error) } else { Ok(()) })
+            };
             of_node.into_iter().try_for_each(tidy).unwrap_or_else(warn);
         };
         BTreeSet::from_iter(folders.iter().filter_map(|it| it.node)).into_par_iter().for_each(tidy);
@@ -158,6 +164,12 @@ impl Cleanup {
             None if is_peer && !is_of_job && own_end.is_none() && (found.has_batches || found.is_spent()) => Ok(()),
             None => self.give_up(folder, found),
         }
+    }
+
+    /// Under `srun`, this locks a node's folder, and fails if a task is using that.
+    fn lock_task(&self, state: &StateDir, folder: &NodeDir) -> Result<Option<[Lock; 2]>> {
+        let node = self.identity.launcher.home().and(folder.node);
+        node.map(|node| state.lock_task(folder.id, node, Duration::ZERO)).transpose()
     }
 
     fn folders_in(&self, state: &StateDir) -> Result<Vec<NodeDir>> {

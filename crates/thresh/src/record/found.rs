@@ -78,6 +78,12 @@ impl Found {
 
     /// Reads one folder, if it is of a job with the command's name. A record that is lost is made up from the manifest.
     pub fn read(folder: &NodeDir, identity: &Identity) -> Result<Option<Self>> {
+        // A job with another OUT may be deleting its folders here.
+        let is_gone = || matches!(folder.mark(), Ok(None));
+        Self::read_if_there(folder, identity).or_else(|error| if is_gone() { Ok(None) } else { Err(error) })
+    }
+
+    fn read_if_there(folder: &NodeDir, identity: &Identity) -> Result<Option<Self>> {
         let Some(mark) = folder.mark()? else { return Ok(None) };
         let kinds = [identity.launcher.clone(), Launcher::Local, Launcher::Peers, Launcher::Srun { home: "".into() }];
         let Some(launcher) = kinds.into_iter().find(|it| it.mark(identity.name.as_deref()).job == mark.job) else {

@@ -7,6 +7,7 @@
 
 mod flags;
 mod last_step;
+mod missed_job;
 mod peer_list;
 mod rendezvous;
 mod state_place;
@@ -33,6 +34,19 @@ use crate::{allocation, end, inputs, machine, output};
 
 /// Runs this task's node until the job ends.
 pub fn run(job: &Job, step: &Step, hook: PlatformHook) -> Result<()> {
+    // Under `--force` it would wait for tasks that have ended. But a stream may be about to bring them other reads.
+    let is_done = job.assembly.force && job.cluster.stream.is_empty() && missed_job::has_succeeded(job, step);
+    match (!is_done).then(|| take_part(job, step, hook)) {
+        Some(result) if result.is_ok() || !missed_job::has_succeeded(job, step) => result,
+        _ => end::into_result(job, success_in(&job.assembly.out)),
+    }
+}
+
+fn success_in(out: &Path) -> Outcome {
+    Outcome::Published(Success { place: out.display().to_string(), ..Success::default() })
+}
+
+fn take_part(job: &Job, step: &Step, hook: PlatformHook) -> Result<()> {
     let (out, scope) = (&job.assembly.out, Scope::AtMost(step.tasks_here + 1));
     let launcher = Launcher::Srun { home: std::path::absolute(out.join(STATE))?.to_string_lossy().into_owned() };
     let own_state = |shared: &StateDir| state_place::choose(job, &launcher, shared);
@@ -46,13 +60,16 @@ pub fn run(job: &Job, step: &Step, hook: PlatformHook) -> Result<()> {
     upgrade::run(job, launcher.clone(), &state, None)?;
     let survey = Survey::take(job, &state, launcher, scope)?;
     let rendezvous = Rendezvous::new(&shared, Launcher::Local.mark(Some("rendezvous")), step, job.cluster.pause_limit);
-    if let Some(cleanup) = survey.unfinished_cleanup(claims) {
-        let outcome = Outcome::Published(Success { place: out.display().to_string(), ..Success::default() });
-        cleanup.run(&state, &outcome, None);
-        rendezvous.clear();
+    let leave_early = |locks, result| {
+        rendezvous.withdraw();
         drop(locks);
         [&state, &shared].into_iter().for_each(StateDir::remove_if_unused);
-        return end::into_result(job, outcome);
+        result
+    };
+    if let Some(cleanup) = survey.unfinished_cleanup(claims) {
+        cleanup.run(&state, &success_in(out), None);
+        rendezvous.remove_earlier();
+        return leave_early(locks, end::into_result(job, success_in(out)));
     }
     let task = Task { job, step, state: &state, shared: &shared, survey: &survey, claims };
 
@@ -60,7 +77,10 @@ pub fn run(job: &Job, step: &Step, hook: PlatformHook) -> Result<()> {
     let listener = node::listen(&host, 0).with_context(|| format!("cannot listen on {host}; check --address"))?;
     let secret_file = shared.secret_file(job)?;
     let address = format!("{host}:{}", listener.local_addr()?.port());
-    let (list, place, attempt) = task.meet(&rendezvous, address.clone(), &secret_file)?;
+    let (list, place, attempt) = match task.meet(&rendezvous, address.clone(), &secret_file) {
+        Err(error) if missed_job::has_succeeded(job, step) => return leave_early(locks, Err(error)),
+        met => met.inspect_err(|_| rendezvous.withdraw())?,
+    };
     if list.tasks.contains_key(&step.task) {
         output::give_up(job, |_| claims.forfeited.is_some(), None)?;
     }
@@ -68,6 +88,7 @@ pub fn run(job: &Job, step: &Step, hook: PlatformHook) -> Result<()> {
     let resources = Resources::of_one_node(job, step.cores.min(machine::cores()), step.tasks_here)?;
     let mut config = Config { node: place.node, ..attempt.configure(job, claims, list.peers.clone(), &resources)? };
     config.late_address = Some(address).filter(|_| !list.tasks.contains_key(&step.task));
+    missed_job::note_late_tasks(&mut config, &list);
     config.location = Location { host: task.host_name(), rack: job.cluster.rack.clone().or_else(allocation::rack) };
     // An earlier attempt has left its record in OUT, whatever has become of this host's disk.
     config.is_first_process = survey.meant().is_none() && !list.is_resumed && config.late_address.is_none();
@@ -83,7 +104,7 @@ pub fn run(job: &Job, step: &Step, hook: PlatformHook) -> Result<()> {
     let home = attempt.placement.record.launcher.home().filter(|&it| Some(it) != task.home());
     let home = home.map_or_else(|| Ok(shared.clone()), |it| StateDir::create(Path::new(it)))?;
     // Where Slurm has given a host up, the last task of this node lives on until it gives up too.
-    let node_lock = state.lock_node(place.node, config.pause_limit.max(TIME_TO_DIE));
+    let node_lock = state.lock_task(list.id, place.node, config.pause_limit.max(TIME_TO_DIE));
     let (cleanup, node_lock) = (attempt.cleanup(), node_lock.map_err(|error| Transient(format!("{error:#}")))?);
     task.begin(&attempt, place)?;
     attempt.placement.create(&home, None)?.add_disk(&task.disk_name())?;
@@ -99,10 +120,13 @@ pub fn run(job: &Job, step: &Step, hook: PlatformHook) -> Result<()> {
 
     let disk = NodeDisk::open(&state, &attempt.placement, place.node)?;
     let node = StandaloneNode { config, disk, listener, secret_file, shows_progress };
-    let end = node.run(attempt.pipes, hook)?;
+    let mut end = node.run(attempt.pipes, hook)?;
+    if matches!(end.outcome, Outcome::Failed(_)) && missed_job::has_succeeded(job, step) {
+        end.outcome = success_in(out);
+    }
     [&shared, &home].into_iter().for_each(|it| cleanup.tidy_home(it, Some(&end.outcome)));
     cleanup.run(&state, &end.outcome, Some(&end));
-    rendezvous.clear();
+    rendezvous.leave(&list, &end.outcome);
     drop((node_lock, locks));
     if cleanup.removes_state(&end.outcome) {
         [&state, &shared, &home].into_iter().for_each(StateDir::remove_if_unused);
@@ -141,10 +165,8 @@ impl Task<'_> {
         };
         let needs = Needs {
             tasks: step.tasks,
-            has_same_files: own.as_ref().is_some_and(is_unchanged),
             has_streams: command.has_streams,
-            lacks_files: command.lacks_files,
-            wants_saved_reads: command.wants_saved_reads(),
+            use_saved_pipes: command.use_saved_pipes,
             may_have_published: claims.published.is_some() || claims.forfeited.is_some_and(is_serving),
             has_begun_it: survey.meant().is_some_and(|it| it.record.command == Some(command.identity.command)),
         };
@@ -158,13 +180,17 @@ impl Task<'_> {
                 epoch: survey.meant().and_then(Found::epoch),
             }),
             lacks_files: command.lacks_files,
+            sees_other_files: survey.meant().is_some()
+                && !command.lacks_files
+                && !own.as_ref().is_some_and(is_unchanged),
             crowded: resumed
-                .filter(|_| needs.has_streams || needs.lacks_files)
+                .filter(|_| command.has_streams || command.lacks_files)
                 .map_or(Ok(Vec::new()), |it| self.crowded(it))?,
         };
         let claim = resumed.and_then(|it| self.folder_in(it)).map(|it| self.claim(it)).transpose()?;
         let registration = Registration { address, disk: self.disk_name(), claim, findings };
-        let list = rendezvous.join(&registration, |all| {
+        let needs_all = survey.meant().is_some() && (command.has_streams || command.lacks_files);
+        let list = rendezvous.join(&registration, needs_all, |all| {
             let list = PeerList::of(all, current.as_ref(), needs);
             let running = last_step::refusal(self.shared, secret_file, rendezvous.follows_step_of(step.job));
             PeerList { refusal: running.or(list.refusal), ..list }

@@ -33,13 +33,8 @@ impl Current {
 #[derive(Clone, Copy)]
 pub struct Needs {
     pub tasks: usize,
-    /// Whether its files have not even been touched since the job that it means began.
-    pub has_same_files: bool,
     pub has_streams: bool,
-    /// Whether it names files that are gone.
-    pub lacks_files: bool,
-    /// Whether it does that, or has `--use-saved-pipes` for its streams.
-    pub wants_saved_reads: bool,
+    pub use_saved_pipes: bool,
     /// Whether OUT holds a result whose job may not have ended. A new job could not take that for its own.
     pub may_have_published: bool,
     /// Whether it has itself begun the job that it means.
@@ -63,6 +58,8 @@ pub struct Findings {
     pub refusal: Option<Objection>,
     /// Whether it does not find some of the files.
     pub lacks_files: bool,
+    /// Whether it finds them all, and they are not those that the job it means began with, or have been touched since.
+    pub sees_other_files: bool,
     /// If the host has more folders of the job than tasks, all of them.
     pub crowded: Vec<Folder>,
 }
@@ -164,7 +161,7 @@ impl PeerList {
         let home = earlier.map(|it| it.home.clone());
         let refusal = refusal.or_else(|| match verdict {
             Err(trouble) => Some(format!("{trouble}, or remove {} to start afresh", home.as_ref()?)),
-            _ if earlier.is_none() && kept.len() > 1 && needs.wants_saved_reads => Some(format!(
+            _ if earlier.is_none() && kept.len() > 1 && (needs.use_saved_pipes || are_files_gone(all)) => Some(format!(
                 "several jobs have kept reads of these names, and have their records in {}; remove those of the jobs that \
                  you do not mean, and give each sample a --job-name from now on",
                 Vec::from_iter(kept.values().map(|it| &*it.home)).join(" and ")
@@ -181,6 +178,11 @@ impl PeerList {
         let free = BTreeSet::from_iter((0..self.peers.len()).filter(|&node| self.peers[node] == NOWHERE));
         (&late - &free).into_iter().zip(&free - &late).chain(late.intersection(&free).map(|&it| (it, it))).collect()
     }
+}
+
+/// A file that only some hosts miss can still be read.
+fn are_files_gone(all: &BTreeMap<usize, Registration>) -> bool {
+    all.values().all(|it| it.findings.lacks_files)
 }
 
 /// Gives the reason of a task that would not start, unless one that knows more would resume the job. A new host knows less than
@@ -243,13 +245,12 @@ fn goes_on(
     needs: Needs,
 ) -> Result<bool, String> {
     let has_manifest = claims.iter().any(|(_, it)| it.epoch.is_some());
-    if !current.has_streams && !needs.lacks_files {
+    if !current.has_streams && !are_files_gone(all) {
+        let has_same_files = all.values().all(|it| !it.findings.sees_other_files);
         let folders = BTreeSet::from_iter(claims.iter().map(|(_, it)| it.folder)).len();
         // Without a manifest the nodes draw a new job, whose reads the record would pass off as those of its command.
         let is_whole = folders + 1 >= needs.tasks && (has_manifest || needs.has_begun_it);
-        return Ok(
-            !needs.has_streams && (is_whole || (needs.has_same_files || needs.may_have_published) && has_manifest)
-        );
+        return Ok(!needs.has_streams && (is_whole || (has_same_files || needs.may_have_published) && has_manifest));
     }
     let here = BTreeSet::from_iter(all.values().map(|it| &it.disk));
     let absent =
@@ -267,7 +268,7 @@ fn goes_on(
             Err(format!("{trouble}, and all of its manifests are lost or damaged; restore one"))
         }
         // Without a manifest, only the record in a folder can say that a file which is gone has been saved.
-        false => Ok(needs.lacks_files && !claims.is_empty()),
+        false => Ok(are_files_gone(all) && !claims.is_empty()),
         true => Ok(true),
     }
 }
@@ -295,15 +296,7 @@ mod tests {
     use super::*;
 
     fn job(tasks: usize, has_streams: bool, disks: BTreeSet<String>) -> (Current, Needs) {
-        let needs = Needs {
-            tasks,
-            has_streams,
-            has_same_files: false,
-            lacks_files: false,
-            wants_saved_reads: false,
-            may_have_published: false,
-            has_begun_it: true,
-        };
+        let needs = Needs { tasks, has_streams, use_saved_pipes: false, may_have_published: false, has_begun_it: true };
         (Current { id: 7, has_streams, disks, home: String::new() }, needs)
     }
 
@@ -314,8 +307,10 @@ mod tests {
             Registration { address: format!("{host}:1"), disk: host.to_string(), claim, findings: Findings::default() }
         };
         let names = hosts.iter().map(register).enumerate().map(|(task, it)| it.file_name(task));
+        let mut all = BTreeMap::from_iter(names.filter_map(|name| Registration::from_file_name(&name)));
+        all.values_mut().for_each(|it| it.findings.sees_other_files = true);
         let (current, needs) = job(4, has_streams, (0..4).map(|host| host.to_string()).collect());
-        PeerList::of(&names.filter_map(|name| Registration::from_file_name(&name)).collect(), Some(&current), needs)
+        PeerList::of(&all, Some(&current), needs)
     }
 
     #[test]

@@ -7,12 +7,16 @@
 //! of an earlier attempt are never taken for current. A registration is an empty file whose name holds all of its data,
 //! and a waiting task only lists the folder. That is one request to the file server, and unlike a test for one name, NFS
 //! does not answer it from its cache of missing files. A task that has [`Findings`], which is rare, writes those first.
+//!
+//! The folder goes when the job is over: with the first task that hears of its end, or else once the tasks have given up. One
+//! task that gives up may only have been cut off. The example script goes by that, and so does the step's next command.
 
 use std::collections::BTreeMap;
 use std::fs;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use thresh_cluster::Outcome;
 use thresh_files::{Mark, MarkedFolder, NodeFiles};
 
 use super::peer_list::{Findings, PeerList, Registration};
@@ -42,8 +46,9 @@ fn folders_in(shared: &std::path::Path) -> impl Iterator<Item = MarkedFolder> {
 }
 
 pub struct Rendezvous {
-    shared: StateDir,
     folder: MarkedFolder,
+    /// Those of other steps that were there when this task began. If it hangs, any that come later may be in use.
+    earlier: Vec<MarkedFolder>,
     mark: Mark,
     task: usize,
     tasks: usize,
@@ -54,27 +59,34 @@ impl Rendezvous {
     pub fn new(shared: &StateDir, mark: Mark, step: &Step, limit_seconds: u64) -> Self {
         let folder = MarkedFolder::at(shared.path().join(format!("{FOLDER_PREFIX}{}", step.name())));
         let limit = Duration::from_secs(limit_seconds);
-        Self { shared: shared.clone(), folder, mark, task: step.task, tasks: step.tasks, limit }
+        let earlier = folders_in(shared.path()).filter(|it| it.path() != folder.path()).collect();
+        Self { folder, earlier, mark, task: step.task, tasks: step.tasks, limit }
     }
 
     /// Whether an earlier step of this Slurm job has met here, and has not seen the job end.
     pub fn follows_step_of(&self, job: u64) -> bool {
-        let is_earlier =
-            |it: &String| it.starts_with(&format!("{FOLDER_PREFIX}{job}.")) && !self.folder.path().ends_with(it);
-        self.shared.names().is_ok_and(|names| names.iter().any(is_earlier))
+        let mut names = self.earlier.iter().filter_map(|it| it.path().file_name()?.to_str());
+        names.any(|name| name.starts_with(&format!("{FOLDER_PREFIX}{job}.")))
     }
 
-    /// Registers this task, and waits for the list of peers. If none is there yet, it may use `draw_up` to make one.
+    /// Registers this task, and waits for the list of peers. If none is there yet, it may use `draw_up` to make one. If the job
+    /// `needs_all` tasks, it waits the whole pause limit for the last.
     ///
     /// A slow task of the last command may clear the folder away meanwhile, so a failure in it is not final at once.
     pub fn join(
         &self,
         registration: &Registration,
+        needs_all: bool,
         draw_up: impl Fn(&BTreeMap<usize, Registration>) -> PeerList,
     ) -> Result<PeerList> {
+        let (began, usual_gap) = (Instant::now(), LONGEST_GAP.min(self.limit / 2));
+        // A list that has this task already is that of the step's last command, whose other tasks are still leaving.
+        while self.list().is_some_and(|it| it.tasks.contains_key(&self.task)) && began.elapsed() < usual_gap {
+            pause_since(began);
+        }
         let mut pause = SHORTEST_PAUSE;
         loop {
-            match self.try_to_join(registration, &draw_up) {
+            match self.try_to_join(registration, if needs_all { self.limit } else { usual_gap }, &draw_up) {
                 Err(error) if !error.is::<Transient>() && pause < 4 * LONGEST_PAUSE => std::thread::sleep(pause),
                 joined => return joined,
             }
@@ -85,6 +97,7 @@ impl Rendezvous {
     fn try_to_join(
         &self,
         registration: &Registration,
+        longest_gap: Duration,
         draw_up: impl Fn(&BTreeMap<usize, Registration>) -> PeerList,
     ) -> Result<PeerList> {
         let (place, own_name) = (self.folder.path().display(), registration.file_name(self.task));
@@ -101,30 +114,39 @@ impl Rendezvous {
         loop {
             let names = self.folder.list().with_context(|| format!("cannot list {place}"))?;
             if names.iter().any(|name| name == PEER_LIST) {
-                return read_json(self.folder.path(), PEER_LIST).with_context(|| format!("cannot read {place}"));
+                return self.list().with_context(|| format!("cannot read {place}"));
             }
             ensure!(names.contains(&own_name), "{place} keeps being cleared away; end any other job in this OUT");
             let mut registrations: BTreeMap<_, _> =
                 names.iter().filter_map(|name| Registration::from_file_name(name)).collect();
-            if registrations.len() > present {
-                (present, last_arrival) = (registrations.len(), Instant::now());
+            if registrations.len() > std::mem::replace(&mut present, registrations.len()) {
+                last_arrival = Instant::now();
             }
-            let have_stopped_coming = last_arrival.elapsed() > LONGEST_GAP.min(self.limit / 2);
-            if present == self.tasks || 2 * present > self.tasks && have_stopped_coming {
+            let gap = last_arrival.elapsed();
+            if present == self.tasks || 2 * present > self.tasks && gap > longest_gap {
                 self.read_findings(&mut registrations).with_context(|| format!("cannot read {place}"))?;
                 self.propose(&draw_up(&registrations))?;
                 continue;
             }
             ensure!(
-                last_arrival.elapsed() <= self.limit,
+                gap <= self.limit,
                 Transient(format!(
                     "only {present} of {} tasks have come to {place}; OUT must be on a filesystem that all of \
                      them share. For a separate job in each task, give --nodes",
                     self.tasks
                 ))
             );
-            std::thread::sleep((began.elapsed() / 4).clamp(SHORTEST_PAUSE, LONGEST_PAUSE));
+            pause_since(began);
         }
+    }
+
+    fn list(&self) -> Option<PeerList> {
+        self.folder
+            .list()
+            .ok()?
+            .iter()
+            .any(|name| name == PEER_LIST)
+            .then(|| read_json(self.folder.path(), PEER_LIST))?
     }
 
     /// The addresses of the list, and of the tasks that have come since.
@@ -163,19 +185,51 @@ impl Rendezvous {
         Ok(())
     }
 
-    /// Removes what is left of this rendezvous and of earlier ones. Other tasks do the same at the same time.
-    pub fn clear(self) {
-        // Another user may have given such a name to a node's folder, whose saved reads must then stay.
-        let is_ours = |name: &str| {
-            name == PEER_LIST
-                || [FINDINGS_PREFIX, PROPOSAL_PREFIX].iter().any(|prefix| name.starts_with(prefix))
-                || Registration::from_file_name(name).is_some()
-        };
-        for folder in folders_in(self.shared.path()) {
-            if folder.list().is_ok_and(|names| !names.iter().any(|name| NodeFiles::is_ours(name))) {
-                let _ = folder.remove(is_ours);
-            }
+    /// Takes this task's registration back, since it will run no node. The others may have yet to read the list.
+    pub fn withdraw(&self) {
+        if self.unregister() == Some(0) {
+            remove(&self.folder);
         }
+    }
+
+    /// Leaves once this task's node has ended. Other tasks do the same at the same time.
+    pub fn leave(&self, list: &PeerList, outcome: &Outcome) {
+        self.remove_earlier();
+        let is_still_ours = self.list().is_some_and(|it| it.peers == list.peers);
+        let have_most_left = || self.unregister().is_some_and(|staying| 2 * staying <= self.tasks);
+        if is_still_ours && (!matches!(outcome, Outcome::Failed(_)) || have_most_left()) {
+            remove(&self.folder);
+        }
+    }
+
+    pub fn remove_earlier(&self) {
+        self.earlier.iter().for_each(remove);
+    }
+
+    /// Gives the number of tasks that are still registered.
+    fn unregister(&self) -> Option<usize> {
+        let is_own = |name: &str| {
+            name == format!("{FINDINGS_PREFIX}{}", self.task)
+                || Registration::from_file_name(name).is_some_and(|(task, _)| task == self.task)
+        };
+        self.folder.remove_files(is_own).ok()?;
+        Some(self.folder.list().ok()?.iter().filter_map(|name| Registration::from_file_name(name)).count())
+    }
+}
+
+fn pause_since(began: Instant) {
+    std::thread::sleep((began.elapsed() / 4).clamp(SHORTEST_PAUSE, LONGEST_PAUSE));
+}
+
+fn remove(folder: &MarkedFolder) {
+    let is_ours = |name: &str| {
+        name == PEER_LIST
+            || [FINDINGS_PREFIX, PROPOSAL_PREFIX].iter().any(|prefix| name.starts_with(prefix))
+            || Registration::from_file_name(name).is_some()
+    };
+    // Another user may have given such a name to a node's folder, whose saved reads must then stay.
+    if folder.list().is_ok_and(|names| !names.iter().any(|name| NodeFiles::is_ours(name))) {
+        let _ = folder.remove(is_ours);
     }
 }
 
@@ -187,13 +241,13 @@ mod tests {
     fn a_nodes_folder_is_not_cleared_under_the_name_of_a_rendezvous() {
         let (folder, mark) = (tempfile::tempdir().unwrap(), Mark { build: 1, job: 2 });
         let shared = StateDir::create(folder.path()).unwrap();
-        let [saved, earlier, own] = ["1.0.0", "2.0.0", "3.0.0"].map(|name| {
+        let [saved, earlier] = ["1.0.0", "2.0.0"].map(|name| {
             let folder = MarkedFolder::at(shared.path().join(format!("{FOLDER_PREFIX}{name}")));
             folder.create(mark).map(|()| folder).unwrap()
         });
         saved.write("batches-0000000000000001-0", b"reads").unwrap();
         [PEER_LIST, "proposal-0", "0@host:1@host@null"].iter().for_each(|name| earlier.write(name, b"").unwrap());
-        Rendezvous { shared, folder: own, mark, task: 0, tasks: 1, limit: Duration::ZERO }.clear();
+        folders_in(shared.path()).for_each(|it| remove(&it));
         assert_eq!((saved.mark().unwrap(), saved.list().unwrap().len()), (Some(mark), 2));
         assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 1);
     }
