@@ -56,6 +56,7 @@ mod sick_hosts;
 mod slices;
 mod slow_disks;
 mod slurm;
+mod slurm_script;
 mod stalls;
 mod tables;
 mod two_hosts;

@@ -1,0 +1,130 @@
+//! The example script under a real Slurm, with hosts that die early, tasks that hang, and processes that outlive their allocation.
+
+use crate::harness::Slurm;
+
+const EXAMPLE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/thresh.sbatch");
+const ASSEMBLY: &str = "-k 31 --min-count 2 --unitigs";
+
+#[test]
+#[ignore = "needs the Debian packages slurmctld, slurmd and slurm-client; .ci/run runs it"]
+fn the_example_ends_a_task_that_hangs_once_the_job_is_over() {
+    let slurm = start();
+    submit(&slurm, 3, "--pause-limit 10 --stream s");
+    await_members(&slurm, "3 of 3");
+    slurm.run("kill -STOP $(cat out/state/job-*/node-2/pid); thresh submit -o out --stream s reads.fq");
+    assert_completes(&slurm);
+}
+
+#[test]
+#[ignore = "needs the Debian packages slurmctld, slurmd and slurm-client; .ci/run runs it"]
+fn the_example_tries_again_if_the_job_has_failed_beside_a_task_that_hangs() {
+    let slurm = start();
+    submit(&slurm, 2, "--pause-limit 10 --stream s");
+    await_members(&slurm, "2 of 2");
+    slurm.run("kill -STOP $(cat out/state/job-*/node-1/pid)");
+    slurm.await_output("cat out.log", |log| log.contains("error: "));
+    slurm.await_output("cat out.log", |log| log.contains("attempt 2 of 3"));
+    await_members(&slurm, "2 of 2");
+    slurm.run("thresh submit -o out --stream s reads.fq");
+    assert_completes(&slurm);
+}
+
+#[test]
+#[ignore = "needs the Debian packages slurmctld, slurmd and slurm-client; .ci/run runs it"]
+fn the_example_does_without_a_host_that_dies_before_its_first_step() {
+    for is_noticed in [true, false] {
+        let slurm = start();
+        let wait = r#"[ -n "$SLURM_STEP_ID" ] || { /bin/touch begun; until [ -e lost ]; do /bin/sleep 0.1; done; }"#;
+        slurm.run(&format!("echo \"cd $PWD;\" '{wait}' >> slurm/prolog"));
+        submit(&slurm, 4, "reads.fq");
+        slurm.await_output("ls", |names| names.contains("begun"));
+        if is_noticed {
+            slurm.cut_power("n3")
+        } else {
+            drop(slurm.run("kill -KILL $(cat slurm/n3.pid)"))
+        }
+        slurm.run("touch lost");
+        slurm.await_output("ls out", |names| names.contains("contigs.fa"));
+        slurm.await_output("squeue -h -t RUNNING", str::is_empty);
+        slurm.run("scontrol update NodeName=n3 State=DOWN Reason=test");
+        assert_completes(&slurm);
+    }
+}
+
+#[test]
+#[ignore = "needs the Debian packages slurmctld, slurmd and slurm-client; .ci/run runs it"]
+fn the_example_resumes_on_its_last_host_and_leaves_no_state() {
+    let slurm = start();
+    submit(&slurm, 2, "--serve reads.fq");
+    await_members(&slurm, "2 of 2");
+    let tasks = slurm.run("awk 1 scratch/n1/thresh-*/job-*/node-*/pid");
+    slurm.cut_power("n2");
+    slurm.run(&format!("kill -KILL {tasks}"));
+    slurm.await_output("cat out.log", |log| log.contains("attempt 2 of 3"));
+    slurm.run(&format!("thresh query -o out {}", "A".repeat(31)));
+    slurm.await_output("thresh status -o out --json", |status| status.contains("\"published\": true"));
+    slurm.run("thresh stop -o out");
+    assert_completes(&slurm);
+    assert!(!slurm.path("out/state").exists());
+}
+
+#[test]
+#[ignore = "needs the Debian packages slurmctld, slurmd and slurm-client; .ci/run runs it"]
+fn a_watcher_that_outlives_its_allocation_leaves_the_next_alone() {
+    let slurm = start();
+    submit(&slurm, 3, "--pause-limit 10 --serve reads.fq");
+    await_members(&slurm, "3 of 3");
+    let commands = "$(grep -lzx SLURM_CONF=$SLURM_CONF /proc/[0-9]*/environ | sed s/environ/cmdline/)";
+    let find = format!(
+        "for it in {commands}; do [[ $(tr -d '\\0' < $it) = /*bash-c*'; watch 1 n1' ]] && cat $it > watcher; done"
+    );
+    let is_watcher = |command: &str| command.contains("; watch 1 n1");
+    slurm.await_output(&format!("{find}; cat watcher"), is_watcher);
+    // A copy of a watcher that Slurm does not know is spared, as one is on a host whose daemon has died.
+    let copy = slurm
+        .run(r#"mapfile -d '' all < watcher; SLURM_JOB_NUM_NODES=1 timeout 200 "${all[@]}" &> /dev/null & echo $!"#);
+    slurm.cut_power("n1");
+    slurm.await_output("squeue -h -o %T", |state| state == "PENDING");
+    slurm.run("scontrol update JobId=1 StartTime=now+2");
+    slurm.await_output(&format!("cat /proc/{copy}/cmdline"), |command| !is_watcher(command));
+    slurm.await_output("thresh status -o out --json", |status| status.contains("\"published\": true"));
+    slurm.run("thresh stop -o out");
+    assert_completes(&slurm);
+    assert!(slurm.run("scontrol show job 1").contains(" Restarts=1 "));
+}
+
+/// Its step has no rendezvous, and `thresh status -o` does not find it. The other job shows that the script would have ended it by then.
+#[test]
+#[ignore = "needs the Debian packages slurmctld, slurmd and slurm-client; .ci/run runs it"]
+fn the_example_lets_a_single_task_serve() {
+    let slurm = start();
+    submit(&slurm, 1, "--pause-limit 3 --state-dir scratch/own --serve reads.fq");
+    slurm.await_output("ls out", |names| names.contains("contigs.fa"));
+    slurm.run("! thresh assemble -t 1 -o unfed --pause-limit 20 --stream s");
+    slurm.run("thresh stop --state-dir scratch/own");
+    assert_completes(&slurm);
+    assert!(!slurm.log("out").contains("attempt 2"));
+}
+
+fn start() -> Slurm {
+    let slurm = Slurm::start();
+    slurm.run("thresh simulate -o reads --genome-size 30k; cat reads/*.fq > reads.fq");
+    slurm.run(&format!("thresh reference -o reference {ASSEMBLY} reads.fq"));
+    slurm
+}
+
+/// The job gets the number 1.
+fn submit(slurm: &Slurm, hosts: usize, args: &str) {
+    slurm.run(&format!("sbatch -N {hosts} -c 1 --mem=500M --output=out.log '{EXAMPLE}' out {ASSEMBLY} {args}"));
+}
+
+#[track_caller]
+fn await_members(slurm: &Slurm, so_many: &str) {
+    slurm.await_output("thresh status -o out --timeout 1", |text| text.contains(&format!("{so_many} at work")));
+}
+
+#[track_caller]
+fn assert_completes(slurm: &Slurm) {
+    slurm.await_output("scontrol show job 1", |job| job.contains("JobState=COMPLETED"));
+    slurm.run("cmp out/contigs.fa reference/contigs.fa");
+}
