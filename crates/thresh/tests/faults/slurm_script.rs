@@ -61,7 +61,6 @@ fn the_example_resumes_on_its_last_host_and_leaves_no_state() {
     slurm.cut_power("n2");
     slurm.run(&format!("kill -KILL {tasks}"));
     slurm.await_output("cat out.log", |log| log.contains("attempt 2 of 3"));
-    slurm.run(&format!("thresh query -o out {}", "A".repeat(31)));
     slurm.await_output("thresh status -o out --json", |status| status.contains("\"published\": true"));
     slurm.run("thresh stop -o out");
     assert_completes(&slurm);

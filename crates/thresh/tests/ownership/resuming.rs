@@ -9,8 +9,9 @@ const OPTIONS: &str = "-k 21 --min-count 1 --unitigs -t 1";
 const CONTACT: &str = "--state-dir s0 --secret-file secret";
 
 fn start(sandbox: &Sandbox, peers: usize, out: &str) -> Vec<Running> {
-    let job = format!("assemble {OPTIONS} --job-name s --stream early --stream late --pause-limit 20 --state-dir s#");
-    sandbox.start_peers(&format!("{job} -o {out}"), &["", "2.fq", "", ""][..peers])
+    let job = format!("assemble {OPTIONS} --job-name s --pause-limit 20 --state-dir s#");
+    let streams = "--stream early --stream late";
+    sandbox.start_peers(&format!("{job} -o {out}"), &[streams, "2.fq", streams, ""][..peers])
 }
 
 /// Leaves three peers killed, with their first stream closed.
@@ -40,13 +41,13 @@ fn lose_record(sandbox: &Sandbox, node: usize) {
 #[test]
 fn a_peer_that_has_lost_its_record_goes_by_those_of_the_others() {
     let sandbox = interrupted();
-    lose_record(&sandbox, 1);
+    lose_record(&sandbox, 2);
     assert_resumes(&sandbox, 3);
 }
 
 #[test]
 fn a_lost_record_lets_no_other_command_take_a_closed_stream() {
-    for (lost, out) in [(1..2, "other"), (0..3, "out")] {
+    for (lost, out) in [(2..3, "other"), (0..3, "out")] {
         let sandbox = interrupted();
         lost.for_each(|node| lose_record(&sandbox, node));
         assert_eq!(codes(start(&sandbox, 3, out)), [1; 3]);
