@@ -422,7 +422,8 @@ impl JobManifest {
             }
             Some(old) if new.id(self.job).map_or(old.is_stream(), |id| id != old.id) => {
                 let may_be_mended = self.arguments.mending.admits(new, &old.declared, true);
-                let hint = " (if it has only been mended, mend every copy, and resume with --use-saved-pipes)";
+                let hint = " (if it has only been mended, mend every copy, move any other changed file away for one \
+                            run, and resume with --use-saved-pipes)";
                 Some(format!("{old} has changed{}", if may_be_mended { hint } else { "" }))
             }
             Some(_) => None,

@@ -305,3 +305,30 @@ fn a_publisher_that_wakes_while_the_old_assembly_is_removed_mixes_nothing() {
         }
     }
 }
+
+#[test]
+fn no_power_cut_brings_back_the_mark_of_a_result_that_was_given_up() {
+    let (folder, mut is_synced) = (folder_with(Some(NEW)), false);
+    out::give_up(folder.path(), |_| true).unwrap();
+    let mut watcher = |synced: Option<std::path::PathBuf>| {
+        is_synced |= synced == folder.path().canonicalize().ok() && !out::is_given_up(folder.path()).unwrap();
+        None
+    };
+    watching(&mut watcher, || out::take_back(folder.path(), NEW.0));
+    assert!(is_synced);
+}
+
+#[test]
+fn one_stale_handle_does_not_hide_a_jobs_folder() {
+    let folder = tempfile::tempdir().unwrap();
+    let job = thresh_files::JobFolder(folder.path().join("job"));
+    job.create().unwrap();
+    for failing in 0.. {
+        let mut calls = 0..;
+        let listed = watching(&mut |_| (calls.next() == Some(failing)).then_some(libc::ESTALE), || job.list());
+        assert!(!matches!(listed, Ok(None)), "call {failing}");
+        if calls.start <= failing {
+            break;
+        }
+    }
+}

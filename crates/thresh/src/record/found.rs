@@ -54,7 +54,10 @@ impl Found {
         for folder in state.map_or(Ok(Vec::new()), StateDir::folders)?.into_iter().filter(|it| it.node.is_some()) {
             add(folder, false)?;
         }
-        for folder in StateDir::existing(&own_home).map_or(Ok(Vec::new()), |it| it.folders())? {
+        // Without its home, a job of `srun` would count as abandoned.
+        let is_needed = identity.launcher.home().is_some() && own_home.try_exists()?;
+        let home = if is_needed { Some(StateDir::create(&own_home)?) } else { StateDir::existing(&own_home) };
+        for folder in home.map_or(Ok(Vec::new()), |it| it.folders())? {
             let is_elsewhere = state.is_none_or(|it| !it.contains(&folder));
             if folder.node.is_none() || is_elsewhere && folder.mark()? != Some(identity.mark()) {
                 add(folder, true)?;

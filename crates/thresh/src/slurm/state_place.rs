@@ -11,7 +11,9 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::args::Job;
 use crate::inputs::is_gone;
+use crate::lock::TIME_TO_DIE;
 use crate::record::{Found, Identity, Launcher, Scope, Stage};
+use crate::slurm_step::Step;
 use crate::state::{StateDir, unless_hung};
 
 /// Gives the task's state folder. `shared` is `OUT/state`.
@@ -36,7 +38,14 @@ pub fn choose(job: &Job, launcher: &Launcher, shared: &StateDir) -> Result<State
             None => false,
         };
         if !is_in_scratch && (must_last || jobs_in(shared)?.any(|it| may_be_meant(&it))) {
-            return Ok(shared.clone());
+            // A task that hangs where Slurm cannot end it still has its folder. Its successor begins an empty one beside that.
+            let task = Step::current().map_or(0, |step| step.task);
+            let spare = shared.path().join(format!("spare-{task}"));
+            let has_job = |state: &StateDir| anyhow::Ok(jobs_in(state)?.any(|it| may_be_meant(&it)));
+            let is_taken = || shared.lock_node(task, TIME_TO_DIE).is_err();
+            let needs_spare =
+                StateDir::existing(&spare).map_or(Ok(false), |it| has_job(&it))? || has_job(shared)? && is_taken();
+            return if needs_spare { StateDir::create(&spare) } else { Ok(shared.clone()) };
         }
         scratch(shared)
     })

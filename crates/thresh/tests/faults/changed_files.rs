@@ -207,6 +207,24 @@ fn an_edited_file_does_not_pass_because_its_node_is_lost_before_it_has_compared_
 }
 
 #[test]
+fn the_old_reads_of_an_edited_file_whose_node_is_gone_are_used_only_if_they_are_asked_for() {
+    let mut job = kept_before_an_edit();
+    remove_outs(&job);
+    resume_and_lose_the_reader(&mut job, Spot::START);
+    job.setup.args = vec![STREAM, "--keep-state"];
+    for more in ["--gone=2", "--use-saved-pipes"] {
+        eventually("the job pauses for the file", || {
+            assert!(!job.has_published(), "the old reads were assembled");
+            job.status()?.pause.filter(|pause| pause.reason.contains("may have changed"))
+        });
+        job.kill(0..2);
+        job.setup.args.push(more);
+        (0..2).for_each(|node| job.start_node(node));
+    }
+    job.ends_well();
+}
+
+#[test]
 fn the_node_of_a_touched_file_is_not_needed_once_it_has_compared_it() {
     let mut job = Setup { separate_outs: true, ..Setup::nodes(3) }.prepare();
     job.release_all();

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use crate::common::Sandbox;
+use crate::common::{Sandbox, codes, gzip, until};
 
 /// Has the mates `s_1.fq` and `s_3.fq`, which are paired only while they can be looked at, and `long.fq`.
 fn sandbox() -> Sandbox {
@@ -63,4 +63,54 @@ fn kept_long_reads_are_evaluated_and_counted_like_any_others() {
         });
         assert!(fresh == kept, "{file} differs");
     }
+}
+
+#[test]
+fn the_users_word_for_a_mended_file_lets_no_other_pass_that_has_shrunk() {
+    let (sandbox, job) = (Sandbox::new(), "assemble -t 1 --unitigs --stream s --pause-limit 20 -o out 0.fq 1.fq");
+    sandbox.write_shares_of_reads(3);
+    let (whole, vouching) = (sandbox.read("1.fq"), format!("{job} --use-saved-pipes"));
+    sandbox.write("1.fq", &whole[..whole.len() - 50]);
+    sandbox.fail(job);
+    sandbox.write("1.fq", gzip(whole.as_bytes()));
+    sandbox.write("0.fq", &sandbox.read("0.fq")[..whole.len() / 2]);
+    assert!(sandbox.fail(&vouching).contains("move any other changed file away"));
+
+    // Each can be vouched for in a run of its own.
+    fs::rename(sandbox.path("0.fq"), sandbox.path("away.fq")).unwrap();
+    let first = sandbox.start(&vouching);
+    sandbox.wait_for_members("-o out", 2);
+    sandbox.run("submit -o out --stream s --no-close 2.fq");
+    drop(first);
+    until("the nodes to die", || sandbox.processes().is_empty());
+    fs::rename(sandbox.path("away.fq"), sandbox.path("0.fq")).unwrap();
+    let second = sandbox.start(&vouching);
+    sandbox.run("submit -o out --stream s 2.fq");
+    assert!(codes(vec![second]) == [0] && sandbox.json("out/run.json")["reads"] == 250);
+}
+
+/// Takes the flag off each saved batch by which it is known not to be of the first release.
+fn as_of_the_first_release(sandbox: &Sandbox, state: &str) {
+    let files = sandbox.node_folders(state).into_iter().flat_map(|it| fs::read_dir(it).unwrap().flatten());
+    for file in files.filter(|it| it.file_name().to_string_lossy().starts_with("batches-")) {
+        let mut bytes = fs::read(file.path()).unwrap();
+        for start in Vec::from_iter((0..bytes.len()).filter(|&it| bytes[it..].starts_with(b"thresh\x00\x01"))) {
+            let (fields, checksum) = bytes[start..][..72].split_at_mut(64);
+            fields[32] &= !16;
+            checksum.copy_from_slice(&xxhash_rust::xxh3::xxh3_64(fields).to_le_bytes());
+        }
+        fs::write(file.path(), bytes).unwrap();
+    }
+}
+
+#[test]
+fn a_file_whose_middle_has_changed_since_the_first_release_saved_it_is_refused() {
+    let (sandbox, job) = (sandbox(), "assemble -t 1 --unitigs --state-dir kept --keep-state s_1.fq");
+    sandbox.run(&format!("{job} -o first"));
+    as_of_the_first_release(&sandbox, "kept");
+    let mut text = sandbox.read("s_1.fq");
+    let middle = text.len() / 2..text.len() / 2 + 2000;
+    text.replace_range(middle.clone(), &text[middle].replace('A', "C"));
+    sandbox.write("s_1.fq", text);
+    assert!(sandbox.fail(&format!("{job} -o second")).contains("has changed"));
 }

@@ -292,13 +292,18 @@ fn resize(roster: &Roster, manifest: &JobManifest) -> Result<Command, String> {
     }
 }
 
-/// The manifest with the files that the new commands have mended.
+/// The manifest with the files that the new commands have mended. The file for which the job has failed must be among those. So
+/// the user's word lets a file be shorter, or begin otherwise, only if no other has changed.
 fn mended(roster: &Roster, manifest: &JobManifest) -> JobManifest {
     let mut mended = manifest.clone();
     let naming = roster.followers.iter().take(if roster.config.spec.own_inputs { usize::MAX } else { 1 });
+    let known = BTreeSet::from_iter(manifest.sources.iter().map(|it| it.id));
+    let inputs = naming.clone().flat_map(|(_, it)| it.hello.inputs.iter());
+    let changed = inputs.filter(|it| it.id(manifest.job).is_some_and(|id| !known.contains(&id))).map(|it| &it.name);
+    let is_ambiguous = manifest.arguments.awaits_mending() && BTreeSet::from_iter(changed).len() > 1;
     for (&node, Follower { hello, .. }) in naming {
         let inputs = hello.inputs.iter().map(|input| roster.inputs.as_first_named(input));
-        mended.take_mended(roster.naming_node(node), inputs, hello.means_saved_streams);
+        mended.take_mended(roster.naming_node(node), inputs, hello.means_saved_streams && !is_ambiguous);
     }
     mended
 }

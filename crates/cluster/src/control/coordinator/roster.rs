@@ -410,13 +410,14 @@ impl Roster {
     }
 
     /// The job's touched files, once the newcomers that are `chosen` have been heard. What they name replaces what their
-    /// predecessors have, and what the nodes have that they say are gone.
+    /// predecessors have, and what the nodes have that they say are gone, if they ask for the saved reads.
     pub fn touched_files(&self, manifest: &JobManifest, is_chosen: impl Fn(usize) -> bool) -> Touched {
         let mut touched = manifest.arguments.touched.clone();
         // The first team has saved nothing that a file could differ from.
         let newcomers = self.newcomers().filter(|&(node, _)| manifest.view.epoch > 0 && is_chosen(node));
         for (node, hello) in newcomers.clone() {
-            touched.retain(|_, (namer, _)| *namer != self.naming_node(node) && !hello.gone.contains(namer));
+            let is_vouched_for = |namer: &usize| hello.gone.contains(namer) && hello.means_saved_streams;
+            touched.retain(|_, (namer, _)| *namer != self.naming_node(node) && !is_vouched_for(namer));
         }
         let stamps = manifest.sources.iter().filter_map(|source| Some((source.id, source.facts()?.stamp)));
         let began_with = BTreeMap::from_iter(stamps);

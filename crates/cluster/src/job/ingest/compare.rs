@@ -113,7 +113,8 @@ pub(super) fn find_uncompared_file(
         let node = inventory.lost_witness(reconciled.totals.checksums.get(&source.id)?.digest)?;
         Some(format!(
             "{source} may have changed since this job began, and no live node can compare it with its saved reads: bring \
-             back node {node} with that file; if it is gone for good, start the others again with --gone {node}"
+             back node {node} with that file; if it is gone for good, and you mean the saved reads, start the others again with \
+             --gone {node} --use-saved-pipes"
         ))
     })
 }

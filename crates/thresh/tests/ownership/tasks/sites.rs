@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use rustix::process::{Pid, Signal, kill_process};
+
 use super::{OPTIONS, STREAMS, sandbox};
 use crate::common::{Running, Sandbox, codes};
 
@@ -63,4 +65,20 @@ fn any_other_job_saves_its_reads_in_the_scratch_space() {
     let _tasks = start(&sandbox, 0, &[1, 2, 3], "-o out --serve 0.fq");
     sandbox.wait_for_members("-o out", 3);
     assert_eq!((sandbox.node_folders("out/state").len(), sandbox.list("host-1").len()), (0, 1));
+}
+
+#[test]
+fn a_job_resumes_though_a_frozen_task_of_the_last_step_still_has_its_folder() {
+    let sandbox = sandbox();
+    let mut first = start(&sandbox, 0, &[1, 2, 3], STREAMS);
+    sandbox.wait_for_members("-o out", 3);
+    sandbox.run("submit -o out --stream early 0.fq");
+    let frozen = first.pop().unwrap();
+    kill_process(Pid::from_child(&frozen.0), Signal::STOP).unwrap();
+    drop(first);
+    let second = start(&sandbox, 1, &[1, 2, 4], STREAMS);
+    sandbox.wait_for_members("-o out", 3);
+    sandbox.run("submit -o out --stream late 1.fq");
+    assert_eq!(codes(second), [0; 3]);
+    sandbox.assert_same("out", "expected", "beside the frozen task");
 }
