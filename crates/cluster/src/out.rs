@@ -115,7 +115,12 @@ pub(crate) fn finish(config: &Config, job: JobKey, mut success: Success) -> Outc
         Ok(Some((other, reads))) if !is_of(config, job, other) || reads != success.reads => other,
         Ok(own) => {
             let id = own.map_or(id, |(own, _)| own);
-            take_back(config, id);
+            // While it is served, no later job has begun, so only a command that was refused can have given it up.
+            if out::is_serving(&config.out, id) {
+                out::take_back(&config.out, id)
+            } else {
+                take_back(config, id)
+            }
             out::note_success(&config.out, id);
             success.only_host.take_if(|_| !config.spec.parts && is_published_here(config, job));
             return Outcome::Published(success);

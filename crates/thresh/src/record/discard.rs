@@ -51,6 +51,14 @@ impl Cleanup {
         Ok(())
     }
 
+    /// Does the same for all nodes that are not running, in a state folder that the command does not use.
+    pub fn give_up_all_in(&self, state: &StateDir) {
+        for node in self.folders_in(state).into_iter().flatten().filter_map(|it| it.node) {
+            let _ = state.lock_node(node, Duration::ZERO).and_then(|_lock| self.replace_others(state, node));
+        }
+        state.remove_if_unused();
+    }
+
     /// Does the same in the home of a job of `srun`, and applies the job's `outcome` to its own record there. Other tasks
     /// do so at the same time. A record that stays by mistake is outranked by those of later jobs.
     pub fn tidy_home(&self, home: &StateDir, outcome: Option<&Outcome>) {

@@ -102,6 +102,8 @@ fn take_part(job: &Job, step: &Step, hook: PlatformHook) -> Result<()> {
     tracing::debug!("task {} has {} threads and {} MiB", step.task, config.threads, config.memory >> 20);
 
     let home = attempt.placement.record.launcher.home().filter(|&it| Some(it) != task.home());
+    // If that OUT has been renamed, its path may be another job's by now.
+    let home = home.filter(|it| Found::in_home(Path::new(it), list.id, &survey.command.identity).is_some());
     let home = home.map_or_else(|| Ok(shared.clone()), |it| StateDir::create(Path::new(it)))?;
     // Where Slurm has given a host up, the last task of this node lives on until it gives up too.
     let node_lock = state.lock_task(list.id, place.node, config.pause_limit.max(TIME_TO_DIE));
@@ -253,6 +255,8 @@ impl Task<'_> {
         {
             brought.move_to(&own)?;
         }
+        state_place::unused_scratch(self.job, self.state, self.shared)
+            .inspect(|it| attempt.cleanup().give_up_all_in(it));
         attempt.begin(self.state, place.node)
     }
 
@@ -277,6 +281,10 @@ impl Task<'_> {
             let has_saved_reads = it.list()?.iter().any(|name| name.starts_with(NodeDir::BATCHES));
             Ok(Folder { node: it.node.unwrap_or_default(), path: it.path().display().to_string(), has_saved_reads })
         };
+        // All hosts see OUT, so a folder there goes unread only if a frozen task still has it.
+        if self.state.path() == self.shared.path() {
+            return Ok(Vec::new());
+        }
         let is_of_task = |it: &&NodeDir| it.node < Some(self.step.tasks);
         let are_shared = folders.iter().filter(is_of_task).count() == self.step.tasks;
         folders

@@ -51,6 +51,12 @@ pub fn choose(job: &Job, launcher: &Launcher, shared: &StateDir) -> Result<State
     })
 }
 
+/// Gives this host's folder in the scratch space, if it has one and the task has chosen another.
+pub fn unused_scratch(job: &Job, state: &StateDir, shared: &StateDir) -> Option<StateDir> {
+    let path = Some(scratch_path(shared)).filter(|it| job.cluster.state_dir.is_none() && it != state.path())?;
+    StateDir::existing(&path)
+}
+
 /// A digest of where a task looks for folders. Slurm gives each job another `SLURM_TMPDIR`, and removes the last.
 pub fn digest(job: &Job, state: &StateDir, shared: &StateDir) -> u64 {
     match job.cluster.state_dir {

@@ -109,3 +109,16 @@ fn a_name_vouches_again_once_a_forced_job_has_published_its_own_result_anew() {
         sandbox.run(&job.replace("assemble", "check"));
     }
 }
+
+#[test]
+fn a_forced_command_that_a_serving_job_keeps_out_does_not_spoil_its_result() {
+    let (sandbox, job) = (sandbox(), format!("{ASSEMBLE} --job-name s --stream s --serve --force -o out"));
+    let running = sandbox.start(&job);
+    sandbox.wait_for_members("-o out", 2);
+    sandbox.run("submit -o out --stream s 0.fq");
+    until("it has published", || sandbox.status("-o out").is_some_and(|it| it["published"] == true));
+    assert!(sandbox.fail(&job).contains("in use by a running job"));
+    sandbox.run("stop -o out");
+    assert_eq!(codes(vec![running]), [0]);
+    sandbox.run(&job.replace("assemble", "check"));
+}

@@ -82,3 +82,23 @@ fn a_job_resumes_though_a_frozen_task_of_the_last_step_still_has_its_folder() {
     assert_eq!(codes(second), [0; 3]);
     sandbox.assert_same("out", "expected", "beside the frozen task");
 }
+
+#[test]
+fn a_job_that_is_run_again_to_be_kept_leaves_nothing_in_the_scratch_space() {
+    let sandbox = sandbox();
+    let first = start(&sandbox, 0, &[1, 2], "-o out --serve 0.fq");
+    sandbox.wait_for_members("-o out", 2);
+    drop(first);
+    assert_eq!(codes(start(&sandbox, 1, &[1, 2], "-o out --force --keep-state 0.fq")), [0; 2]);
+    assert_eq!((sandbox.node_folders("out/state").len(), sandbox.list("host-1").len()), (2, 0));
+}
+
+#[test]
+fn kept_reads_whose_out_has_been_renamed_put_nothing_at_its_old_path() {
+    let sandbox = sandbox();
+    assert_eq!(codes(start(&sandbox, 0, &[1, 2], "-o out --keep-state 0.fq")), [0; 2]);
+    fs::rename(sandbox.path("out"), sandbox.path("done")).unwrap();
+    fs::remove_file(sandbox.path("0.fq")).unwrap();
+    assert_eq!(codes(start(&sandbox, 1, &[1, 2], "-o done --force --keep-state 0.fq")), [0; 2]);
+    assert!(!sandbox.path("out").exists());
+}
