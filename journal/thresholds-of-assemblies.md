@@ -25,12 +25,15 @@ Errors are strewn among deep k-mers. An assembly's unique sequence comes in long
 | 1,000 bases, over 8 | 5% or more | up to 1%, but 5 and 8% in two |
 | **512 bases, over 8** | **10% or more** | **up to 3%, but 19 and 23% in two** |
 
-Those two are Nanopore at 25x and k=51, whose k-mers have a depth of about 5. The line is drawn at a 14th, on 1,000 windows that a hash picks.
+Those two are Nanopore at 25x and k=51, whose k-mers have a depth of about 5. The line was first drawn at a 14th, on 1,000 windows that a hash picks.
 Two signs come first, since they are surer. Half of the bases in sequences of over 250 kb make an assembly. Under a quarter of the occurrences below the valley of a deep peak make accurate reads, however contaminated.
 
 On fresh seeds, 2 of 64 assemblies still failed: their ambiguity codes cut the runs of ACGT to under 512 bases. Lengths are now those of whole sequences.
+A tester then showed that [a tenth of contaminant reads](bugs/errors-of-contaminated-long-reads-now-count-as-present.md) crossed the line. So a window now counts only if another of its sequence is deep,
+and the line is at a 20th. If most windows have no deep k-mer, that is enough.
+That alone failed 5 of 24 assemblies that were cut into contigs of 2 kb, so sequences under 4.5 kb need no companion. On fresh seeds, all 96 assemblies, whole or in contigs of 2 to 20 kb, then had the threshold 1.
 
 ## What is left
 
-It is still a guess for contigs that are nearly all young repeats, and for noisy reads of which over 7% are of something thin. All figures are from simulated reads. `run.json` gives each threshold.
+It is still a guess for contigs that are nearly all young repeats, and for noisy reads of which over half are of something thin, or over a 20th in reads under 4.5 kb. All figures are from simulated reads. `run.json` gives each threshold.
 The user overrules it by merging those samples as a group with `--min-count`, so no new option was needed.

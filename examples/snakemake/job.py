@@ -76,8 +76,8 @@ def process(panel: Panel, job: Job, limits: list[str], log: Path) -> None:
     reason = run_thresh(job, arguments, log)
     if not reason:
         files.remove(job.folder / REFUSED)
-    # Reads that are gone say nothing against the table that was made of them.
-    elif not missing(panel.job("count", job.sample)):
+    # Reads that are gone say nothing against the sample's table.
+    elif not missing(job):
         files.write(job.folder / REFUSED, reason + "\n")
     files.write(panel.outcome(job), reason)
 

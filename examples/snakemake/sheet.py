@@ -115,12 +115,18 @@ def _rows(path: str, lines: list[str], separator: str) -> list[Row]:
     try:
         for cells in reader:
             is_open = reader.line_num == len(lines) and cells != [END]
-            is_stray = is_open or any(_holds_rows(cell, separator) for cell in cells)
+            raw = "".join(lines[start : reader.line_num])
+            is_stray = is_open or any(_is_torn(cell, raw) or _holds_rows(cell, separator) for cell in cells)
             rows.append(Row(start + 1, [cell.strip() for cell in cells], lines[start].startswith(COMMENT), is_stray))
             start = reader.line_num
     except csv.Error as error:
         raise SheetError(f"{path}, line {start + 1}: {error}; look for a quote that is not closed") from None
     return rows
+
+
+def _is_torn(cell: str, raw: str) -> bool:
+    """If a cell has lost its closing quote, it ends at one that opens a cell of the next row."""
+    return "\n" in cell and '"' + cell.replace('"', '""') + '"' not in raw
 
 
 def _holds_rows(cell: str, separator: str) -> bool:

@@ -81,6 +81,11 @@ class Runs(unittest.TestCase):
         box.shell("rm reads/a_1.fq")
         self.expect("-- tables", 0, "")
 
+    def test_archived_long_reads_leave_the_table_in_the_matrix(self):
+        self.panel("a").shell("echo a,,,tape/long.fq >> samples.csv")
+        self.expect("-- assemblies", 1)
+        self.expect("-- matrix", 0, "tables/a matrix")
+
     def test_a_broken_link_stands_for_archived_reads_only_if_the_job_has_read_through_it(self):
         box = self.panel("a")
         box.shell("mv reads delivered; mkdir reads; ln -sr delivered/* reads")

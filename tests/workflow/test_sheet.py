@@ -5,6 +5,8 @@ import io
 import random
 import tempfile
 import unittest
+from contextlib import suppress
+from itertools import permutations
 
 from sheet import Sample, SheetError, read_sheet
 
@@ -76,6 +78,14 @@ class Sheets(unittest.TestCase):
                 self.assertRegex(text, r'(?m)(^|[,;\t])"|^# ')
                 self.assertRegex(str(error), "line [0-9].*(quote|comment)|no header", text)
         self.assertGreater(accepted, 200)
+
+    def test_a_lost_quote_loses_no_row(self):
+        for columns in permutations(range(4)):
+            rows = [["sample", "fastq_1", "fastq_2", "note"], *([it, f"{it}.fq", "", "tall"] for it in "abc")]
+            text = "".join(",".join(f'"{row[at]}"' for at in columns) + "\n" for row in rows)
+            for at in (at for at, letter in enumerate(text) if letter == '"'):
+                with suppress(SheetError):
+                    self.assertEqual(len(read(text[:at] + text[at + 1 :])), 3, (text, at))
 
     def test_titles_comments_and_a_repeated_header_are_no_samples(self):
         text = f"Panel A/B\n\nb,b.fq,\n# made by hand, in May\n{HEADER}# c,c.fq,\n{HEADER.upper()}a,a.fq,\n"

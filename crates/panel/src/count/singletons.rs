@@ -2,7 +2,8 @@
 //!
 //! They are true in an assembly, and mostly so in a few long reads. The spectrum alone cannot tell: a family of repeats makes a peak
 //! as deep reads do, and most k-mers of noisy reads are singletons, as those of an assembly are. But errors are strewn among deep
-//! k-mers, whereas unique sequence comes in long stretches. journal/thresholds-of-assemblies.md has the figures.
+//! k-mers, whereas unique sequence comes in long stretches between the repeats.
+//! journal/thresholds-of-assemblies.md has the figures.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -20,9 +21,13 @@ const GREATEST_PLOIDY: u64 = 8;
 /// No run of a sequencer has half of its bases in reads of this length.
 const SCAFFOLD_BASES: usize = 250_000;
 const WINDOW_BASES: usize = 512;
+/// A shorter contig often has no repeat at all.
+const UNIQUE_BASES: usize = 4500;
 const MOST_WINDOWS: usize = 1000;
-/// In an assembly, more than one window in so many has no deep k-mer.
-const WINDOWS_PER_SHALLOW: usize = 14;
+/// A window without a deep k-mer is *shallow*. In a repetitive assembly, more than one in so many is, though its sequence has deep ones.
+const WINDOWS_PER_UNIQUE: usize = 20;
+/// So many bits can number the windows and their companions.
+const NUMBER_BITS: u32 = (2 * MOST_WINDOWS).ilog2() + 1;
 
 /// The whole team must call this, each node with its own k-mers.
 pub(super) fn are_true(context: &Context, spectrum: &Spectrum, lists: &[Arc<KmerList>], k: usize) -> Result<bool> {
@@ -48,11 +53,15 @@ pub(super) fn are_true(context: &Context, spectrum: &Spectrum, lists: &[Arc<Kmer
     if deep_peak.is_some_and(|peak| 4 * rare(peak) < spectrum.occurrences()) {
         return Ok(false);
     }
-    let shallow = with_width!(k, W => count_shallow::<W>(context.team, &windows, lists, k))?;
-    Ok(WINDOWS_PER_SHALLOW * shallow > windows.len())
+    let are_deep = with_width!(k, W => find_deep::<W>(context.team, &windows, lists, k))?;
+    let shallow = || windows.iter().zip(are_deep.chunks(2)).filter(|(_, are_deep)| !are_deep[0]);
+    // A read of a thin contaminant is shallow from end to end.
+    let unique = shallow().filter(|((_, letters), are_deep)| are_deep[1] || letters.len() == WINDOW_BASES);
+    Ok(2 * shallow().count() > windows.len() || WINDOWS_PER_UNIQUE * unique.count() > windows.len())
 }
 
-/// The letters of those with the least hashes, which are the same however the reads are spread. An N stands as some base.
+/// Those with the least hashes, which are the same however the reads are spread. The letters of each are followed by those of a
+/// *companion* from elsewhere in its sequence, if that is long enough. An N stands as some base.
 type Windows = BTreeSet<(u64, Vec<u8>)>;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -69,11 +78,13 @@ impl Survey {
             let bases_if_over = |least| if read.len() > least { read.len() as u64 } else { 0 };
             self.scaffold_bases += bases_if_over(SCAFFOLD_BASES);
             self.long_bases += bases_if_over(WINDOW_BASES);
-            for start in (0..read.len().saturating_sub(WINDOW_BASES)).step_by(WINDOW_BASES) {
+            let starts = read.len().saturating_sub(WINDOW_BASES);
+            for start in (0..starts).step_by(WINDOW_BASES) {
                 let hash = mix(mix(read.word(start)) ^ (start + read.len()) as u64);
                 if self.windows.len() < MOST_WINDOWS || self.windows.last().is_some_and(|last| hash <= last.0) {
-                    let letters = (start..start + WINDOW_BASES).map(|at| LETTERS[usize::from(read.base(at))]);
-                    self.offer((hash, letters.collect()));
+                    let companion = (read.len() > UNIQUE_BASES).then(|| (start + starts / 2) % starts);
+                    let places = [start].into_iter().chain(companion).flat_map(|it| it..it + WINDOW_BASES);
+                    self.offer((hash, places.map(|at| LETTERS[usize::from(read.base(at))]).collect()));
                 }
             }
         }
@@ -94,24 +105,29 @@ impl Survey {
     }
 }
 
-/// Counts the windows that have no deep k-mer.
-fn count_shallow<const W: usize>(team: &Team, windows: &Windows, lists: &[Arc<KmerList>], k: usize) -> Result<usize> {
-    let most = windows.len() * WINDOW_BASES;
-    let (_room, mut asked) = (team.pool().reserve(most * size_of::<(Kmer<W>, usize)>())?, Vec::with_capacity(most));
-    for (window, (_, letters)) in windows.iter().enumerate() {
-        asked.extend(letters.windows(k).filter_map(Kmer::<W>::from_letters).map(|kmer| (kmer.canonical(k), window)));
+/// Says of each window, and then of its companion, whether it has a deep k-mer.
+fn find_deep<const W: usize>(team: &Team, windows: &Windows, lists: &[Arc<KmerList>], k: usize) -> Result<Vec<bool>> {
+    // Each has the hash of a k-mer above the number of its window.
+    let most = 2 * windows.len() * WINDOW_BASES;
+    let (_room, mut asked) = (team.pool().reserve(most * size_of::<u64>())?, Vec::with_capacity(most));
+    let key = |kmer: Kmer<W>| kmer.digest() << NUMBER_BITS;
+    for (pair, (_, letters)) in (0_u64..).zip(windows) {
+        for (number, letters) in (2 * pair..).zip(letters.chunks(WINDOW_BASES)) {
+            asked
+                .extend(letters.windows(k).filter_map(Kmer::<W>::from_letters).map(|it| key(it.canonical(k)) + number));
+        }
     }
     asked.sort_unstable();
-    let are_deep = Vec::from_iter(windows.iter().map(|_| AtomicBool::new(false)));
+    let are_deep = Vec::from_iter((0..2 * windows.len()).map(|_| AtomicBool::new(false)));
     let mark = |kmer, count| {
         if count > GREATEST_PLOIDY {
-            let found = asked[asked.partition_point(|it| it.0 < kmer)..].iter().take_while(|it| it.0 == kmer);
-            found.for_each(|&(_, window)| are_deep[window].store(true, Relaxed));
+            let key = key(kmer);
+            let numbers = asked[asked.partition_point(|&it| it < key)..].iter().map(|it| (it - key) as usize);
+            numbers.map_while(|number| are_deep.get(number)).for_each(|is_deep| is_deep.store(true, Relaxed));
         }
         Ok(())
     };
     team.map(lists.to_vec(), |list| list.for_each(mark))?;
     let either = |a: Vec<bool>, b: Vec<bool>| a.into_iter().zip(b).map(|(a, b)| a || b).collect();
-    let are_deep = team.all_reduce(are_deep.into_iter().map(AtomicBool::into_inner).collect(), either)?;
-    Ok(are_deep.into_iter().filter(|is_deep| !is_deep).count())
+    team.all_reduce(are_deep.into_iter().map(AtomicBool::into_inner).collect(), either)
 }

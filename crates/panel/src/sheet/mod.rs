@@ -63,7 +63,9 @@ fn entries(bytes: &[u8], is_path: fn(&str) -> bool) -> Result<Vec<Entry>, String
     let text = text_of(bytes)? + "\n" + END;
     let sheets = DELIMITERS.map(|delimiter| Sheet::parse(&text, delimiter, is_path));
     let sheet = sheets.iter().rev().max_by_key(|it| it.fitness()).expect("there are delimiters");
-    if let Some(row) = sheet.rows.iter().find(|row| row.has_stray_quote) {
+    let width = sheet.header().map_or(usize::MAX, |header| header.cells.len());
+    let is_two_rows = |row: &Row| row.spans_lines && row.cells.iter().skip(width).any(|cell| is_path(cell));
+    if let Some(row) = sheet.rows.iter().find(|row| row.has_stray_quote || is_two_rows(row)) {
         return Err(row.flaw("a quote is not closed in this row; close it or remove it"));
     }
     let columns = sheet.header().map_or(Ok([0, 1]), Row::columns)?;
@@ -105,11 +107,16 @@ impl Sheet {
             let rest = &text[position.byte() as usize..];
             let empty_lines = rest.bytes().take_while(|&it| it == b'\n').count();
             let is_last = reader.position().byte() == text.len() as u64;
+            // If a cell has lost its closing quote, it ends at one that opens a cell of the next row.
+            let raw = &rest[..(reader.position().byte() - position.byte()) as usize];
+            let is_torn =
+                |cell: &str| cell.contains('\n') && !raw.contains(&format!("\"{}\"", cell.replace('"', "\"\"")));
             let row = Row {
                 line: position.line() as usize + empty_lines,
                 cells: record.iter().map(|cell| cell.trim().to_owned()).collect(),
                 is_comment: rest[empty_lines..].starts_with(COMMENT),
-                has_stray_quote: is_last || record.iter().any(holds_rows),
+                spans_lines: record.as_slice().contains('\n'),
+                has_stray_quote: is_last || record.iter().any(|cell| holds_rows(cell) || is_torn(cell)),
             };
             if row.filled().next().is_some() && &rest[empty_lines..] != END {
                 rows.push(row);
@@ -158,6 +165,7 @@ struct Row {
     line: usize,
     cells: Vec<String>,
     is_comment: bool,
+    spans_lines: bool,
     has_stray_quote: bool,
 }
 

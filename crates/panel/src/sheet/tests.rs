@@ -88,6 +88,19 @@ fn a_sheet_that_was_typed_or_sorted_loses_no_row() {
 }
 
 #[test]
+fn a_lost_quote_loses_no_row() {
+    let lines = [["sample", "table", "note"], ["a", "tables/a", "x"], ["b", "tables/b", ""], ["c", "tables/c", "x"]];
+    for (columns, first) in [([0, 1, 2], 0), ([1, 0, 2], 0), ([2, 0, 1], 0), ([0, 2, 1], 0), ([0, 1, 2], 1)] {
+        let line = |cells: &[&str; 3]| format!("\"{}\"\n", columns.map(|at| cells[at]).join("\",\""));
+        let sound = String::from_iter(lines[first..].iter().map(line));
+        for text in sound.match_indices('"').map(|(at, _)| format!("{}{}", &sound[..at], &sound[at + 1..])) {
+            assert!(rows(text.as_bytes()).ok().is_none_or(|rows| rows.len() >= 3), "{text}");
+        }
+    }
+    assert!(rows(b"plot,id,table,note\n1,a,tables/a,\"\n\",b,tables/b,").unwrap_err().contains("line 2: a quote"));
+}
+
+#[test]
 fn a_column_is_taken_only_if_no_other_fits_as_well() {
     for text in ["id,sample,table\n1,a,b", "sample,reads_dir,table\na,x,b", "Sample ID,line,out dir\na,x,b"] {
         assert_eq!(pairs(text.as_bytes()), [["a", "b"]], "{text}");

@@ -130,6 +130,8 @@ fn repeats_do_not_make_an_assembly_pass_for_reads_nor_errors_reads_for_an_assemb
     sandbox.write("contigs.fa", String::from_iter(genome.as_bytes().chunks(5000).map(contig)));
     let coded = |(at, letter)| if at > 1000 && at % 300 == 0 { 'R' } else { letter };
     sandbox.write("heterozygous.fa", format!(">c\n{}\n", String::from_iter(genome.char_indices().map(coded))));
+    let foreign = |seed| random_letters(&mut fastrand::Rng::with_seed(seed), 5000);
+    sandbox.write("foreign.fa", String::from_iter((0..200).map(|seed| format!(">f{seed}\n{}\n", foreign(seed)))));
     // Its spectrum is that of reads at 30x.
     let [unique, unit] =
         [100_000, 10_000].map(|bases| random_letters(&mut fastrand::Rng::with_seed(bases as u64), bases));
@@ -140,6 +142,7 @@ fn repeats_do_not_make_an_assembly_pass_for_reads_nor_errors_reads_for_an_assemb
         ("heterozygous.fa", true),
         ("array.fa", true),
         ("noisy/long.fq", false),
+        ("noisy/long.fq foreign.fa", false),
     ] {
         sandbox.run(&format!("count --nodes 3 -t 3 --batch-size 300K --force --min-count 1 -o table {file}"));
         assert_eq!(sandbox.json("table/run.json")["auto_min_count"] == 1, is_assembly, "{file}");
