@@ -138,6 +138,7 @@ fn the_module_for_nf_core_takes_several_lanes_and_gives_every_result_under_the_n
     let lanes = "L1_R1.fq L1_R2.fq L2_R1.fq L2_R2.fq";
     assert!(run("rye", "", lanes) && run("oat", "--single", "L1_R1.fq") && !run("odd", "", "L1_R1.fq"));
     assert!(sandbox.json("rye.thresh_mqc.json")["data"]["rye"].is_object());
+    assert!(run("-F2 (a;b)", "--single", "L1_R1.fq") && sandbox.path("-F2 (a;b).contigs.fa.gz").exists());
     sandbox.run(&format!("reference -t 2 -o expected {lanes}"));
     assert_eq!(sandbox.read("rye.contigs.tsv"), sandbox.read("expected/contigs.tsv"));
     let files = std::fs::read_dir(sandbox.path("")).unwrap().map(|it| it.unwrap().file_name().into_string().unwrap());

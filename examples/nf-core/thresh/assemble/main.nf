@@ -28,7 +28,8 @@ process THRESH_ASSEMBLE {
 
     script:
     def args = task.ext.args ?: ''
-    def prefix = task.ext.prefix ?: "${meta.id}"
+    // It stands between single quotes, so that the shell takes any name for text.
+    def prefix = "${task.ext.prefix ?: meta.id}".replace("'", "'\\''")
     def memory = task.memory ? "--memory ${task.memory.toBytes()}" : ''
     def single = meta.single_end ? '--single' : ''
     // The reports call the sample by the name of its job.
@@ -37,7 +38,7 @@ process THRESH_ASSEMBLE {
     inputs=(${single} "\$@")
     if [ -z "${single}" ]; then
         if [ \$((\$# % 2)) = 1 ]; then
-            echo "${prefix} has \$# files; give the two of each lane in turn, or set single_end" >&2
+            echo '${prefix}' "has \$# files; give the two of each lane in turn, or set single_end" >&2
             exit 1
         fi
         inputs=()
@@ -49,17 +50,17 @@ process THRESH_ASSEMBLE {
 
     thresh assemble \\
         ${args} \\
-        --job-name ${prefix} \\
+        --job-name='${prefix}' \\
         --threads ${task.cpus} \\
         ${memory} \\
-        -o out/${prefix} \\
+        -o out/'${prefix}' \\
         "\${inputs[@]}"
 
-    for file in out/${prefix}/*; do
-        name=${prefix}.\$(basename "\$file")
+    for file in out/'${prefix}'/*; do
+        name=./'${prefix}'.\$(basename "\$file")
         case \$file in
             *.fa) gzip -n -c "\$file" > "\$name.gz" ;;
-            *.gfa) gzip -n -c "\$file" > ${prefix}.gfa.gz ;;
+            *.gfa) gzip -n -c "\$file" > '${prefix}'.gfa.gz ;;
             *.tsv | *.agp | *.html | */run.json | *_mqc.json) cp "\$file" "\$name" ;;
         esac
     done
@@ -67,12 +68,13 @@ process THRESH_ASSEMBLE {
     """
 
     stub:
-    def prefix = task.ext.prefix ?: "${meta.id}"
+    // It stands between single quotes, so that the shell takes any name for text.
+    def prefix = "${task.ext.prefix ?: meta.id}".replace("'", "'\\''")
     """
-    echo '' | gzip > ${prefix}.contigs.fa.gz
-    echo '' | gzip > ${prefix}.alternates.fa.gz
-    echo '' | gzip > ${prefix}.scaffolds.fa.gz
-    touch ${prefix}.contigs.tsv ${prefix}.scaffolds.agp
-    touch ${prefix}.spectrum.tsv ${prefix}.report.html ${prefix}.run.json ${prefix}.thresh_mqc.json
+    echo '' | gzip > '${prefix}'.contigs.fa.gz
+    echo '' | gzip > '${prefix}'.alternates.fa.gz
+    echo '' | gzip > '${prefix}'.scaffolds.fa.gz
+    touch -- '${prefix}'.contigs.tsv '${prefix}'.scaffolds.agp
+    touch -- '${prefix}'.spectrum.tsv '${prefix}'.report.html '${prefix}'.run.json '${prefix}'.thresh_mqc.json
     """
 }
