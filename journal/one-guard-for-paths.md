@@ -27,7 +27,8 @@ Another user's link is followed only for reading, and only to what its maker cou
 The access lists of NFS 4 are not read, so a right that only they give is not seen, and the refusal names the real path.
 
 The walk only decides. The system then opens the path, and the two must have reached the same inode. So errors and descriptors behave as they did, and NFS
-asks its server. The walk alone could not follow `/dev/fd/63`, whose target is no name.
+asks its server. The walk alone could not follow `/dev/fd/63`, whose target is no name. The first version left every link in `/proc` to the system, and so
+refused `--secret-file /dev/fd/3`, whose real folder is needed.
 
 ## Folders that are renamed
 

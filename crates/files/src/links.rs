@@ -111,8 +111,10 @@ fn walk(path: &Path, aim: Aim) -> io::Result<(Place, File)> {
             // Its owner and its target are both read from the open link, which cannot be exchanged in between.
             let target = OsString::from_vec(readlinkat(&reached, "", Vec::new())?.into_bytes()).into();
             let link = Link { place: place.clone(), target, found };
-            let is_trusted = link.is_trusted();
-            if !is_trusted || fstatfs(&reached)?.f_type != PROC_SUPER_MAGIC {
+            let is_of_process = fstatfs(&reached).is_ok_and(|it| it.f_type == PROC_SUPER_MAGIC);
+            let is_trusted = link.is_trusted() || is_of_process && link.found.uid() == geteuid().as_raw();
+            let needs_real_name = aim != Aim::Reading && names.is_empty();
+            if !is_trusted || !is_of_process || needs_real_name {
                 link.refuse_unless(is_trusted || aim == Aim::Reading)?;
                 names.extend(names_of(&link.target));
                 foreign.extend((!is_trusted && aim == Aim::Reading).then_some(link));
@@ -168,14 +170,22 @@ impl Place {
     }
 
     /// Opens the name without following it. It first asks for a folder, since only that wakes an automounter.
-    fn reach(&self, aim: Aim) -> rustix::io::Result<File> {
+    fn reach(&self, aim: Aim) -> io::Result<File> {
         match (self.open_name(OFlags::NOFOLLOW | OFlags::DIRECTORY), aim) {
             (Err(Errno::NOENT), Aim::NewFolder { mode }) => match mkdirat(self.at(), &self.name, mode.into()) {
-                Ok(()) | Err(Errno::EXIST) => self.reach(Aim::Writing),
-                Err(error) => Err(error),
+                Ok(()) | Err(Errno::EXIST) => self.sync_name().and_then(|()| self.reach(Aim::Writing)),
+                Err(error) => Err(error.into()),
             },
-            (Err(Errno::NOTDIR | Errno::LOOP), _) => self.open_name(OFlags::NOFOLLOW),
-            (opened, _) => opened,
+            (Err(Errno::NOTDIR | Errno::LOOP), _) => Ok(self.open_name(OFlags::NOFOLLOW)?),
+            (opened, _) => Ok(opened?),
+        }
+    }
+
+    /// Makes the name survive a power cut. That cannot be asked for in a folder which this user may not read.
+    fn sync_name(&self) -> io::Result<()> {
+        match self.parent() {
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => Ok(()),
+            parent => parent?.sync(),
         }
     }
 

@@ -59,7 +59,8 @@ impl User {
     /// An owner has every right, since they could change the mode.
     pub fn has(&self, right: Right, file: &File) -> io::Result<bool> {
         let (found, allows) = (file.metadata()?, |bits: u32| bits & right as u32 != 0);
-        if found.uid() == self.uid {
+        // A container may show even this user as it shows all others.
+        if found.uid() == self.uid && self.uid != rustix::process::geteuid().as_raw() {
             return Ok(true);
         }
         // If there is a list, the group's bits of the mode are the most that any entry gives.

@@ -189,6 +189,14 @@ fn an_untouched_assembly_is_not_read_through_at_the_start_nor_by_a_node_that_has
     assert_eq!(looks.map(|look| look(out)), [false; 2]);
 }
 
+#[test]
+fn an_out_that_can_no_longer_be_opened_is_a_failure_of_this_hosts_mount() {
+    let folder = tempfile::tempdir().unwrap();
+    let drafts = Drafts::new(folder.path(), 1, 1, 0).only_in(Some(FirstOut::of(folder.path()).unwrap()));
+    drop(folder);
+    assert!(thresh_files::is_disk_failure(&drafts.make_private_folder().unwrap_err()));
+}
+
 /// Kept reads give the same id whenever they are assembled with the same options.
 #[test]
 fn a_writer_that_wakes_harms_no_later_result_with_the_id_that_it_was_to_replace() {

@@ -1,8 +1,9 @@
 //! Jobs in folders that behave unlike a local disk.
 
+use std::os::unix::fs::MetadataExt;
 use std::process::Command;
 
-use crate::common::Sandbox;
+use crate::common::{Sandbox, peer_addresses};
 
 const JOB: &str = "-k 31 --min-count 1 --unitigs 0.fq 1.fq";
 
@@ -63,4 +64,24 @@ fn cached_attributes_do_not_hide_an_edit_of_the_reads_from_the_check() {
     assert!(succeeds("assemble") && succeeds("check"));
     sandbox.write("reads.fq", format!("{end}{}{end}", middle.replace('A', "C")));
     assert!(!succeeds("check"));
+}
+
+#[test]
+fn the_name_of_a_new_out_is_synced_though_the_state_is_elsewhere() {
+    let sandbox = sandbox();
+    let mut command = sandbox.command(&format!("assemble {JOB} -t 1 --state-dir state -o results/new/out"));
+    assert!(sandbox.spawn(sandbox.watch_syncs(&mut command)).0.wait().unwrap().success());
+    for folder in ["results", "results/new"] {
+        let inode = sandbox.path(folder).metadata().unwrap().ino();
+        assert!(sandbox.read("synced").lines().any(|it| it.starts_with(&format!("{inode} "))), "{folder}");
+    }
+}
+
+#[test]
+fn the_secret_and_out_may_be_named_by_way_of_proc() {
+    let (sandbox, peer) = (sandbox(), &peer_addresses(1)[0]);
+    thresh_transport::Secret::load_or_create(&sandbox.path("key")).unwrap();
+    let job = format!("assemble {JOB} -t 1 --peers {peer} --rank 0 --job-name a");
+    assert_eq!(sandbox.pipe("key", &format!("{job} --secret-file /dev/fd/0 -o /proc/self/cwd")), 0);
+    sandbox.assert_same("", "expected", "in the working folder");
 }
