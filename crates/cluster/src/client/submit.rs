@@ -19,7 +19,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use thresh_reads::{Batch, Reading};
 use tokio::sync::mpsc::UnboundedReceiver;
 
-use super::requests::Client;
+use super::requests::{Client, QUICK_CALL_LIMIT};
 use super::retries::{ClientError, Retries};
 use crate::binding::{Binding, cannot_confirm};
 use crate::protocol::messages::{JobUpdate, heartbeat_interval};
@@ -306,13 +306,22 @@ impl Submission<'_> {
         Ok(())
     }
 
-    /// Says whether the pipe of a closed stream has brought the same reads again, if the job is waiting to hear that. It
-    /// ends if the pipe has not.
+    /// Says whether the pipe of a closed stream has brought the same reads again, if the job may be waiting to hear that. It
+    /// then ends if the pipe has not.
     pub async fn report_comparison(&self, is_same: bool) -> Result<(), ClientError> {
+        // No stream is closed without a batch, so the default is never its checksum.
+        let checksum = self.source.closed.filter(|_| is_same).unwrap_or_default();
+        let (client, request) = (self.client, Request::Close { source: self.source.id, checksum });
         if self.is_awaited {
-            // No stream is closed without a batch, so the default is never its checksum.
-            let checksum = self.source.closed.filter(|_| is_same).unwrap_or_default();
-            self.client.tell(&Request::Close { source: self.source.id, checksum }).await?;
+            client.tell(&request).await?;
+        } else if self.source.closed.is_some() && self.source.declared.is_pipe_of_peer() {
+            // A new leader may have begun to wait since the stream was found. If none has, the job may end at any moment.
+            let end = async {
+                while client.routes.first_to_answer(SAVING_LIMIT, 0..client.nodes).await.is_some() {
+                    tokio::time::sleep(QUICK_CALL_LIMIT).await;
+                }
+            };
+            tokio::select! { biased; _ = client.tell(&request) => {}, () = end => {} }
         }
         Ok(())
     }

@@ -183,6 +183,7 @@ fn simulate(seed: u64, how: Run) -> Verdict {
         workload = Workload::streamed(&Vec::from_iter(0..fastrand::usize(2..=8)));
         (workload.spec.own_inputs, workload.spec.most_copies) = (entropy::one_in(2), entropy::pick(&[2, 3]));
         workload.draw_racks();
+        workload.first_closing = std::time::Duration::from_secs(50);
         schedule = schedule::draw_losses_of_copies();
     }
     if let Run::Evaluation = how {

@@ -33,6 +33,9 @@ pub async fn submit(client: Arc<Client>, judge: Arc<Judge>, input: usize) -> Res
     let (all, repeats_all) = (0..judge.workload.inputs[input].batches.len(), one_in(4));
     let ordinals = Vec::from_iter(all.filter(|&ordinal| repeats_all || !judge.is_safe(input, ordinal)));
     submit_range(client.clone(), judge.clone(), input, ordinals).await?;
+    if let Some(wait) = judge.workload.first_closing.checked_sub(judge.now()) {
+        sleep(wait).await;
+    }
     close(client, judge, input).await
 }
 

@@ -203,8 +203,7 @@ pub fn make_elastic(faults: &mut Vec<Fault>, may_move: bool) {
     }
 }
 
-/// Draws faults that cost copies. A host may first be made to stand by, and the clients may never close their streams, so
-/// that the job lasts.
+/// Draws faults that cost copies. A host may first be made to stand by.
 pub fn draw_losses_of_copies() -> Vec<Fault> {
     let fault = |kind, victims, delay| Fault {
         kind,
@@ -225,7 +224,7 @@ pub fn draw_losses_of_copies() -> Vec<Fault> {
             pick(&[millis(0..=3000), millis(0..=25_000)]),
         )
     });
-    [first, fault(Kind::ClientsDieForGood, Victims::All, millis(50..=1500))].into_iter().chain(losses).collect()
+    [first].into_iter().chain(losses).collect()
 }
 
 /// Moves half of the faults that wait for a phase after ingest to one of these.

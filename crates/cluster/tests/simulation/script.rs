@@ -306,6 +306,17 @@ impl Script {
         self.ask_at(nodes, |client| async move { client.stop().await })
     }
 
+    /// Starts a client that finds the stream at once, and says after this `delay` that its pipe has brought the same reads.
+    pub fn start_to_compare_pipe(&mut self, delay: Duration) -> Port {
+        let port = self.nodes().end;
+        self.cluster.start_client(port, move |client, judge| async move {
+            let stream = client.stream(&judge.workload.inputs[0].declared.name).await?;
+            tokio::time::sleep(delay).await;
+            stream.report_comparison(true).await
+        });
+        port
+    }
+
     pub fn start_to_stop(&mut self) -> Port {
         let port = self.nodes().end;
         self.cluster.start_client(port, |client, _| async move { client.stop().await });

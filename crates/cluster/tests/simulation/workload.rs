@@ -35,6 +35,8 @@ pub struct Workload {
     /// It is the right answer in place of that, if the job evaluates assemblies.
     pub evaluation: Option<Evaluation>,
     pub pause_limit: Duration,
+    /// No submitter closes its stream before this time.
+    pub first_closing: Duration,
     pub threads: usize,
     /// Whether all hosts give the name of the first, as clones of one image do.
     pub have_hosts_one_name: bool,
@@ -165,6 +167,7 @@ impl Workload {
             evaluation: None,
             pause_limit: if one_in(6) { SHORT_PAUSE_LIMIT } else { LONG_PAUSE_LIMIT },
             threads: 1,
+            first_closing: Duration::ZERO,
             have_hosts_one_name: false,
             doubts_saved_streams: false,
             out: "out".to_owned(),

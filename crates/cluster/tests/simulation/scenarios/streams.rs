@@ -217,3 +217,22 @@ pub fn a_client_waits_for_a_disk_that_takes_long_to_bind_its_batch() -> Script {
     job.afflict([1], None);
     job
 }
+
+pub fn a_pipe_counts_as_compared_though_the_job_has_begun_to_wait_for_it_only_meanwhile() -> Script {
+    let mut job = super::elasticity::half_saved(3, |it| {
+        it.serve();
+        it.inputs[0].declared.name = "/dev/stdin of node 1".to_owned();
+        (it.inputs[0].named_by, it.spec.own_inputs, it.doubts_saved_streams) = (Some(1), true, true);
+    });
+    job.assemble();
+    let client = job.start_to_compare_pipe(seconds(20));
+    job.wait(seconds(1));
+    job.kill([1, 2]);
+    job.judge().inherit(1, job.judge().disk(1).durable());
+    job.start_all();
+    job.wait(seconds(15));
+    assert!(!job.status().published, "it does not wait for the pipe");
+    job.await_exit(client).unwrap();
+    job.await_status("it has published", |status| status.published);
+    job.abandon()
+}
