@@ -6,7 +6,7 @@
 //! Each node sees to the batches that it holds. It asks the others which of them they have, and sends each to whichever
 //! node would make it safer. A node that is leaving does not count as a holder, and does this once more before it ends.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -26,7 +26,7 @@ use crate::protocol::job_state::JobManifest;
 use crate::protocol::view::LEAST_LINK_TIMEOUT;
 use crate::protocol::{Durability, Request, Response, SpareRequest};
 use crate::rpc::{CALL_LIMIT, RpcClient};
-use crate::source::BatchVersion;
+use crate::source::{BatchId, BatchVersion};
 use crate::store::Store;
 use crate::store::placement::distance_on_ring;
 use crate::store::replicator::at_once_in_background;
@@ -47,6 +47,8 @@ pub(crate) struct Copier {
     follower: Arc<Follower>,
     /// It has connections of its own, and is locked for each round.
     rpc: Mutex<RpcClient>,
+    /// The nodes that have no use for a batch, each with its name and digest. They would otherwise be sent it for ever.
+    unwanted: parking_lot::Mutex<BTreeSet<(usize, BatchId, u64)>>,
 }
 
 /// A node that stays, and takes copies.
@@ -71,7 +73,7 @@ enum Round {
 
 impl Copier {
     pub fn new(follower: Arc<Follower>) -> Self {
-        Self { rpc: Mutex::new(follower.rpc.unconnected()), follower }
+        Self { rpc: Mutex::new(follower.rpc.unconnected()), unwanted: Default::default(), follower }
     }
 
     /// Copies whenever no team has done so for a while. It never returns.
@@ -154,7 +156,10 @@ impl Copier {
         let best_taker = |at: usize| {
             let in_turn = takers.iter().cycle().skip(at % takers.len().max(1)).take(takers.len());
             let merit = |it: &&Taker| (safety(takers, at, Some(it)), config.location.distance(&it.location));
-            let best = in_turn.filter(|it| !it.has_failed.load(Relaxed)).max_by_key(merit)?;
+            let (BatchVersion { id, digest, .. }, unwanted) = (replicas[at].version, self.unwanted.lock());
+            let willing =
+                in_turn.filter(|it| !it.has_failed.load(Relaxed) && !unwanted.contains(&(it.node, id, digest)));
+            let best = willing.max_by_key(merit)?;
             (safety(takers, at, Some(best)) > safety(takers, at, None)).then_some(best)
         };
         let send = |at: usize| {
@@ -186,9 +191,12 @@ impl Copier {
         let store = &self.follower.store;
         let tell = |request| async move {
             let answer = rpc.call_unless_still(CALL_LIMIT, taker.node, &Request::Spare { job, request }).await;
-            let is_done = matches!(answer, Ok(Response::Done));
-            taker.has_failed.fetch_or(!is_done, Relaxed);
-            is_done
+            match answer {
+                Ok(Response::Done) => return true,
+                Ok(Response::Unwanted) => _ = self.unwanted.lock().insert((taker.node, version.id, version.digest)),
+                _ => taker.has_failed.store(true, Relaxed),
+            }
+            false
         };
         if !*taker.has_records.get_or_init(|| tell(SpareRequest::KeepRecords(store.stream_records()))).await {
             return false;
@@ -235,11 +243,15 @@ impl Copier {
                 let Some(batch) = Batch::decode(bytes).ok().filter(|it| it.digest() == version.digest) else {
                     return refusal;
                 };
-                let put = move |store: &Store| store.put_spare(version, &batch).map(|()| true);
+                let put = move |store: &Store| store.put_spare(version, &batch);
                 store.write(put, Durability::Write, limit).await
             }
         };
-        // A node that has begun to leave meanwhile may not pass this on.
-        if written.is_ok() && stays() { Response::Done } else { refusal }
+        match written {
+            // A node that has begun to leave meanwhile may not pass this on.
+            Ok(true) if stays() => Response::Done,
+            Ok(false) => Response::Unwanted,
+            _ => refusal,
+        }
     }
 }

@@ -173,4 +173,6 @@ pub(crate) enum Response {
     Held(FixedBitSet),
     /// The answer to [`SpareRequest::Holds`], with where the node runs.
     HeldAt(Location, FixedBitSet),
+    /// The answer to [`SpareRequest::KeepBatch`] of a node that has no use for that version.
+    Unwanted,
 }

@@ -31,14 +31,14 @@ impl Store {
         self.fetch(version).await.inspect_err(|_| self.state.lock().has_dropped_replicas = true).ok()
     }
 
-    /// Writes a spare, unless a sound replica is already here, and does not sync it.
-    pub fn put_spare(&self, version: BatchVersion, batch: &Batch) -> io::Result<()> {
+    /// Writes a spare, unless a sound replica is already here, and does not sync it. Gives whether the store lists it now.
+    pub fn put_spare(&self, version: BatchVersion, batch: &Batch) -> io::Result<bool> {
         self.state.lock().check_syncs()?;
         if self.get_version(version).is_err() {
             let (mut state, place) = self.append(|file, at| segment::write_replica(file, at, version, false, batch))?;
             state.list(Replica { is_spare: true, ..Replica::new(version, false, batch, place) });
         }
-        Ok(())
+        Ok(self.state.lock().replicas.contains_key(&(version.id, version.digest)))
     }
 
     pub fn stream_records(&self) -> StreamRecords {

@@ -55,7 +55,10 @@ impl Coordinator {
             Some((_, true)) => return Some(Response::Done),
             Some((_, false)) => {}
         }
-        let is_unaware = |node: &usize| self.roster.followers.get(node).is_none_or(|it| !it.knows_of_stop);
+        let replaced = succession::unconfirmed_replacements(&self.roster, self.roster.manifest());
+        let is_unaware = |node: &usize| {
+            replaced.contains(node) || self.roster.followers.get(node).is_none_or(|it| !it.knows_of_stop)
+        };
         let unaware = list_numbers((0..self.roster.nodes()).filter(is_unaware).map(|node| node as u64));
         self.roster.state.outcome.is_some().then(|| {
             Response::Refused(format!(

@@ -164,7 +164,7 @@ pub(super) fn may_go_on(roster: &Roster, manifest: &JobManifest, is_member: impl
 /// said that it leaves or is said to be gone is not. Where the launcher draws the ports, the same host stands for the address.
 ///
 /// The processes of a single host cannot acknowledge anything by themselves, so one host may always be replaced.
-fn unconfirmed_replacements(roster: &Roster, manifest: &JobManifest) -> Vec<usize> {
+pub(super) fn unconfirmed_replacements(roster: &Roster, manifest: &JobManifest) -> Vec<usize> {
     let spec = &roster.config.spec;
     let replaced = roster.followers.iter().filter(|(_, it)| it.is_blank(manifest.job)).filter_map(|(&node, it)| {
         let former = roster.latest_process(manifest.job, node)?;
@@ -193,7 +193,8 @@ pub(super) fn doubt_of_replacements(roster: &Roster, manifest: &JobManifest) -> 
 /// The addresses of some nodes are `refusing` connections.
 pub(super) fn is_stop_final(roster: &Roster, refusing: &BTreeSet<usize>) -> bool {
     let (manifest, knows) = (roster.manifest(), |node| roster.followers.get(&node).is_some_and(|it| it.knows_of_stop));
-    if unaccounted_for(roster).is_empty() && roster.followers.values().all(|it| it.knows_of_stop) {
+    let are_all_heard = unaccounted_for(roster).is_empty() && unconfirmed_replacements(roster, manifest).is_empty();
+    if are_all_heard && roster.followers.values().all(|it| it.knows_of_stop) {
         true
     } else if manifest.job == 0 {
         // Nodes that have lost their disks cannot know whether the others run the job already.
@@ -331,8 +332,12 @@ pub(super) fn await_absent(roster: &Roster, manifest: &JobManifest) -> Result<()
     if may_go_on(roster, manifest, |_| true) {
         return Ok(());
     }
-    if let Some(reason) = unread_folders(roster, manifest).or_else(|| doubt_of_replacements(roster, manifest)) {
+    if let Some(reason) = unread_folders(roster, manifest) {
         return Err(reason);
+    }
+    // They can form no team yet, but with the manifest they can take copies.
+    if doubt_of_replacements(roster, manifest).is_some() {
+        return Ok(());
     }
     let absent = list_numbers(unaccounted_for(roster).into_iter().map(|node| node as u64));
     let doubt = if manifest.job == 0 || manifest.has_stream() || roster.config.spec.serve {

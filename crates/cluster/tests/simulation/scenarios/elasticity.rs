@@ -174,11 +174,22 @@ pub fn replacements_at_new_addresses_end_a_want_of_leader() -> Script {
     assert!(job.wait_until("it asks for the user's word", |job| job.is_paused_saying("--gone 0-4")) < seconds(15));
     job.wait(seconds(20));
     assert!((0..5).all(|node| job.epoch_at_work(node).is_none()));
+    assert!(job.judge().fewest_copies() >= 2);
     let any = fastrand::usize(..8);
     job.kill([any]);
     job.start_without([any], &[0, 1, 2, 3, 4]);
     assert!(job.await_whole_team() < seconds(15));
     job
+}
+
+pub fn a_stop_fails_while_most_of_the_team_may_run_on_beside_its_replacements() -> Script {
+    let mut job = half_saved(3, |it| it.spec.own_inputs = true);
+    replace(&mut job, &[1, 2]);
+    job.wait_until("it asks for the user's word", |job| job.is_paused_saying("--gone 1-2"));
+    let refusal = job.stop_at(&[0, 1, 2]).unwrap_err();
+    assert!(refusal.contains("nodes 1-2 may not have heard"), "{refusal}");
+    (0..3).for_each(|node| _ = job.await_exit(node).unwrap_err());
+    job.abandon()
 }
 
 fn replace(job: &mut Script, nodes: &[Port]) {

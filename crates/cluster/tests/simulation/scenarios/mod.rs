@@ -67,6 +67,7 @@ scenarios! {
     elasticity::late_tasks_join_at_once: 8,
     elasticity::every_node_may_be_replaced_at_a_new_address_in_turn: 8,
     elasticity::replacements_at_new_addresses_end_a_want_of_leader: 12,
+    elasticity::a_stop_fails_while_most_of_the_team_may_run_on_beside_its_replacements: 6,
     elasticity::hosts_that_leave_together_hand_over_both_copies: 24,
     elasticity::all_hosts_leave_soon_if_all_are_asked_to: 12,
     elasticity::a_job_resumes_on_any_number_of_hosts: 40,
