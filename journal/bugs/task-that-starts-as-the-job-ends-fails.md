@@ -1,12 +1,15 @@
-# A task of `srun` that starts only as its job ends does not succeed with it (open)
+# A task of `srun` that started only as its job ended did not succeed with it
 
-**Found by.** The independent checker, in seeds 1402306 and 1402630. `19942741` fails the script too.
+**Found by.** The independent checker, a model, in seeds 1402306 and 1402630.
 
-**How it showed.** The job had begun without a task, which started while the others were publishing. Their result was right, and they exited with 0.
-In one seed the late task exited with 1, since OUT held a finished result. In the other it waited for `--pause-limit`, and exited with 75. That breaks P45. `srun` reports such a code, so a script must go by `thresh check`, as the example does.
+**How it showed.** The job had begun without a task, which started while the others were publishing. They exited with 0. The late task exited with 1, or waited for `--pause-limit` and exited with 75.
 
-**Cause.** The first task took its own step's result for that of an earlier job. The second was not traced.
+**Cause.** The others had cleared their state away, so nothing told it that the result in OUT was its own job's. If it had read their list already, it found nobody at those addresses, and did not know the job's id.
 
-**Why it is open.** It was found by the last check of this version, and needs a task that is as late as the whole job is long.
+**Fix.** The receipt names the step, and the tasks that were late. Before such a task fails, it asks whether `thresh check` accepts the result for its command, and if so it succeeds. The step alone would not do, since a task may run a second command in it.
 
-**Test.** [The script](../../tests/known/histories/task-that-starts-as-the-job-ends-fails.sh) has the first case, and is expected to fail.
+**Test.** `a_task_that_starts_after_its_job_has_ended_succeeds_with_it` and `a_task_that_joins_as_the_others_leave_succeeds_with_them`.
+
+**Cost.** The receipt of such a job has the field `late_tasks`, which earlier releases ignore.
+
+**What is left.** A late task of a job with a stream, and with neither `--job-name` nor `--run-id`, still fails, since `check` does. The example script gives an id.
