@@ -193,9 +193,13 @@ impl Task<'_> {
         let registration = Registration { address, disk: self.disk_name(), claim, findings };
         let needs_all = survey.meant().is_some() && (command.has_streams || command.lacks_files);
         let list = rendezvous.join(&registration, needs_all, |all| {
+            // One stale look into OUT hides the job's record, and a new job would take other reads for those that it has saved.
+            if current.is_none() && all.values().any(|it| it.claim.is_some() && it.findings.kept.is_none()) {
+                return None;
+            }
             let list = PeerList::of(all, current.as_ref(), needs);
             let running = last_step::refusal(self.shared, secret_file, rendezvous.follows_step_of(step.job));
-            PeerList { refusal: running.or(list.refusal), ..list }
+            Some(PeerList { refusal: running.or(list.refusal), ..list })
         })?;
         if let Some(refusal) = &list.refusal {
             bail!("{refusal}");

@@ -69,15 +69,15 @@ impl Rendezvous {
         names.any(|name| name.starts_with(&format!("{FOLDER_PREFIX}{job}.")))
     }
 
-    /// Registers this task, and waits for the list of peers. If none is there yet, it may use `draw_up` to make one. If the job
-    /// `needs_all` tasks, it waits the whole pause limit for the last.
+    /// Registers this task, and waits for the list of peers. If none is there yet, it may use `draw_up` to make one, unless
+    /// that leaves it to another task. If the job `needs_all` tasks, it waits the whole pause limit for the last.
     ///
     /// A slow task of the last command may clear the folder away meanwhile, so a failure in it is not final at once.
     pub fn join(
         &self,
         registration: &Registration,
         needs_all: bool,
-        draw_up: impl Fn(&BTreeMap<usize, Registration>) -> PeerList,
+        draw_up: impl Fn(&BTreeMap<usize, Registration>) -> Option<PeerList>,
     ) -> Result<PeerList> {
         let (began, usual_gap) = (Instant::now(), LONGEST_GAP.min(self.limit / 2));
         // A list that has this task already is that of the step's last command, whose other tasks are still leaving.
@@ -98,7 +98,7 @@ impl Rendezvous {
         &self,
         registration: &Registration,
         longest_gap: Duration,
-        draw_up: impl Fn(&BTreeMap<usize, Registration>) -> PeerList,
+        draw_up: impl Fn(&BTreeMap<usize, Registration>) -> Option<PeerList>,
     ) -> Result<PeerList> {
         let (place, own_name) = (self.folder.path().display(), registration.file_name(self.task));
         self.folder.create(self.mark).with_context(|| format!("cannot make {place}"))?;
@@ -125,7 +125,13 @@ impl Rendezvous {
             let gap = last_arrival.elapsed();
             if present == self.tasks || 2 * present > self.tasks && gap > longest_gap {
                 self.read_findings(&mut registrations).with_context(|| format!("cannot read {place}"))?;
-                self.propose(&draw_up(&registrations))?;
+                if let Some(list) = draw_up(&registrations) {
+                    self.propose(&list)?;
+                    continue;
+                }
+                let trouble = || Transient(format!("other tasks in {place} see a job that this host does not"));
+                ensure!(gap <= longest_gap + self.limit, trouble());
+                pause_since(began);
                 continue;
             }
             ensure!(

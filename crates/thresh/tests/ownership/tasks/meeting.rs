@@ -141,6 +141,30 @@ fn a_host_without_the_reads_does_not_decide_for_those_that_see_them() {
 }
 
 #[test]
+fn a_new_host_that_misses_the_record_does_not_begin_a_job_for_those_that_see_it() {
+    let sandbox = sandbox();
+    interrupt(&sandbox, 0, &[0, 1, 2], "0.fq");
+    let mut tasks = sandbox.tasks(1, &[0, 1, 3], &format!("assemble {OPTIONS} {STREAMS}"));
+    for (host, task) in [0, 1, 3].iter().zip(&mut tasks) {
+        task.args(["--state-dir", &format!("host-{host}/state")]);
+    }
+    let mut running = start(&sandbox, &mut tasks[..2]);
+    (0..2).for_each(|task| await_registration(&sandbox, 1, task));
+    running.iter().for_each(|task| signal(task, Signal::STOP));
+    let record = sandbox.path("out/state/job-*/hosts");
+    fs::rename(&record, sandbox.path("hidden")).unwrap();
+    running.extend(start(&sandbox, &mut tasks[2..]));
+    await_registration(&sandbox, 1, 2);
+    fs::rename(sandbox.path("hidden"), record).unwrap();
+    sandbox.status("-o out");
+    running.iter().for_each(|task| signal(task, Signal::CONT));
+    sandbox.wait_for_members("-o out", 3);
+    sandbox.run("submit -o out --stream late 1.fq");
+    assert_eq!(codes(running), [0; 3]);
+    sandbox.assert_same("out", "expected", "with the acknowledged reads");
+}
+
+#[test]
 fn samples_that_run_at_the_same_time_may_share_a_state_folder() {
     let sandbox = sandbox();
     let command = format!("assemble {OPTIONS} --pause-limit 30 --state-dir scratch");
