@@ -21,8 +21,9 @@ const JOB_MARK: &str = ".thresh-job-";
 pub(crate) const REMEDY: &str = "choose another --state-dir";
 /// The names of the files in a node's folder, where `#` stands for 16 hexadecimal digits and `N` for a number. Any other
 /// file there is the user's, and is never deleted.
-const NODE_FILES: &[&str] = &[BATCHES, CHECKPOINTS, "disk-probe", "manifest-N", "pid", RECORD];
+const NODE_FILES: &[&str] = &[BATCHES, CHECKPOINTS, DROPPED, "disk-probe", "manifest-N", "pid", RECORD];
 const BATCHES: &str = "batches-#-N";
+const DROPPED: &str = "dropped-#-N";
 const CHECKPOINTS: &str = "checkpoint-#-#-#";
 
 /// The file by which a later command knows a node's folder. It is written before the node starts.
@@ -227,7 +228,9 @@ impl MarkedFolder {
     /// Moves a node's batches and checkpoints to another node's folder, but for those whose names are taken there.
     pub fn hand_work_to(&self, other: &Self) -> io::Result<()> {
         let (from, to) = (&self.find_marked()?.folder, &other.find_marked()?.folder);
-        for name in from.own_names(|name| [BATCHES, CHECKPOINTS].iter().any(|pattern| name::fits(name, pattern)))? {
+        for name in
+            from.own_names(|name| [BATCHES, CHECKPOINTS, DROPPED].iter().any(|pattern| name::fits(name, pattern)))?
+        {
             if !to.has(&name)? {
                 destructive::rename((from, &name), (to, &name))?;
             }

@@ -39,6 +39,9 @@ pub enum Cause {
     /// The file is shorter than when it was opened.
     #[error("shrank to {0} bytes or fewer while it was being read. Wait until it is fully written, then run again")]
     Shrank(u64),
+    /// The file has been added to.
+    #[error("has grown since the job began. Wait until it is fully written, then run again")]
+    Grew,
     /// A format that we recognise but do not read.
     #[error("is {format}, which thresh does not read. {remedy}")]
     #[allow(missing_docs)]

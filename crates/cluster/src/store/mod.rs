@@ -11,6 +11,7 @@
 //! | `spares` | Takes the replicas that nodes send each other without a team |
 //! | `syncing` | Makes all that durable, and saves again what has been deleted |
 //! | `patrol` | Looks for damage to the replicas of streams |
+//! | `dropped` | Voids the batches of a file that is read anew |
 //! | `segment` | The format of the files |
 //! | [`manifest_format`], `first_manifest` | The formats of the record of their sources |
 //!
@@ -25,6 +26,7 @@
 //!   acknowledged in one epoch is in the lists with which both of its holders begin the next. So it is with bindings.
 //! - After a failed sync nothing is known of what is on the disk, and the store takes no more.
 
+mod dropped;
 mod first_manifest;
 #[cfg(test)]
 mod formats;
@@ -136,6 +138,7 @@ impl Drop for DiskWork {
 #[derive(Default)]
 struct State {
     replicas: BTreeMap<Key, Replica>,
+    dropped: dropped::Dropped,
     /// Replicas that could not be read for a reason that may pass. They are listed again once they can be.
     unreadable: Vec<Replica>,
     /// The parts of segments that could not be read when the store was opened, likewise.
@@ -181,6 +184,7 @@ impl Store {
         let mut state = State::default();
         let mut names = platform.disk.list()?;
         names.sort();
+        state.dropped = dropped::Dropped::among(&names);
         for name in names.iter().filter(|name| name.starts_with(SEGMENT_PREFIX)) {
             let file = platform.disk.open(name)?;
             let gaps =
@@ -560,6 +564,9 @@ impl State {
     }
 
     fn list(&mut self, replica: Replica) {
+        if self.dropped.contains(replica.version) {
+            return;
+        }
         self.replicas.entry(replica.key()).or_insert(replica);
     }
 

@@ -332,3 +332,52 @@ fn a_file_that_has_been_compared_may_be_deleted_while_a_stream_is_open() {
     job.stream().finish();
     job.succeeds();
 }
+
+/// One host has missed the new reading. Some of the other's batches and the file are then lost, so that only dropped ones could fill in.
+#[test]
+fn batches_that_were_dropped_never_count_again() {
+    let mut job = Setup { pause_limit: 10, ..Setup::nodes(2) }.without_stream().with("--keep-state").prepare();
+    fs::write(job.path(FILE), with_other_bases(&gzip_file(), 1)).unwrap();
+    job.release_all();
+    job.start_all();
+    job.fails_saying(&[FILE, "checksum"]);
+    job.take_exits();
+    let stale = job.snapshot(1);
+
+    rewrite(&job, &gzip_file());
+    job.hold(0, Spot::SCATTER);
+    job.start_all();
+    job.await_hold(0);
+    job.kill(job.all());
+    for file in fs::read_dir(job.disk(0))
+        .unwrap()
+        .flatten()
+        .filter(|it| it.file_name().to_string_lossy().starts_with("batches-"))
+    {
+        let zeros = vec![0; file.metadata().unwrap().len() as usize / 2];
+        File::options().write(true).open(file.path()).unwrap().write_all(&zeros).unwrap();
+    }
+    job.replace_disk(1, &stale);
+    assert!(job.has_batches(1));
+    fs::remove_file(job.path(FILE)).unwrap();
+    job.release_all();
+    job.start_all();
+    job.await_pause("are on no live node");
+    assert!(!job.has_published());
+}
+
+#[test]
+fn a_file_that_grows_while_a_stream_is_awaited_is_read_again() {
+    let (mut job, whole) = (Setup::nodes(2).prepare(), SAMPLE.text(FILE));
+    let first_reads = Vec::from_iter(whole.split_inclusive(|&byte| byte == b'\n').take(40)).concat();
+    fs::write(job.path(FILE), &first_reads).unwrap();
+    job.release_all();
+    job.start_all();
+    eventually("the file's only batch is saved", || job.all().all(|node| job.has_batches(node)).then_some(()));
+    let stream = job.half_saved();
+    File::options().append(true).open(job.path(FILE)).unwrap().write_all(&whole[first_reads.len()..]).unwrap();
+    stream.finish();
+    job.fails_saying(&[FILE, "has grown"]);
+    job.start_all();
+    job.succeeds();
+}

@@ -18,13 +18,13 @@
 use std::collections::BTreeSet;
 
 use thresh_exchange::{Interrupted, Result};
-use thresh_reads::Stamp;
+use thresh_reads::{Cause, InputError, Stamp};
 
 use super::inventory::BatchInventory;
 use super::reconcile::Reconciled;
 use super::{FileCache, Ingest};
 use crate::protocol::job_state::Outcome;
-use crate::source::{Source, SourceId};
+use crate::source::{Declared, FileIdentity, Source, SourceId, SourceKind};
 
 /// Files that have been read through and found to agree. Each comes with its stamp and the digest of the saved batches
 /// that it matched, so that a later epoch need not read it once more.
@@ -57,7 +57,10 @@ impl Ingest<'_> {
                 if ranks[index % ranks.len()] != self.member.rank() || cache.unchanged.contains(&finding) {
                     continue;
                 }
-                if self.whole_reader().checksum_of(source, inventory)? == held {
+                let reader = self.whole_reader();
+                let note_place =
+                    |error: &InputError| cache.read_failures.find(&error.file, 0..u64::MAX, || reader.note_progress());
+                if reader.checksum_of(source, inventory, note_place)? == held {
                     unchanged.insert(finding);
                 } else if (source.is_compressed() || self.updates.arguments().awaits_mending())
                     && !inventory.is_complete()
@@ -81,14 +84,30 @@ impl Ingest<'_> {
         Ok(!damaged.is_empty())
     }
 
-    /// They stay on the disk. Those that are made in their place outrank them by being of a later epoch.
     fn drop_batches(&self, source: SourceId) -> Result<()> {
         let replicas = self.store.replicas(source);
         if replicas.iter().any(|replica| replica.version.epoch == self.member.view.epoch) {
             return Err(Interrupted::Local("a file gave other reads when it was read again".to_owned()));
         }
-        replicas.iter().for_each(|replica| self.store.forget(replica.version));
-        Ok(())
+        self.drop_batches_before(source, self.member.view.epoch)
+    }
+
+    pub(super) fn drop_batches_before(&self, source: SourceId, epoch: u64) -> Result<()> {
+        let saves_batches = !self.member.suppliers().contains(&self.member.rank());
+        self.store.drop_before(source, epoch, saves_batches).map_err(|error| Interrupted::Local(error.to_string()))
+    }
+
+    /// A file that has been added to was not whole when it was read. One with other first reads is the next sample's, and no harm.
+    pub(super) fn refuse_grown_file(&self, source: &Source, now: &Declared) -> Result<()> {
+        let (Some(then), SourceKind::File(facts)) = (source.facts(), &now.kind) else { return Ok(()) };
+        let begins_alike = |old: &FileIdentity| {
+            let new = FileIdentity::of(&old.path, "").ok().flatten();
+            new.is_some_and(|new| new.start == old.start || new.shorter_starts.contains(&old.start))
+        };
+        if facts.size <= then.size || !source.declared.identities.iter().all(begins_alike) {
+            return Ok(());
+        }
+        Err(self.whole_reader().end_job_or_epoch(InputError { file: now.files().to_string(), cause: Cause::Grew }))
     }
 
     fn complaint(&self, source: &Source, sources: &[Source]) -> String {

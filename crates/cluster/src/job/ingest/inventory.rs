@@ -42,6 +42,8 @@ pub(super) struct BatchInventory {
     pub sound_since: Option<u64>,
     /// The earliest epoch of those of its batches whose holders have not seen that.
     pub earliest_unseen: Option<u64>,
+    /// The least and the greatest [`Store::dropped_before`](crate::store::Store::dropped_before) of any member.
+    pub dropped_before: [u64; 2],
 }
 
 impl BatchInventory {
@@ -63,6 +65,7 @@ impl BatchInventory {
             origins: replicas.iter().map(|held| held.version.origin).collect(),
             sound_since: None,
             earliest_unseen: None,
+            dropped_before: [0; 2],
         }
     }
 
@@ -83,6 +86,10 @@ impl BatchInventory {
             is_awaited: self.is_awaited || other.is_awaited,
             sound_since: self.sound_since.into_iter().chain(other.sound_since).min(),
             earliest_unseen: self.earliest_unseen.into_iter().chain(other.earliest_unseen).min(),
+            dropped_before: [
+                self.dropped_before[0].min(other.dropped_before[0]),
+                self.dropped_before[1].max(other.dropped_before[1]),
+            ],
             ..self
         }
     }

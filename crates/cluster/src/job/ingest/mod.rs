@@ -215,7 +215,8 @@ impl Ingest<'_> {
     }
 
     /// Looks at this node's `files` again. Returns the replicas that it holds, the team's inventory of each source, and
-    /// who is there to read. It returns nothing if some member has only now heard of a place at which reading has failed.
+    /// who is there to read. It returns nothing if some member has only now heard of a place at which reading has failed,
+    /// or of batches that have been dropped.
     fn take_inventory(&self, sources: &[Source], files: &mut [Declared], cache: &FileCache) -> Result<Option<Stock>> {
         let (team, store, job, mut seen) = (&self.member.team, self.store, self.updates.job(), BTreeMap::new());
         let (mut changed, arguments) = (BTreeSet::new(), self.updates.arguments());
@@ -238,6 +239,7 @@ impl Ingest<'_> {
             };
             let mut inventory = BatchInventory::of(source, &held, has_digests, team.rank(), stamp);
             inventory.read_error = read_error;
+            inventory.dropped_before = [store.dropped_before(source.id); 2];
             inventory.has_changed = changed.contains(&source.id);
             inventory.is_awaited = arguments.awaited_pipes.contains_key(&source.id);
             inventory.touched = arguments.touched.get(&source.id).copied();
@@ -262,6 +264,20 @@ impl Ingest<'_> {
         if places.len() > fewest_places {
             cache.read_failures.extend(places);
             return Ok(None);
+        }
+        let epochs = sources.iter().zip(&all).map(|(source, it): (_, &BatchInventory)| (source.id, it.dropped_before));
+        let news = Vec::from_iter(epochs.filter(|(_, [least, greatest])| least < greatest));
+        if !news.is_empty() {
+            return news
+                .into_iter()
+                .try_for_each(|(source, [_, epoch])| self.drop_batches_before(source, epoch))
+                .map(|()| None);
+        }
+        if all.iter().all(BatchInventory::is_complete) {
+            for source in sources.iter().filter(|it| changed.contains(&it.id)) {
+                let now = files.iter().find(|it| it.name == source.declared.name);
+                now.map_or(Ok(()), |now| self.refuse_grown_file(source, now))?;
+            }
         }
         // Others may have been reading until now. What has been dropped meanwhile stays, since the inventory has counted it.
         replicas.extend(sources.iter().filter(|it| !it.is_stream()).flat_map(|it| store.replicas(it.id)));

@@ -53,9 +53,20 @@ impl WholeReader<'_> {
 
     /// Reads a source's files as they are now, and returns the checksum of those batches that the team holds. If the team
     /// holds all, any further batches are included, so that a file that has grown gets another checksum.
-    pub fn checksum_of(&self, source: &Source, inventory: &BatchInventory) -> Result<SourceChecksum> {
+    /// `on_failure` is told if this host fails to read them.
+    pub fn checksum_of(
+        &self,
+        source: &Source,
+        inventory: &BatchInventory,
+        on_failure: impl Fn(&InputError),
+    ) -> Result<SourceChecksum> {
         let (checksum, is_complete) = (Mutex::new(SourceChecksum::default()), inventory.is_complete());
-        let stop = |error| self.end_job_or_epoch(error);
+        let stop = |error: InputError| {
+            if !error.is_bad_content() {
+                on_failure(&error);
+            }
+            self.end_job_or_epoch(error)
+        };
         self.read(source, self.team.threads(), stop, |ordinal, batch| {
             self.reporter.advance();
             let mut checksum = checksum.lock();
