@@ -62,6 +62,8 @@ struct Job {
     nodes: usize,
     threads: usize,
     readers: Vec<Vec<usize>>,
+    /// A rank whose disk is unfit.
+    supplier: Option<usize>,
     access_points: Vec<Mutex<AccessPoints>>,
 }
 
@@ -71,11 +73,16 @@ struct Recorder<'a> {
     saved: Mutex<Batches>,
     slices: &'a AtomicU64,
     dies_after_slices: u64,
+    supplier: Option<usize>,
 }
 
 impl Node for Recorder<'_> {
     fn is_missing(&self, lane: usize, ordinal: u64) -> bool {
         !self.held.contains_key(&(lane, ordinal))
+    }
+
+    fn should_save(&self, rank: usize) -> bool {
+        self.supplier != Some(rank)
     }
 
     fn ensure_unmodified(&self, _: usize) -> Result<()> {
@@ -116,6 +123,7 @@ impl Job {
             nodes,
             threads,
             readers,
+            supplier: None,
             access_points: (0..nodes).map(|_| Mutex::default()).collect(),
         }
     }
@@ -161,7 +169,8 @@ impl Job {
         let results = Team::run_in_memory(self.nodes, self.threads, |team| {
             interrupters.lock().push(team.interrupter());
             team.all_gather(()).ok();
-            let node = Recorder { held, saved: Mutex::default(), slices: &slices, dies_after_slices };
+            let node =
+                Recorder { supplier: self.supplier, held, saved: Mutex::default(), slices: &slices, dies_after_slices };
             let outcomes =
                 thresh_slices::read(team, &tasks, 1 << 30, &mut self.access_points[team.rank()].lock(), &node);
             if outcomes.is_err() {
@@ -385,4 +394,22 @@ fn a_team_makes_the_batches_of_bam_and_cram_that_one_reader_makes_also_after_a_f
             assert!(run.is_success() && held == expected, "seed {seed}");
         }
     }
+}
+
+/// Its leftovers are too many for the memory of one member, but not for that of the others together.
+#[test]
+fn a_reader_of_bam_needs_no_disk_of_its_own() {
+    let record = |read: usize| {
+        format!("r{}\t{}\t*\t0\t0\t*\t*\t0\t0\t{}\t*\n", read % 25_000, [77, 141][read / 25_000], "ACGTC".repeat(20))
+    };
+    let sam = NamedTempFile::new().unwrap();
+    std::fs::write(&sam, format!("@HD\tVN:1.6\n{}", String::from_iter((0..50_000_usize).map(record)))).unwrap();
+    let converted = std::process::Command::new("samtools").args(["view", "-b"]).arg(sam.path()).output().unwrap();
+    let job = Job::new(&mut Rng::with_seed(1), vec![Lane::Single(converted.stdout)]);
+    let job = Job { batch_bytes: 200_000, nodes: 4, readers: vec![vec![1]], supplier: Some(1), ..job };
+    let job = Job { access_points: (0..4).map(|_| Mutex::default()).collect(), ..job };
+    let expected = job.by_one_reader().unwrap();
+    thresh_reads::set_scratch(sam.path(), 1 << 30);
+    let run = job.run(&Batches::new(), u64::MAX);
+    assert!(run.is_success() && run.saved() == expected, "{:?}", run.outcomes);
 }

@@ -26,6 +26,7 @@ pub const MEMORY_BYTES: u64 = 4 * RUN_BYTES as u64;
 #[derive(Default)]
 pub struct Leftovers {
     bytes: u64,
+    is_diskless: bool,
     unsorted: Vec<u8>,
     file: Option<Arc<File>>,
     /// Where each run ends in the file.
@@ -71,15 +72,26 @@ fn checksum(read: &[u8], offset: u64) -> [u8; 8] {
 }
 
 impl Leftovers {
+    /// Makes one that uses no file, if it `is_diskless`. Its reads must then be [handed over](Self::hand_over) often.
+    pub fn new(is_diskless: bool) -> Self {
+        Self { is_diskless, ..Self::default() }
+    }
+
+    /// If it is diskless, removes all reads, for another process to [add](Self::add).
+    pub fn hand_over(&mut self) -> Vec<u8> {
+        if self.is_diskless { std::mem::replace(self, Self::new(true)).unsorted } else { Vec::new() }
+    }
+
     /// Their size.
     pub fn bytes(&self) -> u64 {
         self.bytes
     }
 
-    pub(super) fn add(&mut self, encoded: &[u8]) -> io::Result<()> {
+    /// Takes some encoded reads.
+    pub fn add(&mut self, encoded: &[u8]) -> io::Result<()> {
         self.bytes += encoded.len() as u64;
         self.unsorted.extend_from_slice(encoded);
-        if self.unsorted.len() >= RUN_BYTES {
+        if self.unsorted.len() >= RUN_BYTES && !self.is_diskless {
             let run = self.sort();
             let file = match &mut self.file {
                 Some(file) => file,
