@@ -21,14 +21,17 @@ impl FileStart {
     /// So many reads show what a file holds.
     pub const READS: usize = 2000;
 
-    /// Looks at so many reads at most.
+    /// A longer record is a long read or a contig. Their files may be named like mates, and their records alike.
+    const LONGEST_MATE: u64 = 10_000;
+
+    /// Looks at so many reads at most, and at none after one that is too long for a mate.
     pub fn of(path: &Path, most: usize) -> Result<Self, InputError> {
         let (mut templates, mut shortest, mut longest) = (Vec::new(), u64::MAX, 0);
         let file = thresh_files::open_input(path).map_err(|error| InputError::unreadable(path, error))?;
         let end = for_each_in_sink(&path.display().to_string(), file, |name, Length(length)| {
             templates.push(Template::of(name.as_bytes()).hash());
             (shortest, longest) = (shortest.min(*length), longest.max(std::mem::take(length)));
-            if templates.len() < most { Ok(()) } else { Err(None::<InputError>) }
+            if templates.len() < most && longest <= Self::LONGEST_MATE { Ok(()) } else { Err(None::<InputError>) }
         });
         match end {
             // Damage only ends the sample early. It is the same for every reader, and is reported when the file is read.
@@ -40,6 +43,11 @@ impl FileStart {
     /// Whether the file has no reads.
     pub fn is_empty(&self) -> bool {
         self.templates.is_empty()
+    }
+
+    /// Whether its reads are short enough to be mates.
+    pub fn may_have_mates(&self) -> bool {
+        self.lengths[1] <= Self::LONGEST_MATE
     }
 
     /// Whether any name is in both, wherever it stands.

@@ -1,9 +1,12 @@
 //! The exit codes, by which a pipeline can tell whether to run a command again.
 //!
-//! An error counts as permanent unless it is marked as [`Transient`], or the system has run out of something. Clap
+//! An error counts as permanent unless it is marked as [`Transient`], or the system has failed or run out of something. Clap
 //! itself exits with 2 if it cannot parse the command line.
 
 use std::io::{self, ErrorKind, Write};
+
+use rustix::io::Errno;
+use thresh_reads::{Cause, InputError};
 
 use crate::log;
 
@@ -58,13 +61,19 @@ pub fn code(error: &anyhow::Error) -> i32 {
     if error.is::<Panicked>() {
         return PANICKED;
     }
-    let is_shortage = |cause: &io::Error| {
-        use ErrorKind::{OutOfMemory, QuotaExceeded, StaleNetworkFileHandle, StorageFull, WouldBlock};
-        // Starting a process fails with `WouldBlock` when there are too many.
-        matches!(cause.kind(), OutOfMemory | QuotaExceeded | StaleNetworkFileHandle | StorageFull | WouldBlock)
-    };
-    let is_transient = error.chain().any(|it| it.is::<Transient>() || it.downcast_ref().is_some_and(is_shortage));
+    let is_transient = error.chain().any(|it| match it.downcast_ref() {
+        Some(InputError { cause: Cause::Unreadable(cause) | Cause::Scratch(cause), .. }) => may_pass(cause),
+        _ => it.is::<Transient>() || it.downcast_ref().is_some_and(may_pass),
+    });
     if is_transient { TRY_AGAIN } else { REFUSED }
+}
+
+/// Whether an error is that of a disk, a file server or a shortage.
+pub fn may_pass(error: &io::Error) -> bool {
+    use ErrorKind::{OutOfMemory, QuotaExceeded, StaleNetworkFileHandle, StorageFull, WouldBlock};
+    // Starting a process fails with `WouldBlock` when there are too many.
+    matches!(error.kind(), OutOfMemory | QuotaExceeded | StaleNetworkFileHandle | StorageFull | WouldBlock)
+        || Errno::from_io_error(error) == Some(Errno::IO)
 }
 
 #[cfg(test)]
@@ -75,5 +84,7 @@ mod tests {
     fn a_full_disk_is_worth_retrying_and_a_missing_file_is_not() {
         let code_of = |kind| code(&anyhow::Error::from(io::Error::from(kind)).context("cannot write"));
         assert_eq!([code_of(ErrorKind::StorageFull), code_of(ErrorKind::NotFound)], [75, 1]);
+        let code_of = |errno: Errno| code(&InputError::unreadable("reads.fq".as_ref(), errno.into()).into());
+        assert_eq!([Errno::STALE, Errno::IO, Errno::ACCESS].map(code_of), [75, 75, 1]);
     }
 }

@@ -87,6 +87,14 @@ fn lanes_of(job: &Job, earlier: &[Declared], is_saved: impl Fn(&str) -> bool) ->
     };
     let mut lanes = Vec::new();
     for (index, lane) in job.assembly.lanes(is_settled)?.into_iter().enumerate() {
+        // A command that uses no pairs can do with the reads as they were saved.
+        let is_saved_otherwise = |it: &Declared| {
+            it.paths().files().any(|path| lane.files().any(|own| own == *path)) && it.paths().map(PathBuf::from) != lane
+        };
+        if job.assembly.pairs_nothing() && earlier.iter().any(is_saved_otherwise) {
+            lanes.extend(lane.into_files().map(Lane::Single));
+            continue;
+        }
         let saved: Vec<_> = lane.files().filter_map(saved_singly).collect();
         if saved.len() < 2 || !lane.files().any(|path| is_gone(path)) {
             lanes.push(lane);
@@ -108,7 +116,7 @@ fn lanes_of(job: &Job, earlier: &[Declared], is_saved: impl Fn(&str) -> bool) ->
     // Those of a pipe that has been saved to its end were not.
     let (assembly, paths) = (&job.assembly, job.assembly.paths()?);
     let needs_saved = job.cluster.use_saved_pipes || paths.iter().any(|path| is_gone(path));
-    let is_unitigs = assembly.options().is_ok_and(|it| it.unitigs);
+    let is_unitigs = assembly.pairs_nothing() && assembly.checks_mates();
     let is_same_pipe = |saved: &Declared| {
         let is_given_as_pairs = paths[..assembly.paths_of_pairs()].iter().any(|path| path == *saved.paths().first());
         is_given_as_pairs && (!assembly.force || job.cluster.peers.is_some())
@@ -144,7 +152,8 @@ fn as_begun(job: &Job, earlier: &[Declared], lanes: &[ReadFiles]) -> Option<Vec<
     }
     let (given, by_name) = lanes.split_at(job.assembly.paths_of_pairs() - job.assembly.given_mates());
     let named = BTreeSet::from_iter(by_name.iter().flat_map(Lane::files));
-    let saved = earlier.iter().filter(|it| !it.ignores_mates).map(|it| it.paths().map(PathBuf::from));
+    let saved =
+        earlier.iter().filter(|it| !it.ignores_mates || it.files().has_pairs()).map(|it| it.paths().map(PathBuf::from));
     let begun = Vec::from_iter(saved.filter(|it| may_be_by_name(it) && it.files().all(|path| named.contains(path))));
     (cover(&begun, named.into_iter()) && begun.iter().any(|lane| !by_name.contains(lane)))
         .then(|| [given, &begun].concat())
@@ -172,7 +181,7 @@ fn declare_all(
         ignores_mates: job.assembly.pairs_nothing(),
     };
     let stream = |name, pairing| declared(name, pairing, SourceKind::Stream);
-    // A command that pairs nothing has a lane of pairs only because that is saved, and takes it as it was saved. One that only
+    // A command that pairs nothing takes a lane of pairs as it was saved. One that only
     // counts k-mers does so with long reads too, since it treats all reads alike.
     let is_unitigs = job.options()?.unitigs;
     let given_as = |index, names: &Lane<String>| {
@@ -200,7 +209,8 @@ fn declare_all(
                 Ok(_) if path.is_dir() => bail!("{} is a folder; name the files in it", path.display()),
                 Ok(is_pipe) => has_pipe |= is_pipe,
                 Err(error) if error.kind() != ErrorKind::NotFound => {
-                    bail!("cannot read {}: {error}; check the path, and that this host can reach it", path.display())
+                    let advice = "check the path, and that this host can reach it";
+                    return Err(error).with_context(|| format!("cannot read {} ({advice})", path.display()));
                 }
                 Err(_) if kind_of(&pipe.stream) == Some(&SourceKind::Stream) => has_pipe = true,
                 Err(_) if kind_of(&name).is_some() || may_be_absent => has_absent = true,

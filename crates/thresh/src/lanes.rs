@@ -66,11 +66,12 @@ pub fn pair_by_name(paths: &[PathBuf]) -> Result<PairedByName> {
             continue;
         }
         let starts = [start_of(&first)?, start_of(&second)?];
+        if !may_be_mates([&first, &second], starts.each_ref()) {
+            continue;
+        }
         // Mates that are out of step or cut short are still taken for mates, so that reading them fails.
         if starts.iter().any(FileStart::is_empty) {
-            if !is_named_like_orphans(&first, &second) || starts.iter().all(FileStart::is_empty) {
-                result.pair([first, second], &mut unpaired);
-            }
+            result.pair([first, second], &mut unpaired);
         } else if starts[0].shares_names(&starts[1]) {
             let run = numbered_file_names(&first).into_iter().find(|run| run[1] == second);
             result.pair_within(&run.map_or(vec![first, second], Vec::from), &mut unpaired)?;
@@ -103,10 +104,12 @@ impl PairedByName {
     /// Takes the paths that the reads of one run may have. Of the files that share names with the first, it sets the index
     /// reads aside and pairs the first two others.
     fn pair_within(&mut self, run: &[PathBuf], unpaired: &mut BTreeSet<PathBuf>) -> Result<()> {
-        let (mut files, mut starts) = (Vec::new(), Vec::<FileStart>::new());
+        let (mut files, mut starts) = (Vec::<PathBuf>::new(), Vec::<FileStart>::new());
         for path in run.iter().filter(|path| unpaired.contains(*path) && is_regular_file(path)) {
             let start = start_of(path)?;
-            if starts.first().is_none_or(|first| first.shares_names(&start)) {
+            let belongs =
+                |first: &FileStart| first.shares_names(&start) && may_be_mates([&files[0], path], [first, &start]);
+            if starts.first().is_none_or(belongs) {
                 files.push(path.clone());
                 starts.push(start);
             }
@@ -125,6 +128,12 @@ impl PairedByName {
         }
         Ok(())
     }
+}
+
+/// Files of contigs or long reads are none. Nor are those of orphans, although the first reads of a run may be named like each other's mates.
+fn may_be_mates([first, second]: [&Path; 2], starts: [&FileStart; 2]) -> bool {
+    starts.iter().all(|it| it.may_have_mates())
+        && (!is_named_like_orphans(first, second) || starts[0].templates == starts[1].templates)
 }
 
 /// Whether [`pair_by_name`] would give this lane for some reads in its files.
@@ -295,6 +304,17 @@ mod tests {
         }
         for style in ["s_#P.fq", "s_R#.fq", "U_R#.fq", "single_cell_R#.fq", "s_#_paired.fq"] {
             assert_eq!(paired(&[(&style.replace('#', "1"), 50), (&style.replace('#', "2"), 0)]), [[0, 1]], "{style}");
+        }
+    }
+
+    #[test]
+    fn orphans_and_contigs_are_no_mates_though_they_share_a_name() {
+        let (folder, contig) = (tempfile::tempdir().unwrap(), format!(">chr1\n{}\n", "A".repeat(20_000)));
+        let orphans = [("s_1U.fa", ">SRR1.1\nA\n>SRR1.17\nA\n"), ("s_2U.fa", ">SRR1.3\nA\n>SRR1.25\nA\n")];
+        for files in [orphans, [("hap_1.fa", &*contig), ("hap_2.fa", &*contig)]] {
+            files.iter().for_each(|(name, text)| std::fs::write(folder.path().join(name), text).unwrap());
+            let paths = files.map(|(name, _)| folder.path().join(name));
+            assert_eq!(pair_by_name(&paths).unwrap().lanes, paths.map(Lane::Single));
         }
     }
 

@@ -8,8 +8,8 @@ use clap::{ArgGroup, Args};
 use super::tables::{USUAL_K, USUAL_MAX_COUNT, USUAL_MIN_COUNT};
 use super::{Assembly, Count, Evaluate, Job, Matrix};
 
-const ONLY_FOR_ASSEMBLIES: [&str; 9] =
-    ["mate_pairs", "long_reads", "single", "unitigs", "no_trim", "min_contig_len", "haplotypes", "prefix", "gfa"];
+const ONLY_FOR_ASSEMBLIES: [&str; 8] =
+    ["mate_pairs", "long_reads", "unitigs", "no_trim", "min_contig_len", "haplotypes", "prefix", "gfa"];
 
 #[derive(Args)]
 #[command(group(ArgGroup::new("task").conflicts_with_all(ONLY_FOR_ASSEMBLIES)))]

@@ -60,6 +60,13 @@ struct Files {
     #[arg(long, value_name = "FASTA", value_hint = ValueHint::FilePath)]
     #[arg(value_parser = PathBufValueParser::new().try_map(std::path::absolute))]
     cram_reference: Option<PathBuf>,
+
+    // It accepts files whose mates are out of step; no gain in time was measured for it alone. It is off because pairs
+    // make contigs far longer: the exact auNG of a wheat was 8,571 with short inserts, and 1,540 with this. They also
+    // show a file to be cut short. Turn it on if the pairing cannot be trusted. See journal/pairs-quality.md.
+    /// Pair nothing: take all reads as single reads, and do not check their names
+    #[arg(long)]
+    single: bool,
 }
 
 /// The options that say what to assemble. The result depends on no others.
@@ -76,12 +83,9 @@ pub struct Assembly {
     #[arg(long, value_name = "FILES", value_delimiter = ',')]
     long_reads: Vec<PathBuf>,
 
-    // It accepts files whose mates are out of step; no gain in time was measured for it alone. It is off because pairs
-    // make contigs far longer: the exact auNG of a wheat was 8,571 with short inserts, and 1,540 with this. Turn it on
-    // if the pairing cannot be trusted. See journal/pairs-quality.md.
-    /// Pair nothing: take all reads as single reads, and do not check their names
-    #[arg(long)]
-    single: bool,
+    /// Whether the job only counts k-mers. Its request has always said `single` for that.
+    #[arg(skip)]
+    is_counting: bool,
 
     /// The folder for the results
     #[arg(short, long, value_name = "OUT")]
@@ -347,7 +351,7 @@ impl Job {
 }
 
 impl Assembly {
-    /// The options of a job that counts the reads as `--unitigs` does: as they are given, and without pairing them.
+    /// The options of a job that counts the reads as `--unitigs` does: as they are given, and with no use of their pairs.
     fn counting(files: Files, out: PathBuf, k: Option<usize>, min_count: MinCount, force: bool) -> Self {
         let Options { min_contig_len, haplotypes, prefix, .. } = Options::DEFAULT;
         Self {
@@ -359,7 +363,7 @@ impl Assembly {
             unitigs: true,
             mate_pairs: Vec::new(),
             long_reads: Vec::new(),
-            single: true,
+            is_counting: true,
             no_trim: true,
             min_contig_len,
             haplotypes,
@@ -390,7 +394,7 @@ impl Assembly {
     pub fn describe_reads(&self) -> Result<serde_json::Value> {
         let paths: Vec<_> = self.paths()?.iter().map(|path| path.display().to_string()).collect();
         let (mates, interleaved) = (self.files.first_mates.len(), self.files.interleaved.len());
-        let (mate_pairs, single) = (self.mate_pairs.len(), self.single);
+        let (mate_pairs, single) = (self.mate_pairs.len(), self.files.single || self.is_counting);
         let mut reads = serde_json::json!({ "paths": paths, "mates": mates, "interleaved": interleaved, "mate_pairs": mate_pairs, "single": single });
         if !self.long_reads.is_empty() {
             reads["long_reads"] = self.long_reads.len().into();
@@ -400,7 +404,12 @@ impl Assembly {
 
     /// Whether the user wants all reads to be taken as single reads.
     pub fn pairs_nothing(&self) -> bool {
-        self.single || self.unitigs
+        self.files.single || self.unitigs
+    }
+
+    /// Whether mates are read together. That shows a file to be cut short or another sample's, even if no pairs are used.
+    pub fn checks_mates(&self) -> bool {
+        !self.files.single
     }
 
     /// The FASTA file by which CRAM is decoded.
@@ -445,7 +454,7 @@ impl Assembly {
     /// then those given with -1 and -2. Index reads among those are refused, unless the lane's first file `is_settled`.
     pub fn lanes(&self, is_settled: impl Fn(&Path) -> bool) -> Result<Vec<ReadFiles>> {
         let paths = self.paths()?;
-        if self.pairs_nothing() {
+        if !self.checks_mates() {
             return Ok(paths.into_iter().map(Lane::Single).collect());
         }
         let (libraries, rest) = paths.split_at(2 * self.mate_pairs.len());
@@ -453,7 +462,13 @@ impl Assembly {
         let (seconds, rest) = rest.split_at(self.files.second_mates.len());
         let (interleaved, others) = rest.split_at(self.files.interleaved.len());
         let (others, long) = others.split_at(others.len() - self.long_reads.len());
-        let by_name = lanes::pair_by_name(others)?;
+        // `--unitigs` asks for no pairs, so only an option makes two files mates.
+        let by_name = match self.unitigs && !self.is_counting {
+            true => {
+                lanes::PairedByName { lanes: others.iter().cloned().map(Lane::Single).collect(), ..Default::default() }
+            }
+            false => lanes::pair_by_name(others)?,
+        };
         for [first, second] in by_name.unrelated.iter().map(|files| files.each_ref().map(|file| file.display())) {
             tracing::warn!(
                 "{first} and {second} are named like mates, but their read names differ; taking them as single reads"
@@ -462,10 +477,10 @@ impl Assembly {
         for index in &by_name.indexes {
             tracing::info!("{} holds index reads or UMIs, and no mates", index.display());
         }
-        let mut unsettled = firsts.iter().zip(seconds).filter(|(first, _)| !is_settled(first));
-        unsettled.try_for_each(|(first, second)| lanes::ensure_no_index([first, second]))?;
         let paired =
             libraries.as_chunks().0.iter().map(|[first, second]| (first, second)).chain(firsts.iter().zip(seconds));
+        let mut unsettled = paired.clone().filter(|(first, _)| !self.pairs_nothing() && !is_settled(first));
+        unsettled.try_for_each(|(first, second)| lanes::ensure_no_index([first, second]))?;
         let paired = paired.map(|(first, second)| Lane::Paired(first.clone(), second.clone()));
         let singles = by_name.lanes.into_iter().chain(long.iter().cloned().map(Lane::Single));
         Ok(paired.chain(interleaved.iter().cloned().map(Lane::Interleaved)).chain(singles).collect())
@@ -476,7 +491,7 @@ impl Assembly {
     pub fn paths(&self) -> Result<Vec<PathBuf>> {
         let (first, second) = (self.files.first_mates.len(), self.files.second_mates.len());
         ensure!(first == second, "-1 names {first} files and -2 names {second}; give unpaired files without either");
-        let Files { first_mates, second_mates, interleaved, reads, list, cram_reference: _ } = &self.files;
+        let Files { first_mates, second_mates, interleaved, reads, list, cram_reference: _, single: _ } = &self.files;
         let others = [first_mates, second_mates, interleaved, reads].into_iter().chain(list.as_ref().map(|it| &it.0));
         lanes::distinct_paths(
             self.mate_pairs.iter().flatten().chain(others.flatten()).chain(&self.long_reads).map(PathBuf::as_path),

@@ -21,7 +21,14 @@ pub struct List(pub Vec<PathBuf>);
 
 /// Reads a list of paths. That is done once, with the command line, since the list may come from a pipe.
 pub fn read_list(list: PathBuf) -> Result<List, String> {
-    let text = thresh_reads::open_file(&list).and_then(std::io::read_to_string);
+    let list = crate::lanes::absolute(&list).unwrap_or(list);
+    let text = match thresh_reads::open_file(&list).and_then(std::io::read_to_string) {
+        // Any error that is returned here gets the exit code of a wrong command line.
+        Err(error) if crate::exit::may_pass(&error) => {
+            crate::exit::with(&thresh_reads::InputError::unreadable(&list, error).into())
+        }
+        text => text,
+    };
     let text = text.map_err(|error| format!("cannot read it as a list of paths, one on each line: {error}"))?;
     let text = text.trim_start_matches('\u{feff}');
     if text.trim().is_empty() && !thresh_reads::is_regular_file(&list) {

@@ -4,7 +4,7 @@ use std::io::{Seek, Write, stdout};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use thresh_cluster::{BATCHES_IN_FLIGHT, BatchDigests, SavedBatch, Submission};
@@ -13,7 +13,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc, watch};
 
 use super::Contact;
-use crate::lanes::distinct_paths;
+use crate::lanes::{distinct_paths, ensure_no_index};
 
 /// Batches are kept until they are acknowledged, so reading gets only this many bytes of text ahead of that.
 const MOST_TEXT_KEPT: u64 = 1 << 30;
@@ -77,6 +77,9 @@ pub fn run(args: &Args) -> Result<()> {
     for path in files.files().filter(|&path| path != STANDARD_INPUT) {
         path.metadata().with_context(|| format!("cannot read {}; check the path", path.display()))?;
     }
+    if let Lane::Paired(first, second) = &files {
+        ensure_no_index([first, second])?;
+    }
     args.contact.with_client(async |client| {
         tokio::spawn(client.clone().keep_job_waiting());
         let (stream, runtime) = (client.stream(&args.stream).await?, Handle::current());
@@ -133,6 +136,38 @@ impl Throughput {
     }
 }
 
+/// Keeps the batches of interleaved reads from being acknowledged until they have shown pairs. Single reads that were given so by
+/// mistake are refused only at their end, and must not have bound the stream by then.
+struct Probation {
+    lacking_pairs: u64,
+    waiting: Vec<SavedBatch>,
+}
+
+impl Probation {
+    /// `SRR1.1` to `SRR1.4` pass for two pairs.
+    const TELLING_PAIRS: u64 = 3;
+
+    fn of(reads: &Lane<Stream>) -> Self {
+        Self {
+            lacking_pairs: if matches!(reads, Lane::Interleaved(_)) { Self::TELLING_PAIRS } else { 0 },
+            waiting: Vec::new(),
+        }
+    }
+
+    /// Looks at a batch, and gives whether batches may now be acknowledged. The last comes only if the reads have passed all checks.
+    fn admits(&mut self, batch: &Batch) -> bool {
+        let pairs = if batch.is_paired() { batch.read_count() / 2 } else { 0 };
+        self.lacking_pairs = if batch.is_last() { 0 } else { self.lacking_pairs.saturating_sub(pairs) };
+        self.lacking_pairs == 0
+    }
+
+    /// Takes a batch, and gives those that are due.
+    fn pass(&mut self, saved: SavedBatch) -> Vec<SavedBatch> {
+        self.waiting.push(saved);
+        if self.lacking_pairs == 0 { std::mem::take(&mut self.waiting) } else { Vec::new() }
+    }
+}
+
 /// Tells the user that a batch is acknowledged.
 type Report = fn(&SavedBatch) -> Result<()>;
 
@@ -153,6 +188,7 @@ pub fn submit_all(
     let most_kept = (MOST_TEXT_KEPT / source.declared.batch_size).max(2 * BATCHES_IN_FLIGHT as u64);
     // Batches below this ordinal may be saved. After a failure no acknowledgement may come to raise it.
     let limit = &watch::Sender::new(if report.is_some() { most_kept } else { u64::MAX });
+    let probation = Mutex::new(Probation::of(&reads));
     let lift_limit = || limit.send_modify(|limit| *limit = u64::MAX);
     let acknowledge = async {
         let all = stream.acknowledge_in_order(saved, |batch| {
@@ -166,12 +202,18 @@ pub fn submit_all(
         let acknowledging = scope.spawn(|| runtime.block_on(acknowledge).inspect_err(|_| lift_limit()));
         // The channel is closed only if acknowledging has failed, and that error is the one that counts.
         let digests = measure(source.declared.batch_size, reads, move |ordinal, batch| {
+            ensure!(
+                probation.lock().admits(batch) || ordinal < most_kept,
+                "the first {ordinal} batches of the interleaved reads have no pairs; submit single reads without --interleaved, or put \
+                 the pairs first"
+            );
             drop(runtime.block_on(limit.subscribe().wait_for(|&limit| ordinal < limit)));
             let saved = runtime.block_on(stream.save(ordinal, batch)).inspect_err(|_| lift_limit())?;
             if saved.is_in_doubt {
                 lift_limit();
             }
-            Ok(sender.send(if *limit.borrow() < u64::MAX { saved } else { saved.unkept() })?)
+            let due = probation.lock().pass(if *limit.borrow() < u64::MAX { saved } else { saved.unkept() });
+            due.into_iter().try_for_each(|saved| Ok(sender.send(saved)?))
         });
         if digests.is_err() {
             failure.notify_one();

@@ -4,6 +4,7 @@
 mod common;
 
 mod assembly;
+mod damaged_input;
 mod door;
 mod evaluate;
 mod libraries;

@@ -170,7 +170,7 @@ fn files_of_long_reads_are_never_taken_for_overlooked_mates() {
 fn mates_that_a_count_has_kept_singly_are_refused_for_their_pairing() {
     let sandbox = Sandbox::new();
     let reads = sandbox.simulate("--genome-size 30k").join(" ");
-    sandbox.run(&format!("count --nodes 2 -t 2 --keep-state --state-dir state -o table {reads}"));
+    sandbox.run(&format!("count --single --nodes 2 -t 2 --keep-state --state-dir state -o table {reads}"));
     let refusal = sandbox.fail(&format!("assemble --nodes 2 -t 2 --state-dir state -o out {reads}"));
     assert!(refusal.contains("L1_R2.fq` is now paired differently"), "{refusal}");
 }

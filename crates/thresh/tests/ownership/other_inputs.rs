@@ -36,7 +36,7 @@ fn check_fails_if_a_file_that_is_named_was_not_read() {
 #[test]
 fn mates_that_a_count_has_kept_are_not_assembled_as_single_reads() {
     let (sandbox, args) = (sandbox(), "-t 1 --job-name s --state-dir kept s_1.fq s_3.fq");
-    sandbox.run(&format!("count -o table --keep-state {args}"));
+    sandbox.run(&format!("count -o table --single --keep-state {args}"));
     ["s_1.fq", "s_3.fq"].iter().for_each(|name| fs::remove_file(sandbox.path(name)).unwrap());
     assert!(sandbox.fail(&format!("assemble -o out {args}")).contains("without pairing them"));
     sandbox.run(&format!("assemble -o out --single {args}"));

@@ -1,0 +1,155 @@
+//! Every command refuses input that is visibly cut short, in every format, and takes the whole one.
+
+use std::fs::{self, File};
+use std::io::{Seek, SeekFrom};
+
+use crate::common::alignments::samtools;
+use crate::common::{Sandbox, gzip, random_letters};
+
+const JOBS: [&str; 5] = [
+    "assemble -k 21 --nodes 2 -t 2",
+    "assemble -k 21 --unitigs --nodes 1 -t 1",
+    "count -k 21 --nodes 2 -t 2",
+    "evaluate -k 21 --assembly genome.fa --nodes 1 -t 1",
+    "reference -k 21 -t 1",
+];
+const SUBMIT: &str = "submit -o streamed --stream s";
+
+/// The reads of each case, and what the refusal says. Standard input has only a line end.
+const CASES: [(&str, &str); 20] = [
+    ("cut.fq", "ends in the middle"),
+    ("cut.fa", "ends in the middle"),
+    ("cut.fq.gz", "cut off"),
+    ("cut.fq.zst", "cut off"),
+    ("announced.fq.zst", "announces a frame"),
+    ("padded.fq.xz", "zero bytes"),
+    ("cut.bam", "cut short"),
+    ("cut.cram", "cut short"),
+    ("none.fq.gz", "empty"),
+    ("NONE.FQ.XZ", "empty"),
+    ("none.bam", "cut short"),
+    ("none.cram", "cut short"),
+    ("-", "no reads"),
+    ("-1 a_R1.fq -2 a_R2.fq", "has no mate"),
+    ("-1 a_R1.fq -2 half.fq.gz", "has no mate"),
+    ("-1 half.fq.zst -2 a_R1.fq", "has no mate"),
+    ("-1 a_R1.fq -2 empty.fq", "has no mate"),
+    ("-1 a_R1.fq -2 other.fq", "out of step"),
+    ("--interleaved odd.fq", "cut short"),
+    ("--interleaved odd.fq.gz", "cut short"),
+];
+
+/// `xz` of no text.
+const EMPTY_XZ: &[u8] = b"\xfd7zXZ\0\0\x04\xe6\xd6\xb4\x46\0\0\0\0\x1c\xdf\x44\x21\x1f\xb6\xf3\x7d\x01\0\0\0\0\x04YZ";
+
+fn files() -> Sandbox {
+    let (sandbox, mut rng) = (Sandbox::new(), fastrand::Rng::with_seed(1));
+    let genome = random_letters(&mut rng, 2000);
+    let [firsts, seconds, others] = ["r", "r", "other"].map(|name| {
+        let read =
+            |number| format!("@{name}{number}x\n{}\n+\n{}\n", &genome[rng.usize(..1900)..][..100], "I".repeat(100));
+        Vec::from_iter((0..400).map(read))
+    });
+    let (whole, half) = (firsts.concat().into_bytes(), seconds[..200].concat().into_bytes());
+    let odd = String::from_iter(firsts.iter().zip(&seconds).flat_map(|(first, second)| [&**first, second]).take(401));
+    sandbox.write("a_R1.fq", &whole);
+    let zstd = |text: &[u8]| zstd::encode_all(text, 1).unwrap();
+    let cut = |bytes: &[u8]| bytes[..bytes.len() - 28].to_vec();
+    let [bam, cram] = ["whole.bam", "whole.cram"].map(|name| {
+        samtools(&sandbox.path(""), &format!("import -0 a_R1.fq -o {name}"));
+        fs::read(sandbox.path(name)).unwrap()
+    });
+    let files = [
+        ("genome.fa", format!(">chr\n{genome}").into()),
+        ("cut.fq", cut(&whole)),
+        ("cut.fa", format!(">one\n{genome}\n>tw").into()),
+        ("cut.fq.gz", cut(&gzip(&whole))),
+        ("cut.fq.zst", cut(&zstd(&whole))),
+        ("announced.fq.zst", [&zstd(&whole), &b"\x50\x2a\x4d\x18\x04\0\0\0\x99\x01\0\0"[..]].concat()),
+        ("padded.fq.xz", [EMPTY_XZ, &[0; 400]].concat()),
+        ("cut.bam", cut(&bam)),
+        ("cut.cram", cut(&cram)),
+        ("half.fq.gz", gzip(&half)),
+        ("half.fq.zst", zstd(&half)),
+        ("a_R2.fq", half),
+        ("second.fq", seconds.concat().trim_end().into()),
+        ("other.fq", others.concat().into()),
+        ("index.fa", String::from_iter((0..400).map(|number| format!(">r{number}x\nACGTACGT\n"))).into()),
+        ("odd.fq.gz", gzip(odd.as_bytes())),
+        ("odd.fq", odd.into()),
+        ("line", b"\n".into()),
+    ];
+    files.into_iter().for_each(|(name, bytes)| sandbox.write(name, bytes));
+    ["none.fq.gz", "NONE.FQ.XZ", "none.bam", "none.cram", "empty.fq"].iter().for_each(|name| sandbox.write(name, ""));
+    sandbox
+}
+
+/// Gives the cases that a command does not refuse as it should.
+fn overlooked(sandbox: &Sandbox, command: &str, more: (&str, &str)) -> Vec<String> {
+    let outcome = |(reads, words): (&str, &str)| {
+        let output = sandbox
+            .command(&format!("{command} {reads}"))
+            .stdin(File::open(sandbox.path("line")).unwrap())
+            .output()
+            .unwrap();
+        let complaint = String::from_utf8_lossy(&output.stderr).lines().last().unwrap_or_default().to_owned();
+        drop(fs::remove_dir_all(sandbox.path("out")));
+        (output.status.code() != Some(1) || !complaint.contains(words))
+            .then(|| format!("{command} {reads}: {complaint}"))
+    };
+    CASES.into_iter().chain([more]).filter_map(outcome).collect()
+}
+
+#[test]
+fn every_job_refuses_every_cut() {
+    let sandbox = files();
+    let by_name =
+        |job: &str| (if job.contains("--unitigs") { "-1 a_R1.fq -2 a_R2.fq" } else { "a_R1.fq a_R2.fq" }, "--single");
+    assert_eq!(
+        JOBS.map(|job| overlooked(&sandbox, &format!("{job} -o out second.fq"), by_name(job))).concat(),
+        [""; 0]
+    );
+}
+
+#[test]
+fn every_job_takes_whole_files_and_takes_any_mates_as_single_reads() {
+    let sandbox = files();
+    for (number, job) in JOBS.iter().enumerate() {
+        sandbox.run(&format!("{job} -o whole{number} -1 a_R1.fq -2 second.fq empty.fq other.fq genome.fa whole.cram"));
+        sandbox.run(&format!("{job} -o single{number} --single a_R1.fq a_R2.fq --interleaved odd.fq"));
+    }
+}
+
+#[test]
+fn submit_refuses_every_cut_and_leaves_its_stream_free() {
+    let sandbox = files();
+    let mut job = sandbox.start("count -k 21 --nodes 2 -t 2 --stream s -o streamed");
+    sandbox.wait_for_members("-o streamed", 2);
+    assert_eq!(overlooked(&sandbox, SUBMIT, ("-1 a_R1.fq -2 index.fa", "an index")), [""; 0]);
+    sandbox.run(&format!("{SUBMIT} -1 a_R1.fq -2 second.fq"));
+    assert!(job.0.wait().unwrap().success());
+}
+
+#[test]
+fn single_reads_that_were_submitted_as_interleaved_can_be_submitted_again() {
+    let sandbox = files();
+    let mut job = sandbox.start("count -k 21 --nodes 2 -t 2 --batch-size 512 --stream s -o streamed");
+    sandbox.wait_for_members("-o streamed", 2);
+    let refused = sandbox.command(&format!("{SUBMIT} --interleaved a_R1.fq")).output().unwrap();
+    assert_eq!((refused.status.code(), refused.stdout), (Some(1), Vec::new()));
+    sandbox.run(&format!("{SUBMIT} a_R1.fq"));
+    assert!(job.0.wait().unwrap().success());
+}
+
+#[test]
+fn a_descriptor_that_stands_within_its_file_is_refused_and_a_list_may_be_standard_input() {
+    let sandbox = files();
+    let mut file = File::open(sandbox.path("a_R1.fq")).unwrap();
+    file.seek(SeekFrom::Start(209)).unwrap();
+    let output = sandbox.command("count --nodes 1 -t 1 -o out /dev/fd/1").stdout(file).output().unwrap();
+    assert!(output.status.code() == Some(1) && String::from_utf8_lossy(&output.stderr).contains("read in part"));
+
+    sandbox.write("list", "a_R1.fq\n");
+    let mut listed = sandbox.command("count --nodes 1 -t 1 -o listed --list -");
+    assert!(listed.stdin(File::open(sandbox.path("list")).unwrap()).output().unwrap().status.success());
+}
