@@ -5,6 +5,7 @@
 
 use anyhow::{Result, ensure};
 use thresh_cluster::{Config, Workload, mebibytes};
+use thresh_reads::{Input, is_regular_file};
 
 use crate::args::Job;
 use crate::inputs::likely_letters;
@@ -62,11 +63,22 @@ impl Resources {
         let whole = Self::of_one_node(job, cores.min(machine::cores()), commands)?;
         let fewest = if job.cluster.stream.is_empty() { 1 } else { NODES_FOR_A_STREAM };
         let nodes = job.cluster.nodes.map(usize::from).or(earlier_nodes);
-        let nodes = nodes.unwrap_or_else(|| whole.default_nodes().max(fewest));
+        let nodes = nodes.unwrap_or_else(|| whole.default_nodes_for(job).max(fewest));
         if whole.are_threads_given && whole.threads < nodes {
             tracing::warn!("each node needs a thread, so {nodes} are used although --threads is {}", whole.threads);
         }
         Ok(Self { nodes, ..whole })
+    }
+
+    /// Each node needs decoders of its own, and those of CRAM may take gigabytes.
+    fn default_nodes_for(&self, job: &Job) -> usize {
+        let files = job.assembly.paths().unwrap_or_default().into_iter().filter(|path| is_regular_file(path));
+        let windows = Vec::from_iter(files.filter_map(|path| Some(Input::open(path).ok()?.long_window_bytes())));
+        let have_room = |&nodes: &usize| {
+            let decoders = Workload::largest_windows(windows.iter().copied(), self.threads.div_ceil(nodes));
+            self.memory / nodes as u64 >= decoders + LEAST_DEFAULT_NODE_MEMORY
+        };
+        (2..=self.default_nodes()).rfind(have_room).unwrap_or(1)
     }
 
     fn default_nodes(&self) -> usize {

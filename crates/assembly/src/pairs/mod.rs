@@ -201,10 +201,13 @@ pub(crate) fn scaffold_unitigs(context: &Context, assembly: &mut Assembly) -> Re
 
 /// Measures the lanes in the contigs of which the anchors have not shown what they are.
 fn settle_doubts(context: &Context, rules: &PairRules, sequences: &Sequences, libraries: &mut Libraries) -> Result<()> {
-    let lanes = libraries.in_doubt();
+    /// Each has several histograms on every thread, which are not in the pool.
+    const LANES_AT_ONCE: usize = 48;
     let measure =
         |batches: &Batches| thresh_pairs::measure_in_contigs(context.team, rules, batches, &sequences.contigs);
-    libraries.add(&lanes, with_batches(context, rules.k, &lanes, measure)?);
+    for lanes in libraries.in_doubt().chunks(LANES_AT_ONCE) {
+        libraries.add(lanes, with_batches(context, rules.k, lanes, measure)?);
+    }
     Ok(())
 }
 

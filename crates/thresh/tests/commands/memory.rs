@@ -6,7 +6,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use crate::common::Sandbox;
+use crate::common::alignments::samtools;
+use crate::common::{Sandbox, random_letters};
 use rustix::process::{Pid, Signal, kill_process};
 
 const UNITIGS: &str = "--unitigs -k 31 --min-count 2";
@@ -466,4 +467,40 @@ fn a_long_window_in_a_later_frame_of_zstd_is_counted_for_an_assembly_and_bounded
 
     let evaluation = |name| least(&format!("evaluate --assembly {name} -o judged -k 21 --nodes 1 --threads 1 0.fq"));
     assert!(evaluation("joined.zst") >= evaluation("long.zst"));
+}
+
+/// Writes `reads.cram`, with so many reads of the first sequence of `genome.fa`. That has some more, of one length.
+fn write_cram(sandbox: &Sandbox, reads: usize, [sequences, length]: [usize; 2], options: &str) {
+    let first = random_letters(&mut fastrand::Rng::with_seed(1), 50_150);
+    let (mut genome, mut sam) =
+        (format!(">chr\n{first}\n"), "@HD\tVN:1.6\tSO:coordinate\n@SQ\tSN:chr\tLN:50150\n".to_owned());
+    for number in 0..sequences {
+        genome += &format!(">scaffold_{number}\n{}\n", "A".repeat(length));
+        sam += &format!("@SQ\tSN:scaffold_{number}\tLN:{length}\n");
+    }
+    for (read, at) in (0..reads).map(|read| (read, read * 50_000 / reads)) {
+        sam += &format!("r{read}\t0\tchr\t{}\t60\t150M\t*\t0\t0\t{}\t*\n", at + 1, &first[at..][..150]);
+    }
+    sandbox.write("genome.fa", genome);
+    sandbox.write("reads.sam", sam);
+    samtools(&sandbox.path(""), &format!("view -T genome.fa -O {options} -o reads.cram reads.sam"));
+}
+
+#[test]
+fn large_containers_and_many_scaffolds_of_cram_keep_within_the_least_memory() {
+    for (reads, others, options) in [(100_000, [0, 0], "cram,seqs_per_slice=100000"), (1000, [200_000, 60], "cram")] {
+        let sandbox = Sandbox::new();
+        write_cram(&sandbox, reads, others, options);
+        assert_least_is_kept(&sandbox, "--nodes 1 -t 1", &format!("{UNITIGS} --cram-reference genome.fa reads.cram"));
+    }
+}
+
+#[test]
+fn the_memory_that_is_named_for_cram_does_not_bring_more_nodes_than_it_serves() {
+    let (sandbox, job) = (Sandbox::new(), "count -o out -t 4 --cram-reference genome.fa 0.cram 1.cram 2.cram 3.cram");
+    write_cram(&sandbox, 1000, [2, 45_000_000], "cram");
+    (0..4).for_each(|lane| drop(fs::copy(sandbox.path("reads.cram"), sandbox.path(&format!("{lane}.cram")))));
+    let mebibytes = needed(&sandbox.fail(&format!("{job} --memory 8M")));
+    assert!(mebibytes >= 512, "{mebibytes}M are enough for one node only");
+    sandbox.run(&format!("{job} --memory {mebibytes}M"));
 }
