@@ -1,0 +1,13 @@
+# A pipe of two files counts beside them
+
+**Found by.** An independent tester of the stated limits, a model.
+
+**How it showed.** One peer named two lanes, and another piped in both. 20,000 reads were assembled for 10,000.
+
+**Cause.** Only the sums of whole sources were compared.
+
+**Fix.** A pipe is [searched for the first reads of every other source](../knowing-a-source-by-its-reads.md).
+
+**Test.** `a_pipe_that_joins_files_which_another_host_names_is_refused`.
+
+**Cost.** One more pass over the batches of a pipe of `--peers`.
