@@ -4,7 +4,7 @@
 //! is `>name` and any number of lines of letters. A letter is one of the alphabet or of `.-*?`, and a score is any printable
 //! character but a space. No line may hold a zero byte, since those are the holes of an unfinished download. Lines end in
 //! LF or CR LF. A FASTA header may hold no other CR, or a file with CR alone would pass for one empty read. The last line
-//! needs no line end, unless it is the header of a read.
+//! needs no line end, unless it is a header.
 //!
 //! What editors add is passed over: a byte order mark, spaces and tabs at the ends of lines, and blank lines between records.
 //!
@@ -188,8 +188,6 @@ pub struct Parser<'a, T> {
     may_wrap_until: u64,
     /// Whether the header of the next record has been read, by [`Self::next_name`].
     has_next_header: bool,
-    /// Whether the text has ended within the current header.
-    ends_in_header: bool,
     reading: Reading,
 }
 
@@ -214,7 +212,6 @@ impl<'a, T: Text> Parser<'a, T> {
             ends_in_blank: false,
             may_wrap_until: 0,
             has_next_header: false,
-            ends_in_header: false,
             reading: Reading::Current,
         }
     }
@@ -314,8 +311,6 @@ impl<'a, T: Text> Parser<'a, T> {
         self.begin_record()?;
         if self.format == Format::Fastq {
             return self.fastq_body(sink).inspect(|()| self.count_records(1));
-        } else if self.ends_in_header {
-            return Err(self.damaged(Damage::CutOff));
         }
         while self.fasta_letters(sink)? {}
         Ok(())
@@ -410,10 +405,8 @@ impl<'a, T: Text> Parser<'a, T> {
             match then {
                 Then::MoreOfLine => {}
                 Then::ZeroByte => return Err(self.damaged(Damage::ZeroByte)),
-                Then::NextLine | Then::EndOfText => {
-                    self.ends_in_header = then == Then::EndOfText;
-                    return Ok(());
-                }
+                Then::EndOfText => return Err(self.damaged(Damage::CutOff)),
+                Then::NextLine => return Ok(()),
             }
         }
     }

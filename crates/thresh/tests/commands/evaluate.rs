@@ -51,7 +51,8 @@ fn sample(seed: u64) -> Sandbox {
             let lines = letters.as_bytes().chunks([60, usize::MAX, 1, 80][rng.usize(..4)]);
             lines.for_each(|line| text.extend([str::from_utf8(line).unwrap(), line_end]));
         }
-        sandbox.write(file, text.trim_end());
+        // Only a header needs its line end.
+        sandbox.write(file, if sequences.last().is_some_and(String::is_empty) { &text } else { text.trim_end() });
     }
     sandbox
 }
