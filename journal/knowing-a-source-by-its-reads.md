@@ -14,6 +14,6 @@ an amplicon of 8 haplotypes would match once in 17 million places. With 16 the w
 
 ## What stays unseen
 
-- A part of another source that is shuffled, or that lacks its beginning. It looks like another lane of the same library.
+- A part of another source that is shuffled. It looks like another lane of the same library.
 - A differing copy whose host dies before it is compared. The survivors see the same as if it had been equal, and give the result of their own copy.
 - A plain pipe whose producer dies between two records. Its bytes and its end are those of a shorter sample.

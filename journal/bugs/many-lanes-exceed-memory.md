@@ -6,7 +6,7 @@
 
 **Cause.** All their histograms were held at once, outside the pool.
 
-**Fix.** They are measured 48 at a time.
+**Fix.** They are measured 48 at a time. That sample still takes 62M of 60M, which was not traced.
 
 **Test.** Only the finder's script.
 

@@ -54,10 +54,9 @@ impl<'a> SplitReads<'a> {
             reads.rule = LongReads::among(pairs, all - 2 * pairs, reads.short.long_stretches().0);
             let before = (reads.long.clone(), reads.short.clone());
             reads.take_from(GivenAs::Ordinary)?;
-            if let Some(rule) = LongReads::if_most(all - reads.short.reads, all - 2 * pairs) {
-                (reads.rule, (reads.long, reads.short)) = (rule, before);
-                reads.take_from(GivenAs::Ordinary)?;
-            }
+            let candidates = [all - reads.short.reads, before.1.bases - reads.short.bases];
+            (reads.rule, (reads.long, reads.short)) = (LongReads::of_candidates(candidates, all - 2 * pairs), before);
+            reads.take_from(GivenAs::Ordinary)?;
         }
         // Long reads alone are assembled like any others.
         if reads.long.is_empty() || reads.short.reads == 0 {

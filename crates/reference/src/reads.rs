@@ -122,12 +122,14 @@ impl Reads {
     fn take_out_long_reads(&mut self) {
         let Summary { reads, pairs, .. } = self.summary;
         let rule = LongReads::among(pairs, reads - 2 * pairs, self.summary.long_stretches().0);
-        let count = |batch: &Batch| {
-            let least = rule.least_len(GivenAs::Ordinary, batch.is_paired())?;
-            Some(batch.packed_reads().filter(|read| read.len() >= least).count() as u64)
-        };
-        let rule =
-            LongReads::if_most(self.ordinary().iter().filter_map(count).sum(), reads - 2 * pairs).unwrap_or(rule);
+        let mut candidates = [0; 2];
+        for batch in self.ordinary() {
+            let Some(least) = rule.least_len(GivenAs::Ordinary, batch.is_paired()) else { continue };
+            for read in batch.packed_reads().filter(|read| read.len() >= least) {
+                candidates = [candidates[0] + 1, candidates[1] + read.len() as u64];
+            }
+        }
+        let rule = LongReads::of_candidates(candidates, reads - 2 * pairs);
         for number in 0..self.ordinary().len() {
             let batch = self.batches[number].clone();
             if let Some(least) = rule.least_len(GivenAs::Ordinary, batch.is_paired()) {

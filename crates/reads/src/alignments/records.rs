@@ -126,7 +126,7 @@ impl Records {
             }
             return (self.reads.finish(false), rest);
         }
-        pair_up(&self.keys, &reads, &mut self.reads).into_iter().for_each(leave);
+        pair_up(&self.keys, [self.keys.first(), self.keys.last()], &reads, &mut self.reads).into_iter().for_each(leave);
         (self.reads.finish_pairs(false), rest)
     }
 
@@ -136,7 +136,7 @@ impl Records {
     pub fn into_group(mut self, is_last: bool, orphans: &AtomicU64) -> [Batch; 2] {
         let all = self.reads.finish(false);
         let reads = Vec::from_iter(all.packed_reads());
-        let (others, mut singles) = (pair_up(&self.keys, &reads, &mut self.reads), Vec::new());
+        let (others, mut singles) = (pair_up(&self.keys, [None; 2], &reads, &mut self.reads), Vec::new());
         // Mates should have the same name, and know each other's places, but some programs leave their numbers on, or move one.
         // Equal names come first, since `SRR1.1` and
         // `SRR1.2` may as well be two fragments.
@@ -159,8 +159,17 @@ impl Records {
 /// Adds each pair to `pairs` once its later read comes. Returns the numbers of all other reads, ascending.
 ///
 /// Once two reads wait for the same mate, nothing tells which is whose, and no more reads of that key are paired.
-fn pair_up(keys: &[(u128, Mate)], reads: &[PackedRead], pairs: &mut BatchBuilder) -> Vec<usize> {
+fn pair_up(
+    keys: &[(u128, Mate)],
+    edges: [Option<&(u128, Mate)>; 2],
+    reads: &[PackedRead],
+    pairs: &mut BatchBuilder,
+) -> Vec<usize> {
     let (mut waiting, mut others) = (HashMap::<u128, Option<usize>>::new(), Vec::new());
+    // Where namesakes stand side by side, the first and the last read may have theirs just beyond the span.
+    if keys.windows(2).any(|two| two[0] == two[1] && two[0].1 != SINGLE) {
+        waiting.extend(edges.iter().flatten().map(|&&(key, _)| (key, None)));
+    }
     for (at, &(key, mate)) in keys.iter().enumerate() {
         match waiting.entry(key) {
             _ if mate == SINGLE => others.push(at),

@@ -424,3 +424,21 @@ fn no_damaged_read_comes_out_of_the_scratch_file() {
         assert!(found.len() < sound.len() && sound.starts_with(&found), "at {at}");
     }
 }
+
+#[test]
+fn namesakes_that_nothing_tells_apart_are_single_wherever_the_spans_end() {
+    let (mut run, random, mut sam) = (Run::new(19, 0, 1), &mut Rng::with_seed(1), String::new());
+    for read in 0..8000 {
+        let letters = pick(random, b"ACGT", 100);
+        sam += &format!(
+            "r{}\t{}\t*\t0\t0\t*\t*\t0\t0\t{}\t*\n",
+            read / 4,
+            [77, 77, 141, 141][read % 4],
+            letters.escape_ascii()
+        );
+        run.fragments.push(vec![(letters, 0)]);
+    }
+    run.fragments.sort();
+    std::fs::write(run.path("reads.sam"), sam).unwrap();
+    run.assert_read(&run.convert("view -O cram,seqs_per_slice=333"), "side by side");
+}

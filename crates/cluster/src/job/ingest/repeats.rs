@@ -3,7 +3,7 @@
 //! That is so if one of the two is BAM, CRAM or a pipe of `--peers`. Batches have no names, so there are two other signs:
 //!
 //! - One has the very same reads as the other, or as its first or second mates, in any order.
-//! - It has the first reads of the other in a row, anywhere. So it may have been added to, or be several files in one.
+//! - One has the first reads of the other in a row, anywhere. So it may have been added to, or be several files in one.
 //!
 //! As always, two files that are named on one host count twice with a warning, and only the first sign is sought for that. Any others are refused.
 
@@ -94,7 +94,7 @@ impl Ingest<'_> {
     /// Gives the couples with the second sign, but for those of one host.
     fn overlapping_sources<'a>(&self, sources: &'a [Source], share: &[&Replica]) -> Result<Vec<Couple<'a>>> {
         let (team, apart) = (&self.member.team, || couples(sources).filter(|it| !is_of_one_host(it)));
-        let searched = BTreeSet::from_iter(apart().map(|[first, _]| first.id));
+        let searched = BTreeSet::from_iter(apart().flatten().map(|it| it.id));
         if searched.is_empty() {
             return Ok(Vec::new());
         }
@@ -118,7 +118,7 @@ impl Ingest<'_> {
             own.into_iter().flat_map(|(source, begun)| begun.into_iter().map(move |it| [source, it])),
         );
         let found = team.all_reduce(own, |a, b| &a | &b)?;
-        Ok(apart().filter(|couple| found.contains(&couple.map(|it| it.id))).collect())
+        Ok(apart().filter(|[a, b]| found.contains(&[a.id, b.id]) || found.contains(&[b.id, a.id])).collect())
     }
 
     /// Reads some of this member's share back, and gives a measure of each batch with its source.
