@@ -1,7 +1,7 @@
 //! Copies batches where no team does.
 //!
 //! A team restores copies among its members. But there may be no team, for want of a majority, and a host that is unfit to
-//! compute may have a sound disk. A copy binds nothing, so it needs neither: any node that has the job's manifest takes one.
+//! compute may have a sound disk. A copy binds nothing, so it needs neither: any node that has been started for the job takes one.
 //!
 //! Each node sees to the batches that it holds. It asks the others which of them they have, and sends each to whichever
 //! node would make it safer. A node that is leaving does not count as a holder, and does this once more before it ends.
@@ -135,7 +135,19 @@ impl Copier {
         let request = SpareRequest::Holds(replicas.iter().map(|it| (it.version.id, it.version.digest)).collect());
         let question = &Request::Spare { job: manifest.job, request };
         let limit = manifest.view.link_timeout.max(LEAST_LINK_TIMEOUT) / 2;
-        let ask = |node| async move { (node, rpc.call_unless_still(limit, node, question).await) };
+        let request = SpareRequest::KeepManifest(Box::new(manifest.clone()));
+        let introduction = &Request::Spare { job: manifest.job, request };
+        let ask = |node| async move {
+            let mut answer = rpc.call_unless_still(limit, node, question).await;
+            // Once the job has published, a blank node is more likely to be of the next one.
+            if matches!(answer, Ok(Response::Introduce)) && progress.report().published.is_none() {
+                answer = rpc.call_unless_still(limit, node, introduction).await;
+                if let Ok(Response::Done) = answer {
+                    answer = rpc.call_unless_still(limit, node, question).await;
+                }
+            }
+            (node, answer)
+        };
         let asked = if replicas.is_empty() { Vec::new() } else { self.nodes_to_ask(&manifest) };
         let (mut answers, mut takers, mut may_any_stay) =
             (FuturesUnordered::from_iter(asked.into_iter().map(ask)), Vec::new(), false);
@@ -229,10 +241,20 @@ impl Copier {
             (Response::Later("it takes no copies".to_owned()), job_update.borrow().view.disk_timeout());
         if !stays() {
             return Response::Refused("it is about to end".to_owned());
-        } else if !manifest.has_saved(job) {
-            return refusal;
         }
+        let is_blank = manifest.inspect(|_| ()).is_none() && store.is_empty();
         let written = match request {
+            SpareRequest::KeepManifest(offered) => {
+                if is_blank && self.follower.is_started_for(&offered) {
+                    manifest.merge(JobManifest { is_blank: true, has_lost_touch: false, ..*offered });
+                }
+                if manifest.inspect(|it| it.job) != Some(job) {
+                    return Response::Refused("it may be meant for another job".to_owned());
+                }
+                return manifest.await_job(job).await.map_or(refusal, |()| Response::Done);
+            }
+            _ if is_blank => return Response::Introduce,
+            _ if !manifest.has_saved(job) => return refusal,
             SpareRequest::Holds(versions) => {
                 return store.holds(versions).map_or(refusal, |held| Response::HeldAt(config.location.clone(), held));
             }

@@ -184,6 +184,19 @@ impl Follower {
         (self.job_update.borrow().job != 0 || is_restart).then_some(manifest)
     }
 
+    /// Whether a leader that met only this process and one with the manifest would take up that job for both.
+    pub fn is_started_for(&self, manifest: &JobManifest) -> bool {
+        let Config { spec, node, inputs, finished_jobs, .. } = &*self.config;
+        let names_others = match spec.own_inputs {
+            true => !inputs.is_empty() && manifest.changed_input(*node, inputs).is_some(),
+            false => manifest.changed_input(0, inputs).is_some(),
+        };
+        let out = manifest.arguments.outs.get(node);
+        !names_others
+            && out.is_none_or(|it| it.digest == self.out().digest && it.force >= self.config.force)
+            && !finished_jobs.contains(&manifest.job)
+    }
+
     fn out(&self) -> Out {
         Out { digest: crate::out_digest(&self.config.out), force: self.config.force }
     }
@@ -375,7 +388,9 @@ impl Follower {
         // The leader may be waiting to hear that this node's disk has recovered.
         let has_recovered =
             !self.store.was_read_whole() && !self.store.has_gaps() && self.progress.report().job.is_none();
-        let hello = (with_hello || has_recovered).then(|| Hello {
+        // A leader that has no job yet must also hear of a manifest that has come with another node's copies.
+        let has_got_manifest = known.job == 0 && self.manifest.inspect(|it| it.is_blank) == Some(true);
+        let hello = (with_hello || has_recovered || has_got_manifest).then(|| Hello {
             unconfirmed_streams: self.config.unconfirmed_streams.clone(),
             has_lost_record: self.config.has_lost_record,
             means_saved_streams: self.config.means_saved_streams,

@@ -120,6 +120,8 @@ pub(crate) enum Request {
 pub(crate) enum SpareRequest {
     /// Which of these batches, each with its digest, does it hold?
     Holds(Vec<(BatchId, u64)>),
+    /// To a node that has answered that with [`Response::Introduce`], since it knows of no job.
+    KeepManifest(Box<job_state::JobManifest>),
     KeepRecords(StreamRecords),
     KeepBatch(BatchVersion, Bytes),
 }

@@ -129,7 +129,10 @@ impl Coordinator {
     pub fn on_heartbeat(&mut self, now: Duration, mut heartbeat: Heartbeat) -> Result<Vec<Effect>, Response> {
         let now = self.advance(now);
         let node = heartbeat.node;
-        let is_new = !self.is_introduced(node, heartbeat.incarnation, heartbeat.foreign_version);
+        let has_got_manifest = self.roster.manifest().job == 0
+            && heartbeat.hello.as_ref().is_some_and(|it| it.manifest.is_some())
+            && self.roster.followers.get(&node).is_some_and(|it| it.manifest_job.is_none());
+        let is_new = has_got_manifest || !self.is_introduced(node, heartbeat.incarnation, heartbeat.foreign_version);
         if is_new {
             let hello = heartbeat.hello.take().filter(|_| node < self.roster.nodes()).ok_or(Response::Introduce)?;
             self.adoption.note_finished(&hello.finished_jobs);

@@ -70,6 +70,16 @@ pub fn a_host_that_leaves_is_lost_once_and_its_replacement_gets_copies() -> Scri
     job
 }
 
+pub fn a_blank_replacement_takes_over_from_the_last_host_of_a_paused_job() -> Script {
+    let mut job = half_saved(3, |_| ());
+    take_away(&mut job, &[1, 2]);
+    job.start([1]);
+    job.wait(seconds(pick(&[1, 15])));
+    take_away(&mut job, &[0]);
+    job.start_crashed();
+    job
+}
+
 /// The first rack wins a tie, so the second can form no team.
 fn without_first_rack() -> Script {
     let mut job = half_saved(4, |it| it.racks = vec![0, 0, 1, 1]);

@@ -41,6 +41,7 @@ scenarios! {
     copies::the_only_heir_gets_all_batches_however_slow_it_is: 6,
     copies::a_leaving_host_stays_until_its_own_file_has_arrived: 6,
     copies::a_host_that_leaves_is_lost_once_and_its_replacement_gets_copies: 12,
+    copies::a_blank_replacement_takes_over_from_the_last_host_of_a_paused_job: 12,
     copies::survivors_without_a_team_restore_their_copies: 8,
     copies::a_host_that_leaves_without_a_team_hands_over: 8,
     copies::what_a_host_with_a_full_disk_supplies_gets_two_copies: 8,
