@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use fixedbitset::FixedBitSet;
 use futures_util::future::join_all;
-use futures_util::stream::{self, FuturesUnordered, StreamExt};
+use futures_util::stream::{self, StreamExt};
 use thresh_reads::Batch;
 use tokio::sync::{Mutex, OnceCell};
 use tokio::time::{Instant, sleep};
@@ -38,8 +38,8 @@ const WAIT_FOR_TEAM: Duration = Duration::from_secs(5);
 const WAIT_FOR_FIRST_TEAM: Duration = Duration::from_secs(30);
 /// What the others hold is asked again after this long, since they copy too.
 const ROUND: Duration = Duration::from_secs(5);
-/// No more nodes are asked, or a large job would make a connection for each pair.
-const MOST_ASKED: usize = 32;
+/// No more nodes are asked once so many take copies, or a large job would make a connection for each pair.
+const MOST_TAKERS: usize = 32;
 /// A node that is leaving has so many times as much on its way.
 const HASTE: usize = 4;
 
@@ -149,8 +149,10 @@ impl Copier {
             (node, answer)
         };
         let asked = if replicas.is_empty() { Vec::new() } else { self.nodes_to_ask(&manifest) };
+        let first_asked = Instant::now();
+        let asked = asked.into_iter().take_while(|_| first_asked.elapsed() < CALL_LIMIT).map(ask);
         let (mut answers, mut takers, mut may_any_stay) =
-            (FuturesUnordered::from_iter(asked.into_iter().map(ask)), Vec::new(), false);
+            (stream::iter(asked).buffer_unordered(MOST_TAKERS).boxed(), Vec::new(), false);
         while let Some((node, answer)) = answers.next().await {
             may_any_stay |= match &answer {
                 Ok(answer) => !matches!(answer, Response::Refused(_)),
@@ -161,6 +163,8 @@ impl Copier {
             }
             if are_handed_over(&takers) {
                 return Round::Done;
+            } else if takers.len() == MOST_TAKERS {
+                break;
             }
         }
 
@@ -229,7 +233,6 @@ impl Copier {
             let distance = distance_on_ring(hosts[config.node], hosts[*node]);
             (unheard.contains(node) || view.suppliers.contains(node), distance == 0, distance)
         });
-        nodes.truncate(MOST_ASKED);
         nodes
     }
 

@@ -146,7 +146,7 @@ pub(crate) struct Process {
     /// A digest of its address, if the user has chosen that.
     #[serde(default)]
     pub address: Option<u64>,
-    /// Whether it has said that it leaves the job.
+    /// Whether it has said that it leaves the job, or the user has said that it is gone.
     #[serde(default)]
     pub has_left: bool,
 }

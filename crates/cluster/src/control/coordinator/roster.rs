@@ -200,7 +200,8 @@ impl Roster {
             }
         }
         for (&node, process) in &mut processes {
-            process.has_left |= self.knows(node, process.incarnation) && self.followers[&node].report.is_leaving;
+            process.has_left |= self.knows(node, process.incarnation) && self.followers[&node].report.is_leaving
+                || !self.followers.contains_key(&node) && self.is_said_to_be_gone(node);
         }
         processes
     }
@@ -307,6 +308,11 @@ impl Roster {
             self.redundancy(|node| stays(node) && !self.manifest().view.suppliers.contains(&node)),
         );
         Redundancy { hosts: fit.hosts.max(all.hosts.min(2)), nodes: fit.nodes.max(all.nodes.min(2)), ..fit }
+    }
+
+    /// A process's word lapses once it has worked on the job, since that node may be replaced later.
+    pub fn is_said_to_be_gone(&self, node: usize) -> bool {
+        self.followers.values().any(|it| it.report.job.is_none() && it.hello.gone.contains(&node))
     }
 
     /// Whether this node has found the leader, or has been given up.

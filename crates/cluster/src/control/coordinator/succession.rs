@@ -171,7 +171,7 @@ pub(super) fn unconfirmed_replacements(roster: &Roster, manifest: &JobManifest) 
         let is_in_its_place = former
             .address
             .map_or(former.host == hash_of(&it.hello.location.host), |address| address == hash_of(&it.address));
-        (!is_in_its_place && !former.has_left && !is_said_to_be_gone(roster, node)).then_some((node, former.host))
+        (!is_in_its_place && !former.has_left && !roster.is_said_to_be_gone(node)).then_some((node, former.host))
     });
     let (nodes, hosts): (Vec<_>, BTreeSet<_>) = replaced.unzip();
     if hosts.len() > 1 && (manifest.has_open_stream() || spec.serve && spec.own_inputs) { nodes } else { Vec::new() }
@@ -211,8 +211,9 @@ pub(super) fn is_stop_final(roster: &Roster, refusing: &BTreeSet<usize>) -> bool
                 !roster.config.spec.own_inputs || process.is_some_and(|it| informed_hosts.contains(&it.host));
             !roster.followers.contains_key(&node)
                 && (refusing.contains(&node) && shares_out
-                    || process.is_some_and(|it| it.has_left)
-                    || is_said_to_be_gone(roster, node))
+                    || process
+                        .map_or(roster.followers.values().any(|it| it.hello.gone.contains(&node)), |it| it.has_left)
+                    || roster.is_said_to_be_gone(node))
         };
         // Any one node may finish a job that has all of its reads.
         let may_publish = roster.state.stop == Some(Stop::WithoutContigs)
@@ -252,12 +253,7 @@ pub(super) fn remembers_streams(roster: &Roster, manifest: &JobManifest, is_memb
 
 /// The nodes that are neither heard nor said to be gone.
 pub(super) fn unaccounted_for(roster: &Roster) -> Vec<usize> {
-    roster.unheard_nodes().into_iter().filter(|&node| !is_said_to_be_gone(roster, node)).collect()
-}
-
-/// A process's word lapses once it has worked on the job, since that node may be replaced later.
-fn is_said_to_be_gone(roster: &Roster, node: usize) -> bool {
-    roster.followers.values().any(|it| it.report.job.is_none() && it.hello.gone.contains(&node))
+    roster.unheard_nodes().into_iter().filter(|&node| !roster.is_said_to_be_gone(node)).collect()
 }
 
 /// Says which folders may have all that is left of some streamed reads, though no node has read them.
@@ -289,7 +285,7 @@ fn folder_of_other_rank(roster: &Roster, manifest: &JobManifest) -> Option<Strin
 /// Names the new processes that have not read their folders, if those may have all that is left of some streamed reads.
 fn without_folders(roster: &Roster, manifest: &JobManifest) -> Option<String> {
     let new =
-        || roster.followers.iter().filter(|&(&node, it)| it.report.job.is_none() && !is_said_to_be_gone(roster, node));
+        || roster.followers.iter().filter(|&(&node, it)| it.report.job.is_none() && !roster.is_said_to_be_gone(node));
     let has_state = |it: &Follower| it.manifest_job == Some(manifest.job);
     let is_resumed = roster.followers.values().any(has_state);
     // Other reads can take the place of acknowledged ones while a stream is open, unless most of the team have run on, or all

@@ -73,11 +73,21 @@ pub fn a_host_that_leaves_is_lost_once_and_its_replacement_gets_copies() -> Scri
 pub fn a_blank_replacement_takes_over_from_the_last_host_of_a_paused_job() -> Script {
     let mut job = half_saved(3, |_| ());
     take_away(&mut job, &[1, 2]);
+    job.wait_until("the leader has lost its office", |job| job.leaders().is_empty());
     job.start([1]);
     job.wait(seconds(pick(&[1, 15])));
     take_away(&mut job, &[0]);
     job.start_crashed();
     job
+}
+
+/// Of all hosts, those whose numbers differ by 17 lie farthest apart on the ring.
+pub fn the_last_two_of_many_hosts_find_each_other() -> Script {
+    let mut job = half_saved(40, |it| it.spec.routing = thresh_exchange::Routing::TwoHop);
+    let holder = (0..40).find(|&node| job.judge().holds_acknowledged(node)).unwrap();
+    job.destroy(job.others(&[holder, holder.checked_sub(17).unwrap_or(holder + 17)]));
+    await_copies(&mut job, 2);
+    job.abandon()
 }
 
 /// The first rack wins a tie, so the second can form no team.

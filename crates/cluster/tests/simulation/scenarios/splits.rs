@@ -527,3 +527,14 @@ pub fn a_stop_fails_while_a_node_that_is_cut_off_may_finish_the_job() -> Script 
     (0..hosts).filter(|&it| !is_cut || it < hosts - 1).for_each(|node| _ = job.await_exit(node).unwrap_err());
     job.abandon()
 }
+
+pub fn a_stop_succeeds_without_a_node_that_was_said_to_be_gone() -> Script {
+    let mut job = reading(3, |it| it.spec.own_inputs = true);
+    job.kill(0..3);
+    job.start_without(0..2, &[2]);
+    job.wait_until("both are at work", |job| (0..2).all(|node| job.epoch_at_work(node).is_some()));
+    job.afflict(0..2, Some(Ailment::Slow(6000)));
+    job.stop_at(&[0, 1]).unwrap();
+    (0..2).for_each(|node| _ = job.await_exit(node).unwrap_err());
+    job.abandon()
+}
