@@ -284,25 +284,25 @@ fn an_assembly_without_its_last_file_is_still_replaced_only_by_force() {
     }
 }
 
+/// A swap that went on beside the removal could put files of the old assembly back.
 #[test]
 fn a_publisher_that_wakes_while_the_old_assembly_is_removed_mixes_nothing() {
-    for waking in 0.. {
-        let (folder, mut calls) = (folder_with(Some(OLD)), 0..);
+    for paused in 0.. {
+        let (folder, mut calls, mut left) = (folder_with(Some(OLD)), 0.., None);
         let out = folder.path();
-        let mut sleeper = Some(crate::draft(out, NEW.0, 2, NEW.1, &NEW.text()));
+        let remove = || {
+            let drafts = Drafts::new(out, NEW_PARTS.0, Drafts::LAST_EPOCH, 1);
+            drafts.make_private_folder().and_then(|()| drafts.remove_old_assembly(&[CONTIGS], Some(OLD.0)))
+        };
         let mut watcher = |_| {
-            let (drafts, files) = sleeper.take_if(|_| calls.next() == Some(waking))?;
-            let _ = drafts.publish(&files, &[], NEW.0.into(), Some(OLD.0));
+            if calls.next() == Some(paused) {
+                left = Some(remove().and_then(|()| out::held(out)));
+            }
             None
         };
-        let _ = watching(&mut watcher, || {
-            let drafts = Drafts::new(out, NEW.0, Drafts::LAST_EPOCH, 0);
-            drafts.make_private_folder().and_then(|()| drafts.remove_old_assembly(&[CONTIGS], Some(OLD.0)))
-        });
-        assert_ne!(finished(out), Some(OLD));
-        if sleeper.is_some() {
-            break;
-        }
+        let _ = watching(&mut watcher, || NEW_PARTS.publish(out, 2, Some(OLD)));
+        let Some(left) = left else { break };
+        assert!(left.unwrap() != Some(OLD.0) && finished(out) != Some(OLD), "call {paused}");
     }
 }
 

@@ -410,3 +410,16 @@ fn a_folder_of_another_rank_that_the_job_has_not_read_is_set_aside() {
     job.succeeds();
     assert!(job.node(0).output().contains("is kept, since") && job.path(&job.state_dir(0)).exists());
 }
+
+#[test]
+fn a_node_with_a_full_disk_still_refuses_the_closed_stream_of_a_finished_job() {
+    let mut job = Setup { shares_state_dir: false, ..Setup::nodes(3) }.with("--keep-state").run();
+    job.supply_stream();
+    job.succeeds();
+    job.take_exits();
+    std::fs::remove_dir_all(job.out(0)).unwrap();
+    job.change(|script| script.disks = [(2, DiskFault::FullFromTheStart)].into());
+    job.start_node(2);
+    job.node(2).fails_saying(&["its streams are closed"]);
+    assert!(job.node(2).output().contains("only supplies its reads"));
+}

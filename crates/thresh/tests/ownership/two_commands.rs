@@ -202,7 +202,9 @@ fn run_case(seed: u64) -> (&'static str, i32) {
     }
     let (force, vouches) =
         (rng.bool() || end == End::Kept && first.out == second.out, rng.u8(..4) == 0 && change != "changed");
-    let is_repeated = first == second && change == "unchanged" && !vouches;
+    // The manual says that no evaluation is replaced under `--peers`.
+    let is_final = end == End::Kept && second.launcher == Launcher::Peers && second.task.starts_with("evaluate");
+    let is_repeated = first == second && change == "unchanged" && !vouches && !is_final;
     // Such a job may wait for reads that were never saved.
     let may_wait = end == End::KilledWhileReading && (change == "gone" || vouches);
     let options = [(force, " --force"), (vouches, " --use-saved-pipes"), (may_wait, " --pause-limit 3")];

@@ -437,16 +437,3 @@ fn a_state_folder_may_be_named_like_the_folder_of_a_job() {
     }
     sandbox.assert_same("out", "expected", "after the crash");
 }
-
-#[test]
-fn a_node_with_a_full_disk_still_refuses_the_closed_stream_of_a_finished_job() {
-    let sandbox = sandbox();
-    let nodes = [("a", "--keep-state -o out --stream s"), ("b", "--keep-state -o out"), ("c", "--keep-state -o out")];
-    let (job, contact) = start_peers(&sandbox, nodes);
-    sandbox.run(&format!("submit {contact} --stream s 0.fq"));
-    assert_eq!(crate::common::codes(job), [0; 3]);
-    fs::rename(sandbox.path("out"), sandbox.path("first")).unwrap();
-    sandbox.write("a-is-full", "");
-    let (mut job, _) = start_peers(&sandbox, nodes);
-    assert!(job[0].0.wait().unwrap().code() == Some(1) && sandbox.logs().contains("its streams are closed"));
-}

@@ -98,7 +98,9 @@ fn a_job_of_files_resumes_on_more_fewer_or_other_hosts() {
     let command = format!("assemble {OPTIONS} --job-name sample --serve --force -o out 0.fq 1.fq");
     let mut last_epoch = None;
     for (step, hosts) in [&[1, 2, 3, 4][..], &[1, 2, 3, 4, 5, 6], &[5, 2, 7, 8], &[2, 9]].into_iter().enumerate() {
-        let _tasks = start_step(&sandbox, step, hosts, &command);
+        let _tasks = Vec::from_iter(
+            sandbox.tasks(step, hosts, &command).iter_mut().map(|it| sandbox.spawn(sandbox.watch_syncs(it))),
+        );
         let epoch = sandbox.wait_for_members("-o out", hosts.len())["epoch"].as_u64();
         assert!(epoch > std::mem::replace(&mut last_epoch, epoch), "it has begun again on {hosts:?}");
         until("it serves", || sandbox.status("-o out").is_some_and(|it| it["published"] == true));
