@@ -54,7 +54,7 @@ impl Cleanup {
     /// Does the same for all nodes that are not running, in a state folder that the command does not use.
     pub fn give_up_all_in(&self, state: &StateDir) {
         for node in self.folders_in(state).into_iter().flatten().filter_map(|it| it.node) {
-            let _ = state.lock_node(node, Duration::ZERO).and_then(|_lock| self.replace_others(state, node));
+            let _ = self.replace_others(state, node);
         }
         state.remove_if_unused();
     }
