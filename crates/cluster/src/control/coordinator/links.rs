@@ -96,7 +96,7 @@ impl Links {
         // The links of a member that keeps falling silent would be checked anew for ever, whichever end complains.
         let lately = self.complained.unwrap_or(now).saturating_sub(roster.manifest().view.link_timeout);
         let is_suspect = |&node: &usize| roster.is_whole() && accusations(roster).any(|(a, b)| node == a || node == b);
-        let flapping = liveness.alone_keeps_returning_since(lately).filter(is_suspect);
+        let flapping = liveness.alone_keeps_falling_silent(lately, now).filter(is_suspect);
         if let Some(node) = flapping.filter(|&node| self.can_do_without(roster, &[node])) {
             return vec![Order::Evict(node, "it keeps falling silent".to_owned(), None)];
         }

@@ -81,10 +81,11 @@ impl Liveness {
         self.returned.get(&node).is_some_and(|returned| returned[0] > since)
     }
 
-    /// The node that has returned twice, if no other has at all.
-    pub fn alone_keeps_returning_since(&self, since: Duration) -> Option<usize> {
-        let mut returned = self.returned.iter().filter(|(_, times)| times[0] > since);
-        returned.next().filter(|(_, times)| times[1] > since && returned.next().is_none()).map(|(&node, _)| node)
+    /// The node that has fallen silent twice, if no other has at all. The second silence need not be over.
+    pub fn alone_keeps_falling_silent(&self, since: Duration, now: Duration) -> Option<usize> {
+        let ended = self.returned.iter().flat_map(|(&node, times)| times.map(|it| (it > since).then_some(node)));
+        let nodes = Vec::from_iter(ended.flatten().chain(self.silences(now, self.check_limit()).map(|it| it.0)));
+        nodes.get(1).copied().filter(|second| nodes.iter().all(|it| it == second))
     }
 
     /// A leader that has not run for so long shows that others may not either.
@@ -154,6 +155,17 @@ mod tests {
     #[test]
     fn two_nodes_that_fall_silent_a_heartbeat_apart_are_given_up_when_the_second_is_due() {
         assert_eq!(first_eviction(|node, time| node > 1 || time <= node as u32), Some(12));
+    }
+
+    #[test]
+    fn a_second_silence_counts_before_it_ends_unless_another_node_is_silent_too() {
+        let (mut liveness, at) = (Liveness::new(Duration::ZERO, 2), Duration::from_secs);
+        liveness.hear(0, at(0));
+        liveness.hear(0, at(4));
+        for (now, other_heard, expected) in [(5, 5, None), (7, 7, Some(0)), (7, 4, None)] {
+            liveness.expect(1, at(other_heard));
+            assert_eq!(liveness.alone_keeps_falling_silent(at(1), at(now)), expected);
+        }
     }
 
     #[test]

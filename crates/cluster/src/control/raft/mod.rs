@@ -139,6 +139,14 @@ impl Group {
         is_alone || metrics.last_quorum_acked.is_some_and(|acked| acked.elapsed() < failover_time(self.id))
     }
 
+    /// Whether this leader's answers come so late that it would often be without a [quorum](Self::has_quorum). It then sends
+    /// nothing for as long as an election takes. `openraft` has such a pause too, but follows each late answer with a
+    /// heartbeat, which renews the lease.
+    fn makes_way(&self) -> bool {
+        let (acked, failover) = (self.metrics.borrow_watched().last_quorum_acked, failover_time(self.id));
+        acked.is_some_and(|it| (failover / 2..failover * 3 / 2).contains(&it.elapsed()))
+    }
+
     /// The node that leads, if this voter has lately heard from it.
     pub fn leader(&self) -> Option<usize> {
         let metrics = self.metrics.borrow_watched();

@@ -37,6 +37,9 @@ pub(super) struct Connection {
 impl Connection {
     async fn call(&self, request: RaftRequest) -> Option<RaftResponse> {
         let (node, group) = (self.network.node.upgrade()?, self.network.group);
+        if matches!(request, RaftRequest::Append(_)) && node.group().is_some_and(|it| it.makes_way()) {
+            return None;
+        }
         let request = Request::Raft { group, to: self.to, request: Box::new(request) };
         let answer = node.rpc.call_within(failover_time(group), self.to.node, &request).await;
         let Ok(Response::Raft(response)) = answer else { return None };
