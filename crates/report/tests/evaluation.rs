@@ -70,6 +70,34 @@ fn deleted_and_doubled_sequence_is_measured() {
 }
 
 #[test]
+fn the_true_copy_of_a_triplication_is_not_called_false() {
+    let (genome, reads) = sample(100_000, 40.0, None, 1);
+    for false_copies in [2, 3] {
+        let assembly = [genome.clone(), vec![genome[0][..10_000].to_vec(); false_copies]].concat();
+        assert_amounts(&evaluate(&reads, &[&assembly]).0, [0, 0, 10 * false_copies as u64, 0, 0]);
+    }
+}
+
+#[test]
+fn a_lost_or_doubled_subgenome_changes_neither_the_depth_nor_the_size() {
+    for (divergence, seed) in [(0.02, 1), (0.03, 2), (0.03, 3), (0.05, 4)] {
+        let haploid = Recipe::new(Profile::Haploid, 150_000, seed);
+        let recipe = Recipe { ploidy: 3, divergence, transposons: 0.0, coverage: 30.0, ..haploid };
+        let simulation = Simulation::new(&recipe).unwrap();
+        let (reads, all) = (simulation.reads(), simulation.genome().chromosomes());
+        let [whole, lost, doubled] = [&all[..], &all[..2], &[&all[..], &all[..1]].concat()]
+            .map(|assembly| evaluate_with_size(&reads, &[assembly], Some(150_000)).0);
+        for faulty in [&lost, &doubled] {
+            let ratio = faulty.single_copy_depth.unwrap() / whole.single_copy_depth.unwrap();
+            let size = faulty.estimated_genome_size.unwrap();
+            assert!((0.92..1.08).contains(&ratio) && size.abs_diff(150_000) < 15_000, "seed {seed}: {ratio}, {size}");
+        }
+        let amounts = lost.figures.estimated_kmers.unwrap();
+        assert!(amounts.missing > 2 * amounts.other_haplotype, "seed {seed}: {amounts:?}");
+    }
+}
+
+#[test]
 fn collapsed_repeats_are_told_from_an_organelle() {
     let (mut assembly, mut reads) = sample(100_000, 40.0, None, 2);
     for (length, copies) in [(20_000, 2), (2_500, 5), (2_000, 30)] {

@@ -11,7 +11,7 @@ use thresh_reads::{Input, InputError, Lane, ReadFiles, Stamp, Stream, is_pipe, i
 use thresh_rules::warning::{Code, Warning};
 
 use crate::args::{Assembly, Job};
-use crate::lanes::{may_be_by_name, possible_mates};
+use crate::lanes::{identity, may_be_by_name, possible_mates};
 use crate::pipe_memory::PipeMemory;
 use crate::termination::WatchedPipe;
 
@@ -259,6 +259,12 @@ pub fn check_assemblies(job: &Job) -> Result<()> {
         ensure!(!is_pipe, "{} is not a regular file; give the assembly as one, compressed or not", path.display());
         thresh_files::parts::ensure_not_displaced(path).with_context(|| format!("cannot use {}", path.display()))?;
         Input::open(path)?.ensure_fasta()?;
+        let is_read = job.assembly.paths()?.iter().any(|it| identity(it) == identity(path));
+        ensure!(
+            !is_read,
+            "{} is among the reads too, and would vouch for itself; name only the reads there",
+            path.display()
+        );
     }
     let files: Vec<_> = job.task.evaluated().iter().map(|path| path.canonicalize().unwrap_or(path.clone())).collect();
     ensure!(files.len() < 2 || files[0] != files[1], "{} is given twice; name it once", files[0].display());

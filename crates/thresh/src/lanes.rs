@@ -19,13 +19,17 @@ pub fn absolute(given: &Path) -> std::io::Result<PathBuf> {
     std::path::absolute(if given == "-" { Path::new(STANDARD_INPUT) } else { given })
 }
 
+/// Links and mounts can give one file many paths. A file that is gone is known only by its path.
+pub fn identity(path: &Path) -> Result<(u64, u64), PathBuf> {
+    path.metadata().map(|it| (it.dev(), it.ino())).map_err(|_| path.to_owned())
+}
+
 /// Makes the given paths [`absolute`], and refuses a file that comes twice.
 pub fn distinct_paths<'a>(given: impl IntoIterator<Item = &'a Path>) -> Result<Vec<PathBuf>> {
     let (mut paths, mut seen) = (Vec::new(), BTreeSet::new());
     for given in given {
         let path = absolute(given)?;
-        // Links and mounts can give one file many paths. A file that is gone is known only by its path.
-        let is_new = seen.insert(path.metadata().map(|it| (it.dev(), it.ino())).map_err(|_| path.clone()));
+        let is_new = seen.insert(identity(&path));
         ensure!(is_new, "{} is given twice, so its reads would count twice; name it once", given.display());
         paths.push(path);
     }

@@ -49,6 +49,8 @@ impl Discrepancies {
                 (0, 1.5..) => missing += kmers,
                 (0, 1.0..) => missing += 2.0 * kmers,
                 (0 | MANY_COPIES.., _) => {}
+                // All of the peak of sequence that is there once lies below half of the depth of three copies or more.
+                (3.., _) if (count as f64) < 1.5 * depth => duplicated += positions - kmers,
                 // Half of the positions of doubled sequence lie below half of the depth, and as many are in excess.
                 (2.., ..0.5) => duplicated += positions,
                 (_, ORGANELLE_DEPTH..) => organelle_like += positions,

@@ -96,10 +96,15 @@ impl Spectra {
 
     /// The top of the nearest peak of the depths for each copy. It is sought among the occurrences, of which alleles have a
     /// smaller share than of the k-mers. The other occurrences of an occurrence's k-mer are as many as those of any k-mer.
+    ///
+    /// Only the k-mers with the fewest copies are asked, as far as they are more than a trace. An assembly that lacks a subgenome,
+    /// or has one twice, has a wrong number of all that subgenomes share, and their mean with the rest lies in a valley.
     fn top_of(&self, depth: f64) -> f64 {
+        let least = NUMBERS.map(|it| self.positions(it, depth)).sum::<f64>() / MOST_PER_TRACE as f64;
+        let fewest = NUMBERS.into_iter().find(|&it| self.positions(it, depth) >= least).unwrap_or(1);
         (0..CLIMBING_STEPS).fold(depth, |depth, _| {
             let (mut weights, mut depths) = (0.0, 0.0);
-            for (copies, spectrum) in self.by_copies[..NUMBERS.end].iter().enumerate() {
+            for (copies, spectrum) in self.by_copies[..=fewest].iter().enumerate() {
                 let copies = copies.max(1) as f64;
                 for (count, kmers) in spectrum.rows_in(..=(2.0 * copies * depth) as u64) {
                     let of_copy = (count - 1) as f64 / copies;

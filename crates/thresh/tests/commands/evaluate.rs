@@ -356,6 +356,7 @@ fn what_is_no_assembly_is_refused_by_name() {
     for (args, words) in [
         (format!("{BOTH} {ONE}"), "--assembly"),
         (format!("{ONE} {ONE}"), "twice"),
+        (format!("{ONE} ./one.fa"), "among the reads"),
         (format!("{ONE} -k 20"), "odd"),
         (String::new(), "--assembly"),
     ] {
