@@ -20,8 +20,8 @@ struct Sent<'a>(Approach, Sequence<'a>);
 
 impl<'a> Record<'a> for Sent<'a> {
     fn write(&self, out: &mut Vec<Word>) {
-        let Approach { repeat, from, chain, gap, depth, reads } = self.0;
-        ((repeat, from, chain, u64::from(gap as u32) << 32 | u64::from(depth.0) << 16 | u64::from(reads)), self.1)
+        let Approach { repeat, from, chain, gap, depth, pairs } = self.0;
+        ((repeat, from, chain, u64::from(gap as u32) << 32 | u64::from(depth.0) << 16 | u64::from(pairs)), self.1)
             .write(out);
     }
 
@@ -34,7 +34,7 @@ impl<'a> Record<'a> for Sent<'a> {
                 chain,
                 gap: (rest >> 32) as i32,
                 depth: Depth((rest >> 16) as u8),
-                reads: rest as u16,
+                pairs: rest as u16,
             },
             bases,
         )

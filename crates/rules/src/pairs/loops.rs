@@ -29,18 +29,18 @@ pub struct Approach {
     pub gap: i32,
     /// The depth of the anchor of the open end.
     pub depth: Depth,
-    /// About the number of its reads, as far as this holds it.
-    pub reads: u16,
+    /// About the number of the pairs in its nearer half, as far as this holds it. The other half may make an approach too.
+    pub pairs: u16,
 }
 
 /// Whether the anchors of two approaches clearly differ in depth from those of two others.
 fn differ_in_depth(groups: [[&Approach; 2]; 2]) -> bool {
-    let reads = groups.map(|two| two.iter().map(|it| u128::from(it.reads)).sum::<u128>().max(1));
+    let pairs = groups.map(|two| two.iter().map(|it| u128::from(it.pairs)).sum::<u128>().max(1));
     let sums =
-        groups.map(|two| two.iter().map(|it| 100 * u128::from(it.reads) * it.depth.parts() as u128).sum::<u128>());
-    let [one, other] = [0, 1].map(|at| sums[at] / reads[at]);
+        groups.map(|two| two.iter().map(|it| 100 * u128::from(it.pairs) * it.depth.parts() as u128).sum::<u128>());
+    let [one, other] = [0, 1].map(|at| sums[at] / pairs[at]);
     100 * one.max(other) > LEAST_PERCENT_OF_OTHER_MOLECULE * one.min(other)
-        && one.abs_diff(other).pow(2) * reads[0] * reads[1] > DEVIATIONS.pow(2) * one * other * (reads[0] + reads[1])
+        && one.abs_diff(other).pow(2) * pairs[0] * pairs[1] > DEVIATIONS.pow(2) * one * other * (pairs[0] + pairs[1])
 }
 
 impl PairRules {
@@ -55,7 +55,7 @@ impl PairRules {
             chain,
             gap: hit.start,
             depth: self.depth(anchor),
-            reads: (anchor.total_count / self.kmers_per_read).min(u16::MAX.into()) as u16,
+            pairs: (anchor.total_count / self.kmers_per_read / 4).min(u16::MAX.into()) as u16,
         })
     }
 }
