@@ -279,6 +279,8 @@ fn merged_mates_are_no_long_reads_and_hide_none() {
     for coverage in [2, 20] {
         let sandbox = plant(&format!("--genome-size 60k --long-reads hifi --long-coverage {coverage}"));
         let (genome, mut rng) = (records(&sandbox, "reads/genome.fa").remove(0).1, fastrand::Rng::with_seed(1));
+        // Any other letter would end their runs of ACGT.
+        let genome = genome.to_uppercase().replace(|letter| !"ACGT".contains(letter), "A");
         let merged = (0..1000).map(|name| format!(">m{name}\n{}\n", &genome[rng.usize(..genome.len() - 550)..][..550]));
         sandbox.write("merged.fa", String::from_iter(merged));
         let text = sandbox.read("reads/long.fq");
