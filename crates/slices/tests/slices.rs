@@ -129,7 +129,11 @@ impl Job {
     }
 
     fn by_one_reader(&self) -> Result<Batches, InputError> {
-        let batches = Mutex::new(Batches::new());
+        let batches = Mutex::default();
+        self.read_alone(&batches).map(|()| batches.into_inner())
+    }
+
+    fn read_alone(&self, batches: &Mutex<Batches>) -> Result<(), InputError> {
         for (lane, files) in self.files.iter().enumerate() {
             files.for_each_batch(
                 self.batch_bytes,
@@ -141,7 +145,7 @@ impl Job {
                 },
             )?;
         }
-        Ok(batches.into_inner())
+        Ok(())
     }
 
     fn run(&self, held: &Batches, dies_after_slices: u64) -> Run {
@@ -352,11 +356,10 @@ fn no_batch_is_saved_from_the_first_orphan_on() {
         let text = text(random, names.into_iter());
         let content = if random.bool() { gzip(random, &text) } else { text };
         let job = Job::new(random, vec![Lane::Interleaved(content)]);
-        let (run, expected) = (job.run(&Batches::new(), u64::MAX), job.by_one_reader());
-        match expected {
-            Ok(expected) => assert!(run.saved().iter().all(|(id, batch)| expected[id] == *batch), "seed {seed}"),
-            Err(error) => assert!(first == 1198 && error.to_string().contains("cut short"), "seed {seed}: {error}"),
-        }
+        let (run, expected) = (job.run(&Batches::new(), u64::MAX), Mutex::default());
+        let is_cut = job.read_alone(&expected).err().map(|error| error.to_string().contains("cut short"));
+        assert_eq!(is_cut, (first == 1198).then_some(true), "seed {seed}");
+        assert!(run.saved().iter().all(|(id, batch)| expected.lock()[id] == *batch), "seed {seed}");
         let outcomes = run.outcomes.unwrap();
         assert!(
             matches!(outcomes[..], [Outcome::NeedsOneReader { is_unexpected: false }]),
