@@ -57,7 +57,7 @@ Only the last below was traced.
 | 43032206, 43038586 | The job succeeds, and a node fails |
 | 43040156, 43044360 | A node fails for a reason that the judge does not allow |
 | 43049845 | A client is told that the job has no such stream, though nothing is lost |
-| 43014881 | The simulator itself hangs, so this seed has no verdict. `retry_unreadable` waits for a lock that `watch_gaps` holds while it reads, and the simulator runs both on one thread |
+| 43014881 | The simulator itself hung. `retry_unreadable` waited for a lock that `watch_gaps` held while it read, and the simulator runs both on one thread. Mended: that lock is gone, and the seed is in `a_seed_that_once_hung_on_a_lock_of_the_store_passes`, though its timing has changed too |
 
 **Test.** `rare_seeds_are_expected_to_fail`, and the tests of the linked bugs. The mended seeds, but for 21000178, are among those that must pass.
 Each expected failure that passes is named at the end of a run. That fails no test, since any change of timing can bring it about.

@@ -18,7 +18,7 @@ The checker met that in 5 of 100 histories of churn, so their number no longer c
 | End every such wait after 30 s | A new process could then bring the batches of a late node that names other reads by now, and succeed with them, where the survivors alone would have failed. That breaks P26 |
 | Count the batches that the survivors hold, as a founder does | Every hello would grow with the number of sources. With two copies, that count is reached by about half of the team |
 
-**What stays.** Survivors that are under half of the team, and hold all batches of files that they do not name, still wait if a peer returns before they have a leader.
+**What stayed.** Survivors that were under half of the team, and held all batches of files that they did not name, still waited. That was [mended later](returning-peer-stops-the-survivors-of-a-rack.md).
 
 **Test.** `a_peer_that_returns_as_others_die_does_not_stop_the_survivors` fails in 22 of its 24 seeds without the fix. `two_survivors_finish_from_the_files_though_one_of_three_dead_peers_returns` has real processes.
 `returning_peers_do_not_stop_a_survivor_that_they_outnumber` has the second case.
