@@ -1,4 +1,5 @@
 #!/bin/bash
+# Race: the kill must come after the publishing, and before the state is cleared.
 # Promise (P23): the same commands resume a job that was killed just after it had published.
 # Should: they succeed, and clear the state away.
 # Does: with --force and --stream if its nodes had recorded the success, they wait for a new client, and exit with 75.

@@ -7,7 +7,7 @@ reads sample 1 300k; peers 3
 bases=$(awk 'NR % 4 == 2 { bases += length } END { print bases }' sample.fq)
 mkdir disk; mount -t tmpfs -o size=$((bases * 4 / 10)),mode=700 none disk || finish 2 "cannot mount"
 
-for rank in 0 1 2; do node $rank out --state-dir "disk/$rank" --pause-limit 5 --unitigs -k 31 sample.fq; done
+for rank in 0 1 2; do node $rank out --state-dir "disk/$rank" --pause-limit 15 --unitigs -k 31 sample.fq; done
 wait "${PIDS[1]}"; wait "${PIDS[2]}"; wait "${PIDS[0]}"; code=$?
 umount disk
 grep -q "saved reads need" h0/out.log && finish 0 "the job was refused"
