@@ -1,4 +1,4 @@
-# Corrupt gzip in a pipe spoils its stream
+# Corrupt gzip in a pipe spoils its stream (open)
 
 **Found by.** An independent tester of the stated limits, a model.
 
@@ -8,6 +8,6 @@
 
 **Fix.** **None yet.** Holding acknowledgements back needs the batches in memory, which ends at a gigabyte of text, and spooling needs a disk for the whole pipe. Either also ends the `saved` lines that a long-running compressed pipe gets today. What may do is to bind each batch once its member has passed, without keeping it.
 
-**Test.** None.
+**Test.** [The script](../../tests/known/hosts/corrupt-gzip-in-a-pipe-spoils-the-stream.py) is expected to fail.
 
 **Cost.** None.

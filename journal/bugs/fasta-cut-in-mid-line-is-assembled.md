@@ -1,4 +1,4 @@
-# FASTA that is cut in mid-line is assembled
+# FASTA that is cut in mid-line is assembled (open)
 
 **Found by.** An independent tester of the stated limits, a model.
 
@@ -11,3 +11,5 @@
 **Test.** `every_job_refuses_every_cut`, `submit_refuses_every_cut_and_leaves_its_stream_free`.
 
 **Cost.** None.
+
+[The script](../../tests/known/hosts/fasta-cut-in-mid-line-is-assembled.py) is expected to fail.

@@ -1,4 +1,4 @@
-# `--haplotypes keep` left out many alleles
+# `--haplotypes keep` left out many alleles (open)
 
 **Found by.** An independent tester of the contigs, a model.
 

@@ -1,4 +1,4 @@
-# A job with a stream paused if its leader died just as the first team began
+# A job with a stream paused if its leader died just as the first team began (open)
 
 **Found by.** The independent checker, in 1 of 500 schedules.
 
@@ -21,3 +21,6 @@ A team has one process for each node, and only that process is counted. The rule
 
 **Test.** `peers_outlive_a_leader_that_dies_as_their_first_team_begins` fails in all 40 seeds without the fix, and passes in 300 with it.
 `peers_wait_for_a_leader_that_dies_before_their_first_team_has_met` has what stays.
+
+An independent tester of the documented limits, a model, showed that what stays covers the whole wait for the last host. No fix of that was tried.
+[The script](../../tests/known/hosts/host-lost-before-the-first-team-fails-a-stream-job.py) is expected to fail.

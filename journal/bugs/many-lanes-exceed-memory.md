@@ -1,4 +1,4 @@
-# A thousand doubtful lanes exceed `--memory`
+# A thousand doubtful lanes exceed `--memory` (open)
 
 **Found by.** An independent tester of sizes and limits, a model.
 

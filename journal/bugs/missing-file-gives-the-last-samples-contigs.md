@@ -11,3 +11,5 @@
 **Test.** `the_same_command_resumes_with_the_pipe_and_the_file_gone` pins the second history.
 
 **Cost.** None.
+
+[The script](../../tests/known/hosts/missing-file-gives-the-last-samples-contigs.py) is expected to fail.

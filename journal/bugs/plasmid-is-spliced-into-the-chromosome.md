@@ -1,4 +1,4 @@
-# A plasmid is spliced into the chromosome
+# A plasmid is spliced into the chromosome (open)
 
 **Found by.** An independent tester of the contigs, a model.
 
@@ -13,3 +13,5 @@
 **Cost.** Uneven coverage can keep a true loop open.
 
 **Still open.** One of three fresh samples still has three plasmids spliced in. Their raw depths differ clearly. The likely cause is the correction for GC, which a few long unitigs of like GC decide, and which then evens them out. Comparing raw depths is left to try.
+
+[The script](../../tests/known/sequence/plasmid-is-spliced-into-the-chromosome.py) is expected to fail.

@@ -11,3 +11,5 @@ so only a further copy of every batch helps. `--copies 3` gives that, for half a
 The patrol reads only the batches of streams, and only in a team.
 
 **Test.** `a_copy_that_rots_unread_is_replaced_before_the_other_is_lost` has the part that holds.
+
+[The script](../../tests/known/hosts/rotten-copy-and-one-crash-lose-an-acknowledged-batch.py) is expected to fail.

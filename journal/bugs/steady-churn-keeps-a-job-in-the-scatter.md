@@ -45,3 +45,5 @@ take 0.12 s of the 0.17. A second copy of each counted shard, made once a job ha
 **Why it is open.** The script [holds in three of six runs on eight cores](../where-a-loss-goes.md#the-eight-scripts-of-lost-hosts). Joining, cleaning, a later pass of extension and spelling are still one stretch each.
 
 **Test.** `a_job_advances_though_each_team_does_only_one_long_thing`, all of whose seeds fail without that.
+
+[The script](../../tests/known/hosts/steady-loss-of-hosts-fails-a-job.py) is expected to fail.

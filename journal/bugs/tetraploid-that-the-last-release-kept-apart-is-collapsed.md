@@ -1,4 +1,4 @@
-# Uneven subgenomes are collapsed more often than by `4f0f696`
+# Uneven subgenomes are collapsed more often than by `4f0f696` (open)
 
 **Found by.** An independent tester of the known limits, a model.
 
@@ -16,3 +16,5 @@
 Asking `has_alleles_below` for a fifth instead of a third, and for a valley under 0.87, would keep all six by their figures. But `plant` at 1% with a slight GC bias comes close to those, so it needs a set of diploids first.
 
 Three copies that differ in only a tenth of their length are still merged: `three_subgenomes_that_differ_in_only_a_tenth_are_expected_to_fail_to_stay_apart`. A lower limit for them would, by reading, triple a diploid beside a contaminant at a third of its depth.
+
+[The script](../../tests/known/genomes/tetraploid-that-the-last-release-kept-apart-is-collapsed.py) is expected to fail.

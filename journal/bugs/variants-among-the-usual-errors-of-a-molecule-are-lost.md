@@ -1,6 +1,6 @@
-# A variant that is no more frequent than a deep molecule's usual errors is lost (a limit)
+# A variant that is no more frequent than a deep molecule's usual errors is lost (open)
 
-**This is now [the stated limit](../../tests/edge-cases/results.md#the-test-for-errors)** of [the one test for errors](../setting-aside.md). One of the five bases is still lost, and a sample without it can give the same reads. The rest of this entry describes the rules before that.
+**This is open, as [a limit](../../tests/edge-cases/results.md#the-test-for-errors)** of [the one test for errors](../setting-aside.md). One of the five bases is still lost, and a sample without it can give the same reads. The rest of this entry describes the rules before that.
 
 **Found by.** A developer, while mending other bugs.
 
@@ -42,3 +42,5 @@ With uneven errors, a tester counted up to five times as many false alternates a
 
 **Independent check.** Only the text of this entry changed. Variants at a twenty-fifth of a molecule's depth are all written, before and
 now, but fainter ones were not tried.
+
+[The script](../../tests/known/genomes/nuclear-variants-beside-a-deep-plastid-are-in-no-file.py) is expected to fail.

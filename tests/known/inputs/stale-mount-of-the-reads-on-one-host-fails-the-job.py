@@ -2,7 +2,7 @@
 """Promise: if one host fails, the others finish with nothing asked of the user (P19); 75 means that a host or a disk failed (P27).
 
 What happens: three peers name the same file. One host's mount of it is stale (ESTALE; EIO does the same) when its node starts.
-That node exits with 1 before it has joined, so the two sound ones wait for it, and exit with 75. Every retry ends alike. If
+That node exits before it has joined, so the two sound ones wait for it, and exit with 75. Every retry ends alike. If
 the same mount fails a moment later, all three succeed. It is a new trigger of the stated limit that a host which has yet to
 name its reads stops a job, but this host lives, and could name them.
 
