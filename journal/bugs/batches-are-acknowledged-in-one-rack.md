@@ -1,4 +1,4 @@
-# While one of two racks was away, batches were acknowledged in the other
+# While one of two racks was away, batches were acknowledged in the other (open in part)
 
 **Found by.** A tester of the core.
 

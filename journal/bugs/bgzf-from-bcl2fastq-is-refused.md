@@ -1,4 +1,4 @@
-# The whole files of Illumina's `bcl2fastq` were refused as cut short
+# The whole files of Illumina's `bcl2fastq` were refused as cut short (open in part)
 
 **Found by.** An independent check of an earlier fix.
 

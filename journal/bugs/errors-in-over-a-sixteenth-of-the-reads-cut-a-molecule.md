@@ -1,4 +1,4 @@
-# Frequent errors cut a deep molecule that has copies in the nucleus
+# Frequent errors cut a deep molecule that has copies in the nucleus (open in part)
 
 **Fixed** by [setting aside, and cleaning by the one test](../setting-aside.md), which knows such errors by their strand. The circle at 1,500x with a piece in the nucleus is whole, with no wrong contig.
 The test is `a_shallower_molecule_with_such_errors_is_whole_beside_a_piece_in_the_nucleus`. An error that is as frequent on both strands [cannot be told from a variant](../../tests/edge-cases/results.md#the-test-for-errors). The rest of this entry describes the rules before that.

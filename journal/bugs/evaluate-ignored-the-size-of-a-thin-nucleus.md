@@ -1,4 +1,4 @@
-*Its fix has been replaced by [evaluating with one test](../evaluating-by-one-test.md). Its tests remain.*
+*Its fix has been replaced by [evaluating with one test](../evaluating-by-one-test.md). Its tests remain.* (open in part)
 
 # `evaluate` called an assembly complete that lacked a thin nucleus, even if the size was given
 

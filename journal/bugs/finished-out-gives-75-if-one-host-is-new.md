@@ -1,4 +1,4 @@
-# A finished OUT gave 75 if one host was new
+# A finished OUT gave 75 if one host was new (open in part)
 
 **Found by.** An independent tester under a real Slurm, a model.
 

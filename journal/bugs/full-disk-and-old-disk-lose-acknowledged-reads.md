@@ -1,4 +1,4 @@
-# With one full disk and one old disk, other reads replaced acknowledged ones, whose intact copy was then deleted
+# With one full disk and one old disk, other reads replaced acknowledged ones, whose intact copy was then deleted (open in part)
 
 **Found by.** A tester of the core.
 

@@ -1,4 +1,4 @@
-# A host kept the contigs that its job had made of other reads
+# A host kept the contigs that its job had made of other reads (open in part)
 
 **Found by.** Two developers, each while reading the code.
 

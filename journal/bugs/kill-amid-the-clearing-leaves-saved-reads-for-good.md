@@ -1,4 +1,4 @@
-# A kill amid the clearing left saved reads for good
+# A kill amid the clearing left saved reads for good (open in part)
 
 **Found by.** An independent tester under a real Slurm, a model.
 

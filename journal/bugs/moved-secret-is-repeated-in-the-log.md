@@ -1,4 +1,4 @@
-# A secret that a colleague has moved is repeated in the log
+# A secret that a colleague has moved is repeated in the log (open in part)
 
 **Found by.** The author of the guard for paths, a model.
 

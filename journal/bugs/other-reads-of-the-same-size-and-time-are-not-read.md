@@ -1,4 +1,4 @@
-# Other reads with the same size and time passed for the file that had been read
+# Other reads with the same size and time passed for the file that had been read (open in part)
 
 **Found by.** A reviewer of commit 9a3407d.
 

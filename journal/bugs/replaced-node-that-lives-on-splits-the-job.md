@@ -1,4 +1,4 @@
-# A node that had been replaced, but lived on, split a job with a stream
+# A node that had been replaced, but lived on, split a job with a stream (open in part)
 
 **Found by.** A tester of the core.
 

@@ -1,4 +1,4 @@
-# A task of `srun` that started only as its job ended did not succeed with it
+# A task of `srun` that started only as its job ended did not succeed with it (open in part)
 
 **Found by.** The independent checker, a model, in seeds 1402306 and 1402630.
 

@@ -1,4 +1,4 @@
-# Part of a stretch at 6x was lost in a polyploid
+# Part of a stretch at 6x was lost in a polyploid (open in part)
 
 **Fixed** by [setting aside, and cleaning by the one test](../setting-aside.md). Over nine tenths are written, also from single reads. Pairs put over 82% into the contigs, and single reads over 70%.
 The test is `most_of_the_thin_stretches_of_a_hexaploid_is_written`. The rest of this entry describes the rules before that.

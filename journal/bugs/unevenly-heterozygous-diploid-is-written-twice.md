@@ -1,4 +1,4 @@
-# A diploid that is unevenly 2% heterozygous is written twice unless its size is given, which no rule can mend
+# A diploid that is unevenly 2% heterozygous is written twice unless its size is given, which no rule can mend (open in part)
 
 **Found by.** An independent check of an earlier fix.
 
