@@ -1,4 +1,4 @@
-# A forged result passes the check where all can write (open in part)
+# A forged result passes the check where all can write (open)
 
 **Found by.** An independent tester of secrets, permissions and shared folders, a model, by reading.
 

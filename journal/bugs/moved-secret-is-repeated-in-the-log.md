@@ -1,4 +1,4 @@
-# A secret that a colleague has moved is repeated in the log (open in part)
+# A secret that a colleague has moved is repeated in the log (open)
 
 **Found by.** The author of the guard for paths, a model.
 

@@ -1,6 +1,6 @@
 # A table that is moved during a merge asks for a retry (open)
 
-**Found by.** The developer of the panels, a model.
+**Found by.** An independent tester of the panels, a model.
 
 **How it showed.** `matrix` waits for the pause limit, and exits with 75.
 
