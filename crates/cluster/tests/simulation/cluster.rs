@@ -43,7 +43,8 @@ pub struct Cluster {
     pub is_calm: Arc<AtomicBool>,
     /// The value of `--gone` for the nodes that are started from now on.
     pub said_to_be_gone: BTreeSet<Port>,
-    /// The nodes that the user has moved, knowing that their earlier processes are dead. Each gets `--gone` for its own rank.
+    /// The nodes that the user has moved, knowing that their earlier processes are dead. Each gets `--gone` for its own rank
+    /// if half of a team may be blank.
     pub known_to_have_moved: BTreeSet<Port>,
     /// The number of nodes that processes are told of from now on. The rest take no part.
     pub size: usize,
@@ -190,7 +191,10 @@ impl Cluster {
                     config.late_address = self.network.lock().moved.get(&port).cloned();
                 }
                 config.gone = self.said_to_be_gone.clone();
-                config.gone.extend(self.known_to_have_moved.get(&port));
+                let could_split = self.judge.workload.streams().count() > 0 || config.spec.serve;
+                if could_split && self.judge.may_have_forgotten() {
+                    config.gone.extend(self.known_to_have_moved.get(&port));
+                }
                 config.finished_jobs = self.earlier_records.get(&port).cloned().unwrap_or_default();
                 if self.judge.workload.doubts_saved_streams && self.judge.has_inherited(port) {
                     config.unconfirmed_streams = config.inputs.iter().map(|it| it.name.clone()).collect();

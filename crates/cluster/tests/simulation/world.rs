@@ -303,7 +303,7 @@ impl World {
         let needs_no_majority =
             !workload.spec.serve || last_team().filter(has_two_hosts).is_some_and(has_one_sound_host);
         let is_cut_off = status.nodes.iter().all(|it| it.host.is_none() || judge.is_struck(it.node));
-        let has_all_reads = judge.are_streams_being_closed();
+        let has_all_reads = judge.are_streams_being_closed() && status.open_streams.is_empty();
         has_all_reads
             && judge.is_struck(status.leader)
             && (has_one_sound_host(self.nodes().collect()) || is_cut_off && needs_no_majority)
@@ -492,9 +492,15 @@ impl World {
         let succeeded = BTreeSet::from_iter(exits.iter().filter(|(_, exit)| exit.is_ok()).map(|&(port, _)| port));
         for (node, exit) in exits.into_iter().filter(|(port, _)| self.nodes().contains(port)) {
             // Any few nodes may finish the job while they are cut off, and exit before they can tell the rest.
-            let is_beyond_cut = cut_off
-                .as_ref()
-                .is_some_and(|few| !few.contains(&node) && succeeded.range(self.nodes()).all(|it| few.contains(it)));
+            let workload = &self.judge.workload;
+            let is_beyond_cut = !workload.spec.serve
+                && exit.as_ref().is_err_and(|it| it.starts_with("Failed"))
+                && cut_off.as_ref().is_some_and(|few| {
+                    let has_own_file = workload.inputs.iter().any(|it| it.named_by.is_some_and(|it| few.contains(&it)));
+                    !few.contains(&node)
+                        && succeeded.range(self.nodes()).all(|it| few.contains(it))
+                        && (has_own_file || workload.streams().count() > 0)
+                });
             exit.unwrap_or_else(|reason| self.judge_failure_after_success(node, &reason, is_beyond_cut));
         }
         let has_record = self.cluster.records.values().any(|jobs| !jobs.is_empty());
