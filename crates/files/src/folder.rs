@@ -88,7 +88,7 @@ impl Folder {
             if inode_of(&below) == inode_of(&found) {
                 return Ok(true);
             }
-            is_closed = found.mode() & OTHERS_ENTER == 0 && found.uid() == geteuid().as_raw();
+            is_closed = crate::rights::admits_only_this_user(&place)?;
         }
         Ok(false)
     }

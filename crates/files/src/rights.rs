@@ -5,10 +5,12 @@ use std::fs::{File, Metadata};
 use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::process::Command;
 use std::sync::LazyLock;
 
 use parking_lot::Mutex;
+use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
 
 /// Each is its bit in a mode.
@@ -83,6 +85,21 @@ impl User {
         let is_listed = || GROUPS.lock().entry(self.uid).or_insert_with(|| groups_of(self.uid)).contains(&gid);
         *UNMAPPED_GROUP != Some(gid) && (self.gid == Some(gid) || is_listed())
     }
+}
+
+/// Whether nobody but this user and root can enter a folder, or change that.
+#[expect(clippy::disallowed_methods, reason = "the path leads up from an open folder, and has no link")]
+pub(crate) fn admits_only_this_user(folder: &Path) -> io::Result<bool> {
+    let file = File::from(rustix::fs::open(folder, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?);
+    let (found, enters) = (file.metadata()?, |bits: u32| bits & Right::Enter as u32 != 0);
+    let is_trusted = |uid: u32| uid == 0 || uid == rustix::process::geteuid().as_raw();
+    let is_of_others = |it: &Entry| match it.tag {
+        NAMED_USER => !is_trusted(it.id),
+        OWNING_GROUP => found.gid() != 0,
+        tag => tag == NAMED_GROUP,
+    };
+    let lists_others = access_list(&file)?.is_none_or(|list| list.iter().any(|it| enters(it.bits) && is_of_others(it)));
+    Ok(is_trusted(found.uid()) && !enters(found.mode()) && !(enters(found.mode() >> 3) && lists_others))
 }
 
 /// `id` asks the site's directory of users, which a static executable cannot do by itself.

@@ -51,10 +51,7 @@ fn no_command_reads_a_private_file_through_a_neighbours_link() {
 #[test]
 fn a_neighbours_link_is_followed_as_far_as_modes_groups_and_access_lists_let_them_read() {
     let list = |neighbour: u16, group: u16| {
-        let entries = [(1_u16, 6_u16, 0), (2, neighbour, NEIGHBOUR), (4, group, 0), (0x10, 4, 0), (0x20, 0, 0)];
-        let bytes =
-            entries.map(|(tag, bits, id)| [&tag.to_le_bytes()[..], &bits.to_le_bytes(), &id.to_le_bytes()].concat());
-        Some([vec![2, 0, 0, 0], bytes.concat()].concat())
+        Some(access_list([(1, 6, 0), (2, neighbour, NEIGHBOUR), (4, group, 0), (0x10, 4, 0), (0x20, 0, 0)]))
     };
     beside_a_neighbour(STICKY, |sandbox| {
         link(sandbox, "out/reads.fq", "shared.fq", NEIGHBOUR);

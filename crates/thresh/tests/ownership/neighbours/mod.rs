@@ -25,6 +25,13 @@ fn beside_a_neighbour(out_mode: u32, test: impl FnOnce(&Sandbox)) {
     assert_eq!((sandbox.list("home"), &*sandbox.read("home/thesis")), (vec!["thesis".to_owned()], THESIS));
 }
 
+/// The attribute `system.posix_acl_access` with these entries, each of which is a tag, rights and an id.
+fn access_list(entries: [(u16, u16, u32); 5]) -> Vec<u8> {
+    let bytes =
+        entries.map(|(tag, bits, id)| [&tag.to_le_bytes()[..], &bits.to_le_bytes(), &id.to_le_bytes()].concat());
+    [vec![2, 0, 0, 0], bytes.concat()].concat()
+}
+
 fn make_folder(sandbox: &Sandbox, name: &str, owner: u32, mode: u32) {
     fs::create_dir(sandbox.path(name)).unwrap();
     give(&sandbox.path(name), owner, mode);

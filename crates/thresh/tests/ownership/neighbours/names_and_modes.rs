@@ -95,6 +95,16 @@ fn no_reads_are_saved_where_others_could_read_them() {
         assert_eq!(sandbox.list("share"), [""; 0]);
         make_folder(sandbox, "closed", 0, 0o700);
         assert_eq!(run("-o share --state-dir closed/share"), (Some(0), false));
+        for (admitted, expected) in [(0, (Some(0), false)), (NEIGHBOUR, (Some(1), true))] {
+            let (name, flags) = (format!("media-{admitted}"), rustix::fs::XattrFlags::empty());
+            make_folder(sandbox, &name, 0, 0o750);
+            let list = access_list([(1, 7, 0), (2, 5, admitted), (4, 0, 0), (0x10, 5, 0), (0x20, 0, 0)]);
+            if rustix::fs::setxattr(sandbox.path(&name), "system.posix_acl_access", &list, flags)
+                != Err(rustix::io::Errno::OPNOTSUPP)
+            {
+                assert_eq!(run(&format!("-o share --state-dir {name}/disk")), expected);
+            }
+        }
     });
 }
 
