@@ -17,6 +17,8 @@ use tracing_subscriber::prelude::*;
 const CLEAR_LINE: &[u8] = b"\r\x1b[2K";
 /// Some readers of a log end a line at these too.
 const LINE_SEPARATORS: [char; 2] = ['\u{2028}', '\u{2029}'];
+/// The only break that stays within a message. What follows it is indented, and so cannot pass for another message.
+const CONTINUATION: &str = ";\n    ";
 /// A log that takes longer than this over a message counts as blocked until it has caught up.
 const PATIENCE: Duration = Duration::from_millis(500);
 /// A blocked log drops the messages that come after so many.
@@ -92,12 +94,13 @@ pub fn without_controls(message: &str) -> String {
     message.chars().map(spell).collect()
 }
 
-/// Writes each message as one line, with its prefix, in one system call, so that the messages of different nodes do not mix.
+/// Writes each message with its prefix in one system call, so that the messages of different nodes do not mix.
 struct Prefixed(&'static [u8]);
 
 impl Write for Prefixed {
     fn write(&mut self, message: &[u8]) -> io::Result<usize> {
-        let line = without_controls(&String::from_utf8_lossy(message.strip_suffix(b"\n").unwrap_or(message)));
+        let text = String::from_utf8_lossy(message.strip_suffix(b"\n").unwrap_or(message));
+        let line = Vec::from_iter(text.split(CONTINUATION).map(without_controls)).join(CONTINUATION);
         send([self.0, line.as_bytes(), b"\n"].concat());
         Ok(message.len())
     }

@@ -85,7 +85,7 @@ pub fn meant<'a>(command: &Command, jobs: &'a [Found]) -> Option<&'a Found> {
         let is_left = record.stage != Stage::Spent || !is_local && !command.force && !job.manifests.is_empty();
         let exists = is_left && (record.launcher.home().is_none() || job.disks.is_some());
         let is_shown = command.wants_saved_reads() && record.names == identity.names && verdict == Some(true);
-        let may_be_lent = verdict != Some(false) && !job.folders.is_empty();
+        let may_be_lent = verdict != Some(false) && (job.has_batches || !job.manifests.is_empty());
         let is_meant = (is_own || is_shown || !record.is_replaced) && (has_this_home || may_be_lent);
         let order = (is_own, is_shown, has_this_home, record.generation);
         (identity.concerns(record) && exists && is_meant).then_some((order, job))
