@@ -254,7 +254,7 @@ fn expect_failure(seed: u64, how: &Run, words: &str) {
 /// Seeds of open bugs that a change of timing has made pass. They stay until their cause has a scenario of its own.
 const RACES: &[u64] = &[
     297, 6550, 9_020_060, 11_007_852, 12_010_009, 12_011_829, 13_005_999, 13_013_252, 13_023_633, 13_025_370,
-    27_043_526,
+    21_000_178, 27_016_491, 27_043_526, 27_048_289, 31_004_231, 43_003_273, 43_049_845,
 ];
 
 #[test]

@@ -10,7 +10,7 @@ const JOBS: [&str; 5] = [
     "assemble -k 21 --nodes 2 -t 2",
     "assemble -k 21 --unitigs --nodes 1 -t 1",
     "count -k 21 --nodes 2 -t 2",
-    "evaluate -k 21 --assembly genome.fa --nodes 1 -t 1",
+    "evaluate -k 21 --assembly assembly.fa --nodes 1 -t 1",
     "reference -k 21 -t 1",
 ];
 const SUBMIT: &str = "submit -o streamed --stream s";
@@ -61,6 +61,7 @@ fn files() -> Sandbox {
     });
     let files = [
         ("genome.fa", format!(">chr\n{genome}").into()),
+        ("assembly.fa", format!(">chr\n{genome}").into()),
         ("cut.fq", cut(&whole)),
         ("cut.fa", format!(">one\n{genome}\n>tw").into()),
         ("cut.fq.gz", cut(&gzip(&whole))),

@@ -133,7 +133,7 @@ fn the_errors_among_the_solid_k_mers_are_the_twins_at_every_width_of_k() {
             sandbox.write(name, String::from_iter(records));
         }
         sandbox.write("one.fa", format!(">most\n{}\n", &molecule[..400]));
-        let run = check(&sandbox, &format!("{ONE} -k {k} --min-count 3 --nodes 3 -t 3 {}", READS.join(" ")));
+        let run = check(&sandbox, &format!("{ONE} -k {k} --min-count 3 --nodes 3 -t 3 --single {}", READS.join(" ")));
         let [errors, solid, found] =
             ["solid_errors", "kmers_solid", "solid_kmers_found"].map(|it| run[it].as_u64().unwrap());
         assert!(errors > 1000 && solid - errors - found >= 80, "{errors} of {solid} at k={k}");
@@ -425,7 +425,8 @@ fn check_judges_an_evaluation_by_its_reads_its_options_and_its_assemblies() {
     fs::remove_file(sandbox.path("two.fa")).unwrap();
     sandbox.run(&format!("check {named}"));
     sandbox.write(READS[0], sandbox.read(READS[0]).replacen("AC", "CA", 1));
-    assert!(sandbox.fail(&format!("check {named}")).contains("reads_1.fq has changed"));
+    let words = format!("reads_1.fq or {} has changed", sandbox.path(READS[1]).display());
+    assert!(sandbox.fail(&format!("check {named}")).contains(&words));
 }
 
 #[test]

@@ -107,9 +107,12 @@ fn a_stream_that_is_closed_while_other_reads_stand_in_for_a_batch_waits_for_the_
     let (stream, [first, _]) = (job.half_saved(), Stream::halves());
     job.kill([0, 1]);
     forge(&job, &stream, first, &[0, 1]);
-    stream.finish();
+    let closing = std::thread::spawn(move || stream.finish());
     job.await_pause("on no live node");
+    job.await_status("the stream is closed", |status| status.open_streams.is_empty() && status.pause.is_some());
+    assert!(!closing.is_finished(), "the client was told that all is saved");
     job.start_node(1);
+    closing.join().unwrap();
     job.succeeds();
 }
 

@@ -114,7 +114,9 @@ fn a_node_that_slept_through_the_end_of_its_job_does_not_bring_its_reads_into_th
     drop((first, second));
 
     let mut next = Vec::from([0, 1].map(|rank| start(rank, "new", "0.fq")));
-    until("the next job to wait for its third node", || sandbox.read("new0.log").contains("have not joined"));
+    until("the next job to wait for its third node", || {
+        ["new0.log", "new1.log"].iter().any(|log| sandbox.read(log).contains("have not joined"))
+    });
     kill_process(Pid::from_child(&sleeper.0), Signal::CONT).unwrap();
     assert!(!sleeper.0.wait().unwrap().success() && sandbox.read("old2.log").contains("an earlier job"));
     next.push(start(2, "new", "0.fq"));
