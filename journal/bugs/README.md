@@ -5,21 +5,33 @@ Each says who found it. About half were found at commit 9a3407d by reviewers, wh
 aimed at it. A name such as `inputs/list-from-a-pipe-is-dropped` is that of a reviewer's script. Those of the bugs that are fixed are
 not in this repository, since the tests have taken their place.
 
+- [Adapters on long reads cut sound contigs](adapters-on-long-reads-cut-sound-contigs.md)
+- [The advised `seqkit pair` pairs no read](advised-seqkit-command-pairs-no-read.md)
 - [A million pairs of one amplicon did not finish in the least memory, and exceeded it](amplicon-never-finishes-in-the-least-memory.md)
+- [CRAM of the archive profile stops a started job for memory](archive-cram-stops-a-started-job-for-memory.md)
+- [Archived long reads took a sound table out of the matrix](archived-long-reads-take-a-sound-table-out-of-the-matrix.md)
 - [The assembly of a named job was judged by the last sample's kept reads](assembly-of-a-named-job-is-judged-by-the-last-samples-reads.md)
 - [After `gzip contigs.fa`, the rest of an assembly was replaced without `--force`](assembly-without-contigs-fa-is-replaced-without-force.md)
+- [An attempt on the last host left the state of the job behind](attempt-on-the-last-host-leaves-the-state-behind.md)
 - [A bacterium that is four times as deep at its origin gets half of its size, and is called a mixture](bacterium-that-is-deep-at-its-origin-gets-half-its-size.md)
+- [A bad block in one host's copy fails a job of two](bad-block-in-one-hosts-copy-fails-a-job-of-two.md)
 - [Two bad sectors stopped a job with an open stream for good](bad-sectors-stop-a-job-with-an-open-stream.md)
+- [Copies of one BAM file count twice](bam-copies-at-one-path-count-twice.md)
+- [BAM of no bytes passes as a lane](bam-of-no-bytes-passes-as-a-lane.md)
+- [BAM with repeated names passes or fails by its order](bam-with-repeated-names-passes-by-its-order.md)
 - [The example for Slurm was not requeued if its batch host was marked as down, or was lost with the next two](batch-host-that-is-marked-down-is-not-requeued.md)
 - [`submit` acknowledged batches that one node held, or none](batch-is-acknowledged-after-its-holders-have-died.md)
-- [While one of two racks was away, batches were acknowledged in the other](batches-are-acknowledged-in-one-rack.md)
+- [While one of two racks was away, batches were acknowledged in the other (open in part)](batches-are-acknowledged-in-one-rack.md)
 - [Batches were acknowledged into files that had been deleted](batches-are-acknowledged-into-deleted-files.md)
-- [The whole files of Illumina's `bcl2fastq` were refused as cut short](bgzf-from-bcl2fastq-is-refused.md)
+- [The batches of a full host's file had one copy](batches-of-a-full-hosts-file-have-one-copy.md)
+- [The whole files of Illumina's `bcl2fastq` were refused as cut short (open in part)](bgzf-from-bcl2fastq-is-refused.md)
 - [A host that had come back blank and cut off acknowledged `stop`, and the job served on](blank-nodes-acknowledge-a-stop-while-the-job-serves-on.md)
 - [Blank nodes that name no stream acknowledged `stop`, while the job took reads elsewhere](blank-nodes-that-name-no-stream-acknowledge-a-stop.md)
 - [A log that nobody read failed the job](blocked-log-fails-the-job.md)
+- [Cached attributes let `check` pass edited reads](cached-attributes-let-check-pass-edited-reads.md)
 - [Errors of a deep molecule that follow each other made false contigs](chains-of-errors-of-a-deep-molecule-make-contigs.md)
 - [A file that changed while it was read ended the job with 75, and another `--batch-size` was called a changed file](changed-file-asks-for-a-retry-that-cannot-work.md)
+- [The chart of depth against GC was in counts of k-mers](chart-of-depth-is-not-in-the-depth-of-the-table.md)
 - [`check` could not judge an evaluation](check-cannot-judge-an-evaluation.md)
 - [`thresh check` refused a whole result after a command for another result had failed](check-fails-after-a-command-for-another-result.md)
 - [After `evaluate` on kept pairs, `check` failed for every node of `--peers` but the publisher](check-fails-for-other-nodes-after-evaluating-kept-pairs.md)
@@ -32,6 +44,8 @@ not in this repository, since the tests have taken their place.
 - [`check` passed an evaluation though every part had since been edited](check-passes-though-every-part-has-been-edited.md)
 - [`thresh check` passed a shared OUT that had lost all parts of two hosts](check-passes-though-parts-are-gone.md)
 - [Under `--peers`, `thresh check` knew only the reads of the node that had published](check-under-peers-passes-an-earlier-sample.md)
+- [A cleaner cost a job batches that its nodes could still read](cleaner-during-a-submit-loses-acknowledged-batches.md)
+- [On NFS, batches were acknowledged into deleted files](cleaner-on-nfs-lets-batches-be-acknowledged-into-deleted-files.md)
 - [A running client did not follow a job that Slurm had requeued](client-does-not-follow-a-job-under-slurm.md)
 - [A running client did not follow its job to other addresses](client-does-not-follow-its-job-to-other-addresses.md)
 - [A client did not get past a dead first host with many nodes](client-does-not-get-past-a-dead-first-host.md)
@@ -41,29 +55,68 @@ not in this repository, since the tests have taken their place.
 - [A client that reached only one node never tried it as a relay](client-never-tries-the-one-relay-that-works.md)
 - [A client that was given a copy of OUT talked to the job in the original](client-of-a-copied-out-talks-to-the-original-job.md)
 - [The client of a local job ignored the OUT that it was given beside `--state-dir`](client-of-a-local-job-ignores-its-out.md)
+- [A client of a snapshot of OUT feeds the original job (open)](client-of-a-snapshot-of-out-feeds-the-original-job.md)
 - [If a name was used again, the next sample's client filled the last job, though it was given another OUT](client-of-another-out-fills-the-last-job-of-its-name.md)
 - [A client that reached only one node found it as a relay too slowly](client-seeks-its-relay-too-slowly.md)
 - [A client that listed only some of the peers acknowledged batches that other reads could displace](client-with-a-short-list-of-peers-acknowledges-unbound-batches.md)
 - [If a name was used again, a client with only a `--state-dir` still filled the last job](client-with-a-state-dir-fills-the-last-job-of-its-name.md)
+- [A client with the `--state-dir` of a job of `srun` found no job](client-with-the-state-dir-of-srun-finds-no-job.md)
+- [Three merged copies got the size of 1.2](close-hexaploid-gets-a-size-of-neither-reading.md)
 - [Close subgenomes got half or twice their size, with no warning of doubt](close-subgenomes-get-a-wrong-size-in-silence.md)
 - [A closed stream acknowledged other reads while the only node that knew it was left out](closed-stream-acknowledges-other-reads.md)
 - [A closed stream acknowledged other reads while its list could not be read](closed-stream-says-saved-for-other-reads.md)
 - [Collapsing alleles lost sequence that only one haplotype has](collapsing-loses-sequence.md)
+- [A colleague could keep a job waiting where there are no hard links](colleague-takes-all-turns-without-hard-links.md)
+- [A colleague's contigs beside parts passed the check](colleagues-contigs-beside-parts-pass-the-check.md)
+- [In a container, a colleague's link passed for root's](colleagues-link-is-followed-in-a-container.md)
 - [After `gzip contigs.fa`, another sample's kept reads replaced the result](compressed-contigs-let-another-samples-reads-in.md)
+- [Concatenated mates are single reads without a warning (open)](concatenated-mates-are-single-reads-without-a-warning.md)
+- [A container refuses the user's reads behind the site's link (open)](container-refuses-own-reads-behind-the-sites-link.md)
 - [A contaminant at nearly half of the genome's depth is counted as genome](contaminant-near-half-depth-counts-as-genome.md)
+- [The copier asked only the dead nodes of a lost rack](copier-asks-only-the-dead-nodes-of-a-lost-rack.md)
 - [After a rack's short absence, both copies of a batch stayed in the other](copies-stay-in-one-rack.md)
 - [Copies that differed in their middles passed as one file](copies-that-differ-on-two-hosts-pass-as-one.md)
+- [A file of three records counts beside its grown copy](copy-of-three-records-counts-beside-its-grown-copy.md)
 - [`submit` did not check a compressed file that was its standard input](corrupt-gzip-file-on-standard-input-spoils-the-stream.md)
+- [Corrupt gzip in a pipe spoils its stream (open)](corrupt-gzip-in-a-pipe-spoils-the-stream.md)
+- [`count` accepts a cut or foreign file of mates](count-accepts-a-cut-or-foreign-file-of-mates.md)
+- [`count` and `evaluate` delete the only copy of kept reads](count-deletes-kept-reads-whose-file-is-gone.md)
+- [CRAM loses the read groups that its header lacks](cram-loses-read-groups-that-its-header-lacks.md)
+- [CRAM of a draft genome exceeds `--memory`](cram-of-a-draft-genome-exceeds-memory.md)
+- [Adding `cram_reference` to the workflow redid the samples that have no CRAM](cram-reference-redoes-every-sample.md)
+- [CRAM whose bases are absent is read as N](cram-with-absent-bases-is-read-as-n.md)
+- [CRAM 3.1 with all 256 values in a packed block is called damaged](cram-with-all-values-in-a-packed-block-is-called-damaged.md)
+- [CRAM with an empty read is called damaged](cram-with-an-empty-read-is-called-damaged.md)
+- [CRAM 3.1 with zeros in its names is refused](cram-with-zeros-in-its-names-is-refused.md)
+- [CRAM without MD5 takes a wrong reference](cram-without-md5-takes-a-wrong-reference-in-silence.md)
+- [CRAM with `lossy_names` and numbered reads is refused](cram-without-names-is-refused.md)
+- [One crash loses acknowledged reads where the site wipes scratch space](crash-of-the-scripts-host-loses-acknowledged-reads.md)
+- [CRAM without a container, and cut pzstd and xz, pass as whole](cut-cram-pzstd-and-xz-pass-as-whole.md)
 - [A node that is cut off until after its job has succeeded asks for one retry that cannot work (open)](cut-off-node-asks-for-a-retry-that-cannot-work.md)
+- [A node publishes into the next sample's OUT](cut-off-node-publishes-the-last-sample-into-the-next-out.md)
+- [A damaged receipt made `check` panic](damaged-receipt-makes-check-panic.md)
 - [A counted shard whose spill was damaged was never counted again](damaged-spill-is-never-counted-again.md)
+- [A flipped bit in the spill of far mates changes the counts](damaged-spill-of-bam-mates-changes-counts.md)
+- [A damaged spill of the sample was never made again](damaged-spill-of-the-sample-is-never-made-again.md)
+- [`-` is not standard input for `--list` and `query --fasta`](dash-is-not-standard-input-for-lists-and-lookups.md)
 - [The judge forbade a deaf member of a team of two to go on alone](deaf-member-of-two-blames-the-other.md)
 - [A deep genome that was read alone had its lone errors as contigs again](deep-genome-has-its-lone-errors-as-contigs-again.md)
+- [An enriched locus of long reads exceeded the memory](deep-locus-of-long-reads-exceeds-memory.md)
 - [A quarter of a deep molecule in two variants was in no file](deep-molecule-in-two-variants-is-lost.md)
 - [A plastid or a plasmid vanished from about 5,000x on, and its errors became contigs](deep-molecule-is-lost.md)
 - [A very deep molecule was partly lost if the rate of errors depended strongly on the context](deep-molecule-with-uneven-errors-is-lost.md)
 - [Acknowledged batches whose files were deleted went unnoticed, and vanished with the process](deleted-batches-of-an-idle-job-go-unnoticed.md)
+- [A descriptor of a partly read file is read from its start](descriptor-of-a-partly-read-file-is-read-from-its-start.md)
+- [A differing copy of a file passes if its host is lost (open)](differing-copy-passes-if-its-host-is-lost.md)
 - [The check for disk under `--peers` was too lenient, and `plan` named too little](disk-for-a-job-is-underestimated.md)
 - [A node that had joined without its state disk left the manifest of a finished job](diskless-node-leaves-the-manifest-of-a-finished-job.md)
+- [Two ditto marks swallow a row whose table is missing (open)](ditto-marks-swallow-a-row-whose-table-is-missing.md)
+- [Dropped batches come back after a restart](dropped-batches-of-a-rewritten-bam-count-again.md)
+- [`dump --seqs` printed no name after a space](dump-prints-no-name-after-a-space.md)
+- [`dump` refused a table after a kill amid its replacement](dump-refuses-a-table-after-a-killed-swap.md)
+- [`dump --seqs` printed false zeros if its matrix was replaced](dump-seqs-answers-wrongly-if-the-matrix-is-replaced-meanwhile.md)
+- [`dump` printed wrong values of a damaged table](dump-seqs-prints-wrong-values-of-a-damaged-table.md)
+- [A much duplicated inbred genome was taken for a diploid](duplicated-genome-is-called-diploid-and-misjoined.md)
 - [A result that the user had edited was replaced if the edit kept its size and time](edit-that-keeps-size-and-time-is-not-seen.md)
 - [An edited file passed if its node was lost before it had compared it](edited-file-passes-if-its-host-is-lost-while-comparing.md)
 - [Parts that the user had edited or gathered were deleted](edited-or-gathered-parts-are-deleted.md)
@@ -72,19 +125,23 @@ not in this repository, since the tests have taken their place.
 - [An empty file beside its mates, or an empty pipe beside other reads, was accepted](empty-file-of-mates-is-accepted.md)
 - [An empty environment variable made every command fail](empty-variable-is-refused.md)
 - [The true ends of a linear plasmid were taken for errors, and left the contigs](ends-of-a-linear-plasmid-are-taken-for-errors.md)
-- [Frequent errors cut a deep molecule that has copies in the nucleus](errors-in-over-a-sixteenth-of-the-reads-cut-a-molecule.md)
+- [Frequent errors cut a deep molecule that has copies in the nucleus (open in part)](errors-in-over-a-sixteenth-of-the-reads-cut-a-molecule.md)
 - [Errors of a deep and noisy molecule could still make short contigs](errors-of-a-deep-molecule-still-make-short-contigs.md)
+- [The errors of contaminated long reads counted as present](errors-of-contaminated-long-reads-now-count-as-present.md)
 - [Escapes in a file's name reached the terminal](escapes-reach-the-terminal.md)
-- [`evaluate` called a third of a true polyploid falsely duplicated](evaluate-calls-a-subgenome-falsely-duplicated.md)
-- [`evaluate` called the true genome 20% complete if the reads were deep or noisy](evaluate-completeness-counts-errors-as-genome.md)
-- [`evaluate` counted a deep molecule's errors as missing genome if they were as frequent as its k-mers](evaluate-counts-errors-that-are-as-deep-as-the-genome.md)
+- [ts fix has been replaced by [evaluating with one test](../evaluating-by-one-test.md). Its tests remain.*](evaluate-calls-a-subgenome-falsely-duplicated.md)
+- [ts fix has been replaced by [evaluating with one test](../evaluating-by-one-test.md). Its tests remain.*](evaluate-completeness-counts-errors-as-genome.md)
+- [ts fix has been replaced by [evaluating with one test](../evaluating-by-one-test.md). Its tests remain.*](evaluate-counts-errors-that-are-as-deep-as-the-genome.md)
+- [`evaluate` counted the assembly among its own reads](evaluate-counts-the-assembly-among-its-own-reads.md)
+- [`evaluate` counted the true copy of a triplication as false](evaluate-counts-the-true-copy-of-a-triplication-as-false.md)
 - [`evaluate` exceeded `--memory` by the window of an assembly in `zstd --long`](evaluate-exceeds-memory-with-a-long-zstd-window.md)
 - [`evaluate` did not flag an unpurged diploid, and had no way to settle its doubt](evaluate-has-no-way-to-settle-the-ploidy.md)
-- [`evaluate` took the true variants of a young repeat for errors, and no longer counted them as missing](evaluate-hid-the-missing-variants-of-a-young-repeat.md)
-- [`evaluate` called an assembly complete that lacked a thin nucleus, even if the size was given](evaluate-ignored-the-size-of-a-thin-nucleus.md)
+- [ts fix has been replaced by [evaluating with one test](../evaluating-by-one-test.md). Its tests remain.*](evaluate-hid-the-missing-variants-of-a-young-repeat.md)
+- [ts fix has been replaced by [evaluating with one test](../evaluating-by-one-test.md). Its tests remain.* (open in part)](evaluate-ignored-the-size-of-a-thin-nucleus.md)
 - [`evaluate --force` into a used OUT judged by the last sample's kept reads](evaluate-into-a-used-out-takes-the-last-samples-reads.md)
-- [`evaluate` lowered its threshold to a trace of other DNA or into uneven errors, and lost a true warning](evaluate-lowered-its-threshold-to-a-trace.md)
+- [ts fix has been replaced by [evaluating with one test](../evaluating-by-one-test.md). Its tests remain.*](evaluate-lowered-its-threshold-to-a-trace.md)
 - [`evaluate` under `--peers` exceeded the least `--memory` by a tenth](evaluate-on-peers-exceeds-the-least-memory.md)
+- [`evaluate` overlooked a lost or doubled subgenome](evaluate-overlooks-a-lost-or-doubled-subgenome.md)
 - [`evaluate` still called a molecule complete that lacked a small thin nucleus, even with the true size](evaluate-still-calls-a-molecule-complete-with-the-true-size.md)
 - [Under srun, `evaluate` never used the reads that an assembly had kept](evaluate-under-srun-ignores-the-kept-reads.md)
 - [Under srun, `evaluate` did not find kept reads that another sample had set aside](evaluate-under-srun-misses-kept-reads-that-wait.md)
@@ -93,27 +150,38 @@ not in this repository, since the tests have taken their place.
 - [The example for Slurm failed after its job had succeeded, under `sbatch --export`](example-script-fails-a-stream-job-under-export-none.md)
 - [The shipped Slurm script ended FAILED after a job with a stream had succeeded](example-script-fails-a-stream-job-without-a-name.md)
 - [The example script failed a sound job beside an earlier job's mark](example-script-fails-beside-an-old-serving-mark.md)
+- [A stopped job is run again, or finished by a node that was cut off](example-script-runs-a-stopped-job-again.md)
 - [A failed `stat` left an old sample's scaffolds beside new contigs](failed-stat-leaves-old-scaffolds-beside-new-contigs.md)
+- [One error of a disk made `matrix` exit with 1](failing-disk-refuses-a-matrix.md)
 - [A node exited with 75 though its job had just put the contigs in its OUT](failing-node-misses-a-success-while-it-stays.md)
 - [An `scontrol` that failed made a task ignore `srun --mem` without a word](failing-scontrol-hides-the-memory-of-a-step-without-a-word.md)
 - [A failure while `--force` swapped two assemblies deleted both](failure-in-the-swap-loses-both-assemblies.md)
+- [FASTA that is cut in mid-line is assembled (open)](fasta-cut-in-mid-line-is-assembled.md)
 - [With reads in FASTA and a small k, nodes exceeded the least `--memory`](fasta-reads-at-a-small-k-exceed-the-least-memory.md)
 - [FASTA whose lines end in CR alone was one empty read](fasta-with-carriage-returns-is-one-empty-read.md)
 - [A job that had waited for lost reads ended with its latest fault as the reason](fault-hides-what-a-paused-job-lacks.md)
+- [A finished OUT gave 75 if one host was new (open in part)](finished-out-gives-75-if-one-host-is-new.md)
+- [A command gets the stream that another OUT's command has filled](first-command-gets-the-stream-of-another-out.md)
 - [A node that could not read its batches counted as having its state, and its folder was deleted](folder-whose-batches-could-not-be-read-is-still-deleted.md)
 - [`--force` and a `chmod` made a resumed job drop the saved reads of a lost host](force-and-touched-files-drop-a-lost-hosts-reads.md)
 - [`--force` and a touched file cost a stream its copies on the nodes that did not name it](force-deletes-acknowledged-batches-of-a-stream.md)
+- [`--force` deletes the only readable copy of a CRAM file](force-deletes-kept-reads-of-cram-without-its-reference.md)
 - [`--force` deleted the saved reads of a file that was gone, on the nodes of `--peers` that had not named it](force-deletes-other-nodes-copies-of-a-file-that-is-gone.md)
 - [`--force` deleted the saved reads of two pipes that were gone or empty](force-deletes-saved-pipes-that-are-gone.md)
 - [`--force` deletes the saved reads of a file that has been edited in its middle](force-deletes-the-batches-of-an-edited-file.md)
 - [`--force` deleted the acknowledged batches of another command](force-discards-another-jobs-acknowledged-reads.md)
+- [`--force` replaces what the job reads](force-replaces-the-reference-of-its-own-cram.md)
 - [Under srun, the reads that `--force` had set aside were never found again](force-under-srun-strands-the-reads-of-a-file-that-is-gone.md)
 - [`assemble --force` replaced a finished assembly with an earlier sample's](forced-assembly-is-replaced-by-an-earlier-samples.md)
 - [A forced command with a pipe did not end the run that it was meant to replace](forced-command-with-a-pipe-gets-old-contigs.md)
 - [A forced node exited with 0 and the contigs of the old reads](forced-node-takes-the-old-contigs-for-its-success.md)
 - [A job of `--peers` with `--force` and a stream waits for a new client if it was killed just after its success (open)](forced-stream-job-that-was-killed-after-publishing-waits.md)
-- [With one full disk and one old disk, other reads replaced acknowledged ones, whose intact copy was then deleted](full-disk-and-old-disk-lose-acknowledged-reads.md)
+- [A forged result passes the check where all can write (open in part)](forged-result-passes-where-all-can-write.md)
+- [A frozen task keeps a job with a stream from resuming](frozen-task-keeps-a-stream-job-from-resuming.md)
+- [With one full disk and one old disk, other reads replaced acknowledged ones, whose intact copy was then deleted (open in part)](full-disk-and-old-disk-lose-acknowledged-reads.md)
 - [A node with a full disk deleted the acknowledged batches of the job that it had before](full-disk-costs-another-job-its-batches.md)
+- [A full disk fails a job whose host has a BAM file](full-disk-fails-a-job-whose-host-has-a-bam.md)
+- [A full disk silences a refusal](full-disk-silences-the-refusal-of-another-samples-reads.md)
 - [A full disk under another rank let other reads in](full-disk-under-another-rank-lets-other-reads-in.md)
 - [One full disk without bindings stopped a resumed job with an open stream](full-disk-without-bindings-stops-a-resumed-job.md)
 - [A job of two nodes fails if the OUT of the first is full, though the second has room (open)](full-out-fails-a-job-of-two-nodes.md)
@@ -124,23 +192,42 @@ not in this repository, since the tests have taken their place.
 - [A job that had lost most nodes before it began asked for `--gone`, and then still waited for them](gone-does-not-help-a-job-that-has-not-begun.md)
 - [Once a forced job had lost a node for good, no other could be restarted, even with `--gone`](gone-does-not-let-a-forced-node-rejoin.md)
 - [A job was not resumed without one of two files that were only named like mates](gone-file-named-like-a-mate-is-not-resumed.md)
+- [`--gone` lets the old reads of an edited file pass](gone-host-lets-the-old-reads-of-an-edited-file-pass.md)
 - [`--gone` did not resume a job whose stream only the absent node had named](gone-node-takes-its-stream-along.md)
-- [After SIGTERM, a job assembled a pipe that had been cut short](sigterm-closed-a-pipe-that-was-cut-short.md)
 - [`--gone` on one node did not end the wait for a lost node that was comparing its pipe](gone-on-one-node-does-not-end-the-wait-for-a-pipe.md)
+- [A guest's link borrows the group of its folder (open)](guests-link-borrows-the-group-of-its-folder.md)
+- [`--haplotypes keep` left out many alleles (open)](haplotypes-keep-leaves-out-many-alleles.md)
+- [Every task of a heterogeneous job took the memory of its first component](heterogeneous-job-takes-the-memory-of-its-first-component.md)
 - [Heterozygous polyploids were miscounted, some although their true size was given](heterozygous-polyploids-are-miscounted-despite-their-size.md)
-- [A host kept the contigs that its job had made of other reads](host-keeps-its-jobs-contigs-of-other-reads.md)
+- [A host kept the contigs that its job had made of other reads (open in part)](host-keeps-its-jobs-contigs-of-other-reads.md)
+- [A host that died before the first `srun` failed the job](host-lost-as-the-script-begins-fails-the-job.md)
 - [A host with several nodes that lost large packets could still fail the job](host-of-two-nodes-that-loses-large-packets-fails-the-job.md)
 - [Restarting most nodes after a stream was closed failed the whole job](host-restart-after-closing-fails-the-job.md)
+- [A host that ended a pause got no copies for its rack](host-that-ends-a-pause-gets-no-copies-for-its-rack.md)
 - [A host that lost only large packets failed the job, and clients did not go round it](host-that-loses-large-packets-is-not-got-past.md)
 - [One of two hosts that had missed `stop` went on answering lookups](host-that-missed-the-stop-serves-on-alone.md)
+- [A host that serves OUT holds both copies of a job's reads (open)](host-that-serves-out-holds-both-copies.md)
 - [A host with most of a step's cores can take more than `srun --mem` gives it](host-with-most-cores-exceeds-the-memory-of-its-step.md)
+- [A host without reads publishes the last sample if two have one name (open)](host-without-reads-publishes-the-last-sample-under-one-name.md)
 - [Machines with the same name kept both copies of a batch on one of them](hosts-with-one-name-keep-both-copies-on-one.md)
 - [A command waited for ever if its state folder hung before any node had started](hung-state-folder-hangs-the-start.md)
+- [One hung task kept a finished job until its time limit](hung-task-keeps-a-finished-job-until-its-time-limit.md)
+- [An input that hangs at the start outlasts the pause limit (open)](input-that-hangs-at-the-start-outlasts-the-pause-limit.md)
+- [Interleaved BAM is paired otherwise than its FASTQ (open)](interleaved-bam-is-paired-otherwise-than-its-fastq.md)
+- [An interleaved file that is cut between mates is assembled](interleaved-file-cut-between-mates-is-assembled.md)
+- [Interleaved input is refused if its orphans come first](interleaved-input-is-refused-if-its-orphans-come-first.md)
+- [`--interleaved` is ignored for BAM](interleaved-is-ignored-for-bam.md)
 - [An interrupted evaluation lent its reads to the next sample](interrupted-evaluation-lends-its-reads-to-the-next-sample.md)
 - [An interrupted evaluation of paired files was not resumed once they were gone](interrupted-evaluation-of-paired-files-is-not-resumed.md)
 - [A job asked for the rest of a closed stream when the node of a pipe stayed away](job-asks-for-reads-when-the-node-of-a-pipe-is-away.md)
+- [A job ended before it had restored the copies of its kept reads](job-ends-before-it-has-restored-the-copies-of-kept-reads.md)
+- [A job's folder of another owner is passed over (open)](job-folder-of-another-owner-is-passed-over.md)
 - [A job with a stream that was killed before it met the damage in a file refused the mended file](job-killed-before-the-damage-refuses-the-mended-file.md)
+- [A job that has seen its file grow succeeds with part of it](job-that-has-seen-its-file-grow-succeeds-with-half-of-it.md)
+- [A job waited for a pipe that had been compared](job-waits-for-a-pipe-that-has-been-compared.md)
 - [A job waited for ever for an unfit node that had been half of a small team](job-waits-for-ever-for-an-unfit-node-of-a-small-team.md)
+- [A job with a stream and a touched file could not get more peers](job-with-a-touched-file-cannot-get-more-peers.md)
+- [A job with unusable pairs repeated all work after a loss](job-with-unusable-pairs-repeats-all-work-after-a-loss.md)
 - [Beside a pipe, a joined file of `zstd --long` was refused whatever the memory](joined-zstd-is-refused-beside-a-pipe-whatever-the-memory.md)
 - [Joined files of `zstd --long` still exceeded `--memory`](joined-zstd-long-files-exceed-memory.md)
 - [The simulator's judge wanted a batch restored whose copies had both rotted](judge-wants-a-batch-restored-whose-copies-have-both-rotted.md)
@@ -150,62 +237,106 @@ not in this repository, since the tests have taken their place.
 - [Kept state with mate pairs served neither `evaluate` nor `--unitigs`](kept-mate-pairs-cannot-be-evaluated.md)
 - [Kept pairs from a pipe served neither `evaluate` nor `--unitigs` nor `--single`](kept-pairs-of-a-pipe-cannot-be-evaluated.md)
 - [`evaluate` could use the last sample's kept reads if it named other paths than the assembly did](kept-reads-are-not-held-against-an-assembly-of-other-paths.md)
+- [Kept reads cannot be evaluated after `--long-reads`](kept-reads-cannot-be-evaluated-after-long-reads.md)
+- [The kept reads of a job that has shrunk take no new host](kept-reads-of-a-resized-job-take-no-new-host.md)
+- [Saved reads replace or judge another sample's result](kept-reads-of-peers-replace-and-judge-another-samples-result.md)
 - [Under srun, one killed task or one new host hid the kept reads](kept-reads-under-srun-are-lost-to-one-killed-task.md)
 - [Kept state gave the contigs of single reads for files of mates that were gone](kept-state-drops-the-pairs.md)
 - [Kept state kept the k that was chosen for another `--haplotypes`](kept-state-ignores-haplotypes.md)
+- [A kill amid the clearing left saved reads for good (open in part)](kill-amid-the-clearing-leaves-saved-reads-for-good.md)
+- [A kill between two later passes of extension changed the contigs](kill-between-later-passes-changes-the-contigs.md)
 - [A fault in the second join of the pairs gave other contigs](kill-in-the-second-join-gives-other-contigs.md)
 - [A job that was killed just after publishing could not be resumed](killed-after-publishing-does-not-resume.md)
 - [A command on kept state that was killed just after publishing did not resume](killed-after-publishing-from-kept-state-does-not-resume.md)
 - [A job that was resumed with another OUT, and killed while it cleared its state away, left its batches](killed-clearing-of-a-job-with-a-new-out-is-not-finished.md)
 - [A job that was killed while it cleared its state away left its batches for good](killed-while-clearing-away-leaves-the-reads-for-good.md)
 - [Large, edited contigs of an old assembly stayed in another host's OUT](large-edited-contigs-stay-on-another-host.md)
-- [The last survivor does not finish the job if it had been left out of the team (open)](last-survivor-that-was-left-out-fails.md)
+- [A large rack held both copies of files that only it could read](large-rack-holds-both-copies-of-local-files.md)
+- [The last survivor did not finish the job if it had been left out of the team](last-survivor-that-was-left-out-fails.md)
+- [A node that wakes late harms what later jobs have made](late-node-deletes-the-final-assembly-from-a-shared-out.md)
 - [A late publisher brought back the mark of a result that had been given up](late-publisher-brings-back-the-mark-of-a-given-up-result.md)
+- [A late rack let batches be acknowledged in one rack](late-rack-lets-batches-be-acknowledged-in-one-rack.md)
+- [A late task doomed the resuming of a job with a stream](late-task-dooms-the-resume-of-a-stream-job.md)
 - [A later client replaced acknowledged reads while their holders were away](later-client-displaces-acknowledged-reads.md)
 - [A later epoch on the losing side of a partition ended the wait for an unread folder](later-epoch-of-a-minority-hides-an-unread-folder.md)
+- [A job with a stream paused if its leader died just as the first team began (open)](leader-dies-as-the-first-team-begins.md)
 - [The leader exceeded `--memory` with many nodes and files](leader-exceeds-memory-with-many-nodes-and-files.md)
 - [One of 200 nodes that named 1,000 files still exceeded `--memory` now and then](leader-still-exceeds-memory-now-and-then.md)
 - [A leader whose pipe had brought other reads exited before it had told all nodes](leader-with-a-refused-pipe-exits-before-it-tells-all.md)
+- [A leader with a thin link kept its office, and a silent host was awaited twice](leader-with-a-thin-link-keeps-its-office.md)
 - [A leader that had lacked a quorum for a while took every node for silent](leader-without-a-quorum-loses-every-node.md)
 - [A leader without followers never gave way](leader-without-followers-never-gives-way.md)
+- [`--min-contig-len` took pieces away before long reads joined them](least-contig-length-spoils-the-joins-of-long-reads.md)
+- [The least memory for several CRAM files is refused](least-memory-for-several-crams-is-refused.md)
+- [A leaving node can end before it has handed its reads over (open)](leaving-node-can-end-before-its-hand-over.md)
 - [Under `ulimit -v` the nodes aborted, and the job asked for a retry](limit-on-addresses-is-not-seen.md)
 - [Another user's link above OUT had a private assembly replaced](link-above-out-replaces-another-assembly.md)
 - [One link that broke just as a job with a stream began could fail the job](link-that-breaks-at-the-start-fails-a-stream-job.md)
 - [A link to standard input was opened anew](link-to-standard-input-is-opened-anew.md)
 - [A link to standard input was taken for a file](link-to-standard-input-is-taken-for-a-file.md)
+- [A job's folder that cannot be used counts as absent](linked-job-folder-is-passed-over-without-a-word.md)
+- [A colleague's linked list put the secret into the log](linked-list-of-a-colleague-puts-the-secret-into-the-log.md)
 - [The files of a `--list` that came from a pipe were left out](list-from-a-pipe-is-dropped.md)
 - [A log could go on after the line that says how the command ended](log-goes-on-after-the-error.md)
 - [A job of one node acknowledged batches as saved](lone-node-acknowledges-batches-as-saved.md)
 - [A node waited up to 38 s for silent hosts, and not 30](lone-node-overstays-its-wait-for-silent-hosts.md)
+- [The only host with the results deletes a lost host's reads](lone-publisher-deletes-the-reads-that-were-to-stay.md)
 - [A long contig takes a node over `--memory` (open for a unitig of tens of megabases)](long-contig-exceeds-memory.md)
 - [Long dispersed repeats of ten copies are left out of the size](long-dispersed-repeats-are-left-out-of-the-size.md)
+- [A very long gap exceeded the memory](long-gap-exceeds-memory.md)
+- [Long reads were placed by sequence of several copies](long-reads-drop-copies-of-a-tandem-duplication.md)
+- [Long reads of a relative are used (open)](long-reads-of-a-relative-are-now-used.md)
+- [Long reads of another variety give the contigs their structure (open)](long-reads-of-another-variety-give-their-structure.md)
 - [If the pairs proved unusable, no report had the k of lookups](lookups-are-at-another-k-if-the-pairs-are-unusable.md)
 - [The loss of the first of two hosts failed a job that had only files](loss-of-first-of-two-hosts-fails-job.md)
 - [The loss of the batch script's host was not requeued](loss-of-the-batch-host-is-not-requeued.md)
 - [A lossy host stays for as long as no other has been seen to be quicker (open)](lossy-host-that-moves-most-data-stays-long.md)
 - [If a closing was lost, a client could close the stream with other reads](lost-closing-lets-another-in-unchecked.md)
 - [A lost host delayed the exits of the voters by a second](lost-host-delays-the-exits.md)
+- [A lost rack failed a job whose stream was closed (open)](lost-rack-fails-a-job-whose-stream-is-closed.md)
+- [One peer that had lost its record refused the resuming of a job](lost-record-of-one-peer-refuses-the-resume.md)
 - [Under `--peers`, a lost or renewed secret stranded the acknowledged reads](lost-secret-strands-a-peers-jobs-acknowledged-reads.md)
 - [A machine that may bind any address took all peers of its name for its own](machine-that-may-bind-any-address-takes-all-peers-for-its-own.md)
 - [A majority that lost the race to publish exited with 75 beside the right contigs](majority-that-loses-the-race-to-publish-fails.md)
 - [`evaluate` exceeded its memory for many errors in a sequence with a long name](many-errors-under-a-long-name-exceed-memory.md)
+- [A thousand doubtful lanes exceed `--memory` (open)](many-lanes-exceed-memory.md)
+- [Many clients at once take the nodes over `--memory` (open)](many-submits-exceed-memory.md)
 - [Mates in pipes, or on different nodes, were taken as single reads without a warning](mates-in-pipes-or-on-other-nodes-draw-no-warning.md)
 - [Two pipes of mates counted twice if one host paired them and another did not](mates-in-two-pipes-count-twice-if-one-host-pairs-them.md)
+- [Mates that `count` has kept are assembled as single reads](mates-that-count-has-kept-are-assembled-as-single-reads.md)
+- [`matrix` dropped the row after a lost quote](matrix-drops-the-row-after-an-unclosed-quote.md)
+- [A matrix lost nearly all of a repetitive assembly](matrix-loses-nearly-all-of-a-repetitive-assembly.md)
+- [A matrix named its samples by the row numbers](matrix-names-its-samples-by-the-row-numbers.md)
+- [`matrix` published a private file through a colleague's link](matrix-publishes-a-private-file-through-a-colleagues-link.md)
+- [`matrix` refused a note of two lines](matrix-refuses-a-note-of-two-lines.md)
+- [`matrix` took a usual header for a sample](matrix-takes-a-usual-header-for-a-sample.md)
+- [The errors of deep Nanopore reads passed for an assembly](matrix-takes-the-errors-of-deep-nanopore-reads-for-an-assembly.md)
+- [`matrix` trusted a damaged threshold](matrix-trusts-a-damaged-threshold-in-run-json.md)
+- [A space in a name made a matrix unreadable for kmersGWAS](matrix-with-a-space-in-a-name-is-unreadable-for-kmersgwas.md)
 - [At the least memory, a fault took nodes over `--memory`](memory-exceeded-after-a-fault.md)
 - [`--memory` was exceeded with large batches, and with very many small ones](memory-exceeded-with-large-batches.md)
 - [`--memory` was not kept while reading](memory-limit-is-not-kept-while-reading.md)
 - [A job with a stream could not go on once a file that was cut short had been mended](mended-file-strands-a-streams-reads.md)
+- [Merged mates are taken for long reads, or hide them](merged-mates-are-taken-for-long-reads.md)
+- [Some messages misled](messages-that-mislead.md)
 - [Batches that were misread from a gzip file were assembled if their holder joined a later reading](misread-batches-return-with-a-late-holder.md)
 - [A node that may have missed the end gave up too soon, and asked for a retry that could not work](missed-end-asks-for-a-retry-that-cannot-work.md)
+- [A command whose file is missing gives the last sample's contigs (open)](missing-file-gives-the-last-samples-contigs.md)
 - [Each copy of a deep molecule that is in short pieces can count towards the genome's size](molecule-in-pieces-counts-towards-the-size.md)
 - [A molecule in two variants was partly lost again beside a genome with repeats](molecule-in-two-variants-is-lost-beside-repeats.md)
 - [A job with more files than a node may have descriptors failed](more-files-than-descriptors-fail-the-job.md)
+- [A secret that a colleague has moved is repeated in the log (open in part)](moved-secret-is-repeated-in-the-log.md)
+- [Three faults of the fixes for kept reads and late nodes](moving-kept-reads-to-out-left-loose-ends.md)
+- [A name could forge a line of the log](name-forges-a-line-of-the-log.md)
+- [The name of a new OUT was not synced](name-of-a-new-out-is-not-synced.md)
+- [Names became markup in MultiQC's report](names-become-markup-in-the-multiqc-report.md)
 - [`--force` cleared away the state of a running job of an older build](new-build-deletes-the-state-of-a-running-9a3407d-job.md)
 - [Under srun, a new host could not join a job once a saved file was gone](new-host-of-srun-cannot-join-once-a-file-is-gone.md)
 - [The next sample's node was refused by a job of its name that had already succeeded](next-command-is-refused-while-the-last-job-ends.md)
 - [A node that was meant for the next sample joined the running job, and exited with 0](next-jobs-node-joins-the-running-job.md)
 - [One leftover folder revived a job that had finished](next-sample-exits-0-with-the-last-samples-contigs.md)
 - [A late host let the others resume the last sample, and exit with 0](next-sample-gets-an-interrupted-jobs-contigs.md)
+- [The module for nf-core let the shell interpret a sample's name](nf-core-module-lets-the-shell-read-a-name.md)
 - [The module for nf-core called every sample `out`](nf-core-module-names-every-sample-out.md)
 - [A node that could start no more threads panicked](no-more-threads-is-a-panic.md)
 - [Nodes failed a successful job for a file that had been deleted after it was read](node-fails-a-successful-job-for-a-file-deleted-after-it-was-read.md)
@@ -231,44 +362,65 @@ not in this repository, since the tests have taken their place.
 - [A job split, and published two different assemblies with exit 0](one-empty-disk-splits-a-job.md)
 - [One failed listing of the state folder had acknowledged batches deleted](one-failed-listing-discards-acknowledged-batches.md)
 - [One node that kept crashing failed a job that was making progress](one-flapping-node-fails-a-job-that-advances.md)
+- [One flipped bit in a record strands a job](one-flipped-bit-in-a-record-strands-a-job.md)
 - [One full disk failed a job that had a stream](one-full-disk-fails-a-job-with-a-stream.md)
 - [One full disk failed a new job with a stream if its host had two nodes](one-full-host-with-two-nodes-stops-a-stream-job.md)
 - [A true majority could not go on](one-host-holds-the-whole-sample.md)
+- [A task that knew less than the others decided for them](one-host-without-the-reads-fails-a-resumed-job.md)
 - [One node's I/O error while publishing ended the whole job](one-hosts-stale-mount-fails-the-job.md)
 - [Under `--peers`, one command with a pipe counted the same reads once for each host](one-input-piped-on-each-peer-counts-three-times.md)
 - [One lost disk and two pauses stranded acknowledged reads](one-lost-disk-and-pauses-strand-saved-reads.md)
 - [One owner got several times the mean traffic at k=21](one-owner-gets-several-times-the-mean.md)
 - [Copies at one path counted twice if they differed by a byte](one-path-on-two-hosts-counts-twice.md)
+- [Peers that differ in `--keep-state` or `--run-id` form one job](one-peer-without-keep-state-deletes-all-kept-reads.md)
 - [One failed open let a file count twice](one-read-error-lets-a-file-count-twice.md)
 - [One failed read made single reads of two files of mates](one-read-error-unpairs-the-mates.md)
+- [Folders of the first release displace an upgraded job](one-start-of-the-old-release-displaces-acknowledged-reads.md)
+- [One table in two groups passes for two samples (open)](one-table-in-two-groups-passes-for-two-samples.md)
 - [One task began a stream job of srun afresh, and several tasks a local one](one-task-starts-a-stream-job-of-srun-afresh.md)
 - [One writer of two named pipes could hang the job](one-writer-of-two-pipes-hangs.md)
+- [The only heir was left out while two nodes handed over](only-heir-is-evicted-while-two-nodes-hand-over.md)
 - [Old contigs that were open in a viewer on NFS failed every later command in that OUT](open-old-contigs-on-nfs-fail-later-commands.md)
-- [Other reads with the same size and time passed for the file that had been read](other-reads-of-the-same-size-and-time-are-not-read.md)
+- [The orphans of an SRA run are taken for mates](orphans-of-an-sra-run-are-taken-for-mates.md)
+- [Other reads with the same size and time passed for the file that had been read (open in part)](other-reads-of-the-same-size-and-time-are-not-read.md)
 - [`--force` replaced an assembly that had been given the name of OUT during the run](out-exchanged-during-the-run-costs-another-assembly.md)
+- [Pairs wrote a tandem array as one copy](pairs-write-a-tandem-array-as-one-copy.md)
 - [Five commands panicked, and `score` overflowed its stack](panics-and-a-stack-overflow.md)
 - [Parts were still deleted if their manifest could not be read](parts-beside-an-unread-manifest-are-still-deleted.md)
 - [`--force --parts` leaves a large, edited `contigs.fa` of the old assembly beside the new parts](parts-leave-large-edited-contigs-beside-them.md)
 - [`--parts` on NFS failed with "Stale file handle", attempt after attempt](parts-on-nfs-fail-with-stale-file-handles.md)
 - [Parts that the user had copied and edited were deleted if no manifest was beside them](parts-without-a-manifest-are-deleted.md)
+- [A passing read error of an input asks for no retry](passing-read-error-of-an-input-asks-for-no-retry.md)
+- [A patchy library gets more wrong bases than from `4f0f696` (open)](patchy-library-gets-more-wrong-bases-than-before.md)
+- [A pause was logged with spelt-out line breaks](pause-is-logged-with-spelt-out-line-breaks.md)
 - [A few seconds of full disks kept a sound node out for minutes](pause-lengthens-later-quarantines.md)
 - [A paused host exited with 0 beside the contigs of another host's differing copy](paused-host-succeeds-with-the-contigs-of-another-hosts-copy.md)
 - [A host that was away exited with 0 for the evaluation of another host's copy of the assembly](paused-host-succeeds-with-the-evaluation-of-another-hosts-assembly.md)
+- [A paused job said why again and again](paused-job-says-why-again-and-again.md)
 - [A job of `--peers` whose pipe took longer than the pause limit was never resumed](peers-cannot-resume-with-a-slow-pipe.md)
 - [`--peers` with the hosts in another order drew a new job beside the saved one](peers-in-another-order-draw-a-new-job-without-a-word.md)
 - [A job of `--peers` or `srun`, or an evaluation, that was killed just after publishing did not resume](peers-killed-after-publishing-do-not-resume.md)
 - [Peers that were killed as they ended asked for a retry that could not work](peers-killed-as-they-end-ask-for-a-useless-retry.md)
+- [Peers on one host listened on every interface](peers-on-one-host-listen-on-every-interface.md)
 - [Peers that share a disk are not refused at once if their copies cannot fit on it (open)](peers-that-share-a-disk-each-count-its-room.md)
+- [A circle did not end with its first bases, and long reads never opened one](piece-of-a-chromosome-is-called-circular.md)
 - [A pipe could not restore its lost batches if its own node had lost its disk](pipe-cannot-restore-once-its-own-node-has-lost-its-disk.md)
 - [A node with a pipe could give up after a firewall had forgotten all connections](pipe-gives-up-after-a-firewall-forgets-all-connections.md)
 - [A node with a pipe gave up while the nodes gathered](pipe-gives-up-while-the-nodes-gather.md)
+- [Part of a pipe is assembled if its producer is terminated first (open)](pipe-whose-producer-is-terminated-first-is-assembled.md)
 - [A pipe could not supply its lost batches again](pipe-with-lost-batches-cannot-be-supplied-again.md)
+- [A pipe with only a line end passes as a lane](pipe-with-only-a-line-end-passes-as-a-lane.md)
+- [A pipe of two files counts beside them](pipe-with-the-reads-of-two-files-counts-twice.md)
+- [`plan` added the long reads to the size of the genome](plan-adds-long-reads-to-the-size-of-the-genome.md)
 - [A plasmid at about 280x was cut by its lone errors again](plasmid-at-280x-is-cut-by-its-lone-errors-again.md)
+- [A plasmid is spliced into the chromosome (open)](plasmid-is-spliced-into-the-chromosome.md)
 - [A plasmid was taken for the errors of a deeper relative](plasmid-is-taken-for-the-errors-of-a-deeper-relative.md)
 - [Half of a noisy plasmid of a few copies was in no file](plasmid-of-a-few-copies-is-in-no-file.md)
+- [`check` rejects a result that its job has made again](power-cut-after-success-makes-check-reject-the-result.md)
 - [A power cut soon after a success brought its saved reads back](power-cut-brings-back-the-state-of-a-success.md)
 - [A power cut could bring back the manifests of a finished job without its batches](power-cut-revives-a-job-that-is-being-cleared-away.md)
 - [Notes that were never synced came back empty, and stranded the acknowledged batches](power-cut-under-srun-loses-acknowledged-reads.md)
+- [A private USB disk was refused as open to others](private-usb-disk-is-refused-as-open-to-others.md)
 - [A publisher exited with 75, though its OUT held the job's result and other nodes had exited with 0](publisher-fails-though-its-result-is-in-out.md)
 - [`query` could never succeed if one request took a node over 9 s](query-can-never-succeed-if-a-lookup-takes-over-nine-seconds.md)
 - [A running client did not follow a job whose last run had lacked two tasks](query-follows-two-absent-tasks-to-one-address.md)
@@ -277,59 +429,90 @@ not in this repository, since the tests have taken their place.
 - [`query` gave up at `--timeout` though the job was counting](query-gives-up-while-the-job-counts.md)
 - [`query --fasta` succeeded for a pipe whose writer had failed](query-takes-a-dead-pipe-for-no-kmers.md)
 - [Rare seeds of the simulator still fail (open)](rare-seeds-of-the-simulator-still-fail.md)
+- [A disk that can be read but not synced fails a resume (open)](readable-disk-that-cannot-sync-fails-a-resume.md)
 - [A node that read its manifest while a neighbour deleted it left a folder that blocked the next job](reading-a-manifest-leaves-a-folder-that-blocks-the-next-job.md)
 - [Reads in `zstd --long` exceeded `--memory` by their window](reads-in-zstd-long-exceed-memory.md)
 - [Under srun, reads that an evaluation had kept served no second one](reads-kept-by-an-evaluation-serve-no-second-one.md)
 - [The batches of a gzip file that had failed its checksum were assembled once the file was mended](reads-of-a-corrupt-gzip-are-kept.md)
 - [A node that was killed as it tidied up revived its finished job](record-of-the-end-is-deleted-before-the-manifest.md)
 - [A panic that recurs asked for a retry](recurring-panic-asks-for-a-retry.md)
+- [A refused `submit --interleaved` blocks its stream](refused-interleaved-submit-blocks-the-same-reads.md)
 - [A node that was refused for its OUT locked out the clients of its state folder](refused-node-locks-out-the-clients-of-its-folder.md)
 - [A refused command deleted the secret, without which the saved reads were nobody's](refused-resume-deletes-the-secret.md)
 - [One refused `submit` of the wrong file blocked the stream for good](refused-submit-blocks-the-stream.md)
+- [A gap that was refuted still took its pieces out of the contigs](refuted-gap-takes-its-pieces-out-of-the-contigs.md)
 - [Other spellings of standard input were still opened anew](relative-link-to-standard-input-is-opened-anew.md)
+- [Exchanged names made a success delete another job's reads](renamed-job-folder-costs-another-job-its-acknowledged-reads.md)
 - [The same pipe on two hosts still counted twice if their `--batch-size` differed](repeated-pipe-with-another-batch-size-counts-twice.md)
 - [The same pipe on two hosts still counted twice if only one said `--interleaved`](repeated-pipe-with-other-pairing-counts-twice.md)
-- [A node that had been replaced, but lived on, split a job with a stream](replaced-node-that-lives-on-splits-the-job.md)
+- [A node that had been replaced, but lived on, split a job with a stream (open in part)](replaced-node-that-lives-on-splits-the-job.md)
 - [A node that had been replaced failed the job when it woke up](replaced-node-that-wakes-up-fails-the-job.md)
+- [One SIGTERM counted as dozens of losses, and the replacement got no copies](replacement-after-sigterm-never-gets-copies.md)
+- [A replacement in a paused job took no copies](replacement-in-a-paused-job-takes-no-copies.md)
+- [Replacing most of a cut-off team split the job](replacing-most-of-a-cut-off-team-splits-the-job.md)
+- [A replayed hello could force any number of handshakes](replayed-hello-forces-handshakes.md)
 - [A job that Slurm requeued on shifted hosts found none of its acknowledged batches](requeue-on-shifted-hosts-loses-acknowledged-reads.md)
 - [A requeued job finished with the reads of one that had been cancelled](requeue-returns-to-the-reads-of-a-cancelled-job.md)
 - [With its tasks spread otherwise, a job of srun stranded its acknowledged reads](requeue-with-tasks-spread-otherwise-strands-acknowledged-reads.md)
+- [A job that has not run passes `check`](requeued-forced-job-completes-with-the-old-contigs.md)
 - [The example's batch script left the saved reads behind if it was requeued just after its job had published](requeued-script-leaves-the-state-of-its-finished-job.md)
 - [A serving job that the example script had requeued completed, and never served again](requeued-serving-job-completes-without-serving.md)
 - [A reader could not be interrupted while the serial gzip decoder caught up](rereading-cannot-be-interrupted.md)
 - [A command that was run again straight after exit 75 could meet the failing job, and exit with 75 again](rerun-meets-the-failure-of-its-last-run.md)
+- [A rename that NFS had sent twice failed a job for good](resent-rename-fails-a-job-for-good.md)
 - [A simulated job that is restarted waits for a crawling disk for longer than the judge allows (open)](restart-waits-for-a-crawling-disk.md)
 - [A serving job failed beside a file of the user's, once both holders of a part had been restarted](restarted-holders-of-parts-forget-them.md)
 - [A job gave up while a client was restoring its lost batches](restoring-a-stream-is-cut-off-at-the-pause-limit.md)
 - [A resume failed if nodes took longer than the pause limit to check their batches](resume-fails-while-nodes-check-their-batches.md)
 - [A resume waited for ever if reading the saved batches hung on all nodes](resume-waits-for-ever-on-a-hung-disk.md)
 - [A resume hung if one program wrote two named pipes, and only one had been saved](resume-with-two-pipes-of-one-writer-hangs.md)
+- [A resume without a lost peer dropped its saved reads](resume-without-a-lost-peer-drops-its-saved-reads.md)
+- [A resumed job leaves out a file that was added](resumed-job-leaves-out-a-file-that-was-added.md)
 - [A node that came back paused the host that was assembling alone](returning-node-fails-the-host-that-assembles-alone.md)
 - [A node that came back held up what was left of a team, and a sound node failed](returning-node-holds-up-the-rest-of-a-team.md)
+- [A returning peer stopped the survivors of a rack](returning-peer-stops-the-survivors-of-a-rack.md)
+- [A peer that returned as two others died stopped the survivors](returning-peer-stops-the-survivors.md)
 - [A name that is used again gives the last sample's contigs if a node's note is damaged](reused-name-passes-once-a-note-is-damaged.md)
 - [A name that was used again put the last sample's closed stream into the next one's OUT](reused-name-puts-a-closed-stream-into-another-out.md)
+- [A run on kept reads was reported as a fault](reusing-kept-reads-is-reported-as-a-fault.md)
+- [Rival pieces make more HiFi reads join less (open)](rival-pieces-make-more-hifi-reads-join-less.md)
 - [Restarts that came less than 16 s apart failed a job that could advance](rolling-restarts-fail-a-job-that-saves-its-files.md)
+- [A rotten copy and one crash lose an acknowledged batch (open)](rotten-copy-and-one-crash-lose-an-acknowledged-batch.md)
 - [A rough `--genome-size` miscounted subgenomes that are close and heterozygous](rough-size-miscounts-close-heterozygous-subgenomes.md)
+- [A roughly right size drew advice to purge a sound assembly](roughly-right-size-draws-advice-to-purge-a-good-assembly.md)
+- [A running client of a grown job acknowledged unbound batches](running-client-of-a-grown-job-acknowledges-unbound-batches.md)
 - [The same piped reads did not resume a job once their node had lost its disk](same-pipe-does-not-resume-after-one-lost-disk.md)
 - [`--single` still called the same piped pairs other reads](same-piped-pairs-are-other-reads-to-single.md)
+- [Samples that shared a `--state-dir` under `srun` locked each other out](samples-that-share-a-state-folder-lock-each-other-out.md)
+- [Saved reads were open to all where modes are fixed](saved-reads-are-open-to-all-where-modes-are-fixed.md)
 - [The completeness without errors flattered a collapsed repeat whose errors are as frequent as its variants](second-completeness-flatters-a-noisy-collapsed-repeat.md)
 - [A stream's second copy could rot unseen, until one crash lost the batch](second-copy-rots-unseen.md)
 - [The second of two hosts published again after its serving job had succeeded](second-host-marks-a-stopped-jobs-result-as-serving.md)
 - [On NFS a second host deleted the reads of a running job, whose locks did not reach it](second-host-on-nfs-deletes-a-running-jobs-reads.md)
 - [The second of two hosts stayed on standby, so its lost copies of a stream were never made again](second-host-on-standby-never-gets-its-copies-back.md)
 - [The second of two hosts still published again after a success, if the job had been resumed](second-host-still-marks-a-resumed-jobs-result.md)
+- [A second submission splits a running job, or cuts off its clients](second-submission-splits-a-running-stream-job.md)
+- [Separate jobs in the tasks of one step each took all of its memory](separate-jobs-of-one-step-each-take-all-of-its-memory.md)
 - [A job with `--serve` on two hosts could fail when the second was lost](serving-job-does-not-outlive-its-second-host.md)
 - [A job whose result was whole failed, because it could not make further copies of it](serving-job-fails-at-stop-beside-gathered-parts.md)
 - [A serving job failed if its first host's only member lost its links to the second host](serving-job-fails-for-a-half-cut-first-member.md)
+- [A serving job of files failed when it was requeued onto other hosts](serving-job-of-files-fails-when-requeued-elsewhere.md)
 - [A serving job that had lost most of its disks could refuse its own result](serving-job-refuses-its-own-result-after-many-losses.md)
 - [A serving job whose manifest had been removed took its own new parts for the user's](serving-job-takes-its-own-new-parts-for-the-users.md)
 - [A serving job of `srun` that had lacked two tasks could not be restarted](serving-srun-job-that-lacked-two-tasks-cannot-be-restarted.md)
+- [Noisy reads of a few kilobases with contaminants pass for an assembly (open)](short-noisy-reads-with-contaminants-pass-for-an-assembly.md)
 - [A shortened file passed for a mended one when another had been damaged](shortened-file-passes-when-another-was-damaged.md)
+- [A shuffled part of a file counts twice (open)](shuffled-part-of-a-file-counts-twice.md)
 - [Under `--peers`, one host's state disk that was sick from the start failed the job](sick-disk-at-the-start-fails-a-peers-job.md)
 - [A state disk that is sick from the start still fails a job of `--peers` if that host has a pipe (open)](sick-disk-fails-a-peers-job-whose-host-has-a-pipe.md)
 - [A sick host was sometimes left out late, or cost an epoch between sound ones](sick-host-is-left-out-late.md)
+- [After SIGTERM, a job assembled a pipe that had been cut short](sigterm-closed-a-pipe-that-was-cut-short.md)
+- [A leaving node ended while its last copies were on their way](sigterm-ends-a-node-while-its-copies-are-on-their-way.md)
+- [Leaving nodes handed nothing to a host that stood by](sigterm-hands-nothing-to-a-host-that-was-slow.md)
+- [A leaving node read a shared file before its own](sigterm-leaves-a-local-file-unread-behind-a-shared-one.md)
 - [`simulate` left the shards of an earlier genome among its reads](simulate-mixes-shards-of-two-genomes.md)
 - [`--single` was no part of the job](single-is-ignored-for-streams.md)
+- [The assembly and the report each judged `--genome-size` by themselves](size-that-fits-no-peak-still-changes-the-assembly.md)
 - [A slow controller made a task ignore `srun --mem`](slow-controller-hides-the-memory-of-a-step.md)
 - [A node with a slow disk of its own stayed, if its host had another node](slow-disk-of-one-node-hides-behind-its-host.md)
 - [A job failed at its pause limit while a slow pipe was bringing the batches that it lacked](slow-pipe-outlasts-the-pause-of-its-job.md)
@@ -338,9 +521,12 @@ not in this repository, since the tests have taken their place.
 - [A pipe in small batches exceeded `--memory` without bound](small-batches-of-a-pipe-exceed-memory.md)
 - [Five statements of the guide were false, and amounts that are too low were not labelled](small-false-statements-of-the-guide.md)
 - [Some polyploids that are contaminated, thin or very uneven were still miscounted](some-polyploids-are-still-miscounted.md)
+- [Some sound inputs still stop a job (open)](some-sound-inputs-still-stop-a-job.md)
 - [Some variants of a deep molecule's copies were still lost](some-variants-of-a-molecules-copies-are-still-lost.md)
+- [Other reads replace acknowledged ones once all manifests are damaged](sound-batches-are-unusable-once-all-manifests-are-damaged.md)
 - [Sound compressed files were called corrupt](sound-compressed-files-are-called-corrupt.md)
 - [A sound host was left out for its links to slow ones](sound-host-is-left-out-among-slow-ones.md)
+- [Nanopore BAM with move tables is called damaged, or all but hangs](sound-nanopore-bam-is-called-damaged.md)
 - [A sound node was left out for two others that came back during the check of its links](sound-node-is-blamed-for-nodes-that-return-during-a-check.md)
 - [The sound partner of a sick node was left out](sound-partner-of-a-sick-node-is-left-out.md)
 - [`srun --mem` was ignored](srun-by-itself-ignores-mem.md)
@@ -350,28 +536,36 @@ not in this repository, since the tests have taken their place.
 - [Under `srun`, the first host's short copy of a file won against those of all other hosts](srun-succeeds-with-the-first-hosts-short-copy.md)
 - [A task of srun that was run again in its step exited with 0 at once](srun-task-that-is-run-again-exits-0-without-contigs.md)
 - [One attempt with another number of tasks lost the acknowledged reads of a job of srun](srun-with-other-task-count-loses-acknowledged-reads.md)
+- [A stale mount of the reads on one peer fails the job (open)](stale-mount-of-the-reads-on-one-host-fails-the-job.md)
 - [A spill that stalled made its node fall silent](stalled-spills-silence-a-node.md)
 - [Standard input was opened anew](standard-input-is-opened-again.md)
 - [A file on standard input lost reads if it was reached by a link, or was also open as another descriptor](standard-input-loses-reads-to-a-look-at-its-names.md)
 - [A job whose `--memory` was accepted fails later if a pipe or a stream has very many batches (open)](started-job-with-a-pipe-stops-for-memory.md)
+- [`status` said `saved` of single and of unsynced copies](status-says-saved-of-a-single-copy.md)
+- [`status` shows the job of another OUT](status-shows-the-job-of-another-out.md)
 - [Hosts that are lost faster than a scatter takes keep a job from finishing its graph (open)](steady-churn-keeps-a-job-in-the-scatter.md)
-- [A job with a stream paused if its leader died just as the first team began](leader-dies-as-the-first-team-begins.md)
-- [A woken node answered after the stop](woken-node-answers-after-the-stop.md)
 - [A serving job replaced a part that the user had edited, and exited with 0](stop-deletes-a-part-that-was-edited-while-serving.md)
+- [`stop` does not ask a process that was replaced (open)](stop-does-not-ask-a-process-that-was-replaced.md)
+- [`stop` failed for a node that had been given as gone](stop-fails-for-a-node-that-was-given-as-gone.md)
 - [`stop` could not end a serving job that waited for a pipe to be compared](stop-fails-while-a-serving-job-awaits-a-pipe.md)
 - [`stop` failed at one side of a serving job, though it could have reached the other](stop-fails-while-a-serving-team-is-short.md)
 - [`stop` gave up on a job with `--serve` that was advancing, and the job then stayed up](stop-gives-up-while-a-serving-job-works.md)
 - [`stop` exited with 0, and the job went on and published](stop-is-acknowledged-and-forgotten.md)
 - [`stop` ended a local job, and then failed for want of an answer](stop-of-a-local-job-goes-unanswered.md)
 - [`stop` exited with 0 on the side of most voters, and most of the team went on](stop-on-the-side-of-most-voters-is-forgotten.md)
+- [`stop` succeeded though a cut-off node could still publish](stop-succeeds-though-a-cut-off-node-may-publish.md)
 - [A node that had missed `stop` answered the next job's lookups](stopped-job-answers-the-next-query-of-its-name.md)
 - [After a pause, the nodes of a job with many files never rejoined](stopped-nodes-never-get-their-invitations-again.md)
 - [One stranger's handshakes made a job fail](stranger-stalls-a-job-with-handshakes.md)
 - [A job of srun gave up its stream while a task was absent that might have had it](stream-is-given-up-while-a-task-is-absent.md)
+- [A stream job of `srun` does not always resume (open)](stream-job-of-srun-does-not-always-resume.md)
 - [A job with a stream failed on losing the first of two hosts, even when all of its reads were in](stream-job-pauses-without-the-first-of-two-hosts.md)
 - [`submit` gave up on a thin link that it kept full](submit-gives-up-on-a-thin-link-that-it-keeps-full.md)
+- [`submit` gave up on a disk that synced slowly, or never did](submit-gives-up-on-disks-that-sync-slowly.md)
 - [`submit` closed a stream with a mixture of two versions of a file](submit-mixes-a-file-that-changes.md)
 - [After `submit` had met a corrupt gzip file, the mended file was refused](submit-of-a-corrupt-gzip-spoils-the-stream.md)
+- [`submit` succeeded though some of its batches were on no disk](submit-succeeds-though-its-batches-have-been-lost.md)
+- [`submit` takes index reads for mates](submit-takes-index-reads-for-mates.md)
 - [`submit` took one file as both mates, and every read counted twice](submit-takes-one-file-as-both-mates.md)
 - [A client that was started with its resumed job dialled the ports of the last run](submit-to-a-resumed-job-dials-the-old-ports.md)
 - [A job's success deleted the acknowledged batches of another with the same mark](success-deletes-another-jobs-acknowledged-batches.md)
@@ -380,47 +574,83 @@ not in this repository, since the tests have taken their place.
 - [A job that succeeded could leave a folder that blocked the next job](success-leaves-a-folder-that-blocks-the-next-job.md)
 - [After one restart of a node, success deleted a stream's reads while the results were on one host only](success-leaves-a-streams-results-on-one-host-after-a-restart.md)
 - [Success deleted the saved reads of a stream while the contigs were on one host only](success-leaves-the-contigs-on-one-host.md)
+- [A success under `--copies 3` left all on two hosts](success-under-three-copies-leaves-all-on-two-hosts.md)
 - [A member with a full disk forgot what it had bound, and the next team took other reads](supplier-forgets-acknowledged-batches.md)
+- [The survivors of a rack kept one copy, and left with it](survivors-of-a-rack-keep-one-copy-and-hand-nothing-over.md)
+- [The survivors of an evaluation exceed their memory (open)](survivors-of-an-evaluation-exceed-their-memory.md)
 - [A job that read a pipe failed when it woke from a suspension](suspended-job-with-a-pipe-fails.md)
 - [A swap that stopped could mix two assemblies with one id](swap-mixes-two-assemblies-with-one-id.md)
+- [A table that is moved during a merge asks for a retry (open)](table-that-is-moved-during-a-merge-asks-for-a-retry.md)
+- [A table without its receipt has an unchecked threshold (open)](table-without-its-receipt-has-an-unchecked-threshold.md)
 - [A deep tandem array made good pairs unusable in a small genome](tandem-array-makes-good-pairs-unusable.md)
 - [Tandem arrays were left out of a size that had been right](tandem-arrays-now-halve-a-right-size.md)
+- [The first fix for a hung task made the script kill sound jobs](task-that-gives-up-has-the-script-kill-the-sound-job.md)
 - [A task that computed for ever was never timed out](task-that-spins-is-never-timed-out.md)
-- [A task of `srun` that starts only as its job ends does not succeed with it (open)](task-that-starts-as-the-job-ends-fails.md)
+- [A task of `srun` that started only as its job ended did not succeed with it (open in part)](task-that-starts-as-the-job-ends-fails.md)
 - [Tasks that ended together could leave an empty state folder](tasks-that-end-together-leave-the-state-folder.md)
 - [A team in doubt answered lookups once it had heard of a later team, even after `stop`](team-in-doubt-serves-once-it-hears-of-a-later-team.md)
 - [A team in doubt waited for a node that had been left out before the doubt arose](team-in-doubt-waits-for-a-node-that-was-left-out-before.md)
+- [The tests of sick hosts fail on a crowded machine (open, and avoided in CI)](tests-of-sick-hosts-fail-on-a-crowded-machine.md)
+- [Uneven subgenomes are collapsed more often than by `4f0f696` (open)](tetraploid-that-the-last-release-kept-apart-is-collapsed.md)
 - [A damaged byte, or zeros, were published in `contigs.fa`](text-from-other-hosts-is-not-read-back.md)
 - [A host with a thin link held up the reading of gzip files without limit](thin-link-holds-up-ingest.md)
 - [Thin DNA that resembles a deep plasmid was partly lost](thin-relative-of-a-plasmid-loses-more.md)
-- [Part of a stretch at 6x was lost in a polyploid](thin-stretches-are-still-partly-lost.md)
+- [Part of a stretch at 6x was lost in a polyploid (open in part)](thin-stretches-are-still-partly-lost.md)
 - [Thinly read stretches were dropped, and the completeness did not show it](thin-stretches-dropped-yet-completeness-is-100.md)
+- [Three copies became two while a sound host stood by](three-copies-become-two-while-a-sound-host-stands-by.md)
 - [The times of the faults in `run.json` could go backwards](times-of-faults-go-backwards.md)
 - [A trace of other DNA cut a small, deep genome, or lost part of it](trace-of-other-dna-harms-a-small-deep-genome.md)
 - [Two kinds of bubble that must stay were removed as echoes](true-bubbles-are-taken-for-echoes.md)
 - [Thin contigs were called contamination, and overruled the true size](true-size-is-overruled-by-thin-contigs.md)
+- [The true size of an autotetraploid is ignored (open)](true-size-of-an-autotetraploid-is-now-ignored.md)
 - [BGZF that was cut between two blocks passed for whole](truncated-bgzf-is-taken-as-complete.md)
 - [Two hosts that swapped their ranks lost acknowledged reads, and the success deleted both copies](two-hosts-that-swap-ranks-lose-and-delete-acknowledged-reads.md)
+- [Two processes could draw the same random number](two-processes-draw-the-same-number.md)
 - [A returning node's bindings, which had never been acknowledged, refused a client that had had acknowledgements](unacknowledged-bindings-of-a-returning-node-refuse-a-running-client.md)
 - [With unequal cores on its hosts, a job was refused memory that it had](uneven-cores-under-srun-refuse-the-allocated-memory.md)
 - [Uneven coverage was set apart as a contaminant](uneven-coverage-is-set-apart-as-a-contaminant.md)
 - [A tetraploid lost a subgenome with no warning, and its true size did not bring it back](uneven-subgenomes-collapsed-silently.md)
-- [A diploid that is unevenly 2% heterozygous is written twice unless its size is given, which no rule can mend](unevenly-heterozygous-diploid-is-written-twice.md)
+- [A diploid that is unevenly 2% heterozygous is written twice unless its size is given, which no rule can mend (open in part)](unevenly-heterozygous-diploid-is-written-twice.md)
+- [A disk that could not be listed let other reads replace acknowledged ones](unlistable-disk-lets-other-reads-replace-acknowledged-ones.md)
+- [One host's lost mount of OUT failed the job](unmounted-out-on-the-first-host-fails-the-job.md)
 - [A folder with unreadable batches and no manifest was not awaited, and was deleted](unread-folder-without-a-manifest-is-deleted.md)
 - [A file that lost its permissions cost a sound node its place](unreadable-file-costs-a-sound-node-its-place.md)
 - [An input that could not be looked at counted as gone, and got the last sample's contigs](unreadable-input-gets-the-old-samples-contigs.md)
 - [After an upgrade, a stream job of srun on shifted hosts began afresh](upgrade-and-shifted-hosts-start-a-stream-job-afresh.md)
 - [A local job could not restart its nodes once thresh had been installed anew](upgrade-during-a-local-job-makes-a-restart-fail.md)
+- [An upgrade without locks deletes a node's new record](upgrade-without-locks-deletes-the-record.md)
+- [An upgraded job takes a changed file](upgraded-job-takes-a-changed-file-and-deletes-its-saved-reads.md)
 - [`--use-saved-pipes` took a shortened file for a mended one](use-saved-pipes-takes-a-shortened-file-for-mended.md)
-- [A variant that is no more frequent than a deep molecule's usual errors is lost (a limit)](variants-among-the-usual-errors-of-a-molecule-are-lost.md)
+- [A variant that is no more frequent than a deep molecule's usual errors is lost (open)](variants-among-the-usual-errors-of-a-molecule-are-lost.md)
 - [Where a molecule at 10,000x or more had most of the reads, the completeness and the estimates were false](very-deep-reads-give-false-figures.md)
 - [Subgenomes whose differences crowd together were collapsed with no warning of doubt, or with a false one](very-uneven-subgenomes-are-collapsed.md)
+- [The word for a mended file lets a shortened one pass](vouching-for-a-mended-file-lets-a-shortened-one-pass.md)
 - [A `query` that waited for one job was answered by the next of the same name](waiting-client-is-answered-by-the-next-job-of-its-name.md)
 - [A job that waited for folders of other ranks gave the blank nodes a manifest, and a retry then took other reads](waiting-job-gives-blank-nodes-a-manifest.md)
 - [In a job array, the example's watcher requeued the other samples too](watcher-requeues-a-whole-job-array.md)
 - [The example script requeued the task of an array that had submitted it](watcher-requeues-the-array-task-that-submitted-it.md)
+- [A watcher that outlived its allocation requeued the job for ever](watcher-that-outlives-its-allocation-requeues-the-job-for-ever.md)
+- [A woken node answered after the stop](woken-node-answers-after-the-stop.md)
+- [A publisher that wakes mixes two assemblies](woken-publisher-mixes-two-assemblies.md)
+- [A task that ended late deleted the rendezvous of the next command](woken-task-deletes-the-rendezvous-of-the-next-job.md)
+- [The workflow assembled the saved reads of a sample that had been replaced](workflow-assembles-the-saved-reads-of-a-sample-that-was-replaced.md)
+- [The workflow called a refused job a success](workflow-calls-a-refused-job-a-success-beside-a-cut-assembly.md)
+- [The workflow crashed when no warning was accepted](workflow-crashes-when-no-warning-is-accepted.md)
+- [A refused sample passed for finished after a killed job](workflow-does-not-retry-a-refused-sample-after-a-killed-job.md)
+- [The workflow dropped a row whose first cell began with a hash](workflow-drops-a-row-whose-first-cell-begins-with-a-hash.md)
+- [A stray quote in a note swallowed the workflow's samples](workflow-drops-the-rows-after-a-stray-quote-in-a-note.md)
+- [The workflow dropped the samples above the header](workflow-drops-the-samples-above-the-header.md)
+- [A dry run made an archived sample fail for good](workflow-dry-run-makes-an-archived-sample-fail-for-good.md)
+- [An archived sample failed for good once a file had been fetched back](workflow-fails-an-archived-sample-once-a-file-was-fetched-back.md)
+- [Two samples with long names got the same names of contigs](workflow-gives-two-samples-the-same-contig-names.md)
+- [The workflow keeps a table or a column that it should withdraw (open)](workflow-keeps-a-result-that-it-should-withdraw.md)
+- [A dry run hid long reads that had been replaced](workflow-keeps-the-assembly-of-long-reads-replaced-while-it-ran.md)
+- [The workflow kept what an orphaned job had made of replaced reads](workflow-keeps-the-table-that-an-orphaned-job-made-of-replaced-reads.md)
+- [The workflow merged a sample that thresh had refused](workflow-merges-a-sample-that-thresh-has-refused.md)
+- [The workflow succeeded without looking at its results](workflow-succeeds-without-looking-at-its-results.md)
+- [A broken link to new reads passed for archived reads](workflow-takes-a-broken-link-to-new-reads-for-archived-reads.md)
+- [The workflow took R's NA for a file](workflow-takes-na-for-a-file.md)
+- [The workflow waited for ever under Slurm](workflow-waits-for-ever-under-slurm.md)
+- [The workflow wrote through a colleague's link](workflow-writes-through-a-colleagues-link-in-out.md)
 - [Other reads blocked the restoring of a closed stream that had lost every batch](wrong-pipe-blocks-the-restoring-of-a-closed-stream.md)
 - [Young repeats were written as the pieces of a deep molecule](young-repeats-are-written-as-pieces-of-a-molecule.md)
-- [Adding `cram_reference` to the workflow redid the samples that have no CRAM](cram-reference-redoes-every-sample.md)
-- [Some messages misled](messages-that-mislead.md)
-- [A peer that returned as two others died stopped the survivors](returning-peer-stops-the-survivors.md)

@@ -61,3 +61,6 @@ Only the last below was traced.
 
 **Test.** `rare_seeds_are_expected_to_fail`, and the tests of the linked bugs. The mended seeds, but for 21000178, are among those that must pass.
 Each expected failure that passes is named at the end of a run. That fails no test, since any change of timing can bring it about.
+
+**Races.** `expect_failure` now fails if its seed passes, unless the seed is among `RACES`. Eleven were put there at `4d8eec97`. Six more passed after the store and the stop were mended: 21000178, 27016491, 27048289, 31004231, 43003273 and 43049845.
+None of the 17 has been traced, so a pass shows only that the timing has changed.

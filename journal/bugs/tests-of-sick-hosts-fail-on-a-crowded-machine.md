@@ -1,4 +1,4 @@
-# The tests of sick hosts failed on a crowded machine
+# The tests of sick hosts fail on a crowded machine (open, and avoided in CI)
 
 **Found by.** The project's own runs, at four to nine runnable threads for each core.
 
@@ -17,8 +17,11 @@ of every host waits for a core about as long as that, so the thin link is no lon
 
 **A wrong guess.** I took the test's client for the cause, since it sends one batch at a time and `submit` sends eight. That is the last row: more batches only crowd the sound hosts further. It was undone.
 
-**Fix.** The tests get the quiet hosts that they assume. Each takes eight places of nextest's pool and starts last, and `.ci/run` starts them only once all other checks have ended. No test, limit or rule has changed.
-A machine that something else crowds can still fail them.
+**What was done.** The six tests that compare speeds get the quiet hosts that they assume. Each takes eight places of nextest's pool and starts last, and `.ci/run` starts them only once all other checks have ended. No test, limit or rule has changed.
+A machine that something else crowds can still fail them, and CI no longer runs them under load.
+
+**Independent check.** A checker, a model, accepted that for those six, as a change of their conditions. It found the cause only partly shown: the failure was first seen at four to nine threads for each core, did not recur at ten,
+and was explained from one run at fourteen or more.
 
 **Not mended.** A thin link takes three times as long to be named as the other two faults, even in the first row. That may be [the open bug](lossy-host-that-moves-most-data-stays-long.md) of a host whose speed excuses it.
 

@@ -1,0 +1,33 @@
+# What the fixes since `4d8eec97` cost
+
+[Each bug's entry](bugs/README.md) has its own cost, and [the changelog](../CHANGELOG.md) has what users must do. [Ending in doubt](ending-in-doubt.md) has the cost in the length of contigs.
+
+## Time
+
+Release builds of `4d8eec97` and `b2dda366` ran in turn, three times each, on an idle machine of 32 AMD EPYC cores. The reads are those of
+`thresh simulate --profile plant --genome-size 60M --seed 270109 --files 6 --gzip --long-reads hifi`. Each cell has the median and the range in seconds. There was no warm-up, and the first run of each build was mostly its worst.
+
+| Job | `4d8eec97` | `b2dda366` |
+|---|---|---|
+| The default assembly | 3.18 (3.10 to 3.67) | 3.22 (3.12 to 3.34) |
+| With `--long-reads` | 4.23 (4.19 to 4.53) | 4.05 (4.04 to 4.25) |
+| `count -k 31` | 1.95 (1.88 to 2.71) | 2.06 (1.97 to 2.90) |
+| `--unitigs -k 31` | 2.05 (2.02 to 2.52) | 2.09 (2.05 to 2.64) |
+| One lane as a stream, on three nodes | 3.18 (3.15 to 3.24) | 3.14 (3.13 to 3.20) |
+| `dump --seqs` of 2 kb | 0.018 (0.018 to 0.019) | **0.121** (0.119 to 0.127) |
+
+`count` was 5% to 7% slower in each of the three turns. It now reads mates as pairs, which is the likely cause. `dump --seqs` now verifies the whole table, so its time grows with that.
+
+In every run, the default contigs equalled those of the same build on one node, and a genome of 3 Mb with long reads equalled the reference's. The table, the unitigs and the stream's spectrum had the same checksums in both builds.
+
+**Not timed:** any job with a loss, BAM and CRAM, and a stream under `srun`, whose batches now go to the shared filesystem. The last may cost the most.
+
+## Availability
+
+| Promise | What is now less |
+|---|---|
+| P19 | One state folder that cannot be listed keeps a new stream job of `--peers` from starting |
+| P31 | Kept reads that cannot be read again outlast a success |
+| P34 | `stop` exits with 1 while a node may not have heard of it |
+| P45 | A resumed stream job of `srun` waits the whole pause limit for a task that never comes |
+| P46 | To replace most of a team at new addresses takes `--gone` while a stream is open |
