@@ -28,6 +28,5 @@ In every run, the default contigs equalled those of the same build on one node, 
 |---|---|
 | P19 | One state folder that cannot be listed keeps a new stream job of `--peers` from starting |
 | P31 | Kept reads that cannot be read again outlast a success |
-| P34 | `stop` exits with 1 while a node may not have heard of it |
 | P45 | A resumed stream job of `srun` waits the whole pause limit for a task that never comes |
 | P46 | To replace most of a team at new addresses takes `--gone` while a stream is open |

@@ -120,6 +120,8 @@ pub fn configure(folder: &Path) -> Config {
             most_copies: 2,
             task: thresh_cluster::Task::Assemble,
             job_name: None,
+            run_id: None,
+            keep_state: false,
             options: Options {
                 ks: vec![K],
                 min_count: Some(2),
@@ -138,6 +140,7 @@ pub fn configure(folder: &Path) -> Config {
             work_stealing_from: 64,
         },
         node: 0,
+        first_out: None,
         late_address: None,
         incarnation: 1,
         is_first_process: true,

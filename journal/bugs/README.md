@@ -176,7 +176,7 @@ not in this repository, since the tests have taken their place.
 - [A forced command with a pipe did not end the run that it was meant to replace](forced-command-with-a-pipe-gets-old-contigs.md)
 - [A forced node exited with 0 and the contigs of the old reads](forced-node-takes-the-old-contigs-for-its-success.md)
 - [A job of `--peers` with `--force` and a stream waits for a new client if it was killed just after its success (open)](forced-stream-job-that-was-killed-after-publishing-waits.md)
-- [A forged result passes the check where all can write (open in part)](forged-result-passes-where-all-can-write.md)
+- [A forged result passes the check where all can write (open)](forged-result-passes-where-all-can-write.md)
 - [A frozen task keeps a job with a stream from resuming](frozen-task-keeps-a-stream-job-from-resuming.md)
 - [With one full disk and one old disk, other reads replaced acknowledged ones, whose intact copy was then deleted (open in part)](full-disk-and-old-disk-lose-acknowledged-reads.md)
 - [A node with a full disk deleted the acknowledged batches of the job that it had before](full-disk-costs-another-job-its-batches.md)
@@ -325,7 +325,7 @@ not in this repository, since the tests have taken their place.
 - [Each copy of a deep molecule that is in short pieces can count towards the genome's size](molecule-in-pieces-counts-towards-the-size.md)
 - [A molecule in two variants was partly lost again beside a genome with repeats](molecule-in-two-variants-is-lost-beside-repeats.md)
 - [A job with more files than a node may have descriptors failed](more-files-than-descriptors-fail-the-job.md)
-- [A secret that a colleague has moved is repeated in the log (open in part)](moved-secret-is-repeated-in-the-log.md)
+- [A secret that a colleague has moved is repeated in the log (open)](moved-secret-is-repeated-in-the-log.md)
 - [Three faults of the fixes for kept reads and late nodes](moving-kept-reads-to-out-left-loose-ends.md)
 - [A name could forge a line of the log](name-forges-a-line-of-the-log.md)
 - [The name of a new OUT was not synced](name-of-a-new-out-is-not-synced.md)
