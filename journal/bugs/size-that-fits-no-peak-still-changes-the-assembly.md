@@ -6,7 +6,7 @@
 
 **Cause.** The assembly went by a rough size, and the report by one that was measured afterwards. Besides, a size could make haplotypes of three copies that are 3% apart, or choose the depth of a few long unitigs.
 
-**Fix.** `UnitigDepths::copy_tenths` says whether the size fits, and one that does not changes nothing. The report says "fits no peak" only then, and keeps silent if the measured size agrees all the same. Three or more copies become haplotypes only up to 2%, and another genome must have a tenth of the size. A size that leaves under 62% of the k-mers in the contigs draws a warning; that warning has no test.
+**Fix.** `UnitigDepths::copy_tenths` says whether the size fits, and one that does not changes nothing. The report says "fits no peak" only then, and keeps silent if the measured size agrees all the same. Three copies become haplotypes only up to 2% (at first [four too](true-size-of-an-autotetraploid-is-now-ignored.md)), and another genome must have a tenth of the size. A size that leaves under 62% of the k-mers in the contigs draws a warning; that warning has no test.
 
 My first fix only silenced the report. The script passed, and the assembly was as bad as before.
 

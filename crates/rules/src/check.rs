@@ -26,7 +26,7 @@ const AMPLE_DEPTH: f64 = 16.0;
 const GREATEST_HETEROZYGOSITY: f64 = 0.009;
 /// A guess that takes them for haplotypes stands up to this share.
 const GREATEST_GUESSED_HETEROZYGOSITY: f64 = 0.02;
-/// So does a given size up to this one, if they are two. Three that differ so much are mostly those of a hexaploid.
+/// So does a given size up to this one, unless they are three. Three that differ so much are mostly those of a hexaploid.
 const GREATEST_GIVEN_HETEROZYGOSITY: f64 = 0.03;
 /// A unitig of half a k-mer's length that is so many copies deep is of an organelle or a plasmid. The variants of a repeat
 /// would have cut it.
@@ -136,9 +136,10 @@ impl UnitigDepths {
         // The copies that have the graph's own depth may be haplotypes after all, or several subgenomes may share it.
         // The size says how many haplotypes: that of one of three subgenomes must not merge two of them.
         let copies = (size_at(own) / size).round();
-        let could_be_haplotypes = |&copies: &f64| {
-            let most = if copies == 2.0 { GREATEST_GIVEN_HETEROZYGOSITY } else { GREATEST_GUESSED_HETEROZYGOSITY };
-            copies > 1.0 && could_share(&all, k, [own, copies * own], most)
+        let could_be_haplotypes = |&merged: &f64| {
+            let may_be_hexaploid = merged > 2.0 && copies <= 3.0;
+            let most = if may_be_hexaploid { GREATEST_GUESSED_HETEROZYGOSITY } else { GREATEST_GIVEN_HETEROZYGOSITY };
+            merged > 1.0 && could_share(&all, k, [own, merged * own], most)
         };
         let haplotypes = [copies, copies + 1.0].into_iter().filter(could_be_haplotypes).map(|copies| copies * own);
         let is_subgenome =

@@ -82,27 +82,34 @@ impl Exit {
     /// Whether another read from the same end goes elsewhere: beyond the last piece that both have, it should have had several
     /// anchors of this one's.
     fn is_denied_by(&self, other: &Self) -> bool {
-        let own =
-            self.neighbours.iter().rev().take_while(|own| other.neighbours.iter().all(|it| it.entry != own.entry));
+        let own = self.neighbours.iter().rev().take_while(|own| other.lacks(own));
         let passed = own.filter(|it| self.distance(it) + DENYING_BASES < other.reach());
         passed.map(|it| it.anchors).sum::<usize>() > DENIED_ANCHORS
     }
 
-    /// Whether two accurate reads each have a piece that the other lacks, at about the same place. Those are the variants of two copies.
-    fn has_rival_in(&self, other: &Self) -> bool {
+    /// Whether two accurate reads each have a piece that the other lacks, at about the same place. Those are the variants of two copies,
+    /// unless one of `all` reads of the end has both.
+    fn has_rival_in(&self, other: &Self, all: &[Self]) -> bool {
         let is_rival = |own: &Neighbour| {
-            other.lacking_in(self).any(|it| (self.distance(own) - other.distance(it)).abs() < DENYING_BASES)
+            other.lacking_in(self).any(|it| {
+                (self.distance(own) - other.distance(it)).abs() < DENYING_BASES
+                    && all.iter().all(|exit| exit.lacks(own) || exit.lacks(it))
+            })
         };
         self.read.is_accurate() && other.read.is_accurate() && self.lacking_in(other).any(is_rival)
     }
 
     fn lacking_in(&self, other: &Self) -> impl Iterator<Item = &Neighbour> {
-        self.neighbours.iter().filter(|own| other.neighbours.iter().all(|it| it.entry != own.entry))
+        self.neighbours.iter().filter(|own| other.lacks(own))
+    }
+
+    fn lacks(&self, piece: &Neighbour) -> bool {
+        self.neighbours.iter().all(|it| it.entry != piece.entry)
     }
 
     /// In a heterozygous sample, rivals are mostly alleles.
-    fn forks_from(&self, other: &Self, rules: &PairRules) -> bool {
-        self.is_denied_by(other) && other.is_denied_by(self) || !rules.is_heterozygous && self.has_rival_in(other)
+    fn forks_from(&self, other: &Self, all: &[Self], rules: &PairRules) -> bool {
+        self.is_denied_by(other) && other.is_denied_by(self) || !rules.is_heterozygous && self.has_rival_in(other, all)
     }
 
     /// How far beyond the end its neighbours are known.
@@ -133,7 +140,7 @@ impl Exit {
 pub fn doubtful(rules: &PairRules, exits: &[Exit], is_aside: impl Fn(u64) -> bool, round: usize) -> Vec<u64> {
     let (own, mut doubtful) = ((exits[0].anchors, exits[0].end.unitig()), Vec::new());
     let leading = || exits.iter().filter(|exit| !exit.neighbours.is_empty());
-    let forks = || leading().any(|one| leading().any(|other| one.forks_from(other, rules)));
+    let forks = || leading().any(|one| leading().any(|other| one.forks_from(other, exits, rules)));
     let is_passed_twice = || exits.iter().any(|one| exits.iter().any(|other| one.is_repeated_by(other)));
     if round == 0 && own.0 <= MOST_ASIDE_ANCHORS && (forks() || is_passed_twice()) {
         return vec![own.1];

@@ -48,9 +48,10 @@ pub fn cut(
     placements: &[Placement],
     survey: &mut Survey,
 ) -> (Vec<Range<usize>>, Vec<Passage>) {
-    let misjoins = misjoins(placements);
     survey.add_contig(anchors, placements);
-    survey.contradictions += misjoins.iter().map(|it| it.unopposed as u64).sum::<u64>();
+    // A relative's reads mostly stray into sequence that no contig has. That cuts nothing, but tells against them all.
+    survey.contradictions += misjoins(placements, |_| [true; 2]).iter().map(|it| it.unopposed as u64).sum::<u64>();
+    let misjoins = misjoins(placements, |it| it.goes_elsewhere);
     let starts = [0].into_iter().chain(misjoins.iter().map(|it| it.first - HALF_ANCHOR));
     let ends = misjoins.iter().map(|it| it.last + HALF_ANCHOR + 1).chain([len as i32]);
     let pieces = Vec::from_iter(starts.zip(ends).map(|(start, end)| start..end));
@@ -103,7 +104,7 @@ struct Misjoin {
     unopposed: usize,
 }
 
-/// A read that leaves its contig for another place.
+/// A read that leaves its contig.
 struct Stray {
     /// The position of its last hit.
     at: i32,
@@ -152,10 +153,11 @@ impl Stray {
     }
 }
 
-fn misjoins(placements: &[Placement]) -> Vec<Misjoin> {
+/// Only the given `sides` of each placement count.
+fn misjoins(placements: &[Placement], sides: fn(&Placement) -> [bool; 2]) -> Vec<Misjoin> {
     let mut strays = Vec::new();
     for placement in placements.iter().filter(|it| it.span() >= TELLING_SPAN) {
-        for side in (0..2).filter(|&side| placement.strays[side] > 0 && placement.goes_elsewhere[side]) {
+        for side in (0..2).filter(|&side| placement.strays[side] > 0 && sides(placement)[side]) {
             let (at, is_sure) = (placement.in_contig[side], placement.strays[side] >= SURELY_STRAYING);
             let way = if placement.in_contig[1 - side] < at { 1 } else { -1 };
             strays.push(Stray { at, way, span: placement.span(), is_sure });
@@ -194,7 +196,7 @@ mod tests {
             goes_elsewhere: [false, strays],
             surveyed: Vec::new(),
         };
-        misjoins(&Vec::from_iter(reads.iter().map(place))).iter().map(|it| it.last).collect()
+        misjoins(&Vec::from_iter(reads.iter().map(place)), |it| it.goes_elsewhere).iter().map(|it| it.last).collect()
     }
 
     #[test]

@@ -164,7 +164,7 @@ pub struct Placement {
     pub(super) in_contig: [i32; 2],
     /// How many times over it has missed enough anchors to stray.
     pub(super) strays: [usize; 2],
-    /// Whether it goes on into another placement. A poor tail and a read that folds back stray too, but contradict nothing.
+    /// Whether it goes on into another placement. A poor tail and a read that folds back stray too, but cut nothing.
     pub(super) goes_elsewhere: [bool; 2],
     /// The positions in the contig of those of its hits that are [surveyed](is_surveyed).
     pub(super) surveyed: Vec<i32>,

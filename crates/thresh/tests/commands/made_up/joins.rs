@@ -3,7 +3,7 @@
 use serde_json::Value;
 
 use super::{Sample, both_strands};
-use crate::common::reverse_complement;
+use crate::common::{Sandbox, reverse_complement};
 
 const SEEDS: [u64; 3] = [1, 2, 3];
 const LONG: &str = "--long-reads long.fa";
@@ -218,4 +218,36 @@ fn the_work_on_a_gap_is_bounded_in_length_and_in_depth() {
     assert_eq!(sample.assemble_like_reference(LONG)["long_reads"]["joins"], 1);
     sample.write_long_reads(&reads[3000..]);
     assert_eq!(sample.assemble(LONG)["long_reads"]["joins"], 0);
+}
+
+#[test]
+fn accurate_reads_join_many_short_contigs_though_each_read_misses_some() {
+    for coverage in [5, 25] {
+        let sandbox = Sandbox::new();
+        sandbox.simulate(&format!(
+            "--profile wheat --genome-size 300k --seed 4 --long-reads hifi --long-coverage {coverage}"
+        ));
+        sandbox.run("assemble --nodes 1 -t 3 -o out --single reads/L1_R1.fq reads/L1_R2.fq --long-reads reads/long.fq");
+        let run = sandbox.json("out/run.json");
+        let [contigs, n50] = ["contigs", "n50"].map(|it| run[it].as_u64().unwrap());
+        assert!(contigs <= 30 && n50 >= 50_000, "{coverage}x: {contigs} contigs with an N50 of {n50}");
+    }
+}
+
+#[test]
+fn long_reads_of_a_relative_that_shares_only_islands_are_not_used() {
+    for seed in SEEDS {
+        let mut sample = Sample::new(seed);
+        let islands = [(); 12].map(|()| sample.random(8000));
+        let [genome, relative] =
+            [(); 2].map(|()| String::from_iter(islands.iter().map(|it| sample.random(15_000) + it)));
+        sample.read(&genome, 25);
+        for (source, is_used) in [(relative, false), (genome, true)] {
+            let reads = sample.long_reads(&source, 15_000, 8);
+            sample.write_long_reads(&reads);
+            let run = sample.assemble_seed(seed, LONG);
+            assert_eq!(run["long_reads"]["used"], is_used, "{seed}");
+            assert_eq!(run["warnings"].to_string().contains("contradict the contigs"), !is_used, "{seed}");
+        }
+    }
 }

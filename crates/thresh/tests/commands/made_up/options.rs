@@ -94,3 +94,25 @@ fn kept_state_remembers_that_the_pairs_are_unusable() {
     });
     assert!(first && !second, "the reads were counted: {first} and {second}");
 }
+
+fn assert_autotetraploid_is_merged(seed: u64) {
+    let sandbox = Sandbox::new();
+    let recipe = format!("--profile wheat --genome-size 300k --ploidy 4 --divergence 0.01 --seed {seed}");
+    let reads = sandbox.simulate(&recipe).join(" ");
+    sandbox.run(&format!("assemble --nodes 1 -t 3 -o out --genome-size 75k {reads}"));
+    let run = sandbox.json("out/run.json");
+    assert!(!run["warnings"].to_string().contains("fits no peak"), "{}", run["warnings"]);
+    assert!(run["contig_bases"].as_u64().unwrap() < 150_000, "{} bases were written", run["contig_bases"]);
+}
+
+#[test]
+fn the_true_size_of_a_repeat_rich_autotetraploid_merges_its_haplotypes() {
+    [1, 4].into_iter().for_each(assert_autotetraploid_is_merged);
+}
+
+/// This is open: see `journal/bugs/true-size-of-an-autotetraploid-is-now-ignored.md`.
+#[test]
+#[should_panic = "bases were written"]
+fn an_autotetraploid_that_is_built_again_at_the_greatest_k_is_expected_to_fail_to_be_merged() {
+    assert_autotetraploid_is_merged(2);
+}
