@@ -218,7 +218,7 @@ impl PairRules {
     ///
     /// Only mates reach a far neighbour, and may have strayed. The end's own extension must then find it too, if it is long enough.
     /// An anchor of several copies whose one neighbour has one copy has other neighbours that were not seen. In a tandem array, that is
-    /// the anchor itself.
+    /// the anchor itself. The depth of a short anchor is unsure, so it must be greater unless the reads disagree too.
     #[inline]
     pub fn offers_join(&self, connected: ConnectedEnd, by: &Connection, len: usize, stop: Stop) -> bool {
         let ConnectedEnd { end, anchor, connections, .. } = connected;
@@ -227,7 +227,9 @@ impl PairRules {
             && within_neighbour >= KMERS_PER_PROBE
             && !self.expects_alleles(anchor.has_alleles)
             && connections.iter().all(|it| it.source != end);
-        let has_other_copies = self.depth(anchor) > Depth::percent(200) && !by.depth.is_deep();
+        let is_unsure = anchor.kmers < 2 * self.k as u64 && stop == Stop::OutOfReads;
+        let has_other_copies =
+            self.depth(anchor) > Depth::percent(if is_unsure { 300 } else { 200 }) && !by.depth.is_deep();
         self.step_back(end, anchor, by).is_some()
             && (within_neighbour >= 0 || stop != Stop::Repeat)
             && !goes_elsewhere
