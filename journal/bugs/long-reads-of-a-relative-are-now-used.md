@@ -1,11 +1,13 @@
-# Long reads of a relative are used (open)
+# The long reads of a relative were used
 
-**Found by.** An independent tester of the fixes to joins and guards, a model.
+**Found by.** An independent tester of [the fix for adapters](adapters-on-long-reads-cut-sound-contigs.md), a model. That fix caused it.
 
-**How it showed.** A relative shared islands of 8 kb with the sample, and had other sequence between them. Its Nanopore reads were used without a warning, and cut a sound contig. `4d8eec97` warns, and does not use them.
+**How it showed.** A relative shared islands of 8 kb with the sample, and had other sequence between them. Its reads drew no warning, and cut a sound contig into three.
 
-**Cause.** By reading, reads that stray into sequence which the sample lacks no longer count against the library, since adapters look the same. The few that reach the next island still cut.
+**Cause.** A read that strays into unknown sequence no longer voted for a cut. The survey counted its contradictions from the same votes.
 
-**What was tried.** Nothing.
+**Fix.** The survey counts every read that strays again. A cut still needs reads that go on elsewhere.
 
-**Test.** [The script](../../tests/known/sequence/long-reads-of-a-relative-are-now-used.py) is expected to fail.
+**Test.** `long_reads_of_a_relative_that_shares_only_islands_are_not_used`, which fails without the fix.
+
+**Cost.** The strays of each contig are judged twice. Poor tails and fold-backs count against the reads as they did in `4d8eec97`, so thin reads with very many of them may go unused, with a warning.

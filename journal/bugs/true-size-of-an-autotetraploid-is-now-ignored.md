@@ -1,11 +1,15 @@
-# The true size of an autotetraploid is ignored (open)
+# The true size of an autotetraploid was ignored
 
-**Found by.** An independent tester of the fixes to joins and guards, a model.
+**Found by.** An independent tester of [the fix for sizes that fit no peak](size-that-fits-no-peak-still-changes-the-assembly.md), a model. That fix caused it.
 
-**How it showed.** Four haplotypes of 75 kb, 1% apart and rich in transposons, were given `--genome-size 75k`. It "fits no peak", and the contigs were 406% of the genome, where `4d8eec97` gives 160%.
+**How it showed.** Four repeat-rich haplotypes of 75 kb, 1% apart, gave 304 kb of contigs with `--genome-size 75k`. `4d8eec97` gave 120 kb.
 
-**Cause.** By reading, `depth_for_size` lets three or four haplotypes differ no more than a guess does, and repeats use that up.
+**Cause.** The limit of 2%, which keeps a hexaploid's subgenomes apart, also held for four copies. With repeats, these seem to differ by more.
 
-**What was tried.** Nothing.
+**Fix.** If the size says four copies or more, the limit is 3% again. Five seeds give as many bases as with `4d8eec97`, to within 40. Also trying the depth of one copy fewer, under the old limit, gave 207 kb, and did not help two other seeds.
 
-**Test.** [The script](../../tests/known/sequence/true-size-of-an-autotetraploid-is-now-ignored.sh) is expected to fail.
+**Test.** `the_true_size_of_a_repeat_rich_autotetraploid_merges_its_haplotypes`, which fails without the fix.
+
+**Cost.** Four subgenomes up to 3% apart can again be merged by the size of one.
+
+**Still open.** Three of those five seeds give about 285 kb, as they do with `4d8eec97`. The size fits the first graph, but the second is built at k=127. There, the depth of two haplotypes seems to give the size, probably because long unitigs of one haplotype are not counted. No fix was tried. `an_autotetraploid_that_is_built_again_at_the_greatest_k_is_expected_to_fail_to_be_merged` shows it.
