@@ -285,7 +285,7 @@ not in this repository, since the tests have taken their place.
 - [Long dispersed repeats of ten copies are left out of the size](long-dispersed-repeats-are-left-out-of-the-size.md)
 - [A very long gap exceeded the memory](long-gap-exceeds-memory.md)
 - [Long reads were placed by sequence of several copies](long-reads-drop-copies-of-a-tandem-duplication.md)
-- [Long reads of a relative are used (open)](long-reads-of-a-relative-are-now-used.md)
+- [The long reads of a relative were used](long-reads-of-a-relative-are-now-used.md)
 - [Long reads of another variety give the contigs their structure (open)](long-reads-of-another-variety-give-their-structure.md)
 - [If the pairs proved unusable, no report had the k of lookups](lookups-are-at-another-k-if-the-pairs-are-unusable.md)
 - [The loss of the first of two hosts failed a job that had only files](loss-of-first-of-two-hosts-fails-job.md)
@@ -475,11 +475,12 @@ not in this repository, since the tests have taken their place.
 - [A name that is used again gives the last sample's contigs if a node's note is damaged](reused-name-passes-once-a-note-is-damaged.md)
 - [A name that was used again put the last sample's closed stream into the next one's OUT](reused-name-puts-a-closed-stream-into-another-out.md)
 - [A run on kept reads was reported as a fault](reusing-kept-reads-is-reported-as-a-fault.md)
-- [Rival pieces make more HiFi reads join less (open)](rival-pieces-make-more-hifi-reads-join-less.md)
+- [More HiFi reads joined less](rival-pieces-make-more-hifi-reads-join-less.md)
 - [Restarts that came less than 16 s apart failed a job that could advance](rolling-restarts-fail-a-job-that-saves-its-files.md)
 - [A rotten copy and one crash lose an acknowledged batch (open)](rotten-copy-and-one-crash-lose-an-acknowledged-batch.md)
 - [A rough `--genome-size` miscounted subgenomes that are close and heterozygous](rough-size-miscounts-close-heterozygous-subgenomes.md)
 - [A roughly right size drew advice to purge a sound assembly](roughly-right-size-draws-advice-to-purge-a-good-assembly.md)
+- [The rule for tandem arrays ended sound contigs](rule-for-arrays-ends-sound-contigs.md)
 - [A running client of a grown job acknowledged unbound batches](running-client-of-a-grown-job-acknowledges-unbound-batches.md)
 - [The same piped reads did not resume a job once their node had lost its disk](same-pipe-does-not-resume-after-one-lost-disk.md)
 - [`--single` still called the same piped pairs other reads](same-piped-pairs-are-other-reads-to-single.md)
@@ -602,7 +603,7 @@ not in this repository, since the tests have taken their place.
 - [A trace of other DNA cut a small, deep genome, or lost part of it](trace-of-other-dna-harms-a-small-deep-genome.md)
 - [Two kinds of bubble that must stay were removed as echoes](true-bubbles-are-taken-for-echoes.md)
 - [Thin contigs were called contamination, and overruled the true size](true-size-is-overruled-by-thin-contigs.md)
-- [The true size of an autotetraploid is ignored (open)](true-size-of-an-autotetraploid-is-now-ignored.md)
+- [The true size of an autotetraploid was ignored (open in part)](true-size-of-an-autotetraploid-is-now-ignored.md)
 - [BGZF that was cut between two blocks passed for whole](truncated-bgzf-is-taken-as-complete.md)
 - [Two hosts that swapped their ranks lost acknowledged reads, and the success deleted both copies](two-hosts-that-swap-ranks-lose-and-delete-acknowledged-reads.md)
 - [Two processes could draw the same random number](two-processes-draw-the-same-number.md)

@@ -11,3 +11,6 @@
 **Test.** `a_file_that_grows_while_a_stream_is_awaited_is_read_again`.
 
 **Cost.** None.
+
+**A race in that test.** It failed once in two runs, though the job had ended with the right words. It demanded an answer to the closing, which is the very request that ends the job. It now takes the job's end for an answer too.
+That the closing was saved is still shown, since the resumed job succeeds with no client.

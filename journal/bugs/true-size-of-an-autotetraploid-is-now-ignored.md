@@ -1,4 +1,4 @@
-# The true size of an autotetraploid was ignored
+# The true size of an autotetraploid was ignored (open in part)
 
 **Found by.** An independent tester of [the fix for sizes that fit no peak](size-that-fits-no-peak-still-changes-the-assembly.md), a model. That fix caused it.
 

@@ -376,7 +376,12 @@ fn a_file_that_grows_while_a_stream_is_awaited_is_read_again() {
     eventually("the file's only batch is saved", || job.all().all(|node| job.has_batches(node)).then_some(()));
     let stream = job.half_saved();
     File::options().append(true).open(job.path(FILE)).unwrap().write_all(&whole[first_reads.len()..]).unwrap();
-    stream.finish();
+    let [_, second] = Stream::halves();
+    stream.save(second);
+    // The closing is what ends the job, which may be gone before it has answered.
+    eventually("the stream is closed", || {
+        (stream.try_to_close_after(SAMPLE.batches.len()) || job.node(0).exit().is_some()).then_some(())
+    });
     job.fails_saying(&[FILE, "has grown"]);
     job.start_all();
     job.succeeds();
