@@ -60,7 +60,7 @@ Only the last below was traced.
 | 43014881 | The simulator itself hung. `retry_unreadable` waited for a lock that `watch_gaps` held while it read, and the simulator runs both on one thread. Mended: that lock is gone, and the seed is in `a_seed_that_once_hung_on_a_lock_of_the_store_passes`, though its timing has changed too |
 
 **Test.** `rare_seeds_are_expected_to_fail`, and the tests of the linked bugs. The mended seeds, but for 21000178, are among those that must pass.
-Each expected failure that passes is named at the end of a run. That fails no test, since any change of timing can bring it about.
+Each expected failure that passes was at first only named at the end of a run. That failed no test, since any change of timing can bring it about.
 
 **Races.** `expect_failure` now fails if its seed passes, unless the seed is among `RACES`. Eleven were put there at `4d8eec97`. Six more passed after the store and the stop were mended: 21000178, 27016491, 27048289, 31004231, 43003273 and 43049845.
-None of the 17 has been traced, so a pass shows only that the timing has changed.
+Those six must now go on passing. None of the 17 has been traced, so a pass may show only that the timing has changed.

@@ -2,7 +2,7 @@
 //!
 //! - If the second succeeds, it gives what it would in a fresh folder with all of its files in place.
 //! - If it fails, every saved batch is still there. So are those of kept pipes and of kept files that are gone, if it succeeds.
-//! - It does succeed if it is the first again, and nothing has changed.
+//! - It does succeed if it is the first again, and nothing has changed, unless it would replace an evaluation under `--peers`.
 //!
 //! `THRESH_TWO_COMMANDS=0..5000 cargo test -p thresh --test ownership two_commands -- --nocapture` runs those seeds.
 
@@ -204,7 +204,7 @@ fn run_case(seed: u64) -> (&'static str, i32) {
         (rng.bool() || end == End::Kept && first.out == second.out, rng.u8(..4) == 0 && change != "changed");
     // The manual says that no evaluation is replaced under `--peers`.
     let is_final = end == End::Kept && second.launcher == Launcher::Peers && second.task.starts_with("evaluate");
-    let is_repeated = first == second && change == "unchanged" && !vouches && !is_final;
+    let is_repeated = first == second && change == "unchanged" && !vouches;
     // Such a job may wait for reads that were never saved.
     let may_wait = end == End::KilledWhileReading && (change == "gone" || vouches);
     let options = [(force, " --force"), (vouches, " --use-saved-pipes"), (may_wait, " --pause-limit 3")];
@@ -222,7 +222,8 @@ fn run_case(seed: u64) -> (&'static str, i32) {
     let before = batches(&sandbox);
     let code = outcome(second.start(&sandbox, second.launcher, 1, &more));
     until("all nodes to end", || sandbox.processes().is_empty());
-    assert!(code == 0 || code == 1 && !is_repeated || code == 75 && may_wait, "exit {code}: {context}");
+    let may_refuse = !is_repeated || is_final && sandbox.logs().contains("which is not replaced under --peers");
+    assert!(code == 0 || code == 1 && may_refuse || code == 75 && may_wait, "exit {code}: {context}");
     let is_only_copy = first.has_pipe() || ["gone", "changed"].contains(&change) && first.reads().contains(group[0]);
     if code != 0 && (is_only_copy || !force) || is_only_copy && end == End::Kept {
         let after = batches(&sandbox);
