@@ -41,3 +41,25 @@ No must-pass seed was dropped, and no time limit or seed of a fault test was cha
 | `a_publisher_that_wakes_while_...`, `a_node_with_a_full_disk_still_refuses_...` (both new) | Rewritten to fail without their fixes | Sound | The first now pauses the swap at each call, in place of the removal. The second checks that its fault took effect |
 | `merged_mates_are_no_long_reads_and_hide_none` (new) | Its merged reads have only ACGT | Sound | Other letters would break them into short runs. Same assertions |
 | `tests/checkers` | Copied into the project | Sound | Both `judge.py` have the syntax trees of their originals, and `disk.c` the bytes. The rest differs in imports, rewrites with the same meaning, and a new `self-test` |
+
+## Later changes
+
+An independent checker, a model that wrote none of them, judged these changes at 89afee3f. It only read: no test was run, and no edit below was compiled.
+
+| Test | Change | Verdict | Reason |
+|---|---|---|---|
+| Simulator: `RACES` | Six more seeds may pass or fail | **Looser** | They pinned open bugs and now pass, so they had to change. But a seed replays exactly, and these could now get their old failure back unseen. That only timing made them pass is not shown: e426724a mended two other seeds of the scenario of 21000178, with the same symptom. Edit: take the six out of `RACES` and the expected failures, and give them to `campaign::run_all`. Their bugs stay open until traced |
+| `stale-folder-lets-a-requeued-job-take-other-reads.sh` | Waits for a second "tasks keep their state in"; `LOCAL=1` gives each host a `--state-dir` | **As strict only with `LOCAL=1`** | The wait follows the state's move to OUT, and the faults, limits and verdicts are the same. But by default no folder is out of reach any more, so the trigger is missing (P3, P5). Edit: make local disks the default, and the file executable. Like the original, it takes any failure of `submit` for a pass, so it should be seen to show the bug on 4d8eec97, and to hold with `CONTROL=1` |
+| `two_commands.rs` | A repeated, kept evaluation under `--peers` may exit with 1 | **Slightly loose** | The old judge was wrong: `--help` of 4d8eec97 has this refusal. But any reason for exit 1 is excused. Edit: excuse it only if a log says "which is not replaced under --peers". The checks of saved batches and results are unchanged |
+| `a_stream_that_is_closed_while_other_reads_stand_in_...` | Closes in a thread, which must not end before the true batch is back | Stricter | It pinned `submit-succeeds-though-its-batches-have-been-lost`. Same faults, pause and result, and the closing must still succeed |
+| `a_node_that_slept_through_the_end_of_its_job_...` | Awaits "have not joined" in either log | Sound | Either node may found the group, and the leader says why it pauses (P50). Only a wait of the set-up differs |
+| `damaged_input.rs` | `evaluate` gets a copy of `genome.fa` as its assembly | Sound | It gave one file as assembly and as reads, a bug that was found later and is now refused. Same reads, cases and assertions |
+| `the_errors_among_the_solid_k_mers_...` | Gets `--single` | Sound | Its files are named as mates but have 1,568 and 1,508 reads, so it pinned the kind of `count-accepts-a-cut-or-foreign-file-of-mates`. Same reads, twin and limits |
+| `check_judges_an_evaluation_by_...` | The message names both mates | Sound | `evaluate` now takes them as one lane, whose message 4d8eec97 had already. The changed file must still be named |
+| `scripts/test-snakemake` | Lints `tests/known` too | Stricter | Only a path is added |
+| Simulator: `Replacement`, `Relocation` | `--gone` only under a stream or `--serve`, and if `may_have_forgotten` | Sound | It is the edit that was asked for |
+| Simulator: `is_beyond_cut` | Demands no `--serve`, a reason that begins with `Failed`, and a stream or a file of the few | Sound | It has all three conditions that were asked for, and keeps the old ones |
+| Simulator: `may_go_on_alone` | Demands that the leader has no open stream | Sound | It is the edit that was asked for |
+
+The edits of `RACES` and `two_commands.rs` are made. The script with `LOCAL=1` shows its bug on `4d8eec97`, and holds on `b2dda366`, also without its trigger.
+Nobody has checked the later change of [the test of a grown file](bugs/job-that-has-seen-its-file-grow-succeeds-with-half-of-it.md).

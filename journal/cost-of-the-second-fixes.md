@@ -30,3 +30,9 @@ In every run, the default contigs equalled those of the same build on one node, 
 | P31 | Kept reads that cannot be read again outlast a success |
 | P45 | A resumed stream job of `srun` waits the whole pause limit for a task that never comes |
 | P46 | To replace most of a team at new addresses takes `--gone` while a stream is open |
+
+## A last look at `21b014e9`
+
+Of ten ordinary samples of a fresh seed, 270111, the same nine hold as with `4d8eec97`. All cover as much of their genomes, and their exact auNG is up to 2% lower.
+
+The two checkers found no breach in 24 and 47 fresh schedules, from seed 910001 on. Seed 910031 of `histories` was cut short and has no verdict. It was paused for want of `--gone`, by the new rule of P46, which that checker does not know yet.
