@@ -9,11 +9,16 @@
 | Compare sums over subsets of the sources | There are too many subsets, and a pipe with one read more passes |
 | **Compare sums of whole sources, and search for each one's first reads in a row** | The first sees any order, and the second any addition |
 
-Only the last was built, in [`repeats.rs`](../crates/cluster/src/job/ingest/repeats.rs). A row is the first 32 bases of 16 reads, which must all differ. With 8,
+The last was built, in [`repeats.rs`](../crates/cluster/src/job/ingest/repeats.rs). A row is the first 32 bases of 16 reads, which must all differ. With 8,
 an amplicon of 8 haplotypes would match once in 17 million places. With 16 the worst case is once in 10^19.
+
+## Parts
+
+A shuffled part has neither sign, so a sample of the reads is [compared after all](../crates/cluster/src/job/ingest/parts.rs), with their counts. Let a lane have each possible read m times on average.
+A read of an independent lane is then absent from it with the chance e^-m, and is in it just once with the chance m e^-m. So none of 256 is absent only if m is over about 5, and 64 are there just once only if m is under about 3.
+By this arithmetic both hold once in 10^10 at the worst depth, for reads without errors. Errors make it rarer still.
 
 ## What stays unseen
 
-- A part of another source that is shuffled. It looks like another lane of the same library.
-- A differing copy whose host dies before it is compared. The survivors see the same as if it had been equal, and give the result of their own copy.
-- A plain pipe whose producer dies between two records. Its bytes and its end are those of a shorter sample.
+- A part of under 64 reads, one whose reads were trimmed, and one of a lane that has nearly every read several times.
+- [A differing copy whose host dies](bugs/differing-copy-passes-if-its-host-is-lost.md) before it is compared.

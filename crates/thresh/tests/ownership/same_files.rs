@@ -268,6 +268,23 @@ fn the_reads_of_bam_or_cram_do_not_count_twice_in_any_format_or_order() {
 }
 
 #[test]
+fn a_shuffled_part_of_another_hosts_file_is_refused_and_another_deep_lane_is_not() {
+    let (whole, mut rng) = (reads(1), fastrand::Rng::with_seed(1));
+    let mut records = Vec::from_iter(whole.as_bytes().chunks(whole.len() / 2500));
+    rng.shuffle(&mut records);
+    for count in [200, 1250, 2499] {
+        let complaint = Hosts::assemble([whole.as_bytes(), &records[..count].concat()]).unwrap_err();
+        assert!(complaint.contains("would count twice"), "{complaint}");
+    }
+    for places in [50, 300, 1000, 5000] {
+        let genome = random_letters(&mut rng, places + 100);
+        let mut read = |number| format!(">r{number}\n{}\n", &genome[rng.usize(..places)..][..100]);
+        let lanes = [0..2500, 2500..3000].map(|numbers| String::from_iter(numbers.map(&mut read)));
+        assert_eq!(Hosts::assemble(lanes.each_ref().map(String::as_bytes)), Ok(3000));
+    }
+}
+
+#[test]
 fn a_pipe_that_joins_files_which_another_host_names_is_refused() {
     for (piped, is_refused) in [([1, 2], true), ([3, 2], true), ([3, 4], false)] {
         let hosts = Hosts::with([reads(1).as_bytes(), piped.map(reads).concat().as_bytes()]);

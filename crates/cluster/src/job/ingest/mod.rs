@@ -14,6 +14,7 @@ mod division;
 mod files;
 mod inventory;
 mod numbering;
+mod parts;
 mod read_failures;
 mod reconcile;
 mod repeats;

@@ -5,7 +5,8 @@
 //! - One has the very same reads as the other, or as its first or second mates, in any order.
 //! - One has the first reads of the other in a row, anywhere. So it may have been added to, or be several files in one.
 //!
-//! As always, two files that are named on one host count twice with a warning, and only the first sign is sought for that. Any others are refused.
+//! As always, two files that are named on one host count twice with a warning, and only the first sign is sought for that. Any others are refused,
+//! and so is a source that is [a part of another](super::parts).
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,7 +17,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::Ingest;
 use super::reconcile::Reconciled;
 use crate::protocol::job_state::Outcome;
-use crate::source::{Source, SourceId};
+use crate::source::{BatchId, Source, SourceId};
 use crate::store::Replica;
 
 /// Not even amplicons have so many distinct reads in the same order by chance.
@@ -29,7 +30,7 @@ type Row = [u64; ROW_READS];
 type Sums = [u64; 3];
 
 /// A source whose first records were not compared, and another.
-type Couple<'a> = [&'a Source; 2];
+pub(super) type Couple<'a> = [&'a Source; 2];
 
 impl Ingest<'_> {
     /// The whole team must call this, once all sources are complete.
@@ -39,15 +40,13 @@ impl Ingest<'_> {
         replicas: &[Replica],
         reconciled: &Reconciled,
     ) -> Result<()> {
-        if couples(sources).next().is_none() {
-            return Ok(());
-        }
         let share =
             Vec::from_iter(replicas.iter().filter(|it| reconciled.to_scan.binary_search(&it.version.id).is_ok()));
         let (copies, equal): (Vec<_>, Vec<_>) =
             self.equal_sources(sources, &share)?.into_iter().partition(is_of_one_host);
         let repeated = if equal.is_empty() { self.overlapping_sources(sources, &share)? } else { equal };
-        if let Some([first, second]) = repeated.first() {
+        let repeated = repeated.first().map_or_else(|| self.find_part(sources, &share), |&it| Ok(Some(it)))?;
+        if let Some([first, second]) = repeated {
             return Err(self.reporter.fail(Outcome::Refused(format!(
                 "{first} and {second} have brought the same reads, which would count twice; give those on one host only, and remove the \
                  state folder on every host"
@@ -61,6 +60,9 @@ impl Ingest<'_> {
 
     /// Gives the couples with the first sign. Only sources with equally many reads are read back for that.
     fn equal_sources<'a>(&self, sources: &'a [Source], share: &[&Replica]) -> Result<Vec<Couple<'a>>> {
+        if couples(sources).next().is_none() {
+            return Ok(Vec::new());
+        }
         let reads = |it: &&Replica| (it.version.id.source, [it.summary.reads, it.summary.pairs, it.summary.pairs]);
         let alike = self.with_equal_sums(couples(sources), share.iter().map(reads).collect())?;
         if alike.is_empty() {
@@ -128,11 +130,21 @@ impl Ingest<'_> {
         is_wanted: impl Fn(&Replica) -> bool,
         measure: impl Fn(&Batch) -> T + Sync,
     ) -> Result<Vec<(SourceId, T)>> {
+        self.read_back(share, is_wanted, |id, batch| (id.source, measure(batch)))
+    }
+
+    /// Visits some batches of this member's share.
+    pub(super) fn read_back<T: Send>(
+        &self,
+        share: &[&Replica],
+        is_wanted: impl Fn(&Replica) -> bool,
+        visit: impl Fn(BatchId, &Batch) -> T + Sync,
+    ) -> Result<Vec<T>> {
         let (store, reader) = (self.store, self.whole_reader());
         self.member.team.map(share.iter().filter(|it| is_wanted(it)).map(|it| it.version).collect(), |version| {
             reader.note_progress();
             let batch = store.get_version(version).map_err(|it| Interrupted::Local(it.to_string()))?;
-            Ok((version.id.source, measure(&batch)))
+            Ok(visit(version.id, &batch))
         })
     }
 }
@@ -153,16 +165,17 @@ fn is_of_one_host(couple: &Couple) -> bool {
     first.is_some() && first == second
 }
 
+pub(super) fn digest_of(read: PackedRead) -> u64 {
+    let words = (0..read.len()).step_by(32).map(|at| read.word(at));
+    words.fold(read.len() as u64, |digest, word| xxh3_64_with_seed(&word.to_le_bytes(), digest))
+}
+
 /// Summed over the batches of a source, these depend on neither the order of its reads nor the size of a batch, and the first not on
 /// their pairing.
 fn digests_of_reads(batch: &Batch) -> Sums {
-    let digest = |read: PackedRead| {
-        let words = (0..read.len()).step_by(32).map(|at| read.word(at));
-        words.fold(read.len() as u64, |digest, word| xxh3_64_with_seed(&word.to_le_bytes(), digest))
-    };
     let mut halves = [0_u64; 2];
     for (index, read) in batch.packed_reads().enumerate() {
-        halves[index % 2] = halves[index % 2].wrapping_add(digest(read));
+        halves[index % 2] = halves[index % 2].wrapping_add(digest_of(read));
     }
     let [first, second] = if batch.is_paired() { halves } else { [0; 2] };
     [halves[0].wrapping_add(halves[1]), first, second]

@@ -1,0 +1,112 @@
+//! Finds a source whose reads are some of another's, in any order, as those of a subsample are.
+//!
+//! A few reads of each source are its *probes*, which are counted in all others. Deep lanes of a small genome have all of each other's
+//! reads too, but then many times over. So a source is a part of one that has all its probes, and many of them only once. Independent
+//! lanes without errors do that once in ten billion at the worst depth.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use parking_lot::Mutex;
+use thresh_exchange::Result;
+
+use super::Ingest;
+use super::repeats::{Couple, digest_of};
+use crate::source::{Source, SourceId};
+use crate::store::Replica;
+
+const PROBES: usize = 256;
+const LEAST_FOUND_ONCE: usize = 64;
+/// The counts of so many couples of sources are held at a time.
+const COUPLES_AT_ONCE: usize = 4096;
+
+/// The least digests of the reads in the first batches of each source, each after its batch's ordinal.
+type Probes = BTreeMap<SourceId, Vec<(u64, u64)>>;
+
+/// How often a source has each of the probes of another.
+type Counts = BTreeMap<[SourceId; 2], Vec<u8>>;
+
+impl Ingest<'_> {
+    /// Gives a source and a part of it, unless both are files that are named on one host. The whole team must call this.
+    pub(super) fn find_part<'a>(&self, sources: &'a [Source], share: &[&Replica]) -> Result<Option<Couple<'a>>> {
+        let compared = sources.iter().filter(|&a| sources.iter().any(|b| are_apart([a, b])));
+        let compared = BTreeMap::from_iter(compared.map(|it| (it.id, it)));
+        if compared.is_empty() {
+            return Ok(None);
+        }
+        let probes = self.probes(share)?;
+        let mut by_digest = Vec::new();
+        for (&source, own) in &probes {
+            by_digest.extend(own.iter().enumerate().map(|(probe, &(_, digest))| (digest, source, probe)));
+        }
+        by_digest.sort_unstable();
+        let from = |digest: u64| &by_digest[by_digest.partition_point(|it| it.0 < digest)..];
+
+        for searched in Vec::from_iter(compared.keys().copied()).chunks(COUPLES_AT_ONCE.div_ceil(compared.len())) {
+            let counts = Mutex::new(Counts::new());
+            let is_searched = |it: &Replica| searched.contains(&it.version.id.source);
+            self.read_back(share, is_searched, |id, batch| {
+                let digests = batch.packed_reads().map(digest_of);
+                let mut found = Vec::from_iter(digests.filter(|&it| from(it).first().is_some_and(|next| next.0 == it)));
+                found.sort_unstable();
+                let mut counts = counts.lock();
+                for equal in found.chunk_by(|a, b| a == b) {
+                    for &(_, part, probe) in from(equal[0]).iter().take_while(|it| it.0 == equal[0]) {
+                        let count =
+                            &mut counts.entry([id.source, part]).or_insert_with(|| vec![0; probes[&part].len()])[probe];
+                        *count = count.saturating_add(equal.len().try_into().unwrap_or(u8::MAX));
+                    }
+                }
+            })?;
+            let counts = self.member.team.all_reduce(counts.into_inner(), add_counts)?;
+            let parts = counts.iter().filter(|(_, counts)| shows_part(counts));
+            let mut parts = parts.filter_map(|([whole, part], _)| Some([*compared.get(whole)?, *compared.get(part)?]));
+            if let Some(couple) = parts.find(|&couple| are_apart(couple)) {
+                return Ok(Some(couple));
+            }
+        }
+        Ok(None)
+    }
+
+    fn probes(&self, share: &[&Replica]) -> Result<Probes> {
+        let (mut reads_before, mut wanted) = (BTreeMap::<SourceId, u64>::new(), BTreeSet::new());
+        for (id, reads) in BTreeMap::from_iter(share.iter().map(|it| (it.version.id, it.summary.reads))) {
+            let before = reads_before.entry(id.source).or_default();
+            wanted.extend((*before < PROBES as u64).then_some(id));
+            *before += reads;
+        }
+        let is_wanted = |it: &Replica| wanted.contains(&it.version.id);
+        let own = self.read_back(share, is_wanted, |id, batch| {
+            let all = batch.packed_reads().map(|read| (id.ordinal, digest_of(read))).collect();
+            add_probes(Probes::new(), Probes::from([(id.source, all)]))
+        })?;
+        self.member.team.all_reduce(own.into_iter().fold(Probes::new(), add_probes), add_probes)
+    }
+}
+
+/// What a client submits is compared with no file.
+fn are_apart([a, b]: Couple) -> bool {
+    let host = |it: &Source| it.declared.identities.first().map(|file| file.host);
+    host(a).zip(host(b)).is_some_and(|(a, b)| a != b)
+        || a.id != b.id && (a.declared.is_pipe_of_peer() || b.declared.is_pipe_of_peer())
+}
+
+fn shows_part(counts: &[u8]) -> bool {
+    !counts.contains(&0) && counts.iter().filter(|&&count| count == 1).count() >= LEAST_FOUND_ONCE
+}
+
+fn add_probes(mut all: Probes, more: Probes) -> Probes {
+    for (source, more) in more {
+        let own = all.entry(source).or_default();
+        let (both, mut digests) = (BTreeSet::from_iter(own.iter().copied().chain(more)), BTreeSet::new());
+        *own = both.into_iter().filter(|&(_, digest)| digests.insert(digest)).take(PROBES).collect();
+    }
+    all
+}
+
+fn add_counts(mut all: Counts, more: Counts) -> Counts {
+    for (couple, more) in more {
+        let own = all.entry(couple).or_insert_with(|| vec![0; more.len()]);
+        own.iter_mut().zip(more).for_each(|(count, more)| *count = count.saturating_add(more));
+    }
+    all
+}
