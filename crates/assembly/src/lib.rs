@@ -47,6 +47,7 @@ mod series;
 mod sketch;
 mod stage;
 mod trim;
+mod unpaired;
 
 use std::sync::Arc;
 
@@ -83,6 +84,12 @@ pub use crate::trim::{TailCache, TrimmedReads};
 /// Pairs join the unitigs of the graph into contigs, and order those into scaffolds. Without pairs, or if they turn out
 /// not to be of a short-insert library, the unitigs themselves are the contigs. Mate pairs order the contigs in either case.
 pub fn assemble(context: &Context, sampled: &SampleMemo, tables: &Tables, memo: &PairsMemo) -> Result<Finished> {
+    let mut finished = run_stages(context, sampled, tables, memo)?;
+    finished.statistics.warnings.extend(unpaired::find_mates(context, &finished.graph)?);
+    Ok(finished)
+}
+
+fn run_stages(context: &Context, sampled: &SampleMemo, tables: &Tables, memo: &PairsMemo) -> Result<Finished> {
     let ((series, sample), mut warnings) = (series::choose(context, sampled)?, Vec::new());
     let lookup_k = tables.served_round().map(|round| round.k);
     if let Some(rounds) = &series.with_pairs {

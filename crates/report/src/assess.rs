@@ -88,6 +88,7 @@ impl Run {
         let wrong_size = genome.and_then(|it| self.wrong_size(it.size, settled_size));
         let effect = wrong_size.or_else(|| Code::ShortContigs.if_any(self.short_contigs()));
         let no_pairs = Code::UnpairedReads.if_any(self.no_pairs(measurements.may_have_overlooked_mates));
+        let no_pairs = no_pairs.filter(|it| !self.warning_codes.contains(&it.code));
         self.warn(no_pairs.into_iter().chain(effect));
     }
 

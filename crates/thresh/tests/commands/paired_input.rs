@@ -5,7 +5,7 @@ use std::io::Write;
 use std::process::Stdio;
 
 use crate::common::alignments::{sam_of_pairs, samtools};
-use crate::common::{Sandbox, gzip, until};
+use crate::common::{Sandbox, gzip, random_letters, reverse_complement, until};
 use rustix::fs::{CWD, Mode, mkfifoat};
 
 const CLUSTER: &str = "assemble --nodes 4 --threads 8 --batch-size 40K --force -o found";
@@ -387,4 +387,39 @@ fn bam_and_cram_give_the_assembly_of_the_same_reads_as_fastq() {
             assert_eq!(String::from_utf8_lossy(&log).lines().filter(|it| is_told(it)).count(), 1, "{command}");
         }
     }
+}
+
+#[test]
+fn mates_among_single_reads_draw_a_warning_wherever_they_stand() {
+    // Short contigs would draw the warning in any case, so this genome has no repeats.
+    let (sandbox, mut rng) = (Sandbox::new(), fastrand::Rng::with_seed(1));
+    let genome = random_letters(&mut rng, 50_000);
+    let strands = [reverse_complement(&genome), genome];
+    let pair = |number| {
+        let insert = &strands[rng.usize(..2)][rng.usize(..49_500)..][..rng.usize(350..450)];
+        let record = |letters: &str| format!(">r{number}x\n{}\n", &letters[..150]);
+        (record(insert), record(&reverse_complement(insert)))
+    };
+    let (firsts, seconds): (Vec<_>, Vec<_>) = (0..12_000).map(pair).unzip();
+    let warnings = |out: &str| {
+        sandbox.json(&format!("{out}/run.json"))["warning_codes"].to_string().matches("unpaired-reads").count()
+    };
+    let ((a1, b1), (a2, b2)) = (firsts.split_at(firsts.len() / 3), seconds.split_at(firsts.len() / 3));
+    let joinings = [(&[a1, b1, a2, b2][..], 1), (&[a1, a2, b1, b2], 1), (&[a1, b2], 0), (&[a1, b1], 0)];
+    for (case, (parts, expected)) in joinings.into_iter().enumerate() {
+        sandbox.write("joined.fa.gz", gzip(parts.concat().concat().as_bytes()));
+        sandbox.run(&format!("assemble --nodes 2 -t 2 -k 31 -o joined{case} joined.fa.gz"));
+        assert_eq!(warnings(&format!("joined{case}")), expected, "case {case}");
+    }
+
+    for (name, records) in [("a1", a1), ("a2", a2), ("b_1.fa", b1), ("b_2.fa", b2)] {
+        sandbox.write(name, records.concat());
+    }
+    let mut job = sandbox.start("assemble --nodes 2 -t 2 --stream a1 --stream a2 -o streamed b_1.fa b_2.fa");
+    sandbox.wait_for_members("-o streamed", 2);
+    for name in ["a1", "a2"] {
+        sandbox.run(&format!("submit -o streamed --stream {name} {name}"));
+    }
+    assert!(job.0.wait().unwrap().success());
+    assert_eq!(warnings("streamed"), 1);
 }

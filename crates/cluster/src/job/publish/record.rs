@@ -62,8 +62,9 @@ impl Recorder<'_> {
         let job = self.describe_job(reads)?;
         let spectrum = &statistics.tally.spectrum;
         let (nx, lx) = nx_and_lx(&lengths);
-        let (warnings, warning_codes) =
-            thresh_rules::warning::listed([&self.config.input_warnings[..], &statistics.warnings].concat());
+        let of_inputs = self.config.input_warnings.iter();
+        let others = statistics.warnings.iter().filter(|it| of_inputs.clone().all(|known| known.code != it.code));
+        let (warnings, warning_codes) = thresh_rules::warning::listed(of_inputs.clone().chain(others).cloned());
         let mut run = Run {
             job,
             options: self.config.spec.options.clone(),
