@@ -25,6 +25,8 @@ pub struct Reads {
     pub(crate) summary: Summary,
     /// The bases of the long reads, which are in no batch.
     pub(crate) long: Vec<Vec<u8>>,
+    /// Whether all were given as long reads. Only their k-mers are counted then.
+    are_all_long: bool,
 }
 
 impl Reads {
@@ -87,7 +89,7 @@ impl Reads {
         let mut reads = Self::from_batches(ordinary);
         libraries.into_iter().for_each(|library| reads.add_mate_pairs(library));
         if reads.summary.reads == 0 && !long.is_empty() {
-            return Ok(Self::from_batches(long));
+            return Ok(Self { are_all_long: true, ..Self::from_batches(long) });
         }
         reads.add_long_reads(long.iter().flat_map(Batch::reads));
         Ok(reads)
@@ -97,7 +99,7 @@ impl Reads {
     pub fn from_batches(batches: Vec<Batch>) -> Self {
         let mut summary = Summary::default();
         batches.iter().for_each(|batch| summary.merge(&batch.summary()));
-        Self { batches, mate_libraries: Vec::new(), summary, long: Vec::new() }
+        Self { batches, mate_libraries: Vec::new(), summary, long: Vec::new(), are_all_long: false }
     }
 
     /// The same reads as a job with these options takes them. BAM and CRAM give pairs whatever the options say.
@@ -107,7 +109,9 @@ impl Reads {
         } else {
             self
         };
-        reads.take_out_long_reads();
+        if !reads.are_all_long {
+            reads.take_out_long_reads();
+        }
         let (mut joints, bases) = (JointSample::default(), reads.summary.bases);
         reads.batches.iter().filter(|_| options.trim).for_each(|batch| joints.add(batch, bases));
         joints.glued(bases).map_or(Ok(reads), Err)

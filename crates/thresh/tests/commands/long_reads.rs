@@ -2,6 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 
+use crate::common::alignments::samtools;
 use crate::common::{Sandbox, random_letters, reverse_complement};
 use serde_json::{Value, json};
 use thresh_simulate::Score;
@@ -292,4 +293,14 @@ fn merged_mates_are_no_long_reads_and_hide_none() {
         sandbox.run(&format!("reference -t 4 -o expected merged.fa {PAIRS} reads/long.fq"));
         ["among", "expected"].iter().for_each(|out| sandbox.assert_same(out, "named", out));
     }
+}
+
+#[test]
+fn a_lone_bam_of_pairs_and_long_reads_gives_the_contigs_of_the_reference_if_it_is_given_as_long_reads() {
+    let sandbox = plant("--ploidy 1 --genome-size 100k --long-reads hifi --long-coverage 8");
+    let steps = ["import -1 L1_R1.fq -2 L1_R2.fq -o a.bam", "import -0 long.fq -o b.bam", "cat -o all.bam a.bam b.bam"];
+    steps.into_iter().for_each(|arguments| samtools(&sandbox.path("reads"), arguments));
+    assemble(&sandbox, "out", "--long-reads reads/all.bam");
+    sandbox.run("reference -t 2 -o expected --long-reads reads/all.bam");
+    sandbox.assert_same("out", "expected", "of one BAM");
 }
