@@ -100,8 +100,8 @@ impl Greeting {
         Err(io::Error::new(ErrorKind::ConnectionRefused, Stranger { difference, has_ended }))
     }
 
-    /// Answers the greeting that [`Self::connect`] sends, and returns what the connection is for.
-    pub async fn answer(&self, stream: &mut Stream, has_ended: bool) -> io::Result<Purpose> {
+    /// Answers the greeting that [`Self::connect`] sends, and returns what the connection is for, and whether it is a client's.
+    pub async fn answer(&self, stream: &mut Stream, has_ended: bool) -> io::Result<(Purpose, bool)> {
         send(stream, &(version(), self.digests)).await?;
         let (theirs, purpose, digests): (String, _, Digests) = decode(&receive(stream, LARGEST_GREETING).await?)?;
         if theirs != version() {
@@ -111,7 +111,7 @@ impl Greeting {
             send(stream, &(&self.terms, has_ended)).await?;
             return Err(io::Error::other("it is meant for another job"));
         }
-        Ok(purpose)
+        Ok((purpose, digests.terms.is_none()))
     }
 
     fn difference_from(&self, theirs: &BTreeMap<String, String>) -> Option<String> {

@@ -70,6 +70,7 @@ pub struct Node {
     must_keep_record: AtomicBool,
     pending_links: Arc<PendingLinks>,
     encoder: Arc<ResponseEncoder>,
+    clients_room: rpc::ClientsRoom,
     /// Forwarded batches have connections of their own, so that they cannot delay this node's heartbeats.
     batch_forwarder: RpcClient,
     lookups: Lookups,
@@ -151,6 +152,7 @@ impl Node {
         let greeting = Greeting::of_node(&context.config);
         let lookups = Lookups::new(context.clone(), follower.progress.clone());
         Ok(Arc::new(Self {
+            clients_room: rpc::ClientsRoom::of(&context.config),
             context,
             platform,
             greeting,
@@ -343,10 +345,11 @@ impl Node {
     pub async fn accept(self: Arc<Self>, mut stream: Stream) {
         let has_ended = self.follower.contact.borrow().has_ended;
         match self.greeting.answer(&mut stream, has_ended).await {
-            Ok(Purpose::Link { job, epoch, from }) => self.pending_links.arrive(job, epoch, from, stream),
-            Ok(purpose) => {
+            Ok((Purpose::Link { job, epoch, from }, _)) => self.pending_links.arrive(job, epoch, from, stream),
+            Ok((purpose, is_client)) => {
                 let answer = |request, caller| self.clone().answer(purpose, request, caller);
-                rpc::serve(stream, &self.context.traffic.received, &self.encoder, answer).await;
+                let room = is_client.then_some(&self.clients_room);
+                rpc::serve(stream, &self.context.traffic.received, &self.encoder, room, answer).await;
             }
             Err(error) => tracing::debug!("a connection ended before its greeting: {error}"),
         }

@@ -17,8 +17,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use thresh_transport::{Stream, read_frame, write_frame};
-use tokio::io::{AsyncRead, ReadBuf, WriteHalf};
-use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::io::{AsyncRead, AsyncReadExt, ReadBuf, WriteHalf};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -35,6 +35,11 @@ const LARGEST_MESSAGE: usize = 1 << 30;
 /// as at least `LEAST_REQUEST_BYTES`, which bounds their number too.
 const SERVED_BYTES: usize = 8 << 20;
 const LEAST_REQUEST_BYTES: usize = 32 << 10;
+/// The size of a [`ClientsRoom`].
+const MEMORY_PER_CLIENTS_BYTE: usize = 32;
+const LEAST_CLIENTS_BYTES: usize = 3 << 20;
+/// A client that takes longer than this to send a request gives its room up meanwhile, so that a stopped one holds up no others.
+const LONGEST_TURN: Duration = Duration::from_secs(2);
 /// A connection that has owed an answer for this long, and given none, is replaced when it is next needed. After a
 /// partition heals, a new connection works long before TCP retries on the old one. So no heartbeat is waited for any
 /// longer, nor a forwarded request that shows no progress.
@@ -44,27 +49,67 @@ const SIGN: u64 = u64::MAX;
 const SIGN_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Answers a connection's requests until it closes. Requests that have begun by then are still carried out. Their bytes are
-/// added to `received` as they arrive, since one batch may take longer than the time over which speeds are measured.
+/// added to `received` as they arrive, since one batch may take longer than the time over which speeds are measured. A client's
+/// large requests also wait for the room that is `shared`.
 pub(crate) async fn serve<F: Future<Output = Response> + Send + 'static>(
     stream: Stream,
     received: &AtomicU64,
     encoder: &Arc<ResponseEncoder>,
+    shared: Option<&ClientsRoom>,
     answer: impl Fn(Request, Caller) -> F,
 ) {
     let (reader, writer) = tokio::io::split(stream);
     let mut reader = Watched(reader, |bytes| _ = received.fetch_add(bytes as u64, Relaxed));
     let caller = Caller(Arc::new(tokio::sync::Mutex::new(writer)));
     let room = Arc::new(Semaphore::new(SERVED_BYTES));
-    while let Ok(((number, request), size)) = receive::<(u64, Request)>(&mut reader, || caller.reassure()).await {
+    while let Ok((((number, request), size), turn)) = receive_in_turn(&mut reader, &caller, shared).await {
         let claim = room.clone().acquire_many_owned(size.clamp(LEAST_REQUEST_BYTES, SERVED_BYTES) as u32).await;
         let (response, writer, encoder) = (answer(request, caller.clone()), caller.0.clone(), encoder.clone());
         tokio::spawn(async move {
             let parts = encoder.encode(number, response.await);
+            drop(turn);
             // If sending fails, so does the next read, which ends the loop.
             let _ = write_frame(&mut *writer.lock().await, &parts.each_ref().map(|part| &part[..])).await;
             drop(claim);
         });
     }
+}
+
+/// Bounds the large requests of all clients of a node together, since there may be any number of those. Nodes have no part in it:
+/// a client's batch waits for its copy on another node, so two full nodes would wait for each other.
+pub(crate) struct ClientsRoom {
+    bytes: usize,
+    free: Arc<Semaphore>,
+}
+
+impl ClientsRoom {
+    pub fn of(config: &Config) -> Self {
+        let bytes = (config.memory as usize / MEMORY_PER_CLIENTS_BYTE).clamp(LEAST_CLIENTS_BYTES, LARGEST_MESSAGE);
+        Self { bytes, free: Arc::new(Semaphore::new(bytes)) }
+    }
+
+    async fn claim(&self, bytes: usize, caller: &Caller) -> Option<OwnedSemaphorePermit> {
+        caller.keep_waiting(|| true, self.free.clone().acquire_many_owned(bytes.min(self.bytes) as u32)).await.ok()
+    }
+}
+
+/// Reads a request, and gives it with its size. A large one is read only once there is room for it, and comes with that room.
+async fn receive_in_turn(
+    stream: &mut (impl AsyncRead + Unpin),
+    caller: &Caller,
+    room: Option<&ClientsRoom>,
+) -> io::Result<(((u64, Request), usize), Option<OwnedSemaphorePermit>)> {
+    let size = stream.read_u32_le().await?;
+    let (header, size) = (size.to_le_bytes(), size as usize);
+    let mut frame = header.chain(stream);
+    let mut request = pin!(receive(&mut frame, || caller.reassure()));
+    let Some(room) = room.filter(|_| size > LEAST_REQUEST_BYTES) else { return Ok((request.await?, None)) };
+    let turn = room.claim(size, caller).await;
+    if let Ok(request) = timeout(LONGEST_TURN, &mut request).await {
+        return Ok((request?, turn));
+    }
+    drop(turn);
+    Ok((request.await?, room.claim(size, caller).await))
 }
 
 /// The other end of a connection that is being served.

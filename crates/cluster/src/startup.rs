@@ -93,8 +93,9 @@ impl Startup {
 }
 
 async fn answer_calls(config: &Config, mut stream: Stream, answer: impl Fn() -> Response) {
-    if let Ok(Purpose::Calls | Purpose::CallsForOut { .. }) = Greeting::of_node(config).answer(&mut stream, false).await
+    if let Ok((Purpose::Calls | Purpose::CallsForOut { .. }, _)) =
+        Greeting::of_node(config).answer(&mut stream, false).await
     {
-        rpc::serve(stream, &AtomicU64::default(), &Arc::default(), |_, _| std::future::ready(answer())).await;
+        rpc::serve(stream, &AtomicU64::default(), &Arc::default(), None, |_, _| std::future::ready(answer())).await;
     }
 }
