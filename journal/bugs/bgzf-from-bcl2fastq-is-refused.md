@@ -25,3 +25,4 @@ from a pipe. No real file of `bcl2fastq` was at hand for this check either.
 
 **What is left.** A whole file that ends with a full block is the very bytes of a longer one that was cut there, so no reader can take the one and refuse the other.
 It is refused, since cut input must be, and that is among [what is not promised](../../tests/promises.md#what-is-not-promised).
+The file of its mates cannot vouch for it: with equally long reads, both fill their blocks alike, and a killed writer cuts both alike. [The script](../../tests/known/inputs/bgzf-from-bcl2fastq-is-refused.py) is expected to fail.

@@ -52,6 +52,7 @@ impl From<InputError> for Stop {
 
 impl InputSize {
     pub fn of(path: &Path) -> Result<Self> {
+        let _look = crate::look::Look::at_input(path);
         let input = Input::open(path)?;
         if input.has_alignments() {
             return Self::of_alignments(&input);

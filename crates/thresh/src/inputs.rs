@@ -12,6 +12,7 @@ use thresh_rules::warning::{Code, Warning};
 
 use crate::args::{Assembly, Job};
 use crate::lanes::{identity, may_be_by_name, possible_mates};
+use crate::look::Look;
 use crate::pipe_memory::PipeMemory;
 use crate::termination::WatchedPipe;
 
@@ -49,7 +50,11 @@ pub fn declare(
 ) -> Result<(Vec<Declared>, Vec<Pipe>)> {
     // Under --peers, other nodes may have saved the batches of a file that is gone. Only the leader knows that.
     let declare_as = |lanes| declare_all(job, lanes, earlier, reader, host, job.cluster.peers.is_some());
-    let mut lanes = lanes_of(job, earlier, is_saved)?;
+    let as_others = |error| Ok((crate::unreadable::declare_as_others(job, error)?, Vec::new()));
+    let mut lanes = match lanes_of(job, earlier, is_saved) {
+        Ok(lanes) => lanes,
+        Err(error) => return as_others(error),
+    };
     if let Some(begun) = as_begun(job, earlier, &lanes)
         && declare_as(begun.clone()).is_ok_and(|(inputs, _)| are_same(earlier, &inputs, false))
     {
@@ -58,7 +63,7 @@ pub fn declare(
     }
     crate::lanes::log(&lanes, job.assembly.pairs_nothing(), |lane, files| job.assembly.given_as(lane, files));
     assert!(cover(&lanes, job.assembly.paths()?.iter()), "each path that is named is in exactly one lane");
-    declare_as(lanes)
+    declare_as(lanes).or_else(as_others)
 }
 
 /// Whether each of these paths is in exactly one of the lanes, and no other is in any.
@@ -203,6 +208,7 @@ fn declare_all(
         let (name, pairing) = (names.first().clone(), Pairing::of(&names).under(given_as(index, &names)));
         let pipe =
             Pipe { stream: format!("{name}{reader}"), files, batch_size, pause_limit, queue_bytes: 0, is_only_input };
+        let _look = Look::at_input(pipe.files.to_string().as_ref());
         let (mut has_pipe, mut has_absent) = (false, false);
         for path in pipe.files.files() {
             match is_pipe(path) {
@@ -251,7 +257,10 @@ pub fn warn_of_overlooked_mates(assembly: &Assembly, lanes: impl IntoIterator<It
 /// Refuses an assembly to evaluate that is plainly unusable, before any reads are read. Under `--peers` it may be on
 /// another host.
 pub fn check_assemblies(job: &Job) -> Result<()> {
+    let reads = if job.task.evaluated().is_empty() { Vec::new() } else { job.assembly.paths()? };
+    let reads = BTreeSet::from_iter(reads.iter().map(|path| identity(path)));
     for path in job.task.evaluated() {
+        let _look = Look::at_input(path);
         if is_gone(path) && (job.cluster.peers.is_some() || thresh_files::parts::locate(path).is_some()) {
             continue;
         }
@@ -259,9 +268,8 @@ pub fn check_assemblies(job: &Job) -> Result<()> {
         ensure!(!is_pipe, "{} is not a regular file; give the assembly as one, compressed or not", path.display());
         thresh_files::parts::ensure_not_displaced(path).with_context(|| format!("cannot use {}", path.display()))?;
         Input::open(path)?.ensure_fasta()?;
-        let is_read = job.assembly.paths()?.iter().any(|it| identity(it) == identity(path));
         ensure!(
-            !is_read,
+            !reads.contains(&identity(path)),
             "{} is among the reads too, and would vouch for itself; name only the reads there",
             path.display()
         );
@@ -273,6 +281,7 @@ pub fn check_assemblies(job: &Job) -> Result<()> {
 
 /// Guesses the size of an assembly from what this host has of it.
 pub fn likely_letters(assembly: &Path) -> u64 {
+    let _look = Look::at_input(assembly);
     let parts = thresh_files::parts::locate(assembly).filter(|_| !assembly.exists()).map(|(_, parts)| parts);
     let files = parts.unwrap_or_else(|| vec![Some(assembly.to_owned())]).into_iter().flatten();
     files

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `launch`, `peers`, `slurm` | The three ways to start a job. Each ends by making a process a `node` |
 //! | `client`, `plan` | The commands that talk to a job, and the one that sizes it |
-//! | `args`, `lanes`, `inputs`, `setup` | From the command line to a node's configuration |
+//! | `args`, `lanes`, `inputs`, `unreadable`, `setup` | From the command line to a node's configuration |
 //! | `state`, `output`, `lock` | The two folders of a job, and the locks on them |
 //! | `listing` | The file by which clients find a job |
 //! | `record` | Which job a command means, whether it may resume that, and what may be deleted |
@@ -12,7 +12,7 @@
 //! | `machine`, `allocation`, `slurm_step` | What this machine has, and what Slurm has given to this process |
 //! | `input_size`, `demand`, `resources` | The size and needs of the input, and the share of each node |
 //! | `memory`, `allocator` | Keeping a process within its memory |
-//! | `log`, `exit`, `termination` | Messages on standard error, exit codes, and SIGTERM |
+//! | `log`, `exit`, `termination`, `look` | Messages on standard error, exit codes, SIGTERM, and hangs at the start |
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
@@ -30,6 +30,7 @@ mod launch;
 mod listing;
 mod lock;
 mod log;
+mod look;
 mod machine;
 mod memory;
 mod node;
@@ -47,6 +48,7 @@ mod slurm;
 mod slurm_step;
 mod state;
 mod termination;
+mod unreadable;
 
 use std::ffi::OsString;
 use std::io::Write;
@@ -244,6 +246,7 @@ fn run(command: Command, log: Level, hook: PlatformHook) -> Result<()> {
 
 fn run_job(job: &args::Job, log: Level, hook: PlatformHook) -> Result<()> {
     job.assembly.use_cram_reference();
+    look::Look::limit_inputs(job.cluster.pause_limit);
     inputs::check_assemblies(job)?;
     match slurm_step::Step::current() {
         _ if job.cluster.peers.is_some() => peers::run(job, hook),

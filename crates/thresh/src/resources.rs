@@ -9,6 +9,7 @@ use thresh_reads::{Input, is_regular_file};
 
 use crate::args::Job;
 use crate::inputs::likely_letters;
+use crate::look::Look;
 use crate::machine;
 use crate::pipe_memory::PipeMemory;
 use crate::slurm_step::Step;
@@ -73,7 +74,10 @@ impl Resources {
     /// Each node needs decoders of its own, and those of CRAM may take gigabytes.
     fn default_nodes_for(&self, job: &Job) -> usize {
         let files = job.assembly.paths().unwrap_or_default().into_iter().filter(|path| is_regular_file(path));
-        let windows = Vec::from_iter(files.filter_map(|path| Some(Input::open(path).ok()?.long_window_bytes())));
+        let windows = Vec::from_iter(files.filter_map(|path| {
+            let _look = Look::at_input(path.as_ref());
+            Some(Input::open(path).ok()?.long_window_bytes())
+        }));
         let have_room = |&nodes: &usize| {
             let decoders = Workload::largest_windows(windows.iter().copied(), self.threads.div_ceil(nodes));
             self.memory / nodes as u64 >= decoders + LEAST_DEFAULT_NODE_MEMORY

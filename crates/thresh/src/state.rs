@@ -15,7 +15,6 @@
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
-use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -27,10 +26,10 @@ use thresh_files::{Access, JobFolder, Lock, Mark, MarkedFolder, NodeFiles, RECOR
 use thresh_transport::Secret;
 
 use crate::args::Job;
-use crate::exit::{self, Transient};
 use crate::input_size::InputSize;
 use crate::listing::{Listing, place_of};
 use crate::lock::{self, FolderLock};
+use crate::look::Look;
 use crate::record::upgrade::first_release::may_be_old_folder;
 use crate::record::{FORMAT, Record, Stage};
 
@@ -47,20 +46,10 @@ const HOSTS: &str = "hosts";
 /// Two copies of a file's batches are smaller than this many times the file, unless it is compressed unusually well.
 const MOST_GROWTH: u64 = 8;
 
-/// However short the pause limit, a first look into the state folder may take this many seconds.
-const LEAST_SECONDS_FOR_A_LOOK: u64 = 10;
-
 /// Takes a short look into the state folder before any node watches that disk, and ends the process if it hangs.
 pub fn unless_hung<T>(job: &Job, look: impl FnOnce() -> T) -> T {
-    let (seconds, (_looking, done)) = (job.cluster.pause_limit.max(LEAST_SECONDS_FOR_A_LOOK), mpsc::channel::<()>());
-    let place = job.cluster.state_dir.as_ref().map_or("the state folder".to_owned(), |it| it.display().to_string());
-    std::thread::spawn(move || {
-        // Seconds are counted one by one, so that a stop of this process does not count.
-        if (0..seconds).all(|_| done.recv_timeout(Duration::from_secs(1)) == Err(RecvTimeoutError::Timeout)) {
-            let remedy = "repair that disk, or choose another --state-dir";
-            exit::with(&Transient(format!("no answer from {place} for {seconds}s; {remedy}")).into());
-        }
-    });
+    let place = job.cluster.state_dir.as_deref().unwrap_or("the state folder".as_ref());
+    let _look = Look::at(place, job.cluster.pause_limit, "repair that disk, or choose another --state-dir");
     look()
 }
 

@@ -5,6 +5,7 @@
    BAD_FROM, BAD_TO  only reads that touch these bytes fail
    BAD_WHILE  they fail only while this file exists
    BAD_NTH    only the nth such read of each process fails
+   BAD_LOOKS  if this is set, asking for its attributes fails too
    BAD_LOG    a byte is appended to this file for each failure */
 #define _GNU_SOURCE
 #include <errno.h>
@@ -13,6 +14,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -50,4 +52,11 @@ ssize_t read(int fd, void *bytes, size_t count) {
 
 ssize_t pread64(int fd, void *bytes, size_t count, off64_t offset) {
     return fails(fd, offset, &count) ? -1 : syscall(SYS_pread64, fd, bytes, count, offset);
+}
+
+int statx(int folder, const char *path, int flags, unsigned mask, struct statx *found) {
+    const char *volatile named = path;
+    if (!getenv("BAD_LOOKS") || !named || !strstr(path, getenv("BAD_FILE"))) return syscall(SYS_statx, folder, path, flags, mask, found);
+    errno = number("BAD_ERRNO", EIO);
+    return -1;
 }

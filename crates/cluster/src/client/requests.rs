@@ -21,7 +21,7 @@ use crate::protocol::messages::JobUpdate;
 use crate::protocol::status::Status;
 use crate::protocol::view::LEAST_LINK_TIMEOUT;
 use crate::protocol::{Request, Response};
-use crate::source::list_numbers;
+use crate::source::{Declared, list_numbers};
 
 /// The first time limit on a call that needs no disk.
 pub(super) const QUICK_CALL_LIMIT: Duration = Duration::from_millis(1500);
@@ -135,6 +135,12 @@ impl Client {
     pub async fn supersede(&self, node: usize, out: PathBuf) -> bool {
         let answer = self.routes.call_by_known_route(LEAST_LINK_TIMEOUT, node, &Request::Supersede { out }).await;
         matches!(answer, Ok(Response::Done))
+    }
+
+    /// The inputs that a node has declared, if it answers.
+    pub async fn inputs_of(&self, node: usize) -> Option<Vec<Declared>> {
+        let answer = self.routes.call_by_known_route(LEAST_LINK_TIMEOUT, node, &Request::Inputs).await;
+        if let Ok(Response::Inputs(inputs)) = answer { Some(inputs) } else { None }
     }
 
     /// Says why the job cannot go on, and what to do about it, if it is paused or not running. This takes a few seconds

@@ -26,7 +26,7 @@ use self::raft::{GroupId, Presence, RaftRequest, RaftResponse, VoterId};
 use self::status::Status;
 use crate::binding::{Binding, StreamRecords};
 use crate::config::Location;
-use crate::source::{BatchDigests, BatchId, BatchVersion, SourceChecksum, SourceId, hash_of};
+use crate::source::{BatchDigests, BatchId, BatchVersion, Declared, SourceChecksum, SourceId, hash_of};
 
 /// Names one pass over the reads: the epoch, and the number of passes that its team made before.
 pub(crate) type ScanId = (u64, u64);
@@ -72,6 +72,8 @@ pub(crate) enum Request {
     Forward { to: usize, request: Bytes },
     /// To a node, from a command with `--force` and this OUT that has found it running with other reads.
     Supersede { out: PathBuf },
+    /// To a node, from a command that cannot read its files: the inputs that the node has declared.
+    Inputs,
     /// To any node, from the one at this address, which is looking for a leader, or `leads` and does not hear that node.
     Presence { from: usize, address: String, leads: bool },
     /// From one voter to another.
@@ -160,6 +162,7 @@ pub(crate) enum Response {
     Status(Box<Status>),
     Directory(Directory),
     Counts(Vec<u64>),
+    Inputs(Vec<Declared>),
     /// Not yet, but the work that must come first has just made progress. So the caller's time limit begins anew.
     Advancing(String),
     /// The leader is seeing to it, and will soon be gone. So ask it again, and no other node.

@@ -11,6 +11,7 @@
 //   EXIT_CODE   the process exits with this code at its first write at an offset
 //   LAST_UNLINK the process is killed once it has deleted a file whose path contains this
 //   UNREADABLE  no read at an offset succeeds in the file with this path
+//   READS_HANG  if this is set too, those reads never return
 //   HUNG        no folder whose path contains this is ever listed
 //   CACHED      a look at a path that ends in this shows the file `CACHED.before`, as NFS shows attributes that it has cached
 //   NO_LINKS    if this is set, no hard link can be made
@@ -139,6 +140,7 @@ ssize_t pread64(int file, void *bytes, size_t count, off64_t offset) {
     const char *path = getenv("UNREADABLE");
     int is_named = path && stat(path, &named) == 0 && fstat(file, &found) == 0 && named.st_ino == found.st_ino;
     if (!is_named) return REAL(pread64)(file, bytes, count, offset);
+    while (getenv("READS_HANG")) pause();
     errno = EIO;
     return -1;
 }
