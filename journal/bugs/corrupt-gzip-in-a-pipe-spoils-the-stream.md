@@ -1,4 +1,4 @@
-# Corrupt gzip in a pipe spoils its stream (open)
+# Corrupt gzip in a pipe spoilt its stream
 
 **Found by.** An independent tester of the stated limits, a model.
 
@@ -6,8 +6,10 @@
 
 **Cause.** A member's checksum comes at its end, and most files are one member.
 
-**Fix.** **None yet.** Holding acknowledgements back needs the batches in memory, which ends at a gigabyte of text, and spooling needs a disk for the whole pipe. Either also ends the `saved` lines that a long-running compressed pipe gets today. What may do is to bind each batch once its member has passed, without keeping it.
+**Fix.** Batches are saved as they come, which keeps no other reads out, and are bound and acknowledged only once their member has passed. For zstd, bzip2 and xz that is the end of the pipe. A node's own pipe is bound likewise.
+A client keeps the batches of a gigabyte of text for a later team. If more wait, it keeps none, and they are acknowledged with the closing, which checks that the team has them.
+Spooling them was rejected: it takes an eighth of the text on a disk that may be memory.
 
-**Test.** [The script](../../tests/known/hosts/corrupt-gzip-in-a-pipe-spoils-the-stream.py) is expected to fail.
+**Test.** `a_compressed_pipe_is_acknowledged_as_far_as_it_has_passed_its_checksums`. `a_compressed_pipe_that_is_too_long_to_keep_is_acknowledged_with_its_closing` guards the long case.
 
-**Cost.** None.
+**Cost.** A compressed pipe of one member prints its `saved` lines only at its end, and none under `--no-close` if it has over a gigabyte of text.

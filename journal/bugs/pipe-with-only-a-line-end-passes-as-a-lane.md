@@ -6,7 +6,7 @@
 
 **Cause.** The check asked for a byte.
 
-**Fix.** It asks for one that is not blank. A compressed pipe may still be empty, as a file of orphans may.
+**Fix.** It asks for a record.
 
 **Test.** `every_job_refuses_every_cut`, `submit_refuses_every_cut_and_leaves_its_stream_free`.
 

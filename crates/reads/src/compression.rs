@@ -10,6 +10,7 @@ use sirocco::Format;
 use sirocco::inflate::Decoder;
 
 use crate::bgzf;
+use crate::checksums::Checksums;
 use crate::error::{AlignmentError, Cause};
 use crate::window::{Text, refill_by_reading};
 
@@ -191,6 +192,16 @@ impl<'a> Decompressed<'a> {
             }
         })
     }
+
+    /// Has it count its members in `checksums`. Nothing must have been read yet.
+    pub fn counting_in(mut self, checksums: Checksums) -> Self {
+        match &mut self {
+            Self::Plain(_) => {}
+            Self::Gzip(inflater) => inflater.checksums = checksums,
+            Self::Other(..) => checksums.begin(),
+        }
+        self
+    }
 }
 
 impl Text for Decompressed<'_> {
@@ -237,13 +248,14 @@ pub struct Inflater<'a> {
     buffer_bytes: usize,
     /// The buffer for [`Text::read`], and its unread part.
     own: (Vec<u8>, Range<usize>),
+    checksums: Checksums,
 }
 
 impl<'a> Inflater<'a> {
     fn new(stream: Box<dyn BufRead + Send + 'a>) -> Self {
         let decoder = Box::new(Decoder::new(Format::Gzip));
-        let (member, own) = Default::default();
-        Self { stream, decoder, member_start: None, member, buffer_bytes: FIRST_INFLATED_BYTES, own }
+        let (member, own, checksums) = Default::default();
+        Self { stream, decoder, member_start: None, member, buffer_bytes: FIRST_INFLATED_BYTES, own, checksums }
     }
 }
 
@@ -277,6 +289,7 @@ impl Text for Inflater<'_> {
                 None if input.is_empty() => return Ok(unread),
                 None if input[0] == 0 => return Err(Cause::PaddedGzip),
                 None => {
+                    self.checksums.begin();
                     self.member.clear();
                     buffer.copy_within(unread.clone(), 0);
                     unread = 0..unread.len();
@@ -289,6 +302,9 @@ impl Text for Inflater<'_> {
             self.member.extend_from_slice(&input[..progress.consumed.min(bgzf::MOST_BLOCK_BYTES - self.member.len())]);
             self.stream.consume(progress.consumed);
             self.member_start = (!progress.done).then_some(start);
+            if progress.done {
+                self.checksums.pass();
+            }
             if !progress.output.is_empty() {
                 self.buffer_bytes = INFLATED_BUFFER_BYTES;
                 return Ok(unread.start..unread.end + progress.output.len());

@@ -165,7 +165,7 @@ impl<'a, T: Text> Cutter<'a, T> {
             parser.pack(Limit::reads(builder.reads() + 1), builder, &mut |header| neighbours.add(name_in(header)))?;
         }
         let is_last = parser.offset() <= end && parser.is_at_end()?;
-        neighbours.check(is_last).map_err(Cause::Mates)?;
+        neighbours.check(is_last, parser.reading()).map_err(Cause::Mates)?;
         cursor.next = (!is_last).then_some(span + 1);
         let ordinal = span + cursor.orphan_batches;
         if neighbours.found.is_empty() {

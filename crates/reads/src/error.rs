@@ -34,7 +34,7 @@ impl InputError {
 #[derive(Debug, thiserror::Error)]
 pub enum Cause {
     /// The operating system failed to deliver the bytes.
-    #[error("cannot be read: {0}. Check the path and its permissions, and that this host can reach it")]
+    #[error("cannot be read: {error}{advice}", error = .0, advice = advice_on(.0))]
     Unreadable(#[from] io::Error),
     /// The file is shorter than when it was opened.
     #[error("shrank to {0} bytes or fewer while it was being read. Wait until it is fully written, then run again")]
@@ -86,6 +86,14 @@ pub enum Cause {
     /// What does not fit in memory cannot be kept on disk either.
     #[error("reading it needs a scratch file, which has failed: {0}. Make room on the disk of the state folder")]
     Scratch(io::Error),
+}
+
+/// The error of a pipe whose writer has failed brings its own.
+fn advice_on(error: &io::Error) -> &'static str {
+    match error.kind() {
+        io::ErrorKind::BrokenPipe => "",
+        _ => ". Check the path and its permissions, and that this host can reach it",
+    }
 }
 
 /// Why BAM or CRAM was refused.
@@ -169,6 +177,15 @@ pub enum MateError {
     )]
     LastIsAlone { record: u64 },
     #[error(
+        "hardly any of its reads have the flags of mates, or stand next to their mates. Give it without --interleaved, or with --single"
+    )]
+    TooFewPairs,
+    #[error(
+        "some of its reads would be paired with ones of {letters} letters, which are an index or UMIs. Leave those out, as \
+         `fastq-dump --skip-technical` does, or take all as single reads with --single"
+    )]
+    Index { letters: u64 },
+    #[error(
         "a batch of pairs would hold over {} letters. Give these files with --single",
         crate::BatchBuilder::MAX_BASES
     )]
@@ -236,6 +253,8 @@ pub enum Damage {
     UnequalQuality { letters: u64, qualities: u64 },
     #[error("the file ends in the middle of it")]
     CutOff,
+    #[error("it seems to be cut short, since it is shorter than the reads before it, and has no line end")]
+    ShorterThanOthers,
     #[error("it takes its batch past {most} letters")]
     TooLong { most: usize },
 }
@@ -252,6 +271,7 @@ impl Damage {
                 "Raise --memory or lower --threads, or split the sequence into overlapping pieces with `seqkit sliding`"
             }
             Self::TooLong { .. } => "Split the sequence into overlapping pieces with `seqkit sliding`",
+            Self::ShorterThanOthers => "Copy or download the file again; if you know it to be whole, add a line end",
             Self::CutOff | Self::ZeroByte => "The file is incomplete: copy or download it again",
             _ => "Copy or download the file again, or remove its broken records with `seqkit sana`",
         }

@@ -19,7 +19,7 @@ use crate::bgzf;
 use crate::builder::BatchBuilder;
 use crate::compression::{COMPRESSED_BUFFER_BYTES, Codec, Decompressed, ensure_may_be_empty};
 use crate::direct::{AlignedBuffer, Direct, Reader};
-use crate::error::{Cause, InputError};
+use crate::error::{Cause, Damage, InputError};
 use crate::parse::{Format, Limit, Parser};
 use crate::prefetch::keep_ahead;
 use crate::read_ahead::{Mates, ReadAhead};
@@ -101,9 +101,15 @@ impl Input {
         } else if codec == Codec::Gzip && bgzf::is_cut(&sample) {
             return Err(Cause::UnclosedBgzf);
         }
+        let tail = (codec == Codec::Plain && !sample.ends_with(b"\n")).then(|| sample.clone());
         let text = Decompressed::new(FromStart::new(&input.file))?;
         let parser = Parser::from_start(Window::new(text, 0, sized_buffer(&mut sample, size.min(SHORT_READ_BYTES))))?;
         let (format, is_wrapped) = (parser.format(), parser.begins_wrapped()?);
+        if let Some(tail) = tail.filter(|_| format == Format::Fasta)
+            && let Err(cause @ Cause::Text { damage: Damage::ShorterThanOthers, .. }) = parse_fasta_tail(&tail, size)
+        {
+            return Err(cause);
+        }
         Ok(Self { format, is_wrapped, ..input })
     }
 
@@ -266,6 +272,19 @@ impl Input {
     pub(crate) fn codec(&self) -> Codec {
         self.codec
     }
+}
+
+/// Parses the records in the last bytes of a plain file of this size. Its last batch may have too few to show a cut.
+fn parse_fasta_tail(tail: &[u8], size: u64) -> Result<(), Cause> {
+    let (text, mut buffer) = (Decompressed::Plain(Box::new(tail)), Vec::new());
+    let mut window = Window::new(text, size - tail.len() as u64, sized_buffer(&mut buffer, SHORT_READ_BYTES));
+    if Format::Fasta.find_record(&mut window, size)?.is_some() {
+        let mut parser = Parser::from_record(window, Format::Fasta);
+        while !parser.is_at_end()? {
+            parser.record(&mut ())?;
+        }
+    }
+    Ok(())
 }
 
 /// A plain file's text, of which little is expected to be needed beyond `wanted_end`.

@@ -8,6 +8,7 @@ use std::collections::HashSet;
 
 use crate::error::MateError;
 use crate::names::{Template, are_mates, quoted};
+use crate::parse::Reading;
 
 /// One read in this many must be paired.
 const READS_PER_PAIRED: u64 = 10;
@@ -81,13 +82,15 @@ impl Neighbours {
     }
 
     /// Fails if the text has turned out not to be interleaved.
-    pub fn check(&self, is_at_end: bool) -> Result<(), MateError> {
-        let is_cut = matches!(self.first_orphan, Some(MateError::LastIsAlone { .. }));
-        let is_refused = is_cut || self.namesakes > MOST_NAMESAKES || is_at_end && self.has_too_few_pairs();
+    pub fn check(&self, is_at_end: bool, reading: Reading) -> Result<(), MateError> {
+        let is_cut = reading == Reading::Current && matches!(self.first_orphan, Some(MateError::LastIsAlone { .. }));
+        let is_refused =
+            is_cut || self.namesakes > MOST_NAMESAKES || is_at_end && are_too_few(self.paired, self.records);
         self.first_orphan.clone().filter(|_| is_refused).map_or(Ok(()), Err)
     }
+}
 
-    fn has_too_few_pairs(&self) -> bool {
-        self.paired * READS_PER_PAIRED < self.records
-    }
+/// Whether input is not interleaved, if only so many of its reads are paired.
+pub(crate) fn are_too_few(paired: u64, reads: u64) -> bool {
+    paired * READS_PER_PAIRED < reads
 }

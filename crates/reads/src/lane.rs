@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::checksums::Checksums;
 use crate::error::{Cause, InputError};
 use crate::parse::Reading;
 use crate::read_ahead::{Mates, ReadAhead};
@@ -172,12 +173,14 @@ pub struct Stream<'a> {
     pub name: String,
     /// Its bytes, which may be compressed.
     pub reader: Box<dyn BufRead + Send + 'a>,
-    /// This is set for a pipe, since a writer that has failed to start leaves one without a byte.
-    pub must_have_bytes: bool,
+    /// This is set for a pipe, since a writer that has failed to start leaves one without reads.
+    pub must_have_reads: bool,
     /// The rules by which it becomes batches.
     pub reading: Reading,
     /// If the bytes are those of a large gzip file, this may be read in their place.
     pub sound_file: Option<SoundFile>,
+    /// How far it has passed its checksums while it is cut into batches. Those of a sound file are not counted.
+    pub checksums: Checksums,
 }
 
 impl<'a> Stream<'a> {
@@ -186,9 +189,10 @@ impl<'a> Stream<'a> {
         Self {
             name: name.into(),
             reader: Box::new(reader),
-            must_have_bytes: false,
+            must_have_reads: false,
             reading: Reading::Current,
             sound_file: None,
+            checksums: Checksums::default(),
         }
     }
 
@@ -220,7 +224,7 @@ impl<T: AsRef<Path>> Lane<T> {
                 Stream::new(&name, BufReader::with_capacity(BUFFER_BYTES, open().map_err(unreadable)?))
             };
             // Whoever names /dev/null means to give nothing.
-            Ok(Stream { must_have_bytes: is_pipe && path != "/dev/null", ..stream })
+            Ok(Stream { must_have_reads: is_pipe && path != "/dev/null", ..stream })
         })
     }
 }

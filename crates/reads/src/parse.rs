@@ -4,7 +4,7 @@
 //! is `>name` and any number of lines of letters. A letter is one of the alphabet or of `.-*?`, and a score is any printable
 //! character but a space. No line may hold a zero byte, since those are the holes of an unfinished download. Lines end in
 //! LF or CR LF. A FASTA header may hold no other CR, or a file with CR alone would pass for one empty read. The last line
-//! needs no line end, unless it is a header.
+//! needs no line end, unless it is a header, or ends a FASTA record that is shorter than the many equally long ones before it.
 //!
 //! What editors add is passed over: a byte order mark, spaces and tabs at the ends of lines, and blank lines between records.
 //!
@@ -24,6 +24,8 @@ use crate::window::{Text, Then, Window};
 
 /// The start of a text, which shows whether it is wrapped.
 const HEAD_BYTES: u64 = 64 << 10;
+/// After so many equally long records, a shorter one without a line end is taken to be cut. Trimmed reads end so once in 270 files at worst.
+const TELLING_RUN: u64 = 100;
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 /// The rules by which a text becomes batches. A stream whose first batches are saved must go on by the rules that it began with.
@@ -32,8 +34,10 @@ pub enum Reading {
     /// Those of the first release: U is an unknown letter, and all scores are in Phred+33.
     First,
     /// U is T, and Phred+64 is recognised.
+    Second,
+    /// The same batches, but index reads are refused as mates, and so is an interleaved text whose only orphan is its last read.
     #[default]
-    #[serde(rename = "Second")]
+    #[serde(rename = "Third")]
     Current,
 }
 
@@ -180,8 +184,11 @@ pub struct Parser<'a, T> {
     record_offset: u64,
     /// The records before the current one, if the parser has seen them all.
     records_before: Option<u64>,
-    /// Whether [`Self::fasta_letters`] has stopped in the middle of a line.
-    is_within_line: bool,
+    /// What follows the letters that [`Self::fasta_letters`] has read last, and the number of all that it has read.
+    then: Then,
+    letters: u64,
+    /// The length and the number of the latest FASTA records that are equally long.
+    run: (u64, u64),
     /// Whether what has been read of the current line ends in spaces or tabs.
     ends_in_blank: bool,
     /// A record may go on in a further line that begins before this offset. It is `u64::MAX` once one has.
@@ -208,7 +215,9 @@ impl<'a, T: Text> Parser<'a, T> {
             qualities,
             record_offset: 0,
             records_before: None,
-            is_within_line: false,
+            then: Then::NextLine,
+            letters: 0,
+            run: (0, 0),
             ends_in_blank: false,
             may_wrap_until: 0,
             has_next_header: false,
@@ -232,6 +241,10 @@ impl<'a, T: Text> Parser<'a, T> {
             Err(Cause::Unreadable(error)) => Err(error.into()),
             _ => Ok(self.may_wrap_until == u64::MAX),
         }
+    }
+
+    pub fn reading(&self) -> Reading {
+        self.reading
     }
 
     pub fn format(&self) -> Format {
@@ -312,7 +325,14 @@ impl<'a, T: Text> Parser<'a, T> {
         if self.format == Format::Fastq {
             return self.fastq_body(sink).inspect(|()| self.count_records(1));
         }
+        let (before, records_before, (usual, count)) = (self.letters, self.records_before, self.run);
         while self.fasta_letters(sink)? {}
+        let length = self.letters - before;
+        if self.then == Then::EndOfText && count >= TELLING_RUN && length < usual {
+            self.records_before = records_before;
+            return Err(self.damaged(Damage::ShorterThanOthers));
+        }
+        self.run = (length, if length == usual { count + 1 } else { 1 });
         Ok(())
     }
 
@@ -331,11 +351,12 @@ impl<'a, T: Text> Parser<'a, T> {
 
     /// Reads some more letters of a FASTA record, at most a line or a window of them. Gives `false` at its end.
     pub fn fasta_letters(&mut self, sink: &mut impl Sink) -> Result<bool, Cause> {
-        if !self.is_within_line && self.window.skip_blank_lines()?.is_none_or(|first| first == b'>') {
+        if self.then != Then::MoreOfLine && self.window.skip_blank_lines()?.is_none_or(|first| first == b'>') {
             self.count_records(1);
             return Ok(false);
         }
-        self.is_within_line = self.piece(&mut |piece| sink.take(piece))?.1 == Then::MoreOfLine;
+        let (more, then) = self.piece(&mut |piece| sink.take(piece))?;
+        (self.letters, self.then) = (self.letters + more, then);
         Ok(true)
     }
 

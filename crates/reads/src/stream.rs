@@ -5,7 +5,7 @@
 //! batch that it has made while the next thread parses. There is no queue, so a thread holds one batch at most.
 //! Only two files of mates that have several threads go through short queues.
 
-use std::io::{self, BufReader, Cursor, ErrorKind, Read};
+use std::io::{BufReader, ErrorKind, Read};
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -77,11 +77,17 @@ impl<P: AsRef<Path>> Lane<P> {
                 } else {
                     Box::new(input.decompress(input.buffered()).map_err(|it| it.in_file(input.name()))?)
                 };
-                Ok((input.name().to_owned(), text))
+                Ok(NamedText {
+                    name: input.name().to_owned(),
+                    text,
+                    reading: Reading::Current,
+                    is_stream: false,
+                    must_have_reads: false,
+                })
             })?;
             // Several threads take turns at parsing, so that it goes on while batches are being delivered.
             let threads = if has_workers { PARALLEL_GZIP_THREADS } else { threads };
-            cut_texts(texts, Reading::Current, batch_bytes, threads, deliver)
+            cut_texts(texts, batch_bytes, threads, deliver)
         })
     }
 }
@@ -94,7 +100,6 @@ impl Lane<Stream<'_>> {
         threads: usize,
         deliver: impl Fn(u64, Batch) -> Result<(), E> + Sync,
     ) -> Result<u64, E> {
-        let reading = self.first().reading;
         let mut files = Vec::new();
         let streams = self.map(|mut stream| {
             files.push(stream.sound_file.take());
@@ -103,18 +108,18 @@ impl Lane<Stream<'_>> {
         std::thread::scope(|scope| {
             let mut files = files.iter();
             let texts = streams.try_map(|mut stream| {
-                if let Some(text) = files.next().and_then(|file| file.as_ref()?.parallel_text(scope)) {
-                    return Ok((stream.name, text));
+                let file = files.next().and_then(Option::as_ref);
+                let Stream { reading, must_have_reads, .. } = stream;
+                if let Some(text) = file.and_then(|file| file.parallel_text(scope)) {
+                    return Ok(NamedText { name: stream.name, text, reading, is_stream: true, must_have_reads });
                 }
-                let (is_empty, Stream { name, reader, .. }) = (stream.check_start(), stream);
-                let text = is_empty.and_then(|is_empty| match is_empty {
-                    true => Decompressed::of_buffered(reader),
-                    false => Decompressed::within(reader, crate::limits::pipe_window_bytes()),
-                });
+                let (start, Stream { name, reader, checksums, .. }) = (stream.check_start(), stream);
+                let text = start.and_then(|()| Decompressed::within(reader, crate::limits::pipe_window_bytes()));
                 let text = text.map_err(|cause| cause.in_file(&name))?;
-                Ok((name, Box::new(text) as Box<dyn Text + Send>))
+                let text = if file.is_some() { text } else { text.counting_in(checksums) };
+                Ok(NamedText { name, text: Box::new(text), reading, is_stream: true, must_have_reads })
             })?;
-            cut_texts(texts, reading, batch_bytes, threads, deliver)
+            cut_texts(texts, batch_bytes, threads, deliver)
         })
     }
 }
@@ -155,23 +160,40 @@ fn share_file<E: From<InputError> + Send>(
     share(threads.min(batches as usize), make, deliver)
 }
 
-fn cut_texts<E: From<InputError> + Send>(
-    texts: Lane<(String, Box<dyn Text + Send + '_>)>,
+/// A decompressed file or [`Stream`].
+struct NamedText<'a> {
+    name: String,
+    text: Box<dyn Text + Send + 'a>,
     reading: Reading,
+    is_stream: bool,
+    must_have_reads: bool,
+}
+
+fn cut_texts<E: From<InputError> + Send>(
+    texts: Lane<NamedText>,
     batch_bytes: u64,
     threads: usize,
     deliver: impl Fn(u64, Batch) -> Result<(), E> + Sync,
 ) -> Result<u64, E> {
     assert!(batch_bytes > 0, "a batch spans at least one byte");
     let has_two_texts = texts.second().is_some();
+    // Two files have been looked at before their job began.
+    let refuses_index = texts.first().reading == Reading::Current && (texts.first().is_stream || !has_two_texts);
     let mut storage: [(String, Vec<u8>); 2] = Default::default();
     let mut storage = storage.iter_mut();
-    let parsers = texts.try_map(|(given_name, text)| {
+    let parsers = texts.try_map(|given| {
         let (name, buffer) = storage.next().expect("a lane has at most two texts");
-        *name = given_name;
-        let parser = Parser::from_start(Window::new(text, 0, sized_buffer(buffer, batch_bytes)));
-        Ok((name.as_str(), parser.map_err(|cause| cause.in_file(name))?.by(reading)))
+        *name = given.name;
+        let parser = begin(Window::new(given.text, 0, sized_buffer(buffer, batch_bytes)), given.must_have_reads);
+        Ok((name.as_str(), parser.map_err(|cause| cause.in_file(name))?.by(given.reading)))
     })?;
+    let name = parsers.as_ref().map(|(name, _)| name).to_string();
+    let deliver = |ordinal, batch: Batch| {
+        if ordinal == 0 && refuses_index {
+            batch.ensure_no_index().map_err(|error| Cause::Mates(error).in_file(&name))?;
+        }
+        deliver(ordinal, batch)
+    };
     let cutter = Cutter::new(parsers, batch_bytes);
     if !has_two_texts || threads < PIPELINE_THREADS {
         return share(threads, |buffers| cutter.next(buffers), deliver);
@@ -187,48 +209,36 @@ fn cut_texts<E: From<InputError> + Send>(
     })
 }
 
-impl Stream<'_> {
-    /// Waits for the first byte, and gives whether there is none. It fails if there must be one, and there are only blank lines.
-    fn check_start(&mut self) -> Result<bool, Cause> {
-        match self.reader.fill_buf().map(<[u8]>::is_empty) {
-            Ok(true) if self.must_have_bytes => Err(Cause::EmptyPipe),
-            Ok(true) => ensure_may_be_empty(&self.name).map(|()| true),
-            Err(error) if error.kind() != ErrorKind::Interrupted => Err(error.into()),
-            Ok(false) if self.must_have_bytes => self.ensure_not_blank().map(|()| false),
-            _ => Ok(false),
-        }
-    }
+/// Makes a parser at the start of a text. A command that has failed may leave a line end in its pipe, as `echo "$(...)"` does, or
+/// the compressed form of nothing.
+fn begin<T: Text>(window: Window<T>, must_have_reads: bool) -> Result<Parser<T>, Cause> {
+    let mut parser = Parser::from_start(window)?;
+    if must_have_reads && parser.is_at_end()? { Err(Cause::EmptyPipe) } else { Ok(parser) }
+}
 
-    /// `echo "$(...)"` writes a line end even if its command has failed.
-    fn ensure_not_blank(&mut self) -> Result<(), Cause> {
-        let mut blanks = Vec::new();
-        while blanks.len() < WINDOW_BYTES {
-            let bytes = self.reader.fill_buf()?;
-            if bytes.is_empty() {
-                return Err(Cause::EmptyPipe);
-            } else if !bytes.trim_ascii().is_empty() {
-                break;
-            }
-            blanks.extend_from_slice(bytes);
-            let count = bytes.len();
-            self.reader.consume(count);
+impl Stream<'_> {
+    /// Waits for the first byte, and fails if there is none although its name says that it is compressed.
+    fn check_start(&mut self) -> Result<(), Cause> {
+        match self.is_empty() {
+            Ok(true) if !self.must_have_reads => ensure_may_be_empty(&self.name),
+            Err(error) if error.kind() != ErrorKind::Interrupted => Err(error.into()),
+            _ => Ok(()),
         }
-        if !blanks.is_empty() {
-            let rest = std::mem::replace(&mut self.reader, Box::new(io::empty()));
-            self.reader = Box::new(Cursor::new(blanks).chain(rest));
-        }
-        Ok(())
     }
 }
 
 /// Calls `visit` with the name (the header's first word) and the letters of each record of a file, in order.
 pub fn for_each_record<E: From<InputError>>(
     path: impl AsRef<Path>,
-    visit: impl FnMut(&str, &[u8]) -> Result<(), E>,
+    mut visit: impl FnMut(&str, &[u8]) -> Result<(), E>,
 ) -> Result<(), E> {
     let Lane::Single(mut stream) = Lane::Single(path).open_with_queues(0, Duration::ZERO)? else { unreachable!() };
     stream.check_start().map_err(|cause| cause.in_file(&stream.name))?;
-    for_each_record_of(&stream.name, stream.reader, visit)
+    let mut lacks_reads = stream.must_have_reads;
+    for_each_record_of(&stream.name, stream.reader, |name, letters| {
+        visit(name, letters).map(|()| lacks_reads = false)
+    })?;
+    if lacks_reads { Err(Cause::EmptyPipe.in_file(&stream.name).into()) } else { Ok(()) }
 }
 
 /// Does the same as [`for_each_record`] for a stream, which errors will call `name`.

@@ -11,7 +11,7 @@ use std::sync::atomic::AtomicU64;
 
 use parking_lot::Mutex;
 use thresh_exchange::{Result, Team};
-use thresh_reads::alignments::{Alignments, Groups, Leftovers, warn_of_orphans};
+use thresh_reads::alignments::{Alignments, Groups, Leftovers, ensure_pairs, warn_of_orphans};
 use thresh_reads::{Batch, Cause, Input, InputError};
 
 use crate::task::{Node, Task};
@@ -62,6 +62,10 @@ pub(crate) fn read(team: &Team, lane: usize, task: &Task, node: &dyn Node) -> Re
         if team.all_reduce(start == end, |a, b| a && b)? {
             break;
         }
+    }
+    if task.files.has_pairs() {
+        let own = alignments.as_ref().map_or([0; 2], Alignments::neighbours);
+        ensure_pairs(path, team.all_reduce(own, |a, b| [a[0] + b[0], a[1] + b[1]])?).map_err(stop)?;
     }
     drop(alignments);
     let mut leftovers = leftovers.into_inner();

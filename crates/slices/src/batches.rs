@@ -87,8 +87,8 @@ pub(crate) fn choose_owners(
 /// Why a batch cannot be made. Of several reasons in one lane, the least is reported.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Refusal {
-    /// It would hold more letters than a batch can.
-    TooLong,
+    /// It would hold more letters than a batch can, or pair reads with their index reads.
+    Unfit,
     /// The pair that begins with this record, counted from 0, has two different names.
     Names(u64),
 }
@@ -131,9 +131,13 @@ pub(crate) fn assemble(
     assert_eq!(builder.reads(), count * reads_per_record, "a chunk of batch {} is missing", batch.ordinal);
     if builder.bases() > BatchBuilder::MAX_BASES {
         *builder = BatchBuilder::default();
-        return Err(Refusal::TooLong);
+        return Err(Refusal::Unfit);
     }
-    Ok(if files.has_pairs() { builder.finish_pairs(batch.is_last) } else { builder.finish(batch.is_last) })
+    let made = if files.has_pairs() { builder.finish_pairs(batch.is_last) } else { builder.finish(batch.is_last) };
+    if let (Lane::Interleaved(_), 0) = (files, batch.ordinal) {
+        made.ensure_no_index().map_err(|_| Refusal::Unfit)?;
+    }
+    Ok(made)
 }
 
 fn first_difference(firsts: &[u32], seconds: &[u32]) -> Option<u64> {

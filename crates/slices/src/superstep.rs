@@ -307,7 +307,7 @@ impl<'a> Reading<'a> {
         for (lane, refusal) in refusals {
             match refusal {
                 Refusal::Names(record) => self.lanes[lane].refuse_names(record),
-                Refusal::TooLong => self.lanes[lane].outcome = Some(Outcome::NeedsOneReader { is_unexpected: false }),
+                Refusal::Unfit => self.lanes[lane].outcome = Some(Outcome::NeedsOneReader { is_unexpected: false }),
             }
         }
     }

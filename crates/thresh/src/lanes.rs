@@ -6,13 +6,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use thresh_reads::{
-    FileStart, Input, Lane, ReadFiles, STANDARD_INPUT, is_named_like_orphans, is_regular_file, mate_file_names,
-    numbered_file_names,
+    FileStart, Input, LONGEST_INDEX, Lane, ReadFiles, STANDARD_INPUT, is_named_like_orphans, is_regular_file,
+    mate_file_names, numbered_file_names,
 };
 use thresh_rules::library::GivenAs;
 
-/// An index, a UMI or a cell's barcode has at most this many letters.
-const LONGEST_INDEX: u64 = 30;
+use crate::look::Look;
 
 /// Makes a given path absolute, with `-` for standard input.
 pub fn absolute(given: &Path) -> std::io::Result<PathBuf> {
@@ -21,6 +20,7 @@ pub fn absolute(given: &Path) -> std::io::Result<PathBuf> {
 
 /// Links and mounts can give one file many paths. A file that is gone is known only by its path.
 pub fn identity(path: &Path) -> Result<(u64, u64), PathBuf> {
+    let _look = Look::at_input(path);
     path.metadata().map(|it| (it.dev(), it.ino())).map_err(|_| path.to_owned())
 }
 
@@ -154,22 +154,19 @@ pub fn possible_mates(first: &Path) -> impl Iterator<Item = PathBuf> {
 
 /// Whether a file is BAM or CRAM, which holds its own pairs. One that is gone or damaged is judged by its name.
 fn has_alignments(path: &Path) -> bool {
+    let _look = Look::at_input(path);
     let is_named_so = || path.extension().is_some_and(|it| it == "bam" || it == "cram");
     Input::open(path).map_or_else(|_| is_named_so(), |input| input.has_alignments())
 }
 
 fn start_of(path: &Path) -> Result<FileStart> {
+    let _look = Look::at_input(path);
     Ok(FileStart::of(path, FileStart::READS)?)
 }
 
 /// Whether a file holds index reads or UMIs, given all the files of its `run`.
-///
-/// Those are equally long, and at most half as long as the true reads. Beside two files of true reads, that is enough. Beside
-/// one, they might be short mates.
 fn is_index(file: &FileStart, run: &[FileStart]) -> bool {
-    let [shortest, longest] = file.lengths;
-    let longer = run.iter().filter(|other| other.lengths[1] >= 2 * longest && other.lengths[1] > LONGEST_INDEX).count();
-    longest > 0 && (longer > 1 || longer == 1 && shortest == longest && longest <= LONGEST_INDEX)
+    thresh_reads::is_index(file.lengths, run.iter().map(|it| it.lengths))
 }
 
 /// Refuses two files that the user has given as mates if one of them holds index reads or UMIs.
@@ -197,6 +194,7 @@ pub fn overlooked_mates<'a>(singles: impl IntoIterator<Item = &'a Path>) -> Vec<
     const RECORDS: usize = 200;
     let (mut first_holders, mut couples, mut interleaved) = (HashMap::new(), Vec::new(), Vec::new());
     for path in BTreeSet::from_iter(singles) {
+        let _look = Look::at_input(path);
         let FileStart { templates: names, lengths: [_, longest] } = FileStart::of(path, RECORDS).unwrap_or_default();
         if (1..=LONGEST_INDEX).contains(&longest) {
             continue;

@@ -49,14 +49,15 @@ impl<R> WatchedPipe<R> {
 
 impl<R: BufRead> BufRead for WatchedPipe<R> {
     fn fill_buf(&mut self) -> io::Result<&[u8]> {
-        let bytes = self.reader.fill_buf()?;
-        if bytes.is_empty() && !std::mem::replace(&mut self.has_ended, true) {
+        let bytes = self.reader.fill_buf();
+        let is_end = bytes.as_ref().map_or_else(|error| error.kind() == io::ErrorKind::BrokenPipe, |it| it.is_empty());
+        if is_end && !std::mem::replace(&mut self.has_ended, true) {
             std::thread::sleep(POLL);
             while IS_PENDING.load(Relaxed) {
                 std::thread::park();
             }
         }
-        Ok(bytes)
+        bytes
     }
 
     fn consume(&mut self, bytes: usize) {

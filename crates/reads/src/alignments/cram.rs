@@ -188,8 +188,9 @@ impl Cram {
                     && !external.iter().any(|(_, block)| block.as_ptr_range().contains(&name.as_ptr()))
             };
             let header = &self.dictionary.header;
-            reference.with(|sequences| {
-                for record in &slice.records(sequences.clone(), header, &compression, &core, &external)? {
+            reference.with(|sequences, numbers| {
+                let all = slice.records(sequences.clone(), header, &compression, &core, &external)?;
+                for record in placed_in(&all, header, numbers)? {
                     let (flags, sequence) = (record.flags()?, record.reference_sequence_id(header).transpose()?);
                     if !(needs_none || has_checksum || flags.is_unmapped()) {
                         sequence.map_or(Ok(()), |number| self.dictionary.ensure_md5(number))?;
@@ -219,6 +220,25 @@ impl Cram {
         }
         Ok(())
     }
+}
+
+/// Those of a slice's records that lie in a range of the sequences. Records without a place go with the last. A slice that is not
+/// sorted cannot be taken range by range, since its batch would then depend on the memory.
+fn placed_in<'a, R: sam::alignment::Record>(
+    all: &'a [R],
+    header: &sam::Header,
+    numbers: Range<usize>,
+) -> io::Result<&'a [R]> {
+    let sequences = header.reference_sequences().len();
+    let number =
+        |record: &R| record.reference_sequence_id(header).and_then(Result::ok).unwrap_or(sequences).min(sequences - 1);
+    if numbers.len() == sequences {
+        return Ok(all);
+    } else if !all.is_sorted_by_key(number) {
+        return Err(io::Error::other(Cause::from(AlignmentError::ReferenceTooLarge)));
+    }
+    let [start, end] = [numbers.start, numbers.end].map(|bound| all.partition_point(|record| number(record) < bound));
+    Ok(&all[start..end])
 }
 
 /// Whether this thread is within the decoder of CRAM, whose panics become errors.

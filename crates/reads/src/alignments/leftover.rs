@@ -5,6 +5,8 @@ use crate::read::PackedRead;
 /// What a read is of its fragment. It is 0 or 1 for the first or the second mate.
 pub type Mate = u8;
 pub const SINGLE: Mate = 2;
+/// A read of an interleaved file that has no flags, and whose mate may be its neighbour in another span.
+pub const AT_EDGE: Mate = 3;
 /// The hash, the mate, the length of the low-quality tail and that of the read. They are big-endian, so that bytes sort as numbers.
 pub const HEADER_BYTES: usize = 16 + 1 + 2 + 4;
 

@@ -39,8 +39,9 @@ use self::records::Records;
 pub use self::reference::set_cram_reference;
 use crate::batch::Batch;
 use crate::compression::{COMPRESSED_BUFFER_BYTES, Raw, RawError};
-use crate::error::{AlignmentError, Cause, InputError};
+use crate::error::{AlignmentError, Cause, InputError, MateError};
 use crate::input::Input;
+use crate::interleaved::are_too_few;
 use crate::workers::{deliver_all_but_last, share};
 
 /// The reads of a file are estimated from so many places. That decides its spans, so saved batches depend on these.
@@ -117,6 +118,14 @@ impl Decoder {
         decoder.map_err(|error| explain(input, error, 0))
     }
 
+    /// The offset of the block or the container with the first record.
+    fn start(&self) -> u64 {
+        match self {
+            Self::Bam(bam) => bam.start(),
+            Self::Cram(cram) => cram.start(),
+        }
+    }
+
     fn estimate(&self, input: &Input) -> Result<[u64; 2], InputError> {
         let (size, file) = (input.size(), input.file());
         let (step, mut sums) = (size.div_ceil(SAMPLED_PLACES), [0; 3]);
@@ -148,10 +157,7 @@ pub fn estimate(input: &Input) -> Result<[u64; 2], InputError> {
 
 /// A digest of the bytes after the header, which copies of the file share. It is `None` if there are no records.
 pub(crate) fn digest_of_start(input: &Input) -> Result<Option<u64>, InputError> {
-    let start = match Decoder::open(input)? {
-        Decoder::Bam(bam) => bam.start(),
-        Decoder::Cram(cram) => cram.start(),
-    };
+    let start = Decoder::open(input)?.start();
     let mut bytes = Vec::new();
     let read = Positioned::new(input.file(), start).take(SAMPLED_BYTES).read_to_end(&mut bytes);
     read.map_err(|error| explain(input, error, start))?;
@@ -165,6 +171,8 @@ pub struct Alignments<'a> {
     batch_bytes: u64,
     span_bytes: u64,
     is_interleaved: bool,
+    /// See [`Self::neighbours`].
+    neighbours: [AtomicU64; 2],
 }
 
 impl<'a> Alignments<'a> {
@@ -180,12 +188,17 @@ impl<'a> Alignments<'a> {
         if let Decoder::Cram(cram) = &decoder {
             cram.open_reference(on_progress).map_err(|error| explain(input, error, 0))?;
         }
-        Ok(Self { input, decoder, batch_bytes, span_bytes, is_interleaved: false })
+        Ok(Self { input, decoder, batch_bytes, span_bytes, is_interleaved: false, neighbours: Default::default() })
     }
 
     /// Says whether the user has given the file as one in which each first mate is followed by its second.
     pub fn interleaved(self, is_interleaved: bool) -> Self {
         Self { is_interleaved, ..self }
+    }
+
+    /// If it is interleaved, the reads with mates and those without, in the spans that have been read. See [`ensure_pairs`].
+    pub fn neighbours(&self) -> [u64; 2] {
+        self.neighbours.each_ref().map(|count| count.load(Relaxed))
     }
 
     /// The number of its spans.
@@ -208,9 +221,14 @@ impl<'a> Alignments<'a> {
         let in_file = |cause: Cause| cause.in_file(self.input.name());
         read.map_err(|error| explain(self.input, error, range.start))?;
         if self.is_interleaved {
-            records.pair_neighbours();
+            for (count, more) in self.neighbours.iter().zip(records.pair_neighbours(span)) {
+                count.fetch_add(more, Relaxed);
+            }
         }
         let (batch, rest) = records.into_span();
+        if self.is_interleaved && range.contains(&self.decoder.start()) {
+            batch.ensure_no_index().map_err(|error| in_file(Cause::Mates(error)))?;
+        }
         leftovers.lock().add(&rest).map_err(|error| in_file(Cause::Scratch(error)))?;
         Ok(batch)
     }
@@ -227,6 +245,7 @@ impl<'a> Alignments<'a> {
             _ => Ok(None),
         };
         deliver_all_but_last(threads, of_span, &deliver)?;
+        ensure_pairs(self.input.name(), self.neighbours())?;
 
         let (leftovers, name) = (leftovers.into_inner(), self.input.name());
         let groups = Groups::new(self.spans(), leftovers.bytes(), self.batch_bytes);
@@ -245,6 +264,11 @@ impl<'a> Alignments<'a> {
         };
         share(threads, of_group, deliver).inspect(|_| warn_of_orphans(name, orphans.load(Relaxed)))
     }
+}
+
+/// Refuses a file that was given as interleaved and is not, given the [neighbours](Alignments::neighbours) of all its spans.
+pub fn ensure_pairs(file: &str, [paired, orphans]: [u64; 2]) -> Result<(), InputError> {
+    if are_too_few(paired, paired + orphans) { Err(Cause::Mates(MateError::TooFewPairs).in_file(file)) } else { Ok(()) }
 }
 
 /// Tells the user that a file has so many reads whose mates it lacks, as the parts of a file that was split have.

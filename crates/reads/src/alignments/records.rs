@@ -10,16 +10,18 @@ use noodles_sam::alignment::record::Flags;
 use noodles_sam::alignment::record::data::field::Value;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128_with_seed};
 
-use super::leftover::{Leftover, Mate, SINGLE};
+use super::leftover::{AT_EDGE, Leftover, Mate, SINGLE};
 use crate::batch::Batch;
 use crate::builder::BatchBuilder;
 use crate::error::{AlignmentError, Cause};
 use crate::names::Template;
 use crate::parse::Sink;
-use crate::quality::{PHRED_33, SCORES_SEARCHED, low_quality_tail};
+use crate::quality::{PHRED_33, SCORES_SEARCHED, tail_at_offset};
 use crate::read::PackedRead;
 
 const NAME_BITS: u32 = 32;
+/// The spots `SRR1.1` to `SRR1.4` have at most so many reads, all named alike. The names of a longer run say nothing of pairs.
+const MOST_ALIKE: usize = 16;
 
 /// A record as it is stored: on the strand of the reference, and with scores that have no offset.
 pub struct Record<'a, 'b> {
@@ -92,7 +94,7 @@ impl Records {
         if let Err(crate::Damage::TooLong { most }) = self.reads.take(letters) {
             return Err(io::Error::other(Cause::from(AlignmentError::TooLong { most })));
         }
-        self.reads.end_read(low_quality_tail(&self.qualities).min(letters.len()));
+        self.reads.end_read(tail_at_offset(&self.qualities, PHRED_33).min(letters.len()));
         Ok(())
     }
 
@@ -102,17 +104,30 @@ impl Records {
         self.reads.end_read(read.low_quality_tail);
     }
 
-    /// Takes neighbours of one name for mates although their flags do not say so. The mates of the first and the last record may be in other spans.
-    pub fn pair_neighbours(&mut self) {
-        let (last, mut at) = (self.keys.len().saturating_sub(1), 0);
-        for alike in self.keys.chunk_by_mut(|a, b| a.0 >> NAME_BITS == b.0 >> NAME_BITS) {
-            match alike {
-                [first @ (_, SINGLE), second @ (_, SINGLE)] => (*first, *second) = ((first.0, 0), (first.0, 1)),
-                [(_, mate @ SINGLE)] if at == 0 || at == last => *mate = (at == 0).into(),
-                _ => {}
-            }
+    /// Takes neighbours of one name for mates although their flags do not say so, as in an interleaved text. Gives the number of
+    /// the reads that have mates, and of those that are known to have none.
+    ///
+    /// A run of one name at either edge of the `span` may go on beyond it. Its keys get their order in the file, and its group pairs them.
+    pub fn pair_neighbours(&mut self, span: u64) -> [u64; 2] {
+        let (reads, mut at, mut unpaired, mut orphans) = (self.keys.len(), 0, 0, 0);
+        for alike in self.keys.chunk_by_mut(are_alike) {
+            let (is_first, is_last) = (at == 0, at + alike.len() == reads);
             at += alike.len();
+            if alike[0].1 != SINGLE {
+                continue;
+            } else if alike.len() > MOST_ALIKE {
+                orphans += alike.len();
+            } else if is_first || is_last {
+                unpaired += alike.len() % 2;
+                for (key, place) in alike.iter_mut().zip((2 * span + u64::from(!is_first)) * MOST_ALIKE as u64..) {
+                    *key = (key.0 >> NAME_BITS << NAME_BITS | u128::from(place as u32), AT_EDGE);
+                }
+            } else {
+                orphans += alike.len() % 2;
+                pair_in_turn(alike);
+            }
         }
+        [(reads - unpaired - orphans) as u64, orphans as u64]
     }
 
     /// Gives the batch of a span, and its leftovers, encoded.
@@ -134,6 +149,7 @@ impl Records {
     ///
     /// Those that were sequenced with a mate, and have none here, are added to `orphans`.
     pub fn into_group(mut self, is_last: bool, orphans: &AtomicU64) -> [Batch; 2] {
+        self.keys.chunk_by_mut(are_alike).filter(|alike| alike[0].1 == AT_EDGE).for_each(pair_in_turn);
         let all = self.reads.finish(false);
         let reads = Vec::from_iter(all.packed_reads());
         let (others, mut singles) = (pair_up(&self.keys, [None; 2], &reads, &mut self.reads), Vec::new());
@@ -156,6 +172,17 @@ impl Records {
     }
 }
 
+/// Whether two keys are of the same kind of mate, and have the same name but for any mate's number.
+fn are_alike(a: &(u128, Mate), b: &(u128, Mate)) -> bool {
+    a.0 >> NAME_BITS == b.0 >> NAME_BITS && a.1 == b.1
+}
+
+fn pair_in_turn(keys: &mut [(u128, Mate)]) {
+    let (pairs, rest) = keys.as_chunks_mut();
+    pairs.iter_mut().for_each(|pair: &mut [_; 2]| *pair = [(pair[0].0, 0), (pair[0].0, 1)]);
+    rest.iter_mut().for_each(|(_, mate)| *mate = SINGLE);
+}
+
 /// Adds each pair to `pairs` once its later read comes. Returns the numbers of all other reads, ascending.
 ///
 /// Once two reads wait for the same mate, nothing tells which is whose, and no more reads of that key are paired.
@@ -172,7 +199,7 @@ fn pair_up(
     }
     for (at, &(key, mate)) in keys.iter().enumerate() {
         match waiting.entry(key) {
-            _ if mate == SINGLE => others.push(at),
+            _ if matches!(mate, SINGLE | AT_EDGE) => others.push(at),
             Entry::Vacant(entry) => drop(entry.insert(Some(at))),
             Entry::Occupied(mut entry) => match entry.insert(None) {
                 Some(earlier) if keys[earlier].1 != mate => {

@@ -6,6 +6,7 @@
 use std::fs::File;
 use std::io::ErrorKind::{InvalidInput, NotFound, PermissionDenied};
 use std::io::{self, BufRead, BufReader, Write};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -68,6 +69,8 @@ pub struct Reference {
     sequences: RwLock<Repository>,
     fasta: Arc<OnceLock<Fasta>>,
     loaded_bytes: Arc<AtomicU64>,
+    /// The numbers of the sequences that are loaded if the decoder asks for them.
+    wanted: Arc<RwLock<Range<usize>>>,
     needed_bytes: u64,
 }
 
@@ -79,14 +82,16 @@ impl Reference {
         let (longest, all) = (lengths().max().unwrap_or(0), lengths().sum::<u64>());
         let needed_bytes = longest + if dictionary.is_sorted { all.min(longest + SHORT_SEQUENCES_BYTES) } else { all };
         let (loaded_bytes, fasta) = (Arc::<AtomicU64>::default(), Arc::<OnceLock<_>>::default());
+        let wanted = Arc::new(RwLock::new(0..dictionary.md5s.len()));
         let loader = Loader {
+            wanted: wanted.clone(),
             dictionary: dictionary.clone(),
             fasta: fasta.clone(),
             loaded_bytes: loaded_bytes.clone(),
             needed_bytes,
             is_blank,
         };
-        Self { dictionary, sequences: RwLock::new(Repository::new(loader)), fasta, loaded_bytes, needed_bytes }
+        Self { dictionary, sequences: RwLock::new(Repository::new(loader)), fasta, loaded_bytes, wanted, needed_bytes }
     }
 
     /// Opens the FASTA file, if one is named.
@@ -102,21 +107,20 @@ impl Reference {
         self.needed_bytes
     }
 
-    /// Calls `decode`, and does so again if it has failed for want of room for a sequence.
-    pub fn with(&self, mut decode: impl FnMut(&Repository) -> io::Result<()>) -> io::Result<()> {
-        let is_full = |outcome: &io::Result<()>| {
-            let cause = outcome.as_ref().err().and_then(|error| error.get_ref()?.downcast_ref());
-            matches!(cause, Some(Cause::Alignments(AlignmentError::ReferenceTooLarge)))
-        };
-        let mut outcome = decode(&self.sequences.read());
+    /// Calls `decode` with some sequences and the range of their numbers, and does so again if it has failed for want of room for one.
+    /// If those that it needs do not fit together, it gets one range after another, and all other sequences are empty.
+    pub fn with(&self, mut decode: impl FnMut(&Repository, Range<usize>) -> io::Result<()>) -> io::Result<()> {
+        let all = 0..self.dictionary.md5s.len();
+        let mut outcome = decode(&self.sequences.read(), all.clone());
         if is_full(&outcome) {
             let sequences = self.sequences.write();
             // Another thread may have made room meanwhile.
-            outcome = decode(&sequences);
+            outcome = decode(&sequences, all.clone());
             if is_full(&outcome) {
-                sequences.clear();
-                self.loaded_bytes.store(0, Relaxed);
-                outcome = decode(&sequences);
+                outcome = self.in_ranges(&sequences, all.clone(), &mut decode);
+                if *self.wanted.read() != all {
+                    self.restart(&sequences, all);
+                }
             }
         }
         outcome.map_err(|error| match error.to_string().contains("reference sequence checksum mismatch") {
@@ -124,12 +128,40 @@ impl Reference {
             false => error,
         })
     }
+
+    /// Halves a range until its sequences fit.
+    fn in_ranges(
+        &self,
+        sequences: &Repository,
+        range: Range<usize>,
+        decode: &mut impl FnMut(&Repository, Range<usize>) -> io::Result<()>,
+    ) -> io::Result<()> {
+        self.restart(sequences, range.clone());
+        let (outcome, middle) = (decode(sequences, range.clone()), range.start.midpoint(range.end));
+        if !is_full(&outcome) || range.len() < 2 {
+            return outcome;
+        }
+        self.in_ranges(sequences, range.start..middle, decode)?;
+        self.in_ranges(sequences, middle..range.end, decode)
+    }
+
+    fn restart(&self, sequences: &Repository, wanted: Range<usize>) {
+        sequences.clear();
+        self.loaded_bytes.store(0, Relaxed);
+        *self.wanted.write() = wanted;
+    }
+}
+
+fn is_full(outcome: &io::Result<()>) -> bool {
+    let cause = outcome.as_ref().err().and_then(|error| error.get_ref()?.downcast_ref());
+    matches!(cause, Some(Cause::Alignments(AlignmentError::ReferenceTooLarge)))
 }
 
 struct Loader {
     dictionary: Arc<Dictionary>,
     fasta: Arc<OnceLock<Fasta>>,
     loaded_bytes: Arc<AtomicU64>,
+    wanted: Arc<RwLock<Range<usize>>>,
     needed_bytes: u64,
     is_blank: bool,
 }
@@ -142,6 +174,9 @@ impl noodles_fasta::repository::Adapter for Loader {
 
 impl Loader {
     fn load(&self, name: &[u8]) -> io::Result<Vec<u8>> {
+        if self.dictionary.number_of(name).is_some_and(|number| !self.wanted.read().contains(&number)) {
+            return Ok(Vec::new());
+        }
         let length = self.dictionary.header.reference_sequences()[name].length().get();
         // The slices of a sorted file with few reads span several long sequences.
         let most_bytes = self.needed_bytes + if self.dictionary.is_sorted { limits::spare_bytes() / 2 } else { 0 };

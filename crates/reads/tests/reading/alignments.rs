@@ -442,3 +442,13 @@ fn namesakes_that_nothing_tells_apart_are_single_wherever_the_spans_end() {
     std::fs::write(run.path("reads.sam"), sam).unwrap();
     run.assert_read(&run.convert("view -O cram,seqs_per_slice=333"), "side by side");
 }
+
+/// A consensus of several reads has such scores. As text, they could be Phred+64 from 39 down to 4.
+#[test]
+fn high_scores_are_not_taken_for_phred_64() {
+    let (mut run, letters) = (Run::new(0, 0, 1), pick(&mut Rng::with_seed(1), b"ACGT", 100));
+    let (bases, scores) = (letters.escape_ascii(), "g".repeat(60) + &"D".repeat(40));
+    std::fs::write(run.path("reads.sam"), format!("r\t4\t*\t0\t0\t*\t*\t0\t0\t{bases}\t{scores}\n")).unwrap();
+    run.fragments.push(vec![(letters, 0)]);
+    run.assert_read(&run.convert("view -b"), "with high scores");
+}

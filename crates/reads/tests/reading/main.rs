@@ -2,6 +2,7 @@
 
 mod alignments;
 mod batches;
+mod interleaved;
 mod layouts;
 mod mutations;
 mod pairs;

@@ -243,3 +243,24 @@ fn records_that_are_wrapped_only_after_the_head_are_refused_by_every_reader() {
         assert!(outcome.unwrap_err().to_string().contains("seqkit seq -w 0"));
     }
 }
+
+#[test]
+fn equally_long_reads_in_fasta_may_end_with_a_shorter_one_only_if_its_line_ends() {
+    let reads = |count: usize| ">r\nACGTACGTAC\nGGATCCAATT\n".repeat(count);
+    let cases = [
+        (reads(150) + ">r\nACGTACGTAC\nGGA", true),
+        (reads(5000) + ">r\nA", true),
+        (reads(150) + ">r\nACGTACGTAC\nGGA\n", false),
+        (reads(150) + ">r\nACGTACGTAC\nGGATCCAATT", false),
+        (reads(150) + ">r\nACG\n" + &reads(20) + ">r\nACG", false),
+        (reads(3) + ">r\nACG", false),
+    ];
+    for (case, (text, is_cut)) in cases.iter().enumerate() {
+        for (content, batch_bytes) in compressed_each_way(text.as_bytes()).iter().zip([300, 1 << 20].repeat(3)) {
+            for outcome in [from_file(content, batch_bytes, 2), from_stream(&content[..], batch_bytes, 2)] {
+                let complaint = outcome.err().map(|it| it.to_string().contains("cut short"));
+                assert_eq!(complaint, is_cut.then_some(true), "case {case}");
+            }
+        }
+    }
+}

@@ -2,6 +2,7 @@
 
 mod addresses;
 pub mod pipes;
+mod probation;
 pub mod progress;
 pub mod query;
 mod spool;

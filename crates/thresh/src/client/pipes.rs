@@ -239,7 +239,7 @@ impl Feeder {
         }
         let streams = self.opened.take().map_or_else(|| self.pipe.open(), Ok)?;
         Ok(streams.map(|it| Stream {
-            must_have_bytes: it.must_have_bytes && !self.pipe.is_only_input,
+            must_have_reads: it.must_have_reads && !self.pipe.is_only_input,
             reading: self.reading,
             ..it
         }))
@@ -320,7 +320,7 @@ impl Feeder {
             self.is_unread = true;
             // The batch of an empty pipe can be sent again even if the pipe has not been read.
             if measure(self.pipe.batch_size, self.nothing(), |_, _| Ok(()))?.checksum() == saved {
-                return Ok(runtime.block_on(stream.close(&submit_all(runtime, &stream, self.nothing(), None)?))?);
+                return Ok(runtime.block_on(stream.close(&submit_all(runtime, &stream, self.nothing())?))?);
             }
             // A leader that does not know of the closing yet will learn of it from the manifests.
             return Ok(runtime.block_on(stream.report_comparison(true))?);
@@ -343,7 +343,7 @@ impl Feeder {
                 self.is_resumed || !self.use_saved || self.has_reads(),
                 "{name} brings no reads, and none have been saved from it for --use-saved-pipes; check --state-dir"
             );
-            submit_all(runtime, &stream, self.open()?, None)?
+            submit_all(runtime, &stream, self.open()?)?
         };
         self.is_confirmed.store(true, Relaxed);
         Ok(runtime.block_on(stream.close(&digests))?)
@@ -368,7 +368,7 @@ impl Feeder {
             Some(Spooled { spool, .. }) => {
                 spool.for_each(|ordinal, batch| Ok(runtime.block_on(stream.save(ordinal, batch)).map(drop)?))?
             }
-            None if self.has_reads() => submit_all(runtime, &stream, self.open()?, None)?,
+            None if self.has_reads() => submit_all(runtime, &stream, self.open()?)?,
             None => return Ok(()),
         };
         Ok(runtime.block_on(stream.close(&digests))?)

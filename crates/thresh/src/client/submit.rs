@@ -13,10 +13,13 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc, watch};
 
 use super::Contact;
+use super::probation::Probation;
 use crate::lanes::{distinct_paths, ensure_no_index};
 
 /// Batches are kept until they are acknowledged, so reading gets only this many bytes of text ahead of that.
 const MOST_TEXT_KEPT: u64 = 1 << 30;
+/// A pipe may pass a checksum and then fall silent, so the batches that wait for one are looked at this often.
+const CHECKSUM_POLL: Duration = Duration::from_millis(100);
 /// The log gets a line this often while batches are being saved, and one at the end.
 const LOG_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -87,10 +90,13 @@ pub fn run(args: &Args) -> Result<()> {
         let reads = files.open(stream.source().declared.batch_size, Duration::from_secs(args.contact.timeout))?;
         let reads = reads.map(|it| Stream { sound_file: sound.next().flatten(), ..it });
         let saved: Report = |batch| Ok(writeln!(stdout(), "saved {} {}", batch.ordinal, batch.reads)?);
-        let digests = tokio::task::block_in_place(|| submit_all(&runtime, &stream, reads, Some(saved)))?;
+        let (digests, rest) = tokio::task::block_in_place(|| save_all(&runtime, &stream, reads, Some(saved)))?;
         if !args.no_close {
             stream.close(&digests).await?;
+            rest.iter().try_for_each(saved)?;
             writeln!(stdout(), "closed {}", digests.batches())?;
+        } else if !rest.is_empty() {
+            tracing::warn!("the last {} batches are acknowledged only when the stream is closed", rest.len());
         }
         Ok(())
     })
@@ -136,50 +142,23 @@ impl Throughput {
     }
 }
 
-/// Keeps the batches of interleaved reads from being acknowledged until they have shown pairs. Single reads that were given so by
-/// mistake are refused only at their end, and must not have bound the stream by then.
-struct Probation {
-    lacking_pairs: u64,
-    waiting: Vec<SavedBatch>,
-}
-
-impl Probation {
-    /// `SRR1.1` to `SRR1.4` pass for two pairs.
-    const TELLING_PAIRS: u64 = 3;
-
-    fn of(reads: &Lane<Stream>) -> Self {
-        Self {
-            lacking_pairs: if matches!(reads, Lane::Interleaved(_)) { Self::TELLING_PAIRS } else { 0 },
-            waiting: Vec::new(),
-        }
-    }
-
-    /// Looks at a batch, and gives whether batches may now be acknowledged. The last comes only if the reads have passed all checks.
-    fn admits(&mut self, batch: &Batch) -> bool {
-        let pairs = if batch.is_paired() { batch.read_count() / 2 } else { 0 };
-        self.lacking_pairs = if batch.is_last() { 0 } else { self.lacking_pairs.saturating_sub(pairs) };
-        self.lacking_pairs == 0
-    }
-
-    /// Takes a batch, and gives those that are due.
-    fn pass(&mut self, saved: SavedBatch) -> Vec<SavedBatch> {
-        self.waiting.push(saved);
-        if self.lacking_pairs == 0 { std::mem::take(&mut self.waiting) } else { Vec::new() }
-    }
-}
-
 /// Tells the user that a batch is acknowledged.
 type Report = fn(&SavedBatch) -> Result<()>;
 
-/// Submits all of `reads`, and calls `report` for each batch as it is acknowledged, in order. It blocks until all are.
-///
-/// Without a report nobody is promised anything of single batches, so they are not kept in memory for a later team.
-pub fn submit_all(
+/// Submits all of `reads`, and blocks until they bind the stream. Nobody is promised anything of single batches.
+pub fn submit_all(runtime: &Handle, stream: &Submission, reads: Lane<Stream>) -> Result<BatchDigests> {
+    save_all(runtime, stream, reads, None).map(|(digests, _)| digests)
+}
+
+/// Saves all of `reads`, and calls `report` for each batch as it is acknowledged, in order. Only with a report are batches kept
+/// in memory for a later team. If too many have waited for a checksum to be kept, it gives them and all later ones, which only the
+/// closing of the stream acknowledges.
+fn save_all(
     runtime: &Handle,
     stream: &Submission,
     reads: Lane<Stream>,
     report: Option<Report>,
-) -> Result<BatchDigests> {
+) -> Result<(BatchDigests, Vec<SavedBatch>)> {
     let (source, began) = (stream.source(), Instant::now());
     let reads = reads.map(|it| Stream { reading: stream.reading(), ..it });
     let (label, mut throughput) =
@@ -188,7 +167,7 @@ pub fn submit_all(
     let most_kept = (MOST_TEXT_KEPT / source.declared.batch_size).max(2 * BATCHES_IN_FLIGHT as u64);
     // Batches below this ordinal may be saved. After a failure no acknowledgement may come to raise it.
     let limit = &watch::Sender::new(if report.is_some() { most_kept } else { u64::MAX });
-    let probation = Mutex::new(Probation::of(&reads));
+    let probation = Mutex::new(Probation::of(&reads, *limit.borrow(), sender));
     let lift_limit = || limit.send_modify(|limit| *limit = u64::MAX);
     let acknowledge = async {
         let all = stream.acknowledge_in_order(saved, |batch| {
@@ -196,14 +175,20 @@ pub fn submit_all(
             throughput.add(&label, batch);
             report.map_or(Ok(()), |report| report(batch))
         });
-        tokio::select! { biased; result = all => result, () = failure.notified() => Ok(Vec::new()) }
+        let until_failure = async {
+            while tokio::time::timeout(CHECKSUM_POLL, failure.notified()).await.is_err() {
+                probation.lock().pass_on()?;
+            }
+            Ok(Vec::new())
+        };
+        tokio::select! { biased; result = all => result, result = until_failure => result }
     };
-    let (in_doubt, digests) = std::thread::scope(|scope| {
+    let (in_doubt, digests, rest) = std::thread::scope(|scope| {
         let acknowledging = scope.spawn(|| runtime.block_on(acknowledge).inspect_err(|_| lift_limit()));
         // The channel is closed only if acknowledging has failed, and that error is the one that counts.
-        let digests = measure(source.declared.batch_size, reads, move |ordinal, batch| {
+        let digests = measure(source.declared.batch_size, reads, |ordinal, batch| {
             ensure!(
-                probation.lock().admits(batch) || ordinal < most_kept,
+                probation.lock().admit(ordinal, batch) || ordinal < most_kept,
                 "the first {ordinal} batches of the interleaved reads have no pairs; submit single reads without --interleaved, or put \
                  the pairs first"
             );
@@ -212,20 +197,27 @@ pub fn submit_all(
             if saved.is_in_doubt {
                 lift_limit();
             }
-            let due = probation.lock().pass(if *limit.borrow() < u64::MAX { saved } else { saved.unkept() });
-            due.into_iter().try_for_each(|saved| Ok(sender.send(saved)?))
+            let saved = if *limit.borrow() < u64::MAX { saved } else { saved.unkept() };
+            let mut probation = probation.lock();
+            probation.take(saved)?;
+            if probation.has_given_up() {
+                lift_limit();
+            }
+            Ok(())
         });
+        let rest = probation.lock().end();
         if digests.is_err() {
             failure.notify_one();
         }
-        acknowledging.join().expect("a panic ends the process").and_then(|rest| Ok((rest, digests?)))
+        acknowledging.join().expect("a panic ends the process").and_then(|in_doubt| Ok((in_doubt, digests?, rest)))
     })?;
     if let Some(report) = report.filter(|_| !in_doubt.is_empty()) {
         stream.confirm(&digests)?;
         in_doubt.iter().inspect(|batch| throughput.add(&label, batch)).try_for_each(report)?;
     }
+    rest.iter().for_each(|batch| throughput.add(&label, batch));
     throughput.log(&label, "in all");
-    Ok(digests)
+    Ok((digests, rest))
 }
 
 /// Cuts reads into batches, visits each, and returns their digests.

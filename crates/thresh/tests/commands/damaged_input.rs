@@ -1,10 +1,10 @@
-//! Every command refuses input that is visibly cut short, in every format, and takes the whole one.
+//! Every command refuses input that is visibly cut short or damaged, in every format, and takes the whole one.
 
 use std::fs::{self, File};
-use std::io::{Seek, SeekFrom};
+use std::io::{Read, Seek, SeekFrom};
 
 use crate::common::alignments::samtools;
-use crate::common::{Sandbox, gzip, random_letters};
+use crate::common::{Sandbox, codes, gzip, peer_addresses, random_letters, until};
 
 const JOBS: [&str; 5] = [
     "assemble -k 21 --nodes 2 -t 2",
@@ -16,9 +16,11 @@ const JOBS: [&str; 5] = [
 const SUBMIT: &str = "submit -o streamed --stream s";
 
 /// The reads of each case, and what the refusal says. Standard input has only a line end.
-const CASES: [(&str, &str); 20] = [
+const CASES: [(&str, &str); 24] = [
     ("cut.fq", "ends in the middle"),
     ("cut.fa", "ends in the middle"),
+    ("short.fa", "cut short"),
+    ("short.fa.gz", "cut short"),
     ("cut.fq.gz", "cut off"),
     ("cut.fq.zst", "cut off"),
     ("announced.fq.zst", "announces a frame"),
@@ -37,6 +39,8 @@ const CASES: [(&str, &str); 20] = [
     ("-1 a_R1.fq -2 other.fq", "out of step"),
     ("--interleaved odd.fq", "cut short"),
     ("--interleaved odd.fq.gz", "cut short"),
+    ("--interleaved spots.fq", "an index"),
+    ("--interleaved spots.fq.gz", "an index"),
 ];
 
 /// `xz` of no text.
@@ -59,7 +63,14 @@ fn files() -> Sandbox {
         samtools(&sandbox.path(""), &format!("import -0 a_R1.fq -o {name}"));
         fs::read(sandbox.path(name)).unwrap()
     });
+    let short = String::from_iter((0..400).map(|at| format!(">r\n{}\n", &genome[at..][..100]))) + ">r\nACGT";
+    let index = |number| format!("@r{number}x\nACGTACGT\n+\nIIIIIIII\n").repeat(2);
+    let spots = String::from_iter((0..400).map(|number| firsts[number].clone() + &index(number) + &seconds[number]));
     let files = [
+        ("short.fa.gz", gzip(short.as_bytes())),
+        ("short.fa", short.into()),
+        ("spots.fq.gz", gzip(spots.as_bytes())),
+        ("spots.fq", spots.into()),
         ("genome.fa", format!(">chr\n{genome}").into()),
         ("assembly.fa", format!(">chr\n{genome}").into()),
         ("cut.fq", cut(&whole)),
@@ -85,20 +96,18 @@ fn files() -> Sandbox {
     sandbox
 }
 
+/// Says how a command has ended, unless it has refused these reads with these words.
+fn unless_refused(sandbox: &Sandbox, command: &str, (reads, words): (&str, &str)) -> Option<String> {
+    let mut process = sandbox.command(&format!("{command} {reads}"));
+    let output = process.stdin(File::open(sandbox.path("line")).unwrap()).output().unwrap();
+    let complaint = String::from_utf8_lossy(&output.stderr).lines().last().unwrap_or_default().to_owned();
+    drop(fs::remove_dir_all(sandbox.path("out")));
+    (output.status.code() != Some(1) || !complaint.contains(words)).then(|| format!("{command} {reads}: {complaint}"))
+}
+
 /// Gives the cases that a command does not refuse as it should.
 fn overlooked(sandbox: &Sandbox, command: &str, more: (&str, &str)) -> Vec<String> {
-    let outcome = |(reads, words): (&str, &str)| {
-        let output = sandbox
-            .command(&format!("{command} {reads}"))
-            .stdin(File::open(sandbox.path("line")).unwrap())
-            .output()
-            .unwrap();
-        let complaint = String::from_utf8_lossy(&output.stderr).lines().last().unwrap_or_default().to_owned();
-        drop(fs::remove_dir_all(sandbox.path("out")));
-        (output.status.code() != Some(1) || !complaint.contains(words))
-            .then(|| format!("{command} {reads}: {complaint}"))
-    };
-    CASES.into_iter().chain([more]).filter_map(outcome).collect()
+    CASES.into_iter().chain([more]).filter_map(|case| unless_refused(sandbox, command, case)).collect()
 }
 
 #[test]
@@ -110,6 +119,56 @@ fn every_job_refuses_every_cut() {
         JOBS.map(|job| overlooked(&sandbox, &format!("{job} -o out second.fq"), by_name(job))).concat(),
         [""; 0]
     );
+}
+
+/// Writes the first mates in each format with each kind of damage, and gives the names of those files.
+fn damage_each_format(sandbox: &Sandbox) -> Vec<String> {
+    samtools(&sandbox.path(""), "fastq -0 whole.bgzf.gz whole.bam");
+    let read = |name: &str| fs::read(sandbox.path(name)).unwrap();
+    let (text, mut zstd, mut bzip2) = (read("a_R1.fq"), zstd::bulk::Compressor::new(1).unwrap(), Vec::new());
+    zstd.include_checksum(true).unwrap();
+    bzip2::read::BzEncoder::new(&text[..], bzip2::Compression::fast()).read_to_end(&mut bzip2).unwrap();
+    let formats = [
+        ("fq.gz", gzip(&text)),
+        ("bgzf.gz", read("whole.bgzf.gz")),
+        ("fq.zst", zstd.compress(&text).unwrap()),
+        ("fq.bz2", bzip2),
+        ("fq.xz", liblzma::encode_all(&text[..], 1).unwrap()),
+        ("bam", read("whole.bam")),
+        ("cram", read("whole.cram")),
+        ("fq", text),
+    ];
+    let mut names = Vec::new();
+    for (ending, bytes) in formats {
+        let (head, tail) = bytes.split_at(bytes.len() * 3 / 5);
+        let kinds = [
+            ("halved", head.to_vec()),
+            ("endless", bytes[..bytes.len() - 3].to_vec()),
+            ("zeroed", [head, &vec![0; tail.len()]].concat()),
+            ("holed", [head, &[0; 50], &tail[50..]].concat()),
+            ("spliced", [head, &tail[50..]].concat()),
+            ("flipped", [head, &[tail[0] ^ 0x80], &tail[1..]].concat()),
+        ];
+        for (kind, bytes) in kinds {
+            names.push(format!("{kind}.{ending}"));
+            sandbox.write(&format!("{kind}.{ending}"), bytes);
+        }
+    }
+    names
+}
+
+#[test]
+fn every_command_refuses_every_kind_of_damage_in_every_format() {
+    let sandbox = files();
+    let mut job = sandbox.start("count -k 21 --nodes 2 -t 2 --stream s -o streamed --pause-limit 600");
+    sandbox.wait_for_members("-o streamed", 2);
+    let (names, mut overlooked) = (damage_each_format(&sandbox), Vec::new());
+    for command in JOBS.map(|job| format!("{job} -o out second.fq")).into_iter().chain([SUBMIT.to_owned()]) {
+        overlooked.extend(names.iter().filter_map(|name| unless_refused(&sandbox, &command, (name, name))));
+    }
+    assert_eq!(overlooked, [""; 0]);
+    sandbox.run(&format!("{SUBMIT} a_R1.fq"));
+    assert!(job.0.wait().unwrap().success());
 }
 
 #[test]
@@ -153,4 +212,50 @@ fn a_descriptor_that_stands_within_its_file_is_refused_and_a_list_may_be_standar
     sandbox.write("list", "a_R1.fq\n");
     let mut listed = sandbox.command("count --nodes 1 -t 1 -o listed --list -");
     assert!(listed.stdin(File::open(sandbox.path("list")).unwrap()).output().unwrap().status.success());
+}
+
+#[test]
+fn an_input_that_hangs_as_the_job_starts_is_given_up() {
+    let sandbox = files();
+    let peers = format!("--peers {} --rank 0 --job-name a --secret-file secret", peer_addresses(2).join(","));
+    let args = |job: &str, out: &str| format!("{job} --pause-limit 10 -o {out} a_R1.fq");
+    let mut cases = [
+        ("a_R1.fq", sandbox.command(&args(JOBS[0], "assembled"))),
+        ("a_R1.fq", sandbox.command(&args(JOBS[1], "unitigs"))),
+        ("assembly.fa", sandbox.command(&args(JOBS[3], "judged"))),
+        ("other.fq", sandbox.command(&args(&format!("assemble -t 1 {peers} -1 second.fq -2 other.fq"), "peer"))),
+        ("a_R1.fq", sandbox.tasks(0, &[0], &args("count -t 1", "task")).remove(0)),
+    ];
+    let jobs = cases.iter_mut().map(|(file, command)| {
+        sandbox.spawn(sandbox.watch_syncs(command).env("UNREADABLE", sandbox.path(file)).env("READS_HANG", "1"))
+    });
+    let mut jobs = Vec::from_iter(jobs);
+    until("all give up", || jobs.iter_mut().all(|job| job.0.try_wait().unwrap().is_some()));
+    assert_eq!(codes(jobs), [75; 5]);
+    assert!(cases.iter().all(|(file, _)| sandbox.logs().contains(&format!("{file} for 10s"))));
+}
+
+#[test]
+fn a_peer_that_cannot_read_a_file_leaves_it_to_the_others_only_if_theirs_is_the_very_same() {
+    let sandbox = files();
+    thresh_transport::Secret::load_or_create(&sandbox.path("secret")).unwrap();
+    std::os::unix::fs::symlink("/proc/self/cwd/a_R1.fq", sandbox.path("seen")).unwrap();
+    fs::create_dir(sandbox.path("own"))
+        .and_then(|()| fs::copy(sandbox.path("other.fq"), sandbox.path("own/a_R1.fq")))
+        .unwrap();
+    let start = |name: &str, folders: [&str; 3]| {
+        let [secret, out, seen] = ["secret", name, "seen"].map(|it| sandbox.path(it).display().to_string());
+        let peers = format!("--peers {} --job-name {name} --secret-file {secret}", peer_addresses(3).join(","));
+        Vec::from_iter(folders.into_iter().enumerate().map(|(rank, folder)| {
+            let mut command =
+                sandbox.command(&format!("count -t 1 {peers} --rank {rank} --host h{rank} -o {out} {seen}"));
+            let fault = (rank == 2).then_some(("UNREADABLE", &seen));
+            sandbox.spawn(sandbox.watch_syncs(&mut command).current_dir(sandbox.path(folder)).envs(fault))
+        }))
+    };
+    let mut shared = start("shared", [""; 3]);
+    assert!(shared[2].0.wait().unwrap().success());
+    assert_eq!((codes(shared), sandbox.json("shared/run.json")["reads"].as_u64()), (vec![0; 3], Some(400)));
+    assert_eq!(start("apart", ["", "", "own"])[2].0.wait().unwrap().code(), Some(75));
+    assert!(sandbox.logs().contains("without naming any reads"));
 }

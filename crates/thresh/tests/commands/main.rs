@@ -15,6 +15,7 @@ mod memory;
 mod outputs;
 mod paired_input;
 mod peers;
+mod pipes;
 mod quality;
 mod samples;
 mod summary;

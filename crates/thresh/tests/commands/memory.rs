@@ -504,3 +504,39 @@ fn the_memory_that_is_named_for_cram_does_not_bring_more_nodes_than_it_serves() 
     assert!(mebibytes >= 512, "{mebibytes}M are enough for one node only");
     sandbox.run(&format!("{job} --memory {mebibytes}M"));
 }
+
+#[test]
+fn dozens_of_clients_that_submit_at_once_keep_within_the_least_memory() {
+    let (sandbox, clients) = (Sandbox::new(), 40);
+    // Unknown letters fill batches, and leave nothing to count.
+    let known = random_letters(&mut fastrand::Rng::with_seed(1), 100);
+    sandbox.write("lane.fa", format!(">r\n{known}{}\n", "N".repeat(100_000)).repeat(400));
+    let job = format!("count -o out {TEAM} {}", String::from_iter((0..clients).map(|it| format!(" --stream s{it}"))));
+    let mebibytes = needed(&sandbox.fail(&format!("{job} --memory 8M")));
+    let mut processes = vec![sandbox.start(&format!("{job} --memory {mebibytes}M"))];
+    sandbox.wait_for_members("-o out", 3);
+    processes.extend((0..clients).map(|it| sandbox.start(&format!("submit -o out --stream s{it} lane.fa"))));
+    assert!(crate::common::codes(processes).iter().all(|&code| code == 0));
+    assert!(peaks(&sandbox).iter().all(|peak| 3 * peak <= mebibytes << 20), "{:?} of {mebibytes}M", peaks(&sandbox));
+}
+
+#[test]
+fn sorted_cram_whose_slice_spans_many_long_sequences_is_read_in_the_least_memory() {
+    let (sandbox, rng) = (Sandbox::new(), &mut fastrand::Rng::with_seed(1));
+    let (mut genome, mut header, mut records) = (String::new(), String::new(), String::new());
+    for number in 0..9 {
+        let start = random_letters(rng, 1000);
+        genome += &format!(">chr{number}\n{start}{}\n", "A".repeat(10_000_000 - 1000));
+        header += &format!("@SQ\tSN:chr{number}\tLN:10000000\n");
+        for at in (0..900).step_by(10) {
+            records +=
+                &format!("r{number}x{at}\t0\tchr{number}\t{}\t0\t100M\t*\t0\t0\t{}\t*\n", at + 1, &start[at..][..100]);
+        }
+    }
+    sandbox.write("genome.fa", genome);
+    sandbox
+        .write("reads.sam", format!("{header}{records}u\t4\t*\t0\t0\t*\t*\t0\t0\t{}\t*\n", random_letters(rng, 100)));
+    samtools(&sandbox.path(""), "sort -O cram,multi_seq_per_slice=1 --reference genome.fa -o reads.cram reads.sam");
+    let job = "--unitigs -k 31 --min-count 1 --cram-reference genome.fa reads.cram";
+    assert_least_is_kept(&sandbox, "--nodes 1 --threads 1", job);
+}

@@ -63,8 +63,8 @@ fn a_pipe_that_brings_nothing_is_refused_beside_other_reads() {
         let args = format!("{command} {EXACT} 0.fq -");
         assert_refused(run_piped(&sandbox, &args, b""), "/dev/stdin: holds no reads");
         sandbox.run(&format!("{command} {EXACT} 0.fq /dev/null"));
-        // An empty gzip stream shows that its writer has finished.
-        assert!(run_piped(&sandbox, &args, &gzip(b"")).status.success());
+        // This is what `false | gzip` writes.
+        assert_refused(run_piped(&sandbox, &args, &gzip(b"")), "/dev/stdin: holds no reads");
         sandbox.assert_same("out", "expected", command);
     }
 }

@@ -1,0 +1,108 @@
+//! Learns from the system whether the programs that wrote a pipe have failed. The pipe itself ends alike either way.
+//!
+//! Writers are found in `/proc`, so they must be this user's, on this host, and still running when the first bytes come. One that
+//! has more to write than a pipe holds is. Linux tells how a process has ended until its parent has asked, and from 6.15 on also later.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::unix::fs::MetadataExt;
+use std::os::unix::process::ExitStatusExt;
+use std::path::Path;
+use std::process::ExitStatus;
+
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::process::{Pid, PidfdFlags, pidfd_open};
+
+/// A program may close its output just before it exits. One that runs for longer than this has closed it on purpose.
+const TIME_TO_EXIT: Timespec = Timespec { tv_sec: 0, tv_nsec: 200_000_000 };
+/// The numbers of two fields of `/proc/PID/stat`.
+const PARENT: usize = 4;
+const EXIT_STATUS: usize = 52;
+
+/// The processes that write to a pipe, but for those whose parents do too. A shell answers for its commands.
+pub(crate) struct Writers(Vec<Writer>);
+
+struct Writer {
+    pid: i32,
+    name: String,
+    descriptor: OwnedFd,
+}
+
+impl Writers {
+    /// Waits until a pipe has bytes or has ended, and looks who has it open.
+    pub fn of(pipe: &File) -> Self {
+        await_readable(pipe, None);
+        let Ok(target) = fs::read_link(format!("/proc/self/fd/{}", pipe.as_raw_fd())) else { return Self(Vec::new()) };
+        let pids = entries("/proc".as_ref()).filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+        let parents =
+            BTreeMap::from_iter(pids.filter(|&pid| writes_to(pid, &target)).map(|pid| (pid, field(pid, PARENT))));
+        let topmost = parents.iter().filter(|(_, parent)| parent.is_none_or(|it| !parents.contains_key(&it)));
+        Self(topmost.filter_map(|(&pid, _)| Writer::watch(pid)).collect())
+    }
+
+    /// Fails if all have failed, once the pipe has ended. Beside a sound one, another may only have kept the pipe open until it was killed.
+    pub fn ensure_success(&mut self) -> io::Result<()> {
+        let failures = self.0.iter().map(|writer| Some((&writer.name, writer.end().filter(|it| !it.success())?)));
+        let Some((name, status)) = failures.collect::<Option<Vec<_>>>().and_then(|mut all| all.pop()) else {
+            // The end may be read again, and is then not waited for.
+            self.0.clear();
+            return Ok(());
+        };
+        let complaint = format!(
+            "the program that wrote to it, `{name}`, has failed ({status}), so it may be cut short. Run that again; if you know \
+             its output to be whole, pipe it in through `cat`"
+        );
+        Err(io::Error::new(ErrorKind::BrokenPipe, complaint))
+    }
+}
+
+impl Writer {
+    fn watch(pid: i32) -> Option<Self> {
+        let descriptor = pidfd_open(Pid::from_raw(pid)?, PidfdFlags::empty()).ok()?;
+        let name = thresh_files::read_text(format!("/proc/{pid}/comm")).unwrap_or_default().trim_end().to_owned();
+        Some(Self { pid, name, descriptor })
+    }
+
+    /// How it has ended, as far as the system tells. One that still runs shows as a success.
+    fn end(&self) -> Option<ExitStatus> {
+        await_readable(&self.descriptor, Some(&TIME_TO_EXIT));
+        let while_listed = field(self.pid, EXIT_STATUS);
+        self.status_once_gone().or(while_listed).map(ExitStatus::from_raw)
+    }
+
+    fn status_once_gone(&self) -> Option<i32> {
+        let wanted = u64::from(libc::PIDFD_INFO_EXIT);
+        // SAFETY: the structure has only numbers, and the request makes the system write no more than that structure.
+        let (result, info) = unsafe {
+            let mut info = std::mem::zeroed::<libc::pidfd_info>();
+            info.mask = wanted;
+            (libc::ioctl(self.descriptor.as_raw_fd(), libc::PIDFD_GET_INFO, &raw mut info), info)
+        };
+        (result == 0 && info.mask & wanted != 0).then_some(info.exit_code)
+    }
+}
+
+/// A process's descriptor becomes readable when it ends.
+fn await_readable(descriptor: impl AsFd, limit: Option<&Timespec>) {
+    let _ = rustix::io::retry_on_intr(|| poll(&mut [PollFd::new(&descriptor, PollFlags::IN)], limit));
+}
+
+fn entries(folder: &Path) -> impl Iterator<Item = fs::DirEntry> + use<> {
+    fs::read_dir(folder).into_iter().flatten().flatten()
+}
+
+/// The links are not followed, since another file of the process may be on a filesystem that hangs. Each has the mode in which it is open.
+fn writes_to(pid: i32, target: &Path) -> bool {
+    entries(format!("/proc/{pid}/fd").as_ref()).any(|link| {
+        fs::read_link(link.path()).is_ok_and(|it| it == target)
+            && link.metadata().is_ok_and(|it| it.mode() & libc::S_IWUSR != 0)
+    })
+}
+
+/// Fields are counted from 1. The second is the name, which may hold anything.
+fn field(pid: i32, number: usize) -> Option<i32> {
+    let stat = thresh_files::read_text(format!("/proc/{pid}/stat")).ok()?;
+    stat.rsplit_once(')')?.1.split_whitespace().nth(number - 3)?.parse().ok()
+}

@@ -1,0 +1,114 @@
+//! What a pipe has brought counts only if it has passed its checksums, and its writer has not failed.
+
+use std::io::{BufRead, BufReader, Write};
+use std::process::{Command, Output, Stdio};
+
+use crate::common::{Running, Sandbox, gzip, random_letters, until};
+
+const COUNT: &str = "count -k 21 --nodes 2 -t 2";
+const SUBMIT: &str = "submit -o streamed --stream s";
+
+fn reads(count: usize) -> Vec<u8> {
+    let mut rng = fastrand::Rng::with_seed(1);
+    let genome = random_letters(&mut rng, 2000);
+    let read = |_| format!("@r\n{}\n+\n{}\n", &genome[rng.usize(..1900)..][..100], "I".repeat(100));
+    String::from_iter((0..count).map(read)).into()
+}
+
+fn start_job(sandbox: &Sandbox, batch_size: &str) -> Running {
+    let job = sandbox.start(&format!("{COUNT} --batch-size {batch_size} --stream s -o streamed"));
+    sandbox.wait_for_members("-o streamed", 2);
+    job
+}
+
+/// Runs a command on the output of a script.
+fn run_after(sandbox: &Sandbox, script: &str, args: &str) -> Output {
+    let mut shell = Command::new("sh");
+    let shell = shell.args(["-c", script]).current_dir(sandbox.path("")).stdout(Stdio::piped());
+    let mut writer = Running(shell.spawn().unwrap());
+    sandbox.command(args).stdin(writer.0.stdout.take().unwrap()).output().unwrap()
+}
+
+#[track_caller]
+fn assert_refused(output: &Output, words: &str) {
+    let complaint = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.code() == Some(1) && complaint.contains(words), "{}: {complaint}", output.status);
+}
+
+#[test]
+fn no_command_takes_a_pipe_whose_writer_has_failed_between_two_records() {
+    let sandbox = Sandbox::new();
+    sandbox.write("reads.fq", reads(8000));
+    let mut job = start_job(&sandbox, "1M");
+    for command in [&format!("{COUNT} -o counted -"), "reference -k 21 -t 1 -o assembled -", &format!("{SUBMIT} -")] {
+        for end in ["exit 3", "kill -TERM $$", "kill -KILL $$"] {
+            assert_refused(&run_after(&sandbox, &format!("cat reads.fq; {end}"), command), "`sh`, has failed");
+        }
+        assert!(run_after(&sandbox, "cat reads.fq missing.fq || true", command).status.success(), "{command}");
+    }
+    assert!(job.0.wait().unwrap().success());
+}
+
+#[test]
+fn a_compressed_pipe_without_reads_is_no_lane_though_such_a_file_is() {
+    let sandbox = Sandbox::new();
+    sandbox.write("reads.fq", reads(400));
+    sandbox.write("nothing.gz", gzip(b""));
+    assert_refused(&run_after(&sandbox, "cat nothing.gz", &format!("{COUNT} -o piped reads.fq -")), "no reads");
+    sandbox.run(&format!("{COUNT} -o named reads.fq nothing.gz"));
+}
+
+#[test]
+fn a_compressed_pipe_is_acknowledged_as_far_as_it_has_passed_its_checksums() {
+    let (sandbox, text) = (Sandbox::new(), reads(8000));
+    let mut job = start_job(&sandbox, "20700");
+    let (head, tail) = text.split_at(207 * 1050);
+    let (sound, mut wrong) = (gzip(tail), tail.to_vec());
+    wrong[3] = b'N';
+    let corrupt = gzip(&wrong);
+
+    let mut command = sandbox.command(&format!("{SUBMIT} -"));
+    let mut client = sandbox.spawn(command.stdin(Stdio::piped()).stdout(Stdio::piped()));
+    let (mut pipe, mut lines) =
+        (client.0.stdin.take().unwrap(), BufReader::new(client.0.stdout.take().unwrap()).lines());
+    pipe.write_all(&gzip(head)).unwrap();
+    assert_eq!(lines.nth(9).unwrap().unwrap(), "saved 9 100");
+    pipe.write_all(&corrupt[..corrupt.len() - 8]).unwrap();
+    let files = || sandbox.node_folders("streamed/state").into_iter().flat_map(|it| it.read_dir().unwrap().flatten());
+    let saved_bytes = || files().flat_map(|it| it.metadata()).map(|it| it.len()).sum::<u64>();
+    until("most reads to be saved", || saved_bytes() > 2 * 25 * 8000);
+    // That leaves time for acknowledgements, of which none must come.
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    pipe.write_all(&sound[sound.len() - 8..]).unwrap();
+    drop(pipe);
+    assert_eq!((lines.count(), client.0.wait().unwrap().code()), (0, Some(1)));
+
+    sandbox.write("reads.fq.gz", gzip(&text));
+    let output = run_after(&sandbox, "cat reads.fq.gz", &format!("{SUBMIT} -"));
+    assert!(output.stdout.ends_with(b"saved 79 100\nclosed 80\n") && job.0.wait().unwrap().success());
+}
+
+/// A client keeps the batches of a gigabyte of text.
+#[test]
+fn a_compressed_pipe_that_is_too_long_to_keep_is_acknowledged_with_its_closing() {
+    let sandbox = Sandbox::new();
+    let mut job = start_job(&sandbox, "8M");
+    let record =
+        format!(">r {}\n{}\n", "x".repeat((1 << 20) - 45), random_letters(&mut fastrand::Rng::with_seed(1), 40));
+    sandbox.write("reads.zst", zstd::encode_all(record.as_bytes(), 1).unwrap().repeat(8 * 150));
+    let output = run_after(&sandbox, "cat reads.zst", &format!("{SUBMIT} -"));
+    let expected = String::from_iter((0..150).map(|ordinal| format!("saved {ordinal} 8\n"))) + "closed 150\n";
+    assert_eq!(String::from_utf8_lossy(&output.stdout), expected);
+    assert!(job.0.wait().unwrap().success());
+}
+
+#[test]
+fn index_reads_in_a_pipe_are_no_mates() {
+    let sandbox = Sandbox::new();
+    sandbox.write("reads.fq", reads(400));
+    sandbox.write("umis.fa", ">r\nACGTACGTA\n".repeat(400));
+    let _job = start_job(&sandbox, "1M");
+    for command in ["assemble -k 21 --nodes 2 -t 2 -o assembled", "reference -k 21 -t 1 -o expected", SUBMIT] {
+        assert_refused(&run_after(&sandbox, "cat umis.fa", &format!("{command} -1 reads.fq -2 -")), "an index");
+    }
+}

@@ -1,0 +1,13 @@
+# Interleaved spots were paired with their index reads
+
+**Found by.** An independent tester of inputs, a model, by reading.
+
+**How it showed.** Spots of four reads, R1, I1, I2 and R2, gave the pairs R1 with I1 and I2 with R2, with exit 0. A single read and its index gave a pair too.
+
+**Cause.** All reads of a spot have one name, and only two files were held against the rule for index reads.
+
+**Fix.** The first batch of every interleaved lane is held against that rule, for each of the four places in a spot. Only the first is, since a failed tile in a later one may leave equally short mates.
+
+**Test.** `index_reads_are_not_taken_for_mates_in_any_format`, `every_job_refuses_every_cut`, `submit_refuses_every_cut_and_leaves_its_stream_free`.
+
+**Cost.** Such input needs `--single` to be counted.
