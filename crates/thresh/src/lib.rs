@@ -140,7 +140,7 @@ enum Command {
     Matrix(args::Matrix),
     /// Print a table or a matrix as text: each k-mer, a tab, and its count or a 0 or 1 for each sample
     Dump(args::Dump),
-    /// Exit with 0 if OUT holds the result of `assemble` or `evaluate` with the same arguments, whole and unchanged
+    /// Exit with 0 if OUT holds the result of a command with the same arguments, whole and unchanged
     Check(args::Check),
     /// Estimate the nodes, memory, disk and network traffic that an assembly will need
     Plan(plan::Args),

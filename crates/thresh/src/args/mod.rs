@@ -95,7 +95,7 @@ pub struct Assembly {
     #[arg(short, value_name = "K[,K...]", value_delimiter = ',', value_parser = parse_k)]
     k: Vec<usize>,
 
-    /// Take k-mers that were read fewer times than this for errors. `auto` chooses it from the reads
+    /// Take k-mers that were read fewer times than this for errors, unless they bridge a gap. `auto` chooses it from the reads
     #[arg(long, value_name = "N|auto", default_value = "auto", value_parser = parse_min_count)]
     min_count: MinCount,
 
