@@ -11,8 +11,7 @@ Six more of those 800 missed the limit of 20 s for the whole job by up to 2 s, t
 **Cause.** The host falls sick before the job has moved much data, and then holds all others to its own speed. It moves as much as any
 host ever has, so its reports are those of a sound host whose link is full.
 
-On real processes, `a_host_with_a_thin_link_is_named_and_left_out` has failed on a machine with four times as many runnable threads as cores, and all three tests of its kind with nine times as many. In the log of the first,
-the link went thin while the file was still being read, and the host ran up no debt for 87 s. That looks like the same cause, but it has not been shown. The tests are unchanged.
+The failures of `a_host_with_a_thin_link_is_named_and_left_out` on real processes looked like this, and had [another cause](tests-of-sick-hosts-fail-on-a-crowded-machine.md).
 
 A rarer miss is of another kind. A leader with a thin link can keep the group from having any other for 5 s, and is then left out 10.3 s after it fell sick, against 10.
 

@@ -110,7 +110,7 @@ pub(super) fn blame(roster: &Roster, slow_links: &mut SlowLinks, passed: f32) ->
         // In a large team, one link that crawls is lost in the sum over many quick ones, though every step waits for it.
         let slow = beyond(busy, usual_links).max(beyond(network.slowest, usual_slowest));
         // Many links that are each a little busy are so side by side, as when their pings wait behind one batch.
-        let slowest = network.slowest.max(effort.slowest_link.map_or(0.0, |(_, link)| link.busy));
+        let slowest = network.slowest_both_ways.max(effort.slowest_link.map_or(0.0, |(_, link)| link.busy));
         let slow = slow.min(LINKS_IN_TURN * slowest) * f32::from(!has_late_partner);
         let excuse_of = |partner: Option<usize>| partner.or(busiest).map_or(0.0, excuse_by).max(excuse_at(usual_speed));
         let links = network.links.iter().map(|&(to, part)| (Cause::Network(to), slow * part / busy, excuse_of(to)));

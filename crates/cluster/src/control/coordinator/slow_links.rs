@@ -24,6 +24,8 @@ pub(super) struct Network {
     pub links: Vec<BusyLinks>,
     /// The time for which the busiest of those that have been named was busy.
     pub slowest: f32,
+    /// The same with both directions of each link added up. Each end reports only one of them.
+    pub slowest_both_ways: f32,
     /// The bytes that get from it to other hosts in a second, over the links that they have named.
     pub delivered: f32,
 }
@@ -73,6 +75,7 @@ impl SlowLinks {
             let network = networks.entry(worse).or_default();
             network.links.push((Some(partner), busy));
             network.slowest = network.slowest.max(busy);
+            network.slowest_both_ways = network.slowest_both_ways.max(busy + named.get(&(b, a)).unwrap_or(&0.0));
         }
         for Network { links, .. } in networks.values_mut() {
             let (busy, squares) =

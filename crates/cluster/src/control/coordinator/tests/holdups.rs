@@ -127,6 +127,20 @@ fn a_host_whose_links_crawl_in_turn_is_left_out_though_all_hosts_have_many_quick
     assert_eq!(leader.team(), (2, vec![0, 2, 3]));
 }
 
+/// Batches go to it and come from it in turn, and the client spends two fifths of its time elsewhere.
+#[test]
+fn a_host_is_left_out_though_each_direction_of_its_thin_links_costs_only_a_tenth_of_the_time() {
+    let mut leader = Leader::in_first_epoch();
+    let thin = |links: f32| LinkUse { busy: 0.1 * links, speed: 4e3 * links };
+    leader.run(15, |leader, node| {
+        let (partner, other_links) = if node == 1 { (0, thin(2.0)) } else { (1, LinkUse { busy: 0.01, speed: 8e3 }) };
+        let slowest_link = Some((partner, thin(1.0)));
+        let effort = Effort { slowest_link, other_links, speed: 24e3, best_speed: 55e3, ..Effort::default() };
+        Report { waiting: true, effort, phase: Phase::INGEST, activity: leader.now.as_secs(), ..Report::default() }
+    });
+    assert_eq!(leader.team(), (2, vec![0, 2, 3]));
+}
+
 #[test]
 fn links_that_wait_for_slow_disks_or_behind_one_batch_cost_no_host() {
     for (on_disk, busy) in [(0.5, 0.7), (0.0, 0.1)] {
