@@ -9,6 +9,7 @@ use std::io::{self, IsTerminal, Write};
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
+use thresh_cluster::Pause;
 use tracing::Level;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
@@ -17,8 +18,6 @@ use tracing_subscriber::prelude::*;
 const CLEAR_LINE: &[u8] = b"\r\x1b[2K";
 /// Some readers of a log end a line at these too.
 const LINE_SEPARATORS: [char; 2] = ['\u{2028}', '\u{2029}'];
-/// The only break that stays within a message. What follows it is indented, and so cannot pass for another message.
-const CONTINUATION: &str = ";\n    ";
 /// A log that takes longer than this over a message counts as blocked until it has caught up.
 const PATIENCE: Duration = Duration::from_millis(500);
 /// A blocked log drops the messages that come after so many.
@@ -100,7 +99,7 @@ struct Prefixed(&'static [u8]);
 impl Write for Prefixed {
     fn write(&mut self, message: &[u8]) -> io::Result<usize> {
         let text = String::from_utf8_lossy(message.strip_suffix(b"\n").unwrap_or(message));
-        let line = Vec::from_iter(text.split(CONTINUATION).map(without_controls)).join(CONTINUATION);
+        let line = Vec::from_iter(text.split(Pause::LINE_BREAK).map(without_controls)).join(Pause::LINE_BREAK);
         send([self.0, line.as_bytes(), b"\n"].concat());
         Ok(message.len())
     }

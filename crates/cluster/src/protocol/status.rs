@@ -57,6 +57,11 @@ pub struct Pause {
     pub seconds_left: u64,
 }
 
+impl Pause {
+    /// Divides the lines of its warning. What follows is indented, and so cannot pass for another message.
+    pub const LINE_BREAK: &str = ";\n    ";
+}
+
 /// One node of a job.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeStatus {

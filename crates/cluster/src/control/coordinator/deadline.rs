@@ -111,8 +111,9 @@ impl Deadline {
             last.is_none_or(|(last, held)| last != *reason || self.pause.is_none() && Some(held) < self.troubled_since)
         });
         self.pause = pause;
-        let warn =
-            |it: Pause| format!("paused for up to {} s: {}", it.seconds_left, it.reason.replacen("; ", ";\n    ", 2));
+        let warn = |it: Pause| {
+            format!("paused for up to {} s: {}", it.seconds_left, it.reason.replacen("; ", Pause::LINE_BREAK, 2))
+        };
         self.pause(roster).filter(|_| is_new).map(warn)
     }
 
