@@ -216,7 +216,7 @@ fn finish_with_most_voters_alone(
     part: impl FnOnce(&mut Job, [usize; 3], [usize; 5]),
     rejoin: impl FnOnce(&mut Job, [usize; 5]),
 ) {
-    let mut job = Setup { separate_outs: true, ..Setup::nodes(8) }.without_stream().start();
+    let mut job = job_of_files_on_eight_hosts();
     let (three, others) = three_voters_and_the_others(&job);
     part(&mut job, three, others);
     job.release_all();
@@ -225,10 +225,16 @@ fn finish_with_most_voters_alone(
     serde_json::from_slice::<thresh_report::Run>(&std::fs::read(job.out(three[0]).join("run.json")).unwrap()).unwrap();
 
     rejoin(&mut job, others);
-    let began = job.node(others[0]).output().len();
-    eventually("they have twice said that they find no leader", || {
-        (job.node(others[0]).output()[began..].matches("no leader").count() >= 2).then_some(())
-    });
+    assert_end_without_running_it(&mut job, others);
+}
+
+/// The pause limit is within the harness's patience, and every wait before survivors go on is a part of it.
+fn job_of_files_on_eight_hosts() -> Job {
+    Setup { separate_outs: true, pause_limit: 60, ..Setup::nodes(8) }.without_stream().start()
+}
+
+fn assert_end_without_running_it(job: &mut Job, others: [usize; 5]) {
+    eventually("they end", || others.iter().all(|&node| job.node(node).exit().is_some()).then_some(()));
     let has_new_team =
         |(node, event): &(usize, Event)| others.contains(node) && matches!(event, Event::Entered(at) if at.epoch > 1);
     assert!(!job.events().iter().any(has_new_team));
@@ -261,21 +267,11 @@ fn nodes_that_were_paused_while_most_voters_finished_do_not_run_the_job_again() 
 /// The news of the end may wait for them in their sockets, so each may either succeed or find no leader.
 #[test]
 fn nodes_that_were_only_paused_while_most_voters_finished_do_not_run_the_job_again() {
-    let mut job = Setup { separate_outs: true, ..Setup::nodes(8) }.without_stream().start();
+    let mut job = job_of_files_on_eight_hosts();
     let (three, others) = three_voters_and_the_others(&job);
     others.into_iter().for_each(|node| job.node(node).signal(Signal::STOP));
     job.release_all();
     three.into_iter().for_each(|node| job.node(node).succeeds());
-    let began = others.map(|node| (node, job.node(node).output().len()));
     others.into_iter().for_each(|node| job.node(node).signal(Signal::CONT));
-    for (node, began) in began {
-        eventually("it succeeds, or has twice said that it finds no leader", || {
-            let has_succeeded = job.node(node).exit().is_some_and(|exit| exit.success());
-            (has_succeeded || job.node(node).output()[began..].matches("no leader").count() >= 2).then_some(())
-        });
-    }
-    let has_new_team =
-        |(node, event): &(usize, Event)| others.contains(node) && matches!(event, Event::Entered(at) if at.epoch > 1);
-    assert!(!job.events().iter().any(has_new_team));
-    assert!(others.iter().all(|&host| !job.out(host).join(CONTIGS).exists()));
+    assert_end_without_running_it(&mut job, others);
 }
