@@ -1,7 +1,7 @@
 # An independent check of saved tables, churn and the workflow
 
 `count`, `matrix`, `dump` and a workflow for panels were added. Long contigs went into pages, teams began to save their tasks under churn, and spilling, scattering and ingest changed.
-This check is by a model that wrote none of it. It listed what is new as [P59 to P68](../tests/numbered-promises.md#saved-tables).
+This check is by a model that wrote none of it. It listed what is new as [P59 to P68](../tests/numbered-promises.md).
 
 **No acknowledged read was lost, and no fault changed a byte of a result. Two plain histories without any fault gave a wrong matrix with exit 0. Both are mended.**
 As [last time](audit-of-racks-and-speed.md), reading the code found the wrong answers, and the random schedules did not.

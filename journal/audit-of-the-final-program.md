@@ -1,7 +1,7 @@
 # An independent check of the final program
 
 Survivors now go on though dead peers return, and keep their part of the piles. Every job of several hosts saves its contigs before the scaffolds. This check is by a model that wrote none of that.
-It compared the brief and the manual with the list of promises, and added [P76 and P77](../tests/numbered-promises.md#copies-of-the-results).
+It compared the brief and the manual with the list of promises, and added [P76 and P77](../tests/numbered-promises.md).
 
 **No acknowledged read was lost, and no fault changed a byte of a result. P43, P44 and P45 are broken.**
 The figures are of `c709326c` unless another commit is named. All hosts were on one machine, with their disks in memory and up to nine runnable threads for each core.

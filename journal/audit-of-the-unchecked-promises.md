@@ -1,7 +1,7 @@
 # An independent check of the unchecked promises, and of what a new team keeps
 
 Survivors now keep their tables of the index, copies of checkpoints are restored in the background, slow partners are passed over, and more processes count as witnesses.
-This check is by a model that wrote none of that. It also tried the promises that [no earlier check had](audit-of-tables-and-churn.md#not-checked), and listed [P69 to P75](../tests/numbered-promises.md#results-estimates-and-targets).
+This check is by a model that wrote none of that. It also tried the promises that [no earlier check had](audit-of-tables-and-churn.md#not-checked), and listed [P69 to P75](../tests/numbered-promises.md).
 
 **No acknowledged read was lost, and no fault changed a byte of a result. P44 is still broken, and so is P43: a peer that returns at the wrong moment stops the survivors.**
 The figures are of `92301212` unless another commit is named. That build had neither LTO nor overflow checks, and all hosts were network namespaces on one machine.
