@@ -5,6 +5,7 @@ import os
 import signal
 import subprocess
 import sys
+from contextlib import suppress
 from pathlib import Path
 
 import files
@@ -12,7 +13,7 @@ import runs
 import stamps
 import verdicts
 from panel import REFUSED, Job, Panel, missing
-from receipts import Origin
+from receipts import Origin, compressed
 from stamps import digest
 
 # The plan is for one process, but a job has up to eight, and Snakemake's own beside them.
@@ -24,6 +25,7 @@ REFUSAL, INTERRUPTION = 1, 75
 ATTEMPTS = 3
 # With `_ctg`, that is the longest prefix that contigs may have.
 MOST_LETTERS = 28
+WITHDRAWN = Path("matrix/kmers.table.withdrawn")
 
 
 def memory_mb(plan: str, most_mb: int) -> int:
@@ -35,7 +37,8 @@ def memory_mb(plan: str, most_mb: int) -> int:
 
 def plan(panel: Panel, sample: str, log: Path) -> None:
     limits = ["--nodes", "1", "--threads", str(panel.settings["threads"]), "--memory", "1000T"]
-    command = ["thresh", "plan", "--json", *limits, *panel.option("genome_size"), *panel.job("count", sample).inputs]
+    job = panel.job("count", sample)
+    command = ["thresh", "plan", "--json", *limits, *panel.option("genome_size"), *job.reference, *job.inputs]
     with files.create(log) as messages:
         done = subprocess.run(command, stdout=subprocess.PIPE, stderr=messages, text=True, check=False)
     if done.returncode not in (0, REFUSAL):
@@ -47,8 +50,9 @@ def plan(panel: Panel, sample: str, log: Path) -> None:
 
 def run_thresh(job: Job, arguments: list[str], log: Path) -> str:
     """Gives the reason if thresh refuses the job. That does not fail the rule, or else Snakemake would make no matrix or report."""
+    earlier = tuple(compressed(job.folder).values())
     try:
-        origin = Origin(digest(job.options), digest(job.inputs), [stamps.take(it) for it in job.reads])
+        origin = Origin(digest(job.options), digest(job.inputs), [stamps.take(it) for it in job.reads], earlier)
     except OSError as error:
         # thresh would go on with what an interrupted job has saved, which may be of reads that were replaced.
         return f"cannot read {error.filename}: {error.strerror}; restore it, or mend the sheet"
@@ -65,7 +69,7 @@ def run_thresh(job: Job, arguments: list[str], log: Path) -> str:
 
 def process(panel: Panel, job: Job, limits: list[str], log: Path) -> None:
     """Assembles or counts a sample."""
-    arguments = [job.rule, *limits, *job.inputs]
+    arguments = [job.rule, *limits, *job.reference, *job.inputs]
     if job.rule == "assemble":
         stem = job.sample if len(job.sample) <= MOST_LETTERS else f"{job.sample[: MOST_LETTERS - 9]}-{digest([job.sample])[:8]}"
         has_prefix = any(it.startswith("--prefix") for it in job.options)
@@ -78,8 +82,20 @@ def process(panel: Panel, job: Job, limits: list[str], log: Path) -> None:
         files.remove(job.folder / REFUSED)
     # Reads that are gone say nothing against the sample's table.
     elif not missing(job):
+        is_withdrawn = withdraw_matrix_with(job.sample)
         files.write(job.folder / REFUSED, reason + "\n")
+        reason += f"; the matrix had this sample, and is set aside as {WITHDRAWN} until the next merge" * is_withdrawn
     files.write(panel.outcome(job), reason)
+
+
+def withdraw_matrix_with(sample: str) -> bool:
+    """A refused sample is in no matrix, though this run may not merge. The matrix is not deleted, since its tables may be gone."""
+    files.ensure_own_links(WITHDRAWN.parent)
+    with suppress(FileNotFoundError):
+        if any(it["name"] == sample for it in json.loads(WITHDRAWN.with_name("run.json").read_bytes())["samples"]):
+            WITHDRAWN.with_suffix("").replace(WITHDRAWN)
+            return True
+    return False
 
 
 def merge(panel: Panel, limits: list[str], log: Path) -> None:
@@ -88,6 +104,8 @@ def merge(panel: Panel, limits: list[str], log: Path) -> None:
     job = panel.merge(columns)
     files.write(sheet, "sample\ttable\n" + "".join(f"{it}\ttables/{it}\n" for it in columns))
     reason = run_thresh(job, ["matrix", *limits, "--samples", str(sheet)], log) if panel.is_due(job) else ""
+    if not reason:
+        files.remove(WITHDRAWN)
     files.write(panel.outcome(job), reason)
 
 

@@ -27,6 +27,8 @@ class Job:
     # The arguments that name its reads, or the name, size, checksum and threshold of each of its tables.
     inputs: list[str]
     reads: list[str]
+    # Those that name the reference of CRAM. It cannot change the reads, since thresh refuses a wrong one.
+    reference: list[str] = field(default_factory=list)
 
 
 @dataclass
@@ -51,13 +53,12 @@ class Panel:
         return shlex.split(str(self.settings[key] or ""))
 
     def job(self, rule: str, name: str) -> Job:
-        """Only a sample with CRAM gets the reference, so that adding one to a panel redoes no other."""
         sample, is_assembly = self.samples[name], rule == "assemble"
         inputs = sample.arguments(is_assembly)
         reference = self.option("cram_reference") if any(".cram" in it.lower() for it in inputs) else []
         options = (self.option("genome_size") if is_assembly else []) + self.words(rule)
         folder = Path("assemblies" if is_assembly else "tables", name)
-        return Job(rule, name, folder, options, reference + inputs, sorted(sample.files(is_assembly)))
+        return Job(rule, name, folder, options, inputs, sorted(sample.files(is_assembly)), reference)
 
     def jobs(self) -> list[Job]:
         return [self.job(rule, name) for name in self.samples for rule in ("assemble", "count")]
@@ -81,8 +82,9 @@ class Panel:
 
     def options_of_result(self, job: Job) -> str | None:
         """If the job's folder has a whole result of its inputs, this is the digest of the options that it was made with."""
-        request = receipts.request(job.folder)
-        origin = (receipts.origin(request) or upgrade.origin(job.folder, request, job.inputs)) if request else None
+        # Nothing reads the spectrum, so reads are not fetched back for its sake.
+        request = receipts.request(job.folder, {"spectrum.tsv"} if missing(job) else set())
+        origin = (receipts.origin(request) or upgrade.origin(job.folder, request, job.inputs, job.options)) if request else None
         if not origin or origin.inputs != digest(job.inputs) or len(origin.stamps) != len(job.reads):
             return None
         return origin.options if stamps.are_unchanged(dict(zip(job.reads, origin.stamps, strict=True)), self.seen) else None

@@ -22,31 +22,41 @@ class Origin(NamedTuple):
     options: str
     inputs: str
     stamps: list[Stamp]
+    # The compressed files that its folder had already. They are not of its result.
+    earlier: tuple[str, ...] = ()
 
 
 def origin(request: dict[str, Any]) -> Origin | None:
     try:
-        options, inputs, stamps = json.loads(request["run_id"])
-        return Origin(options, inputs, [Stamp(*it) for it in stamps])
+        options, inputs, stamps, *earlier = json.loads(request["run_id"])
+        return Origin(options, inputs, [Stamp(*it) for it in stamps], *map(tuple, earlier))
     except (KeyError, TypeError, ValueError):
         return None
 
 
-def request(folder: Path) -> dict[str, Any] | None:
+def request(folder: Path, may_lack: set[str]) -> dict[str, Any] | None:
     """What the command asked for that has made the result in a folder, if that is there and whole."""
     try:
         receipt, written = json.loads((folder / RECEIPT).read_bytes()), (folder / RECEIPT).stat().st_mtime_ns
-        is_whole = "pending" not in receipt and all(_is_intact(folder, it, written) for it in receipt["files"])
+        began = origin(receipt["request"])
+        packed = {path.stem for path, version in compressed(folder).items() if not began or version not in began.earlier}
+        is_whole = "pending" not in receipt and all(_is_intact(folder, it, written, packed | may_lack) for it in receipt["files"])
         return dict(receipt["request"]) if is_whole else None
     except (OSError, KeyError, TypeError, ValueError):
         return None
 
 
-def _is_intact(folder: Path, entry: dict[str, Any], written: int) -> bool:
+def compressed(folder: Path) -> dict[Path, str]:
+    """The compressed files in a folder, each with its size and time."""
+    found = {it: it.stat() for it in folder.glob("*") if it.suffix in COMPRESSED and it.is_file()}
+    return {path: f"{path.name} {it.st_size} {it.st_mtime_ns}" for path, it in found.items() if it.st_size}
+
+
+def _is_intact(folder: Path, entry: dict[str, Any], written: int, may_lack: set[str]) -> bool:
     """A panel has terabytes, so a file is read only if it is newer than its receipt. Sequences may have been compressed."""
     path = folder / str(entry["name"])
     if not path.exists():
-        return path.suffix in (".fa", ".gfa", ".agp", ".tsv") and any(Path(f"{path}{it}").exists() for it in COMPRESSED)
+        return path.suffix in (".fa", ".gfa", ".agp", ".tsv") and path.name in may_lack
     if path.stat().st_size != entry["bytes"]:
         return False
     return path.stat().st_mtime_ns <= written or bool(_crc32(path) == entry["crc32"])

@@ -8,9 +8,12 @@ import csv
 import io
 import os
 import re
+from contextlib import suppress
 from dataclasses import dataclass, field
+from pathlib import Path
 
-from charset_normalizer import from_path
+from charset_normalizer import CharsetMatch, from_bytes
+from files import may_name
 
 COLUMNS = ("sample", "fastq_1", "fastq_2", "long_reads")
 # A name becomes that of a folder, of a column of the matrix, and the start of those of the contigs.
@@ -61,7 +64,8 @@ def read_sheet(path: str) -> dict[str, Sample]:
     samples: dict[str, Sample] = {}
     line_of_file: dict[str, int] = {}
     spellings: dict[str, str] = {}
-    for line, (name, *files) in _lanes(path):
+    lanes, author = _lanes(path), os.stat(path)
+    for line, (name, *files) in lanes:
         where = f"{path}, line {line}"
         if not re.fullmatch(NAME, name):
             remedy = f"begin a comment with {COMMENT!r}" if name[:1] == "#" else "use A to Z and digits, and after those . _ or -"
@@ -73,6 +77,9 @@ def read_sheet(path: str) -> dict[str, Sample]:
                 raise SheetError(f"{where}: {file!r} has a comma; give each file a row, and a name without one")
             if (real := os.path.realpath(file)) in line_of_file:
                 raise SheetError(f"{where}: {file} is in line {line_of_file[real]} already; name each file once")
+            if not may_name(author, Path(real)):
+                whose = f"another user (uid {author.st_uid}), who cannot read {file}"
+                raise SheetError(f"{where}: the sheet belongs to {whose}; if you mean that, use your own copy of the sheet")
             line_of_file[real] = line
         first, second, long_reads = ("./" * it.startswith("-") + it for it in files)
         if not first and (second or not long_reads):
@@ -116,7 +123,7 @@ def _rows(path: str, lines: list[str], separator: str) -> list[Row]:
         for cells in reader:
             is_open = reader.line_num == len(lines) and cells != [END]
             raw = "".join(lines[start : reader.line_num])
-            is_stray = is_open or any(_is_torn(cell, raw) or _holds_rows(cell, separator) for cell in cells)
+            is_stray = is_open or any(_is_torn(cell, raw) or _holds_rows(cell, separator, len(cells)) for cell in cells)
             rows.append(Row(start + 1, [cell.strip() for cell in cells], lines[start].startswith(COMMENT), is_stray))
             start = reader.line_num
     except csv.Error as error:
@@ -129,9 +136,15 @@ def _is_torn(cell: str, raw: str) -> bool:
     return "\n" in cell and '"' + cell.replace('"', '""') + '"' not in raw
 
 
-def _holds_rows(cell: str, separator: str) -> bool:
-    """Two ditto marks make a well-formed cell of the rows between them. Unlike a note of several lines, that names files."""
-    return "\n" in cell and separator in cell and any(_is_path(it.strip()) for it in re.split(f"[{separator}\n]", cell))
+def _holds_rows(cell: str, separator: str, width: int) -> bool:
+    """Two ditto marks make a well-formed cell of the rows between them.
+
+    Unlike a note of several lines, that names files, or has a row's separators and a quote that stands alone between two of them.
+    """
+    if "\n" not in cell or separator not in cell:
+        return False
+    parts = [it.strip() for it in re.split(f"[{separator}\n]", cell)]
+    return any(map(_is_path, parts)) or "" in (parts[0], parts[-1]) and cell.count(separator) + 1 >= width
 
 
 def _lane(where: str, header: Row, row: Row) -> list[str] | None:
@@ -161,9 +174,17 @@ def _is_path(cell: str) -> bool:
 
 def _text(path: str) -> str:
     try:
-        decoded = from_path(path).best() if os.path.getsize(path) <= MOST_BYTES else None
+        decoded = _decode(Path(path).read_bytes()) if os.path.getsize(path) <= MOST_BYTES else None
     except OSError as error:
         raise SheetError(f"cannot read {path}: {error.strerror}; name the sheet with --config samples=FILE") from None
     if decoded is None or "\0" in str(decoded):
         raise SheetError(f"{path} is not text, or has over {MOST_BYTES // 10**6} MB; save the sheet as CSV")
     return str(decoded)
+
+
+def _decode(content: bytes) -> str | CharsetMatch | None:
+    """Left to itself, the library may take UTF-8 for Shift JIS, which has no `~`."""
+    with suppress(UnicodeDecodeError):
+        if 0 not in content:
+            return content.decode("utf-8-sig")
+    return from_bytes(content).best()

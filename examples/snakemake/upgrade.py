@@ -17,7 +17,7 @@ from stamps import Stamp, digest, links
 TABLE = r" from count (\d+): .*, of (\d+) k-mers with checksum (\d+)"
 
 
-def origin(folder: Path, request: dict[str, Any], inputs: list[str]) -> Origin | None:
+def origin(folder: Path, request: dict[str, Any], inputs: list[str], options: list[str]) -> Origin | None:
     """Gives none for a sample whose reads were named otherwise than by `inputs`."""
     try:
         command, of_stamps, of_run = (folder / ".made-of").read_text().splitlines()
@@ -34,7 +34,10 @@ def origin(folder: Path, request: dict[str, Any], inputs: list[str]) -> Origin |
         stamps = Path("stamps", command.split()[0], f"{folder.name}.json")
         if not of_stamps.startswith(_sha256(stamps)) or not words.endswith(reads):
             return None
-        return Origin(digest([words.removesuffix(reads).strip()]), digest(inputs), _stamps(stamps))
+        words = words.removesuffix(reads).strip()
+        if words != " ".join(options):
+            words = words.partition("--cram-reference ")[0].strip()
+        return Origin(digest([words]), digest(inputs), _stamps(stamps))
     except (OSError, KeyError, IndexError, ValueError):
         return None
 

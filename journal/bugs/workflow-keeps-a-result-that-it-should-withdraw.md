@@ -1,11 +1,16 @@
-# The workflow keeps a table or a column that it should withdraw (open)
+# The workflow kept a column that it should have withdrawn
 
 **Found by.** The developer of the panels, a model.
 
-**How it showed.** By reading. A sample whose reads are replaced and archived between two runs keeps the table of its old reads. And a matrix that exists keeps a sample that a later `-- assemblies` refuses, until the next run that merges.
+**How it showed.** After `-- matrix`, a run of `-- assemblies` refused a sample. The matrix kept it until the next merge.
 
-**Cause.** The first leaves the same folder as reads that were only archived. In the second, the matrix is not among that run's goals.
+**Cause.** The matrix was not among that run's goals.
 
-**What was tried.** Nothing beyond [going by receipts](../receipts-of-the-workflow.md).
+**Fix.** The job that notes a refusal first renames `kmers.table` to `kmers.table.withdrawn`, if that has the sample. The next merge removes it. It is not deleted at once, since its tables may be gone.
 
-**Test.** None.
+**Test.** `test_a_matrix_is_withdrawn_when_one_of_its_samples_is_refused_later`.
+
+**Cost.** There is no matrix from the refusal until the next merge.
+
+**What is left.** Reads that are replaced and archived between two runs keep the table of the first reads. In one history the user moves `a.fq` to tape, and the table must stay. In the other they first overwrite `a.fq`, and it must go.
+Both leave the same sheet, the same results and a folder without `a.fq`, whose time is that of the move. `test_reads_that_are_replaced_and_archived_between_two_runs_lose_their_table` is expected to fail.

@@ -33,6 +33,26 @@ class Runs(unittest.TestCase):
         self.assertEqual(box.columns(), ["a", "b"])
         self.assertNotIn("failed", box.read("report/verdicts.tsv"))
 
+    def test_a_matrix_is_withdrawn_when_one_of_its_samples_is_refused_later(self):
+        box = self.panel("a", "b")
+        box.shell("echo 'no reads' > reads/long.fq; echo b,,,reads/long.fq >> samples.csv")
+        self.expect("-- matrix", 0)
+        self.expect("-- assemblies", 1)
+        self.assertEqual([it.name for it in box.root.glob("matrix/kmers.table*")], ["kmers.table.withdrawn"])
+        self.assertIn("the matrix had this sample", box.output)
+        self.expect("-- matrix", 1, "assemblies/b matrix")
+        self.assertEqual([it.name for it in box.root.glob("matrix/kmers.table*")], ["kmers.table"])
+        self.assertEqual(box.columns(), ["a"])
+
+    @unittest.expectedFailure
+    def test_reads_that_are_replaced_and_archived_between_two_runs_lose_their_table(self):
+        """See journal/bugs/workflow-keeps-a-result-that-it-should-withdraw.md."""
+        box = self.panel("a")
+        box.run("-- tables")
+        box.simulate("a", 9)
+        box.shell("mv reads/* archive")
+        self.expect("-- tables", 1)
+
     def test_a_refused_sample_is_tried_again_though_another_job_was_killed(self):
         box = self.panel("a", "b")
         box.hook("tables-a.before", "exit 143")
@@ -81,6 +101,24 @@ class Runs(unittest.TestCase):
         box.shell("rm reads/a_1.fq")
         self.expect("-- tables", 0, "")
 
+    def test_an_archived_sample_needs_neither_its_reference_nor_its_spectrum(self):
+        box = self.panel("a")
+        box.shell("samtools import -1 reads/a_1.fq -2 reads/a_2.fq -o reads/b.cram; echo b,reads/b.cram >> samples.csv")
+        box.shell("printf '>c\\nACGT\\n' > genome.fa")
+        self.expect("cram_reference=genome.fa -- matrix", 0)
+        box.shell("mv reads/* genome.fa archive")
+        self.expect("cram_reference=archive/genome.fa -- matrix", 0, "")
+        box.shell("rm tables/b/spectrum.tsv")
+        self.expect("-- matrix", 0, "")
+
+    def test_two_panels_with_one_scratch_folder_share_no_state(self):
+        states = []
+        for _ in range(2):
+            self.panel("a").hook("tables-a.before", 'grep -o -- "--state-dir [^ ]*" <<< "${arguments[*]}" > state; exit 1')
+            self.expect("scratch=/scratch -- tables", 1)
+            states.append(self.box.read("state"))
+        self.assertNotEqual(*states)
+
     def test_archived_long_reads_leave_the_table_in_the_matrix(self):
         self.panel("a").shell("echo a,,,tape/long.fq >> samples.csv")
         self.expect("-- assemblies", 1)
@@ -119,6 +157,17 @@ class Runs(unittest.TestCase):
         box.shell("sed -i 2s/A/C/ assemblies/a/contigs.fa")
         self.expect("-- assemblies", 1)
 
+    def test_the_compressed_contigs_of_earlier_reads_are_not_those_of_the_present_ones(self):
+        box = self.panel("a")
+        self.expect("-- assemblies", 0)
+        box.shell("gzip assemblies/a/contigs.fa")
+        box.simulate("a", 9)
+        self.expect("-- assemblies", 0, "assemblies/a")
+        box.shell("rm assemblies/a/contigs.fa")
+        self.expect("-- assemblies", 0, "assemblies/a")
+        box.shell("cd assemblies/a; (head -1 contigs.fa | gzip; sed 1d contigs.fa | gzip) > contigs.fa.gz; rm contigs.fa")
+        self.expect("-- assemblies", 0, "")
+
     def test_a_refusal_to_replace_a_cut_assembly_is_no_success(self):
         box = self.panel("a")
         self.expect("-- assemblies", 0)
@@ -136,7 +185,7 @@ class Runs(unittest.TestCase):
         (box.root / "raise.py").write_text(
             "import json, pathlib, zlib\n"
             "run, receipt = (pathlib.Path('tables/a', it) for it in ('run.json', 'thresh-assembly.json'))\n"
-            "run.write_text(json.dumps(json.loads(run.read_text()) | {'auto_min_count': 20}))\n"
+            "run.write_text(json.dumps(json.loads(run.read_text()) | {'auto_min_count': 20, 'thresholds_checksum': None}))\n"
             "fields, new = json.loads(receipt.read_text()), {'bytes': run.stat().st_size, 'crc32': zlib.crc32(run.read_bytes())}\n"
             "next(it for it in fields['files'] if it['name'] == run.name).update(new)\n"
             "receipt.write_text(json.dumps(fields))\n"
@@ -167,6 +216,19 @@ class Runs(unittest.TestCase):
         box.shell("mkdir home; echo mine > home/a.json; ln -s home plans; chown -h 61002 plans")
         self.expect("-- tables", 1, "")
         self.assertEqual(box.read("home/a.json"), "mine\n")
+
+    @unittest.skipUnless(os.geteuid() == 0, "acting as another user takes root")
+    def test_another_users_sheet_names_only_what_they_could_read(self):
+        box = self.panel("a")
+        box.shell("chown 61002:61000 samples.csv; chmod -R a+rX .")
+        for closed in ("reads", "reads/a_2.fq"):
+            box.shell(f"chmod o= {closed}")
+            self.expect("-- tables", 1, "")
+            self.assertIn("who cannot read", box.output)
+            box.shell(f"chmod o+rX {closed}")
+        self.expect("-- tables", 0, "tables/a")
+        box.shell("mv reads/* archive")
+        self.expect("-- tables", 0, "")
 
     def test_what_release_4d8eec97_has_finished_is_not_done_again(self):
         box = self.panel("a", "b")

@@ -2,6 +2,7 @@
 
 import csv
 import io
+import os
 import random
 import tempfile
 import unittest
@@ -48,6 +49,16 @@ class Sheets(unittest.TestCase):
         for seed in range(300):
             samples, content = draw(random.Random(seed))
             self.assertEqual(list(read(content).items()), list(samples.items()), content)
+
+    def test_ditto_marks_hide_no_row_though_its_reads_are_missing(self):
+        for rows in ('a,a.fq,,"\nb,gone,,"', 'a,a.fq,,"old seed\nb,gone,,"', 'a,a.fq,," \nb,gone,,5"'):
+            self.assertRaisesRegex(SheetError, "line 2: a quote", read, f"sample,fastq_1,fastq_2,note\n{rows}")
+        for note in ("\nsown late, twice\n", "tall,\nlate, awned, red"):
+            self.assertEqual(list(read(f'sample,fastq_1,fastq_2,note\na,a.fq,,"{note}"')), ["a"])
+
+    def test_no_other_encoding_is_guessed_for_ascii(self):
+        samples = read(HEADER + "".join(f"{it},~/{it}_1.fq.gz,~/{it}_2.fq.gz\n" for it in range(1, 6)))
+        self.assertEqual(samples["1"].pairs[0][0], os.path.expanduser("~/1_1.fq.gz"))
 
     def test_a_damaged_sheet_gives_samples_or_a_message(self):
         for seed in range(300):
