@@ -41,5 +41,4 @@ refused `--secret-file /dev/fd/3`, whose real folder is needed.
 
 ## What is left
 
-Without the sticky bit, a colleague can move one of the user's files within the shared folder to the name of a list. That looks like a private list of the user's own.
-Where every file has mode 777, they can edit a result and its receipt.
+Without the sticky bit, a colleague can [give private reads the name of an input](bugs/moved-secret-is-repeated-in-the-log.md). In a container, [a few links](bugs/container-refuses-own-reads-behind-the-sites-link.md) may be either root's or a colleague's.

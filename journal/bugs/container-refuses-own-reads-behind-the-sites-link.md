@@ -1,11 +1,19 @@
-# A container refuses the user's reads behind the site's link (open)
+# A container refused the user's reads behind the site's link
 
 **Found by.** An independent tester of the fixes to joins and guards, a model.
 
-**How it showed.** In a container that mapped only the user, their own reads were refused, since the path had a link of root's and they were not open to all. `4d8eec97` assembles them.
+**How it showed.** In a container that mapped only the user, their own reads were refused, since the path had a link of root's and they were not open to all. So was OUT. `4d8eec97` assembles them.
 
-**Cause.** Root and colleagues look alike there. `Link::is_trusted` trusts an unmapped owner only directly in `/`, `/dev`, `/proc` and `/home`.
+**Cause.** Root and colleagues look alike there, so [the guard](../one-guard-for-paths.md) trusted an unmapped owner only directly in `/`, `/dev`, `/proc` and `/home`.
 
-**What was tried.** Nothing. It is the cost of [not following a colleague's link](../one-guard-for-paths.md). The user could name the links to trust.
+**Fix.** A link does harm by choosing among the user's files. So one that looks like an administrator's is followed if its target names nothing of the user's: in `/cluster/scratch/ann/reads`, the user has typed `ann/reads`.
+It may also end at a folder of theirs that has the link's own name, or that lies beside it, since its maker could have renamed that. It looks like an administrator's if it lacks the user's group, only the owner can write to its folder,
+and no folder above is a group's. To trust all such links would let one in a colleague's home lead into the user's. A list of trusted links would be one more thing for every site to set.
 
-**Test.** [The script](../../tests/known/neighbours/container-refuses-own-reads-behind-the-sites-link.sh) is expected to fail.
+**Test.** `a_container_follows_the_sites_links_but_none_that_hides_a_name_of_the_users`.
+
+**Cost.** None in time.
+
+**What is left.** Root makes `/a/b` in a folder with the mode 755, or a colleague with a group of their own does. Both show the owner and group 65534 on link and folder, and no system call tells more. The first must be followed, and the second not.
+So the site's link to a private folder of another name is refused, with the real path. And a colleague's link to the site's disk is followed as far as the user spells out the rest.
+[A script](../../tests/known/neighbours/container-takes-a-colleagues-link-for-the-sites.sh) is expected to fail.

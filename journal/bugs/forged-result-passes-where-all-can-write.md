@@ -1,4 +1,4 @@
-# A forged result passes the check where all can write (open)
+# A forged result passed the check where all can write
 
 **Found by.** An independent tester of secrets, permissions and shared folders, a model, by reading.
 
@@ -6,6 +6,8 @@
 
 **Cause.** A file counts as the user's own if it looks like one that they make now, and there all files do.
 
-**Fix.** Open, and none has been tried. To refuse such a mount would refuse a single user's own drive too. A signed receipt would do, but needs a key that outlasts the job, outside of OUT.
+**Fix.** `check` refuses a receipt that others can write to, unless a folder above keeps them out, as it does on a desktop's own drive. A signed receipt would need a key that outlasts the job and that every host and container has.
 
-**Test.** `tests/known/neighbours/forged-result-passes-where-all-can-write.sh`, which is expected to fail.
+**Test.** `the_check_vouches_for_no_result_that_all_can_write_to`.
+
+**Cost.** `check` also refuses sound results on such a mount, until it is mounted with other modes. Jobs still publish there.

@@ -1,11 +1,14 @@
-# A guest's link borrows the group of its folder (open)
+# A guest's link borrowed the group of its folder
 
 **Found by.** An independent tester of the fixes to joins and guards, a model.
 
 **How it showed.** A guest outside the lab's group had a folder with that group and the mode 2750. Links there led to reads that only the group could read. thresh followed them, and the guest could read the contigs.
 
-**Cause.** By reading, `User::who_made` takes a link's group for one of its maker's, unless the folder is setgid and writable by all. A setgid folder lends its group to anybody who can write there.
+**Cause.** A link's group was taken for one of its maker's. A setgid folder lends its group to anybody who can write there, and the link keeps it when it is moved out.
 
-**What was tried.** Nothing.
+**Fix.** Where the host knows the maker's account, only that says what groups they have. Elsewhere the link's group counts, unless its folder is setgid and they could write there without being a member.
 
-**Test.** [The script](../../tests/known/neighbours/guests-link-borrows-the-group-of-its-folder.sh) is expected to fail.
+**Test.** `a_guests_link_does_not_borrow_the_group_of_its_folder`.
+
+**Cost.** On a host without their account, and in a container, a member's link in a setgid folder of their own is refused if only the group can read its target.
+A guest's link that was moved to a folder without that bit still looks just like a member's there.

@@ -1,12 +1,17 @@
-# A secret that a colleague has moved is repeated in the log (open)
+# A secret that a colleague had moved was repeated in the log
 
 **Found by.** The author of the guard for paths, a model.
 
 **How it showed.** `--state-dir` named a group's folder without the sticky bit. A colleague renamed its `secret` to the name of a list, and the next job's error repeated it.
 
-**Cause.** The guard judges links. A file that has been moved looks like a private list of the user's own.
+**Cause.** The guard judged only links. A file that has been moved looks like a private list of the user's own.
 
-**Fix.** Open, and none has been tried. To refuse all private files in such a folder would refuse every user with the umask 077. The secret itself could be kept in a closed
-folder inside the state folder, but that changes the layout, by which clients find it.
+**Fix.** A private list, sheet or list of peers in a folder that others can write to is refused without a word of it, unless one of its lines names what it should.
+To refuse all private files there would refuse every user with the umask 077. To hide the secret in a closed folder would change the layout, and protect no other file.
 
-**Test.** `tests/known/neighbours/moved-secret-is-repeated-in-the-log.sh`, which is expected to fail.
+**Test.** `a_private_file_that_a_neighbour_has_renamed_is_not_repeated`.
+
+**Cost.** Such a list with only wrong lines gets a vaguer message.
+
+**What is left.** Private reads that get the name of an input are assembled. The user renames their file to `a.fq` and means it, or a colleague does: a rename leaves no trace of who made it. Nor can a program keep others from deleting files there.
+[A script](../../tests/known/neighbours/renamed-private-reads-are-assembled.sh) is expected to fail.

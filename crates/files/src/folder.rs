@@ -93,6 +93,18 @@ impl Folder {
         Ok(false)
     }
 
+    /// Fails if other users may be able to change this file, as on a filesystem that gives all files the mode 777.
+    pub fn ensure_protected(&self, name: &str) -> io::Result<()> {
+        if self.look_at(name)?.mode() & OTHERS_WRITE == 0 || !self.is_within_reach()? {
+            return Ok(());
+        }
+        Err(io::Error::other(format!(
+            "the filesystem of {} lets other users change a result together with its receipt, so neither can be trusted; \
+             mount it so that only you can write to it",
+            self.path.display()
+        )))
+    }
+
     /// Lets a folder inside this one [keep its name](first_names), if other users could change that.
     pub fn fix_name(&self, name: &str, inner: &Self) -> io::Result<()> {
         if self.is_shared()? { first_names::note(&self.file, name, &inner.file) } else { Ok(()) }

@@ -26,6 +26,8 @@ const MOST_LINKS: usize = 40;
 const MOST_WALKS: usize = 20;
 /// Only the administrator makes links directly in these.
 const SYSTEM_FOLDERS: [&str; 4] = ["/", "/dev", "/proc", "/home"];
+/// The mode of /tmp, and of the top of many a scratch disk or container.
+const LIKE_TMP: u32 = 0o1777;
 
 impl Folder {
     /// Opens a folder that the user has named. It may be anybody's, and its path may have links of the user's own or of
@@ -96,13 +98,41 @@ enum Aim {
 
 /// Gives the last name that a path leads to, and a descriptor of what has that name.
 fn walk(path: &Path, aim: Aim) -> io::Result<(Place, File)> {
+    walk_and_look(path, aim, |_, _| Ok(()))
+}
+
+/// Whether this user owns the file at an absolute path, or could read it there.
+pub(crate) fn could_be_read_by(user: &rights::User, path: &Path) -> io::Result<bool> {
+    let mut has_all = true;
+    let look = |right, reached: &File| user.has(right, reached).map(|has| has_all &= has);
+    let (_, file) = walk_and_look(path, Aim::Reading, look)?;
+    Ok(has_all || user.owns(&file.metadata()?))
+}
+
+/// `look` gets each folder on the way and what is at its end, with the right that reading takes there.
+fn walk_and_look(
+    path: &Path,
+    aim: Aim,
+    mut look: impl FnMut(Right, &File) -> io::Result<()>,
+) -> io::Result<(Place, File)> {
     let names_of = |path: &Path| Vec::from_iter(path.components().rev().map(|it| it.as_os_str().to_owned()));
     let (mut names, mut place, mut links) = (names_of(path), Place::default(), 0);
     let mut foreign = Vec::<Link>::new();
+    // Those that may be the site's and whose targets are being walked, each with the number of the names that follow its target.
+    let mut of_site = Vec::<(Link, usize)>::new();
     while let Some(name) = names.pop() {
         place.name = name;
-        let mut reached = place.reach(aim)?;
+        of_site.retain(|&(_, following)| following <= names.len());
+        let mut reached = place.reach(if of_site.is_empty() { aim } else { Aim::Reading })?;
         let found = reached.metadata()?;
+        if found.uid() == geteuid().as_raw() {
+            let is_named =
+                |link: &Link, following| found.is_dir() && following == names.len() && link.stands_for(&place);
+            for (link, _) in of_site.extract_if(.., |(link, following)| !is_named(link, *following)) {
+                link.refuse_unless(aim == Aim::Reading)?;
+                foreign.push(link);
+            }
+        }
         if found.is_symlink() {
             links += 1;
             if links > MOST_LINKS {
@@ -114,6 +144,12 @@ fn walk(path: &Path, aim: Aim) -> io::Result<(Place, File)> {
             let is_of_process = fstatfs(&reached).is_ok_and(|it| it.f_type == PROC_SUPER_MAGIC);
             let is_trusted = link.is_trusted() || is_of_process && link.found.uid() == geteuid().as_raw();
             let needs_real_name = aim != Aim::Reading && names.is_empty();
+            if !is_trusted && link.may_be_the_sites() {
+                let following = names.len();
+                names.extend(names_of(&link.target));
+                of_site.push((link, following));
+                continue;
+            }
             if !is_trusted || !is_of_process || needs_real_name {
                 link.refuse_unless(is_trusted || aim == Aim::Reading)?;
                 names.extend(names_of(&link.target));
@@ -125,6 +161,7 @@ fn walk(path: &Path, aim: Aim) -> io::Result<(Place, File)> {
             reached = place.open_name(OFlags::empty())?;
         }
         let right = if names.is_empty() { Right::Read } else { Right::Enter };
+        look(right, &reached)?;
         for link in foreign.iter().rev() {
             link.refuse_unless(link.maker()?.has(right, &reached)?)?;
         }
@@ -216,12 +253,31 @@ impl Link {
         folder.mode() & OTHERS_WRITE == 0 && SYSTEM_FOLDERS.iter().any(is_here)
     }
 
+    /// Whether, in such a container, it looks like an administrator's in all that shows: it does not have this user's
+    /// group, and lies below no folder that a group shares. A colleague can make one that looks so too. So it counts as root's only
+    /// if it does not choose among this user's files, whose names must all come from the user.
+    fn may_be_the_sites(&self) -> bool {
+        let is_closed = |it: &Metadata| it.mode() & OTHERS_WRITE == 0;
+        let is_no_groups =
+            |path: &Path| path.metadata().is_ok_and(|it| is_closed(&it) || it.mode() & 0o7777 == LIKE_TMP);
+        rights::is_unmapped_user(self.found.uid())
+            && rights::is_unmapped_group(self.found.gid())
+            && self.folder().is_ok_and(|it| rights::is_unmapped_user(it.uid()) && is_closed(&it))
+            && self.place.locate(".".as_ref()).canonicalize().is_ok_and(|real| real.ancestors().all(is_no_groups))
+    }
+
+    /// Whether the link hides nothing of the folder at this place: it has the same name, or its maker could have given the folder its name.
+    fn stands_for(&self, place: &Place) -> bool {
+        let parent = |place: &Place| place.locate(".".as_ref()).metadata().ok().map(|it| inode_of(&it));
+        self.place.name == place.name || parent(place).is_some_and(|it| Some(it) == parent(&self.place))
+    }
+
     fn folder(&self) -> io::Result<Metadata> {
         self.place.locate(".".as_ref()).metadata()
     }
 
     fn maker(&self) -> io::Result<rights::User> {
-        Ok(rights::User::who_made(&self.found, &self.folder()?))
+        rights::User::who_made(&self.found, &self.place.locate(".".as_ref()))
     }
 
     fn refuse_unless(&self, is_harmless: bool) -> io::Result<()> {

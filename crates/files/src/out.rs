@@ -103,6 +103,7 @@ pub fn verify(out: &Path) -> io::Result<Value> {
     let unfinished = || io::Error::other(format!("{} holds no finished assembly", out.display()));
     let folder = open(out)?.ok_or_else(unfinished)?;
     let receipt = finished_receipt(&folder)?.ok_or_else(unfinished)?;
+    folder.ensure_protected(RECEIPT)?;
     // A reader would take another user's file for a result that was not written, or that is in parts.
     for name in folder.list()?.iter().filter(|name| is_repeatable(name)) {
         folder.ensure_not_anothers(name, REMEDY)?;

@@ -17,6 +17,7 @@ use rustix::io::Errno;
 #[derive(Clone, Copy)]
 pub(crate) enum Right {
     Read = 0o4,
+    Write = 0o2,
     Enter = 0o1,
 }
 
@@ -44,25 +45,35 @@ pub(crate) fn is_unmapped_user(uid: u32) -> bool {
     *UNMAPPED_USER == Some(uid)
 }
 
+pub(crate) fn is_unmapped_group(gid: u32) -> bool {
+    *UNMAPPED_GROUP == Some(gid)
+}
+
 pub(crate) struct User {
-    uid: u32,
-    /// A group that they are known to be in, even where this host has no account of theirs.
+    pub uid: u32,
+    /// A group that they seem to be in. It counts only where this host has no account of theirs.
     gid: Option<u32>,
 }
 
 impl User {
     /// The one who has made this file in this folder.
-    pub fn who_made(file: &Metadata, folder: &Metadata) -> Self {
-        /// A folder with these bits gives its group to anybody's files.
-        const LENDS_GROUP: u32 = 0o2002;
-        Self { uid: file.uid(), gid: (folder.mode() & LENDS_GROUP != LENDS_GROUP).then_some(file.gid()) }
+    pub fn who_made(file: &Metadata, folder: &Path) -> io::Result<Self> {
+        /// A folder with this bit gives its group to anybody's files.
+        const SETGID: u32 = 0o2000;
+        let (guest, folder) = (Self { uid: file.uid(), gid: None }, open_name(folder)?);
+        let may_be_lent = folder.metadata()?.mode() & SETGID != 0 && guest.has(Right::Write, &folder)?;
+        Ok(Self { gid: (!may_be_lent).then_some(file.gid()), ..guest })
+    }
+
+    /// A container may show even this user as it shows all others.
+    pub fn owns(&self, found: &Metadata) -> bool {
+        found.uid() == self.uid && self.uid != rustix::process::geteuid().as_raw()
     }
 
     /// An owner has every right, since they could change the mode.
     pub fn has(&self, right: Right, file: &File) -> io::Result<bool> {
         let (found, allows) = (file.metadata()?, |bits: u32| bits & right as u32 != 0);
-        // A container may show even this user as it shows all others.
-        if found.uid() == self.uid && self.uid != rustix::process::geteuid().as_raw() {
+        if self.owns(&found) {
             return Ok(true);
         }
         // If there is a list, the group's bits of the mode are the most that any entry gives.
@@ -82,15 +93,20 @@ impl User {
 
     fn is_in(&self, gid: u32) -> bool {
         static GROUPS: Mutex<BTreeMap<u32, Vec<u32>>> = Mutex::new(BTreeMap::new());
-        let is_listed = || GROUPS.lock().entry(self.uid).or_insert_with(|| groups_of(self.uid)).contains(&gid);
-        *UNMAPPED_GROUP != Some(gid) && (self.gid == Some(gid) || is_listed())
+        let mut groups = GROUPS.lock();
+        let listed = groups.entry(self.uid).or_insert_with(|| groups_of(self.uid));
+        !is_unmapped_group(gid) && if listed.is_empty() { self.gid == Some(gid) } else { listed.contains(&gid) }
     }
 }
 
+#[expect(clippy::disallowed_methods, reason = "nothing can be read or written through this descriptor")]
+fn open_name(folder: &Path) -> io::Result<File> {
+    Ok(rustix::fs::open(folder, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?.into())
+}
+
 /// Whether nobody but this user and root can enter a folder, or change that.
-#[expect(clippy::disallowed_methods, reason = "the path leads up from an open folder, and has no link")]
 pub(crate) fn admits_only_this_user(folder: &Path) -> io::Result<bool> {
-    let file = File::from(rustix::fs::open(folder, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?);
+    let file = open_name(folder)?;
     let (found, enters) = (file.metadata()?, |bits: u32| bits & Right::Enter as u32 != 0);
     let is_trusted = |uid: u32| uid == 0 || uid == rustix::process::geteuid().as_raw();
     let is_of_others = |it: &Entry| match it.tag {
@@ -104,6 +120,9 @@ pub(crate) fn admits_only_this_user(folder: &Path) -> io::Result<bool> {
 
 /// `id` asks the site's directory of users, which a static executable cannot do by itself.
 fn groups_of(uid: u32) -> Vec<u32> {
+    if is_unmapped_user(uid) {
+        return Vec::new();
+    }
     let listed = Command::new("id").args(["-G", &uid.to_string()]).output().map(|it| it.stdout).unwrap_or_default();
     String::from_utf8_lossy(&listed).split_whitespace().filter_map(|it| it.parse().ok()).collect()
 }

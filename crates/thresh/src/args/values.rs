@@ -1,11 +1,14 @@
 //! Parses the values of single options, and says what is wrong with one in the user's terms.
 
 use std::collections::BTreeSet;
-use std::path::PathBuf;
+use std::fs::File;
+use std::io;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use thresh_dna::{GREATEST_K, LEAST_K, all_ks};
+use thresh_files::ListFile;
 use thresh_rules::Haplotypes;
 
 /// The address that is listed for a node that was never started. Connections to it are refused at once.
@@ -22,35 +25,54 @@ pub struct List(pub Vec<PathBuf>);
 /// Reads a list of paths. That is done once, with the command line, since the list may come from a pipe.
 pub fn read_list(list: PathBuf) -> Result<List, String> {
     let list = crate::lanes::absolute(&list).unwrap_or(list);
-    let text = match thresh_reads::open_file(&list).and_then(std::io::read_to_string) {
+    let read = |file: File| {
+        let (guard, text) = (ListFile::of(&file)?, io::read_to_string(file)?);
+        let text = text.trim_start_matches('\u{feff}');
+        let lines = text.split(['\n', '\r']).map(str::trim).filter(|line| !line.is_empty() && !line.starts_with('#'));
+        let paths = Vec::from_iter(lines.map(PathBuf::from));
+        guard.ensure_may_repeat(|| paths.is_empty() || paths.iter().any(|path| may_name_reads(path)))?;
+        paths.iter().try_for_each(|path| guard.ensure_may_name(path))?;
+        Ok((text.trim().is_empty(), paths))
+    };
+    match thresh_reads::open_file(&list).and_then(read) {
         // Any error that is returned here gets the exit code of a wrong command line.
         Err(error) if crate::exit::may_pass(&error) => {
             crate::exit::with(&thresh_reads::InputError::unreadable(&list, error).into())
         }
-        text => text,
-    };
-    let text = text.map_err(|error| format!("cannot read it as a list of paths, one on each line: {error}"))?;
-    let text = text.trim_start_matches('\u{feff}');
-    if text.trim().is_empty() && !thresh_reads::is_regular_file(&list) {
-        return Err("it names no files; check the command that writes it".to_owned());
+        Err(error) => Err(format!("cannot read it as a list of paths, one on each line: {error}")),
+        Ok((true, _)) if !thresh_reads::is_regular_file(&list) => {
+            Err("it names no files; check the command that writes it".to_owned())
+        }
+        Ok((_, paths)) => Ok(List(paths)),
     }
-    let paths = text.split(['\n', '\r']).map(str::trim).filter(|line| !line.is_empty() && !line.starts_with('#'));
-    Ok(List(paths.map(Into::into).collect()))
+}
+
+/// The reads of a job that is resumed may be gone.
+fn may_name_reads(path: &Path) -> bool {
+    let name = path.to_string_lossy().to_lowercase();
+    path.exists()
+        || name.split('.').skip(1).any(|it| ["fq", "fastq", "fa", "fasta", "fna", "bam", "cram", "gz"].contains(&it))
 }
 
 /// Reads the value of `--peers`.
 pub fn peer_list(given: &str) -> Result<Vec<String>> {
+    let has_port = |peer: &str| peer.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
     let text = match given.strip_prefix('@') {
         Some(path) => {
-            thresh_files::read_text(path).with_context(|| format!("cannot read the list of peers, {path}"))?
+            let read = |file: File| {
+                let (guard, text) = (ListFile::of(&file)?, io::read_to_string(file)?);
+                guard.ensure_may_repeat(|| text.split_whitespace().any(has_port)).map(|()| text)
+            };
+            thresh_files::open_input(path)
+                .and_then(read)
+                .with_context(|| format!("cannot read the list of peers, {path}"))?
         }
         None => given.replace(',', "\n"),
     };
     let peers: Vec<String> =
         text.lines().filter(|line| !line.starts_with('#')).flat_map(str::split_whitespace).map(str::to_owned).collect();
     for peer in &peers {
-        let has_port = peer.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
-        ensure!(has_port, "the peer `{peer}` has no port; write it as host:port");
+        ensure!(has_port(peer), "the peer `{peer}` has no port; write it as host:port");
     }
     let mut seen = BTreeSet::new();
     ensure!(

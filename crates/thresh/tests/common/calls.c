@@ -16,6 +16,7 @@
 //   CACHED      a look at a path that ends in this shows the file `CACHED.before`, as NFS shows attributes that it has cached
 //   NO_LINKS    if this is set, no hard link can be made
 //   FIXED_MODES if this is set, every new folder has the mode 755, and no mode can be changed
+//   OPEN_TO_ALL every file and folder whose real path begins with this shows the mode 777
 //   LOST_ANSWER if this is set, every rename that is done says that its file is gone, as one does that NFS has sent twice
 //   STALE       the first reads of files whose paths end in this fail, as they do on NFS while other hosts replace those
 
@@ -119,12 +120,22 @@ ssize_t read(int file, void *bytes, size_t count) {
     return -1;
 }
 
+static int show_mode(int result, int folder, const char *path, struct statx *found) {
+    const char *start = getenv("OPEN_TO_ALL");
+    char open_file[64], real[4096] = "";
+    if (result != 0 || !start) return result;
+    sprintf(open_file, "/proc/self/fd/%d", folder);
+    int is_found = path && *path ? realpath(path, real) != NULL : readlink(open_file, real, sizeof real - 1) > 0;
+    if (is_found && strstr(real, start) == real) found->stx_mode |= 0777;
+    return 0;
+}
+
 int statx(int folder, const char *path, int flags, unsigned mask, struct statx *found) {
     // The standard library tries the call out with a null pointer.
     const char *volatile named = path, *name = getenv("CACHED");
     char before[4096];
     if (!name || !named || strlen(path) < strlen(name) || strcmp(path + strlen(path) - strlen(name), name) != 0) {
-        return REAL(statx)(folder, named, flags, mask, found);
+        return show_mode(REAL(statx)(folder, named, flags, mask, found), folder, named, found);
     }
     sprintf(before, "%s.before", path);
     return REAL(statx)(folder, before, flags, mask, found);

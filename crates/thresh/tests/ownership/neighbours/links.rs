@@ -1,6 +1,6 @@
 //! A neighbour's link is followed only for reading, and only to what they could read.
 
-use std::os::unix::fs::chown;
+use std::os::unix::fs::{chown, lchown};
 use std::process::Command;
 
 use super::*;
@@ -16,6 +16,11 @@ fn in_container(sandbox: &Sandbox, line: &str) -> Result<(), String> {
     command.arg(sandbox.command("").get_program()).uid(USER).gid(GROUP).current_dir(sandbox.path(""));
     let output = command.output().unwrap();
     if output.status.success() { Ok(()) } else { Err(String::from_utf8_lossy(&output.stderr).into_owned()) }
+}
+
+fn has_containers(sandbox: &Sandbox) -> bool {
+    let may_skip = |reason: &String| assert!(std::env::var_os("THRESH_SKIP_NOTHING").is_none(), "{reason}");
+    in_container(sandbox, "--version").inspect_err(may_skip).is_ok()
 }
 
 #[test]
@@ -84,8 +89,7 @@ fn a_neighbours_link_is_followed_as_far_as_modes_groups_and_access_lists_let_the
 #[test]
 fn a_container_takes_no_neighbour_for_root_and_still_reads_pipes_and_shared_reads() {
     beside_a_neighbour(STICKY, |sandbox| {
-        if let Err(reason) = in_container(sandbox, "--version") {
-            assert!(std::env::var_os("THRESH_SKIP_NOTHING").is_none(), "{reason}");
+        if !has_containers(sandbox) {
             return;
         }
         make_folder(sandbox, "out/theirs", NEIGHBOUR, 0o755);
@@ -99,6 +103,61 @@ fn a_container_takes_no_neighbour_for_root_and_still_reads_pipes_and_shared_read
         in_container(sandbox, &format!("{ASSEMBLE} -o shared out/reads.fq")).unwrap();
         in_container(sandbox, &format!("{ASSEMBLE} -o piped <(cat 0.fq)")).unwrap();
         sandbox.assert_same("piped", "shared", "in a container");
+    });
+}
+
+#[test]
+fn a_container_follows_the_sites_links_but_none_that_hides_a_name_of_the_users() {
+    beside_a_neighbour(PROJECT, |sandbox| {
+        if !has_containers(sandbox) {
+            return;
+        }
+        ["site", "disk", "out/below"].iter().for_each(|name| make_folder(sandbox, name, 0, 0o755));
+        make_folder(sandbox, "disk/user", USER, 0o700);
+        write(sandbox, "disk/user/reads.fq", &sandbox.read("0.fq"), USER, 0o600);
+        link(sandbox, "mine", "disk", USER);
+        // These are root's, but a container shows a neighbour's just so.
+        for (name, target, folder, is_followed) in [
+            ("site/scratch", "../disk", "site/scratch/user", true),
+            ("site/user", "scratch/user", "site/user", true),
+            ("disk/alias", "user", "disk/alias", true),
+            ("site/run", "../disk/user", "site/run", false),
+            ("site/chain", "user", "site/chain", false),
+            ("site/borrowed", "../mine", "site/borrowed/user", false),
+            ("out/below/scratch", "../../disk", "out/below/scratch/user", false),
+        ] {
+            symlink(target, sandbox.path(name)).unwrap();
+            give(&sandbox.path(""), 0, STICKY);
+            for args in [format!("-o table {folder}/reads.fq"), format!("-o {folder}/table 0.fq")] {
+                let result = in_container(sandbox, &format!("count -t 1 -k 21 --force {args}"));
+                assert!(
+                    result.as_ref().map_or_else(|it| !is_followed && it.contains(REFUSAL), |()| is_followed),
+                    "{args}: {result:?}"
+                );
+            }
+        }
+    });
+}
+
+#[test]
+fn a_guests_link_does_not_borrow_the_group_of_its_folder() {
+    /// This user has an account, and the other guest has none.
+    const DAEMON: u32 = 1;
+    beside_a_neighbour(PROJECT, |sandbox| {
+        write(sandbox, "embargoed.fq", &sandbox.read("0.fq"), USER, 0o640);
+        // The second link has been moved out of a folder that has lent it the group.
+        for (guest, mode) in [(61_003, 0o2750), (DAEMON, 0o750)] {
+            make_folder(sandbox, &guest.to_string(), guest, mode);
+            let name = format!("{guest}/reads.fq");
+            symlink("../embargoed.fq", sandbox.path(&name)).unwrap();
+            lchown(sandbox.path(&name), Some(guest), Some(GROUP)).unwrap();
+            assert!(sandbox.fail(&format!("count -t 1 -k 21 -o table {name}")).contains(REFUSAL));
+        }
+        link(sandbox, "out/reads.fq", "embargoed.fq", NEIGHBOUR);
+        sandbox.run("count -t 1 -k 21 -o table out/reads.fq");
+        // The account has this group, though the link has another.
+        chown(sandbox.path("embargoed.fq"), None, Some(DAEMON)).unwrap();
+        sandbox.run(&format!("count -t 1 -k 21 -o other {DAEMON}/reads.fq"));
     });
 }
 

@@ -1,6 +1,7 @@
 //! Promise 6 in folders that another user can write to, case by case. These tests need root, to act as two users.
 
 mod links;
+mod lists;
 mod names_and_modes;
 
 use std::fs;

@@ -118,3 +118,25 @@ fn a_neighbour_cannot_keep_a_job_waiting_where_there_are_no_hard_links() {
         assert!(String::from_utf8_lossy(&output.stderr).contains("belongs to another user"));
     });
 }
+
+#[test]
+fn the_check_vouches_for_no_result_that_all_can_write_to() {
+    beside_a_neighbour(STICKY, |sandbox| {
+        make_folder(sandbox, "closed", 0, 0o700);
+        for (out, expected) in [("share", (Some(1), true)), ("closed/share", (Some(0), false))] {
+            let args = format!("{ASSEMBLE} -o {out} 0.fq");
+            assert!(sandbox.command(&args).uid(0).status().unwrap().success());
+            let mut check = sandbox.command(&args.replace("assemble", "check"));
+            let output = sandbox.watch_syncs(check.uid(0)).env("OPEN_TO_ALL", sandbox.path(out)).output().unwrap();
+            let is_named = String::from_utf8_lossy(&output.stderr).contains("lets other users change");
+            assert_eq!((output.status.code(), is_named), expected, "{out}");
+        }
+    });
+}
+
+#[test]
+fn a_folder_that_is_made_again_for_spills_is_closed() {
+    let sandbox = Sandbox::new();
+    thresh_files::scratch_file(&sandbox.path("state/node")).unwrap();
+    assert_eq!(sandbox.path("state/node").metadata().unwrap().mode() & 0o777, 0o700);
+}
