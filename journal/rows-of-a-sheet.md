@@ -11,5 +11,5 @@ The `csv` crate parses that of `matrix`, and Python's `csv` that of the workflow
 | What looks like a file | A slash; an ending or a folder that exists | The second. Notes have `and/or` and `12/5/2026` |
 | Two headings that fit | The first; an error | `sample` and `table` win. Any other tie is an error |
 
-One case is left: a row that two ditto marks swallow, and whose file neither exists nor looks like one.
+A swallowed row whose file neither exists nor looks like one is known by [its lone quote](bugs/ditto-marks-swallow-a-row-whose-table-is-missing.md).
 Of 46 rewritings of the workflow's sheet, 42 gave the expected samples and 4 a message that names the cause.

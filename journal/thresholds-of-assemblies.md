@@ -33,7 +33,27 @@ A tester then showed that [a tenth of contaminant reads](bugs/errors-of-contamin
 and the line is at a 20th. If most windows have no deep k-mer, that is enough.
 That alone failed 5 of 24 assemblies that were cut into contigs of 2 kb, so sequences under 4.5 kb need no companion. On fresh seeds, all 96 assemblies, whole or in contigs of 2 to 20 kb, then had the threshold 1.
 
+## Short and very noisy reads
+
+Short contaminated reads then passed for an assembly. 130 assemblies in contigs of 0.7 to 8 kb and 130 sets of reads of those lengths were drawn, the reads with 0.5 to 3% errors and up to 35% contaminants.
+The first rule was wrong on 16 assemblies and 54 sets of reads, and the second on none and 79. The share of all windows that are shallow beside a deep companion does not part them, since it falls to 1% in short contigs.
+Their share among the shallow windows does. It is 12% or more in assemblies, but for equal pieces of 700 bases, and under 8% in reads, but for some with 3% errors. The line is at a tenth, and the peak must hold a third of the repeated occurrences.
+
+Reads with 4 to 8% errors have no deep k-mers at all. 110 more inputs set them against polyploids whose copies differ by up to 5%. These are the shares of the shallow windows that look noisy:
+
+| A noisy window has | Assemblies over a half | Reads with a k-mer depth of 1.5 to 5, over a half |
+|---|---|---|
+| A count of 3, and two thirds singletons | 11 or more | 23 of 25 |
+| A count of 4, and half singletons | 12 | 22 |
+| A count of 4, and two thirds singletons | 4 | 22 |
+| A count of 5, and half singletons | 5 | 21 |
+
+The rule takes the stricter part of the last two: a count of 5, and two thirds singletons.
+On fresh seeds, the first, the second and this rule were wrong on 17, 0 and 2 of 160 assemblies. Both of the 2 were in equal pieces of 700 bases. Of 138 sets of reads with a k-mer depth of 3 or more, they were wrong on 55, 82 and 13.
+All 13 had 2% errors or more, and 11 a depth of 7 or less.
+
 ## What is left
 
-It is still a guess for contigs that are nearly all young repeats, and for noisy reads of which over half are of something thin, or over a 20th in reads under 4.5 kb. All figures are from simulated reads. `run.json` gives each threshold.
+It is still a guess for contigs that are nearly all young repeats, and for noisy reads of which over half are of something thin. Eight copies of a genome that differ by a tenth are, letter for letter, what 8x of reads with 5% errors are.
+All figures are from simulated reads. `run.json` gives each threshold.
 The user overrules it by merging those samples as a group with `--min-count`, so no new option was needed.

@@ -1,11 +1,13 @@
-# One table in two groups passes for two samples (open)
+# One table in two groups passed for two samples
 
 **Found by.** The developer of the panels, a model.
 
 **How it showed.** A table was merged into two groups under two names. The matrix of the groups had it twice, though one sheet with both names is refused.
 
-**Cause.** A matrix keeps no checksum of its tables.
+**Cause.** A matrix kept nothing by which its tables could be known.
 
-**What was tried.** Nothing.
+**Fix.** Its `run.json` has `tables`, with a digest of each table's checksum and real path. One rule now serves sheets and groups. The checksum alone would refuse two accessions with equal plastids, and the path alone a folder that serves one sample after another.
 
-**Test.** [The script](../../tests/known/panels/one-table-in-two-groups-passes-for-two-samples.sh) is expected to fail.
+**Test.** `one_table_is_not_two_samples_by_way_of_groups`.
+
+**Cost.** One more field. The groups of `4d8eec97` lack it, and are not compared. A copy of a table is another table, as it is within one sheet.

@@ -1,11 +1,13 @@
-# Noisy reads of a few kilobases with contaminants pass for an assembly (open)
+# Noisy reads of a few kilobases with contaminants passed for an assembly
 
 **Found by.** The developer of the panels, a model.
 
-**How it showed.** It follows from the rule, and a script then showed it. Reads of 3 kb at 30x with 1% errors, a tenth of them of thin contaminants, were counted with `--min-count 1`. The matrix had 1,191,803 k-mers for a genome of 100 kb.
+**How it showed.** Reads of 3 kb at 30x with 1% errors, a tenth of them of thin contaminants, were counted with `--min-count 1`. The matrix had 1,191,803 k-mers for a genome of 100 kb. `4d8eec97` was right here.
 
-**Cause.** Sequences under 4.5 kb count as an assembly if a 20th of their windows have no deep k-mer. The rule of `4d8eec97` failed on other samples instead.
+**Cause.** Sequences under 4.5 kb counted as an assembly if a 20th of their windows had no deep k-mer.
 
-**What was tried.** [Rules on the spectrum, and on the windows](../thresholds-of-assemblies.md). The one that mends longer reads failed 5 of 24 assemblies in contigs of 2 kb, so it is not applied to short sequences.
+**Fix.** Such windows count as foreign if the spectrum has a main peak, and under a tenth of them have a deep k-mer at an end of their sequence. [The figures](../thresholds-of-assemblies.md#short-and-very-noisy-reads) show why.
 
-**Test.** [The script](../../tests/known/panels/short-noisy-reads-with-contaminants-pass-for-an-assembly.sh) is expected to fail.
+**Test.** `noisy_reads_of_a_few_kilobases_are_no_assembly_though_they_have_contaminants`.
+
+**Cost.** A very repetitive assembly that was cut into equal pieces of under 1 kb can pass for reads.

@@ -4,6 +4,7 @@
 //! content wherever that is copied: nodes compare it, a receipt records it, and whoever reads all records checks them against it.
 
 use serde::{Deserialize, Serialize};
+use thresh_dna::mix;
 
 /// Users keep tables for years. A field may be added with a default, and any other change needs a new number here.
 pub(crate) const FORMAT: u32 = 1;
@@ -28,6 +29,20 @@ impl Description {
     /// A table has none.
     pub(crate) fn samples(&self) -> &[Sample] {
         if let Contents::Matrix { samples, .. } = &self.contents { samples } else { &[] }
+    }
+
+    /// A checksum of the numbers that the other files do not show. `run.json` has it, since a copy may lack the receipt.
+    pub(crate) fn thresholds_checksum(&self) -> u32 {
+        let own = match self.contents {
+            Contents::Table { auto_min_count, .. } => auto_min_count,
+            Contents::Matrix { min_samples, .. } => min_samples as u64,
+        };
+        let of_samples = self.samples().iter().flat_map(|sample| [sample.min_count, sample.kmers]);
+        self.checksum_with([own].into_iter().chain(of_samples)) as u32
+    }
+
+    pub(crate) fn checksum_with(&self, numbers: impl Iterator<Item = u64>) -> u64 {
+        numbers.fold(self.checksum.into(), |sum, number| mix(sum ^ number))
     }
 
     /// The text of `kmers.names`.
@@ -55,6 +70,9 @@ pub enum Contents {
         min_samples: usize,
         /// The samples, in the order of their bits.
         samples: Vec<Sample>,
+        /// For each, a digest of its table's content and real path. An earlier release wrote none.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        tables: Vec<Option<String>>,
     },
 }
 
@@ -87,5 +105,17 @@ mod tests {
         for text in [table, matrix].map(|it| format!(r#"{{"format":1,"k":31,"kmers":7,"checksum":9,{it}}}"#)) {
             assert_eq!(serde_json::to_string(&serde_json::from_str::<Description>(&text).unwrap()).unwrap(), text);
         }
+    }
+
+    #[test]
+    fn the_checksum_of_the_thresholds_is_pinned() {
+        let samples = vec![Sample { name: "a".to_owned(), min_count: 2, kmers: 7 }];
+        let matrix = Contents::Matrix { min_samples: 1, samples, tables: Vec::new() };
+        let checksum =
+            |contents| Description { format: 1, k: 31, kmers: 7, checksum: 9, contents }.thresholds_checksum();
+        assert_eq!(
+            [Contents::Table { min_count: 2, max_count: 255, auto_min_count: 4 }, matrix].map(checksum),
+            [1_638_707_915, 3_187_257_239]
+        );
     }
 }

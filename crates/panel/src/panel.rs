@@ -5,7 +5,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use thresh_files::out::SAMPLE_NAMES;
+use thresh_files::out::{KMER_RECORDS, MATRIX, RUN, SAMPLE_NAMES};
 
 use crate::Refusal;
 use crate::description::{Contents, Sample};
@@ -31,10 +31,16 @@ pub(crate) struct Input {
 impl Panel {
     /// Reads a sheet, and the description of each table and matrix in it. Without a `min_count`, each table has its own.
     pub fn read(sheet: &Path, min_count: Option<u64>, min_samples: usize) -> io::Result<Self> {
-        let (mut inputs, mut names, mut folders) = (Vec::<Input>::new(), BTreeMap::new(), BTreeMap::new());
-        for Entry { line, name, folder } in sheet::read(sheet).map_err(io::Error::other)? {
+        let (mut inputs, mut names, mut tables) = (Vec::<Input>::new(), BTreeMap::new(), BTreeMap::new());
+        let (entries, list) = sheet::read(sheet).map_err(io::Error::other)?;
+        list.ensure_may_repeat(|| entries.iter().any(|entry| sheet::is_path(&entry.folder)))
+            .map_err(|error| io::Error::other(format!("{}: {error}", sheet.display())))?;
+        for Entry { line, name, folder } in entries {
             let place = format!("{}, line {line} (`{name}`)", sheet.display());
             let refusal = |flaw: String| io::Error::other(format!("{place}: {flaw}"));
+            for file in [RUN, KMER_RECORDS, MATRIX] {
+                list.ensure_may_name(&Path::new(&folder).join(file)).map_err(|error| refusal(error.to_string()))?;
+            }
             let saved = std::path::absolute(&folder).and_then(|it| Saved::at(&it)).map_err(|error| {
                 let may_be_header = inputs.is_empty() && !sheet::is_path(&folder);
                 let hint =
@@ -52,8 +58,11 @@ impl Panel {
                     return Err(refusal(format!("line {other} has a sample `{name}` too; give each its own name")));
                 }
             }
-            if let Some(other) = input.saved.folder.canonicalize().ok().and_then(|real| folders.insert(real, line)) {
-                return Err(refusal(format!("{folder} is on line {other} too; give each sample its own table")));
+            for (table, Sample { name, .. }) in input.saved.tables().into_iter().zip(&input.samples) {
+                if let Some((other, alias)) = table.and_then(|table| tables.insert(table, (line, name.clone()))) {
+                    let flaw = format!("the table of `{name}` is on line {other} too, as `{alias}`");
+                    return Err(refusal(format!("{flaw}; give each sample its own table")));
+                }
             }
             inputs.push(input);
         }

@@ -37,7 +37,7 @@ pub fn table(max_count: u32) -> Contents {
 
 pub fn matrix(names: impl Iterator<Item = usize>) -> Contents {
     let samples = names.map(|name| Sample { name: name.to_string(), min_count: 2, kmers: 0 }).collect();
-    Contents::Matrix { min_samples: 0, samples }
+    Contents::Matrix { min_samples: 0, samples, tables: Vec::new() }
 }
 
 fn number(letters: &[u8]) -> u64 {

@@ -32,6 +32,12 @@ pub struct Saved {
     pub(crate) description: Description,
 }
 
+/// What `run.json` has beside the description, unless an earlier release wrote it.
+#[derive(Deserialize)]
+struct Checksums {
+    thresholds_checksum: Option<u32>,
+}
+
 /// The number of some records, and the sum of their digests.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Totals {
@@ -84,6 +90,10 @@ impl Saved {
         if description.format != FORMAT || !all_ks().any(|k| k == description.k) {
             return Err(refusal("was made by a later version of thresh; use that"));
         }
+        let is_sound = |it: Checksums| it.thresholds_checksum.is_none_or(|it| it == description.thresholds_checksum());
+        if !serde_json::from_slice(&run).is_ok_and(is_sound) {
+            return Err(refusal(&format!("has a damaged {RUN}; restore it, or make it again")));
+        }
         let saved = Self { folder: folder.to_owned(), description };
         if folder.join(MANIFEST).exists() && !saved.files().all(|path| path.exists()) {
             return Err(refusal("was left in --parts; join those that its manifest.json lists, in that folder"));
@@ -96,6 +106,26 @@ impl Saved {
     pub(crate) fn files(&self) -> impl Iterator<Item = PathBuf> {
         let is_table = matches!(self.description.contents, Contents::Table { .. });
         (if is_table { &[KMER_RECORDS, KMER_INDEX][..] } else { &[MATRIX] }).iter().map(|name| self.folder.join(name))
+    }
+
+    /// For each of its samples, what tells that one's table from any other, if it is known.
+    pub(crate) fn tables(&self) -> Vec<Option<String>> {
+        match &self.description.contents {
+            Contents::Matrix { samples, tables, .. } => {
+                (0..samples.len()).map(|at| tables.get(at).cloned().flatten()).collect()
+            }
+            Contents::Table { .. } => {
+                let digest = |real: PathBuf| {
+                    self.description.checksum_with(real.as_os_str().as_encoded_bytes().iter().map(|&it| it.into()))
+                };
+                vec![self.folder.canonicalize().ok().map(|real| format!("{:016x}", digest(real)))]
+            }
+        }
+    }
+
+    /// Whether this host finds that one of its files is not there.
+    pub(crate) fn is_gone(&self) -> bool {
+        self.open().is_err_and(|error| matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory))
     }
 
     pub(crate) fn open(&self) -> io::Result<Reader<'_>> {

@@ -16,6 +16,7 @@ const MOST_NAMED_SAMPLES: usize = 10;
 pub struct Record {
     #[serde(flatten)]
     description: Description,
+    thresholds_checksum: u32,
     #[serde(flatten)]
     reads: Option<KmersOfReads>,
     /// What the user should know. A healthy run has none.
@@ -35,7 +36,7 @@ struct KmersOfReads {
 
 impl Record {
     /// That of `thresh count`.
-    pub fn of_table(Counted { description, spectrum, is_thin, .. }: &Counted, job: Job) -> Self {
+    pub fn of_table(Counted { description, spectrum, is_thin, has_copies, .. }: &Counted, job: Job) -> Self {
         let Contents::Table { max_count, .. } = description.contents else { unreachable!("it was counted") };
         let reads = KmersOfReads {
             kmers_total: spectrum.occurrences(),
@@ -44,8 +45,15 @@ impl Record {
         };
         let sentence = "the spectrum has no peak, so the coverage is low and the table lacks much of the genome; add \
                         reads, or to count an assembly give --min-count 1";
-        let (warnings, warning_codes) = listed(is_thin.then(|| Code::LowCoverage.saying(sentence)));
-        Self { description: description.clone(), reads: Some(reads), warnings, warning_codes, job }
+        let of_copies = "many reads seem to have been given more than once, so their counts are too high; leave out copies \
+                         of files, such as raw ones beside trimmed ones";
+        let found = [
+            is_thin.then(|| Code::LowCoverage.saying(sentence)),
+            has_copies.then(|| Code::RepeatedReads.saying(of_copies)),
+        ];
+        let (warnings, warning_codes) = listed(found.into_iter().flatten());
+        let thresholds_checksum = description.thresholds_checksum();
+        Self { description: description.clone(), thresholds_checksum, reads: Some(reads), warnings, warning_codes, job }
     }
 
     /// That of `thresh matrix`.
@@ -68,7 +76,8 @@ impl Record {
             warnings.push(Code::EmptyMatrix.saying("the matrix has no rows; lower --min-samples or --min-count"));
         }
         let (warnings, warning_codes) = listed(warnings);
-        Self { description: description.clone(), reads: None, warnings, warning_codes, job }
+        let thresholds_checksum = description.thresholds_checksum();
+        Self { description: description.clone(), thresholds_checksum, reads: None, warnings, warning_codes, job }
     }
 
     /// The text of the file.

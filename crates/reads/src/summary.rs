@@ -53,6 +53,11 @@ impl Summary {
         (self.long_count, self.long_bases)
     }
 
+    /// Each length of the other runs, with their number.
+    pub fn short_stretches(&self) -> impl Iterator<Item = (u64, u64)> {
+        self.short.iter().map(|(&length, &count)| (length.into(), count))
+    }
+
     /// The exact number of k-mer occurrences, for k from 1 to 512.
     pub fn kmers(&self, k: usize) -> u64 {
         assert!((1..=EXACT).contains(&k), "k-mers of length {k} cannot be counted from a summary");

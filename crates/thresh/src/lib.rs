@@ -259,7 +259,7 @@ fn dump(args: &args::Dump) -> Result<()> {
     let (saved, mut out) = (thresh_panel::Saved::at(&args.out)?, std::io::stdout().lock());
     rayon::ThreadPoolBuilder::new().num_threads(machine::cores()).build_global().context(exit::NO_MORE_THREADS)?;
     let result: Result<()> = match &args.seqs {
-        Some(sequences) => thresh_panel::dump_sequences(&saved, sequences, &mut out),
+        Some(sequences) => thresh_panel::dump_sequences(&saved, &lanes::absolute(sequences)?, &mut out),
         None => thresh_panel::dump(&saved, &mut out).map_err(Into::into),
     };
     // A reader such as `head` has had enough.

@@ -2,13 +2,16 @@
 //!
 //! After a fault, only the shards that were lost are counted again, and the sort is repeated.
 
+mod copies;
 mod singletons;
 mod sort;
+mod thin;
+mod windows;
 
 use thresh_assembly::{Context, Course, Phase, Tables};
 use thresh_dna::{Spectrum, with_width};
 use thresh_exchange::Result;
-use thresh_rules::{Options, Rules, SpectrumPeak};
+use thresh_rules::{LEAST_MIN_COUNT, Options, Rules, SpectrumPeak};
 
 use self::sort::{Solids, sort};
 use crate::description::{Contents, Description, FORMAT};
@@ -25,6 +28,8 @@ pub struct Counted {
     pub spectrum: Spectrum,
     /// Whether the threshold has left out much of the genome.
     pub is_thin: bool,
+    /// Whether many reads were given more than once.
+    pub has_copies: bool,
     /// `kmers.kmc_pre`.
     pub index: Pieces,
     /// `kmers.kmc_suf`.
@@ -37,9 +42,15 @@ pub fn count(context: &Context, tables: &Tables, max_count: u32) -> Result<Resul
     context.progress.set_course(Course { ks: vec![k], compares: true, ..Course::default() });
     let (spectrum, lists) = thresh_assembly::count_for_saving(context, tables, k)?;
     let are_singletons_true = singletons::are_true(context, &spectrum, &lists, k)?;
+    let times = if are_singletons_true { 1 } else { copies::times_given(&spectrum) };
+    let (once, with_copies) = (copies::given_once(&spectrum, times), |least: u64| times * (least - 1) + 1);
+    let by_peak = with_copies(Rules::new(&Options::DEFAULT, k, &once).min_count);
+    let lacks_peak = SpectrumPeak::of(&once).is_none()
+        || thin::would_lose_the_genome(with_copies(LEAST_MIN_COUNT)..by_peak, context, &spectrum, &lists, k)?;
     let auto_min_count = match context.options.min_count {
         Some(1) if are_singletons_true => 1,
-        _ => Rules::new(&Options::DEFAULT, k, &spectrum).min_count,
+        _ if lacks_peak => with_copies(LEAST_MIN_COUNT),
+        _ => by_peak,
     };
     let min_count = context.options.min_count.unwrap_or(auto_min_count);
     let kmers = spectrum.at_least(min_count);
@@ -60,7 +71,8 @@ pub fn count(context: &Context, tables: &Tables, max_count: u32) -> Result<Resul
     let contents = Contents::Table { min_count, max_count, auto_min_count };
     Ok(Ok(Counted {
         description: Description { format: FORMAT, k, kmers, checksum: totals.checksum, contents },
-        is_thin: min_count > 1 && (are_singletons_true || SpectrumPeak::of(&spectrum).is_none()),
+        is_thin: min_count > 1 && (are_singletons_true || lacks_peak),
+        has_copies: times > 1,
         spectrum,
         index: Pieces::of_file(team, INDEX_MARK, index, &layout.index_tail(kmers, min_count, max_count))?,
         records: Pieces::of_file(team, RECORDS_MARK, records, RECORDS_MARK)?,

@@ -46,6 +46,7 @@ pub fn merge(
     refuse: impl Fn(Refusal) -> Interrupted + Sync,
 ) -> Result<(Description, Pieces)> {
     progress.enter(panel.k(), MERGE);
+    ensure_none_is_gone(team, panel, &refuse)?;
     let own_room =
         (team.pool().limit() as usize / team.threads() / POOL_PER_ROOM).clamp(ROOM_BYTES.start, ROOM_BYTES.end);
     let room = team.all_reduce(own_room, usize::min)?;
@@ -53,7 +54,17 @@ pub fn merge(
     merge_within(room, team, progress, panel, refuse)
 }
 
-/// Does that with so many bytes for the lists of each thread, which must be the same on every node.
+/// A node that misses an input fails, since the fault may be its host's. The next team finds out here if all miss it.
+fn ensure_none_is_gone(team: &Team, panel: &Panel, refuse: impl Fn(Refusal) -> Interrupted) -> Result<()> {
+    let gone = Vec::from_iter((0..panel.inputs.len()).filter(|&at| panel.inputs[at].saved.is_gone()));
+    let common = |a: Vec<usize>, b: Vec<usize>| a.into_iter().filter(|at| b.binary_search(at).is_ok()).collect();
+    team.all_reduce(gone, common)?.first().map_or(Ok(()), |&at| {
+        let place = panel.inputs[at].saved.folder.display();
+        Err(refuse(format!("{place} has been moved or deleted during the merge; put it back, or mend the sheet")))
+    })
+}
+
+/// Merges with so many bytes for the lists of each thread, which must be the same on every node.
 fn merge_within(
     room: usize,
     team: &Team,
@@ -75,7 +86,8 @@ fn merge_within(
         samples.extend(input.samples.iter().map(|sample| Sample { kmers: sample.kmers + present, ..sample.clone() }));
     }
     let rows = Pieces::of_file(team, &matrix_head(panel.k(), samples.len()), rows, &[])?;
-    let contents = Contents::Matrix { min_samples: panel.min_samples, samples };
+    let tables = panel.inputs.iter().flat_map(|input| input.saved.tables()).collect();
+    let contents = Contents::Matrix { min_samples: panel.min_samples, samples, tables };
     Ok((Description { format: FORMAT, k: panel.k(), kmers, checksum, contents }, rows))
 }
 

@@ -7,6 +7,7 @@
 use std::io::Read;
 use std::path::Path;
 
+use thresh_files::ListFile;
 use thresh_files::out::RUN;
 
 use crate::Refusal;
@@ -44,12 +45,12 @@ pub(crate) struct Entry {
     pub folder: String,
 }
 
-pub(crate) fn read(sheet: &Path) -> Result<Vec<Entry>, Refusal> {
+pub(crate) fn read(sheet: &Path) -> Result<(Vec<Entry>, ListFile), Refusal> {
     let (place, mut bytes) = (sheet.display(), Vec::new());
-    thresh_reads::open_file(sheet)
-        .and_then(|file| file.take(MOST_SHEET_BYTES + 1).read_to_end(&mut bytes))
+    let list = thresh_reads::open_file(sheet)
+        .and_then(|file| (&file).take(MOST_SHEET_BYTES + 1).read_to_end(&mut bytes).and_then(|_| ListFile::of(&file)))
         .map_err(|error| format!("cannot read {place}: {error}; check the path"))?;
-    entries(&bytes, is_path).map_err(|flaw| format!("{place}{flaw}"))
+    Ok((entries(&bytes, is_path).map_err(|flaw| format!("{place}{flaw}"))?, list))
 }
 
 /// Whether a cell names a table, or a place for one. A slash does not show that, since dates and notes have them too.
@@ -94,10 +95,15 @@ struct Sheet {
 
 impl Sheet {
     fn parse(text: &str, delimiter: u8, is_path: fn(&str) -> bool) -> Self {
-        // Two ditto marks make a well-formed cell of the rows between them. Unlike a note of several lines, that names tables.
+        // Two ditto marks make a well-formed cell of the rows between them. Unlike a note of several lines, that names tables, or
+        // has a row's delimiters and a quote that stands alone between two of them.
         let parting = ['\n', delimiter.into()];
-        let holds_rows =
-            |cell: &str| parting.iter().all(|&it| cell.contains(it)) && cell.split(parting).map(str::trim).any(is_path);
+        let holds_rows = |cell: &str, width: usize| {
+            let parts = || cell.split(parting).map(str::trim);
+            let has_lone_quote = [parts().next(), parts().next_back()].contains(&Some(""));
+            parting.iter().all(|&it| cell.contains(it))
+                && (parts().any(is_path) || has_lone_quote && cell.split(parting[1]).count() >= width)
+        };
         let mut builder = csv::ReaderBuilder::new();
         let mut reader = builder.has_headers(false).flexible(true).delimiter(delimiter).from_reader(text.as_bytes());
         let (mut record, mut rows) = (csv::StringRecord::new(), Vec::new());
@@ -116,7 +122,7 @@ impl Sheet {
                 cells: record.iter().map(|cell| cell.trim().to_owned()).collect(),
                 is_comment: rest[empty_lines..].starts_with(COMMENT),
                 spans_lines: record.as_slice().contains('\n'),
-                has_stray_quote: is_last || record.iter().any(|cell| holds_rows(cell) || is_torn(cell)),
+                has_stray_quote: is_last || record.iter().any(|cell| holds_rows(cell, record.len()) || is_torn(cell)),
             };
             if row.filled().next().is_some() && &rest[empty_lines..] != END {
                 rows.push(row);
@@ -152,6 +158,12 @@ impl Sheet {
         }
         if !is_whole {
             return Err(row.flaw(&format!("a name or a folder is missing; {FORM}")));
+        }
+        // R writes the numbers of the rows before them, and no heading above those.
+        let is_shifted =
+            |header: &Row| row.cells.len() > header.cells.len() && (self.is_path)(&row.cells[columns[1] + 1]);
+        if self.header().is_some_and(is_shifted) {
+            return Err(row.flaw("there are more cells than the header has; give each column a heading"));
         }
         if name.contains(char::is_control) {
             return Err(row.flaw("the name has a tab or another control character; remove that"));

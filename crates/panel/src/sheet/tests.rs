@@ -101,12 +101,36 @@ fn a_lost_quote_loses_no_row() {
 }
 
 #[test]
+fn ditto_marks_hide_no_row_though_its_table_is_missing() {
+    for text in [
+        "sample,table,note\na,tables/a,\"\nb,gone,\"",
+        "sample;note;table\na;\";lost\nb;\";gone",
+        "note\tsample\ttable\n\"\ta\tgone\n\"\tb\ttables/b",
+        "sample,table,note\na,tables/a,\"old seed\nb,gone,\"",
+        "sample,table,note\na,tables/a,\" \nb,gone,5\"",
+    ] {
+        assert!(rows(text.as_bytes()).unwrap_err().contains("line 2: a quote"), "{text}");
+    }
+    for note in ["\nsown late, twice\n", "tall,\nlate, awned, red"] {
+        assert_eq!(pairs(format!("sample,table,note\na,tables/a,\"{note}\"").as_bytes()).len(), 1);
+    }
+}
+
+#[test]
 fn a_column_is_taken_only_if_no_other_fits_as_well() {
     for text in ["id,sample,table\n1,a,b", "sample,reads_dir,table\na,x,b", "Sample ID,line,out dir\na,x,b"] {
         assert_eq!(pairs(text.as_bytes()), [["a", "b"]], "{text}");
     }
     assert!(rows(b"id,genotype,table\n1,a,b").unwrap_err().contains("line 1: the columns `id` and `genotype`"));
     assert!(rows(b"sample,reads_dir,path\na,x,b").unwrap_err().contains("the columns `reads_dir` and `path`"));
+}
+
+#[test]
+fn numbers_of_rows_without_a_heading_are_not_taken_for_names() {
+    for text in ["sample,table\n1,tables/a,tables/a", "sample,table,note\n1,tables/a,tables/a,"] {
+        assert!(rows(text.as_bytes()).unwrap_err().contains("line 2: there are more cells"), "{text}");
+    }
+    assert_eq!(pairs(b"sample,table\na,tables/a,a note"), [["a", "tables/a"]]);
 }
 
 #[test]

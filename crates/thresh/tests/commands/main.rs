@@ -20,5 +20,6 @@ mod quality;
 mod samples;
 mod summary;
 mod tables;
+mod thresholds;
 mod trimming;
 mod usage;

@@ -161,6 +161,42 @@ fn a_damaged_threshold_is_refused() {
 }
 
 #[test]
+fn a_damaged_threshold_is_refused_without_the_receipt_too() {
+    let sandbox = two_tables();
+    sandbox.run(&format!("matrix {SMALL} --samples sheet --min-samples 1 -o filtered"));
+    for (folder, field, damaged) in [("t1", "auto_min_count", 42), ("filtered", "min_samples", 0)] {
+        shell(&sandbox, &format!("rm {folder}/thresh-assembly.json; echo a,{folder} > copied"));
+        let (path, sound) = (format!("{folder}/run.json"), sandbox.run(&format!("dump {folder}")));
+        let mut run = sandbox.json(&path);
+        run[field] = damaged.into();
+        sandbox.write(&path, run.to_string());
+        assert_refused(&sandbox, "matrix --samples copied -o out", &["line 1", "has a damaged run.json"]);
+        // An earlier release wrote none.
+        run.as_object_mut().unwrap().remove("thresholds_checksum");
+        sandbox.write(&path, run.to_string());
+        assert_eq!(sandbox.run(&format!("dump {folder}")), sound);
+    }
+}
+
+#[test]
+fn one_table_is_not_two_samples_by_way_of_groups() {
+    let sandbox = two_tables();
+    let merge = |out: &str, sheet: &str| {
+        sandbox.write("sheet", sheet);
+        format!("matrix {SMALL} --samples sheet -o {out}")
+    };
+    for (out, sheet) in [("first", "a,t0"), ("nested", "first,first\nb,t1"), ("second", "again,./t0/")] {
+        sandbox.run(&merge(out, sheet));
+    }
+    for sheet in ["x,first\ny,second", "x,nested\ny,second", "x,first\nagain,t0"] {
+        assert_refused(&sandbox, &merge("all", sheet), &["line 2", "`again` is on line 1 too, as `a`"]);
+    }
+    // One folder may serve one sample after another.
+    sandbox.run(&format!("count {SMALL} --force -o t0 1.fa"));
+    sandbox.run(&merge("all", "x,first\nnext,t0"));
+}
+
+#[test]
 fn a_table_on_a_failing_disk_is_worth_another_try() {
     let sandbox = two_tables();
     // Reading the start of this gives EIO.
@@ -214,6 +250,13 @@ fn a_dump_never_mixes_a_table_with_the_one_that_replaces_it() {
         assert_eq!(output.status.success(), succeeds, "{change}");
         assert!(output.stdout == if succeeds { expected.as_bytes() } else { b"" }, "{change}");
     }
+}
+
+#[test]
+fn a_dash_is_standard_input_for_a_sheet_and_for_sequences() {
+    let sandbox = two_tables();
+    shell(&sandbox, "cat sheet | \"$0\" matrix -t 2 --samples - -o out; \"$0\" dump out --seqs - < 0.fa > found");
+    assert_eq!(sandbox.read("found"), sandbox.run("dump out --seqs 0.fa"));
 }
 
 #[test]

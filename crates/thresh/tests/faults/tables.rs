@@ -162,3 +162,15 @@ fn a_table_that_is_replaced_during_a_merge_is_never_mixed_with_the_old_one() {
     job.start_all();
     assert_survives(&mut job, &[]);
 }
+
+#[test]
+fn a_table_that_is_moved_during_a_merge_fails_it_for_good() {
+    let mut job = start(Assembly::Matrix, 3);
+    job.run_until([1], MERGE);
+    fs::rename(job.path("c"), job.path("moved")).unwrap();
+    job.release_all();
+    job.fails_saying(&[job.path("c").to_str().unwrap(), "has been moved or deleted"]);
+    fs::rename(job.path("moved"), job.path("c")).unwrap();
+    job.start_all();
+    assert_survives(&mut job, &[]);
+}

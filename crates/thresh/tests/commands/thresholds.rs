@@ -1,0 +1,91 @@
+//! The threshold of presence that `count` chooses for samples whose spectrum misleads.
+
+use fastrand::Rng;
+
+use crate::common::{Sandbox, random_letters};
+
+/// Changes about one base in so many.
+fn mutated(rng: &mut Rng, letters: &str, one_in: u32) -> String {
+    let other = |rng: &mut Rng, letter| "ACGT".chars().filter(|&it| it != letter).nth(rng.usize(..3)).unwrap();
+    letters.chars().map(|letter| if rng.u32(..one_in) == 0 { other(rng, letter) } else { letter }).collect()
+}
+
+fn reads(rng: &mut Rng, genome: &str, length: usize, depth: usize, one_error_in: u32) -> String {
+    let read = |_| {
+        let start = rng.usize(..=genome.len() - length);
+        format!(">r\n{}\n", mutated(rng, &genome[start..start + length], one_error_in))
+    };
+    (0..genome.len() * depth / length).map(read).collect()
+}
+
+/// Gives the threshold, and whether there was a warning.
+fn count(fasta: &str, options: &str) -> (u64, bool) {
+    let sandbox = Sandbox::new();
+    sandbox.write("input.fa", fasta);
+    sandbox.run(&format!("count --nodes 2 -t 2 --batch-size 300K {options} -o table input.fa"));
+    let run = sandbox.json("table/run.json");
+    (run["auto_min_count"].as_u64().unwrap(), run["warnings"] != serde_json::json!([]))
+}
+
+#[test]
+fn noisy_reads_of_a_few_kilobases_are_no_assembly_though_they_have_contaminants() {
+    let rng = &mut Rng::with_seed(1);
+    let [genome, foreign] = [100_000, 400_000].map(|bases| random_letters(rng, bases));
+    for (length, depth, one_error_in) in [(3000, 30, 100), (1000, 30, 100), (2000, 50, 33)] {
+        let fasta = reads(rng, &genome, length, depth, one_error_in) + &reads(rng, &foreign, length, 1, one_error_in);
+        assert!(matches!(count(&fasta, "--min-count 1"), (3.., false)), "reads of {length}");
+        assert!(matches!(count(&fasta, ""), (3.., false)), "reads of {length}");
+    }
+}
+
+#[test]
+fn a_few_long_reads_do_not_make_an_assembly_of_thin_short_ones() {
+    let rng = &mut Rng::with_seed(2);
+    let genome = random_letters(rng, 100_000);
+    let short = reads(rng, &genome, 150, 6, 200);
+    for long in
+        [format!(">r\n{}\n", &genome[..5000]), reads(rng, &genome, 5000, 3, 33), reads(rng, &genome, 5000, 7, 20)]
+    {
+        assert_eq!(count(&(long + &short), "--min-count 1").0, 2);
+    }
+}
+
+#[test]
+fn an_assembly_of_very_short_contigs_is_still_one() {
+    let rng = &mut Rng::with_seed(3);
+    let contigs = String::from_iter((100..650).map(|bases| format!(">c\n{}\n", random_letters(rng, bases))));
+    assert_eq!(count(&contigs, "--min-count 1"), (1, false));
+}
+
+#[test]
+fn the_repeats_of_a_thinly_read_genome_do_not_set_its_threshold() {
+    let rng = &mut Rng::with_seed(4);
+    let family = random_letters(rng, 4000);
+    let genome = String::from_iter((0..100).map(|_| random_letters(rng, 2000) + &mutated(rng, &family, 200)));
+    for depth in [1, 3] {
+        assert_eq!(count(&reads(rng, &genome, 150, depth, 500), ""), (2, true), "at {depth}x");
+    }
+    // Most k-mers of very deep reads lie below the threshold too, but those are errors.
+    assert!(matches!(count(&reads(rng, &family, 150, 600, 100), ""), (5.., false)));
+}
+
+#[test]
+fn the_errors_of_reads_that_are_given_twice_are_not_present() {
+    let rng = &mut Rng::with_seed(5);
+    let genome = random_letters(rng, 50_000);
+    let [first, second] = [(); 2].map(|()| reads(rng, &genome, 150, 15, 300));
+    for (fasta, times) in [(first.repeat(2), 2), (first.repeat(3), 3), (first.repeat(2) + &second, 2)] {
+        let (threshold, has_warning) = count(&fasta, "");
+        assert!((times + 1..=5 * times).contains(&threshold) && has_warning, "{threshold}");
+    }
+    assert!(matches!(count(&(first + &second), ""), (3..=7, false)));
+}
+
+#[test]
+fn very_noisy_reads_are_no_assembly_though_their_k_mers_are_shallow() {
+    let rng = &mut Rng::with_seed(6);
+    let genome = random_letters(rng, 100_000);
+    for (depth, one_error_in) in [(30, 17), (40, 13), (15, 20)] {
+        assert_eq!(count(&reads(rng, &genome, 10_000, depth, one_error_in), "--min-count 1").0, 2, "at {depth}x");
+    }
+}
