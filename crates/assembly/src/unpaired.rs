@@ -6,9 +6,11 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use thresh_dna::{mix, reverse_complement_word};
 use thresh_exchange::Result;
-use thresh_graph::UnitigGraph;
+use thresh_graph::{Sequence, UnitigGraph};
 use thresh_reads::Batch;
 use thresh_rules::library::GivenAs;
 use thresh_rules::warning::{Code, Warning};
@@ -119,11 +121,20 @@ fn words_of_mates(context: &Context, graph: &UnitigGraph, probes: &[Word]) -> Re
     let own = context.team.map(Vec::from_iter(places), |((_, lane, probe), (id, is_reversed, start, _, bucket))| {
         let bucket = graph.bucket(bucket)?;
         let sequence = bucket.get(id).sequence.reversed_if(is_reversed);
-        let starts = start..=sequence.len().min(start + LONGEST_INSERT) - WORD_BASES;
-        let words = starts.map(|at| reverse_complement_word(sequence.window(at as isize)));
-        Ok(Vec::from_iter(words.filter(|&word| is_sought(word)).map(|word| (word, lane, probe))))
+        let len = LONGEST_INSERT.min(sequence.len() - start);
+        let packed = (start..start + len).step_by(WORD_BASES).map(|at| sequence.window(at as isize).to_le_bytes());
+        Ok((lane, probe, len, Vec::from_iter(packed)))
     })?;
-    gather(context, own.concat())
+    // The bases are a sixth of the size of their words, so they travel in their place.
+    let mut sought = Vec::new();
+    for (lane, probe, len, packed) in gather(context, own)? {
+        let sequence = Sequence::take_bases(&mut &packed[..], len);
+        let words = (0..=len - WORD_BASES).map(|at| reverse_complement_word(sequence.window(at as isize)));
+        sought.extend(words.filter(|&word| is_sought(word)).map(|word| (word, lane, probe)));
+    }
+    sought.sort_unstable();
+    sought.dedup();
+    Ok(sought)
 }
 
 fn best_rows(batch: &Batch, lane: usize, sought: &[Word]) -> Rows {
@@ -166,10 +177,9 @@ fn with_word(sorted: &[Word], word: u64) -> impl Iterator<Item = &Word> {
     sorted[sorted.partition_point(|it| it.0 < word)..].iter().take_while(move |it| it.0 == word)
 }
 
-/// Gives the words of all nodes, sorted.
-fn gather(context: &Context, own: Vec<Word>) -> Result<Vec<Word>> {
-    let mut all = context.team.all_reduce(own, |a, b| [a, b].concat())?;
+/// Gives the items of all nodes, sorted.
+fn gather<T: Ord + Serialize + DeserializeOwned>(context: &Context, own: Vec<T>) -> Result<Vec<T>> {
+    let mut all = context.team.all_reduce(own, |a, b| a.into_iter().chain(b).collect())?;
     all.sort_unstable();
-    all.dedup();
     Ok(all)
 }
