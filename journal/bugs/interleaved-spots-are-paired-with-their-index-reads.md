@@ -7,6 +7,7 @@
 **Cause.** All reads of a spot have one name, and only two files were held against the rule for index reads.
 
 **Fix.** The first batch of every interleaved lane is held against that rule, for each of the four places in a spot. Only the first is, since a failed tile in a later one may leave equally short mates.
+The rule's limit of 30 bases was taken over at first, and the simulator's libraries with second mates of 26 were refused. So here an index has under 24, which is too short for a mate in any case.
 
 **Test.** `index_reads_are_not_taken_for_mates_in_any_format`, `every_job_refuses_every_cut`, `submit_refuses_every_cut_and_leaves_its_stream_free`.
 

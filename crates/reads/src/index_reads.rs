@@ -6,6 +6,8 @@ use crate::mates::FileStart;
 
 /// An index, a UMI or a cell's barcode has at most this many letters.
 pub const LONGEST_INDEX: u64 = 30;
+/// A second read that has failed after so many cycles is still of use as a mate.
+const SHORTEST_MATE: u64 = 24;
 /// A spot has at most two mates and two indexes.
 const READS_PER_SPOT: usize = 4;
 const TELLING_SPOTS: usize = 4;
@@ -30,7 +32,8 @@ impl Batch {
             let alike = lengths[place..].iter().step_by(READS_PER_SPOT);
             alike.fold([u64::MAX, 0], |[least, most], &length| [least.min(length), most.max(length)])
         };
-        let index = (0..READS_PER_SPOT).find(|&place| is_index(range_at(place), [range_at(place ^ 1)]));
+        let index = (0..READS_PER_SPOT)
+            .find(|&place| lengths[place] < SHORTEST_MATE && is_index(range_at(place), [range_at(place ^ 1)]));
         index.map_or(Ok(()), |place| Err(MateError::Index { letters: lengths[place] }))
     }
 }
