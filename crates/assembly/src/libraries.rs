@@ -4,7 +4,7 @@
 use thresh_pairs::LaneSamples;
 use thresh_report::{Library, LibraryInserts, UsedFor};
 use thresh_rules::library::{GivenAs, Kind, ReadLengths};
-use thresh_rules::pairs::mate_pairs::{MateLibrary, NoMatePairs};
+use thresh_rules::pairs::mate_pairs::NoMatePairs;
 use thresh_rules::pairs::{CoarseSample, Inserts, SHORT_MATE_SEED};
 use thresh_rules::warning::Code;
 
@@ -24,7 +24,7 @@ struct Measured<'a> {
     sample: CoarseSample,
     inserts: Option<Inserts>,
     /// What the contigs have shown of it, if it was placed there.
-    in_contigs: Option<Result<MateLibrary, NoMatePairs>>,
+    in_contigs: Option<Result<LibraryInserts, NoMatePairs>>,
 }
 
 /// The libraries of a job, as far as they have been measured.
@@ -58,7 +58,9 @@ impl<'a> Libraries<'a> {
 
     /// Notes what the contigs have shown of the lanes with these numbers.
     pub fn add(&mut self, lanes: &[usize], in_contigs: thresh_pairs::MateLibraries) {
-        lanes.iter().zip(in_contigs).for_each(|(&lane, found)| self.lanes[lane].in_contigs = Some(found));
+        for (&lane, found) in lanes.iter().zip(in_contigs) {
+            self.lanes[lane].in_contigs = Some(found.map(|library| LibraryInserts::of_mate_pairs(&library)));
+        }
     }
 
     /// Records the libraries, and warns of those that are not what they were given as.
@@ -108,7 +110,7 @@ impl Measured<'_> {
 
     fn median(&self) -> Option<u64> {
         match &self.in_contigs {
-            Some(Ok(library)) => Some(library.quartiles[1]),
+            Some(Ok(inserts)) => Some(inserts.median),
             _ => self.inserts.as_ref().map(|inserts| inserts.quartiles()[1]),
         }
     }
@@ -164,7 +166,7 @@ impl Measured<'_> {
     fn report(&self, has_joined: bool) -> Library {
         let kind = self.kind();
         let inserts = match (&self.in_contigs, kind) {
-            (Some(Ok(library)), _) => Some(LibraryInserts::of_mate_pairs(library)),
+            (Some(Ok(inserts)), _) => Some(inserts.clone()),
             (_, Kind::HiC) => None,
             _ => self.inserts.as_ref().map(LibraryInserts::of),
         };
