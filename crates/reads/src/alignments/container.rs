@@ -18,6 +18,7 @@ const ARITHMETIC: u8 = 6;
 const NAME_TOKENS: u8 = 8;
 const COMPRESSION_HEADER: u8 = 1;
 const SLICE_HEADER: u8 = 2;
+const NO_CHECKSUM: [u8; 16] = [0; 16];
 
 /// What the header of a container says.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -71,7 +72,10 @@ impl Header {
                 }
                 (method, SLICE_HEADER) => {
                     slices.push(blocks.len());
-                    have_checksums.push(method == RAW && has_checksum(&block.data) == Some(true));
+                    if let Some(header) = with_span(&block.data).filter(|_| method == RAW) {
+                        (block.decoded_bytes, block.data) = (header.len(), header.into());
+                    }
+                    have_checksums.push(method == RAW && has_checksum(&block.data));
                 }
                 (NAME_TOKENS, _) if block.decoded_bytes > 0 => {
                     block.data = without_copied_widths(&block.data).ok_or_else(damaged)?.into();
@@ -136,11 +140,25 @@ fn with_all_series(header: &[u8]) -> Option<Vec<u8>> {
     Some([before, &encode(series.len()), &series, rest].concat())
 }
 
-/// Whether the header of a slice names one sequence, and has an MD5.
-fn has_checksum(mut header: &[u8]) -> Option<bool> {
+/// Gives the header of a slice from its MD5 on, if it names one sequence.
+fn from_checksum(mut header: &[u8]) -> Option<&[u8]> {
     let [sequence, .., ids] = [4, 4, 4, 4, 8, 4, 4].map(|most| number(&mut header, most));
     (0..=ids?).try_for_each(|_| number(&mut header, 4).map(drop))?;
-    Some(sequence? <= i32::MAX as u64 && header.get(..16)? != [0; 16])
+    (sequence? <= i32::MAX as u64 && header.len() >= NO_CHECKSUM.len()).then_some(header)
+}
+
+fn has_checksum(header: &[u8]) -> bool {
+    from_checksum(header).is_some_and(|rest| !rest.starts_with(&NO_CHECKSUM))
+}
+
+/// Rewords the header of a slice that spans no base of its sequence, as one of unmapped reads with places does. The decoder
+/// demands one, which any MD5 is not of.
+fn with_span(header: &[u8]) -> Option<Vec<u8>> {
+    let (mut rest, tail) = (header, from_checksum(header)?);
+    let [sequence, start, span] = [4; 3].map(|most| number(&mut rest, most));
+    let (place, between) =
+        ([sequence?, start?.max(1), 1].map(|it| encode(it as usize)), &rest[..rest.len() - tail.len()]);
+    (span? == 0).then(|| [place.as_flattened(), between, &NO_CHECKSUM, &tail[NO_CHECKSUM.len()..]].concat())
 }
 
 /// Rewords a block of names, in which a stream of tokens may be given as a copy of an earlier one. The decoder cannot copy the
@@ -239,6 +257,7 @@ mod tests {
             drop((
                 with_all_series(&bytes),
                 has_checksum(&bytes),
+                with_span(&bytes),
                 without_idle_packing(&bytes),
                 without_copied_widths(&bytes),
             ));

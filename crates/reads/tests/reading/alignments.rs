@@ -452,3 +452,21 @@ fn high_scores_are_not_taken_for_phred_64() {
     run.fragments.push(vec![(letters, 0)]);
     run.assert_read(&run.convert("view -b"), "with high scores");
 }
+
+/// samtools 1.24 gives such a slice a span of 0, and 1.16 one of 1.
+#[test]
+fn a_slice_of_unmapped_reads_with_places_may_span_no_base() {
+    let (_turn, mut run) = (TURN.lock(), Run::new(0, 0, 1));
+    set_cram_reference(None);
+    std::fs::write(run.path("reads.sam"), "@SQ\tSN:chr0\tLN:30000\nr\t4\tchr0\t5\t0\t*\t*\t0\t0\tACGTTGCA\t*\n")
+        .unwrap();
+    run.fragments.push(vec![(b"ACGTTGCA".into(), 0)]);
+    let mut cram = std::fs::read(run.convert("view -O cram,no_ref=1")).unwrap();
+    let is_slice_header = |bytes: &[u8]| matches!(bytes, [0, 2, 0, size, same, 0, 5] if size == same);
+    let start = cram.windows(7).position(is_slice_header).unwrap();
+    let end = start + 5 + usize::from(cram[start + 3]);
+    cram[start + 7] = 0;
+    let checksum = crc32fast::hash(&cram[start..end]);
+    cram[end..][..4].copy_from_slice(&checksum.to_le_bytes());
+    run.assert_read(file(&cram).path(), "without a span");
+}
