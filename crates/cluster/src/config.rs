@@ -162,9 +162,9 @@ pub struct Config {
     /// manifest that another node has kept can revive those.
     pub finished_jobs: Vec<u64>,
     /// The jobs of this name with streamed reads in folders of other nodes, which lie beside this node's own: the
-    /// paths, by job and node. If that node comes without its folder, the ranks have changed, and no other reads may be taken.
+    /// folders, by job and node. If that node comes without its folder, the ranks have changed, and no other reads may be taken.
     /// Job 0 stands for whichever has saved batches in its own folder, if the manifests there are lost.
-    pub jobs_beside: BTreeMap<(u64, usize), String>,
+    pub jobs_beside: BTreeMap<(u64, usize), FolderBeside>,
     /// Where it runs.
     pub location: Location,
     /// The files and streams that this node's command names.
@@ -210,6 +210,15 @@ pub struct Config {
 /// Stands for the absolute path of OUT, with or without a slash at its end.
 pub fn out_digest(out: &Path) -> u64 {
     hash_of(&PathBuf::from_iter(out.components()).as_os_str().as_encoded_bytes())
+}
+
+/// One of the [`Config::jobs_beside`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FolderBeside {
+    /// Where the node that sees it finds it.
+    pub path: String,
+    /// The name of any of its files of batches, which shows whether another node runs in this very folder.
+    pub segment: Option<String>,
 }
 
 impl Config {

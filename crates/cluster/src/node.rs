@@ -32,7 +32,7 @@ use crate::out;
 use crate::platform::Platform;
 use crate::protocol::encoding::ResponseEncoder;
 use crate::protocol::job_state::{Outcome, STOPPED};
-use crate::protocol::messages::{GATHERING, heartbeat_interval};
+use crate::protocol::messages::{GATHERING, State, heartbeat_interval};
 use crate::protocol::raft::VoterId;
 use crate::protocol::status::{Role, Status};
 use crate::protocol::view::View;
@@ -40,6 +40,7 @@ use crate::protocol::{Durability, Purpose, Request, Response, ScanId};
 use crate::provenance::ReadLane;
 use crate::rpc::{self, CALL_LIMIT, Caller, RpcClient};
 use crate::source::{BatchId, BatchVersion, Source, SourceChecksum, SourceId};
+use crate::stopwatch::unless_still;
 use crate::store::Store;
 use crate::store::submit::SubmitHandler;
 
@@ -234,6 +235,7 @@ impl Node {
         tasks.spawn(epochs.run());
         tasks.spawn(self.copier.clone().run());
         tasks.spawn(guard_folder(self.context.clone(), self.follower.clone()));
+        tasks.spawn(patrol(self.context.clone(), self.follower.progress.clone()));
         // A node that cannot write might be left out of the team before it had listed what it has found.
         if self.context.store.has_gaps() && !self.context.config.lacks_folder {
             tasks.spawn(self.context.store.clone().watch_gaps());
@@ -267,12 +269,28 @@ impl Node {
         };
         let mut deadline = began + TIME_TO_LEAVE;
         while is_awaited() && (Instant::now() < deadline || progress.is_advancing()) {
-            if self.context.traffic.calls.is_any_open() {
+            let is_supplier = job_update.borrow().view.suppliers.contains(&config.node);
+            if self.context.traffic.calls.is_any_open() || is_supplier && progress.is_advancing() {
                 deadline = Instant::now() + TIME_TO_LEAVE;
             }
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
-        self.copier.hand_over(deadline).await;
+        self.copier.hand_over(self.context.clone(), deadline).await;
+        // What a cleaner has deleted since the last look would go with the process.
+        let NodeContext { store, manifest, .. } = &*self.context;
+        if !contact.borrow().has_ended {
+            let _ =
+                unless_still(2 * LINGER, || store.activity(), store.restore_folder(manifest.clone().restore())).await;
+        }
+        self.note_leaving().await;
+    }
+
+    /// A launcher knows by itself that the last run has ended.
+    async fn note_leaving(&self) {
+        let Follower { config, manifest, .. } = &*self.follower;
+        if config.spec.own_inputs {
+            let _ = timeout(LINGER, manifest.note_leaving(config.incarnation)).await;
+        }
     }
 
     /// Acts on the job's outcome, tells others of it, and gives this node's own.
@@ -297,6 +315,9 @@ impl Node {
         let has_clients = config.spec.serve || self.context.sources().iter().any(Source::is_stream);
         // A node that has given up by itself has no end to tell. If it stayed, the others might publish before its exit.
         let has_given_up = matches!(outcome, Outcome::Failed(_)) && last.outcome.is_none();
+        if matches!(outcome, Outcome::Failed(_)) {
+            self.note_leaving().await;
+        }
         if has_given_up && config.spec.own_inputs && !self.follower.contact.borrow().knows_of_crash {
             let _ = timeout(LINGER, self.follower.manifest.note_loss_of_touch()).await;
         }
@@ -584,4 +605,15 @@ async fn guard_folder(context: Arc<NodeContext>, follower: Arc<Follower>) {
             context.blame_own_disk(None, &error);
         }
     }
+}
+
+/// Looks for damage to the node's batches, in a team or not. To those of files only while the job waits, since the patrol takes
+/// them out of the page cache. The next team replaces what it drops, and without one the other holder's copier does.
+async fn patrol(context: Arc<NodeContext>, progress: Arc<Progress>) {
+    let reports = progress.state_changes();
+    let is_guarded = |source| {
+        matches!(reports.borrow().state, State::AwaitingStreams | State::Paused(_) | State::Published)
+            || context.manifest.inspect(|it| it.source(source).is_some_and(Source::is_stream)) == Some(true)
+    };
+    context.store.patrol(is_guarded, |damage| _ = context.blame_own_disk(None, &damage)).await;
 }

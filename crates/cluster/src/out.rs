@@ -77,7 +77,8 @@ pub(crate) fn drafts(config: &Config, job: JobKey, epoch: u64) -> Drafts {
 /// Notes in OUT that a client has stopped the job. That keeps those of its processes from publishing there that have not
 /// heard of it, and tells a script not to try this run again.
 pub(crate) fn note_stop(config: &Config, manifest: &JobManifest) {
-    let processes = manifest.arguments.processes.values().map(|it| process_line(it.incarnation));
+    let processes = manifest.arguments.processes.values();
+    let processes = processes.flat_map(|it| it.replaced.0.iter().chain([&it.incarnation])).copied().map(process_line);
     let lines = Vec::from_iter(config.spec.run_id.iter().map(|id| format!("run {id}")).chain(processes));
     if let Err(error) = stops::note(&config.out, &lines) {
         tracing::warn!("cannot note the stop in {}: {error}", describe_place(config, &config.out));

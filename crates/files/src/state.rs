@@ -195,8 +195,7 @@ impl MarkedFolder {
 
     /// Opens it for somebody who only looks, and who therefore makes no file in a folder that another is deleting.
     pub fn open_to_read(&self) -> io::Result<NodeFiles> {
-        let Found { parent, folder, mark, .. } = self.find_marked()?;
-        parent.sync()?;
+        let Found { folder, mark, .. } = self.find_marked()?;
         Ok(NodeFiles { folder: folder.into(), mark, notes: Vec::new(), may_write: false, is_closed: false.into() })
     }
 

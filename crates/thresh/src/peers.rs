@@ -12,8 +12,8 @@ use thresh_files::{Access, NodeFiles};
 use thresh_transport::{Endpoint, Secret};
 
 use crate::args::{Job, peer_list};
+use crate::client::pipes::Pipes;
 use crate::end::End;
-use crate::exit::Transient;
 use crate::lock::{FolderLock, TIME_TO_DIE};
 use crate::node::{self, PlatformHook, StandaloneNode};
 use crate::record::{
@@ -35,8 +35,8 @@ pub fn run(job: &Job, hook: PlatformHook) -> Result<()> {
     let node_id = job.cluster.rank.filter(|&node_id| node_id < peers.len());
     let node_id = node_id.with_context(|| format!("--rank must be below {}, the number of peers", peers.len()))?;
     let claims = Claims::on_out(job, &Launcher::Peers, Scope::Node(node_id), || existing_state(job))?;
-    // Without a folder, only the command can say what the secret is. The others must be enough for two copies.
-    if let Some(secret_file) = job.cluster.secret_file.as_deref().filter(|_| peers.len() > 2)
+    // Without a folder, only the command can say what the secret is.
+    if let Some(secret_file) = job.cluster.secret_file.as_deref().filter(|_| peers.len() > 1)
         && let Some(disk) = SickDisk::find(&StateDir::path_of(job), Duration::from_secs(job.cluster.pause_limit))
     {
         return run_without_folder(job, (peers, node_id), secret_file, claims, disk, hook);
@@ -56,10 +56,7 @@ pub fn run(job: &Job, hook: PlatformHook) -> Result<()> {
     let (listener, resources) = (listen_as_peer(&peers, node_id)?, resources(job, &peers, node_id)?);
     let config = attempt.configure(job, claims, peers, &resources)?;
     let mut config = Config { node: node_id, finished_jobs: survey.finished_jobs(), ..config };
-    if attempt.pipes.must_be_compared() {
-        let work = format!("node {node_id} is comparing a pipe with its saved reads");
-        node::keep_callers_waiting((&config, &listener, &secret_file), &work, || attempt.pipes.compare(true))?;
-    }
+    compare_pipes(&mut attempt.pipes, &config, &listener, &secret_file)?;
 
     attempt.begin(&state, node_id)?;
     let (cleanup, disk) = (attempt.cleanup(), NodeDisk::open(&state, &attempt.placement, node_id)?);
@@ -77,6 +74,14 @@ pub fn run(job: &Job, hook: PlatformHook) -> Result<()> {
     end.into_result(job)
 }
 
+fn compare_pipes(pipes: &mut Pipes, config: &Config, listener: &TcpListener, secret_file: &Path) -> Result<()> {
+    if !pipes.must_be_compared() {
+        return Ok(());
+    }
+    let work = format!("node {} is comparing a pipe with its saved reads", config.node);
+    node::keep_callers_waiting((config, listener, secret_file), &work, || pipes.compare(true))
+}
+
 fn existing_state(job: &Job) -> Option<StateDir> {
     StateDir::existing(&StateDir::path_of(job))
 }
@@ -92,8 +97,6 @@ fn run_without_folder(
 ) -> Result<()> {
     let (inputs, pipes) =
         inputs::declare(job, &[], |_| false, &format!("{BEFORE_READER}{node_id}"), &setup::host(job))?;
-    // What a pipe brings is compared with notes in the folder.
-    ensure!(pipes.is_empty(), Transient(format!("{}; repair that disk, or choose another --state-dir", disk.trouble)));
     tracing::warn!("{}; this node only supplies its reads, and leaves the work to the others", disk.trouble);
     let _lock = FolderLock::take(&[&job.assembly.out], Access::Shared)?;
     let endpoint = Endpoint::new(&Secret::load_or_create(secret_file)?);
@@ -106,29 +109,34 @@ fn run_without_folder(
     };
     let (is_full, is_read, resources) = (disk.is_full(), saved.is_some(), resources(job, &peers, node_id)?);
     let is_folder_unread = !is_read && listing.as_ref().is_none_or(|it| it.has_own);
-    let mut config = match saved {
+    let (mut config, mut pipes) = match saved {
         Some((attempt, files, finished_jobs)) => {
             disk.read_from(files);
-            Config { finished_jobs, ..attempt.configure(job, claims, peers, &resources)? }
+            (Config { finished_jobs, ..attempt.configure(job, claims, peers, &resources)? }, attempt.pipes)
         }
-        None => Config { forfeited: claims.forfeited, ..setup::configure(job, peers, inputs, 0, &resources)? },
+        None => {
+            // A spool that cannot be written is done without, but one that hangs would hold the pipe up.
+            let spools = if disk.hangs() { std::env::temp_dir() } else { StateDir::path_of(job) };
+            let config = Config { forfeited: claims.forfeited, ..setup::configure(job, peers, inputs, 0, &resources)? };
+            (config, Pipes::new(pipes, &spools, job.cluster.use_saved_pipes))
+        }
     };
     config.jobs_beside = listing.map(|it| it.beside).unwrap_or_default();
     let disk_room = is_full.then(|| room_for(&config, 0));
     let spill_dir = StateDir::path_of(job);
-    let config = Config { node: node_id, spill_dir, lacks_folder: true, is_folder_unread, disk_room, ..config };
+    let mut config = Config { node: node_id, spill_dir, lacks_folder: true, is_folder_unread, disk_room, ..config };
+    compare_pipes(&mut pipes, &config, &listener, secret_file)?;
+    config.unconfirmed_streams.extend(pipes.unread());
     let (runtime, endpoint) = (node::runtime_for(&config)?, Arc::new(endpoint));
-    let threads = config.threads;
-    let (node, outcome) = runtime.block_on(node::run_on(
-        (Arc::new(disk), &StateDir::path_of(job)),
-        config,
-        listener,
-        endpoint,
-        hook,
-        |_| (),
-        |_, _| false,
-    ))?;
-    let end = End::of(&node, (node_id, threads), outcome);
+    let (client, threads, mut ended) = (node::client_beside(&config, &endpoint), config.threads, None);
+    let outcome = runtime.block_on(pipes.feed_beside(&client, async {
+        let (disk, folder) = (Arc::new(disk), StateDir::path_of(job));
+        let (node, outcome) =
+            node::run_on((disk, &folder), config, listener, endpoint, hook, |_| (), |_, _| false).await?;
+        ended = Some(node);
+        Ok(outcome)
+    }))?;
+    let end = End::of(&ended.expect("only the node gives an outcome"), (node_id, threads), outcome);
     if matches!(end.outcome, Outcome::Published(_)) && !job.cluster.keep_state {
         let cleared = if is_full {
             clear_full_disk(job, identity, &end, is_read && end.was_read_whole)
@@ -160,7 +168,7 @@ fn find_saved_state(job: &Job, node_id: usize, nodes: usize) -> Option<Result<(A
 struct Listing {
     has_own: bool,
     /// See [`Config::jobs_beside`].
-    beside: BTreeMap<(u64, usize), String>,
+    beside: BTreeMap<(u64, usize), thresh_cluster::FolderBeside>,
 }
 
 /// It gives `None` if the disk cannot even be listed.

@@ -245,8 +245,14 @@ impl Submission<'_> {
     }
 
     /// Fails unless these are all the batches with which the stream was closed. That ends any doubt of them.
-    pub fn confirm(&self, digests: &BatchDigests) -> Result<(), ClientError> {
-        let is_same = self.source.closed == Some(digests.checksum());
+    pub async fn confirm(&self, digests: &BatchDigests) -> Result<(), ClientError> {
+        let (mut retries, mut job_update) = (self.client.retries(), self.client.job_update(None).await?);
+        // Another client may have closed it since it was found.
+        while self.source.closed.or(self.closing_in(&job_update)).is_none() {
+            retries.after(Ok(Response::Later(cannot_confirm(&self.source)))).await?;
+            job_update = self.client.job_update(Some(&job_update)).await?;
+        }
+        let is_same = self.source.closed.or(self.closing_in(&job_update)) == Some(digests.checksum());
         is_same.then_some(()).ok_or_else(|| ClientError::Refused(cannot_confirm(&self.source)))
     }
 

@@ -136,15 +136,27 @@ impl Follower {
         outcome
     }
 
-    /// If most nodes are absent, they may only be cut off, and finish long before this team would.
+    /// Absent nodes may only be cut off, and finish long before this team would. Unless they are most, their result must have
+    /// appeared in this epoch, since the team may be at work on the lost parts or copies of an earlier one.
     async fn await_success_of_absent(&self) -> Success {
+        let mut epoch_without_result = None;
         loop {
             sleep(Duration::from_secs(REMINDER_SECONDS)).await;
-            if self.is_minority()
-                && self.progress.report().phase != Phase::PUBLISH
-                && let Some(success) = self.find_success_in_out().await
-            {
-                return success;
+            let epoch_at_work = || {
+                let (update, Report { epoch, phase, state, .. }) = (self.job_update.borrow(), self.progress.report());
+                let is_at_work = update.admitted && epoch == update.view.epoch && state == State::Working;
+                (is_at_work && phase != Phase::PUBLISH && !update.view.absent.is_empty()).then_some(epoch)
+            };
+            let (epoch, is_outrun) =
+                (epoch_at_work(), self.is_minority() && self.progress.report().phase != Phase::PUBLISH);
+            if epoch.is_some() || is_outrun {
+                match self.find_success_in_out().await {
+                    Some(success) if is_outrun || [epoch_without_result, epoch_at_work()] == [epoch; 2] => {
+                        return success;
+                    }
+                    Some(_) => {}
+                    None => epoch_without_result = epoch,
+                }
             }
         }
     }
@@ -153,16 +165,13 @@ impl Follower {
         2 * self.job_update.borrow().view.absent.len() > self.config.spec.peers.len()
     }
 
-    /// The job's success, if this is a failure or a stop for want of batches or nodes, and those have finished the job.
-    /// Likewise after a failure in publishing, since the side of a partition that publishes first deletes the other's drafts.
+    /// The job's success, if this node has been told of it or its OUT shows it. Every failure that would ask for a retry comes
+    /// here first. So does a stop for want of batches or nodes, since those may have finished the job.
     pub async fn success_despite(&self, outcome: &Outcome) -> Option<Success> {
-        let Report { job, state, phase, .. } = self.progress.report();
+        let Report { job, state, .. } = self.progress.report();
         let was_paused = matches!(state, State::Paused(_)) || self.contact.borrow().handover.trouble.is_some();
         let is_stopped = matches!(outcome, Outcome::Refused(why) if why == STOPPED) && job.is_some();
-        let has_failed = matches!(outcome, Outcome::Failed(_));
-        let was_in_want = (has_failed || is_stopped) && (job.is_none() || was_paused || self.is_minority());
-        let may_have_rivals = !self.job_update.borrow().view.absent.is_empty();
-        if !(was_in_want || has_failed && phase == Phase::PUBLISH && may_have_rivals) {
+        if !(matches!(outcome, Outcome::Failed(_)) || is_stopped && (was_paused || self.is_minority())) {
             return None;
         }
         let told = self.success.borrow().clone();
@@ -223,6 +232,9 @@ impl Follower {
         }
         // The leader of a new Raft group is behind until it has heard from enough nodes.
         let is_behind = !latest.view.follows(&known.view);
+        if latest.are_reads_settled && !is_behind {
+            self.progress.note_settled_reads(latest.job);
+        }
         if latest.version == known.version || is_behind {
             return latest.outcome.map_or(Ok(()), Err);
         }
@@ -232,9 +244,6 @@ impl Follower {
             self.manifest.merge(manifest);
             // The id of the assembly depends on the closings, so none is forgotten while a new leader catches up.
             latest.sources = self.manifest.latest().map(|merged| merged.sources);
-        }
-        if latest.are_reads_settled {
-            self.progress.note_settled_reads(latest.job);
         }
         let outcome = latest.outcome.clone();
         self.job_update.send_replace(latest);
@@ -415,6 +424,7 @@ impl Follower {
             gone: self.config.gone.clone(),
             // A leader has taken up the job that this process goes by, though it knew of these records.
             finished_jobs: self.config.finished_jobs.iter().copied().filter(|&job| job != known.job).collect(),
+            segment_prefixes: self.store.segment_prefixes(),
             jobs_beside: self.config.jobs_beside.clone(),
             has_published: self.config.published.is_some(),
             stop: known.stop,

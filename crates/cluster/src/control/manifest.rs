@@ -46,6 +46,8 @@ pub(crate) struct ManifestFile {
     other_jobs: Mutex<OtherJobs>,
     /// The number of nodes, once the run has succeeded. Every later write says so.
     success: OnceLock<usize>,
+    /// The incarnation of this process, once it is sure to end. Every later write says so.
+    leaver: OnceLock<u64>,
     /// The checksum of each source, once a team with this node has had all reads.
     pub sealed: watch::Sender<Option<BTreeMap<SourceId, SourceChecksum>>>,
 }
@@ -78,6 +80,7 @@ impl ManifestFile {
             latest_file: Mutex::default(),
             other_jobs: Mutex::default(),
             success: OnceLock::new(),
+            leaver: OnceLock::new(),
             sealed: watch::Sender::default(),
         })
     }
@@ -180,9 +183,20 @@ impl ManifestFile {
     }
 
     /// Notes that the run has succeeded, so that a later run on kept state does not report this one's faults as its own.
-    /// Nothing depends on that, so it is not synced. It waits for a write that is under way.
+    /// Nothing depends on that, so it is not synced.
     pub async fn note_success(self: &Arc<Self>, nodes: usize) {
         self.success.get_or_init(|| nodes);
+        self.write_note().await;
+    }
+
+    /// Notes that this process ends, so that one which comes with its folder on another host need not fear that it lives on.
+    pub async fn note_leaving(self: &Arc<Self>, incarnation: u64) {
+        self.leaver.get_or_init(|| incarnation);
+        self.write_note().await;
+    }
+
+    /// It waits for a write that is under way.
+    async fn write_note(self: &Arc<Self>) {
         while let Some(manifest) = self.latest()
             && self.write(manifest, false).await.is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock)
         {
@@ -204,6 +218,10 @@ impl ManifestFile {
             let mut sequence = this.sequence.try_lock().ok_or(io::ErrorKind::WouldBlock)?;
             if let Some(&nodes) = this.success.get() {
                 (manifest.view.absent, manifest.faults) = ((0..nodes).collect(), Vec::new());
+            }
+            if let Some(&leaver) = this.leaver.get() {
+                let processes = Arc::make_mut(&mut manifest.arguments).processes.values_mut();
+                processes.for_each(|process| process.has_left |= process.incarnation == leaver);
             }
             this.prepare_folder(manifest.job)?;
             let next = *sequence + 1;
@@ -344,14 +362,26 @@ fn incarnations_of_team(manifest: &JobManifest) -> Vec<u64> {
     processes.filter(|(node, _)| !manifest.view.absent.contains(node)).map(|(_, it)| it.incarnation).collect()
 }
 
+/// It keeps its cause, which says whether a retry may help.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot read `{name}` ({remedy})")]
+struct Unreadable {
+    name: String,
+    #[source]
+    cause: io::Error,
+    remedy: &'static str,
+}
+
 fn read_latest(disk: &dyn Disk, seed: u64) -> io::Result<Option<(u64, JobManifest)>> {
     let mut found = Vec::new();
     for name in disk.list()?.iter().filter(|name| FILES.contains(&name.as_str())) {
-        found.extend(read(disk, name, seed).map_err(|error| {
-            let is_later = error.kind() == io::ErrorKind::Unsupported;
-            let remedy = if is_later { "resume with that version" } else { "repair the disk, or remove that file" };
-            io::Error::new(error.kind(), format!("cannot read `{name}`: {error}; {remedy}"))
-        })?);
+        let unreadable = |cause: io::Error| {
+            let is_later = cause.kind() == io::ErrorKind::Unsupported;
+            let remedy =
+                if is_later { "resume with the version that wrote it" } else { "repair the disk, or remove that file" };
+            io::Error::new(cause.kind(), Unreadable { name: name.clone(), cause, remedy })
+        };
+        found.extend(read(disk, name, seed).map_err(unreadable)?);
     }
     Ok(found.into_iter().max_by_key(|&(sequence, _)| sequence))
 }

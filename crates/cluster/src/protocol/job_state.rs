@@ -1,6 +1,7 @@
 //! The state of a job: the part that outlives a run, and the part that Raft replicates during one.
 
 use std::borrow::Borrow;
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::ops::Range;
@@ -149,6 +150,9 @@ pub(crate) struct Process {
     /// Whether it has said that it leaves the job, or the user has said that it is gone.
     #[serde(default)]
     pub has_left: bool,
+    /// The incarnations of the node's earlier processes that may only be cut off. A list that has been emptied is the later news.
+    #[serde(default)]
+    pub replaced: Reverse<Vec<u64>>,
 }
 
 /// The host of each node in the team of an epoch.

@@ -11,7 +11,7 @@ use thresh_report::Fault;
 use super::holdings::Holdings;
 use super::job_state::{Arguments, JobManifest, Out, Outcome, Stop, Success};
 use super::view::View;
-use crate::config::{DiskRoom, Location};
+use crate::config::{DiskRoom, FolderBeside, Location};
 use crate::source::{Declared, Source};
 
 /// The first team waits this long after the latest arrival for nodes that have not come.
@@ -70,7 +70,9 @@ pub(crate) struct Hello {
     /// See [`crate::Config::finished_jobs`].
     pub finished_jobs: Vec<u64>,
     /// See [`crate::Config::jobs_beside`].
-    pub jobs_beside: BTreeMap<(u64, usize), String>,
+    pub jobs_beside: BTreeMap<(u64, usize), FolderBeside>,
+    /// See [`crate::store::Store::segment_prefixes`].
+    pub segment_prefixes: BTreeSet<String>,
     /// Whether it has a [`crate::Config::published`].
     pub has_published: bool,
     /// How a client has asked the job to end, if an earlier leader has told it so.
@@ -222,15 +224,23 @@ pub(crate) struct Report {
 }
 
 impl Report {
-    /// Whether its `node` is leaving with a file that may be unread, and that no fit member names.
-    pub fn may_owe_file(&self, node: usize, manifest: &JobManifest, is_fit: impl Fn(usize) -> bool) -> bool {
+    /// The files that may be unread, and that no fit member names, if its `node` is leaving with them.
+    pub fn files_owed<'a>(
+        &self,
+        node: usize,
+        manifest: &'a JobManifest,
+        is_fit: impl Fn(usize) -> bool,
+    ) -> impl Iterator<Item = &'a Source> {
         let arguments = &manifest.arguments;
+        let may_owe =
+            self.is_leaving && !(self.has_handed_over || self.has_had_all_reads) && arguments.naming_nodes > 1;
         let is_its_own =
-            |it: &Source| !it.is_stream() && !arguments.namers[&it.id].iter().cloned().flatten().any(&is_fit);
-        self.is_leaving
-            && !(self.has_handed_over || self.has_had_all_reads)
-            && arguments.naming_nodes > 1
-            && arguments.named_by(node, &manifest.sources).any(is_its_own)
+            move |it: &&Source| !it.is_stream() && !arguments.namers[&it.id].iter().cloned().flatten().any(&is_fit);
+        arguments.named_by(node, if may_owe { &manifest.sources } else { &[] }).filter(is_its_own)
+    }
+
+    pub fn may_owe_file(&self, node: usize, manifest: &JobManifest, is_fit: impl Fn(usize) -> bool) -> bool {
+        self.files_owed(node, manifest, is_fit).next().is_some()
     }
 }
 

@@ -122,6 +122,8 @@ pub(crate) enum Request {
 pub(crate) enum SpareRequest {
     /// Which of these batches, each with its digest, does it hold?
     Holds(Vec<(BatchId, u64)>),
+    /// The same, once it has read as many of them as it can in a few seconds.
+    HoldsSound(Vec<(BatchId, u64)>),
     /// To a node that has answered that with [`Response::Introduce`], since it knows of no job.
     KeepManifest(Box<job_state::JobManifest>),
     KeepRecords(StreamRecords),

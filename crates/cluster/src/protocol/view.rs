@@ -36,7 +36,7 @@ pub(crate) enum Spread {
     #[default]
     OneHost,
     Hosts,
-    /// Two racks are left whichever host is lost. No stream waits for a rack of one host, since clients go on without any one.
+    /// Hosts of two racks have joined the job, or two that have yet to may be in a second rack.
     Racks,
 }
 

@@ -74,8 +74,8 @@ fn contents() -> (BatchVersion, Batch, Bindings, BatchDigests) {
 fn segments_are_written_as_the_first_release_wrote_them_but_for_one_flag() {
     let (file, (version, batch, bindings, digests)) = (tempfile::NamedTempFile::new().unwrap(), contents());
     let offset = segment::write_replica(file.as_file(), 0, version, true, &batch).unwrap();
-    let offset = segment::write_of_stream(file.as_file(), offset, 8, 7, &bindings).unwrap();
-    segment::write_of_stream(file.as_file(), offset, 9, 7, &digests).unwrap();
+    let offset = segment::write_of_source(file.as_file(), offset, 8, 7, &bindings).unwrap();
+    segment::write_of_source(file.as_file(), offset, 9, 7, &digests).unwrap();
     assert_eq!(hex(&std::fs::read(file.path()).unwrap()), format!("{HEADER}{}", &SEGMENT[HEADER.len()..]));
 }
 
@@ -118,7 +118,9 @@ fn a_manifest_of_the_first_release_is_read_whole_and_written_in_the_present_form
 
 #[test]
 fn a_manifest_without_the_marks_of_blank_and_leaving_nodes_still_opens() {
-    let earlier = MANIFEST.replace(r#", "address": null, "has_left": false"#, "").replace(r#", "is_blank": false"#, "");
+    let earlier = MANIFEST
+        .replace(r#", "address": null, "has_left": false, "replaced": []"#, "")
+        .replace(r#", "is_blank": false"#, "");
     let rewrite = |text: &str| decode(&frame(text.as_bytes(), 99), 99).unwrap().map(|(_, it)| encode(0, &it, 99));
     assert!(!earlier.contains("has_left") && !earlier.contains("is_blank"));
     assert_eq!(rewrite(&earlier).unwrap(), rewrite(MANIFEST).unwrap());

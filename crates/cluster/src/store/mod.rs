@@ -10,8 +10,9 @@
 //! | [`replicator`] | Sends those |
 //! | `spares` | Takes the replicas that nodes send each other without a team |
 //! | `syncing` | Makes all that durable, and saves again what has been deleted |
-//! | `patrol` | Looks for damage to the replicas of streams |
+//! | `patrol` | Looks for damage to replicas that nothing else reads |
 //! | `dropped` | Voids the batches of a file that is read anew |
+//! | `proven` | Remembers which batches of a compressed file have passed its checksum |
 //! | `segment` | The format of the files |
 //! | [`manifest_format`], `first_manifest` | The formats of the record of their sources |
 //!
@@ -34,6 +35,7 @@ pub mod manifest_format;
 mod open_calls;
 mod patrol;
 pub mod placement;
+mod proven;
 pub mod replicator;
 mod segment;
 mod spares;
@@ -139,6 +141,8 @@ impl Drop for DiskWork {
 struct State {
     replicas: BTreeMap<Key, Replica>,
     dropped: dropped::Dropped,
+    /// See [`Store::proven_checksums`]. Each comes with the epoch in which it was written.
+    proven: BTreeMap<SourceId, Vec<(u64, SourceChecksum)>>,
     /// Replicas that could not be read for a reason that may pass. They are listed again once they can be.
     unreadable: Vec<Replica>,
     /// The parts of segments that could not be read when the store was opened, likewise.
@@ -169,6 +173,8 @@ struct State {
     /// Segments that no thread is writing, with their lengths. Writers to one file would wait for each other.
     idle_segments: Vec<(Arc<dyn File>, u64)>,
     segments_made: usize,
+    /// Those of the segments that earlier processes have left.
+    segment_prefixes: BTreeSet<String>,
     unsynced: Vec<Arc<dyn File>>,
     /// Whether the folder has a new file, whose name needs a sync of its own.
     has_unsynced_names: bool,
@@ -187,6 +193,7 @@ impl Store {
         state.dropped = dropped::Dropped::among(&names);
         for name in names.iter().filter(|name| name.starts_with(SEGMENT_PREFIX)) {
             let file = platform.disk.open(name)?;
+            state.segment_prefixes.extend(name.rsplit_once('-').map(|(prefix, _)| prefix.to_owned()));
             let gaps =
                 segment::scan(&*file, 0..u64::MAX, &activity, |offset, record| state.take_in(&file, offset, record));
             if let Some(segment::Gap { reason, .. }) = gaps.first() {
@@ -206,6 +213,15 @@ impl Store {
 
     pub fn is_empty(&self) -> bool {
         self.state.lock().segments.is_empty()
+    }
+
+    /// How the names of its segments begin, those that it has yet to make included. No other folder has such names.
+    pub fn segment_prefixes(&self) -> BTreeSet<String> {
+        self.state.lock().segment_prefixes.iter().cloned().chain([self.own_prefix()]).collect()
+    }
+
+    fn own_prefix(&self) -> String {
+        format!("{SEGMENT_PREFIX}{:016x}", self.incarnation)
     }
 
     /// Whether parts of segments that may hold bindings have yet to be read.
@@ -309,7 +325,7 @@ impl Store {
         let is_written = self.state.lock().digest_lists.get(&key).is_some_and(|&(latest, _)| latest == epoch);
         let mut state = match is_written {
             true => self.state.lock(),
-            false => self.append(|file, offset| segment::write_of_stream(file, offset, epoch, source, &*digests))?.0,
+            false => self.append(|file, offset| segment::write_of_source(file, offset, epoch, source, &*digests))?.0,
         };
         state.note_list(epoch, source, digests);
         Ok(state.bind(epoch, source, bindings))
@@ -323,7 +339,7 @@ impl Store {
     /// Writes bindings of a stream, and does not sync them. Returns `false` if `epoch`, in which they came, is over.
     pub fn put_bindings(&self, epoch: u64, source: SourceId, bindings: Bindings) -> io::Result<bool> {
         let (mut state, _) =
-            self.append(|file, offset| segment::write_of_stream(file, offset, epoch, source, &bindings))?;
+            self.append(|file, offset| segment::write_of_source(file, offset, epoch, source, &bindings))?;
         Ok(state.bind(epoch, source, bindings))
     }
 
@@ -402,7 +418,7 @@ impl Store {
             state.segments_made += 1;
             state.segments_made
         };
-        let file = self.platform.disk.open(&format!("{SEGMENT_PREFIX}{:016x}-{number}", self.incarnation))?;
+        let file = self.platform.disk.open(&format!("{}-{number}", self.own_prefix()))?;
         self.state.lock().add_segment(file.clone());
         Ok((file, 0))
     }
@@ -472,15 +488,21 @@ impl Store {
             state.replicas.values_mut().for_each(|replica| replica.is_spare = false);
         }
         self.scan_gaps(&self.activity, |_| true);
-        let unreadable = std::mem::take(&mut self.state.lock().unreadable);
+        self.list_readable(false);
+    }
+
+    fn list_readable(&self, is_spare: bool) {
+        let unreadable = self.state.lock().unreadable.clone();
         for replica in unreadable {
-            match replica.read() {
-                Ok(_) => {
-                    self.note_activity();
-                    self.state.lock().list(replica);
-                }
-                Err(error) if is_damage(&error) => {}
-                Err(_) => self.state.lock().unreadable.push(replica),
+            let (read, mut state) = (replica.read(), self.state.lock());
+            if read.as_ref().err().is_none_or(is_damage) {
+                state.unreadable.retain(|other| other.key() != replica.key());
+            }
+            if read.is_ok() {
+                self.note_activity();
+                let key = replica.key();
+                state.list(Replica { is_spare, ..replica });
+                state.replicas.entry(key).and_modify(|listed| listed.is_spare &= is_spare);
             }
         }
     }
@@ -542,6 +564,9 @@ impl State {
                 self.note_list(epoch, source, Arc::new(digests));
             }
             Record::Bindings { epoch, source, bindings } => self.found_bindings.push((epoch, source, bindings)),
+            Record::Checksum { epoch, source, checksum } => {
+                self.proven.entry(source).or_default().push((epoch, checksum))
+            }
         }
     }
 

@@ -2,7 +2,8 @@
 //! only by appending.
 //!
 //! A record is a header with a checksum, followed by a body whose digest is in the header. The body is a batch,
-//! bindings of a stream, or the list of digests with which a stream is closed. Reading skips whatever fails its checksum
+//! bindings of a stream, the list of digests with which a stream is closed, or the checksum of a compressed file's batches.
+//! Reading skips whatever fails its checksum
 //! and searches for the next header, so a torn tail or a flipped bit costs one record.
 
 use std::io::{self, ErrorKind};
@@ -17,7 +18,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::binding::Bindings;
 use crate::platform::File;
-use crate::source::{BatchDigests, BatchId, BatchVersion, SourceId};
+use crate::source::{BatchDigests, BatchId, BatchVersion, SourceChecksum, SourceId};
 
 /// Every header begins with these bytes.
 const MAGIC: [u8; 8] = *b"thresh\x00\x01";
@@ -32,6 +33,8 @@ const BINDINGS: u64 = 8;
 /// The batch was made by the rules of [`thresh_reads::Reading::Current`]. Without this flag its origin is ignored, since even
 /// an unchanged file may give another batch today. New rules need a new flag.
 const SECOND_READING: u64 = 16;
+/// It comes with the flag of a list, so that nothing which knows only the earlier flags takes the record for a batch.
+const CHECKSUM: u64 = 32;
 
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
@@ -64,6 +67,7 @@ pub(super) enum Record {
     Replica { version: BatchVersion, is_first: bool, batch: Batch },
     Digests { epoch: u64, source: SourceId, digests: BatchDigests },
     Bindings { epoch: u64, source: SourceId, bindings: Bindings },
+    Checksum { epoch: u64, source: SourceId, checksum: SourceChecksum },
 }
 
 /// Writes a batch at `offset`, and returns the offset of the next record.
@@ -84,21 +88,25 @@ pub(super) fn write_replica(
     )
 }
 
-/// What a record can say of a whole stream.
-pub(super) trait OfStream: Serialize {
+/// What a record can say of a whole source.
+pub(super) trait OfSource: Serialize {
     const FLAG: u64;
 }
 
-impl OfStream for BatchDigests {
+impl OfSource for BatchDigests {
     const FLAG: u64 = DIGEST_LIST;
 }
 
-impl OfStream for Bindings {
+impl OfSource for Bindings {
     const FLAG: u64 = BINDINGS;
 }
 
-/// Writes a stream's list of digests or its bindings at `offset`, and returns the offset of the next record.
-pub(super) fn write_of_stream<T: OfStream>(
+impl OfSource for SourceChecksum {
+    const FLAG: u64 = CHECKSUM | DIGEST_LIST;
+}
+
+/// Writes such a record at `offset`, and returns the offset of the next record.
+pub(super) fn write_of_source<T: OfSource>(
     file: &dyn File,
     offset: u64,
     epoch: u64,
@@ -136,7 +144,10 @@ fn read_header(file: &dyn File, offset: u64) -> io::Result<(Header, u64)> {
 
 fn decode(header: &Header, body: Bytes) -> io::Result<Record> {
     let [source, ordinal, epoch, flags, origin, _, digest] = header.fields.map(u64::from_le_bytes);
-    let record = if flags & DIGEST_LIST != 0 {
+    let record = if flags & CHECKSUM != 0 {
+        let checksum = postcard::from_bytes(&body).ok().filter(|_| xxh3_64(&body) == digest);
+        checksum.map(|checksum| Record::Checksum { epoch, source, checksum })
+    } else if flags & DIGEST_LIST != 0 {
         let digests = postcard::from_bytes(&body).ok().filter(|_| xxh3_64(&body) == digest);
         digests.map(|digests| Record::Digests { epoch, source, digests })
     } else if flags & BINDINGS != 0 {

@@ -19,11 +19,17 @@ impl Store {
         state.replicas.values().filter(|it| !state.is_ruled_out(it.key())).cloned().collect()
     }
 
-    /// Which of these versions it holds. It gives `None` if what it holds may not outlive the process.
-    pub fn holds(&self, versions: impl IntoIterator<Item = Key>) -> Option<FixedBitSet> {
+    /// Whether what it has synced will outlive the process.
+    pub fn is_sound(&self) -> bool {
         let state = self.state.lock();
+        state.sync_failure.is_none() && !state.has_lost_segments
+    }
+
+    /// Which of these versions it holds, if it is sound.
+    pub fn holds(&self, versions: impl IntoIterator<Item = Key>) -> Option<FixedBitSet> {
+        let (is_sound, state) = (self.is_sound(), self.state.lock());
         let held = versions.into_iter().enumerate().filter(|(_, key)| state.replicas.contains_key(key));
-        (state.sync_failure.is_none() && !state.has_lost_segments).then(|| held.map(|(at, _)| at).collect())
+        is_sound.then(|| held.map(|(at, _)| at).collect())
     }
 
     /// Reads a replica for which no program waits. If that fails, the patrol tells the team.
@@ -51,13 +57,13 @@ impl Store {
     pub fn put_stream_records(&self, StreamRecords { lists, bindings }: StreamRecords) -> io::Result<()> {
         for (epoch, source, digests) in lists {
             let (mut state, _) =
-                self.append(|file, at| segment::write_of_stream(file, at, epoch, source, &*digests))?;
+                self.append(|file, at| segment::write_of_source(file, at, epoch, source, &*digests))?;
             state.note_list(epoch, source, digests);
         }
         let epoch = self.state.lock().fence;
         for (source, bindings) in bindings {
             let (mut state, _) =
-                self.append(|file, at| segment::write_of_stream(file, at, epoch, source, &bindings))?;
+                self.append(|file, at| segment::write_of_source(file, at, epoch, source, &bindings))?;
             state.bindings.entry(source).or_default().merge(bindings);
         }
         Ok(())

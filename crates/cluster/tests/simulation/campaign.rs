@@ -61,6 +61,8 @@ pub enum Run {
     Elastic,
     /// A stream in racks, often with three copies, and with hosts that stand by, leave together and are swept by cleaners.
     Copies,
+    /// Like `Copies`, but the losses come while a host is left out for its full disk.
+    Standby,
     /// Run the scenario of this name.
     Scripted(String),
 }
@@ -178,13 +180,16 @@ fn simulate(seed: u64, how: Run) -> Verdict {
         workload.draw_racks();
         schedule::make_elastic(&mut schedule, workload.spec.own_inputs);
     }
-    if let Run::Copies = how {
+    if let Run::Copies | Run::Standby = how {
         workload.outs().iter().for_each(|out| std::fs::remove_dir(out).unwrap());
         workload = Workload::streamed(&Vec::from_iter(0..fastrand::usize(2..=8)));
         (workload.spec.own_inputs, workload.spec.most_copies) = (entropy::one_in(2), entropy::pick(&[2, 3]));
         workload.draw_racks();
         workload.first_closing = std::time::Duration::from_secs(50);
         schedule = schedule::draw_losses_of_copies();
+    }
+    if let Run::Standby = how {
+        schedule::prolong_standby(&mut schedule);
     }
     if let Run::Evaluation = how {
         crate::evaluation::evaluate_instead(&mut workload, &mut schedule);

@@ -40,7 +40,7 @@ struct Volume {
     /// As last synced, and after each change since.
     name_history: Vec<BTreeMap<String, usize>>,
     ailment: Option<Ailment>,
-    has_rotted: bool,
+    reads: usize,
 }
 
 #[derive(Default)]
@@ -95,8 +95,9 @@ impl Disk {
         self.0.lock().ailment = ailment;
     }
 
-    pub fn has_rotted(&self) -> bool {
-        self.0.lock().has_rotted
+    /// How many reads it has answered.
+    pub fn reads(&self) -> usize {
+        self.0.lock().reads
     }
 
     pub fn is_failing(&self) -> bool {
@@ -141,7 +142,6 @@ impl Disk {
 
     /// Flips a few bits of what each file has on the disk.
     pub fn rot(&self) {
-        self.0.lock().has_rotted = true;
         for file in self.0.lock().files.iter_mut().filter(|file| !file.durable.is_empty()) {
             for _ in 0..fastrand::usize(..4) {
                 let (at, bit) = (fastrand::usize(..file.durable.len()), 1 << fastrand::u8(..8));
@@ -238,6 +238,7 @@ impl thresh_cluster::File for File {
         if self.disk.access(Duration::ZERO) == Some(Ailment::Failing) {
             return Err(failure());
         }
+        self.disk.0.lock().reads += 1;
         self.with(|file| io::Read::read_exact(&mut file.cached.get(offset as usize..).unwrap_or_default(), bytes))
     }
 

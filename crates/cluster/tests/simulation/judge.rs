@@ -124,6 +124,12 @@ impl Judge {
         record.acknowledged.iter().any(|&(input, ordinal)| self.holders(&images, input, ordinal).is_empty())
     }
 
+    /// Promise 1: only a fault may destroy the last copy of an acknowledged batch.
+    pub fn check_nothing_is_destroyed(&self) {
+        let record = self.record.lock();
+        assert!(record.has_lost_batch || !self.is_any_unheld(&record), "promise 1: a node has destroyed a last copy");
+    }
+
     /// Whether a node has any acknowledged batch on its disk.
     pub fn holds_acknowledged(&self, node: usize) -> bool {
         let record = self.record.lock();
@@ -245,10 +251,10 @@ impl Judge {
         copies
     }
 
-    /// Names each acknowledged batch, and the nodes that have written it.
+    /// Names each acknowledged batch, and the nodes that have synced it.
     pub fn holders_of_acknowledged(&self) -> Vec<(String, BTreeSet<usize>)> {
         let record = self.record.lock();
-        let images = Vec::from_iter(record.disks.iter().map(Disk::written));
+        let images = record.images();
         let entry =
             |&(input, ordinal)| (format!("batch {ordinal} of input {input}"), self.holders(&images, input, ordinal));
         record.acknowledged.iter().map(entry).collect()

@@ -32,6 +32,7 @@ mod world;
 
 use campaign::{Plant, Run};
 use schedule::{Kind, PHASES};
+use world::copies::{AT_REST, BESIDE_STANDBY, HANDED_OVER, LEAVING_TOGETHER, OF_THREE_COPIES};
 
 const USUAL_SEEDS: std::ops::Range<u64> = 0..300;
 
@@ -73,9 +74,16 @@ fn seeds_with_racks_and_changing_hosts_keep_every_promise() {
 fn seeds_that_lose_copies_keep_every_promise() {
     let seeds = campaign::chosen_seeds().unwrap_or(0..100);
     let tally = campaign::run_all(seeds.clone().collect(), &Run::Copies);
-    for what in ["faults of kind Cleaner", world::copies::AT_REST, world::copies::HANDED_OVER] {
+    for what in ["faults of kind Cleaner", AT_REST, HANDED_OVER, LEAVING_TOGETHER, OF_THREE_COPIES] {
         assert!(seeds.clone().count() < 100 || tally.get(what).is_some_and(|&times| times > 10), "few {what}");
     }
+}
+
+#[test]
+fn seeds_that_lose_copies_while_a_host_stands_by_keep_every_promise() {
+    let seeds = campaign::chosen_seeds().unwrap_or(100..160);
+    let tally = campaign::run_all(seeds.clone().collect(), &Run::Standby);
+    assert!(seeds.count() < 60 || tally.get(BESIDE_STANDBY).is_some_and(|&times| times > 10), "few {BESIDE_STANDBY}");
 }
 
 #[test]
@@ -251,10 +259,8 @@ fn expect_failure(seed: u64, how: &Run, words: &str) {
 }
 
 /// Seeds of open bugs that a change of timing has made pass. They stay until their cause has a scenario of its own.
-const RACES: &[u64] = &[
-    297, 6550, 9_020_060, 11_007_852, 12_010_009, 12_011_829, 13_005_999, 13_013_252, 13_023_633, 13_025_370,
-    27_043_526,
-];
+const RACES: &[u64] =
+    &[297, 6550, 9_020_060, 12_010_009, 12_011_829, 13_005_999, 13_013_252, 13_023_633, 13_025_370, 31_100_260];
 
 #[test]
 fn seeds_that_once_paused_for_a_node_that_was_heard_pass() {
@@ -301,9 +307,7 @@ fn seeds_in_which_a_leader_once_never_gave_way_pass() {
 fn rare_seeds_are_expected_to_fail() {
     expect_failure(27_002_124, &Run::Random, "the job has succeeded, but node 2 fails");
     expect_failure(27_037_980, &Run::Paired, "a host that was given no fault is left out");
-    expect_failure(27_043_526, &Run::AimedAtPairs, "a host that was given no fault is left out");
     expect_failure(41_031_448, &Run::Random, "node 8 is left over from an earlier job");
-    expect_failure(42_001_982, &Run::Paired, "no progress: stuck at");
     expect_failure(43_044_360, &Run::MatePairs, "promise 5: node 1 fails");
     expect_failure(12_010_009, &Run::Random, "node 0 fails: Refused(\"stopped by a client\")");
     expect_failure(12_011_829, &Run::MatePairs, "a host that was given no fault is left out");
@@ -325,11 +329,17 @@ fn seeds_that_have_come_to_pass_still_do() {
     campaign::run_all(vec![43_049_845], &Run::Series);
 }
 
-/// See journal/bugs/restart-waits-for-a-crawling-disk.md.
 #[test]
-fn a_restart_that_needs_a_crawling_disk_is_expected_to_take_too_long() {
-    expect_failure(11_007_852, &Run::MatePairs, "no progress: stuck at");
-    expect_failure(27_048_084, &Run::LongReads, "no progress: stuck at");
+fn seeds_in_which_a_restart_needs_a_crawling_disk_pass() {
+    campaign::run_all(vec![11_007_852], &Run::MatePairs);
+    campaign::run_all(vec![27_048_084], &Run::LongReads);
+    campaign::run_all(vec![42_001_982], &Run::Paired);
+}
+
+#[test]
+fn seeds_in_which_a_mute_leader_once_blamed_a_sound_host_pass() {
+    campaign::run_all(vec![27_043_526], &Run::AimedAtPairs);
+    campaign::run_all(vec![43_015_128], &Run::Random);
 }
 
 #[test]

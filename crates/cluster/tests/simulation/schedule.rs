@@ -227,6 +227,13 @@ pub fn draw_losses_of_copies() -> Vec<Fault> {
     [first].into_iter().chain(losses).collect()
 }
 
+/// Makes the first of those a full disk, which lasts until about the time of the first loss.
+pub fn prolong_standby(faults: &mut [Fault]) {
+    let delay = millis(2000..=8000);
+    (faults[0].kind, faults[0].lasts) = (Kind::FullDisk, Some(delay - millis(0..=1500) + millis(0..=1500)));
+    (faults[0].trigger, faults[1].trigger) = (Trigger::During { phase: Phase::INGEST, odds: 3 }, Trigger::After(delay));
+}
+
 /// Moves half of the faults that wait for a phase after ingest to one of these.
 pub fn aim_at(phases: &[Phase], faults: &mut [Fault]) {
     for fault in faults {

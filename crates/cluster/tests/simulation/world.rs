@@ -59,6 +59,8 @@ pub struct World {
     needs: BTreeMap<Need, Duration>,
     last_review: Duration,
     saved_batches: usize,
+    /// The reads of the disks whose nodes were starting at the last review.
+    reads_at_start: usize,
     /// The need for which a node has failed. The rest can then only follow it.
     failed_for: Option<Need>,
     /// Whether `stop` has ended the job where it was heard, and has rightly said that other nodes may be going on.
@@ -96,6 +98,7 @@ impl World {
             needs: BTreeMap::new(),
             last_review: Duration::ZERO,
             saved_batches: 0,
+            reads_at_start: 0,
             failed_for: None,
             is_stopped_in_part: false,
             backups: vec![Image::new(); judge.workload.nodes()],
@@ -138,6 +141,7 @@ impl World {
             }
             self.demand_progress();
         }
+        self.judge.check_nothing_is_destroyed();
     }
 
     fn nodes(&self) -> std::ops::Range<Port> {
@@ -194,6 +198,8 @@ impl World {
         if blow.is_for_good() {
             self.gone.extend(&blow.ports);
         }
+        self.note_circumstances(&blow);
+        self.judge.check_nothing_is_destroyed();
         blow.strike(&mut self.cluster, &self.backups);
         let victims = blow.ports.iter().copied().collect();
         self.judge.note_struck(blow.touched(&self.cluster, !self.is_minority(&victims)));
@@ -341,7 +347,16 @@ impl World {
             && self.lasting_fault.as_ref().is_some_and(|it| it.kind == Kind::SickDisk && it.ports.iter().any(is_alone));
         let has_saved_more =
             std::mem::replace(&mut self.saved_batches, self.judge.saved_batches()) < self.saved_batches;
-        if needs.is_empty() && self.present_needs().next().is_some() || keeps_sick_host && has_saved_more {
+        // A job that is resumed needs every node, so it waits for as long as one's check of a sick disk advances.
+        let is_sick =
+            |node: &Port| self.lasting_fault.iter().any(|it| it.kind == Kind::SickDisk && it.ports.contains(node));
+        let starting = self.nodes().filter(|node| is_sick(node) && self.cluster.is_starting(*node));
+        let reads = starting.map(|node| self.judge.disk(node).reads()).sum();
+        let has_checked_more = std::mem::replace(&mut self.reads_at_start, reads) < reads;
+        if needs.is_empty() && self.present_needs().next().is_some()
+            || keeps_sick_host && has_saved_more
+            || has_checked_more
+        {
             self.last_disturbed = now;
         }
         // A need that has ended within this turn is no longer a present one.

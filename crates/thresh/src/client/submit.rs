@@ -212,7 +212,7 @@ fn save_all(
         acknowledging.join().expect("a panic ends the process").and_then(|in_doubt| Ok((in_doubt, digests?, rest)))
     })?;
     if let Some(report) = report.filter(|_| !in_doubt.is_empty()) {
-        stream.confirm(&digests)?;
+        runtime.block_on(stream.confirm(&digests))?;
         in_doubt.iter().inspect(|batch| throughput.add(&label, batch)).try_for_each(report)?;
     }
     rest.iter().for_each(|batch| throughput.add(&label, batch));

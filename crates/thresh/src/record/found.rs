@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use thresh_cluster::{SavedJob, Source, SourceKind};
+use thresh_cluster::{FolderBeside, SavedJob, Source, SourceKind};
 
 use super::{Identity, Launcher, Record, Stage};
 use crate::args::Job;
@@ -193,7 +193,7 @@ pub fn jobs_beside(
     identity: &Identity,
     state: &StateDir,
     (own, resumed): (usize, Option<&Found>),
-) -> Result<BTreeMap<(u64, usize), String>> {
+) -> Result<BTreeMap<(u64, usize), FolderBeside>> {
     if resumed.is_some_and(|it| it.manifests.iter().any(|it| !it.has_open_stream())) {
         return Ok(BTreeMap::new());
     }
@@ -203,8 +203,11 @@ pub fn jobs_beside(
         let is_meant = !found.record.is_replaced || found.record.command == Some(identity.command);
         let is_at_stake = is_meant && identity.concerns(&found.record) && found.has_batches && !found.is_spent();
         let saved = found.manifests.first().filter(|it| is_at_stake && it.has_stream())?;
-        Some(((saved.id, node), folder.path().display().to_string()))
+        let segment = folder.list().ok()?.into_iter().find(|name| name.starts_with(NodeDir::BATCHES));
+        Some(((saved.id, node), FolderBeside { path: folder.path().display().to_string(), segment }))
     };
-    let unknown = resumed.filter(|it| it.has_lost_manifests()).map(|it| ((0, own), it.path.display().to_string()));
+    let unknown = resumed
+        .filter(|it| it.has_lost_manifests())
+        .map(|it| ((0, own), FolderBeside { path: it.path.display().to_string(), segment: None }));
     Ok(state.folders()?.into_iter().filter_map(streamed).chain(unknown).collect())
 }

@@ -135,6 +135,42 @@ fn what_was_misread_from_a_gzip_file_is_not_kept_when_its_holder_joins_a_later_r
     job.succeeds();
 }
 
+#[test]
+fn what_was_misread_from_a_gzip_file_does_not_stand_in_for_a_later_batch_that_is_lost() {
+    for is_file_there in [true, false] {
+        let mut job = Setup::nodes(2).without_stream().with("--keep-state").prepare();
+        fs::write(job.path(FILE), gzip_file()).unwrap();
+        let at = places_of_bases(&gzip_file()).next().unwrap() as u64;
+        job.change(|script| script.damage = vec![Damage { file: FILE.into(), range: at..at + 1, byte: b'C' }]);
+        job.release_all();
+        job.start_all();
+        job.fails_saying(&[FILE, "checksum"]);
+        job.change(|script| script.damage.clear());
+
+        // The next reading gets to the end without the batches of the first.
+        let misread = job.snapshot(1);
+        remove_batches(&job);
+        job.take_exits();
+        job.all().for_each(|node| job.hold(node, Spot::SCATTER));
+        job.start_all();
+        job.await_hold(0);
+        job.kill(job.all());
+
+        job.replace_disk(1, &misread);
+        assert_eq!(job.corrupt_other_versions(0, &misread), 1);
+        job.release_all();
+        if !is_file_there {
+            fs::rename(job.path(FILE), job.path("away")).unwrap();
+            job.start_all();
+            job.await_pause("on no live node");
+            job.kill(job.all());
+            fs::rename(job.path("away"), job.path(FILE)).unwrap();
+        }
+        job.start_all();
+        job.succeeds();
+    }
+}
+
 /// Only the last node names the file.
 fn start_with_kept_state(job: &mut Job, forced: &[usize]) {
     for node in job.all() {

@@ -137,6 +137,25 @@ fn a_closed_stream_that_has_lost_its_list_acknowledges_only_its_own_reads() {
     job.ends_well();
 }
 
+#[test]
+fn a_client_whose_stream_another_has_closed_meanwhile_needs_no_list_either() {
+    let mut job = Setup { args: vec!["--stream", STREAM], ..Setup::nodes(3) }.start();
+    job.change(|script| script.holds = [(0, Spot::SCATTER)].into());
+    let (mut client, text) = (job.submitter("- --no-close"), SAMPLE.text(STREAM));
+    let (mut pipe, (first, rest)) = (client.input(), text.split_at(text.len() / 4 * 3));
+    pipe.write_all(first).unwrap();
+    eventually("batches are saved", || client.output().contains("saved 0 ").then_some(()));
+    job.submitter(STREAM).succeeds();
+    job.kill(job.all());
+    job.all().for_each(|node| job.delete_batches(node));
+    job.start_all();
+    job.await_pause("on no live node");
+
+    pipe.write_all(rest).unwrap();
+    drop(pipe);
+    client.succeeds();
+}
+
 /// The absent node may have named a stream, and be going on with it.
 #[test]
 fn stop_fails_on_peers_that_know_of_no_job_while_one_is_absent() {

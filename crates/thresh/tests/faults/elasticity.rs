@@ -216,3 +216,42 @@ fn a_pause_is_explained_in_three_lines() {
     assert!(lines.get(3).is_none_or(|line| !line.starts_with("    ")), "{lines:?}");
     assert!(lines[..3].iter().all(|line| line.len() <= 200), "{lines:?}");
 }
+
+/// The first hosts might only be cut off, and acknowledge other reads. A name can be moved, and a folder copied.
+#[test]
+fn neither_the_addresses_nor_the_folders_of_most_hosts_show_that_those_are_dead() {
+    for (has_address, has_folder) in [(true, false), (false, true), (true, true)] {
+        let mut job = Setup::nodes(3).run();
+        job.half_saved();
+        job.kill([1, 2]);
+        for node in [1, 2] {
+            job.setup.hosts[node] += 2;
+            if !has_address {
+                job.move_node(node);
+            } else if !has_folder {
+                job.wipe(node);
+            }
+        }
+        [1, 2].into_iter().for_each(|node| job.start_node(node));
+        job.await_pause("start any node again with --gone 1-2");
+        job.kill([1]);
+        job.setup.args.push("--gone=1-2");
+        job.start_node(1);
+        job.submitter(STREAM).succeeds();
+        job.succeeds();
+    }
+}
+
+#[test]
+fn peers_that_have_all_left_resume_an_open_stream_on_other_hosts() {
+    let mut job = Setup::nodes(3).run();
+    job.half_saved();
+    job.all().for_each(|node| job.node(node).signal(Signal::TERM));
+    eventually("all have left", || job.all().all(|node| job.node(node).exit().is_some()).then_some(()));
+    job.take_exits();
+    job.setup.hosts = vec![3, 4, 5];
+    job.all().for_each(|node| job.move_node(node));
+    job.start_all();
+    job.stream().finish();
+    job.succeeds();
+}

@@ -148,8 +148,22 @@ fn one_rack_goes_on_by_itself_on_the_users_word() {
 }
 
 #[test]
-fn clients_go_on_without_a_host_that_has_a_rack_to_itself() {
+fn clients_go_on_without_the_only_host_of_a_second_rack_only_on_the_users_word() {
     let mut job = in_racks(&[0, 0, 1]);
+    let (stream, [_, second]) = (job.half_saved(), Stream::halves());
+    job.kill([2]);
+    assert_eq!(stream.try_to_save(second), [0; 0]);
+    job.await_pause("--gone 2");
+    job.kill([1]);
+    job.setup.args.push("--gone=2");
+    job.start_node(1);
+    stream.finish();
+    job.survives_losing(&[2]);
+}
+
+#[test]
+fn clients_go_on_without_a_host_that_has_a_third_rack_to_itself() {
+    let mut job = in_racks(&[0, 1, 2]);
     let stream = job.half_saved();
     job.kill([2]);
     stream.finish();

@@ -2,9 +2,10 @@
 
 use std::fs;
 
+use rustix::fs::{CWD, Mode, mkfifoat};
 use thresh_cluster::{Phase, Role, Status};
 
-use crate::harness::{Job, SAMPLE, STREAM, Setup, assert_refused, eventually};
+use crate::harness::{FILE, Job, SAMPLE, STREAM, Setup, assert_refused, eventually};
 use crate::rig::{DiskFault, Spot};
 
 fn fill_disks(job: &Job, nodes: &[usize]) {
@@ -146,6 +147,75 @@ fn a_full_disk_is_read_and_makes_good_an_old_one() {
     stream.finish();
     job.succeeds();
     assert!(!job.disk(2).exists());
+}
+
+#[test]
+fn a_disk_that_cannot_sync_is_read_and_makes_good_an_old_one() {
+    let mut job = known_only_to_node_2(&[0], &[1]);
+    job.change(|script| script.disks = [(2, DiskFault::OnlyReadable)].into());
+    job.start_all();
+    let stream = job.stream();
+    assert_refused(stream.submit(1, &SAMPLE.batches[2]), "other reads");
+    stream.finish();
+    job.succeeds();
+}
+
+#[test]
+fn a_node_whose_disk_fails_as_it_starts_asks_for_a_retry() {
+    let mut job = Setup::nodes(2).start();
+    job.kill(job.all());
+    job.change(|script| script.disks = [(1, DiskFault::ReadsFail)].into());
+    job.start_node(1);
+    job.gives_up_saying(&["cannot read `manifest-"]);
+}
+
+/// Starts all nodes. The last has a pipe that brings this text.
+fn start_with_pipe(job: &mut Job, text: Vec<u8>) {
+    let pipe = job.path("pipe");
+    drop(fs::remove_file(&pipe));
+    mkfifoat(CWD, &pipe, Mode::RWXU).unwrap();
+    std::thread::spawn(|| fs::write(pipe, text));
+    [0, 1].into_iter().for_each(|node| job.start_node(node));
+    job.setup.args.push("pipe");
+    job.start_node(2);
+    job.setup.args.pop();
+}
+
+#[test]
+fn a_node_whose_disk_is_sick_from_the_start_supplies_its_pipe() {
+    let mut job = Setup { args: vec![FILE], shares_state_dir: false, ..Setup::nodes(3) }.prepare();
+    fill_disks(&job, &[2]);
+    job.release_all();
+    start_with_pipe(&mut job, SAMPLE.text(STREAM).to_vec());
+    job.succeeds();
+}
+
+#[test]
+fn a_pipe_is_compared_with_its_saved_reads_though_its_disk_is_sick() {
+    for fault in [DiskFault::FullFromTheStart, DiskFault::Unusable(Some(libc::EIO))] {
+        let mut job = Setup { args: vec![FILE], shares_state_dir: false, ..Setup::nodes(3) }.prepare();
+        start_with_pipe(&mut job, SAMPLE.text(STREAM).to_vec());
+        job.await_first_team();
+        job.run_until(job.all(), Spot::SCATTER);
+        job.kill(job.all());
+        job.change(|script| script.disks = [(2, fault)].into());
+
+        start_with_pipe(&mut job, String::from_utf8_lossy(SAMPLE.text(STREAM)).replacen("\nA", "\nC", 20).into());
+        job.all().for_each(|node| job.node(node).fails_saying(&["reads"]));
+        assert!(!job.has_published());
+        job.take_exits();
+        start_with_pipe(&mut job, SAMPLE.text(STREAM).to_vec());
+        job.succeeds();
+    }
+}
+
+#[test]
+fn one_of_two_nodes_assembles_shared_files_if_the_others_disk_is_sick_from_the_start() {
+    let mut job = Setup { shares_state_dir: false, ..Setup::nodes(2) }.without_stream().prepare();
+    job.change(|script| script.disks = [(1, DiskFault::Unusable(Some(libc::EIO)))].into());
+    job.release_all();
+    job.start_all();
+    job.succeeds();
 }
 
 /// The two would be enough of the last team, if only one of them had an old disk.
@@ -368,6 +438,20 @@ fn two_hosts_that_have_swapped_their_ranks_take_no_other_reads() {
     job.start_all();
     assert_refused(job.stream().submit(1, &SAMPLE.batches[2]), "other reads");
     job.stream().finish();
+    job.succeeds();
+}
+
+/// The first takes copies without a team, and the second then finds those beside its own folder.
+#[test]
+fn the_nodes_of_a_replacement_do_not_take_each_others_folders_for_stranded() {
+    let mut job = Setup { hosts: vec![0, 0, 1, 1], ..Setup::nodes(0) }.run();
+    let stream = job.half_saved();
+    job.kill([0, 1]);
+    [0, 1].into_iter().for_each(|node| job.wipe(node));
+    job.start_node(1);
+    eventually("it has taken copies", || job.has_batches(1).then_some(()));
+    job.start_node(0);
+    stream.finish();
     job.succeeds();
 }
 

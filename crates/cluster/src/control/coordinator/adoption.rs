@@ -12,7 +12,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::roster::{Follower, Roster};
-use super::succession;
+use super::succession::{self, Lack};
+use crate::config::FolderBeside;
 use crate::control::discovery::wait_for_silent_nodes;
 use crate::protocol::job_state::{Command, JobManifest, Mending, Outcome};
 use crate::protocol::messages::{GATHERING, Hello, Phase};
@@ -161,9 +162,8 @@ impl Adoption {
                 let is_any_new = roster.followers.values().any(|it| it.report.epoch == 0);
                 let is_wait_over = roster.now >= roster.epoch_began + wait_for_silent_nodes(&roster.config);
                 let may_be_new_run = is_any_new && !succession::goes_on_anyway(roster, first, is_wait_over);
-                let could_split =
-                    succession::could_split(roster, first) && !succession::may_go_on_in_doubt(roster, first);
-                if could_split || roster.config.spec.own_inputs && may_be_new_run {
+                let lacks_majority = succession::right_to_go_on(roster, first, |_| true) == Err(Lack::Majority);
+                if lacks_majority || roster.config.spec.own_inputs && may_be_new_run {
                     succession::await_absent(roster, first)?;
                 }
                 if is_being_resumed(roster) {
@@ -181,11 +181,12 @@ impl Adoption {
         if !new.has_stream() && !roster.followers.values().any(|it| it.hello.means_saved_streams) {
             return None;
         }
-        let (host, (&(job, _), folder)) = roster.followers.values().find_map(|Follower { hello, .. }| {
-            let is_stranded =
-                |&(&(job, _), _): &(&(u64, usize), _)| !self.has_manifest_of(job) && !self.is_finished(job);
-            Some((&hello.location.host, hello.jobs_beside.iter().find(is_stranded)?))
-        })?;
+        let (host, (&(job, _), FolderBeside { path: folder, .. })) =
+            roster.followers.values().find_map(|Follower { hello, .. }| {
+                let is_stranded =
+                    |&(&(job, _), _): &(&(u64, usize), _)| !self.has_manifest_of(job) && !self.is_finished(job);
+                Some((&hello.location.host, hello.jobs_beside.iter().find(is_stranded)?))
+            })?;
         if job == 0 {
             return Some(Command::End(Outcome::Refused(format!(
                 "{folder} on {host} may hold streamed reads, and all manifests of its job are lost or damaged; restore one, \
@@ -443,6 +444,21 @@ fn shared_files(roster: &Roster) -> Option<&Vec<Arc<Declared>>> {
     are_shared.then_some(first)
 }
 
+/// Those, or else the inputs that lost nodes have named, if every other node is here and they name those too.
+fn inputs_of_absent(roster: &Roster) -> BTreeMap<usize, &Vec<Arc<Declared>>> {
+    let absent = roster.unheard_nodes();
+    if absent.is_empty() {
+        return BTreeMap::new();
+    }
+    let (shared, are_all_known) = (shared_files(roster), absent.len() == roster.lost_early.len());
+    let here = roster.followers.values().filter(|_| are_all_known).flat_map(|it| &it.hello.inputs);
+    let here = BTreeSet::from_iter(here.map(|input| input.id(0)));
+    let named = |node| {
+        Some(&roster.lost_early.get(&node)?.hello.inputs).filter(|all| all.iter().all(|it| here.contains(&it.id(0))))
+    };
+    absent.into_iter().filter_map(|node| Some((node, shared.or_else(|| named(node))?))).collect()
+}
+
 /// The job with this id that has all that the nodes name.
 fn job_of_commands(roster: &Roster, job: u64) -> Result<JobManifest, String> {
     let spec = &roster.config.spec;
@@ -454,8 +470,8 @@ fn job_of_commands(roster: &Roster, job: u64) -> Result<JobManifest, String> {
 
     let missing = (0..roster.nodes()).filter(|&node| !is_here(node));
     let missing = list_numbers(missing.map(|node| node as u64));
-    let of_gone = (spec.own_inputs && roster.followers.len() < roster.nodes()).then(|| shared_files(roster)).flatten();
-    let naming_nodes = if of_gone.is_some() { roster.followers.len() } else { roster.nodes() };
+    let of_absent = if spec.own_inputs { inputs_of_absent(roster) } else { BTreeMap::new() };
+    let naming_nodes = roster.nodes() - of_absent.len();
     if present().count() < if spec.own_inputs { naming_nodes } else { spec.copies() } {
         let other_way =
             if spec.own_inputs { ", or if all nodes name the same files, start the others with --gone" } else { "" };
@@ -467,7 +483,7 @@ fn job_of_commands(roster: &Roster, job: u64) -> Result<JobManifest, String> {
             succession::await_absent(roster, &JobManifest::default())?;
         }
         let mut inputs = BTreeMap::from_iter(named().map(|(&node, it)| (roster.naming_node(node), &it.hello.inputs)));
-        inputs.extend(roster.unheard_nodes().into_iter().filter_map(|node| Some((node, of_gone?))));
+        inputs.extend(of_absent);
         let inputs =
             inputs.into_iter().map(|(node, all)| (node, all.iter().map(|it| roster.inputs.as_first_named(it))));
         let new = JobManifest::new(job, inputs);

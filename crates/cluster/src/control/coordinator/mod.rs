@@ -167,10 +167,9 @@ impl Coordinator {
             let latest = &self.roster.followers[&node].report;
             self.deadline.note_progress(&before, latest);
             self.effects.extend(self.links.take_complaint(&self.roster, node));
-            let (has_changed, manifest) = (before.state != latest.state, self.roster.manifest());
-            if before.synced_manifest != latest.synced_manifest && !self.are_reads_settled {
-                self.are_reads_settled =
-                    manifest.has_stream() && !manifest.has_open_stream() && self.are_closings_saved();
+            let has_changed = before.state != latest.state;
+            if before.synced_manifest != latest.synced_manifest {
+                self.settle_reads();
             }
             if let Some(State::CannotCopy(why)) = self.roster.report_of(node).map(|it| &it.state) {
                 self.roster.break_down(format!("no further copies of the results can be made: {why}"));
@@ -199,6 +198,12 @@ impl Coordinator {
         self.roster.now
     }
 
+    fn settle_reads(&mut self) {
+        let manifest = self.roster.manifest();
+        self.are_reads_settled =
+            self.are_reads_settled || manifest.has_stream() && !manifest.has_open_stream() && self.are_closings_saved();
+    }
+
     fn tick(&mut self, now: Duration) {
         let passed = self.liveness.tick(now);
         for (node, silence) in self.liveness.silent(now, |node| self.roster.is_missed(node)) {
@@ -207,6 +212,7 @@ impl Coordinator {
         if self.roster.state.outcome.is_some() {
             return;
         }
+        self.settle_reads();
         let (roster, stays) = (&self.roster, |node| !self.roster.followers[&node].report.is_leaving);
         self.does_team_copy = roster.is_whole() && !roster.redundancy_of_team().is_short_of(roster.redundancy(stays));
         let orders = self.links.watch(&self.roster, &self.liveness, &self.quarantine);

@@ -7,7 +7,7 @@ use std::time::Duration;
 use thresh_report::Fault;
 
 use super::inputs::Inputs;
-use crate::config::Config;
+use crate::config::{Config, FolderBeside};
 use crate::protocol::copies::Redundancy;
 use crate::protocol::job_state::{JobManifest, JobState, Outcome, Process, Touched, hosts_in};
 use crate::protocol::messages::{Effort, Heartbeat, Hello, Past, Phase, Report, State, heartbeat_interval};
@@ -15,6 +15,8 @@ use crate::source::{Declared, SourceKind, hash_of, list_numbers};
 
 /// A longer gap between events means that the leader itself did not run. That time is held against nobody.
 const OWN_STALL: Duration = Duration::from_millis(500);
+/// A heartbeat that comes this long after another process has arrived was sent while that ran.
+const OVERLAP: Duration = Duration::from_secs(1);
 
 /// A process that is alive, as far as the leader knows.
 pub(super) struct Follower {
@@ -35,6 +37,9 @@ pub(super) struct Follower {
     pub report: Report,
     /// When that report came, and when the one before it did.
     reported: [Duration; 2],
+    arrived: Duration,
+    /// See [`Roster::find_first_processes`].
+    pub is_as_first: bool,
 }
 
 impl Follower {
@@ -45,6 +50,19 @@ impl Follower {
     /// Whether nothing shows that its folder has been that of a member of this job.
     pub fn is_blank(&self, job: u64) -> bool {
         self.report.job.is_none() && (self.manifest_job != Some(job) || self.is_manifest_blank)
+    }
+
+    /// Whether neither it nor its disk knows of any job.
+    fn is_fresh(&self) -> bool {
+        let Hello { past, jobs_beside, has_published, .. } = &self.hello;
+        matches!(past, Past::None | Past::NoBatches)
+            && self.manifest_job.is_none()
+            && jobs_beside.is_empty()
+            && !has_published
+    }
+
+    pub fn runs_in(&self, folder: &FolderBeside) -> bool {
+        folder.segment.as_ref().is_some_and(|name| self.hello.segment_prefixes.iter().any(|it| name.starts_with(it)))
     }
 
     pub fn absent_file(&self) -> Option<&str> {
@@ -61,6 +79,8 @@ pub(super) struct Roster {
     head_start: f64,
     pub state: Arc<JobState>,
     pub followers: BTreeMap<usize, Follower>,
+    /// The fresh processes that have been lost before there was a job, until their nodes are heard again.
+    pub lost_early: BTreeMap<usize, Follower>,
     pub inputs: Inputs,
     /// The latest process of each node, by job, in any manifest that this leader has seen.
     processes: BTreeMap<u64, BTreeMap<usize, Process>>,
@@ -88,6 +108,7 @@ impl Roster {
             stalled,
             state,
             followers,
+            lost_early: BTreeMap::new(),
             inputs,
             processes: BTreeMap::new(),
             members,
@@ -156,9 +177,23 @@ impl Roster {
             foreign_version,
             report,
             reported,
+            arrived: self.now,
+            is_as_first: false,
         };
         self.followers.insert(node, follower);
+        self.lost_early.remove(&node);
+        self.find_first_processes();
         manifest
+    }
+
+    /// If every node has been heard to be fresh while a process ran, nothing is left of what its predecessors may have done. It is
+    /// then as good as its node's first, so the job can begin though another is lost before the first team meets.
+    fn find_first_processes(&mut self) {
+        let all = || self.followers.values().chain(self.lost_early.values());
+        if self.manifest().job == 0 && all().count() == self.nodes() {
+            let earliest = all().map(|it| it.is_fresh().then_some(it.reported[0])).min().flatten();
+            self.followers.values_mut().for_each(|it| it.is_as_first = Some(it.arrived + OVERLAP) <= earliest);
+        }
     }
 
     fn note_processes(&mut self, manifest: &JobManifest) {
@@ -173,6 +208,21 @@ impl Roster {
     /// The process that was last made a member of this job for this node.
     pub fn latest_process(&self, job: u64, node: usize) -> Option<&Process> {
         self.processes.get(&job)?.get(&node)
+    }
+
+    /// That process, if the node's follower is another while it may only be cut off. It is not if it has said that it leaves or is
+    /// said to be gone, or if the follower is on its host and has its address or its folder. Those two alone show nothing, since
+    /// a name can be moved and a folder copied. Where a launcher draws the ports, and ends the last run, the host or the folder will do.
+    pub fn unconfirmed_predecessor(&self, job: u64, node: usize) -> Option<&Process> {
+        let new = self.followers.get(&node)?;
+        let former = self.latest_process(job, node).filter(|it| it.incarnation != new.incarnation)?;
+        let has_its_host = former.host == hash_of(&new.hello.location.host);
+        let has_its_folder = new.report.job.is_none() && !new.is_blank(job);
+        let is_in_its_place = match former.address {
+            Some(address) => has_its_host && (has_its_folder || address == hash_of(&new.address)),
+            None => has_its_host || has_its_folder,
+        };
+        (!is_in_its_place && !former.has_left && !self.is_said_to_be_gone(node)).then_some(former)
     }
 
     /// The host that each node had in this job's team of this epoch, as far as that is known.
@@ -195,11 +245,16 @@ impl Roster {
                 moves.extend(former.filter(|&it| it != host).map(|it| (epoch, it)));
                 let has_returned = follower.report.job.is_some();
                 let address = self.config.spec.own_inputs.then(|| hash_of(&follower.address));
-                processes
-                    .insert(node, Process { since, incarnation, has_returned, host, moves, address, has_left: false });
+                let mut replaced = listed.map(|it| it.replaced.clone()).unwrap_or_default();
+                replaced.0.retain(|&it| it != incarnation);
+                replaced.0.extend(self.unconfirmed_predecessor(self.manifest().job, node).map(|it| it.incarnation));
+                let process =
+                    Process { since, incarnation, has_returned, host, moves, address, has_left: false, replaced };
+                processes.insert(node, process);
             }
         }
         for (&node, process) in &mut processes {
+            process.replaced.0.retain(|_| !self.is_said_to_be_gone(node));
             process.has_left |= self.knows(node, process.incarnation) && self.followers[&node].report.is_leaving
                 || !self.followers.contains_key(&node) && self.is_said_to_be_gone(node);
         }
@@ -226,7 +281,9 @@ impl Roster {
 
     /// Gives up a process that is dead, silent or refused.
     pub fn remove(&mut self, node: usize, why: &str) {
-        self.followers.remove(&node);
+        let has_no_job = self.manifest().job == 0;
+        let early = self.followers.remove(&node).filter(|it| has_no_job && it.is_fresh() && it.absent_file().is_none());
+        self.lost_early.extend(early.map(|it| (node, it)));
         self.leave_out(node, why);
     }
 

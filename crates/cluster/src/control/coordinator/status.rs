@@ -57,7 +57,9 @@ impl Coordinator {
         }
         let replaced = succession::unconfirmed_replacements(&self.roster, self.roster.manifest());
         let is_unaware = |node: &usize| {
-            replaced.contains(node) || self.roster.followers.get(node).is_none_or(|it| !it.knows_of_stop)
+            replaced.contains(node)
+                || succession::may_predecessor_publish(&self.roster, *node)
+                || self.roster.followers.get(node).is_none_or(|it| !it.knows_of_stop)
         };
         let unaware = list_numbers((0..self.roster.nodes()).filter(is_unaware).map(|node| node as u64));
         self.roster.state.outcome.is_some().then(|| {
@@ -73,9 +75,23 @@ impl Coordinator {
         match self.roster.manifest().source(id) {
             None if self.roster.manifest().job == 0 => Some(Response::Later("the job has not begun".to_owned())),
             None => Some(Response::Refused("the job has no such stream".to_owned())),
-            Some(source) if source.closed? == checksum => self.are_closings_saved().then_some(Response::Done),
+            Some(source) if source.closed? == checksum => {
+                (self.are_closings_saved() && !self.is_settling()).then_some(Response::Done)
+            }
             Some(source) => Some(Response::Refused(format!("{source} was closed with other reads than these"))),
         }
+    }
+
+    /// Whether the last stream has been closed, and a member has yet to hear that it needs no majority any more. The client
+    /// waits for that, so that any survivors can finish the job once it has its answer.
+    fn is_settling(&self) -> bool {
+        let roster = &self.roster;
+        let is_unaware = |(&node, it): (&usize, &Follower)| {
+            roster.stays(node) && it.report.job.is_some() && !it.report.are_reads_settled
+        };
+        roster.state.outcome.is_none()
+            && !roster.manifest().has_open_stream()
+            && roster.followers.iter().any(is_unaware)
     }
 
     /// Whether this job is known not to have been stopped. A member that is lost, or that a new leader has yet to hear, may have

@@ -14,7 +14,7 @@
 //! Any other process cannot know whether its disk is old, or whether its predecessor has helped a team elsewhere to a majority.
 //! It counts only if every node is heard, so that there is no elsewhere, or if the user has said that the rest are gone. Nor is a
 //! process a witness if a team has had another in its place, since a host that was given up and replaced may live on. For the
-//! same reason, hearing a blank process in a new place does not show that its node is nowhere else.
+//! same reason, hearing a new process in a new place does not show that its node is nowhere else.
 //!
 //! The rule ends once most of a team have saved the closing of every stream. Every later team then knows how the streams were closed, so two would
 //! give the same bytes, as those of a job with only files do. But it holds for the whole life of a job that serves lookups,
@@ -25,6 +25,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::roster::{Follower, Roster};
+use crate::config::FolderBeside;
 use crate::control::majority::Electorate;
 use crate::protocol::holdings::have_all_reads;
 use crate::protocol::job_state::{JobManifest, Stop};
@@ -34,6 +35,53 @@ use crate::source::{hash_of, list_numbers, runs_of};
 
 const UNREAD: &str = "cannot use their state folders, which may hold reads of a stream; repair those disks, or if all \
                       that is there is lost, remove those folders, give those nodes another --state-dir, or name them with --gone";
+
+/// The terms on which some nodes may go on with a job.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Right {
+    Certain,
+    /// They may assemble and publish, but answer no lookups.
+    InDoubt,
+}
+
+/// What keeps them from it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Lack {
+    Majority,
+    /// They may not know what the streams are bound to.
+    Bindings,
+}
+
+/// Says whether these nodes may go on with a job. No job is adopted and no team is formed without this, whoever leads.
+pub(super) fn right_to_go_on(
+    roster: &Roster,
+    manifest: &JobManifest,
+    is_member: impl Fn(usize) -> bool,
+) -> Result<Right, Lack> {
+    let right = if !could_split(roster, manifest) || have_no_rival(roster, manifest, &is_member) {
+        Right::Certain
+    } else if may_go_on_in_doubt(roster, manifest) {
+        Right::InDoubt
+    } else {
+        return Err(Lack::Majority);
+    };
+    remembers_streams(roster, manifest, is_member).then_some(right).ok_or(Lack::Bindings)
+}
+
+/// Whether these nodes are enough for a team. The last one that stays and does not keep failing goes on alone, unless it would
+/// have to acknowledge a client's batches.
+pub(super) fn are_enough(roster: &Roster, team: &[usize], keeps_failing: impl Fn(usize) -> bool) -> bool {
+    let may_be_alone = |last: &usize| {
+        let is_of_no_use =
+            |(node, it): (&usize, &Follower)| node == last || it.report.is_leaving || keeps_failing(*node);
+        let is_known =
+            |it: &Follower| roster.stays(*last) || it.report.job.is_some() || unaccounted_for(roster).is_empty();
+        roster.followers.get(last).is_some_and(is_known)
+            && roster.followers.iter().all(is_of_no_use)
+            && !roster.manifest().has_open_stream()
+    };
+    team.len() >= roster.config.spec.copies() || team.first().is_some_and(may_be_alone)
+}
 
 /// The absent nodes of each team that may be the last to have met, by epoch. The first of them is known to have met, or
 /// is that of epoch 0, in which all nodes stand in for a team.
@@ -67,7 +115,7 @@ fn followers_of<'a>(roster: &'a Roster, manifest: &JobManifest) -> impl Iterator
 }
 
 /// Whether two teams of this job could be given different reads, or one be stopped while the other serves.
-pub(super) fn could_split(roster: &Roster, manifest: &JobManifest) -> bool {
+fn could_split(roster: &Roster, manifest: &JobManifest) -> bool {
     roster.config.spec.serve || awaits_reads(roster, manifest)
 }
 
@@ -81,7 +129,7 @@ fn has_had_all_reads(follower: &Follower, manifest: &JobManifest) -> bool {
 }
 
 /// Whether a running job that has all of its reads has lost all of one of its two hosts and nothing else, and so may go on in doubt.
-pub(super) fn may_go_on_in_doubt(roster: &Roster, manifest: &JobManifest) -> bool {
+fn may_go_on_in_doubt(roster: &Roster, manifest: &JobManifest) -> bool {
     let all = || Electorate::new(&[], &roster.config.spec.peers, &roster.hosts_in(manifest.job, manifest.view.epoch));
     !awaits_reads(roster, manifest)
         && roster.followers.values().all(|it| it.report.job == Some(manifest.job))
@@ -130,8 +178,8 @@ pub(super) fn may_begin(roster: &Roster, is_here: impl Fn(usize) -> bool) -> boo
     are_most(roster, &JobManifest::default(), |node| is_here(node) || is_gone(node))
 }
 
-/// Whether these nodes may go on with a job, with no fear that others do so too, or know more of it.
-pub(super) fn may_go_on(roster: &Roster, manifest: &JobManifest, is_member: impl Fn(usize) -> bool) -> bool {
+/// Whether these nodes need not fear that others go on with the job too, or know more of it.
+fn have_no_rival(roster: &Roster, manifest: &JobManifest, is_member: impl Fn(usize) -> bool) -> bool {
     let teams = last_teams(roster, manifest);
     let is_witness = |node: usize, it: &Follower| {
         let latest = roster.latest_process(manifest.job, node);
@@ -145,7 +193,9 @@ pub(super) fn may_go_on(roster: &Roster, manifest: &JobManifest, is_member: impl
         let has_met = |epoch| epoch > 0 && teams.keys().next() == Some(&epoch);
         let was_in_met_team = has_met(it.report.epoch)
             || latest.is_some_and(|latest| latest.incarnation == it.incarnation && has_met(latest.since));
-        it.report.job.map_or(it.hello.past == Past::None || was_in_met_team, |job| job == manifest.job)
+        it.report
+            .job
+            .map_or(it.hello.past == Past::None || it.is_as_first || was_in_met_team, |job| job == manifest.job)
             && !teams.iter().any(has_had_another)
     };
     let are_all_heard = unaccounted_for(roster).is_empty() && unread_folders(roster, manifest).is_none();
@@ -160,19 +210,13 @@ pub(super) fn may_go_on(roster: &Roster, manifest: &JobManifest, is_member: impl
     }) && remembers_streams(roster, manifest, is_member)
 }
 
-/// The nodes whose new processes are blank, while those that they replace may only be cut off. One that had the same address, has
-/// said that it leaves or is said to be gone is not. Where the launcher draws the ports, the same host stands for the address.
+/// The nodes that have new processes, while those that they replace [may only be cut off](Roster::unconfirmed_predecessor).
 ///
 /// The processes of a single host cannot acknowledge anything by themselves, so one host may always be replaced.
 pub(super) fn unconfirmed_replacements(roster: &Roster, manifest: &JobManifest) -> Vec<usize> {
     let spec = &roster.config.spec;
-    let replaced = roster.followers.iter().filter(|(_, it)| it.is_blank(manifest.job)).filter_map(|(&node, it)| {
-        let former = roster.latest_process(manifest.job, node)?;
-        let is_in_its_place = former
-            .address
-            .map_or(former.host == hash_of(&it.hello.location.host), |address| address == hash_of(&it.address));
-        (!is_in_its_place && !former.has_left && !roster.is_said_to_be_gone(node)).then_some((node, former.host))
-    });
+    let new = roster.followers.iter().filter(|(_, it)| it.report.job.is_none());
+    let replaced = new.filter_map(|(&node, _)| Some((node, roster.unconfirmed_predecessor(manifest.job, node)?.host)));
     let (nodes, hosts): (Vec<_>, BTreeSet<_>) = replaced.unzip();
     if hosts.len() > 1 && (manifest.has_open_stream() || spec.serve && spec.own_inputs) { nodes } else { Vec::new() }
 }
@@ -182,8 +226,8 @@ pub(super) fn doubt_of_replacements(roster: &Roster, manifest: &JobManifest) -> 
     let nodes = runs_of(unconfirmed_replacements(roster, manifest).into_iter().map(|node| node as u64)).join(",");
     (!nodes.is_empty() && unaccounted_for(roster).is_empty()).then(|| {
         format!(
-            "nodes {nodes} have come elsewhere and without their folders, so most of the team may be going on, or know more of \
-             this job; bring back their hosts or their folders; or make sure that their earlier processes are not running, since \
+            "nodes {nodes} have come elsewhere, so most of the team may be going on, or know more of \
+             this job; bring back their hosts; or make sure that their earlier processes are not running, since \
              the job would otherwise split, and start any node again with --gone {nodes}"
         )
     })
@@ -194,13 +238,15 @@ pub(super) fn doubt_of_replacements(roster: &Roster, manifest: &JobManifest) -> 
 pub(super) fn is_stop_final(roster: &Roster, refusing: &BTreeSet<usize>) -> bool {
     let (manifest, knows) = (roster.manifest(), |node| roster.followers.get(&node).is_some_and(|it| it.knows_of_stop));
     let are_all_heard = unaccounted_for(roster).is_empty() && unconfirmed_replacements(roster, manifest).is_empty();
-    if are_all_heard && roster.followers.values().all(|it| it.knows_of_stop) {
+    if (0..roster.nodes()).any(|node| may_predecessor_publish(roster, node)) {
+        false
+    } else if are_all_heard && roster.followers.values().all(|it| it.knows_of_stop) {
         true
     } else if manifest.job == 0 {
         // Nodes that have lost their disks cannot know whether the others run the job already.
         roster.followers.values().all(|it| it.manifest_job.is_none())
             && may_begin(roster, knows)
-            && may_go_on(roster, manifest, knows)
+            && have_no_rival(roster, manifest, knows)
     } else {
         let informed_hosts =
             BTreeSet::from_iter((0..roster.nodes()).filter(|&it| knows(it)).map(|it| hash_of(&roster.host_of(it))));
@@ -215,19 +261,32 @@ pub(super) fn is_stop_final(roster: &Roster, refusing: &BTreeSet<usize>) -> bool
                         .map_or(roster.followers.values().any(|it| it.hello.gone.contains(&node)), |it| it.has_left)
                     || roster.is_said_to_be_gone(node))
         };
-        // Any one node may finish a job that has all of its reads.
-        let may_publish = roster.state.stop == Some(Stop::WithoutContigs)
-            && !manifest.has_open_stream()
-            && !(0..roster.nodes()).all(|node| knows(node) || has_ended(node));
-        !may_publish && (!could_split(roster, manifest) || may_go_on(roster, manifest, knows))
+        let may_publish =
+            could_any_node_publish(roster) && !(0..roster.nodes()).all(|node| knows(node) || has_ended(node));
+        !may_publish && (!could_split(roster, manifest) || have_no_rival(roster, manifest, knows))
     }
+}
+
+/// Any one process that has missed the stop may finish a job that has all of its reads.
+fn could_any_node_publish(roster: &Roster) -> bool {
+    roster.state.stop == Some(Stop::WithoutContigs) && !roster.manifest().has_open_stream()
+}
+
+/// Whether that may be one whose rank another has taken. Only under `--peers` does no launcher end it.
+pub(super) fn may_predecessor_publish(roster: &Roster, node: usize) -> bool {
+    let job = roster.manifest().job;
+    could_any_node_publish(roster)
+        && roster.config.spec.own_inputs
+        && (roster.unconfirmed_predecessor(job, node).is_some()
+            || roster.latest_process(job, node).is_some_and(|it| !it.replaced.0.is_empty())
+                && !roster.is_said_to_be_gone(node))
 }
 
 /// Whether these nodes know what each team that may be the last has bound its streams to, if any node that is heard does.
 /// A member of that team knows if its process was in it, or has worked on the job since. Otherwise its disk may have been lost,
 /// so it takes two, and any that would be left out only because it cannot write. Any process knows that has had all reads, or
 /// holds the lists with which they were closed.
-pub(super) fn remembers_streams(roster: &Roster, manifest: &JobManifest, is_member: impl Fn(usize) -> bool) -> bool {
+fn remembers_streams(roster: &Roster, manifest: &JobManifest, is_member: impl Fn(usize) -> bool) -> bool {
     let knows_all = |it: &Follower| {
         has_had_all_reads(it, manifest) || it.hello.has_all_lists && it.manifest_job == Some(manifest.job)
     };
@@ -269,12 +328,12 @@ fn folder_of_other_rank(roster: &Roster, manifest: &JobManifest) -> Option<Strin
         |it: &Follower| it.is_blank(manifest.job) || it.report.job.is_none() && it.hello.past == Past::NoBatches;
     let mut new = roster.followers.values().filter(|it| it.report.job.is_none() && manifest.has_open_stream());
     new.find_map(|seer| {
-        let is_stranded = |&(&(job, node), _): &(&(u64, usize), _)| match roster.followers.get(&node) {
+        let is_stranded = |&(&(job, node), folder): &(&(u64, usize), &FolderBeside)| match roster.followers.get(&node) {
             _ if job != manifest.job => false,
-            Some(it) => is_blank(it),
+            Some(it) => is_blank(it) && !it.runs_in(folder),
             None => is_blank(seer) && !unaccounted_for(roster).contains(&node),
         };
-        let (host, (_, folder)) = (&seer.hello.location.host, seer.hello.jobs_beside.iter().find(is_stranded)?);
+        let (host, (_, FolderBeside { path: folder, .. })) = (&seer.hello.location.host, seer.hello.jobs_beside.iter().find(is_stranded)?);
         Some(format!(
             "{folder} on {host} holds streamed reads of this job, which that host ran under another rank; order --peers \
              so that each host has the --rank of its folder, or move the folder to the host that has that rank, or remove it"
@@ -325,7 +384,7 @@ pub(super) fn way_out(roster: &Roster) -> String {
 
 /// Lets the followers adopt a job, or says whom they wait for.
 pub(super) fn await_absent(roster: &Roster, manifest: &JobManifest) -> Result<(), String> {
-    if may_go_on(roster, manifest, |_| true) {
+    if have_no_rival(roster, manifest, |_| true) {
         return Ok(());
     }
     if let Some(reason) = unread_folders(roster, manifest) {

@@ -15,6 +15,7 @@ use std::time::Duration;
 use thresh_report::Fault;
 
 use super::admission::{doubt_under_force, refusal};
+use super::succession::{Lack, Right};
 use super::{Coordinator, succession};
 use crate::config::host_part;
 use crate::protocol::job_state::ViewChange;
@@ -62,8 +63,14 @@ impl Coordinator {
         let losses = |node| roster.manifest().faults.iter().filter(|fault| fault.node == Some(node)).count();
         // A node that is back before its loss has been noticed would otherwise be in every team, however often it crashed.
         let sits_out = |node| kept > 0 && !is_paused && roster.lost.contains(&node) && losses(node) >= 2;
+        // If the teams keep being interrupted before they get any further, the hosts that have never been lost go on alone.
+        let is_stuck = self.deadline.trouble(now).is_some_and(|(lasted, _)| lasted > roster.config.pause_limit / 4);
+        let is_shunned = |node| is_stuck && !is_paused && losses(node) > 0 && !self.spreads_copies(node);
         for (&node, follower) in roster.followers.iter().filter(|(node, _)| !roster.stays(**node)) {
-            if !sits_out(node) && self.may_join(node, |it| team.contains_key(&it)) {
+            if !sits_out(node)
+                && (!is_shunned(node) || self.owes_file(node))
+                && self.may_join(node, |it| team.contains_key(&it))
+            {
                 team.insert(node, follower.incarnation);
             }
         }
@@ -100,42 +107,19 @@ impl Coordinator {
         // A follower that has heard of a later epoch, from another group, ignores this one.
         let latest = self.adoption.latest_epoch().max(old.epoch);
         let is_current = latest == old.epoch && succession::is_followed(roster);
-        let may_go_on = || succession::may_go_on(roster, roster.manifest(), |it| team.contains_key(&it));
-        let is_doubt_over = old.doubted.contains(&old.epoch) && may_go_on();
+        let right = || succession::right_to_go_on(roster, roster.manifest(), |it| team.contains_key(&it));
+        let is_doubt_over = old.doubted.contains(&old.epoch) && right() == Ok(Right::Certain);
         let is_sound = roster.is_whole() && is_current && kept > 0 && !is_doubt_over;
         let want = || self.want_of_batches().or_else(|| self.want_of_certainty());
         // A sound team that wants nothing goes on as it is, if it may not take in a newcomer.
         let pause = |reason| (!is_sound || want().is_some()).then_some(reason);
-        // The last node that stays and does not keep failing goes on alone, unless it would have to acknowledge a client's batches.
-        let is_last = team.len() == 1
-            && team.keys().all(|node| roster.followers.contains_key(node))
-            && roster
-                .followers
-                .iter()
-                .all(|(&node, it)| team.contains_key(&node) || it.report.is_leaving || self.quarantine.times(node) > 2)
-            && (kept == 1
-                || team.keys().all(|node| roster.followers[node].report.job.is_some())
-                || succession::unaccounted_for(roster).is_empty())
-            && roster.open_streams().is_empty();
-        if team.len() < roster.config.spec.copies() && !is_last {
-            return Err(Some(format!(
-                "too few nodes are left to keep two copies: {}; start them again",
-                self.missing()
-            )));
+        if !succession::are_enough(roster, &Vec::from_iter(team.keys().copied()), |it| self.quarantine.times(it) > 2) {
+            let missing = self.missing();
+            return Err(Some(format!("too few nodes are left to keep two copies: {missing}; start them again")));
         } else if is_sound && !is_worth_admitting {
             return Err(want());
         }
-        let is_in_doubt = succession::could_split(roster, roster.manifest()) && !may_go_on();
-        if is_in_doubt && !succession::may_go_on_in_doubt(roster, roster.manifest()) {
-            let (missing, way_out) = (self.missing(), succession::way_out(roster));
-            let reason = format!("most of the team may be going on elsewhere: {missing}; {way_out}");
-            return Err(pause(succession::doubt_of_replacements(roster, roster.manifest()).unwrap_or(reason)));
-        } else if !succession::remembers_streams(roster, roster.manifest(), |it| team.contains_key(&it)) {
-            let missing = self.missing();
-            return Err(pause(format!(
-                "the rest may not know the reads of the streams: {missing}; repair or reconnect them"
-            )));
-        }
+        let is_in_doubt = right().map_err(|lack| pause(self.explain(lack)))? == Right::InDoubt;
 
         let is_suspect = |node| is_paused && self.quarantine.times(node) > 0;
         let is_supplier = |&node: &usize| {
@@ -171,7 +155,7 @@ impl Coordinator {
         let is_restarted = kept == 0 && roster.is_cold_start();
         let mut outs = if is_restarted { BTreeMap::new() } else { roster.manifest().arguments.outs.clone() };
         outs.extend(team.keys().filter_map(|&node| Some((node, roster.followers.get(&node)?.hello.out))));
-        let (broken_links, faults) = (self.links.broken().clone(), self.faults(is_restarted));
+        let (broken_links, faults) = (self.links.broken().clone(), self.faults(is_restarted, &team));
         let quarantine = self.quarantine.stays(now);
         let processes = roster.processes_with(&team, view.epoch);
         let touched = roster.touched_files(roster.manifest(), |node| team.contains_key(&node));
@@ -186,6 +170,18 @@ impl Coordinator {
         roster.manifest().has_stream()
             && roster.members.iter().all(|member| roster.followers.contains_key(member))
             && (with.racks, with.hosts) > (without.racks, without.hosts)
+    }
+
+    fn explain(&self, lack: Lack) -> String {
+        let (roster, missing) = (&self.roster, self.missing());
+        match lack {
+            Lack::Majority => succession::doubt_of_replacements(roster, roster.manifest()).unwrap_or_else(|| {
+                format!("most of the team may be going on elsewhere: {missing}; {}", succession::way_out(roster))
+            }),
+            Lack::Bindings => {
+                format!("the rest may not know the reads of the streams: {missing}; repair or reconnect them")
+            }
+        }
     }
 
     fn want_of_batches(&self) -> Option<String> {
@@ -216,10 +212,11 @@ impl Coordinator {
         format!("nodes {} are missing{details}", list_numbers(missing.iter().map(|&it| it as u64)))
     }
 
-    /// How far apart the job's hosts are, up or down. It takes two outside the largest rack to span racks.
+    /// How far apart the job's hosts are, up or down.
     ///
     /// Only all nodes together can show that the job has moved to one host, but the user's word can that it has moved to one
-    /// rack. Of nodes that have never been seen, only the addresses are known. Where racks are named, they may be in any.
+    /// rack. Of nodes that have never been seen, only the addresses are known. Where racks are named, two such hosts
+    /// are taken for a second rack. One is not, or no job could begin without a host that is dead from the start.
     fn spread(&self) -> Spread {
         let (roster, view) = (&self.roster, &self.roster.manifest().view);
         let (unheard, awaited) = (roster.unheard_nodes(), succession::unaccounted_for(roster));
@@ -236,18 +233,16 @@ impl Coordinator {
         for location in roster.followers.values().map(|it| &it.hello.location) {
             racks.entry(&location.rack).or_default().insert(&location.host);
         }
-        let sizes = || racks.values().map(BTreeSet::len);
-        let in_any_rack = if racks.keys().any(|rack| rack.is_some()) { unseen(&awaited) } else { 0 };
-        let outside = sizes().sum::<usize>() - sizes().max().unwrap_or(0) + in_any_rack;
+        let is_one_rack = racks.len() < 2 && (unseen(&awaited) < 2 || racks.keys().all(|rack| rack.is_none()));
         let hosts = BTreeSet::from_iter(racks.values().flatten()).len() + unseen(&unheard);
         match view.spread {
             known if hosts < 2 && (unheard.is_empty() || known == Spread::OneHost) => Spread::OneHost,
-            known if outside < 2 && (awaited.is_empty() || known != Spread::Racks) => Spread::Hosts,
+            known if is_one_rack && (awaited.is_empty() || known != Spread::Racks) => Spread::Hosts,
             _ => Spread::Racks,
         }
     }
 
-    fn faults(&self, is_restarted: bool) -> Vec<Fault> {
+    fn faults(&self, is_restarted: bool, next: &BTreeMap<usize, u64>) -> Vec<Fault> {
         let roster = &self.roster;
         let (at_seconds, phase) = (roster.job_seconds(), roster.reached.1.to_string());
         let fault = |node, what| Fault { at_seconds, phase: phase.clone(), node, what };
@@ -263,7 +258,17 @@ impl Coordinator {
         } else if is_restarted {
             vec![fault(None, "every node was restarted".to_owned())]
         } else {
-            let loss = |&node| fault(Some(node), format!("lost node {node}: {}", roster.departures[&node]));
+            // A leader that has lost every other host, and has paused until they were back, may itself have been cut off.
+            let was_alone = self.deadline.pause(roster).is_some()
+                && roster.members.difference(&roster.lost).all(|&it| roster.host_of(it) == roster.config.location.host);
+            let is_back = |node: usize| {
+                let process = roster.latest_process(roster.manifest().job, node);
+                self.quarantine.times(node) == 0 && process.is_some_and(|it| next.get(&node) == Some(&it.incarnation))
+            };
+            let loss = |&node| match was_alone && is_back(node) {
+                true => fault(None, format!("nodes {} and {node} were out of touch", roster.config.node)),
+                false => fault(Some(node), format!("lost node {node}: {}", roster.departures[&node])),
+            };
             roster.lost.iter().map(loss).collect()
         }
     }

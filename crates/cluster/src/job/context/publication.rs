@@ -7,6 +7,7 @@ use std::time::SystemTime;
 use serde::{Deserialize, Serialize};
 use thresh_files::out;
 
+use crate::protocol::copies::Redundancy;
 use crate::provenance::{AssemblyVersion, LaneDigest};
 
 /// What one member remembers of the last time that its team published.
@@ -29,8 +30,8 @@ pub(crate) struct Outline {
     pub file_count: usize,
     /// The number of all copies of all parts, which is 0 without `--parts`.
     pub part_copies: usize,
-    /// On how many hosts every file was put, as far as the job asks for that.
-    pub hosts: usize,
+    /// How widely every file was spread.
+    pub spread: Redundancy,
     /// A digest of the text of the manifest, under `--parts`.
     pub manifest: Option<u64>,
 }

@@ -10,7 +10,8 @@
 //! The batches of a compressed file are sound only once its checksum has been passed, which the last batch shows. A run
 //! that finds such a file unfinished therefore compares it whatever its stamp, and does so again if a member comes with
 //! batches of an earlier run. If it differs, the batches are taken to be of a damaged file that has since been mended, and
-//! are made anew. So are those of any unfinished file, if the job has ended for damage and awaits the mending.
+//! are made anew. So are those of any unfinished file, if the job has ended for damage and awaits the mending. The batches of
+//! several readings may also make up a whole file. So members note the checksum of those that have passed, and any others are compared.
 //!
 //! Batches that an earlier release has made by other rules have no stamp, so their file is always compared. If it gives
 //! them by those rules alone, they too are made anew.
@@ -46,13 +47,13 @@ impl Ingest<'_> {
         if let Some(reason) = self.config.objection.as_ref().filter(|_| sources.iter().zip(inventories).any(is_gone)) {
             return Err(self.reporter.fail(Outcome::Refused(reason.clone())));
         }
-        if inventories.iter().all(|inventory| inventory.doubted().next().is_none()) {
+        if sources.iter().zip(inventories).all(|(source, it)| it.to_compare(reconciled.held(source)).next().is_none()) {
             return Ok(false);
         }
         let (mut unchanged, mut damaged) = (Unchanged::new(), BTreeSet::new());
         for (index, (source, inventory)) in sources.iter().zip(inventories).enumerate() {
-            let held = reconciled.totals.checksums.get(&source.id).copied().unwrap_or_default();
-            for (stamp, ranks) in inventory.doubted() {
+            let held = reconciled.held(source);
+            for (stamp, ranks) in inventory.to_compare(held) {
                 let finding = (source.id, stamp, held.digest);
                 if ranks[index % ranks.len()] != self.member.rank() || cache.unchanged.contains(&finding) {
                     continue;
@@ -60,10 +61,12 @@ impl Ingest<'_> {
                 let reader = self.whole_reader();
                 let note_place =
                     |error: &InputError| cache.read_failures.find(&error.file, 0..u64::MAX, || reader.note_progress());
-                if reader.checksum_of(source, inventory, note_place)? == held {
+                let found = reader.checksum_of(source, inventory, note_place)?;
+                if found == held {
                     unchanged.insert(finding);
                 } else if (source.is_compressed() || self.updates.arguments().awaits_mending())
                     && !inventory.is_complete()
+                    || inventory.was_misread(stamp, held, found)
                     || inventory.has_unknown_origin()
                         && self.whole_reader().first_checksum_of(source, inventory)? == held
                 {
@@ -82,6 +85,24 @@ impl Ingest<'_> {
             self.drop_batches(source)?;
         }
         Ok(!damaged.is_empty())
+    }
+
+    /// Call this once the files have been compared.
+    pub(super) fn note_proven(
+        &self,
+        sources: &[Source],
+        inventories: &[BatchInventory],
+        reconciled: &Reconciled,
+    ) -> Result<()> {
+        let saves_batches = !self.member.suppliers().contains(&self.member.rank());
+        for (source, inventory) in sources.iter().zip(inventories).filter(|(it, _)| it.is_compressed() && saves_batches)
+        {
+            let held = reconciled.held(source);
+            if inventory.is_complete() && (!inventory.is_disproven(held) || inventory.readers().next().is_some()) {
+                self.store.put_proven(self.member.view.epoch, source.id, held)?;
+            }
+        }
+        Ok(())
     }
 
     fn drop_batches(&self, source: SourceId) -> Result<()> {
@@ -122,13 +143,20 @@ impl Ingest<'_> {
     }
 }
 
-/// Says so if a file may have been edited, and the node that could tell has been lost before it did.
+/// Says so if a file may have been edited, and the node that could tell has been lost before it did. Likewise if
+/// some of its batches have been misread, and no member can read it again.
 pub(super) fn find_uncompared_file(
     sources: &[Source],
     inventories: &[BatchInventory],
     reconciled: &Reconciled,
 ) -> Option<String> {
     sources.iter().zip(inventories).find_map(|(source, inventory)| {
+        if inventory.is_disproven(reconciled.held(source)) && inventory.readers().next().is_none() {
+            return Some(format!(
+                "some of the batches of {source} that have passed its checksum are on no live node; bring back the nodes \
+                 that held them, or let a node read the file, as it was when the job began"
+            ));
+        }
         let node = inventory.lost_witness(reconciled.totals.checksums.get(&source.id)?.digest)?;
         Some(format!(
             "{source} may have changed since this job began, and no live node can compare it with its saved reads: bring \

@@ -42,6 +42,10 @@ pub(super) struct BatchInventory {
     pub sound_since: Option<u64>,
     /// The earliest epoch of those of its batches whose holders have not seen that.
     pub earliest_unseen: Option<u64>,
+    /// The latest epoch of any of its batches.
+    latest_epoch: u64,
+    /// The [`Store::proven_checksums`](crate::store::Store::proven_checksums) of any member.
+    pub proven: BTreeSet<SourceChecksum>,
     /// The least and the greatest [`Store::dropped_before`](crate::store::Store::dropped_before) of any member.
     pub dropped_before: [u64; 2],
 }
@@ -65,6 +69,8 @@ impl BatchInventory {
             origins: replicas.iter().map(|held| held.version.origin).collect(),
             sound_since: None,
             earliest_unseen: None,
+            latest_epoch: replicas.iter().map(|held| held.version.epoch).max().unwrap_or(0),
+            proven: BTreeSet::new(),
             dropped_before: [0; 2],
         }
     }
@@ -75,7 +81,9 @@ impl BatchInventory {
         other.readers.iter().for_each(|(&stamp, ranks)| self.readers.entry(stamp).or_default().union_with(ranks));
         self.origins.append(&mut other.origins);
         self.agrees_with.append(&mut other.agrees_with);
+        self.proven.append(&mut other.proven);
         Self {
+            latest_epoch: self.latest_epoch.max(other.latest_epoch),
             batches: self.batches.or(other.batches),
             closed: self.closed.and(other.closed),
             has_digests: self.has_digests || other.has_digests,
@@ -149,6 +157,29 @@ impl BatchInventory {
             false => Some(stamp) == to_read && (!self.is_origin(stamp) || self.has_abandoned_batches()),
         };
         self.stamps().filter(is_doubted).map(|stamp| (stamp, self.readers[&stamp].ones().collect()))
+    }
+
+    /// Whether a compressed file is complete, and yet the batches that are `held` may not all have passed its checksum: they are
+    /// not those that once did, or are of several readings of which nobody has seen the end.
+    pub fn is_unproven(&self, held: SourceChecksum) -> bool {
+        let is_mixed = self.has_abandoned_batches() && self.earliest_unseen < Some(self.latest_epoch);
+        self.is_disproven(held) || self.is_complete() && self.proven.is_empty() && is_mixed
+    }
+
+    /// Whether it is the former.
+    pub fn is_disproven(&self, held: SourceChecksum) -> bool {
+        self.is_complete() && !self.proven.is_empty() && !self.proven.contains(&held)
+    }
+
+    /// Returns the [doubted](Self::doubted) copies, and the very one that was read if its batches are unproven.
+    pub fn to_compare(&self, held: SourceChecksum) -> impl Iterator<Item = (Stamp, Vec<usize>)> {
+        let origin = self.stamp_to_read().filter(|&stamp| self.is_origin(stamp) && self.is_unproven(held));
+        self.doubted().chain(origin.map(|stamp| (stamp, self.readers().collect())))
+    }
+
+    /// Whether the file's own reads are `found`, and those that are `held` have been misread.
+    pub fn was_misread(&self, stamp: Stamp, held: SourceChecksum, found: SourceChecksum) -> bool {
+        self.is_unproven(held) && (self.is_origin(stamp) || self.proven.contains(&found))
     }
 
     /// Returns the node that has shown the file with a new stamp, if that is not known to give the batches with this digest,

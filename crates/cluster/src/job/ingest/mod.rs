@@ -142,6 +142,7 @@ impl Ingest<'_> {
                     continue;
                 }
                 is_checked = true;
+                self.note_proven(&sources, &inventories, &reconciled)?;
                 compared.extend(complete().map(|(source, _)| source.id));
                 let seen = complete().filter(|(_, it)| it.is_seen_by(team.rank()));
                 self.compared_files.lock().extend(seen.filter_map(|(source, it)| read_lane(source, it, &reconciled)));
@@ -249,6 +250,7 @@ impl Ingest<'_> {
                 inventory.agrees_with = findings.map(|&(.., digest)| digest).collect();
             }
             if source.is_compressed() {
+                inventory.proven = store.proven_checksums(source.id);
                 inventory.sound_since = cache.under_way.get(&source.id).copied();
                 let earliest = held.iter().map(|replica| replica.version.epoch).min();
                 inventory.earliest_unseen = earliest.filter(|_| inventory.sound_since.is_none());
@@ -321,9 +323,8 @@ fn find_ambiguous_stream(
     inventories: &[BatchInventory],
     reconciled: &Reconciled,
 ) -> Option<String> {
-    let held = |source: &Source| reconciled.totals.checksums.get(&source.id).copied().unwrap_or_default();
     let (stream, _) = sources.iter().zip(inventories).find(|(source, inventory)| {
-        inventory.is_complete() && inventory.closed.is_some_and(|closed| closed != held(source))
+        inventory.is_complete() && inventory.closed.is_some_and(|closed| closed != reconciled.held(source))
     })?;
     Some(format!(
         "the batches saved of {stream} are not just those that it was closed with: bring back the nodes that are \

@@ -66,6 +66,13 @@ pub(super) struct Reconciled {
     pub totals: Totals,
 }
 
+impl Reconciled {
+    /// The checksum of all that the team holds of a source.
+    pub fn held(&self, source: &Source) -> SourceChecksum {
+        self.totals.checksums.get(&source.id).copied().unwrap_or_default()
+    }
+}
+
 /// What is true of the whole team.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Totals {

@@ -53,13 +53,13 @@ impl Ingest<'_> {
         Ok(all)
     }
 
-    /// Starts to take batches from clients, and to look for damage to those that are saved.
+    /// Starts to take batches from clients.
     pub(super) fn serve_streams(&self, bindings: StreamBindings) {
-        let (reporter, team, streams) = (self.reporter.clone(), self.member.team.clone(), self.streams());
+        let reporter = self.reporter.clone();
         self.submit_handler.send_replace(Some(Arc::new(SubmitHandler {
             store: self.store.clone(),
             replicator: self.replicator.clone(),
-            interrupter: team.interrupter(),
+            interrupter: self.member.team.interrupter(),
             on_saved: Box::new(move |stream| reporter.count_submitted_batch(stream.is_open())),
             ensure_room: Box::new(self.limit_on_batches()),
             hindrance: self.hindrance_to_streams(),
@@ -68,15 +68,6 @@ impl Ingest<'_> {
             bindings: Mutex::new(bindings),
             earlier_epochs: self.store.known_epochs().range(..self.member.view.epoch).copied().collect(),
         })));
-        let patrol = self.store.clone().patrol(streams);
-        // The next team finds that a replica is missing, and makes another.
-        self.member.team.spawn(async move {
-            tokio::select! {
-                biased;
-                _ = team.interruption() => {}
-                damage = patrol => team.interrupter().interrupt(damage.into()),
-            }
-        });
     }
 
     /// Passes the list with which a stream was closed to the members that were not there to get it from the client.

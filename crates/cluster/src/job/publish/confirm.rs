@@ -5,8 +5,8 @@
 //! So each member remembers the files that were published, and the team looks at them again before it reports success.
 //! If any is missing, the team publishes again. But a part whose holders have been restarted is first looked for by its checksum.
 //!
-//! Parts, and the results of a stream, must also be on as many hosts as the reads. If they would not, and the team that is about to end
-//! the job is a later one with more hosts, it tries to publish again too. If it has no more, or that fails, the job succeeds all the
+//! Parts, and the results of a stream, must also be on as many hosts as the reads, and the latter in as many racks. If they would not, and the team that is about to end
+//! the job is a later one with more of those, it tries to publish again too. If it has no more, or that fails, the job succeeds all the
 //! same, and each host that lacks the whole results keeps its batches of the streams.
 
 use fixedbitset::FixedBitSet;
@@ -66,15 +66,18 @@ pub(super) fn list_published(
         (publishers.len() * manifest.len(), files.collect())
     };
     let part_copies = parts.iter().map(|part| part.copies.len()).sum();
-    let hosts_of =
-        |copies: &[Copy]| Redundancy::of(copies.iter().map(|it| &member.locations[it.holder]), member.copies).hosts;
-    let hosts = match config.spec.parts {
-        true => parts.iter().map(|part| hosts_of(&part.copies)).min().unwrap_or(member.copies),
-        false => folders.hosts_with_results(&member.locations, member.copies),
+    let spread_of =
+        |copies: &[Copy]| Redundancy::of(copies.iter().map(|it| &member.locations[it.holder]), member.copies);
+    let spread = match config.spec.parts {
+        true => Redundancy {
+            hosts: parts.iter().map(|it| spread_of(&it.copies).hosts).min().unwrap_or(member.copies),
+            ..Redundancy::of(&member.locations, member.copies)
+        },
+        false => folders.spread_of_results(&member.locations, member.copies),
     };
     let inputs = (provenance.digests(), provenance.assemblies.clone());
     let manifest = config.spec.parts.then(|| hash_of(&text_of(manifest).as_slice()));
-    let outline = Outline { epoch: member.view.epoch, reads, inputs, file_count, part_copies, hosts, manifest };
+    let outline = Outline { epoch: member.view.epoch, reads, inputs, file_count, part_copies, spread, manifest };
     Publication { outline, files }
 }
 
@@ -88,7 +91,7 @@ pub(super) fn confirm(out: &OutFolder, own: &Mutex<Option<Publication>>) -> Resu
     let mut seen = remembered.filter(|it| it.outline == outline).map_or_else(Vec::new, |it| it.files);
     // The outline thus outlasts the restart of all nodes in turn.
     own.lock().get_or_insert_with(|| Publication { outline: outline.clone(), files: Vec::new() });
-    let Outline { epoch, reads, inputs: (files, assemblies), file_count, part_copies, hosts, manifest } = outline;
+    let Outline { epoch, reads, inputs: (files, assemblies), file_count, part_copies, spread, manifest } = outline;
 
     seen.retain(|file| FileVersion::of(&file.path) == Some(file.version));
     let own_parts = seen.iter().filter(|file| config.spec.parts && file.number > 0).count();
@@ -118,12 +121,14 @@ pub(super) fn confirm(out: &OutFolder, own: &Mutex<Option<Publication>>) -> Resu
     };
 
     let has_streams = out.updates.sources().iter().any(Source::is_stream);
+    let (here, lacks_rack) =
+        (Redundancy::of(&member.locations, member.copies), has_streams && spread.racks < member.wanted.racks);
     // Only under `--peers` may a whole result be in a folder that not all hosts share.
     let is_at_risk = (config.spec.parts || has_streams && config.spec.own_inputs)
         && member.view.spans_hosts()
-        && (hosts < member.wanted.hosts || copies_seen != part_copies);
-    let are_more_here =
-        Redundancy::of(&member.locations, member.copies).hosts > if copies_seen == part_copies { hosts } else { 1 };
+        && (spread.hosts < member.wanted.hosts || lacks_rack || copies_seen != part_copies);
+    let are_more_here = here.hosts > if copies_seen == part_copies { spread.hosts } else { 1 }
+        || lacks_rack && here.racks > spread.racks;
     let may_get_copies = is_at_risk && !has_tried && are_more_here;
     let only_host = (is_at_risk && has_streams && config.spec.own_inputs).then_some(host);
     let success = Success { place, reads: Some(reads), files, assemblies, only_host, is_only_here: false };

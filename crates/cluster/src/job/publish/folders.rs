@@ -24,9 +24,12 @@ impl Folders {
         self.publishers[rank] == Some(rank)
     }
 
-    /// The number of hosts that get the whole results. A folder that hosts share is as good as all `copies`.
-    pub fn hosts_with_results(&self, locations: &[Location], copies: usize) -> usize {
-        if is_first_shared(&self.publishers, locations) { copies } else { 1 + self.further.len() }
+    /// That of the hosts that get the whole results. A folder that hosts share is as good as all `copies`.
+    pub fn spread_of_results(&self, locations: &[Location], copies: usize) -> Redundancy {
+        match is_first_shared(&self.publishers, locations) {
+            true => Redundancy { racks: 2, hosts: copies, nodes: copies },
+            false => Redundancy::of([0].iter().chain(&self.further).map(|&rank| &locations[rank]), copies),
+        }
     }
 
     pub fn are_several(&self) -> bool {

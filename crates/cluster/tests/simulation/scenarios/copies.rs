@@ -1,11 +1,13 @@
 //! Batches get their copies from any host that lives, and are called saved only if they have them.
 
+use std::collections::BTreeSet;
+
 use thresh_cluster::{Phase, Role};
 
 use super::elasticity::{half_saved, job_of, reading, some_of};
 use crate::disk::Ailment;
 use crate::entropy::{one_in, pick};
-use crate::network::Port;
+use crate::network::{Port, Trouble};
 use crate::script::{Script, seconds};
 
 /// Sends SIGTERM, and takes the disks away once the nodes have left.
@@ -133,7 +135,7 @@ pub fn a_cleaner_costs_no_batch_of_a_stream_or_a_file() -> Script {
         job.save_rest();
     }
     job.wait_until("all are back", |job| job.judge().copies().len() >= batches && job.judge().fewest_copies() >= 2);
-    let sources = std::collections::BTreeSet::from_iter(job.judge().copies().into_keys().map(|(source, _)| source));
+    let sources = BTreeSet::from_iter(job.judge().copies().into_keys().map(|(source, _)| source));
     assert_eq!((sources.len(), job.status().epoch), (2, 1));
     job
 }
@@ -215,4 +217,129 @@ pub fn a_job_that_keeps_its_reads_restores_their_copies_before_it_succeeds() -> 
     job.wait_until("it succeeds again", |job| (0..3).all(|node| !job.is_running(node)));
     assert_eq!(job.judge().fewest_copies(), 2);
     job.take_for_closed()
+}
+
+/// Flips enough bits to hit some batch.
+fn rot(job: &Script, node: Port) {
+    (0..6).for_each(|_| job.judge().harm(node, true, |disk| (disk.rot(), disk).1));
+}
+
+pub fn a_copy_that_rots_is_replaced_without_a_team() -> Script {
+    let mut job = without_first_rack();
+    await_copies(&mut job, 2);
+    rot(&job, 2);
+    job.wait(seconds(40));
+    job.destroy([3]);
+    assert!(!job.judge().has_lost_batch(), "the damage has gone unnoticed");
+    job.start_crashed();
+    job
+}
+
+pub fn a_rotten_copy_of_a_hosts_own_file_is_replaced_while_the_job_awaits_a_stream() -> Script {
+    let mut job = job_of(3, |it| it.add_file(Some(2), 20));
+    job.start_all();
+    job.wait(seconds(5));
+    await_copies(&mut job, 2);
+    rot(&job, 0);
+    job.wait(seconds(60));
+    job.destroy([2]);
+    job
+}
+
+pub fn a_leaving_host_replaces_the_copies_that_have_just_rotted_elsewhere() -> Script {
+    let mut job = half_saved(pick(&[2, 3]), |_| ());
+    job.save_rest();
+    rot(&job, 0);
+    take_away(&mut job, &[1]);
+    job.start_crashed();
+    job
+}
+
+/// Of all hosts, the one with the number 72 lies farthest from the first on the ring.
+pub fn a_leaving_host_finds_the_one_heir_among_hundreds_that_are_silent() -> Script {
+    let (mut job, silent) = (job_of(300, |it| it.spec.own_inputs = false), Vec::from_iter(2..300));
+    job.start_without(0..2, &silent);
+    job.await_whole_team();
+    job.save_half();
+    job.cut_power(1..300);
+    job.destroy([1]);
+    job.wait_until("the leader has lost its office", |job| job.leaders().is_empty());
+    job.start([72]);
+    take_away(&mut job, &[0]);
+    job.abandon()
+}
+
+pub fn a_leaving_host_gets_its_own_file_through_a_link_that_starves_its_heartbeats() -> Script {
+    let mut job = job_of(3, |it| {
+        it.enlarge(10);
+        it.give_file_to(2);
+        it.cut_into(pick(&[5, 60]));
+    });
+    job.start_all();
+    job.wait_until("it reads", |job| job.phase_of(2) == Some(Phase::INGEST));
+    job.trouble(vec![Trouble::Thin(vec![2], pick(&[5000, 10_000]))]);
+    job.terminate([2]);
+    let end = job.judge().now() + job.judge().workload.pause_limit;
+    while job.is_running(2) && !job.is_over() {
+        assert!(job.judge().now() < end, "it does not leave");
+        job.wait(seconds(1) / 10);
+    }
+    job.heal();
+    job
+}
+
+pub fn a_host_that_leaves_without_a_team_reads_the_rest_of_its_own_file() -> Script {
+    let mut job = job_of(5, |it| {
+        it.add_file(Some(2), it.reads.len() - 10);
+        it.cut_into(60);
+    });
+    job.afflict([2], Some(Ailment::Slow(50)));
+    job.start_all();
+    job.wait_until("it reads", |job| job.work_in(1).get("ingest").is_some_and(|&batches| batches > 5));
+    job.kill([0, 1, 3]);
+    job.wait(seconds(3));
+    assert!(job.judge().copies().len() < 30);
+    take_away(&mut job, &[2]);
+    job.start_without([0, 1, 3], &[2]);
+    job
+}
+
+/// Their processes can still read the files that have been deleted.
+pub fn hosts_that_are_left_out_give_the_team_their_batches_of_an_open_stream() -> Script {
+    let mut job = half_saved(5, |it| it.cut_into(60));
+    job.save_rest();
+    job.afflict([1, 2], Some(Ailment::Full));
+    [1, 2].into_iter().for_each(|node| job.judge().disk(node).clean("batches-"));
+    let is_safe = |holders: &&BTreeSet<Port>| holders.iter().filter(|it| ![1, 2].contains(it)).count() >= 2;
+    job.wait_until("the others have all", |job| job.judge().copies().values().filter(is_safe).count() == job.batches());
+    job.destroy([1, 2]);
+    job
+}
+
+pub fn the_results_of_a_stream_are_made_again_for_a_rack_that_was_away() -> Script {
+    let mut job = half_saved(4, |it| {
+        it.serve();
+        (it.racks, it.spec.own_inputs, it.spec.parts, it.has_shared_out) = (vec![0, 0, 1, 1], true, false, false);
+    });
+    job.save_rest();
+    job.close_and_end_ingest();
+    job.destroy([2, 3]);
+    job.await_status("it has published", |status| status.published);
+    job.start_crashed();
+    job.await_status("all is saved", |status| status.published && status.saved);
+    job.stop_at(&[0, 1, 2, 3]).unwrap();
+    job.wait_until("all have ended", |job| (0..4).all(|node| !job.is_running(node)));
+    let outs = job.judge().workload.outs();
+    assert!(outs[2..].iter().any(|out| thresh_files::out::finished(out).unwrap().is_some()));
+    job
+}
+
+pub fn hosts_that_all_leave_first_save_what_a_cleaner_has_deleted() -> Script {
+    let mut job = half_saved(3, |_| ());
+    (0..3).for_each(|node| job.judge().disk(node).clean("batches-"));
+    job.terminate(0..3);
+    job.wait_until("all have left", |job| (0..3).all(|node| !job.is_running(node)));
+    assert!(job.judge().fewest_copies() >= 2);
+    job.start_crashed();
+    job
 }

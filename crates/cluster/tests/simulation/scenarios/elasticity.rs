@@ -5,7 +5,7 @@ use thresh_cluster::Phase;
 use crate::disk::Ailment;
 use crate::entropy::{millis, one_in, pick};
 use crate::judge::is_past_ingest;
-use crate::network::Port;
+use crate::network::{Port, Trouble};
 use crate::script::{Script, seconds};
 use crate::workload::Workload;
 
@@ -300,5 +300,59 @@ pub fn a_returning_peer_does_not_stop_a_rack_that_holds_all_batches() -> Script 
     job.wait_until("all have the reads", |job| (0..5).all(|node| job.phase_of(node).is_some_and(is_past_ingest)));
     job.cut_power(2..5);
     job.start([2]);
+    job
+}
+
+/// The first rack wins a tie, so it is most of the team by itself.
+pub fn a_rack_finishes_though_the_other_dies_as_the_closing_is_acknowledged() -> Script {
+    let mut job = half_saved(4, |it| it.racks = vec![0, 0, 1, 1]);
+    job.save_rest();
+    job.trouble(vec![Trouble::Slow(vec![2, 3], 300)]);
+    job.close();
+    job.cut_power([0, 1]);
+    job.heal();
+    job
+}
+
+pub fn a_stop_fails_while_a_process_that_was_replaced_may_finish_the_job() -> Script {
+    let (mut job, is_early, gives_word) = (half_saved(3, |it| it.spec.own_inputs = true), one_in(2), one_in(3));
+    let replace = |job: &mut Script| {
+        job.cut_power([2]);
+        job.destroy([2]);
+        job.network().move_port(2);
+        job.start_without([2], if gives_word { &[2] } else { &[] });
+    };
+    if is_early {
+        replace(&mut job);
+        job.await_whole_team();
+    }
+    job.save_rest();
+    job.close_and_end_ingest();
+    job.afflict(0..2, Some(Ailment::Slow(6000)));
+    if !is_early {
+        replace(&mut job);
+        job.wait(seconds(10));
+    }
+    let verdict = job.stop_at(&[0, 1, 2]);
+    let names_it = |why: &String| why.contains("nodes 2 may not have heard");
+    assert!(if gives_word { verdict.is_ok() } else { verdict.as_ref().is_err_and(names_it) }, "{verdict:?}");
+    (0..3).for_each(|node| _ = job.await_exit(node).unwrap_err());
+    job.abandon()
+}
+
+/// The network is so slow that no team finishes anything between two losses.
+pub fn hosts_that_keep_being_lost_sit_out_until_the_job_advances() -> Script {
+    let mut job = reading(8, |it| it.pause_limit = seconds(30));
+    job.await_status("all is saved", |status| status.saved);
+    job.trouble(vec![Trouble::Slow(job.others(&[]), 150)]);
+    for victim in (3..8).cycle().take(25) {
+        if job.is_over() || !job.is_running(0) {
+            break;
+        }
+        job.destroy([victim]);
+        job.start([victim]);
+        job.wait(seconds(3));
+    }
+    job.heal();
     job
 }

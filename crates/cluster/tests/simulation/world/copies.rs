@@ -3,31 +3,55 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use thresh_cluster::Role;
+
 use super::World;
+use crate::faults::Blow;
 use crate::network::Port;
 use crate::schedule::Kind;
 
 /// Entries in the tally.
 pub const AT_REST: &str = "batches whose copies were counted in a job at rest";
 pub const HANDED_OVER: &str = "batches whose holder has left";
+pub const LEAVING_TOGETHER: &str = "SIGTERMs for several nodes together";
+pub const BESIDE_STANDBY: &str = "losses while a host stands by";
+pub const OF_THREE_COPIES: &str = "losses in a job of three copies";
 /// Copies must be restored within this time, with a team or without.
 const RESTORING_LIMIT: Duration = Duration::from_secs(45);
 /// Connections and disks may still suffer from a fault for this long after it has been mended.
 const AFTER_EFFECTS: Duration = Duration::from_secs(20);
 
 impl World {
+    /// Counts in what state a fault finds the job, if it takes holders of acknowledged batches away.
+    pub(super) fn note_circumstances(&self, blow: &Blow) {
+        let (judge, is_departure) = (&self.judge, blow.kind == Kind::Departure);
+        if (is_departure || blow.kind.destroys_data()) && judge.saved_batches() > 0 {
+            let has_standby =
+                self.cluster.status().is_some_and(|it| it.nodes.iter().any(|it| it.role == Role::Standby));
+            judge.count(LEAVING_TOGETHER, usize::from(is_departure && blow.ports.len() > 1));
+            judge.count(BESIDE_STANDBY, usize::from(has_standby));
+            judge.count(OF_THREE_COPIES, usize::from(judge.workload.spec.most_copies == 3));
+        }
+    }
+
     pub(super) fn check_copies_at_rest(&self) {
         let since = self.last_disturbed.max(self.cluster.last_start_or_exit);
         if !self.in_force.is_empty() || self.judge.now() < since + RESTORING_LIMIT || self.finished.is_some() {
             return;
         }
         let (sound, workload) = (self.sound_nodes(), &self.judge.workload);
-        let hosts = |nodes: &BTreeSet<Port>| BTreeSet::from_iter(nodes.iter().map(|&node| workload.hosts[node])).len();
+        // The nodes, the hosts and the racks, as far as more of them would be safer.
+        let spread = |nodes: &BTreeSet<Port>| {
+            let hosts = BTreeSet::from_iter(nodes.iter().map(|&node| workload.hosts[node])).len();
+            let racks = BTreeSet::from_iter(nodes.iter().map(|&node| workload.rack_of(node))).len();
+            [nodes.len(), hosts, racks.min(2)].map(|count| count.min(workload.spec.most_copies))
+        };
         for (batch, holders) in self.judge.holders_of_acknowledged() {
-            let copies = hosts(&holders.iter().copied().filter(|&node| self.cluster.stays(node)).collect());
+            let staying = holders.iter().copied().filter(|&node| self.cluster.stays(node)).collect();
+            let are_enough = spread(&staying).into_iter().zip(spread(&sound)).all(|(has, could)| has >= could);
             self.judge.count(AT_REST, 1);
             assert!(
-                holders.is_disjoint(&sound) || copies >= hosts(&sound).min(workload.spec.most_copies),
+                holders.is_disjoint(&sound) || are_enough,
                 "promise 1: {batch} stays on nodes {holders:?}, though nodes {sound:?} are sound"
             );
         }
@@ -56,14 +80,13 @@ impl World {
         }
     }
 
-    /// Those that run, stay, know of the job, and have a disk without hidden damage.
+    /// Those that run, stay and know of the job.
     fn sound_nodes(&self) -> BTreeSet<Port> {
         let (cluster, judge) = (&self.cluster, &self.judge);
         let is_sound = |&node: &Port| {
             cluster.stays(node)
                 && !self.forsaken.contains(&node)
                 && (cluster.has_worked(node) || judge.has_manifest(node))
-                && !judge.disk(node).has_rotted()
         };
         self.nodes().filter(is_sound).collect()
     }

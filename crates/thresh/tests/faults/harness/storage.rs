@@ -1,6 +1,6 @@
 //! Inspects the state folders of nodes, and wipes, rolls back or corrupts them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::os::unix::fs::DirBuilderExt;
 use std::os::unix::fs::FileExt;
@@ -18,6 +18,18 @@ impl Snapshot {
         let mut files = self.0.iter().filter(|(name, _)| name.to_string_lossy().starts_with("manifest-"));
         files.any(|(_, page)| page.windows(bytes.len()).any(|window| window == bytes))
     }
+}
+
+/// The source and the ordinal of each batch in a sound segment, with its offset and its digest.
+fn records(file: &[u8]) -> impl Iterator<Item = ([u64; 2], usize, u64)> {
+    const HEADER_BYTES: usize = 72;
+    const OF_WHOLE_SOURCE: u64 = 2 | 8;
+    let field = |at: usize, number: usize| u64::from_le_bytes(*file[at + 8 * number..].first_chunk().unwrap());
+    let header_at = |at: usize| Some(at).filter(|at| at + HEADER_BYTES <= file.len());
+    let offsets = std::iter::successors(header_at(0), move |&at| header_at(at + HEADER_BYTES + field(at, 6) as usize));
+    offsets
+        .filter(move |&at| field(at, 4) & OF_WHOLE_SOURCE == 0)
+        .map(move |at| ([field(at, 1), field(at, 2)], at, field(at, 7)))
 }
 
 impl Job {
@@ -85,6 +97,23 @@ impl Job {
                 file.write_all_at(&[byte ^ 4], offset as u64).unwrap();
             }
         }
+    }
+
+    /// Damages each batch of a node that has other reads in the snapshot, and gives how many there are.
+    pub fn corrupt_other_versions(&self, node: usize, other: &Snapshot) -> usize {
+        let files = other.0.iter().filter(|(name, _)| name.to_string_lossy().starts_with("batches-"));
+        let digests =
+            BTreeMap::from_iter(files.flat_map(|(_, it)| records(it)).map(|(name, _, digest)| (name, digest)));
+        let mut damaged = BTreeSet::new();
+        for (path, file) in self.segments(node) {
+            for (name, at, digest) in records(&fs::read(path).unwrap()) {
+                if digests.get(&name).is_some_and(|&other| other != digest) {
+                    file.write_all_at(&[0], at as u64).unwrap();
+                    damaged.insert(name);
+                }
+            }
+        }
+        damaged.len()
     }
 
     /// Deletes each file of batches, as a cleaner of scratch folders might.

@@ -1,5 +1,5 @@
 //! Damages what a node reads from an input, as a bad disk or cache would: the file's times stay as they are. It also
-//! holds up the reading of spills.
+//! holds up the reading of spills, and fails that of manifests.
 //!
 //! It does so by replacing the C library's `pread64`.
 
@@ -19,6 +19,13 @@ unsafe extern "C" fn pread64(descriptor: c_int, buffer: *mut c_void, count: usiz
         if disk::is_spill(&path) {
             disk::hang_while(DiskFault::SpilledReadsHang);
             disk::crawl_while(DiskFault::SpilledReadsCrawl);
+        }
+        if path.file_name().is_some_and(|name| name.to_string_lossy().starts_with("manifest-"))
+            && let Some(DiskFault::Unusable(Some(_))) = RIG.script().disks.get(&RIG.node)
+        {
+            // SAFETY: the pointer is to this thread's `errno`.
+            unsafe { *libc::__errno_location() = libc::EIO };
+            return -1;
         }
         if path.extension().is_some_and(|extension| extension == "fq") {
             // SAFETY: the kernel has just written so many bytes there.

@@ -73,6 +73,7 @@ fn sync(call: c_long, descriptor: c_int) -> c_int {
         && let Some(&fault) = RIG.script().disks.get(&RIG.node)
         && let Some(error) = match fault {
             DiskFault::Unusable(error) => Some(error),
+            DiskFault::OnlyReadable => Some(Some(libc::EIO)),
             DiskFault::FullFromTheStart | DiskFault::FullAndBatchesFail if is_scratch(descriptor) => {
                 Some(Some(libc::ENOSPC))
             }

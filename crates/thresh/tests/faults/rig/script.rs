@@ -93,8 +93,10 @@ pub enum DiskFault {
     SpilledReadsHang,
     /// Each read of what has been spilled takes a tenth of a second.
     SpilledReadsCrawl,
-    /// Even what the command syncs in its `--state-dir` before its node starts fails with this error, or hangs.
+    /// Even what the command syncs in its `--state-dir` before its node starts fails with this error, or hangs. If it fails, no manifest can be read either.
     Unusable(Option<i32>),
+    /// Every sync in its `--state-dir` fails from the start, but all that is there can be read.
+    OnlyReadable,
     /// The command's trial write there finds no room, but what is on the disk can be read.
     FullFromTheStart,
     /// Reads of saved batches fail, and those of the manifest do not.

@@ -120,6 +120,7 @@ impl Leader {
             disk_room: None,
             gone: Default::default(),
             finished_jobs: Vec::new(),
+            segment_prefixes: Default::default(),
             jobs_beside: Default::default(),
             has_published: false,
             has_all_lists: false,

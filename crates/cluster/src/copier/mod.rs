@@ -5,28 +5,33 @@
 //!
 //! Each node sees to the batches that it holds. It asks the others which of them they have, and sends each to whichever
 //! node would make it safer. A node that is leaving does not count as a holder, and does this once more before it ends.
+//! It then has the others read their copies of the streams, since its own are the last that could replace a damaged one.
+
+mod own_files;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use fixedbitset::FixedBitSet;
-use futures_util::future::join_all;
-use futures_util::stream::{self, StreamExt};
+use futures_util::future::{FutureExt, join_all};
+use futures_util::stream::{self, FuturesUnordered, StreamExt};
 use thresh_reads::Batch;
 use tokio::sync::{Mutex, OnceCell};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::config::Location;
 use crate::control::follower::Follower;
+use crate::job::context::NodeContext;
 use crate::protocol::copies::Redundancy;
 use crate::protocol::job_state::JobManifest;
-use crate::protocol::view::LEAST_LINK_TIMEOUT;
+use crate::protocol::view::{LEAST_LINK_TIMEOUT, View};
 use crate::protocol::{Durability, Request, Response, SpareRequest};
 use crate::rpc::{CALL_LIMIT, RpcClient};
-use crate::source::{BatchId, BatchVersion};
+use crate::source::{BatchId, BatchVersion, Source};
 use crate::store::Store;
 use crate::store::placement::distance_on_ring;
 use crate::store::replicator::at_once_in_background;
@@ -40,6 +45,8 @@ const WAIT_FOR_FIRST_TEAM: Duration = Duration::from_secs(30);
 const ROUND: Duration = Duration::from_secs(5);
 /// No more nodes are asked once so many take copies, or a large job would make a connection for each pair.
 const MOST_TAKERS: usize = 32;
+/// The others read their copies for at most this long before a node leaves.
+const TIME_TO_VERIFY: Duration = Duration::from_secs(5);
 /// A node that is leaving has so many times as much on its way.
 const HASTE: usize = 4;
 
@@ -62,6 +69,30 @@ struct Taker {
     has_failed: AtomicBool,
 }
 
+/// What a round works towards.
+#[derive(Clone, Copy, PartialEq)]
+enum Goal {
+    /// Every batch has all of its copies, of which this node's is one.
+    Restored,
+    /// Those of the streams have all of them elsewhere. A team does not miss what only nodes outside it hold of an open stream,
+    /// and counts the copies of a member whose disk can no longer be trusted.
+    GivenToTeam,
+    /// Every batch is on a node that stays.
+    HandedOver,
+    /// Such a node has just read each of those of the streams.
+    Verified,
+}
+
+impl Goal {
+    fn covers(self, source: &Source, view: &View) -> bool {
+        match self {
+            Self::HandedOver => true,
+            Self::Restored => source.is_stream() || view.spans_hosts(),
+            Self::GivenToTeam | Self::Verified => source.is_stream(),
+        }
+    }
+}
+
 /// What has come of a round.
 #[derive(PartialEq)]
 enum Round {
@@ -69,6 +100,8 @@ enum Round {
     /// Nothing was copied, but a node that has failed or not answered may yet take something.
     Stalled,
     Done,
+    /// No other node stays.
+    Alone,
 }
 
 impl Copier {
@@ -76,65 +109,107 @@ impl Copier {
         Self { rpc: Mutex::new(follower.rpc.unconnected()), unwanted: Default::default(), follower }
     }
 
-    /// Copies whenever no team has done so for a while. It never returns.
+    /// Copies whatever no team has seen to for a while. It never returns.
     pub async fn run(self: Arc<Self>) {
-        let Follower { config, contact, progress, manifest, .. } = &*self.follower;
-        let is_needed = || {
-            let contact = *contact.borrow();
-            !contact.has_ended
-                && !contact.does_team_copy(config)
-                && manifest.inspect(|it| it.view.spans_hosts()) == Some(true)
-        };
-        let mut since = Instant::now();
+        // The last epoch for which the team has been given all.
+        let (mut since, mut given) = (Instant::now(), None);
         loop {
             sleep(REST).await;
-            let (wait, copies) = match progress.report() {
-                report if report.is_leaving => (2 * REST, 1),
-                report if report.job.is_some() => (WAIT_FOR_TEAM, config.spec.most_copies),
-                _ => (WAIT_FOR_FIRST_TEAM, config.spec.most_copies),
+            let epoch = Some(self.follower.job_update.borrow().view.epoch);
+            let round = match self.due().filter(|&(goal, _)| goal != Goal::GivenToTeam || given != epoch) {
+                Some((_, wait)) if since.elapsed() < wait => continue,
+                Some((goal, _)) => Some((goal, self.copy(goal).await)),
+                None => None,
             };
-            if is_needed() && since.elapsed() < wait {
-                continue;
+            match round {
+                Some((_, Round::Advanced)) => continue,
+                Some((Goal::GivenToTeam, Round::Done)) => given = epoch,
+                _ => {}
             }
-            if !is_needed() || self.copy(copies).await != Round::Advanced {
-                since = Instant::now();
-            }
+            since = Instant::now();
         }
     }
 
-    /// Returns once each batch is on a node that stays, or no such node is left. It gives up at the `deadline`, which it puts off
-    /// while it advances.
-    pub async fn hand_over(&self, mut deadline: Instant) {
+    /// What is left to this node, and for how long it first waits for a team to do it.
+    fn due(&self) -> Option<(Goal, Duration)> {
+        let Follower { config, contact, progress, store, job_update, .. } = &*self.follower;
+        let (contact, report) = (*contact.borrow(), progress.report());
+        if contact.has_ended {
+            None
+        } else if contact.does_team_copy(config) {
+            let is_relied_on = job_update.borrow().admitted && store.is_sound();
+            (!is_relied_on && !report.is_leaving).then_some((Goal::GivenToTeam, WAIT_FOR_TEAM))
+        } else if report.is_leaving {
+            Some((Goal::HandedOver, 2 * REST))
+        } else {
+            Some((Goal::Restored, if report.job.is_some() { WAIT_FOR_TEAM } else { WAIT_FOR_FIRST_TEAM }))
+        }
+    }
+
+    /// Returns once each batch is on a node that stays, or no such node is left. That includes those of the files which only this
+    /// host has. It gives up at the `deadline`, which it puts off while it advances.
+    pub async fn hand_over(&self, node: Arc<NodeContext>, mut deadline: Instant) {
+        let (store, mut reading) = (&self.follower.store, pin!(self.read_own_files(node)));
+        let (mut goal, mut has_read, mut has_verified, mut activity) = (Goal::HandedOver, false, false, None);
         loop {
-            match self.copy(1).await {
-                Round::Advanced => deadline = deadline.max(Instant::now() + CALL_LIMIT),
-                Round::Stalled if Instant::now() + REST + LEAST_LINK_TIMEOUT / 2 < deadline => sleep(REST).await,
-                Round::Stalled | Round::Done => return,
+            has_read = has_read || reading.as_mut().now_or_never().is_some();
+            let round = self.copy(std::mem::replace(&mut goal, Goal::HandedOver)).await;
+            let before = activity.replace(store.activity());
+            let has_read_on = !has_read && (before.is_none() || before != activity && round == Round::Done);
+            if round == Round::Advanced || has_read_on {
+                deadline = deadline.max(Instant::now() + CALL_LIMIT);
+            }
+            let has_time = Instant::now() + REST + LEAST_LINK_TIMEOUT / 2 < deadline;
+            match round {
+                Round::Advanced => {}
+                Round::Stalled if has_time => sleep(REST).await,
+                Round::Done if !has_read && has_time => sleep(REST / 10).await,
+                Round::Done if !has_verified => (goal, has_verified) = (Goal::Verified, true),
+                Round::Stalled | Round::Done | Round::Alone => return,
             }
         }
     }
 
-    /// Works for one round towards so many `copies` of each batch.
-    async fn copy(&self, copies: usize) -> Round {
+    async fn read_own_files(&self, node: Arc<NodeContext>) {
+        let Some(manifest) = self.follower.manifest.latest() else { return };
+        let unread = own_files::unread(&node, &self.follower.progress.report(), &manifest);
+        if !unread.is_empty() {
+            let read = move |source| {
+                own_files::read(&node, &manifest, &source)
+                    .unwrap_or_else(|error| tracing::warn!("cannot hand over the rest of {source}: {error}"))
+            };
+            self.follower.scheduler.offload_apart(move || unread.into_iter().for_each(read)).await;
+        }
+    }
+
+    /// Works for one round.
+    async fn copy(&self, goal: Goal) -> Round {
         let (Follower { config, store, progress, .. }, rpc) = (&*self.follower, &*self.rpc.lock().await);
         let mut replicas = store.all_replicas();
         let Some(manifest) = self.follower.manifest.latest() else { return Round::Done };
-        let sources = BTreeMap::from_iter(manifest.sources.iter().map(|it| (it.id, it.is_stream())));
+        let covered = manifest.sources.iter().filter(|it| goal.covers(it, &manifest.view));
+        let sources = BTreeMap::from_iter(covered.map(|it| (it.id, it.is_stream())));
         replicas.retain(|it| sources.contains_key(&it.version.id.source));
+        if replicas.is_empty() {
+            return Round::Done;
+        }
         // Streams come first. Two holders of the same batches each begin with those of which they have the first copy.
         replicas.sort_by_key(|it| (!sources[&it.version.id.source], !it.is_first));
 
-        let own = (!progress.report().is_leaving).then_some(&config.location);
+        let (is_leaving, verifies) = (matches!(goal, Goal::HandedOver | Goal::Verified), goal == Goal::Verified);
+        let copies = if is_leaving { 1 } else { config.spec.most_copies };
+        let own = (goal == Goal::Restored && store.is_sound()).then_some(&config.location);
         let safety = |takers: &[Taker], at: usize, new: Option<&Taker>| {
             let holders = takers.iter().filter(|it| it.held.contains(at)).chain(new);
             Redundancy::of(holders.map(|it| &it.location).chain(own), copies)
         };
         let are_handed_over = |takers: &[Taker]| {
-            copies == 1 && (0..replicas.len()).all(|at| takers.iter().any(|it| it.held.contains(at)))
+            goal != Goal::Restored && (0..replicas.len()).all(|at| safety(takers, at, None).hosts == copies)
         };
-        let request = SpareRequest::Holds(replicas.iter().map(|it| (it.version.id, it.version.digest)).collect());
+        let keys = replicas.iter().map(|it| (it.version.id, it.version.digest)).collect();
+        let request = if verifies { SpareRequest::HoldsSound(keys) } else { SpareRequest::Holds(keys) };
         let question = &Request::Spare { job: manifest.job, request };
-        let limit = manifest.view.link_timeout.max(LEAST_LINK_TIMEOUT) / 2;
+        let limit = manifest.view.link_timeout.max(LEAST_LINK_TIMEOUT) / 2 + TIME_TO_VERIFY * u32::from(verifies);
         let request = SpareRequest::KeepManifest(Box::new(manifest.clone()));
         let introduction = &Request::Spare { job: manifest.job, request };
         let ask = |node| async move {
@@ -148,16 +223,14 @@ impl Copier {
             }
             (node, answer)
         };
-        let asked = if replicas.is_empty() { Vec::new() } else { self.nodes_to_ask(&manifest) };
-        let first_asked = Instant::now();
-        let asked = asked.into_iter().take_while(|_| first_asked.elapsed() < CALL_LIMIT).map(ask);
-        let (mut answers, mut takers, mut may_any_stay) =
-            (stream::iter(asked).buffer_unordered(MOST_TAKERS).boxed(), Vec::new(), false);
+        let mut unasked = self.nodes_to_ask(&manifest).into_iter();
+        let mut answers = FuturesUnordered::from_iter(unasked.by_ref().take(MOST_TAKERS).map(ask));
+        let (mut takers, mut may_any_stay) = (Vec::new(), false);
         while let Some((node, answer)) = answers.next().await {
-            may_any_stay |= match &answer {
-                Ok(answer) => !matches!(answer, Response::Refused(_)),
-                Err(error) => error.kind() == ErrorKind::TimedOut,
-            };
+            let is_silent = answer.as_ref().is_err_and(|error| error.kind() == ErrorKind::TimedOut);
+            may_any_stay |= is_silent || answer.as_ref().is_ok_and(|it| !matches!(it, Response::Refused(_)));
+            // Four are asked for each that does not answer, so a thousand take only three time-outs.
+            answers.extend(unasked.by_ref().take(if answer.is_err() { 4 } else { 1 }).map(ask));
             if let Ok(Response::HeldAt(location, held)) = answer {
                 takers.push(Taker { node, location, held, has_records: OnceCell::new(), has_failed: false.into() });
             }
@@ -167,6 +240,7 @@ impl Copier {
                 break;
             }
         }
+        drop(answers);
 
         let (began, takers, has_advanced) = (Instant::now(), &takers, &AtomicBool::new(false));
         let best_taker = |at: usize| {
@@ -187,7 +261,7 @@ impl Copier {
             }
         };
         let largest = replicas.iter().map(|it| it.bytes).max().unwrap_or(0);
-        let at_once = at_once_in_background(largest).max(if own.is_none() { HASTE } else { 1 });
+        let at_once = at_once_in_background(largest).max(if is_leaving { HASTE } else { 1 });
         let due = (0..replicas.len()).take_while(|_| began.elapsed() < ROUND || !has_advanced.load(Relaxed));
         stream::iter(due).for_each_concurrent(at_once, send).await;
 
@@ -198,7 +272,7 @@ impl Copier {
         } else if may_any_stay {
             Round::Stalled
         } else {
-            Round::Done
+            Round::Alone
         }
     }
 
@@ -246,6 +320,9 @@ impl Copier {
             return Response::Refused("it is about to end".to_owned());
         }
         let is_blank = manifest.inspect(|_| ()).is_none() && store.is_empty();
+        if let SpareRequest::HoldsSound(versions) = &request {
+            let _ = timeout(TIME_TO_VERIFY, store.verify(versions.clone().into_iter(), 0)).await;
+        }
         let written = match request {
             SpareRequest::KeepManifest(offered) => {
                 if is_blank && self.follower.is_started_for(&offered) {
@@ -258,7 +335,7 @@ impl Copier {
             }
             _ if is_blank => return Response::Introduce,
             _ if !manifest.has_saved(job) => return refusal,
-            SpareRequest::Holds(versions) => {
+            SpareRequest::Holds(versions) | SpareRequest::HoldsSound(versions) => {
                 return store.holds(versions).map_or(refusal, |held| Response::HeldAt(config.location.clone(), held));
             }
             SpareRequest::KeepRecords(records) => {
