@@ -16,7 +16,6 @@ A folder that could not be read at the start is deleted only if its job has no s
 Otherwise it stays, with a warning.
 
 If the disk hangs, or its folder cannot be opened either, the job [now waits](old-disk-and-unreadable-disk-let-other-reads-in.md).
- If all disks that knew of a batch are lost or old, the job sees the very bytes of one that has never had it.
 
 This fix [took a folder for read if only its manifest was](folder-whose-batches-could-not-be-read-is-still-deleted.md), which is mended.
 
@@ -30,3 +29,7 @@ stream that is resumed with such a node forms one or two teams more. A node whos
 gave the right contigs, and a folder on a read-only disk revived nothing in two later jobs of the same name. If the full disk also gave read
 errors for its batches and the other holder came back empty, other reads were accepted and the folder was deleted, where the job used to
 wait.
+
+**What no fix can do.** Back up all disks of a job whose stream is still empty. In one history a client then has reads acknowledged, and in the other none comes. Kill the job, restore the disks, and submit other reads.
+Every byte that any node or the new client can read is the same in both. The first history needs a refusal, and the second an acknowledgement. Every member records each batch, so one sound disk of the team tells the two apart.
+A record elsewhere would only be one more disk. [The script](../../tests/known/hosts/old-disks-let-other-reads-replace-acknowledged-ones.py) is expected to fail.

@@ -22,5 +22,15 @@ A team has one process for each node, and only that process is counted. The rule
 **Test.** `peers_outlive_a_leader_that_dies_as_their_first_team_begins` fails in all 40 seeds without the fix, and passes in 300 with it.
 `peers_wait_for_a_leader_that_dies_before_their_first_team_has_met` has what stays.
 
-An independent tester of the documented limits, a model, showed that what stays covers the whole wait for the last host. No fix of that was tried.
-[The script](../../tests/known/hosts/host-lost-before-the-first-team-fails-a-stream-job.py) is expected to fail.
+## While the last host is awaited
+
+An independent tester of the documented limits, a model, showed that what stays covers the whole wait for the last host.
+
+**Fix, in part.** A leader remembers the nodes that it loses before there is a job, if their folders were empty. If every node has been heard to be empty *while a process ran*, nothing is left of what that process's
+predecessors did, so it is a witness. That avoids the flaw of the second option above. The lost node is taken at its word on its inputs, if others name those too.
+
+**What is still open.** The job waits if the lost host was the leader, if too few are left that ran beside it, as in a job of three, or if it is resumed. For the first, every node would have to keep
+what the leader has heard, and know how fresh that is. That was not built. In a resumed job the lost disk may be the only one that is not old.
+
+**Test.** `peers_begin_without_one_that_has_died_while_they_awaited_the_last`, and `peers_that_have_come_since_one_was_lost_wait_for_it` for the limit.
+[The script](../../tests/known/hosts/leader-lost-before-the-first-team-fails-a-stream-job.py) loses the leader, and is expected to fail.

@@ -1,11 +1,19 @@
-# A leaving node can end before it has handed its reads over (open)
+# A leaving node ended before it had handed its reads over
 
-**Found by.** The developer of the store, a model.
+**Found by.** The developer of the store, a model. An independent tester of the store, a model, found the third case, and the simulator the fourth.
 
-**How it showed.** In the simulator, a node on a link of about 5 kB/s was given up, and ended with its own file unread. By reading, one whose nearest 160 nodes are silent finds no taker.
+**How it showed.**
 
-**Cause.** The hand-over starves the heartbeats, and the search for a taker is bounded.
+| Case | Cause | Fix |
+|---|---|---|
+| Its nearest 160 nodes were silent, and it found no taker | It asked 32 at a time, for 10 s | It asks four more for each that does not answer, until it has asked all |
+| On a link of 5 kB/s it ended with its own file unread | The batches starved its heartbeats, so each team gave it up | It needs no team for that any more |
+| In a paused job it handed over 18 of its file's 121 batches | Only a team read files | It reads the files of its host into its own store, and the copier sends them meanwhile |
+| All nodes got SIGTERM just after a cleaner had come by, and every acknowledged batch was lost | Deleted files were looked for every 10 s, and went with the process | It looks once more before it ends |
 
-**What was tried.** Nothing beyond [copying without a team](../copies-without-a-team.md).
+The copier waits for as long as bytes move, and needs no heartbeats. That is why one change mends the second case and the third.
 
-**Test.** None.
+**Test.** Without the fixes, `a_leaving_host_finds_the_one_heir_among_hundreds_that_are_silent` fails in both seeds, and `a_leaving_host_gets_its_own_file_through_a_link_that_starves_its_heartbeats` in 1 of 16.
+The others are `a_host_that_leaves_without_a_team_reads_the_rest_of_its_own_file` and `hosts_that_all_leave_first_save_what_a_cleaner_has_deleted`.
+
+**Cost.** A node that is cut off with an unread file of its own stays for up to 20 s. Without a team it reads on one thread, and needs room on its own disk.

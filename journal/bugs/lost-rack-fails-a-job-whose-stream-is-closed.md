@@ -1,4 +1,4 @@
-# A lost rack failed a job whose stream was closed (open)
+# A lost rack failed a job whose stream was closed
 
 **Found by.** An independent tester of coordination, a model.
 
@@ -13,5 +13,6 @@ might take the stream for open, and a stop for final.
 
 **Cost.** One more job update.
 
-**Still open.** With the fix, the job still exited with 75 in one of four runs on a crowded machine. Probably the rack died after `submit` had returned, and before the leader's word had reached the other. That was not traced, and nothing more was tried.
-[The script](../../tests/known/hosts/lost-rack-fails-a-job-whose-stream-is-closed.py) is expected to fail.
+**A second cause.** With that fix, the job still exited with 75 in one of four runs on a crowded machine. The closing was acknowledged once most of the team had saved it, which was a round trip before the rest heard so.
+It is now acknowledged only once every member has said that it has heard. `a_rack_finishes_though_the_other_dies_as_the_closing_is_acknowledged` fails in all 12 seeds without that.
+The last closing takes one round trip more, or as long as it takes to give up a member that has just fallen silent.

@@ -16,6 +16,25 @@ contigs differed from the reference's.
 **Cost.** If a node with batches of an earlier run joins while a compressed file is being read, the saved part is
 inflated once more.
 
-**Independent check.** By reading only, and no fault was found while the file is unfinished. A source that is complete
-is not compared on this ground. Whether a misread batch can then stand in for one whose two later copies are both lost
-was not tried.
+**Independent check.** By reading, no fault was found while the file is unfinished. But a complete source was not compared, so a misread batch might stand in for one whose two later copies are lost.
+
+## Once the file is complete
+
+**How it showed.** That suspicion was right. The job exited with 0 and a wrong spectrum.
+
+**Cause.** The last batch was taken to show that all before it had passed the file's checksum, whichever reading they were of.
+
+**Fix.** Once a compressed file is complete, every member records the checksum of its batches. A later team that holds others compares them with the file, and reads it anew if they differ. It pauses if the file is gone.
+Without such a record, batches of several epochs are compared if no member has seen them being read.
+
+| Other option | Why not |
+|---|---|
+| Compare whenever the batches are of several epochs | It inflates the file again after every loss and at every resume, and does nothing once the file is gone |
+| Void all earlier batches when a reading begins | It would void sound ones whose file may be lost a moment later |
+| A list of all digests on every node, as for a stream | It is megabytes for wheat, where the checksum has 16 bytes |
+
+By reading, one case is not covered: a reader misreads, and dies before it reaches the checksum, while its team goes on reading. It was not reproduced.
+
+**Test.** `what_was_misread_from_a_gzip_file_does_not_stand_in_for_a_later_batch_that_is_lost`, which gets the wrong spectrum without the fix.
+
+**Cost.** Segments have a new kind of record, of about 90 bytes for each compressed file. It carries the flag of a list too, so that earlier releases do not take it for a batch.

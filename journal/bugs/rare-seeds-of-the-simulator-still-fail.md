@@ -12,15 +12,16 @@
 | 27022746 | A serving job stayed in doubt, though most of its team was there | By the log and by reading, the team was formed before all had found the new leader, and only a newcomer could end its doubt | A team in doubt is replaced once the rule of succession allows it |
 | 31006053, 12015586 | A serving job of two nodes published, and then made no progress | [Each had founded a group, and both followed one](leader-without-followers-never-gives-way.md) | The other gives way |
 | 21000023, 21000178, 31100604, with a thin host | It stayed for half a minute or more, or its partner was left out | A host that kept falling silent was left out only if it was accused, and not if it complained | Either end counts. 21000178 now takes 12.9 s, where 10 are allowed |
+| 27043526, 43015128 | A sound host was recorded as lost | A mute leader gave it up, and the job paused. The fault was recorded when the job went on, though the host was back by then | A leader that had lost every other host records only that the two were out of touch |
+| 27048084, 42001982 | A restarted job stayed paused | It [waited for a crawling disk](restart-waits-for-a-crawling-disk.md) | The judge was wrong |
+| 27048289 | Two nodes worked on after the third had finished alone | Only a minority looked for a success in OUT | Every short team looks, and takes a result that has appeared in its own epoch |
 
 ## Open
 
 | Seeds | What happens | Cause |
 |---|---|---|
 | 27002124, 27016491, 31008017, 12010009 | The job succeeds, but other nodes fail | The first member of a serving team of two is cut off for good, serves alone and is stopped. The others [cannot learn of that](cut-off-node-asks-for-a-retry-that-cannot-work.md) from it |
-| 27037980, 27043526 | A sound host is recorded as lost | A mute or lossy leader gives it up, and the job pauses. The fault is recorded when the job goes on, though the host is back by then |
-| 27048084 | A restarted job stays paused | It [waits for a crawling disk](restart-waits-for-a-crawling-disk.md) |
-| 27048289 | Two nodes work on after the third has finished alone | Only a minority looks for a success in OUT, and a team of two keeps its sick disk. If every short team looked, one might end before it has copied the results to a second host |
+| 27037980 | A sound host is recorded as lost | A mute leader gives it up. Once that is heard again, it probably forms a team with a third host before the other has found it |
 | 41031448 | The job succeeds, but a node is refused as left over | Seven of nine nodes lose their disks while the other two are paused, and draw a new job of the same files |
 | 31004231 | The second of two serving hosts fails in doubt | That is the stated rule. By reading, the judge wrongly takes two teams in doubt to have met. It is unchanged |
 | 31100029, 31100260, 31100280, 31100294 | A job with a lossy host takes 20 to 25 s, where 20 are allowed | It runs up no debt during the sampling, which fits [the known cause](lossy-host-that-moves-most-data-stays-long.md) |

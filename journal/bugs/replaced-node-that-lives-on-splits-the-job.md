@@ -18,7 +18,11 @@ holds only for a process that has come back after it was replaced. The seed is a
 
 **Cost.** The manifest has a new field, of about 17 bytes for each node. It is sent to all nodes again whenever one has been restarted.
 
-If most of a team is replaced while it is only cut off, the job can still split, as with a wrong `--gone`. Every node then answers, and nothing shows that the old ones live.
+To replace most of a team [now takes `--gone`](replacing-most-of-a-cut-off-team-splits-the-job.md).
+
+**What no fix can do.** Three of five hosts fall silent, and the other two are started with `--gone` for them. In one history the three are dead, and in the other they are cut off and have acknowledged reads.
+No packet passes in either, so the two see the same. They must go on in the first, since `--gone` is the only way out there, and must not in the second. Nor can they learn which files the three name.
+Where a named node does answer, its word counts and the user's does not, as the script's control shows. [The script](../../tests/known/hosts/wrong-gone-splits-a-stream-job.py) is expected to fail.
 
 **Independent check.** In five jobs, each of the three nodes was replaced in turn and different members were moved to the old host's side,
 and only one side acknowledged anything. Two jobs also gave the reference's contigs after nine restarts each, some with empty folders, and a

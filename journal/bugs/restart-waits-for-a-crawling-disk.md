@@ -1,4 +1,4 @@
-# A simulated job that is restarted waits for a crawling disk for longer than the judge allows (open)
+# A simulated job that is restarted waits for a crawling disk for longer than the judge allows
 
 **Found by.** A sweep of fresh seeds. Seed 11007852 of the jobs with mate pairs fails.
 
@@ -7,9 +7,11 @@ The others cannot go on without it, and the judge finds no progress.
 
 **Cause.** A node checks all of its batches before it joins. The simulator also starts its nodes without the part that [tells the others to wait](resume-fails-while-nodes-check-their-batches.md), so they give up and are started again meanwhile.
 
-**What was tried.** With that part, the others waited, but the judge still found no progress, since it does not count the check. So the judge may be wrong. It is unchanged.
+With that part, the others waited, but the judge still found no progress, since it did not count the check.
 
-**Test.** `a_restart_that_needs_a_crawling_disk_is_expected_to_take_too_long`.
+**Fix.** The judge was wrong. A resumed job with a stream needs every node, and the manual says that it waits for as long as a check advances. The judge now takes each read of a sick disk by a starting node for progress.
+A check that stands still fails the seed as before.
 
-**Independent check.** The bug is open, and its seed was not run again. The judge's limit is unchanged, and the test expects the very
-failure that the entry describes.
+**Test.** `seeds_in_which_a_restart_needs_a_crawling_disk_pass`.
+
+**Cost.** None. The product is unchanged.

@@ -4,12 +4,27 @@
 
 **How it showed.** A bit flipped in one copy, and 3 s later the other's host was lost with its disk. The job exited with 75, and named the batch. After 25 s the patrol had mended the copy.
 
-**Cause.** Two faults took two copies.
+**Cause.** Two faults took two copies. But damage also stayed unnoticed for longer than it had to:
 
-**Why it is open.** No check closes the gap, since a bit can flip just after any. Up to the crash, a job whose copy has rotted since its last reading does and sees just what a sound one does,
-so only a further copy of every batch helps. `--copies 3` gives that, for half as much disk again. Nothing else was tried.
-The patrol reads only the batches of streams, and only in a team.
+| Damage to | Was found | Is now found |
+|---|---|---|
+| A stream's copy, in a job without a team or on a host that stands by | Never | At the next pass |
+| The same, while teams change every few seconds | Never, since each team began the patrol anew | At the next pass |
+| A file's copy, while the job waits or serves | Once the other copy was needed | At the next pass |
+| A stream's copy whose other holder gets SIGTERM | After that holder had left | Before it leaves |
 
-**Test.** `a_copy_that_rots_unread_is_replaced_before_the_other_is_lost` has the part that holds.
+**Fix, in part.** The patrol belongs to the node, and no longer to its team. A node that leaves has the other holders read their copies of the streams for up to 5 s, and sends what they drop.
 
-[The script](../../tests/known/hosts/rotten-copy-and-one-crash-lose-an-acknowledged-batch.py) is expected to fail.
+**What no fix can do.** In one history a copy is overwritten just after it was last read, and in the other it is not. A disk says nothing of that until it is read again, so the job does the same in both. The other
+host is then lost with its disk. The first history has no copy left, and must fail, while the second must finish. Only more copies change that, and they move the limit to three faults: `--copies 3`.
+
+| Other option | Why not |
+|---|---|
+| A block of parity in each record | It would mend a flipped bit or one bad sector, as in the script, but nothing larger. It was not built |
+| Patrol the batches of files during the assembly too | The patrol takes them out of the page cache, from which the job reads them |
+| Let a leaving node wait until all is read, however long that takes | A slow heir would keep it beyond any notice |
+
+**Test.** `a_copy_that_rots_is_replaced_without_a_team`, `a_rotten_copy_of_a_hosts_own_file_is_replaced_while_the_job_awaits_a_stream` and `a_leaving_host_replaces_the_copies_that_have_just_rotted_elsewhere`
+fail without the fix in 8, 8 and 4 of their 8 seeds. [The script](../../tests/known/hosts/rotten-copy-and-one-crash-lose-an-acknowledged-batch.py) shows what is left, and is expected to fail.
+
+**Cost.** A node of a job with streams may need 5 s more to leave. A job of files that waits or serves reads its disks for 2% of the time.

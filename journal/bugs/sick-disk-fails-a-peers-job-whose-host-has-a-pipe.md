@@ -1,12 +1,16 @@
-# A state disk that is sick from the start still fails a job of `--peers` if that host has a pipe (open)
+# A state disk that was sick from the start failed a job of `--peers` if that host had a pipe
 
 **Found by.** A developer, while going through what was left of [an earlier fix](sick-disk-at-the-start-fails-a-peers-job.md).
 
-**How it showed.** That node exits with 75 at once, and the others at their pause limit. By reading, so it is without `--secret-file`, or in a job of two nodes. Another `--state-dir` on that host mends it.
+**How it showed.** That node exited with 75 at once, and the others at their pause limit. So they did in a job of two nodes.
 
-**Cause.** A new job needs every node, and such a node cannot join without its folder. A pipe is compared with notes there, and without `--secret-file` the secret is there too.
-With two nodes, one sound disk cannot hold two copies.
+**Cause.** A new job needs every node, and such a node did not join without its folder, since a pipe is compared with notes there. With two nodes, one sound disk cannot hold two copies.
 
-**Why it is open.** A node without notes would have to learn from the others whether its pipe has been saved before. Joining without a folder [has](diskless-node-leaves-the-manifest-of-a-finished-job.md) [twice](nodes-without-their-folders-vouch-for-a-stream.md) brought a wrong answer, so this was not tried.
+**Fix.** It treats its pipe as a node does that has lost its folder: a job that has closed that stream waits until the pipe has been compared. One of two nodes joins too, and the other then assembles shared files alone.
 
-**Test.** [The script](../../tests/known/histories/sick-disk-fails-a-peers-job-whose-host-has-a-pipe.sh) is expected to fail.
+**What no fix can do.** Without `--secret-file`, the secret is on that disk. A process that cannot read it looks to the others like any stranger, whom they must keep out.
+
+**Test.** `a_node_whose_disk_is_sick_from_the_start_supplies_its_pipe`, `a_pipe_is_compared_with_its_saved_reads_though_its_disk_is_sick` and
+`one_of_two_nodes_assembles_shared_files_if_the_others_disk_is_sick_from_the_start` all fail without the fix.
+
+**Cost.** If the disk hangs, a pipe that has to be compared is spooled in `TMPDIR`. A job of two with a stream, or with a file that only the sick host has, now exits with 75 only at its pause limit.

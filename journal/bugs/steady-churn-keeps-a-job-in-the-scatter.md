@@ -1,4 +1,4 @@
-# Hosts that are lost faster than a scatter takes keep a job from finishing its graph (open)
+# Hosts that are lost faster than a scatter takes keep a job from finishing its graph
 
 **Found by.** A reviewer's script, `hosts/steady-churn-stops-all-progress`, at 6219e351.
 
@@ -42,8 +42,11 @@ take 0.12 s of the 0.17. A second copy of each counted shard, made once a job ha
 
 **What is mended.** A team under churn [saves the results of its tasks](../steady-churn.md), which divides all three stretches.
 
-**Why it is open.** The script [holds in three of six runs on eight cores](../where-a-loss-goes.md#the-eight-scripts-of-lost-hosts). Joining, cleaning, a later pass of extension and spelling are still one stretch each.
+With that, the script [held in three of six runs on eight cores](../where-a-loss-goes.md#the-eight-scripts-of-lost-hosts). Joining, cleaning, a later pass of extension and spelling are still one stretch each.
 
-**Test.** `a_job_advances_though_each_team_does_only_one_long_thing`, all of whose seeds fail without that.
+**Fix.** All of those tries made the stretches shorter, and some stretch is always too long. But only a member's loss interrupts one, and every new team took the replacements straight back.
+Now, once a job has got no further for a quarter of its pause limit, ranks that have been lost stand by until it does. They still join if it pauses, or if a stream needs them for its copies.
 
-[The script](../../tests/known/hosts/steady-loss-of-hosts-fails-a-job.py) is expected to fail.
+**Test.** `a_job_advances_though_each_team_does_only_one_long_thing` fails in all seeds without the saved tasks, and `hosts_that_keep_being_lost_sit_out_until_the_job_advances` in all 6 without the last fix.
+
+**Cost.** Under such losses the job runs on fewer hosts.

@@ -1,0 +1,18 @@
+# Spares with the names or the disks of cut-off hosts split a job with a stream
+
+**Found by.** An independent tester of the store and of coordination, a model.
+
+**How it showed.** Two of three hosts were cut off. Their ranks were started on spares that had taken over their names in `--peers`, or backups of their folders. Nobody gave `--gone`. Both sides acknowledged reads, and published different assemblies.
+
+**Cause.** [The last fix](replacing-most-of-a-cut-off-team-splits-the-job.md) took the same text of an address, or any member's folder, as proof that the old process was dead.
+
+**Fix.** Under `--peers`, either counts only on the same host. A process that leaves at SIGTERM or exits with 75 says so in its manifest, so its folder may move freely.
+
+| Other option | Why not |
+|---|---|
+| Compare the addresses that the names lead to | An IP address can be moved too |
+| Know a copied folder by its inode | A snapshot of a disk keeps that |
+
+**Test.** `neither_the_addresses_nor_the_folders_of_most_hosts_show_that_those_are_dead` sees no pause without the fix. `peers_that_have_all_left_resume_an_open_stream_on_other_hosts` has the ordinary move.
+
+**Cost.** A job of `--peers` with an open stream or `--serve` needs `--gone` if most of it was killed, and comes back on other hosts.
