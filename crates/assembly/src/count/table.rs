@@ -53,7 +53,7 @@ impl Table {
     /// Counts whatever the team does not hold yet. The whole team must call this. When it returns on any
     /// node, every k-mer has been counted.
     ///
-    /// The totals are not added up again if they are `known` from an earlier team.
+    /// The rules and the totals of the solid k-mers are taken over if they are `known` from an earlier team.
     pub fn count(&mut self, input: &Input, spec: RoundSpec, known: Option<(Rules, Tally)>) -> Result<Counted> {
         with_width!(spec.k, W => self.count_with::<W>(input, spec, known))
     }
@@ -92,11 +92,10 @@ impl Table {
         let (context, k) = (input.context, spec.k);
         let options = &Options { min_count: spec.min_count, ..context.options.clone() };
         let sealer = Sealer::new(options, k, context.team.pool(), input.is_served);
+        let (mut tally, owners) = self.count_and_check::<W>(input, k, &sealer)?;
         if let Some((rules, tally)) = known {
-            let owners = self.scatter_and_seal::<W>(input, k, &sealer)?;
             return self.settle::<W>(context, &sealer, &rules).map(|()| Counted { rules, tally, owners });
         }
-        let (mut tally, owners) = self.count_and_check::<W>(input, k, &sealer)?;
         let rules = Rules::of_round(spec, &tally.spectrum);
         if options.min_count.is_none() {
             self.settle::<W>(context, &sealer, &rules)?;

@@ -66,7 +66,8 @@ pub fn count(context: &Context, tables: &Tables, max_count: u32) -> Result<Resul
     }
 
     context.enter(k, SORT);
-    let (layout, solids) = (Layout::of_table(k, kmers, max_count), Solids { lists, min_count, max_count });
+    let total_count = spectrum.rows_in(min_count..).map(|(count, kmers)| count.min(max_count.into()) * kmers).sum();
+    let (layout, solids) = (Layout::of_table(k, kmers, max_count), Solids { lists, min_count, max_count, total_count });
     let (totals, index, records) = with_width!(k, W => sort::<W>(context, &solids, layout, kmers))?;
     let contents = Contents::Table { min_count, max_count, auto_min_count };
     Ok(Ok(Counted {

@@ -41,6 +41,8 @@ pub(super) struct Solids {
     pub lists: Vec<Arc<KmerList>>,
     pub min_count: u64,
     pub max_count: u32,
+    /// What the counts in the whole table must add up to, by the spectrum.
+    pub total_count: u64,
 }
 
 /// Gives the totals of the whole table, and the index and the records of each of this node's buckets.
@@ -57,6 +59,7 @@ pub(super) fn sort<const W: usize>(
     let buckets = BucketLayout::with_buckets(team, passes.buckets);
 
     let (mut sent, mut written, mut index, mut records) = (Vec::new(), Totals::default(), Vec::new(), Vec::new());
+    let mut total_count = 0;
     for pass in 0..passes.count {
         let (to_ranks, inbox) = send(context, solids, &bounds, (passes, pass), buckets)?;
         let add = |a: Vec<Totals>, b: Vec<_>| a.into_iter().zip(b).map(|(a, b)| a.plus(b)).collect();
@@ -68,15 +71,16 @@ pub(super) fn sort<const W: usize>(
             let keys = bounds.of_bucket((team.rank() * passes.count + pass) * passes.buckets + bucket);
             encode(team, layout, inbox.take(bucket)?, keys, first).inspect(|_| context.progress.advance())
         })?;
-        for (totals, of_index, of_records) in encoded {
-            written += totals;
+        for ((totals, count), of_index, of_records) in encoded {
+            (written, total_count) = (written.plus(totals), total_count + count);
             index.push(of_index);
             records.push(of_records);
         }
     }
-    let (sent, written) =
-        (sent.into_iter().fold(Totals::default(), Totals::plus), team.all_reduce(written, Totals::plus)?);
+    let sent = sent.into_iter().fold(Totals::default(), Totals::plus);
+    let (written, total_count) = team.all_reduce((written, total_count), |a, b| (a.0.plus(b.0), a.1 + b.1))?;
     context.verify("the k-mers of the table", written, Totals { kmers, ..sent })?;
+    context.verify("the counts of the table", total_count, solids.total_count)?;
     Ok((written, index, records))
 }
 
@@ -132,18 +136,20 @@ fn send<const W: usize>(
     Ok((all.into_inner(), inbox))
 }
 
-/// Sorts a bucket that has these keys, and whose first record has this number. Gives its totals, its index and its records.
+/// Sorts a bucket that has these keys, and whose first record has this number. Gives its totals with the sum of its
+/// counts, its index and its records.
 fn encode<const W: usize>(
     team: &Team,
     layout: Layout,
     bucket: Bucket,
     keys: Range<Key<W>>,
     first_record: u64,
-) -> Result<(Totals, Pieces, Pieces)> {
+) -> Result<((Totals, u64), Pieces, Pieces)> {
     let _entries = team.pool().reserve(12 * bucket.words())?;
     let entries = sorted(bucket, layout.k, &keys);
     let (totals, records) = encode_records(team, layout, &entries)?;
-    Ok((totals, encode_index(team, layout, &entries, keys, first_record)?, records))
+    let count = entries.iter().map(|&(_, count)| count).sum();
+    Ok(((totals, count), encode_index(team, layout, &entries, keys, first_record)?, records))
 }
 
 /// Deals the entries out to about as many groups by their first 32 bases, which leaves few of them out of order.

@@ -5,6 +5,7 @@
 //! needs no hashing and no sorting. The words are joined into rows only as those are written.
 
 use std::hint::select_unpredictable;
+use std::num::Wrapping;
 
 use crate::key::Key;
 
@@ -60,6 +61,14 @@ impl<const W: usize> Lists<W> {
         }
         Ok(())
     }
+}
+
+/// A checksum of the bits that a key has in one word of its row. That of two entries with different bits adds up to that of
+/// their union, so the sum over all entries stays the same from the inputs to the rows.
+#[inline(always)]
+pub(super) fn weigh<const W: usize>(word: usize, (key, bits): Entry<W>) -> Wrapping<u128> {
+    let weight = key.0.0.into_iter().fold(word as u64 + 1, u64::wrapping_add);
+    Wrapping(u128::from(weight) * u128::from(bits))
 }
 
 fn union<const W: usize>(a: &[Entry<W>], b: &[Entry<W>]) -> List<W> {

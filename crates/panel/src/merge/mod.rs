@@ -4,12 +4,13 @@
 //! travels. A task reads its range of one input after another, and so has only two files open however many samples there are.
 //! If a range has more k-mers than a thread has room for, as where the samples are not alike, it is halved.
 //!
-//! Every record is read once, and each input is compared with its checksum before anything is published. After a fault the new
-//! team merges all ranges again.
+//! Every record is read once, and each input is compared with its checksum before anything is published. So are the bits of
+//! each range's rows with those that were read. After a fault the new team merges all ranges again.
 
 mod lists;
 
 use std::io::{self, ErrorKind};
+use std::num::Wrapping;
 use std::ops::Range;
 
 use parking_lot::Mutex;
@@ -17,7 +18,7 @@ use thresh_assembly::{Phase, Progress};
 use thresh_dna::with_width;
 use thresh_exchange::{Interrupted, Result, Team};
 
-use self::lists::{Entry, Lists};
+use self::lists::{Entry, Lists, weigh};
 use crate::description::{Contents, Description, FORMAT, Sample};
 use crate::key::Key;
 use crate::layout::matrix_head;
@@ -165,9 +166,10 @@ impl Merger<'_> {
         rows: &mut Pieces,
     ) -> Result<Reading<Sums, W>> {
         let (inputs, mut lists, mut read, mut column) = (&self.panel.inputs, Lists::new(self.words), Vec::new(), 0);
+        let mut balance = Wrapping(0);
         for input in inputs {
             self.team.check()?;
-            match self.add(input, column, keys, block, &mut lists).map_err(self.blame)? {
+            match self.add(input, column, keys, block, (&mut lists, &mut balance)).map_err(self.blame)? {
                 Reading::Done(sums) => read.push(sums),
                 Reading::TooLarge(middle) => {
                     self.progress.expect(read.len() + inputs.len());
@@ -180,6 +182,7 @@ impl Merger<'_> {
 
         let (mut bytes, mut written, least) = (Vec::new(), Totals::default(), self.panel.min_samples);
         lists.for_each_row(|key, row| {
+            balance -= row.iter().enumerate().map(|(word, &bits)| weigh(word, (key, bits))).sum::<Wrapping<_>>();
             let present = || row.iter().map(|word| word.count_ones() as usize).sum();
             if least == 0 || (least..=column - least).contains(&present()) {
                 written += Totals::of(key, row);
@@ -191,18 +194,24 @@ impl Merger<'_> {
             let is_full = bytes.len() + 8 * (W + row.len()) > PIECE_BYTES;
             if is_full { rows.push(self.team, std::mem::take(&mut bytes)) } else { Ok(()) }
         })?;
+        if balance.0 != 0 {
+            let complaint =
+                "the rows of the matrix do not add up to its tables; this is a bug or faulty memory: report it";
+            return Err(Interrupted::Local(complaint.to_owned()));
+        }
         rows.push(self.team, bytes)?;
         Ok(Reading::Done(Sums { read, written }))
     }
 
-    /// Adds a range of the input whose first sample has this column to the lists. Gives its part of [`Sums::read`].
+    /// Adds a range of the input whose first sample has this column to the lists, and its [weight](weigh) to the balance.
+    /// Gives its part of [`Sums::read`].
     fn add<const W: usize>(
         &self,
         Input { saved, samples }: &Input,
         column: usize,
         keys: &Range<Key<W>>,
         block: &mut Block<W>,
-        lists: &mut Lists<W>,
+        (lists, balance): (&mut Lists<W>, &mut Wrapping<u128>),
     ) -> io::Result<Reading<(Totals, u64), W>> {
         // A record is held as bytes, as words and in lists.
         let most_records = self.room / (3 * size_of::<Entry<W>>() * samples.len().div_ceil(64));
@@ -214,6 +223,7 @@ impl Merger<'_> {
         let (first_word, shift) = (column / 64, column as u32 % 64);
         // Sorted stretches that have changed places leave the checksum as it is.
         let mut add = |word, list: Vec<Entry<W>>| {
+            *balance += list.iter().map(|&entry| weigh(word, entry)).sum::<Wrapping<_>>();
             let is_within = [list.first(), list.last()].into_iter().flatten().all(|(key, _)| keys.contains(key));
             is_within.then(|| lists.add(word, list)).ok_or_else(|| saved.damage())
         };
