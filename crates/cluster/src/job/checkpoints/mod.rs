@@ -11,7 +11,8 @@
 //! # Invariants
 //!
 //! - A checkpoint is used only if the present team holds a sound copy of every part of one *version*. A version is
-//!   what one team saved in one attempt, so parts that were cut in different ways are never mixed.
+//!   what one team saved under one key in one attempt, so parts that were cut in different ways are never mixed, and a
+//!   version alone says what a checkpoint holds.
 //! - An earlier checkpoint is deleted only after every node has written all that it was sent of its replacement.
 //! - Everything in a checkpoint can be computed again from the saved reads. So checkpoints are not synced, and losing
 //!   one costs only time.
@@ -179,7 +180,7 @@ impl Checkpoints for DiskCheckpoints<'_> {
         let (key, team) = (key_on_disk(key, role), &*self.member.team);
         let writers = team.all_gather((parts, self.member.unique_id))?;
         let parts_before = |rank: usize| writers[..rank].iter().map(|&(parts, _)| parts).sum::<usize>();
-        let (version, first) = (hash_of(&writers), parts_before(team.rank()));
+        let (version, first) = (hash_of(&(key, &writers)), parts_before(team.rank()));
         let description = Description { parts: parts_before(team.size()), summary: summary.into() };
 
         let (writer, share) = (self.create(key, version, &description, parts)?, Vec::from_iter(first..first + parts));
