@@ -22,4 +22,4 @@ joined. One more field in the protocol.
 or 9M, and succeeded with 12M; `plan` named 13M. One tiny disk of three was accepted and two were refused. Kept state on nearly full disks
 was not refused.
 
-**What is left.** Nodes that share a disk are [an open bug](peers-that-share-a-disk-each-count-its-room.md).
+**What is left.** Nodes that share a disk were [another bug](peers-that-share-a-disk-each-count-its-room.md).

@@ -1,4 +1,4 @@
-# A finished OUT gave 75 if one host was new (open in part)
+# A finished OUT gave 75 if one host was new
 
 **Found by.** An independent tester under a real Slurm, a model.
 
@@ -12,4 +12,5 @@
 
 **Cost.** None.
 
-**What is left.** A task that fails before the meeting still tells nobody. If half of them do, as for want of room, the rest wait for the pause limit and exit with 75.
+**Other failures before the meeting.** Such a task told nobody, so if half of them failed, the rest waited for the pause limit and exited with 75. It now registers without an address, and with its reason.
+The others start at once without it, or fail at once with that reason and its exit code. It stays for up to 30 s for tasks that have yet to come. `tasks_that_cannot_start_tell_the_others_why` shows both.

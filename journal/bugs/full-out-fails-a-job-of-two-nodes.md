@@ -1,11 +1,13 @@
-# A job of two nodes fails if the OUT of the first is full, though the second has room (open)
+# A job of two nodes failed if the OUT of the first was full, though the second had room
 
 **Found by.** A developer, while going through what was left of [an earlier fix](full-out-of-one-host-fails-the-job.md).
 
-**How it showed.** Two peers had an OUT each, and the first had no room. Both exited with 75. The same commands resume once there is room.
+**How it showed.** Two peers had an OUT each, and the first had no room. Both exited with 75.
 
-**Cause.** A member with a full OUT is left out only if two others can stand in for it, since a team needs two nodes while both are alive.
+**Cause.** A member with a full OUT was left out only if two others could stand in for it.
 
-**Why it is open.** One node may go on alone only if the other is lost. To extend that to one that is alive changes the rule by which teams are formed, and was not tried.
+**Fix.** One will do, since the last node that does not keep failing now goes on alone.
 
-**Test.** [The script](../../tests/known/histories/full-out-fails-a-job-of-two-nodes.sh) is expected to fail.
+**Test.** `the_second_of_two_nodes_publishes_if_the_first_has_no_room`.
+
+**Cost.** The first node is tried three times. A job of two hosts with a stream or `--parts` still fails until there is room, since its results must be on two hosts.

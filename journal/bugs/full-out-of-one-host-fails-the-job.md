@@ -21,4 +21,4 @@ are alive.
 **Independent check.** The OUT of rank 0 or 1 was a full `tmpfs`, in forced jobs with a file, a pipe or parts. All six succeeded and left no
 old assembly. The four without parts were compared with the reference and agreed, and those with a pipe had two copies.
 
-**What is left.** The job of two nodes is [an open bug](full-out-fails-a-job-of-two-nodes.md).
+**What is left.** The job of two nodes was [mended later](full-out-fails-a-job-of-two-nodes.md).

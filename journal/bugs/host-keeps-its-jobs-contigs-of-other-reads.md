@@ -1,4 +1,4 @@
-# A host kept the contigs that its job had made of other reads (open in part)
+# A host kept the contigs that its job had made of other reads
 
 **Found by.** Two developers, each while reading the code.
 
@@ -23,4 +23,7 @@ exited with 0 in both, and the old contigs stayed.
 
 **Independent check.** A serving job had published on two hosts, and was run again after its file was edited and its batches were lost. The
 second host's old contigs were gone when the job ended, also if that host had been paused meanwhile, and they stayed if the file was
-unchanged. While the job still serves, the old contigs remain there, but `check` rejects them.
+unchanged.
+
+**While it serves.** The old contigs stayed until the job was stopped. Each member now removes them as soon as its team has confirmed the new ones, if they are the very result that it began with:
+`a_host_does_not_keep_such_contigs_while_the_job_serves`.

@@ -1,11 +1,18 @@
-# A host that serves OUT holds both copies of a job's reads (open)
+# A host that served OUT held both copies of a job's reads (open in part)
 
 **Found by.** The developer of the record, a model.
 
-**How it showed.** By reading. Under `srun`, a job with a stream or `--keep-state` saves its reads in `OUT/state`. If one of its hosts exports OUT, the loss of that disk takes both copies.
+**How it showed.** Under `srun`, a job with a stream or `--keep-state` saves its reads in `OUT/state`. If one of its hosts exported OUT, the loss of that disk took both copies, and the results.
 
-**Cause.** Scratch space may end with the allocation, so it is no longer the default for such reads.
+**Cause.** Scratch space may end with the allocation, so it was no longer used for such reads.
 
-**What was tried.** Nothing was built. [Four other options](../where-srun-saves-reads.md) were weighed. Only writing each batch to both places is safe in every case.
+**Fix.** Each node also writes its batches and manifests to a backup in its scratch space, and a sync covers both. If one of the job's hosts is seen to store OUT, the backups outlast a success too.
+The job is resumed from them with `--state-dir`, which the next command in that OUT names. [The decision](../where-srun-saves-reads.md) has the options.
 
-**Test.** None.
+**Test.** The tests in `ownership/tasks/lost_out.rs`. Without the fix, no disk had a batch once OUT was gone.
+
+**Cost.** A stream's batches are written twice, and need as much scratch space as in `4d8eec97`. A resumed node copies its batches while it checks them.
+
+**What no fix can do.** The loss of OUT ends the job, and so its allocation. If the site then wipes the scratch space, the only disk that would have lasted is the lost one.
+To refuse such a job, a task would have to tell that site from one whose scratch space lasts, where it must run. Both look the same until the epilog.
+[The script](../../tests/known/tasks/lost-out-and-wiped-scratch-lose-acknowledged-reads.sh) is expected to fail.

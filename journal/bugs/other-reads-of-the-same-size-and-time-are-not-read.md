@@ -45,3 +45,13 @@ damage the same bytes, and the second shows that the rig's damage reaches the sl
 epochs, though it no longer takes the permissions away in mid-read. The simulator's files had one fixed time before, and
 never change. The script that replaces the seed makes the same loss in six seeds, and demands the whole team and the
 result.
+
+**Edits that keep the time of change.** There are three kinds, of which two can be recognised.
+
+| Where | Rule | Test | Cost |
+|---|---|---|---|
+| Times in whole seconds, as on Lustre, and two writes in one tick | Nothing is read before the tick is over | `an_edit_just_after_a_job_is_seen_on_a_filesystem_with_coarse_times` | Up to 2 s, for a file that has just been written |
+| FAT, and FUSE such as sshfs, which give the time of modification for both | Such a file always counts as touched | `an_edit_is_seen_on_a_filesystem_without_a_time_of_change` | Each resume and `check` reads it through, and `--force` starts afresh |
+| A second write to a page that a program has mapped | None | [The script](../../tests/known/hosts/edit-through-a-mapping-is-not-seen.py) is expected to fail | |
+
+**What no fix can do.** In the third case, all that the system says of the file is as if nobody had written. The edited file must be read again, and the unchanged one must not, since kept reads are promised to spare that.

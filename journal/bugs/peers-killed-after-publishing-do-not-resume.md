@@ -26,4 +26,4 @@ the success, and the same commands succeeded in 89. The other eight had both `--
 they exited with 75, leaving the result in OUT. Three evaluations that were killed after publishing were made again, rightly, for an
 assembly that had changed; `srun` was not tried.
 
-**What is left.** Those eight are [an open bug](forced-stream-job-that-was-killed-after-publishing-waits.md).
+**What is left.** Those eight were [another bug](forced-stream-job-that-was-killed-after-publishing-waits.md).

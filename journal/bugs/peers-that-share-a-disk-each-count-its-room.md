@@ -1,11 +1,14 @@
-# Peers that share a disk are not refused at once if their copies cannot fit on it (open)
+# Peers that shared a disk were not refused at once if their copies could not fit on it
 
 **Found by.** A developer, while going through what was left of [an earlier fix](disk-for-a-job-is-underestimated.md).
 
-**How it showed.** Three peers had their state folders on one disk, with room for one copy of the reads and not for two. They began, filled it, and exited with 75, though the guide says that such a job is refused at once.
+**How it showed.** Three peers had their state folders on one disk, with room for one copy of the reads and not for two. They began, filled it, and exited with 75.
 
-**Cause.** The leader adds up the free space that each node reports.
+**Cause.** The leader added up the free space that each node reported.
 
-**Why it is open.** Nodes would have to find out which of them share a filesystem, even from different hosts, and a wrong refusal would be worse than a late failure. No fix was tried.
+**Fix.** Each node also names its filesystem: by the server's export, or by the kernel's boot id and the device, and in both cases by its size, in which folders with quotas differ. Room under one name counts once.
+Nodes that share a filesystem under different names are counted as before, so doubt causes no refusal.
 
-**Test.** [The script](../../tests/known/histories/peers-that-share-a-disk-each-count-its-room.sh) is expected to fail.
+**Test.** `peers_that_share_too_small_a_disk_are_refused_at_once`, which filled the disk without the fix.
+
+**Cost.** A hello has 8 more bytes.

@@ -1,11 +1,14 @@
-# A stream job of `srun` does not always resume (open)
+# A stream job of `srun` did not always resume
 
 **Found by.** An independent tester of Slurm, a model.
 
-**How it showed.** The example script's retry or requeue of a job without `--job-name` is refused once a stream is closed. A resume is also refused after a cleaner has deleted the job's empty marks.
+**How it showed.** The example script's retry or requeue of a job without `--job-name` was refused once a stream was closed. A resume was also refused after a cleaner had deleted the job's empty marks.
 
-**Cause.** Only a name vouches for the reads of a closed stream. Both refusals guard saved reads.
+**Cause.** Only a name or `--use-saved-pipes` vouches for the reads of a closed stream. And marks were empty files.
 
-**What was tried.** Nothing in the product. To let the run id vouch would loosen that guard, so the script's comment asks for a name.
+**Fix.** The record notes the Slurm job that began it. If that is its own, the script adds `--use-saved-pipes` when it tries again. thresh itself lets neither that nor the run id vouch, since a user's script may assemble several samples.
+Each mark now has one byte.
 
-**Test.** None.
+**Test.** `the_example_resumes_its_own_closed_stream_without_a_name` and `a_job_resumes_after_a_cleaner_has_deleted_all_empty_files`.
+
+**Cost.** The record has the field `slurm_job`, which earlier releases ignore. A mark takes one block of the disk.

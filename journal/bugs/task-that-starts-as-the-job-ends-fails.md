@@ -12,4 +12,7 @@
 
 **Cost.** The receipt of such a job has the field `late_tasks`, which earlier releases ignore.
 
-**What is left.** A late task of a job with a stream, and with neither `--job-name` nor `--run-id`, still fails, since `check` does. The example script gives an id.
+**Without a name or an id.** `check` accepts no such result of a stream. But one that has appeared since the task's command began is of the job that it would have joined, so it now succeeds: `so_does_one_of_a_job_without_a_name`.
+
+**What no fix can do.** A task that begins after the end finds the same OUT and environment as the second command of a late task, which is meant for another sample's stream. The first should exit with 0, and the second must not.
+A note by the first command would not help, since that may have been killed. `--run-id` tells them apart, and the example script gives it. [The script](../../tests/known/tasks/task-that-starts-after-an-unnamed-stream-job-fails.sh) is expected to fail.

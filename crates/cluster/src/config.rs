@@ -56,6 +56,8 @@ pub struct JobSpec {
 pub struct DiskRoom {
     /// The bytes that are free in its folder.
     pub free_bytes: u64,
+    /// Nodes with the same number are known to share that room.
+    pub filesystem: u64,
     /// The bytes of one copy of the batches, for each byte of those files.
     pub packed_per_byte: f64,
 }

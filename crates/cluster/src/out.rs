@@ -56,6 +56,11 @@ fn is_of(config: &Config, job: JobKey, found: u64) -> bool {
     found == id || job.closings.is_none() && are_akin(found, id) && forfeited(config, job) != Some(found)
 }
 
+/// Whether OUT may have held the result of the job that this command resumes, when the command began.
+pub(crate) fn may_have_published(config: &Config, job: Option<JobKey>) -> bool {
+    config.published.is_some() || job.is_some_and(|job| config.forfeited == Some(assembly_id(config, job)))
+}
+
 /// Whether this node's OUT holds the finished assembly of `job`.
 pub(crate) fn is_published_here(config: &Config, job: JobKey) -> bool {
     out::finished(&config.out).is_ok_and(|found| found.is_some_and(|found| is_of(config, job, found)))
@@ -79,7 +84,9 @@ pub(crate) fn drafts(config: &Config, job: JobKey, epoch: u64) -> Drafts {
 pub(crate) fn note_stop(config: &Config, manifest: &JobManifest) {
     let processes = manifest.arguments.processes.values();
     let processes = processes.flat_map(|it| it.replaced.0.iter().chain([&it.incarnation])).copied().map(process_line);
-    let lines = Vec::from_iter(config.spec.run_id.iter().map(|id| format!("run {id}")).chain(processes));
+    let slurm_job = config.request["slurm_job"].as_str().map(|number| format!("slurm {number}"));
+    let lines =
+        Vec::from_iter(config.spec.run_id.iter().map(|id| format!("run {id}")).chain(slurm_job).chain(processes));
     if let Err(error) = stops::note(&config.out, &lines) {
         tracing::warn!("cannot note the stop in {}: {error}", describe_place(config, &config.out));
     }
@@ -134,15 +141,8 @@ pub(crate) fn finish(config: &Config, job: JobKey, mut success: Success) -> Outc
             ));
         }
     };
-    let is_earlier = config.published == Some(other) && is_of(config, job, other);
-    let removed = if is_earlier || forfeited(config, job) == Some(other) {
-        // A publisher that was paused may be amid its swap, even in this process. The last of all epochs fences it off.
-        let drafts = drafts(config, job, Drafts::LAST_EPOCH).with_reads(success.reads);
-        drafts.make_private_folder().and_then(|()| drafts.remove_old_assembly(&config.spec.large_files(), Some(other)))
-    } else {
-        Err(io::Error::other("it has appeared since this command began"))
-    };
-    match removed {
+    // A publisher that was paused may be amid its swap, even in this process. The last of all epochs fences it off.
+    match remove(config, (job, Drafts::LAST_EPOCH), other, &success) {
         Ok(()) => Outcome::Published(success),
         Err(reason) => Outcome::Refused(format!(
             "the job has put its contigs in {place}, but {} holds another assembly, which was not removed: {reason}; \
@@ -150,6 +150,26 @@ pub(crate) fn finish(config: &Config, job: JobKey, mut success: Success) -> Outc
             describe_place(config, &config.out)
         )),
     }
+}
+
+/// Removes such an assembly already once `job` has published, since it may serve lookups for long before it ends. What cannot
+/// be done now is left for [`finish`] to do or to report.
+pub(crate) fn remove_outdated(config: &Config, (job, epoch): (JobKey, u64), success: &Success) {
+    if let Ok(Some((other, reads))) = out::held_with_reads(&config.out)
+        && (!is_of(config, job, other) || reads != success.reads)
+        && config.first_out.as_ref().is_some_and(|it| it.has_same_result(&config.out))
+    {
+        let _ = remove(config, (job, epoch), other, success);
+    }
+}
+
+fn remove(config: &Config, (job, epoch): (JobKey, u64), other: u64, success: &Success) -> io::Result<()> {
+    let is_earlier = config.published == Some(other) && is_of(config, job, other);
+    if !is_earlier && forfeited(config, job) != Some(other) {
+        return Err(io::Error::other("it has appeared since this command began"));
+    }
+    let drafts = drafts(config, job, epoch).with_reads(success.reads);
+    drafts.make_private_folder().and_then(|()| drafts.remove_old_assembly(&config.spec.large_files(), Some(other)))
 }
 
 /// Says where the contigs are, if this node's OUT shows that `job` has succeeded. A node that has missed the end of its

@@ -161,7 +161,8 @@ impl ReadLane {
     pub fn is_unchanged(&self, threads: usize, on_batch: impl Fn() + Sync) -> Result<bool, InputError> {
         let (paths, checksum) = (self.paths.as_ref().map(Path::new), Mutex::new(SourceChecksum::default()));
         let facts = FileFacts::of(&paths, self.batch_size, Stamp::of)?;
-        if facts.fingerprint != self.fingerprint || self.stamps.contains(&facts.stamp) {
+        let is_known = self.stamps.contains(&facts.stamp) && !paths.files().any(|path| Stamp::may_hide_edit(path));
+        if facts.fingerprint != self.fingerprint || is_known {
             return Ok(facts.fingerprint == self.fingerprint);
         }
         let add = |ordinal, batch: thresh_reads::Batch| {

@@ -39,6 +39,11 @@ impl FirstOut {
         self.result.is_some_and(|(held, _)| held == id)
     }
 
+    /// Whether the folder at this path still holds the very result that it held then.
+    pub fn has_same_result(&self, path: &Path) -> bool {
+        Folder::named(path).and_then(|folder| result_in(&folder)).is_ok_and(|now| now.is_some() && now == self.result)
+    }
+
     pub(crate) fn ensure_is(&self, folder: &Folder) -> io::Result<()> {
         let is_stale = self.held.as_ref().is_some_and(|it| it.metadata().is_err_and(|error| is_gone(&error)));
         if is_stale || folder.locate(".").metadata()?.ino() != self.inode {

@@ -220,9 +220,12 @@ impl Folder {
         work()
     }
 
-    /// Makes an empty own file, unless it is there.
+    /// Makes an own file whose name says all, unless it is there. It gets a byte if there is room, since some cleaners delete
+    /// empty files of any age.
     pub fn touch(&self, name: &str, remedy: &str) -> io::Result<File> {
-        self.open(name, File::options().append(true).create(true).mode(READABLE), remedy)
+        let file = self.open(name, File::options().write(true).create(true).mode(READABLE), remedy)?;
+        let _ = (&file).write_all(b"\n");
+        Ok(file)
     }
 
     /// Makes a file under a name that must be free, and leaves it open for reading and writing.

@@ -44,6 +44,15 @@ impl Lock {
         Ok(is_held.then(|| Self { folder, name, file }))
     }
 
+    /// Whether some process is seen to hold this lock. It changes nothing in the folder, which may be read-only.
+    pub fn is_held(folder: &Path, subject: &str) -> bool {
+        let open =
+            |write| Folder::named(folder)?.open(&file_name(subject), File::options().read(true).write(write), REMEDY);
+        // NFS lets only a writer try. Whoever holds it alone is only asking the same.
+        let is_shared = |file: File| !try_lock(&file, Access::Exclusive) && try_lock(&file, Access::Shared);
+        (0..2).all(|_| open(true).or_else(|_| open(false)).is_ok_and(is_shared))
+    }
+
     /// The file that [`Lock::try_take`] locks.
     pub fn path(folder: &Path, subject: &str) -> PathBuf {
         folder.join(file_name(subject))

@@ -1,7 +1,7 @@
 //! The folders in which nodes keep their state. Each is inside its job's folder, is closed to other users, and is marked
 //! with the job that it belongs to.
 //!
-//! A mark is an empty file whose name says all. So it is made in one step, and cannot be found half written.
+//! A mark is a file whose name says all. So it is made in one step, and cannot be found half written.
 
 use std::fs::File;
 use std::io::{self, ErrorKind};
@@ -71,16 +71,17 @@ impl JobFolder {
         }
     }
 
-    /// Fails if it is a link of this user's, or has another owner though no other user can have made it here. The user has then
-    /// moved or restored it.
-    pub fn ensure_usable_or_foreign(&self) -> io::Result<()> {
+    /// Fails if it is a link of this user's, or has another owner though it `is_known` to be of this user's job, or no other user
+    /// can have made it here. It has then been moved or restored.
+    pub fn ensure_usable_or_foreign(&self, is_known: bool) -> io::Result<()> {
         let (parent, name) = split(&self.0)?;
         let parent = Folder::named(parent)?;
         let found = match parent.locate(&name).symlink_metadata() {
             Err(error) if is_gone(&error) => return Ok(()),
             found => found?,
         };
-        let is_hidden = if parent.has_own_uid(&found) { found.is_symlink() } else { !parent.is_shared()? };
+        let is_hidden =
+            if parent.has_own_uid(&found) { found.is_symlink() } else { is_known || !parent.is_shared()? };
         let remedy = "if its reads are needed, put the folder itself here, as your own";
         if is_hidden { Err(parent.refusal(&name, remedy)) } else { Ok(()) }
     }
@@ -258,7 +259,7 @@ impl MarkedFolder {
         destructive::rename((folder, &draft), (folder, name))
     }
 
-    /// Makes an empty file unless it is there, so that it survives a power cut.
+    /// Makes a file whose name says all, unless it is there, so that it survives a power cut.
     pub fn touch(&self, name: &str) -> io::Result<()> {
         let Found { parent, folder, .. } = self.find_marked()?;
         folder.touch(name, REMEDY)?;

@@ -4,13 +4,19 @@ use std::fs::Metadata;
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
+use thresh_files::Mount;
 use xxhash_rust::xxh3::xxh3_64;
+
+/// Lustre keeps times in whole seconds, and FAT in even ones.
+const LONGEST_TICK: Duration = Duration::from_secs(2);
 
 /// A digest of a file's inode, its size, its time of modification and its time of change.
 ///
 /// Equal stamps mean equal content, since no program can write to a file or replace it and keep its time of change.
+/// But see [`Stamp::may_hide_edit`].
 /// Different stamps mean nothing: a copy has another, and so has a file that was touched. Only reading tells then.
 ///
 /// The device is left out, because hosts that share a filesystem give it different numbers.
@@ -29,7 +35,14 @@ impl Stamp {
         let cached = path.metadata()?;
         // NFS asks its server only when a file is opened. Opening a pipe would disturb its writer.
         let opened = cached.is_file().then(|| thresh_files::open_to_read(path).ok()).flatten();
-        opened.map_or(Ok(cached), |file| file.metadata()).map(Self::from_metadata)
+        opened.map_or(Ok(cached), |file| file.metadata()).inspect(await_next_tick).map(Self::from_metadata)
+    }
+
+    /// Whether this file could be edited and keep its stamp, since its filesystem has no time of change.
+    pub fn may_hide_edit(path: &Path) -> bool {
+        let has_one_time =
+            |it: Metadata| it.is_file() && (it.ctime(), it.ctime_nsec()) == (it.mtime(), it.mtime_nsec());
+        path.metadata().is_ok_and(has_one_time) && Mount::at(path).is_some_and(|it| it.may_lack_time_of_change())
     }
 
     pub(crate) fn from_metadata(it: Metadata) -> Self {
@@ -41,4 +54,11 @@ impl Stamp {
     pub fn with(self, second: Self) -> Self {
         Self(self.0 ^ second.0.rotate_left(1))
     }
+}
+
+/// Where times are coarse, a second write within one tick leaves them as they are. So nothing is read before that is over.
+fn await_next_tick(file: &Metadata) {
+    let end = SystemTime::UNIX_EPOCH + Duration::from_secs(u64::from(file.ctime() as u32)) + LONGEST_TICK;
+    let left = end.duration_since(SystemTime::now()).ok().filter(|&it| it <= 2 * LONGEST_TICK);
+    left.filter(|_| file.is_file() && file.ctime_nsec() == 0).into_iter().for_each(std::thread::sleep);
 }

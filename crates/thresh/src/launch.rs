@@ -149,7 +149,7 @@ fn run_nodes(job: &Job, claims: Claims, state: &StateDir, log: Level) -> Result<
     let launch =
         Launch { config, threads, secret_file, launcher: std::process::id(), placement, names: FirstNames::seen() };
     state.write(LAUNCH, &serde_json::to_string(&launch)?)?;
-    state.write_peers(&launch.config, &peers, 0)?;
+    let _listing_lock = state.write_peers(&launch.config, &peers, 0)?;
     let (mut children, outcome) = Children::start(state, peers, listeners, log, !is_resuming)?;
     let outcome = machine::runtime(2)?.block_on(pipes.feed_beside(&client, children.supervise(&client, outcome)));
     // The request that has ended the job may not have been answered yet.

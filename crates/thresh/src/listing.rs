@@ -11,6 +11,8 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::{fmt, io};
 
+use thresh_files::Lock;
+
 const BEFORE_PLACE: &str = "\n# in ";
 const BEFORE_OUT: &str = "\n# out ";
 const BEFORE_NAME: &str = "\n# job ";
@@ -40,7 +42,19 @@ impl Listing {
         Self { addresses: addresses.to_owned(), place: two(place), out: two(out), name: name.map(str::to_owned) }
     }
 
-    /// Whether it was written in another folder, of which this one is a copy.
+    /// Whether it is known to have been written in this very folder.
+    ///
+    /// One with the same inode at another path may be another mount of that, or a snapshot. But only in the folder itself does
+    /// the writer hold its lock.
+    pub fn is_shown_to_be_of(&self, folder: &Path) -> io::Result<bool> {
+        let (inode, path) = place_of(folder)?;
+        Ok(self
+            .place
+            .as_ref()
+            .is_none_or(|then| then.1 == path || then.0 == inode && Lock::is_held(folder, &lock_of(then))))
+    }
+
+    /// Whether it is known to have been written in another folder, of which this one is a copy.
     pub fn is_copied_to(&self, folder: &Path) -> io::Result<bool> {
         let (inode, path) = place_of(folder)?;
         Ok(self.place.as_ref().is_some_and(|then| then.0 != inode && then.1 != path))
@@ -60,6 +74,11 @@ impl fmt::Display for Listing {
         self.out.iter().try_for_each(|(node, digest)| write!(f, "{BEFORE_OUT}{node} {digest}"))?;
         self.name.iter().try_for_each(|name| write!(f, "{BEFORE_NAME}{name}"))
     }
+}
+
+/// What the writers of the list at this place lock. A job that starts in a snapshot of it takes another lock.
+pub fn lock_of((_, path): &(u64, String)) -> String {
+    format!("peers-{path}")
 }
 
 /// Gives a folder's inode and a digest of its path. A copy has neither. Any host that sees the folder itself finds at least one.

@@ -151,6 +151,10 @@ pub fn request(job: &Job) -> Result<Value> {
     if let Some(step) = step_of(job) {
         request["step"] = json!(step);
     }
+    // The example script goes by this, since the user may give a run id of their own.
+    if let Some(number) = crate::allocation::variable::<String>("SLURM_JOB_ID") {
+        request["slurm_job"] = json!(number);
+    }
     if !job.task.evaluated().is_empty() {
         request["began"] = json!(SystemTime::now());
     }
@@ -186,6 +190,11 @@ fn vouches_for(job: &Job, request: &Value) -> bool {
 
 /// `thresh check`: succeeds if OUT holds the whole, unchanged result of the job with these arguments.
 pub fn check_result(job: &Job) -> Result<()> {
+    check_vouched_result(job, false)
+}
+
+/// The same. If the result `is_vouched_for`, reads that cannot be compared need neither a name nor an id.
+pub fn check_vouched_result(job: &Job, is_vouched_for: bool) -> Result<()> {
     recover(&job.assembly.out)?;
     let (found, wanted, place) = (out::verify(&job.assembly.out)?, request(job)?, job.assembly.out.display());
     let ensure_same = |key: &str| {
@@ -217,7 +226,7 @@ pub fn check_result(job: &Job) -> Result<()> {
         "cannot tell whether {place} is of these inputs, since {unsure} was a pipe or a stream, is gone, or is another node's"
     );
     ensure!(
-        vouches_for(job, &found),
+        is_vouched_for || vouches_for(job, &found),
         "{doubt}; give both the job and `check` a --job-name that no other job has, and the same --run-id if any"
     );
     ensure!(

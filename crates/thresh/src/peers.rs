@@ -62,12 +62,12 @@ pub fn run(job: &Job, hook: PlatformHook) -> Result<()> {
     let (cleanup, disk) = (attempt.cleanup(), NodeDisk::open(&state, &attempt.placement, node_id)?);
     config.jobs_beside = jobs_beside(&cleanup.identity, &state, (node_id, attempt.resumed.as_ref()))?;
     config.unconfirmed_streams.extend(attempt.pipes.unread());
-    config.disk_room = Some(room_for(&config, state.free_bytes()));
-    state.write_peers(&config, &config.spec.peers, node_id)?;
+    config.disk_room = Some(room_for(&config, Some(&state)));
+    let listing_lock = state.write_peers(&config, &config.spec.peers, node_id)?;
     let node = StandaloneNode { config, disk, listener, secret_file, shows_progress: node_id == 0 };
     let end = node.run(attempt.pipes, hook)?;
     cleanup.run(&state, &end.outcome, Some(&end));
-    drop((node_lock, lock));
+    drop((listing_lock, node_lock, lock));
     if cleanup.removes_state(&end.outcome) {
         state.remove_if_unused();
     }
@@ -122,7 +122,7 @@ fn run_without_folder(
         }
     };
     config.jobs_beside = listing.map(|it| it.beside).unwrap_or_default();
-    let disk_room = is_full.then(|| room_for(&config, 0));
+    let disk_room = is_full.then(|| room_for(&config, None));
     let spill_dir = StateDir::path_of(job);
     let mut config = Config { node: node_id, spill_dir, lacks_folder: true, is_folder_unread, disk_room, ..config };
     compare_pipes(&mut pipes, &config, &listener, secret_file)?;
@@ -208,8 +208,11 @@ fn resources(job: &Job, peers: &[String], node_id: usize) -> Result<Resources> {
     Resources::of_one_node(job, machine::cores() / neighbours, neighbours)
 }
 
-fn room_for(config: &Config, free_bytes: u64) -> DiskRoom {
-    DiskRoom { free_bytes, packed_per_byte: input_size::packed_per_byte(&config.inputs) }
+/// There is no `state` folder if the disk is full.
+fn room_for(config: &Config, state: Option<&StateDir>) -> DiskRoom {
+    let free_bytes = state.map_or(0, StateDir::free_bytes);
+    let filesystem = state.and_then(StateDir::filesystem).unwrap_or_else(thresh_files::unique_number);
+    DiskRoom { free_bytes, filesystem, packed_per_byte: input_size::packed_per_byte(&config.inputs) }
 }
 
 /// A forced run takes forced commands on other hosts for restarts of its nodes, and they would succeed with its contigs. So

@@ -6,7 +6,7 @@
 //! launch.json      what `assemble` gave the nodes that it started
 //! rendezvous-*/    where the tasks of `srun` find each other
 //! job-ID/node-N/   one node's saved batches and checkpoints, its `pid`, and its copy of the job's record
-//! job-ID/hosts/    in `OUT/state` under `srun`: the record, and an empty file for each disk that has taken part
+//! job-ID/hosts/    in `OUT/state` under `srun`: the record, and a file for each disk that has taken part
 //! .thresh-*        locks, and marks that say which of these thresh has made
 //! ```
 //!
@@ -22,12 +22,12 @@ use bytesize::ByteSize;
 use rayon::prelude::*;
 use serde::de::DeserializeOwned;
 use thresh_cluster::{Config, Declared, SavedJob, SourceKind, out_digest};
-use thresh_files::{Access, JobFolder, Lock, Mark, MarkedFolder, NodeFiles, RECORD, SharedFolder};
+use thresh_files::{Access, JobFolder, Lock, Mark, MarkedFolder, Mount, NodeFiles, RECORD, SharedFolder};
 use thresh_transport::Secret;
 
 use crate::args::Job;
 use crate::input_size::InputSize;
-use crate::listing::{Listing, place_of};
+use crate::listing::{Listing, lock_of, place_of};
 use crate::lock::{self, FolderLock};
 use crate::look::Look;
 use crate::record::upgrade::first_release::may_be_old_folder;
@@ -45,6 +45,9 @@ const HOSTS: &str = "hosts";
 
 /// Two copies of a file's batches are smaller than this many times the file, unless it is compressed unusually well.
 const MOST_GROWTH: u64 = 8;
+
+/// A client holds the lock of the list of peers only for a moment, even on a crowded machine.
+const TIME_FOR_CLIENTS: Duration = Duration::from_secs(30);
 
 /// Takes a short look into the state folder before any node watches that disk, and ends the process if it hangs.
 pub fn unless_hung<T>(job: &Job, look: impl FnOnce() -> T) -> T {
@@ -86,6 +89,11 @@ impl StateDir {
     /// The id of that job, if the command names one so.
     pub fn job_named_by(job: &Job) -> Option<u64> {
         job_at(job.cluster.state_dir.as_ref()?)
+    }
+
+    /// The same by its name alone, since only other hosts may have that folder.
+    pub fn job_named_on_any_host(job: &Job) -> Option<u64> {
+        id_of(job.cluster.state_dir.as_ref()?)
     }
 
     pub fn path(&self) -> &Path {
@@ -139,10 +147,14 @@ impl StateDir {
     }
 
     /// Fails if a job may be here that [`Self::folders`] passes over, since other reads would take the place of its own.
-    pub fn ensure_no_hidden_job(&self) -> Result<()> {
+    /// `is_known` tells the ids of the command's jobs from a colleague's.
+    pub fn ensure_no_hidden_job(&self, is_known: impl Fn(u64) -> bool) -> Result<()> {
         for id in self.job_ids()? {
             let job = self.job_folder(id);
-            job.ensure_usable_or_foreign().map_err(|error| cannot_read(&job.0, error))?;
+            let is_bare = |name: &String| MarkedFolder::at(job.0.join(name)).is_surely_unmarked();
+            let may_hold_reads = || !names_in(&job.0).is_ok_and(|names| names.iter().all(is_bare));
+            job.ensure_usable_or_foreign(is_known(id) && may_hold_reads())
+                .map_err(|error| cannot_read(&job.0, error))?;
         }
         Ok(())
     }
@@ -193,15 +205,23 @@ impl StateDir {
         self.0.write(name, content.as_bytes()).map_err(|error| cannot_write(&self.path().join(name), error))
     }
 
-    /// Tells clients how to reach the job.
-    pub fn write_peers(&self, config: &Config, addresses: &[String], rank: usize) -> Result<()> {
+    /// Tells clients how to reach the job. The caller holds the lock for as long as that runs: see [`Listing::is_shown_to_be_of`].
+    pub fn write_peers(&self, config: &Config, addresses: &[String], rank: usize) -> Result<Lock> {
         let place = place_of(self.path()).map_err(|error| cannot_write(&self.path().join(PEERS), error))?;
         let (addresses, out) = (addresses.join("\n"), Some((rank, out_digest(&config.out))));
-        self.write(PEERS, &Listing { addresses, place: Some(place), out, name: Some(config.spec.name()) }.to_string())
+        let lock = lock::acquire(self.path(), &lock_of(&place), Access::Shared, TIME_FOR_CLIENTS)?;
+        self.write(PEERS, &Listing { addresses, place: Some(place), out, name: Some(config.spec.name()) }.to_string())?;
+        Ok(lock)
     }
 
     pub fn free_bytes(&self) -> u64 {
         rustix::fs::statvfs(self.path()).map_or(u64::MAX, |it| it.f_bavail.saturating_mul(it.f_frsize))
+    }
+
+    /// See [`thresh_cluster::DiskRoom::filesystem`]. A folder with a quota of its own shows that as the filesystem's size.
+    pub fn filesystem(&self) -> Option<u64> {
+        let size = rustix::fs::statvfs(self.path()).ok()?.f_blocks;
+        Some(xxhash_rust::xxh3::xxh3_64_with_seed(Mount::at(self.path())?.name()?.as_bytes(), size))
     }
 
     /// Refuses a new job if the `copies` of the batches on the nodes `here`, out of `nodes` that share the inputs, cannot fit.

@@ -426,7 +426,7 @@ impl Follower {
             finished_jobs: self.config.finished_jobs.iter().copied().filter(|&job| job != known.job).collect(),
             segment_prefixes: self.store.segment_prefixes(),
             jobs_beside: self.config.jobs_beside.clone(),
-            has_published: self.config.published.is_some(),
+            has_published: out::may_have_published(&self.config, self.manifest.inspect(JobManifest::key)),
             stop: known.stop,
         });
         let report = Report {

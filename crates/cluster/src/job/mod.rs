@@ -146,6 +146,7 @@ fn finish(publisher: &Publisher, mut assemble_and_publish: impl FnMut() -> Resul
     reporter.begin_stage(PUBLISHING_STAGE);
     reporter.finish_at(Phase::PUBLISH);
     if config.spec.serve {
+        crate::out::remove_outdated(config, (updates.key(), member.view.epoch), &confirmed.success);
         reporter.set_state(State::Published);
         updates.wait_for(&member.team, |update| update.stop == Some(Stop::WithContigs))?;
         confirmed = ensure_published(true)?;

@@ -36,7 +36,11 @@ const PAUSE_POLL: Duration = Duration::from_secs(2);
 
 /// The addresses in a copy of a state folder lead to the job of the original, until another is started in the copy.
 #[derive(Debug, thiserror::Error)]
-#[error("{} is a copy of another job's state folder, and no job has been started in it", .0.display())]
+#[error(
+    "{} is a copy of another job's state folder, or no job is seen to run in it; if it is only another mount of that, give \
+     the path that the job has, or its --peers, --job-name and --secret-file",
+    .0.display()
+)]
 struct Copied(PathBuf);
 
 /// The options that say how to reach a job.
@@ -120,7 +124,7 @@ impl Contact {
         let text =
             text.with_context(|| format!("cannot read the list of peers, {}", self.in_state(PEERS).display()))?;
         let listing = Listing::parse(&String::from_utf8(text)?);
-        ensure!(!listing.is_copied_to(&state)?, Copied(state));
+        ensure!(listing.is_shown_to_be_of(&state)?, Copied(state));
         Ok(Some(listing))
     }
 

@@ -50,7 +50,9 @@ impl Claims {
                 let is_new_host = manifests.is_empty() && disks.is_some();
                 identity.concerns(record)
                     && (record.stage != Stage::Kept || record.taken_up_by == Some(identity.command))
-                    && (is_new_host || manifests.iter().any(|it| it.may_have_published(&spec, result)))
+                    && (is_new_host
+                        || is_clearing_task(record, &identity)
+                        || manifests.iter().any(|it| it.may_have_published(&spec, result)))
             };
             Some(Found::all(job, &identity, Some(&state()?), scope).ok()?.iter().any(may_have_published))
         };
@@ -77,9 +79,11 @@ pub struct Survey<'a> {
 impl<'a> Survey<'a> {
     pub fn take(job: &'a Job, state: &'a StateDir, launcher: Launcher, scope: Scope) -> Result<Self> {
         let identity = Identity::of(job, launcher)?;
-        state.ensure_no_hidden_job()?;
-        StateDir::existing(&job.assembly.out.join(STATE)).iter().try_for_each(StateDir::ensure_no_hidden_job)?;
         let jobs = Found::all(job, &identity, Some(state), scope)?;
+        let is_known = |id| identity.folder_id(id) == id || jobs.iter().any(|it| it.id == id);
+        for folder in [state].into_iter().chain(&StateDir::existing(&job.assembly.out.join(STATE))) {
+            folder.ensure_no_hidden_job(is_known)?;
+        }
         // Its own OUT has the state of whichever sample went there last.
         let is_other_out = |out: &&Path| out.canonicalize().ok() != job.assembly.out.canonicalize().ok();
         let around_state = state.path().parent().filter(|_| state.path().ends_with(STATE) && !jobs.is_empty());
@@ -90,6 +94,7 @@ impl<'a> Survey<'a> {
             use_saved_pipes: job.cluster.use_saved_pipes,
             has_streams: !job.cluster.stream.is_empty(),
             lacks_files: job.assembly.paths()?.iter().any(|path| inputs::is_gone(path)),
+            doubts_stamps: job.assembly.paths()?.iter().any(|path| thresh_reads::Stamp::may_hide_edit(path)),
             receipts: Receipt::named_by(job),
             receipt_of_state: around_state.filter(is_other_out).and_then(Receipt::of),
         };
@@ -154,7 +159,10 @@ impl<'a> Survey<'a> {
         let (result, spec) =
             (claims.published.filter(|_| !self.command.force)?, setup::spec(self.job, Vec::new()).ok()?);
         let (identity, keep_state) = (self.command.identity.clone(), self.job.cluster.keep_state);
-        let has_published = |it: &&Found| it.manifests.iter().any(|it| it.may_have_published(&spec, result));
+        let has_published = |it: &&Found| {
+            is_clearing_task(&it.record, &identity)
+                || it.manifests.iter().any(|it| it.may_have_published(&spec, result))
+        };
         let job = self
             .jobs
             .iter()
@@ -200,7 +208,8 @@ impl<'a> Survey<'a> {
         let (identity, last) = (self.command.identity.clone(), self.jobs.iter().map(|it| it.record.generation).max());
         let fresh = identity.record(last.map_or(0, |it| it + 1), Some(nodes), inputs.clone());
         let first_results = Some(Vec::from_iter(self.command.receipts.iter().map(|it| it.id)));
-        let fresh = Record { earlier_jobs: self.finished_jobs(), first_results, ..fresh };
+        let slurm_job = crate::allocation::variable("SLURM_JOB_ID");
+        let fresh = Record { earlier_jobs: self.finished_jobs(), first_results, slurm_job, ..fresh };
         let record = match resumed.map(|it| it.record.clone()) {
             Some(record) if self.command.folder.is_some() => Record { command: fresh.command, ..record },
             Some(record) if record.nodes.is_some() => record,
@@ -212,8 +221,8 @@ impl<'a> Survey<'a> {
         let id = match (resumed, self.scope) {
             (Some(found), _) => found.id,
             // Peers that share a state folder have no other way to agree on the job's.
-            (None, Scope::Node(node)) => self.state.free_folder(identity.mark().job, node).id,
-            (None, _) => thresh_files::unique_number(),
+            (None, Scope::Node(node)) => self.state.free_folder(identity.folder_id(0), node).id,
+            (None, _) => identity.folder_id(thresh_files::unique_number()),
         };
         let (resumed, keep_state) = (resumed.cloned(), self.job.cluster.keep_state);
         // Streams are the reads of the command under which they are closed.
@@ -298,6 +307,11 @@ impl Attempt {
         }
         Some(())
     }
+}
+
+/// Whether a task of `srun` with this command has begun to delete the folder. Its manifests may have gone already.
+fn is_clearing_task(record: &Record, identity: &Identity) -> bool {
+    record.launcher.home().is_some() && record.stage == Stage::Spent && record.taken_up_by == Some(identity.command)
 }
 
 fn ensure_none_in_state(inputs: &[Declared], out: &Path) -> Result<()> {

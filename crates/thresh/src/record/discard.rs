@@ -3,11 +3,12 @@
 //! Saved batches may be the [only copy](is_only_copy) of their reads: those of a stream or a pipe, or of a file that is gone or
 //! has changed. Only the success of their own job deletes such batches, and only if their folder's own record
 //! [lets them go](success_frees) and the results are not on just one other host. A job that is replaced keeps them where they are.
+//! A backup goes with its job's success, unless the launcher knows that it must outlast OUT.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use rayon::prelude::*;
 use thresh_cluster::{Declared, Outcome, SourceKind};
 use thresh_files::Lock;
@@ -124,6 +125,15 @@ impl Cleanup {
         BTreeSet::from_iter(folders.iter().filter_map(|it| it.node)).into_par_iter().for_each(tidy);
     }
 
+    /// Removes the job's folders that are only [backups](super::Backup), once it has succeeded. Those of running nodes stay.
+    pub fn remove_backups(&self, state: &StateDir) {
+        for folder in self.folders_in(state).into_iter().flatten().filter(|it| Some(it.id) == self.id) {
+            if let Ok(_lock) = self.lock_task(state, &folder) {
+                folder.remove().unwrap_or_else(|error| tracing::warn!("{error:#}"));
+            }
+        }
+    }
+
     fn tidy(&self, folder: &NodeDir, job: Option<u64>, outcome: &Outcome, end: Option<&End>) -> Result<()> {
         let Some(mut found) = Found::read(folder, &self.identity)? else { return Ok(()) };
         // Two jobs of `--peers` can have one folder, and a node that could not write still has its last job's.
@@ -225,6 +235,17 @@ fn is_only_copy(found: &Found) -> bool {
 pub(super) fn success_frees(found: &Found, identity: &Identity) -> bool {
     let is_borrowed = !identity.assembles && found.record.command != Some(identity.command);
     found.record.stage != Stage::Kept && !is_borrowed || !is_only_copy(found)
+}
+
+/// Moves a node's batches and checkpoints to another folder of the same job, and removes what is left.
+pub fn empty_into(folder: &NodeDir, other: &NodeDir) -> Result<()> {
+    let [job, other_job] = [folder, other].map(|it| anyhow::Ok(it.saved_job()?.map(|it| it.id)));
+    let (place, other_place) = (folder.path().display(), other.path().display());
+    let complaint = || format!("{place} and {other_place} cannot be made one; remove the one that is not wanted");
+    ensure!(job?.zip(other_job?).is_none_or(|(job, other_job)| job == other_job), complaint());
+    folder.hand_work_to(other)?;
+    ensure!(!folder.list()?.iter().any(|it| it.starts_with(NodeDir::BATCHES)), complaint());
+    folder.remove()
 }
 
 fn takes_over(later: &Record, end: &Record) -> bool {

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use thresh_cluster::{Disk, File, Node};
 use thresh_files::NodeFiles;
 
-use super::{Found, Identity, Record, Stage, discard};
+use super::{Backup, Found, Identity, Record, Stage, discard};
 use crate::state::{NodeDir, StateDir};
 
 /// Where the nodes of a command keep their state, and the record that they keep there.
@@ -36,6 +36,7 @@ impl Placement {
             record.stage = if self.record.stage == Stage::Kept { record.stage.max(Stage::Kept) } else { record.stage };
             if self.takes_over {
                 (record.command, record.evaluated) = (self.fresh.command, self.fresh.evaluated);
+                record.slurm_job.clone_from(&self.fresh.slurm_job);
             }
             let taken_up_by = (record.stage >= Stage::Kept).then_some(self.identity.command);
             Record { command: record.command.or(self.record.command), is_replaced: false, taken_up_by, ..record }
@@ -61,6 +62,7 @@ pub struct NodeDisk {
     state: StateDir,
     pub folder: NodeDir,
     pub placement: Placement,
+    pub backup: Option<Arc<Backup>>,
     files: RwLock<Arc<NodeFiles>>,
     /// The record as it was last written, or `None` once the node has ended. The lock is held while writing.
     record: Mutex<Option<Record>>,
@@ -73,7 +75,7 @@ impl NodeDisk {
         let (files, record) = (RwLock::new(Arc::new(folder.open()?)), folder.record()?);
         folder.note_process()?;
         let record = Mutex::new(Some(record.unwrap_or_else(|| placement.record.clone())));
-        Ok(Self { state: state.clone(), folder, placement: placement.clone(), files, record })
+        Ok(Self { state: state.clone(), folder, placement: placement.clone(), backup: None, files, record })
     }
 
     /// Changes the record, and syncs it.
@@ -113,6 +115,11 @@ impl NodeDisk {
     pub fn close(&self) {
         self.record.try_lock_for(NodeFiles::LONGEST_CLOSING).into_iter().for_each(|mut record| *record = None);
         self.files().close();
+        self.backup.iter().for_each(|it| it.close());
+    }
+
+    fn in_backup<T>(&self, action: impl FnOnce(&Self) -> io::Result<T>) -> io::Result<()> {
+        self.backup.as_ref().map_or(Ok(()), |it| it.act(action).map(drop))
     }
 
     fn files(&self) -> Arc<NodeFiles> {
@@ -124,7 +131,7 @@ impl NodeDisk {
         let (mut record, Placement { id, identity, fresh, .. }) = (self.record.lock(), &self.placement);
         let Some(node) = self.folder.node.filter(|_| record.is_some()) else { anyhow::bail!("the node has ended") };
         if Found::read(&self.folder, identity)?.is_some_and(|it| it.has_batches) {
-            let aside = self.state.free_folder(id.rotate_left(1) ^ other_job, node);
+            let aside = self.state.free_folder(identity.folder_id(id.rotate_left(1) ^ other_job), node);
             self.folder.move_to(&aside)?;
             Found::read(&aside, identity)?.map_or(Ok(()), |found| discard::keep(&aside, found, identity))?;
         }
@@ -141,7 +148,8 @@ impl Disk for NodeDisk {
     }
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        Disk::open(&*self.files(), name)
+        let file = Disk::open(&*self.files(), name)?;
+        self.backup.iter().try_fold(file, |file, backup| backup.of_file(name, file))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -153,14 +161,15 @@ impl Disk for NodeDisk {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.files().sync()
+        self.files().sync().and_then(|()| self.in_backup(Self::sync))
     }
 
     fn restore_notes(&self) -> io::Result<bool> {
-        self.files().restore_notes()
+        self.in_backup(Self::restore_notes).and(self.files().restore_notes())
     }
 
     fn begin_anew(&self, other_job: u64) -> io::Result<bool> {
+        self.in_backup(|it| it.begin_anew(other_job))?;
         self.leave_folder_to(other_job).map(|()| true).map_err(|error| io::Error::other(format!("{error:#}")))
     }
 }

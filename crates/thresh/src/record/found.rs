@@ -71,7 +71,31 @@ impl Found {
             let home = found.record.launcher.home().and_then(|home| Self::in_home(Path::new(home), found.id, identity));
             home.into_iter().for_each(|copy| found.merge(copy));
         }
+        for found in jobs.values_mut().filter(|it| it.has_lost_hosts_in(&job.assembly.out)) {
+            (found.disks, found.is_at_home) = (Some(BTreeSet::new()), true);
+        }
         Ok(jobs.into_values().collect())
+    }
+
+    /// Whether it is an unfinished or kept job of `srun` that has most of its folders in this OUT, and no list of hosts there. A
+    /// cleaner has then deleted that, since the user who abandons a job removes its folders too.
+    fn has_lost_hosts_in(&self, out: &Path) -> bool {
+        let Self { record, manifests, folders, .. } = self;
+        let is_in_out = || {
+            self.path
+                .parent()?
+                .canonicalize()
+                .ok()
+                .filter(|it| out.join(STATE).canonicalize().is_ok_and(|home| home == *it))
+        };
+        let has_published = |result| manifests.iter().any(|it| it.has_closings_of(result));
+        self.disks.is_none()
+            && record.launcher.home().is_some()
+            && !(record.is_replaced || self.is_spent() || manifests.is_empty())
+            && self.nodes().is_some_and(|nodes| 2 * folders.len() > nodes)
+            && is_in_out().is_some()
+            && (record.stage == Stage::Kept
+                || thresh_files::out::held(out).is_ok_and(|it| !it.is_some_and(has_published)))
     }
 
     /// What the home of a job of `srun` knows of it.

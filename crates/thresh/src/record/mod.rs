@@ -11,10 +11,12 @@
 //! | `decide` | Turns those into resume, begin or refuse. It does no I/O |
 //! | `attempt` | Carries that out, for any launcher |
 //! | `disk` | Keeps the record of a running node up to date |
+//! | `backup` | Writes what a node saves to a second folder too |
 //! | `discard` | Deletes the folders that are of no more use |
 //! | `upgrade` | Gives the folders of the first release their records |
 
 mod attempt;
+mod backup;
 mod decide;
 mod discard;
 mod disk;
@@ -28,10 +30,11 @@ use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use thresh_cluster::{Declared, SourceChecksum, SourceId, Task};
 use thresh_files::Mark;
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 pub use self::attempt::{Attempt, Claims, Refusal, Survey};
-pub use self::discard::Cleanup;
+pub use self::backup::{Backup, warn_of_no_backup};
+pub use self::discard::{Cleanup, empty_into};
 pub use self::disk::{NodeDisk, Placement};
 pub use self::found::{Found, Scope, jobs_beside};
 use crate::args::Job;
@@ -73,6 +76,9 @@ pub struct Record {
     /// The ids of the results that its command was to replace or to evaluate when it began. Earlier releases did not note them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub first_results: Option<Vec<u64>>,
+    /// The Slurm job that ran that command. By this the example script for Slurm knows that the saved reads are its own.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub slurm_job: Option<String>,
 }
 
 /// Begins the last field of a record's text, which is a checksum of all before it. Earlier releases ignore it, and write none.
@@ -180,6 +186,13 @@ impl Identity {
         self.launcher.mark(self.name.as_deref())
     }
 
+    /// Makes a number the [`Found::id`] of a job. Its upper half then stands for the user and the job's name, so that the folder
+    /// is recognised even if it gets another owner and cannot be entered.
+    pub fn folder_id(&self, number: u64) -> u64 {
+        let (name, user) = (self.name.as_deref().unwrap_or_default(), rustix::process::geteuid().as_raw());
+        xxh3_64_with_seed(name.as_bytes(), user.into()) << 32 | u64::from(number as u32)
+    }
+
     /// Whether the command resumes or replaces that job of its name, as opposed to leaving it alone. Jobs of `srun` with
     /// other OUTs often share a scratch folder, so those count only once they have finished, and if they name the same reads.
     pub fn concerns(&self, record: &Record) -> bool {
@@ -208,6 +221,7 @@ impl Identity {
             was_unread: false,
             copy: 0,
             first_results: None,
+            slurm_job: None,
         }
     }
 }

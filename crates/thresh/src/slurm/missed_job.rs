@@ -21,11 +21,27 @@ pub fn note_late_tasks(config: &mut Config, list: &PeerList) {
     }
 }
 
-/// Whether this step's job has begun without this task, is over, and has left what `thresh check` accepts for this command.
-pub fn has_succeeded(job: &Job, step: &Step) -> bool {
-    let Ok(Some((id, request))) = out::held_request(&job.assembly.out) else { return false };
-    request["step"] == step.name()
-        && request[LATE_TASKS].as_array().is_some_and(|late| late.contains(&json!(step.task)))
-        && !out::is_serving(&job.assembly.out, id)
-        && output::check_result(job).is_ok()
+/// A task's way to find out whether it has missed its job.
+pub struct MissedJob<'a> {
+    job: &'a Job,
+    step: &'a Step,
+    /// The id of the result that OUT held when the command began, unless that could not be read.
+    first_result: Option<Option<u64>>,
+}
+
+impl<'a> MissedJob<'a> {
+    pub fn new(job: &'a Job, step: &'a Step) -> Self {
+        Self { job, step, first_result: out::held(&job.assembly.out).ok() }
+    }
+
+    /// Whether this step's job has begun without this task, is over, and has left what `thresh check` accepts for this command.
+    /// A job that has published since the command began is the one that it would have joined, so its reads need no name.
+    pub fn has_succeeded(&self) -> bool {
+        let Self { job, step, first_result } = *self;
+        let Ok(Some((id, request))) = out::held_request(&job.assembly.out) else { return false };
+        request["step"] == step.name()
+            && request[LATE_TASKS].as_array().is_some_and(|late| late.contains(&json!(step.task)))
+            && !out::is_serving(&job.assembly.out, id)
+            && output::check_vouched_result(job, first_result.is_some_and(|first| first != Some(id))).is_ok()
+    }
 }

@@ -5,20 +5,25 @@
 //! A job that is requeued may get other hosts, or the same in another order. So a task is not the node of its own number.
 //! It claims a folder that its host has, and the list of peers numbers the nodes to match.
 
+mod backups;
 mod flags;
 mod last_step;
 mod missed_job;
 mod peer_list;
 mod rendezvous;
+mod spares;
 mod state_place;
 
 use std::path::Path;
 use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use thresh_cluster::{Config, Location, Outcome, Success};
-use thresh_files::Access;
+use thresh_files::{Access, Mount};
 
+use self::backups::Backups;
+use self::missed_job::MissedJob;
 use self::peer_list::{Claim, Current, Findings, Folder, Needs, Objection, PeerList, Place, Registration};
 use self::rendezvous::Rendezvous;
 pub use self::rendezvous::has_met_in;
@@ -34,10 +39,11 @@ use crate::{allocation, end, inputs, machine, output};
 
 /// Runs this task's node until the job ends.
 pub fn run(job: &Job, step: &Step, hook: PlatformHook) -> Result<()> {
+    let missed = MissedJob::new(job, step);
     // Under `--force` it would wait for tasks that have ended. But a stream may be about to bring them other reads.
-    let is_done = job.assembly.force && job.cluster.stream.is_empty() && missed_job::has_succeeded(job, step);
-    match (!is_done).then(|| take_part(job, step, hook)) {
-        Some(result) if result.is_ok() || !missed_job::has_succeeded(job, step) => result,
+    let is_done = job.assembly.force && job.cluster.stream.is_empty() && missed.has_succeeded();
+    match (!is_done).then(|| take_part(job, step, &missed, hook)) {
+        Some(result) if result.is_ok() || !missed.has_succeeded() => result,
         _ => end::into_result(job, success_in(&job.assembly.out)),
     }
 }
@@ -46,20 +52,21 @@ fn success_in(out: &Path) -> Outcome {
     Outcome::Published(Success { place: out.display().to_string(), ..Success::default() })
 }
 
-fn take_part(job: &Job, step: &Step, hook: PlatformHook) -> Result<()> {
+fn take_part(job: &Job, step: &Step, missed: &MissedJob, hook: PlatformHook) -> Result<()> {
     let (out, scope) = (&job.assembly.out, Scope::AtMost(step.tasks_here + 1));
     let launcher = Launcher::Srun { home: std::path::absolute(out.join(STATE))?.to_string_lossy().into_owned() };
-    let own_state = |shared: &StateDir| state_place::choose(job, &launcher, shared);
+    let own_state = |shared: &StateDir| state_place::choose(job, step, &launcher, shared);
     let claims = Claims::on_out(job, &launcher, scope, || own_state(&StateDir::existing(&out.join(STATE))?).ok())?;
     let shared = StateDir::create(&out.join(STATE))?;
     let home_lock = shared.lock(out, Access::Shared)?;
     shared.ensure_replaceable(&[PEERS])?;
     upgrade::run(job, launcher.clone(), &shared, None)?;
-    let state = own_state(&shared)?;
-    let locks: [FolderLock; 2] = [home_lock, state.lock(out, Access::Shared)?];
-    upgrade::run(job, launcher.clone(), &state, None)?;
-    let survey = Survey::take(job, &state, launcher, scope)?;
     let rendezvous = Rendezvous::new(&shared, Launcher::Local.mark(Some("rendezvous")), step, job.cluster.pause_limit);
+    let report = |error: &anyhow::Error| rendezvous.report(&step.node_name, error);
+    let state = own_state(&shared).inspect_err(report)?;
+    let locks: [FolderLock; 2] = [home_lock, state.lock(out, Access::Shared).inspect_err(report)?];
+    upgrade::run(job, launcher.clone(), &state, None).inspect_err(report)?;
+    let survey = Survey::take(job, &state, launcher, scope).inspect_err(report)?;
     let leave_early = |locks, result| {
         rendezvous.withdraw();
         drop(locks);
@@ -74,18 +81,19 @@ fn take_part(job: &Job, step: &Step, hook: PlatformHook) -> Result<()> {
     let task = Task { job, step, state: &state, shared: &shared, survey: &survey, claims };
 
     let host = job.cluster.address.clone().unwrap_or_else(|| step.address());
-    let listener = node::listen(&host, 0).with_context(|| format!("cannot listen on {host}; check --address"))?;
+    let listener = node::listen(&host, 0).with_context(|| format!("cannot listen on {host}; check --address"));
+    let resources = Resources::of_one_node(job, step.cores.min(machine::cores()), step.tasks_here);
+    let (listener, resources) = (listener.inspect_err(report)?, resources.inspect_err(report)?);
     let secret_file = shared.secret_file(job)?;
     let address = format!("{host}:{}", listener.local_addr()?.port());
     let (list, place, attempt) = match task.meet(&rendezvous, address.clone(), &secret_file) {
-        Err(error) if missed_job::has_succeeded(job, step) => return leave_early(locks, Err(error)),
+        Err(error) if missed.has_succeeded() => return leave_early(locks, Err(error)),
         met => met.inspect_err(|_| rendezvous.withdraw())?,
     };
     if list.tasks.contains_key(&step.task) {
         output::give_up(job, |_| claims.forfeited.is_some(), None)?;
     }
 
-    let resources = Resources::of_one_node(job, step.cores.min(machine::cores()), step.tasks_here)?;
     let mut config = Config { node: place.node, ..attempt.configure(job, claims, list.peers.clone(), &resources)? };
     config.late_address = Some(address).filter(|_| !list.tasks.contains_key(&step.task));
     missed_job::note_late_tasks(&mut config, &list);
@@ -96,15 +104,12 @@ fn take_part(job: &Job, step: &Step, hook: PlatformHook) -> Result<()> {
     if job.cluster.serve && !list.is_resumed && job.cluster.stream.is_empty() && output::check_result(job).is_ok() {
         config.forfeited = thresh_files::out::held(out)?;
     }
-    if job.cluster.state_dir.is_none() && state.path() == shared.path() {
+    if task.saves_in_out() {
         config.spill_dir = state_place::scratch_root();
     }
     tracing::debug!("task {} has {} threads and {} MiB", step.task, config.threads, config.memory >> 20);
 
-    let home = attempt.placement.record.launcher.home().filter(|&it| Some(it) != task.home());
-    // If that OUT has been renamed, its path may be another job's by now.
-    let home = home.filter(|it| Found::in_home(Path::new(it), list.id, &survey.command.identity).is_some());
-    let home = home.map_or_else(|| Ok(shared.clone()), |it| StateDir::create(Path::new(it)))?;
+    let home = task.home_of(&attempt)?;
     // Where Slurm has given a host up, the last task of this node lives on until it gives up too.
     let node_lock = state.lock_task(list.id, place.node, config.pause_limit.max(TIME_TO_DIE));
     let (cleanup, node_lock) = (attempt.cleanup(), node_lock.map_err(|error| Transient(format!("{error:#}")))?);
@@ -113,23 +118,25 @@ fn take_part(job: &Job, step: &Step, hook: PlatformHook) -> Result<()> {
     let shows_progress = list.tasks.keys().next() == Some(&step.task);
     let warning = shows_progress.then(|| flags::warn_if_missing(step));
     // Each task writes the list, since any other may have died by now.
-    shared.write_peers(&config, &rendezvous.addresses(&list), place.node)?;
+    let listing_lock = shared.write_peers(&config, &rendezvous.addresses(&list), place.node)?;
     if shows_progress {
         cleanup.tidy_home(&shared, None);
         tracing::info!("tasks keep their state in {}", state.path().display());
         list.loss.iter().for_each(|loss| tracing::warn!("{loss}"));
     }
 
-    let disk = NodeDisk::open(&state, &attempt.placement, place.node)?;
+    let mut disk = NodeDisk::open(&state, &attempt.placement, place.node)?;
+    let backups = task.saves_in_out().then(|| Backups::begin(job, &shared, &list, &attempt, &mut disk)).transpose()?;
     let node = StandaloneNode { config, disk, listener, secret_file, shows_progress };
     let mut end = node.run(attempt.pipes, hook)?;
-    if matches!(end.outcome, Outcome::Failed(_)) && missed_job::has_succeeded(job, step) {
+    if matches!(end.outcome, Outcome::Failed(_)) && missed.has_succeeded() {
         end.outcome = success_in(out);
     }
     [&shared, &home].into_iter().for_each(|it| cleanup.tidy_home(it, Some(&end.outcome)));
     cleanup.run(&state, &end.outcome, Some(&end));
+    backups.into_iter().flatten().for_each(|it| it.finish(&cleanup, &end));
     rendezvous.leave(&list, &end.outcome);
-    drop((node_lock, locks));
+    drop((listing_lock, node_lock, locks));
     if cleanup.removes_state(&end.outcome) {
         [&state, &shared, &home].into_iter().for_each(StateDir::remove_if_unused);
     }
@@ -154,12 +161,13 @@ impl Task<'_> {
     fn meet(&self, rendezvous: &Rendezvous, address: String, secret_file: &Path) -> Result<(PeerList, Place, Attempt)> {
         let Self { job, step, survey, claims, .. } = *self;
         let (command, own) = (&survey.command, survey.attempt(step.tasks, &self.host_name()));
+        let own = own.and_then(|attempt| self.ensure_fit(&attempt).map(|()| attempt));
         let (own, refusal) = match own.map_err(|error| error.downcast::<Refusal>()) {
-            Ok(attempt) => (self.ensure_fit(&attempt).map(|()| Some(attempt))?, None),
+            Ok(attempt) => (Some(attempt), None),
             Err(Ok(Refusal(reason))) => (None, Some(reason)),
             // Only the other tasks can tell whether a file that is gone has been saved.
             Err(Err(_)) if command.lacks_files && survey.meant().is_none() => (None, None),
-            Err(Err(error)) => return Err(error),
+            Err(Err(error)) => return Err(error).inspect_err(|it| rendezvous.report(&step.node_name, it)),
         };
         let is_serving = |id| job.cluster.serve && thresh_files::out::is_serving(&job.assembly.out, id);
         let is_unchanged = |it: &Attempt| {
@@ -171,6 +179,7 @@ impl Task<'_> {
             use_saved_pipes: command.use_saved_pipes,
             may_have_published: claims.published.is_some() || claims.forfeited.is_some_and(is_serving),
             has_begun_it: survey.meant().is_some_and(|it| it.record.command == Some(command.identity.command)),
+            new_id: command.identity.folder_id(thresh_files::unique_number()),
         };
         let current = survey.meant().filter(|it| it.record.launcher.home() == self.home()).map(Current::of);
         let resumed = own.as_ref().and_then(|it| it.resumed.as_ref());
@@ -188,6 +197,8 @@ impl Task<'_> {
             crowded: resumed
                 .filter(|_| command.has_streams || command.lacks_files)
                 .map_or(Ok(Vec::new()), |it| self.crowded(it))?,
+            stores_out: self.saves_in_out() && Mount::at(self.shared.path()).is_some_and(|it| it.is_on_this_machine()),
+            failure: None,
         };
         let claim = resumed.and_then(|it| self.folder_in(it)).map(|it| self.claim(it)).transpose()?;
         let registration = Registration { address, disk: self.disk_name(), claim, findings };
@@ -197,8 +208,13 @@ impl Task<'_> {
             if current.is_none() && all.values().any(|it| it.claim.is_some() && it.findings.kept.is_none()) {
                 return None;
             }
+            // Nor does a new host see the job whose folder the command names.
+            let unseen = StateDir::job_named_on_any_host(job).filter(|_| command.folder.is_none());
+            if all.values().filter_map(|it| it.claim).any(|it| Some(it.job) == unseen) {
+                return None;
+            }
             let list = PeerList::of(all, current.as_ref(), needs);
-            let running = last_step::refusal(self.shared, secret_file, rendezvous.follows_step_of(step.job));
+            let running = last_step::refusal(self.shared, secret_file, rendezvous, step);
             Some(PeerList { refusal: running.or(list.refusal), ..list })
         })?;
         if let Some(refusal) = &list.refusal {
@@ -234,6 +250,12 @@ impl Task<'_> {
     fn follow(&self, list: &PeerList) -> Result<Attempt> {
         let here = self.survey.jobs.iter().find(|it| it.id == list.id).cloned();
         let in_home = || Found::in_home(Path::new(list.home.as_ref()?), list.id, &self.survey.command.identity);
+        // If OUT has been lost, the tasks that have folders of the job are about to write its record there again.
+        let (began, limit) = (Instant::now(), Duration::from_secs(self.job.cluster.pause_limit));
+        let is_recorded = || here.is_some() || in_home().is_some_and(|it| it.disks.is_some());
+        while list.is_resumed && !is_recorded() && began.elapsed() < limit {
+            rendezvous::pause_since(began);
+        }
         let resumed = here.or_else(in_home);
         if list.is_resumed && resumed.is_none() {
             bail!(Transient(format!("cannot read the job's record in {}", list.home.as_deref().unwrap_or_default())));
@@ -295,8 +317,26 @@ impl Task<'_> {
             .iter()
             .filter(|it| !are_shared || is_of_task(it))
             .filter(|_| self.step.local_task == 0 && folders.len() > self.step.tasks_here)
+            // A spare stands in for one that a frozen task still has.
+            .filter(|it| {
+                !are_shared || self.state.lock_task(it.id, it.node.unwrap_or_default(), Duration::ZERO).is_ok()
+            })
             .map(describe)
             .collect()
+    }
+
+    /// The folder that has the job's record. For kept reads that is another OUT's, unless they have been copied with their record.
+    fn home_of(&self, Attempt { placement, .. }: &Attempt) -> Result<StateDir> {
+        let first = placement.record.launcher.home().filter(|&it| Some(it) != self.home() && !self.saves_in_out());
+        // If that OUT has been renamed, its path may be another job's by now.
+        let mut places = first.into_iter().flat_map(|it| [self.state.path(), Path::new(it)]);
+        let home = places.find(|it| Found::in_home(it, placement.id, &placement.identity).is_some());
+        home.map_or_else(|| Ok(self.shared.clone()), StateDir::create)
+    }
+
+    /// Whether it has chosen a state folder in OUT by itself.
+    fn saves_in_out(&self) -> bool {
+        self.job.cluster.state_dir.is_none() && self.state.path().starts_with(self.shared.path())
     }
 
     fn home(&self) -> Option<&str> {

@@ -39,10 +39,13 @@ pub struct Needs {
     pub may_have_published: bool,
     /// Whether it has itself begun the job that it means.
     pub has_begun_it: bool,
+    /// The id that a new job gets.
+    pub new_id: u64,
 }
 
 /// What one task tells the others.
 pub struct Registration {
+    /// It is [`NOWHERE`] if the task cannot start.
     pub address: String,
     /// Where it looks for folders: the name of its host, a plus sign, and a digest of the path of its state folder.
     pub disk: String,
@@ -62,6 +65,16 @@ pub struct Findings {
     pub sees_other_files: bool,
     /// If the host has more folders of the job than tasks, all of them.
     pub crowded: Vec<Folder>,
+    /// Whether it would save its reads in OUT, and that is stored on its own host.
+    pub stores_out: bool,
+    pub failure: Option<Failure>,
+}
+
+/// Why a task cannot start, whatever the others do.
+#[derive(PartialEq, Serialize, Deserialize)]
+pub struct Failure {
+    pub reason: String,
+    pub may_pass: bool,
 }
 
 /// Why a task would not start.
@@ -102,7 +115,7 @@ pub struct Place {
     pub brings_folder: bool,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct PeerList {
     /// The address of each node. It is [`NOWHERE`] for as many as tasks have not arrived.
     pub peers: Vec<String>,
@@ -116,6 +129,10 @@ pub struct PeerList {
     pub refusal: Option<String>,
     /// What the user has to be told, if the job starts afresh without having been asked to.
     pub loss: Option<String>,
+    /// Whether the refusal is worth a retry.
+    pub may_pass: bool,
+    /// The host that serves OUT to the others, if it is one of the job's and they save their reads there.
+    pub server: Option<String>,
 }
 
 impl Registration {
@@ -168,8 +185,22 @@ impl PeerList {
             )),
             _ => stranded_reads(all, &places, resumed?, needs.tasks),
         });
-        let id = resumed.map_or_else(thresh_files::unique_number, |it| it.id);
-        Self { peers, tasks: places, id, is_resumed: resumed.is_some(), home, refusal, loss }
+        let id = resumed.map_or(needs.new_id, |it| it.id);
+        let server = all.values().find(|it| it.findings.stores_out).map(|it| host_of_disk(&it.disk).to_owned());
+        let server = server.filter(|_| all.values().any(|it| !it.findings.stores_out));
+        Self { peers, tasks: places, id, is_resumed: resumed.is_some(), home, refusal, loss, may_pass: false, server }
+    }
+
+    /// The list of a step in which too many tasks cannot start.
+    pub fn of_failures(all: &BTreeMap<usize, Registration>) -> Self {
+        let failures = Vec::from_iter(all.values().filter_map(|it| Some((&it.disk, it.findings.failure.as_ref()?))));
+        let may_pass = 2 * failures.iter().filter(|(_, it)| !it.may_pass).count() < all.len();
+        let refusal = failures.iter().find(|(_, it)| it.may_pass == may_pass).map(|(disk, it)| {
+            format!("{} of {} tasks cannot start; on {}: {}", failures.len(), all.len(), host_of_disk(disk), it.reason)
+        });
+        let tasks = all.keys().map(|&task| (task, Place { node: task, brings_folder: false })).collect();
+        let refusal = refusal.or_else(|| Some("too many tasks cannot start".to_owned()));
+        Self { tasks, refusal, may_pass, ..Self::default() }
     }
 
     /// The node that each task is to be that was too late for the list. It is that of its own number, if that is free.
@@ -186,14 +217,14 @@ fn are_files_gone(all: &BTreeMap<usize, Registration>) -> bool {
 }
 
 /// Gives the reason of a task that would not start, unless one that knows more would resume the job. A new host knows less than
-/// one that has worked on the job, and one that lacks a mount knows less than one that sees the files.
+/// one that has worked on the job. One that lacks a mount is not heard while any sees the files.
 fn objection(all: &BTreeMap<usize, Registration>, resumed: Option<&Current>, is_any_kept: bool) -> Option<String> {
     let knowledge = |task: &Registration| {
         let epoch = task.claim.filter(|it| Some(it.job) == resumed.map(|it| it.id))?.epoch?;
         Some((!task.findings.lacks_files, Some(epoch)))
     };
-    let most = all.values().filter_map(knowledge).max();
-    all.values().find_map(|Registration { findings, .. }| {
+    let (most, are_gone) = (all.values().filter_map(knowledge).max(), are_files_gone(all));
+    all.values().filter(|it| are_gone || !it.findings.lacks_files).find_map(|Registration { findings, .. }| {
         let it = findings.refusal.as_ref().filter(|it| it.is_of_own_job || !is_any_kept)?;
         (Some((!findings.lacks_files, it.epoch)) >= most).then(|| it.reason.clone())
     })
@@ -296,7 +327,14 @@ mod tests {
     use super::*;
 
     fn job(tasks: usize, has_streams: bool, disks: BTreeSet<String>) -> (Current, Needs) {
-        let needs = Needs { tasks, has_streams, use_saved_pipes: false, may_have_published: false, has_begun_it: true };
+        let needs = Needs {
+            tasks,
+            has_streams,
+            use_saved_pipes: false,
+            may_have_published: false,
+            has_begun_it: true,
+            new_id: 8,
+        };
         (Current { id: 7, has_streams, disks, home: String::new() }, needs)
     }
 

@@ -2,6 +2,7 @@
 //!
 //! Each task registers its address there. Once all have, or most have and no more arrive, any task may write the list of
 //! peers. Only the first list gets its name, so all tasks read the same one. It keeps a place for each task that is late.
+//! A task that cannot start registers without an address, so that the others need not wait for it.
 //!
 //! The folder is named for the Slurm job, the number of times that it has been requeued, and the step. So the addresses
 //! of an earlier attempt are never taken for current. A registration is an empty file whose name holds all of its data,
@@ -19,8 +20,9 @@ use anyhow::{Context, Result, ensure};
 use thresh_cluster::Outcome;
 use thresh_files::{Mark, MarkedFolder, NodeFiles};
 
-use super::peer_list::{Findings, PeerList, Registration};
-use crate::exit::Transient;
+use super::peer_list::{Failure, Findings, PeerList, Registration};
+use crate::args::NOWHERE;
+use crate::exit::{self, TRY_AGAIN, Transient};
 use crate::slurm_step::Step;
 use crate::state::{StateDir, read_json};
 
@@ -45,6 +47,14 @@ fn folders_in(shared: &std::path::Path) -> impl Iterator<Item = MarkedFolder> {
         .map(|it| MarkedFolder::at(it.path()))
 }
 
+/// A step of another Slurm job whose tasks have met in the same OUT, or are meeting there.
+pub struct Rival {
+    pub addresses: Vec<String>,
+    /// Whether it has yet to draw up its list, and would wait for this step to give way.
+    pub goes_first: bool,
+}
+
+#[derive(Clone)]
 pub struct Rendezvous {
     folder: MarkedFolder,
     /// Those of other steps that were there when this task began. If it hangs, any that come later may be in use.
@@ -67,6 +77,19 @@ impl Rendezvous {
     pub fn follows_step_of(&self, job: u64) -> bool {
         let mut names = self.earlier.iter().filter_map(|it| it.path().file_name()?.to_str());
         names.any(|name| name.starts_with(&format!("{FOLDER_PREFIX}{job}.")))
+    }
+
+    /// The steps of other Slurm jobs than this that have not been refused.
+    pub fn rivals(&self, job: u64) -> Vec<Rival> {
+        let describe = |folder: MarkedFolder| {
+            let is_own = folder.path().file_name()?.to_str()?.starts_with(&format!("{FOLDER_PREFIX}{job}."));
+            let (names, is_lower) = (folder.list().ok().filter(|_| !is_own)?, folder.path() < self.folder.path());
+            let addresses = names.iter().filter_map(|name| Some(Registration::from_file_name(name)?.1.address));
+            let list = Self { folder, ..self.clone() }.list();
+            let rival = Rival { addresses: addresses.collect(), goes_first: is_lower && list.is_none() };
+            list.is_none_or(|it| it.refusal.is_none()).then_some(rival)
+        };
+        self.folder.path().parent().into_iter().flat_map(folders_in).filter_map(describe).collect()
     }
 
     /// Registers this task, and waits for the list of peers. If none is there yet, it may use `draw_up` to make one, unless
@@ -92,6 +115,16 @@ impl Rendezvous {
             }
             pause *= 2;
         }
+    }
+
+    /// Tells the other tasks that this one, on this `host`, cannot start. It waits a while for them to come and see that.
+    pub fn report(&self, host: &str, error: &anyhow::Error) {
+        let failure = Some(Failure { reason: format!("{error:#}"), may_pass: exit::code(error) == TRY_AGAIN });
+        let findings = Findings { failure, ..Findings::default() };
+        let registration = Registration { address: NOWHERE.to_owned(), disk: host.to_owned(), claim: None, findings };
+        let impatient = Self { limit: self.limit.min(LONGEST_GAP), ..self.clone() };
+        let _ = impatient.join(&registration, false, |_| None);
+        self.withdraw();
     }
 
     fn try_to_join(
@@ -123,9 +156,13 @@ impl Rendezvous {
                 last_arrival = Instant::now();
             }
             let gap = last_arrival.elapsed();
-            if present == self.tasks || 2 * present > self.tasks && gap > longest_gap {
+            let are_enough = 2 * registrations.values().filter(|it| it.address != NOWHERE).count() > self.tasks;
+            if present == self.tasks || are_enough && gap > longest_gap {
                 self.read_findings(&mut registrations).with_context(|| format!("cannot read {place}"))?;
-                if let Some(list) = draw_up(&registrations) {
+                registrations.retain(|_, it| it.address != NOWHERE || !are_enough);
+                let list =
+                    if are_enough { draw_up(&registrations) } else { Some(PeerList::of_failures(&registrations)) };
+                if let Some(list) = list {
                     self.propose(&list)?;
                     continue;
                 }
@@ -146,7 +183,7 @@ impl Rendezvous {
         }
     }
 
-    fn list(&self) -> Option<PeerList> {
+    pub fn list(&self) -> Option<PeerList> {
         self.folder
             .list()
             .ok()?
@@ -223,7 +260,7 @@ impl Rendezvous {
     }
 }
 
-fn pause_since(began: Instant) {
+pub fn pause_since(began: Instant) {
     std::thread::sleep((began.elapsed() / 4).clamp(SHORTEST_PAUSE, LONGEST_PAUSE));
 }
 

@@ -1,7 +1,8 @@
-//! Chooses the state folder of a task that has no `--state-dir`.
+//! Chooses the state folder of a task, which matters most if it has no `--state-dir`.
 //!
 //! A host's scratch space is fast, but many sites wipe it when an allocation ends, and no task can tell whether this one does.
-//! One crash may end an allocation. So reads that cannot be read again, or are to be kept, are saved in `OUT/state`.
+//! One crash may end an allocation. So reads that cannot be read again, or are to be kept, are saved in `OUT/state`,
+//! and the scratch space gets only their [backups](super::backups).
 
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -11,44 +12,40 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::args::Job;
 use crate::inputs::is_gone;
-use crate::lock::TIME_TO_DIE;
 use crate::record::{Found, Identity, Launcher, Scope, Stage};
 use crate::slurm_step::Step;
 use crate::state::{StateDir, unless_hung};
 
 /// Gives the task's state folder. `shared` is `OUT/state`.
-pub fn choose(job: &Job, launcher: &Launcher, shared: &StateDir) -> Result<StateDir> {
-    if job.cluster.state_dir.is_some() {
-        return StateDir::of(job);
-    }
+pub fn choose(job: &Job, step: &Step, launcher: &Launcher, shared: &StateDir) -> Result<StateDir> {
     let identity = Identity::of(job, launcher.clone())?;
     let jobs_in = |state: &StateDir| {
-        let all = Found::all(job, &identity, Some(state), Scope::AtMost(1))?.into_iter();
-        anyhow::Ok(all.filter(|it| it.record.launcher == *launcher && it.disks.is_some() && !it.folders.is_empty()))
+        let may_be_meant = |it: &Found| !it.record.is_replaced || it.record.names == identity.names;
+        let mut all = Found::all(job, &identity, Some(state), Scope::AtMost(1))?;
+        all.retain(|it| identity.concerns(&it.record) && it.is_at_home && it.disks.is_some() && may_be_meant(it));
+        anyhow::Ok(all.into_iter().filter(|it| !it.folders.is_empty()))
     };
     let lacks_files = job.assembly.paths()?.iter().any(|path| is_gone(path));
-    let must_last = job.cluster.keep_state || !job.cluster.stream.is_empty();
-    let may_be_meant = |it: &Found| !it.record.is_replaced || it.record.names == identity.names;
-    unless_hung(job, || {
+    let by_default = || {
         // An earlier release has saved all jobs in the scratch space.
-        let is_needed =
-            |it: Found| may_be_meant(&it) && (lacks_files || it.has_stream() || it.record.stage == Stage::Kept);
+        let is_needed = |it: Found| lacks_files || it.has_stream() || it.record.stage == Stage::Kept;
         let is_in_scratch = match StateDir::existing(&scratch_path(shared)) {
             Some(scratch) => scratch.has_old_folders()? || jobs_in(&scratch)?.any(is_needed),
             None => false,
         };
-        if !is_in_scratch && (must_last || jobs_in(shared)?.any(|it| may_be_meant(&it))) {
-            // A task that hangs where Slurm cannot end it still has its folder. Its successor begins an empty one beside that.
-            let task = Step::current().map_or(0, |step| step.task);
-            let spare = shared.path().join(format!("spare-{task}"));
-            let has_job = |state: &StateDir| anyhow::Ok(jobs_in(state)?.any(|it| may_be_meant(&it)));
-            let is_taken = || shared.lock_node(task, TIME_TO_DIE).is_err();
-            let needs_spare =
-                StateDir::existing(&spare).map_or(Ok(false), |it| has_job(&it))? || has_job(shared)? && is_taken();
-            return if needs_spare { StateDir::create(&spare) } else { Ok(shared.clone()) };
-        }
-        scratch(shared)
-    })
+        let must_last = job.cluster.keep_state || !job.cluster.stream.is_empty();
+        let is_in_out = !is_in_scratch && (must_last || jobs_in(shared)?.next().is_some());
+        if is_in_out { Ok(shared.clone()) } else { private_folder(&scratch_path(shared)) }
+    };
+    let state = if job.cluster.state_dir.is_some() { StateDir::of(job)? } else { unless_hung(job, by_default)? };
+    // Whatever cannot be read is left for later checks to report.
+    let jobs = unless_hung(job, || jobs_in(&state)).into_iter().flatten();
+    // With more folders than tasks, the hosts probably share them.
+    let shared_by_hosts = jobs.filter(|it| it.folders.len() > step.tasks_here || state.path() == shared.path());
+    match shared_by_hosts.max_by_key(|it| (it.record.command == Some(identity.command), it.record.generation)) {
+        Some(resumed) => super::spares::choose(&state, &resumed, step.task),
+        None => Ok(state),
+    }
 }
 
 /// Gives this host's folder in the scratch space, if it has one and the task has chosen another.
@@ -61,6 +58,7 @@ pub fn unused_scratch(job: &Job, state: &StateDir, shared: &StateDir) -> Option<
 pub fn digest(job: &Job, state: &StateDir, shared: &StateDir) -> u64 {
     match job.cluster.state_dir {
         Some(_) => digest_of(state.path()),
+        None if state.path().parent().is_some_and(|it| it.starts_with(shared.path())) => digest_of(state.path()),
         None if std::env::var_os("SLURM_TMPDIR").is_some() => digest_of(Path::new("")),
         None => digest_of(&scratch_path(shared)),
     }
@@ -76,8 +74,13 @@ fn scratch_path(shared: &StateDir) -> PathBuf {
     scratch_root().join(format!("thresh-{}-{:016x}", rustix::process::getuid().as_raw(), digest_of(shared.path())))
 }
 
-fn scratch(shared: &StateDir) -> Result<StateDir> {
-    let state = StateDir::create(&scratch_path(shared))?;
+/// Makes the folder in the scratch space for the backups of what this host saves in `OUT/state`.
+pub fn for_backups(shared: &StateDir) -> Result<StateDir> {
+    private_folder(&scratch_path(shared).with_extension("backup"))
+}
+
+fn private_folder(path: &Path) -> Result<StateDir> {
+    let state = StateDir::create(path)?;
     // Another user could predict the name and make the folder first, in order to read what is saved there.
     let folder = state.path().symlink_metadata()?;
     let is_private =

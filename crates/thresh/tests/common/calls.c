@@ -14,6 +14,8 @@
 //   READS_HANG  if this is set too, those reads never return
 //   HUNG        no folder whose path contains this is ever listed
 //   CACHED      a look at a path that ends in this shows the file `CACHED.before`, as NFS shows attributes that it has cached
+//   MOUNTS      a file that is read in place of /proc/self/mountinfo
+//   TIMES       `one` gives each file's time of modification as its time of change, and `coarse` gives both in even seconds
 //   NO_LINKS    if this is set, no hard link can be made
 //   FIXED_MODES if this is set, every new folder has the mode 755, and no mode can be changed
 //   OPEN_TO_ALL every file and folder whose real path begins with this shows the mode 777
@@ -103,19 +105,20 @@ int linkat(int from_folder, const char *from, int to_folder, const char *to, int
     return -1;
 }
 
-static int is_stale(int file) {
-    static atomic_long reads;
-    char link[32], path[4096], *ending = getenv("STALE");
+static int has_ending(int file, const char *ending) {
+    char link[32], path[4096];
     if (!ending) return 0;
     sprintf(link, "/proc/self/fd/%d", file);
     long start = readlink(link, path, sizeof path) - strlen(ending);
-    return start >= 0 && memcmp(path + start, ending, strlen(ending)) == 0 && reads++ < 20;
+    return start >= 0 && memcmp(path + start, ending, strlen(ending)) == 0;
 }
 
 ssize_t read(int file, void *bytes, size_t count) {
     static typeof(read) *real;
+    static atomic_long reads;
     if (!real) real = REAL(read);
-    if (!is_stale(file)) return real(file, bytes, count);
+    if (getenv("MOUNTS") && has_ending(file, "/mountinfo")) dup2(open(getenv("MOUNTS"), O_RDONLY | O_CLOEXEC), file);
+    if (!has_ending(file, getenv("STALE")) || reads++ >= 20) return real(file, bytes, count);
     errno = ESTALE;
     return -1;
 }
@@ -130,12 +133,19 @@ static int show_mode(int result, int folder, const char *path, struct statx *fou
     return 0;
 }
 
+static void blur_times(struct statx *found) {
+    if (strcmp(getenv("TIMES"), "coarse") == 0) found->stx_mtime = (struct statx_timestamp){found->stx_mtime.tv_sec & ~1};
+    found->stx_ctime = found->stx_mtime;
+}
+
 int statx(int folder, const char *path, int flags, unsigned mask, struct statx *found) {
     // The standard library tries the call out with a null pointer.
     const char *volatile named = path, *name = getenv("CACHED");
     char before[4096];
     if (!name || !named || strlen(path) < strlen(name) || strcmp(path + strlen(path) - strlen(name), name) != 0) {
-        return show_mode(REAL(statx)(folder, named, flags, mask, found), folder, named, found);
+        int result = show_mode(REAL(statx)(folder, named, flags, mask, found), folder, named, found);
+        if (result == 0 && getenv("TIMES")) blur_times(found);
+        return result;
     }
     sprintf(before, "%s.before", path);
     return REAL(statx)(folder, before, flags, mask, found);

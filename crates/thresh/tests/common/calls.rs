@@ -28,6 +28,16 @@ impl Sandbox {
         command.env("LD_PRELOAD", &*LIBRARY).env("SYNCED", self.path("synced"))
     }
 
+    /// Does that too, and has the command take every filesystem for one of this kind.
+    pub fn on_filesystem<'a>(&self, command: &'a mut Command, kind: &str) -> &'a mut Command {
+        let (mounts, path) =
+            (fs::read_to_string("/proc/self/mountinfo").unwrap(), self.path(&format!("mounts-{kind}")));
+        if !path.exists() {
+            fs::write(&path, mounts.replace(" - ", &format!(" - {kind} "))).unwrap();
+        }
+        self.watch_syncs(command).env("MOUNTS", path)
+    }
+
     /// Runs a command in which one call fails, or kills it. Gives `false` if it makes fewer calls than that.
     pub fn run_with_fault(&self, args: &str, call: usize, kills: bool) -> bool {
         self.add_fault(&mut self.command(args), call, kills).output().unwrap();

@@ -129,6 +129,13 @@ impl Sandbox {
         codes(vec![self.spawn(self.command(args).stdin(fs::File::open(self.path(reads)).unwrap()))])[0]
     }
 
+    /// Runs a script that may mount filesystems, which no other process sees.
+    pub fn run_with_own_mounts(&self, script: &str) {
+        let (mut command, script) = (Command::new("unshare"), format!("thresh() {{ \"$0\" \"$@\"; }}; {script}"));
+        command.args(["--map-root-user", "--mount", "sh", "-c", &script]).arg(self.command("").get_program());
+        codes(vec![self.spawn(command.current_dir(self.folder.path()))]);
+    }
+
     /// All that the processes which were started here have logged.
     pub fn logs(&self) -> String {
         self.list("").iter().filter(|name| name.starts_with("process-")).map(|name| self.read(name)).collect()

@@ -173,8 +173,12 @@ fn what_was_misread_from_a_gzip_file_does_not_stand_in_for_a_later_batch_that_is
 
 /// Only the last node names the file.
 fn start_with_kept_state(job: &mut Job, forced: &[usize]) {
+    start_with(job, forced, &["--keep-state"]);
+}
+
+fn start_with(job: &mut Job, forced: &[usize], options: &[&'static str]) {
     for node in job.all() {
-        job.setup.args = vec![if node == 2 { FILE } else { STREAM }, "--keep-state"];
+        job.setup.args = [&[if node == 2 { FILE } else { STREAM }], options].concat();
         job.setup.args.extend(forced.contains(&node).then_some("--force"));
         job.start_node(node);
     }
@@ -275,14 +279,14 @@ fn the_node_of_a_touched_file_is_not_needed_once_it_has_compared_it() {
 
 /// Gives a job whose second node has published the contigs of a file that has been edited since, and of which nothing is
 /// saved any more. So the job will make other contigs under the same id.
-fn published_on_the_second_host_before_an_edit(is_killed_at_its_end: bool) -> Job {
+fn published_on_the_second_host_before_an_edit(is_killed_at_its_end: bool, options: &[&'static str]) -> Job {
     let mut job = Setup { separate_outs: true, ..Setup::nodes(3) }.prepare();
     let mut other = SAMPLE.text(FILE).to_vec();
     let places = (64 << 10..other.len() - (64 << 10)).filter(|&at| SAMPLE.text(FILE)[at..].starts_with(b"ACGTA"));
     places.for_each(|at| other[at] = b'C');
     rewrite(&job, &other);
     job.all().for_each(|node| job.hold(node, Spot::PUBLISH));
-    start_with_kept_state(&mut job, &[]);
+    start_with(&mut job, &[], &[&["--keep-state"], options].concat());
     job.all().for_each(|node| _ = job.await_hold(node));
     job.await_whole_raft_group();
     let disks = Vec::from_iter(job.all().filter(|_| is_killed_at_its_end).map(|node| job.snapshot(node)));
@@ -308,12 +312,23 @@ fn succeeds_and_leaves_no_old_contigs(mut job: Job, forced: &[usize]) {
 
 #[test]
 fn a_forced_host_does_not_keep_contigs_of_other_reads_that_have_the_id_of_the_new_ones() {
-    succeeds_and_leaves_no_old_contigs(published_on_the_second_host_before_an_edit(false), &[1]);
+    succeeds_and_leaves_no_old_contigs(published_on_the_second_host_before_an_edit(false, &[]), &[1]);
 }
 
 #[test]
 fn a_host_that_was_killed_after_publishing_does_not_keep_its_contigs_once_the_job_has_other_reads() {
-    succeeds_and_leaves_no_old_contigs(published_on_the_second_host_before_an_edit(true), &[]);
+    succeeds_and_leaves_no_old_contigs(published_on_the_second_host_before_an_edit(true, &[]), &[]);
+}
+
+#[test]
+fn a_host_does_not_keep_such_contigs_while_the_job_serves() {
+    let mut job = published_on_the_second_host_before_an_edit(true, &["--no-trim"]);
+    let id = thresh_files::out::held(&job.out(1)).unwrap().unwrap();
+    thresh_files::Drafts::new(&job.out(1), id, 0, 0).begin_serving().unwrap();
+    start_with(&mut job, &[], &["--serve"]);
+    job.await_status("it has published", |status| status.published);
+    assert!(job.out(0).join("contigs.fa").exists());
+    eventually("the old contigs have gone", || (!job.out(1).join("contigs.fa").exists()).then_some(()));
 }
 
 /// Gives a job that has succeeded while node 2 was paused, which has a copy of its own with these bytes. The path is a link,

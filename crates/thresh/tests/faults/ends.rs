@@ -52,6 +52,14 @@ fn the_same_commands_succeed_after_a_kill_between_publishing_and_clearing_away()
     }
 }
 
+#[test]
+fn so_do_forced_commands_whose_stream_no_client_submits_again() {
+    let mut job = killed_after_publishing(Setup { separate_outs: true, ..Setup::nodes(3).with("--force") }, true);
+    job.start_all();
+    job.succeeds();
+    assert!(job.all().all(|node| !job.disk(node).exists()));
+}
+
 /// The other nodes start a new job, which the folder of node 0 must not let replace the results of the last.
 #[test]
 fn a_result_that_a_node_takes_for_its_own_is_not_replaced_by_another_job() {

@@ -210,6 +210,16 @@ fn the_other_hosts_publish_if_the_first_has_no_room() {
 
 #[test]
 #[cfg(target_os = "linux")]
+fn the_second_of_two_nodes_publishes_if_the_first_has_no_room() {
+    let mut job = Setup { separate_outs: true, ..Setup::nodes(2).without_stream() }.start();
+    job.change(|script| _ = script.outs.insert(0, OutFault::Full));
+    job.release_all();
+    job.ends_well();
+    SAMPLE.check(job.setup.assembly, |name| fs::read(job.out(1).join(name)).unwrap());
+}
+
+#[test]
+#[cfg(target_os = "linux")]
 fn the_other_hosts_keep_the_parts_if_one_has_no_room() {
     let mut job = Setup::nodes(3).without_stream().with("--parts").start();
     job.change(|script| _ = script.outs.insert(1, OutFault::Full));

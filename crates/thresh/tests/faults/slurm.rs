@@ -141,7 +141,7 @@ fn a_job_that_is_requeued_on_shifted_hosts_keeps_its_closed_stream(slurm: &Slurm
     job.requeue(&format!("scontrol update NodeName={first} State=DRAIN Reason=test"));
     job.submit("late part01");
     job.succeeds();
-    slurm.run(&format!("scontrol update NodeName={first} State=RESUME"));
+    slurm.run(&format!("rm -r scratch/{first}/thresh-*; scontrol update NodeName={first} State=RESUME"));
     slurm.await_output("sinfo -h -t idle -o %T/%D", |idle| idle == "idle/4");
 }
 
@@ -162,6 +162,8 @@ fn a_job_outlives_a_task_and_then_a_node(slurm: &Slurm) {
     job.await_members(3);
     job.submit("late part01");
     job.succeeds();
+    // No task is left to clear the scratch of the host that is down.
+    slurm.run(&format!("rm -r scratch/{node}/thresh-*"));
     assert_eq!(slurm.run("find scratch -mindepth 2"), "");
     let (log, threads) = (slurm.log("killed"), if slurm.run("nproc") == "1" { 1 } else { 2 });
     assert!(log.contains(&format!("task 3 has {threads} threads and 450 MiB")));
@@ -169,9 +171,10 @@ fn a_job_outlives_a_task_and_then_a_node(slurm: &Slurm) {
 }
 
 fn a_requeued_job_reads_its_files_again_if_its_folders_are_wiped(slurm: &Slurm) {
-    for (out, wipe) in
-        [("all-wiped", "rm -r all-wiped/state/job-*/node-*"), ("most-wiped", "rm -r most-wiped/state/job-*/node-[0-3]")]
-    {
+    for (out, wipe) in [
+        ("all-wiped", "rm -r all-wiped/state/job-*/node-* scratch/*/thresh-*"),
+        ("most-wiped", "rm -r most-wiped/state/job-*/node-[0-3]"),
+    ] {
         let job = Job::start_example(slurm, out, "", "part00 --stream late");
         job.submit("late --no-close part01");
         job.requeue(wipe);

@@ -105,6 +105,28 @@ fn the_example_lets_a_single_task_serve() {
     assert!(!slurm.log("out").contains("attempt 2"));
 }
 
+#[test]
+#[ignore = "needs the Debian packages slurmctld, slurmd and slurm-client; .ci/run runs it"]
+fn the_example_resumes_its_own_closed_stream_without_a_name() {
+    let slurm = start();
+    slurm.run("head -4000 reads.fq > early.fq; tail -n +4001 reads.fq > late.fq");
+    submit(&slurm, 2, "--stream early --stream late");
+    await_members(&slurm, "2 of 2");
+    slurm.run("thresh submit -o out --stream early early.fq; kill -KILL $(awk 1 out/state/job-*/node-*/pid)");
+    slurm.await_output("cat out.log", |log| log.contains("attempt 2 of 3"));
+    await_members(&slurm, "2 of 2");
+    slurm.run("thresh submit -o out --stream late late.fq");
+    assert_completes(&slurm);
+}
+
+#[test]
+#[ignore = "needs the Debian packages slurmctld, slurmd and slurm-client; .ci/run runs it"]
+fn the_example_takes_a_run_id_of_the_users() {
+    let slurm = start();
+    submit(&slurm, 2, "--force --run-id flowcell7 reads.fq");
+    assert_completes(&slurm);
+}
+
 fn start() -> Slurm {
     let slurm = Slurm::start();
     slurm.run("thresh simulate -o reads --genome-size 30k; cat reads/*.fq > reads.fq");

@@ -77,3 +77,14 @@ fn a_process_that_a_note_of_a_stop_names_publishes_nothing() {
     sandbox.run("submit --state-dir state --stream s 0.fq");
     assert!(codes(vec![job]) == [1] && !sandbox.path("out/contigs.fa").exists());
 }
+
+#[test]
+fn a_stop_is_noted_in_an_out_that_is_full() {
+    let sandbox = sandbox();
+    sandbox.run_with_own_mounts(&format!(
+        "mkdir out && mount -t tmpfs -o size=1m,mode=755 none out || exit; thresh {JOB} --run-id 7 &
+         until thresh submit --state-dir state --stream s --no-close 0.fq; do :; done
+         cat /dev/zero > out/filler; thresh stop --state-dir state; wait; cp -a out copy"
+    ));
+    assert!(thresh_files::stops::have_ended(&sandbox.path("copy"), "run 7").unwrap());
+}

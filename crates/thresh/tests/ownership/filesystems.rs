@@ -1,9 +1,10 @@
 //! Jobs in folders that behave unlike a local disk.
 
+use std::fs::{self, File};
 use std::os::unix::fs::MetadataExt;
 use std::process::Command;
 
-use crate::common::{Sandbox, peer_addresses};
+use crate::common::{Sandbox, codes, peer_addresses};
 
 const JOB: &str = "-k 31 --min-count 1 --unitigs 0.fq 1.fq";
 
@@ -84,4 +85,75 @@ fn the_secret_and_out_may_be_named_by_way_of_proc() {
     let job = format!("assemble {JOB} -t 1 --peers {peer} --rank 0 --job-name a");
     assert_eq!(sandbox.pipe("key", &format!("{job} --secret-file /dev/fd/0 -o /proc/self/cwd")), 0);
     sandbox.assert_same("", "expected", "in the working folder");
+}
+
+/// Has `reads.fq`, and gives another text for it that has the same size and ends.
+fn reads_and_edit(sandbox: &Sandbox) -> String {
+    let (end, middle) = (sandbox.read("0.fq").repeat(4), sandbox.read("1.fq"));
+    sandbox.write("reads.fq", format!("{end}{middle}{end}"));
+    format!("{end}{}{end}", middle.replace('A', "C"))
+}
+
+/// Runs a command on `reads.fq`, on a filesystem of this kind that keeps such times.
+fn code_on(sandbox: &Sandbox, (kind, times): (&str, &str), command: &str) -> i32 {
+    let mut command = sandbox.command(&format!("{command} -k 31 --min-count 1 --unitigs -t 1 reads.fq"));
+    codes(vec![sandbox.spawn(sandbox.on_filesystem(&mut command, kind).env("TIMES", times))])[0]
+}
+
+#[test]
+fn an_edit_is_seen_on_a_filesystem_without_a_time_of_change() {
+    let sandbox = sandbox();
+    let (edited, run) = (reads_and_edit(&sandbox), |command| code_on(&sandbox, ("fuse.sshfs", "one"), command));
+    assert_eq!(["assemble --keep-state -o out", "check -o out"].map(run), [0, 0]);
+    assert_eq!(run("assemble --keep-state --state-dir out/state -o again"), 0);
+    let file = File::open(sandbox.path("reads.fq")).unwrap();
+    let time = file.metadata().unwrap().modified().unwrap();
+    sandbox.write("reads.fq", edited);
+    file.set_modified(time).unwrap();
+    assert_eq!(["check -o out", "assemble --state-dir out/state -o next"].map(run), [1, 1]);
+    assert_eq!(["assemble --force -o out", "reference -o edited"].map(run), [0, 0]);
+    sandbox.assert_same("out", "edited", "after the edit");
+}
+
+/// On a crowded machine the edit may come in a later tick, where any version sees it.
+#[test]
+fn an_edit_just_after_a_job_is_seen_on_a_filesystem_with_coarse_times() {
+    let sandbox = sandbox();
+    for _ in 0..3 {
+        let (edited, run) = (reads_and_edit(&sandbox), |command| code_on(&sandbox, ("lustre", "coarse"), command));
+        assert_eq!(run("assemble --force -o out"), 0);
+        sandbox.write("reads.fq", edited);
+        assert_eq!(run("check -o out"), 1);
+    }
+}
+
+/// A snapshot has the inode that the list of peers names.
+#[test]
+fn a_client_tells_a_snapshot_of_out_from_the_same_folder_at_another_path() {
+    let sandbox = sandbox();
+    let _job = sandbox.start("assemble -k 31 -t 2 --stream s -o out");
+    sandbox.wait_for_members("-o out", 2);
+    Command::new("cp").arg("-a").args([sandbox.path("out"), sandbox.path("snapshot")]).output().unwrap();
+    let [old, new] =
+        ["out/state", "snapshot/state"].map(|it| format!("# in {} ", sandbox.path(it).metadata().unwrap().ino()));
+    sandbox.write("snapshot/state/peers", sandbox.read("out/state/peers").replace(&old, &new));
+    assert!(sandbox.fail("submit -o snapshot --stream s --timeout 1 1.fq").contains("is a copy"));
+    fs::rename(sandbox.path("out"), sandbox.path("mounted")).unwrap();
+    sandbox.run("submit -o mounted --stream s --no-close 0.fq");
+}
+
+#[test]
+fn peers_that_share_too_small_a_disk_are_refused_at_once() {
+    let (sandbox, peers) = (Sandbox::new(), peer_addresses(3).join(","));
+    let reads = sandbox.simulate("--genome-size 300k --files 1");
+    let bases: usize =
+        reads.iter().map(|it| sandbox.read(it).lines().skip(1).step_by(4).map(str::len).sum::<usize>()).sum();
+    let script = format!(
+        "mkdir disk && mount -t tmpfs -o size={},mode=700 none disk && for rank in 0 1 2; do thresh assemble -k 31 -t 1 -o out \
+         --job-name s --secret-file secret --peers {peers} --rank $rank --state-dir disk/$rank --pause-limit 30 {} & done; wait",
+        bases * 4 / 10,
+        reads.join(" ")
+    );
+    sandbox.run_with_own_mounts(&script);
+    assert!(sandbox.logs().contains("the saved reads need about"));
 }

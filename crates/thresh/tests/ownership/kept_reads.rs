@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
 use crate::common::layout::has_batches;
-use crate::common::{Sandbox, gzip, random_letters, until};
+use crate::common::{Sandbox, codes, gzip, random_letters, until};
 
 const ASSEMBLE: &str = "assemble -k 31 --min-count 1 --unitigs -t 1";
 const EVALUATE: &str = "evaluate -k 21 --min-count 1 -t 1";
@@ -145,10 +145,13 @@ fn a_job_that_was_killed_before_its_first_manifest_does_not_lend_its_command_to_
             .filter(|it| is_later(&it.file_name().to_string_lossy()))
             .for_each(|it| fs::remove_file(it.path()).unwrap());
     }
+    let command = || sandbox.json("kept/job-*/node-0/record.json")["command"].as_u64().unwrap();
+    let first = command();
     interrupt("b", 2);
+    assert_ne!(command(), first);
     fs::remove_file(sandbox.path("reads.fq")).unwrap();
     assert_doubts(&sandbox, &format!("{args} --pause-limit 5 -o a"));
-    let _job = sandbox.start(&format!("{args} -o b"));
+    let _job = sandbox.start(&format!("{args} --use-saved-pipes -o b"));
     sandbox.wait_for_members("--state-dir kept -o b", 2);
 }
 
@@ -177,4 +180,21 @@ fn a_receipt_of_the_first_release_lets_only_its_own_jobs_pipe_in() {
     assert_doubts(&sandbox, &format!("{ASSEMBLE} --force -o a {reads}"));
     sandbox.run(&format!("{EVALUATE} --assembly b/contigs.fa -o judged {reads}"));
     assert_eq!(sandbox.read("judged/errors.bed"), "");
+}
+
+/// A table that a node remembers knows the contigs that were carried into it by the version of their checkpoint alone.
+#[test]
+fn no_two_checkpoints_have_one_version() {
+    let sandbox = Sandbox::new();
+    let reads = sandbox.simulate("--genome-size 20k").join(" ");
+    assert_eq!(codes(sandbox.start_peers("assemble -t 1 --job-name s --keep-state -o out", &[&reads, &reads])), [0, 0]);
+    let mut keys = std::collections::BTreeMap::new();
+    for name in sandbox.list("out/state/job-*/node-0") {
+        if let ["checkpoint", key, version, _] = Vec::from_iter(name.split('-'))[..]
+            && version != "0".repeat(16)
+        {
+            assert_eq!(keys.entry(version.to_owned()).or_insert(key.to_owned()), key);
+        }
+    }
+    assert!(keys.len() > 1);
 }

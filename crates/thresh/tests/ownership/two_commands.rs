@@ -2,26 +2,29 @@
 //!
 //! - If the second succeeds, it gives what it would in a fresh folder with all of its files in place.
 //! - If it fails, every saved batch is still there. So are those of kept pipes and of kept files that are gone, if it succeeds.
-//! - It does succeed if it is the first again, and nothing has changed, unless it would replace an evaluation under `--peers`.
+//! - It does succeed if it is the first again, and nothing has changed, unless it would replace an evaluation under `--peers`, or
+//!   has a closed stream that nothing vouches for.
+//! - A name vouches for the closed stream of an interrupted job, so the result may then be of the first reads of that.
 //!
-//! `THRESH_TWO_COMMANDS=0..5000 cargo test -p thresh --test ownership two_commands -- --nocapture` runs those seeds.
+//! `THRESH_TWO_COMMANDS=0..2500 cargo test -p thresh --test ownership two_commands -- --nocapture` runs those seeds of both tests.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::process::Command as Process;
+use std::process::{Command as Process, Stdio};
 
 use fastrand::Rng;
 use parking_lot::Mutex;
 
 use crate::common::layout::{edit_record, has_batches};
-use crate::common::{
-    Running, Sandbox, codes, failing_seeds, peer_addresses, random_letters, reverse_complement, until,
-};
+use crate::common::{Running, Sandbox, failing_seeds, peer_addresses, random_letters, reverse_complement, until};
 
 /// The second lane's names show it to be one only while its files are there.
 const GROUPS: [&[&str]; 4] = [&["s_1.fq", "s_2.fq"], &["t_1.fq", "t_3.fq"], &["x.fq"], &["long.fq"]];
 const TASKS: [&str; 6] =
     ["assemble", "assemble", "assemble --unitigs", "assemble --single", "count", "evaluate --assembly genome.fa"];
+const OPTIONS: [&str; 4] = ["", "", "--min-count 3", "--batch-size 16K"];
+const OPTIONS_OF_ASSEMBLY: [&str; 4] = ["", "--no-trim", "--min-contig-len 900", "--genome-size 4k"];
+const STREAM: &str = "--stream s";
 const RESULTS: [&str; 7] =
     ["contigs.fa", "alternates.fa", "scaffolds.fa", "spectrum.tsv", "kmers.kmc_suf", "copies.tsv", "errors.bed"];
 
@@ -41,6 +44,8 @@ struct Command {
     roles: [usize; 4],
     is_named: bool,
     out: &'static str,
+    /// Numbers that choose further options. Only a command that has them may have a stream.
+    further: Option<[usize; 2]>,
 }
 
 impl Command {
@@ -52,7 +57,12 @@ impl Command {
             roles: [(); 4].map(|()| rng.usize(..60)),
             is_named: rng.bool(),
             out: rng.choice(["a", "b"]).unwrap(),
+            further: None,
         }
+    }
+
+    fn with_further_options(self, rng: &mut Rng) -> Self {
+        Self { further: Some([(); 2].map(|()| rng.usize(..4))), ..self }
     }
 
     /// The same but for up to three terms.
@@ -68,12 +78,13 @@ impl Command {
                 _ => varied.launcher = other.launcher,
             }
         }
-        varied
+        if self.further.is_some() && rng.u8(..4) == 0 { varied.with_further_options(rng) } else { varied }
     }
 
     fn reads(&self) -> String {
         let if_assembling = |role, other| if self.task.starts_with("assemble") { role } else { other };
         let pipe = if self.launcher == Launcher::Srun { "x.fq" } else { "-" };
+        let stream_or = |other| if self.further.is_some() { STREAM } else { other };
         let roles: [&[&str]; 4] = [
             &["s_1.fq s_2.fq", "-1 s_1.fq -2 s_2.fq", "s_1.fq"],
             &[
@@ -83,7 +94,7 @@ impl Command {
                 "-1 t_1.fq -2 t_3.fq",
                 if_assembling("--mate-pairs t_1.fq,t_3.fq", "t_1.fq t_3.fq"),
             ],
-            &["", "x.fq", pipe, pipe, "--interleaved x.fq", ""],
+            &["", "x.fq", pipe, stream_or(pipe), stream_or("--interleaved x.fq"), stream_or("")],
             &["", "", "long.fq", if_assembling("--long-reads long.fq", "long.fq")],
         ];
         Vec::from_iter(roles.iter().zip(self.roles).map(|(all, role)| all[role % all.len()])).join(" ")
@@ -93,9 +104,21 @@ impl Command {
         self.reads().contains(" - ")
     }
 
-    fn start(&self, sandbox: &Sandbox, launcher: Launcher, step: usize, more: &str) -> Vec<Running> {
-        let name = if self.is_named || self.launcher == Launcher::Peers { "--job-name s" } else { "" };
-        let (words, reads) = (format!("{} -k {} -t 1 {name} {more}", self.task, self.k), self.reads());
+    fn has_stream(&self) -> bool {
+        self.reads().contains(STREAM)
+    }
+
+    fn has_name(&self) -> bool {
+        self.is_named || self.launcher == Launcher::Peers
+    }
+
+    fn start(&self, sandbox: &Sandbox, launcher: Launcher, step: usize, (out, more): (&str, &str)) -> Run {
+        let name = if self.has_name() { "--job-name s" } else { "" };
+        let [any, of_assembly] = self.further.unwrap_or_default();
+        let options =
+            [OPTIONS[any], OPTIONS_OF_ASSEMBLY[if self.task == "assemble" { of_assembly } else { 0 }]].join(" ");
+        let (words, reads) =
+            (format!("{} -k {} -t 1 {name} {options} -o {out} {more}", self.task, self.k), self.reads());
         let peers = peer_addresses(2).join(",");
         let peer = |rank: usize| {
             let reads = if rank == 0 { "" } else { &reads };
@@ -107,7 +130,39 @@ impl Command {
             Launcher::Peers => vec![peer(0), peer(1)],
         };
         let spawn = |mut it: Process| sandbox.spawn(it.stdin(File::open(sandbox.path("piped")).unwrap()));
-        processes.into_iter().map(spawn).collect()
+        let state = if launcher != Launcher::Srun && more.contains("--state-dir") { "--state-dir state" } else { "" };
+        let submit = self.has_stream().then(|| format!("submit -o {out} {state} {STREAM} piped"));
+        Run { nodes: processes.into_iter().map(spawn).collect(), submit, client: None }
+    }
+}
+
+/// The processes of a command, and the client of its stream.
+struct Run {
+    nodes: Vec<Running>,
+    submit: Option<String>,
+    client: Option<Running>,
+}
+
+impl Run {
+    /// A client is started again until it succeeds, since it may come before its job.
+    fn feed(&mut self, sandbox: &Sandbox) {
+        if self.client.as_mut().is_none_or(|it| it.0.try_wait().unwrap().is_some_and(|it| !it.success())) {
+            let start = |words: &String| sandbox.command(words).stdout(Stdio::null()).stderr(Stdio::null()).spawn();
+            self.client = self.submit.as_ref().map(|words| Running(start(words).unwrap()));
+        }
+    }
+
+    /// Gives 0 if all nodes succeed, and otherwise the first other code, since the rest may wait for that node.
+    fn outcome(mut self, sandbox: &Sandbox) -> i32 {
+        let mut code = None;
+        until("the command to end", || {
+            self.feed(sandbox);
+            let codes =
+                Vec::from_iter(self.nodes.iter_mut().map(|it| it.0.try_wait().unwrap().map(|it| it.code().unwrap())));
+            code = codes.iter().flatten().copied().find(|&it| it != 0).or(codes.iter().copied().min().unwrap());
+            code.is_some()
+        });
+        code.unwrap()
     }
 }
 
@@ -138,18 +193,6 @@ fn batches(sandbox: &Sandbox) -> BTreeMap<std::ffi::OsString, u64> {
     sizes
 }
 
-/// Gives 0 if all succeed, and otherwise the first other code, since the rest may wait for that node.
-fn outcome(mut processes: Vec<Running>) -> i32 {
-    let mut code = None;
-    until("the command to end", || {
-        let codes =
-            Vec::from_iter(processes.iter_mut().map(|it| it.0.try_wait().unwrap().map(|it| it.code().unwrap())));
-        code = codes.iter().flatten().copied().find(|&it| it != 0).or(codes.iter().copied().min().unwrap());
-        code.is_some()
-    });
-    code.unwrap()
-}
-
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum End {
     Kept,
@@ -158,13 +201,15 @@ enum End {
 }
 
 fn run_first(sandbox: &Sandbox, first: &Command, end: End) {
-    let processes =
-        first.start(sandbox, first.launcher, 0, &format!("--state-dir state --keep-state -o {}", first.out));
+    let mut run = first.start(sandbox, first.launcher, 0, (first.out, "--state-dir state --keep-state"));
     if end == End::KilledWhileReading {
-        until("a batch", || sandbox.node_folders("state").iter().any(|it| has_batches(it)));
-        drop(processes);
+        until("a batch", || {
+            run.feed(sandbox);
+            sandbox.node_folders("state").iter().any(|it| has_batches(it))
+        });
+        drop(run);
     } else {
-        assert_eq!(outcome(processes), 0, "{first:?}");
+        assert_eq!(run.outcome(sandbox), 0, "{first:?}");
     }
     until("all nodes to end", || sandbox.processes().is_empty());
     // Only the results and this note tell state that was kept from state that a kill has left.
@@ -179,14 +224,16 @@ fn run_first(sandbox: &Sandbox, first: &Command, end: End) {
 }
 
 /// Gives what has become of the files, and the exit code.
-fn run_case(seed: u64) -> (&'static str, i32) {
+fn run_case(seed: u64, is_wide: bool) -> (&'static str, i32) {
     let (sandbox, rng) = (Sandbox::new(), &mut Rng::with_seed(seed));
     let (genome, first) = (random_letters(rng, 4000), Command::random(rng));
+    let first = if is_wide { first.with_further_options(rng) } else { first };
     sandbox.write("genome.fa", format!(">g\n{genome}\n"));
     GROUPS.iter().for_each(|group| write_reads(&sandbox, &genome, group, rng));
     let end = rng.choice([End::Kept, End::Kept, End::KilledWhileReading, End::KilledBeforePublishing]).unwrap();
     run_first(&sandbox, &first, end);
 
+    let first_stream = sandbox.read("piped");
     let (second, group) = (first.varied(rng), rng.choice(GROUPS).unwrap());
     let change = rng.choice(["unchanged", "unchanged", "touched", "changed", "gone", "gone"]).unwrap();
     let rename = |from: &str, to: &str| {
@@ -206,13 +253,10 @@ fn run_case(seed: u64) -> (&'static str, i32) {
     let is_final = end == End::Kept && second.launcher == Launcher::Peers && second.task.starts_with("evaluate");
     let is_repeated = first == second && change == "unchanged" && !vouches;
     // Such a job may wait for reads that were never saved.
-    let may_wait = end == End::KilledWhileReading && (change == "gone" || vouches);
+    let has_other_stream = first.has_stream() && second.has_stream() && change == "changed" && group == ["x.fq"];
+    let may_wait = end == End::KilledWhileReading && (change == "gone" || vouches || has_other_stream);
     let options = [(force, " --force"), (vouches, " --use-saved-pipes"), (may_wait, " --pause-limit 3")];
-    let more = format!(
-        "--state-dir state -o {}{}",
-        second.out,
-        String::from_iter(options.iter().filter(|it| it.0).map(|it| it.1))
-    );
+    let more = format!("--state-dir state{}", String::from_iter(options.iter().filter(|it| it.0).map(|it| it.1)));
     let context = format!(
         "seed {seed}: {first:?} {}, {end:?}, {group:?} {change}, {second:?} {} {more}",
         first.reads(),
@@ -220,11 +264,16 @@ fn run_case(seed: u64) -> (&'static str, i32) {
     );
 
     let before = batches(&sandbox);
-    let code = outcome(second.start(&sandbox, second.launcher, 1, &more));
+    let code = second.start(&sandbox, second.launcher, 1, (second.out, &more)).outcome(&sandbox);
     until("all nodes to end", || sandbox.processes().is_empty());
-    let may_refuse = !is_repeated || is_final && sandbox.logs().contains("which is not replaced under --peers");
+    let needs_word = second.has_stream() && (end == End::Kept || !second.has_name());
+    let may_refuse = !is_repeated
+        || is_final && sandbox.logs().contains("which is not replaced under --peers")
+        || needs_word && sandbox.logs().contains("add --use-saved-pipes to assemble those");
     assert!(code == 0 || code == 1 && may_refuse || code == 75 && may_wait, "exit {code}: {context}");
-    let is_only_copy = first.has_pipe() || ["gone", "changed"].contains(&change) && first.reads().contains(group[0]);
+    let is_only_copy = first.has_pipe()
+        || first.has_stream()
+        || ["gone", "changed"].contains(&change) && first.reads().contains(group[0]);
     if code != 0 && (is_only_copy || !force) || is_only_copy && end == End::Kept {
         let after = batches(&sandbox);
         let is_whole =
@@ -233,20 +282,38 @@ fn run_case(seed: u64) -> (&'static str, i32) {
     }
     if code == 0 {
         (change == "gone").then(|| rename("away-", ""));
-        assert_eq!(codes(second.start(&sandbox, Launcher::Local, 2, "-o fresh")), [0], "{context}");
-        for name in RESULTS {
-            let [found, wanted] = [second.out, "fresh"].map(|out| fs::read(sandbox.path(out).join(name)).ok());
-            assert!(found == wanted && (found.is_some() || name != "spectrum.tsv"), "{name} differs: {context}");
+        let differs_from = |fresh: &str| {
+            assert_eq!(second.start(&sandbox, Launcher::Local, 2, (fresh, "")).outcome(&sandbox), 0, "{context}");
+            RESULTS.into_iter().find(|&name| {
+                let [found, wanted] = [second.out, fresh].map(|out| fs::read(sandbox.path(out).join(name)).ok());
+                found != wanted || found.is_none() && name == "spectrum.tsv"
+            })
+        };
+        let mut difference = differs_from("fresh");
+        if difference.is_some() && has_other_stream && second.has_name() && end != End::Kept && first.out == second.out
+        {
+            sandbox.write("piped", first_stream);
+            difference = differs_from("vouched");
         }
+        assert_eq!(difference, None, "{context}");
     }
     (change, code)
 }
 
 #[test]
 fn a_command_gives_its_own_result_after_any_other_or_is_refused_without_harm() {
+    run_cases("0..120", false);
+}
+
+#[test]
+fn so_it_does_with_streams_and_further_options() {
+    run_cases("0..60", true);
+}
+
+fn run_cases(usual_seeds: &str, is_wide: bool) {
     let tally = Mutex::new(BTreeMap::<_, usize>::new());
-    let failed = failing_seeds("THRESH_TWO_COMMANDS", "0..120", |seed| {
-        let ending = run_case(seed);
+    let failed = failing_seeds("THRESH_TWO_COMMANDS", usual_seeds, |seed| {
+        let ending = run_case(seed, is_wide);
         *tally.lock().entry(ending).or_default() += 1;
     });
     println!("files and exit codes: {:?}", tally.lock());

@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::PathBuf;
 
+use crate::common::users::{NEIGHBOUR, STICKY, TwoUsers, give};
 use crate::common::{Running, Sandbox, codes, until};
 
 const JOB: &str = "assemble -k 21 --min-count 1 --unitigs -t 1 --job-name s --stream s --pause-limit 20 -o out";
@@ -67,4 +68,22 @@ fn a_job_resumes_though_a_digit_has_changed_in_one_record() {
     let job = local(&sandbox);
     sandbox.run("submit -o out --secret-file secret --timeout 30 --stream s 0.fq");
     assert_eq!(codes(job), [0]);
+}
+
+#[test]
+fn a_jobs_folder_that_has_got_another_owner_is_told_from_a_colleagues() {
+    let Some(users) = TwoUsers::if_root() else { return };
+    let (sandbox, command) = (users.sandbox(), format!("{JOB} --state-dir scratch"));
+    sandbox.write_shares_of_reads(1);
+    for (folder, owner, mode) in [("scratch", 0, STICKY), ("scratch/job-0123456789abcdef", NEIGHBOUR, 0o700)] {
+        fs::create_dir(sandbox.path(folder)).unwrap();
+        give(&sandbox.path(folder), owner, mode);
+    }
+    let job = sandbox.start(&command);
+    sandbox.wait_for_members("--state-dir scratch", 2);
+    sandbox.run("submit --state-dir scratch --stream s --no-close 0.fq");
+    drop(job);
+    until("the nodes to die", || sandbox.processes().is_empty());
+    give(sandbox.node_folders("scratch")[0].parent().unwrap(), 0, 0o700);
+    (0..2).for_each(|_| assert!(sandbox.fail(&command).contains("belongs to another user")));
 }

@@ -18,7 +18,7 @@ pub(super) fn check(roster: &Roster, command: Command) -> Command {
 
 /// It gives `None` also if any node does not know its room.
 fn shortage(roster: &Roster) -> Option<String> {
-    let (mut packed_by_content, mut free) = (BTreeMap::new(), Vec::new());
+    let (mut packed_by_content, mut free) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
     for follower in roster.followers.values() {
         let room = follower.hello.disk_room?;
         for input in &follower.hello.inputs {
@@ -26,15 +26,13 @@ fn shortage(roster: &Roster) -> Option<String> {
                 packed_by_content.insert(facts.fingerprint, (facts.size as f64 * room.packed_per_byte) as u64);
             }
         }
-        free.push(room.free_bytes);
+        free.entry(room.filesystem).or_default().push(room.free_bytes);
     }
     // A node keeps no batch twice, so more room than for one copy is of no use.
     let one_copy: u64 = packed_by_content.values().sum();
-    let (needed, usable) = (
-        one_copy * roster.config.spec.most_copies.min(free.len()) as u64,
-        free.iter().map(|&it| it.min(one_copy)).sum(),
-    );
-    (usable < needed && free.len() == roster.nodes()).then(|| {
+    let needed = one_copy * roster.config.spec.most_copies.min(roster.nodes()) as u64;
+    let usable = free.values().filter_map(|seen| Some(*seen.iter().max()?.min(&(one_copy * seen.len() as u64)))).sum();
+    (usable < needed && roster.followers.len() == roster.nodes()).then(|| {
         format!(
             "the saved reads need about {} in the nodes' state folders, but of that only {} is free; make room, or choose \
              another --state-dir",

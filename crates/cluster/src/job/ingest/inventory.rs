@@ -195,7 +195,12 @@ impl BatchInventory {
         self.earliest_unseen.is_some_and(|saved| self.sound_since.is_none_or(|since| saved < since))
     }
 
-    /// Whether some batches were saved by a release that read text by other rules.
+    /// Has the file compared with the batches that are held, whatever its stamp.
+    pub fn forget_origins(&mut self) {
+        self.origins.insert(Stamp::UNKNOWN);
+    }
+
+    /// Whether that has been done, or some batches were saved by a release that read text by other rules.
     pub fn has_unknown_origin(&self) -> bool {
         self.origins.contains(&Stamp::UNKNOWN)
     }

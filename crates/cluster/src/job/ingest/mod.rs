@@ -29,7 +29,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use thresh_assembly::TailCache;
 use thresh_exchange::Result;
-use thresh_reads::Stamper;
+use thresh_reads::{Stamp, Stamper};
 use thresh_slices::AccessPoints;
 use tokio::sync::watch;
 
@@ -240,6 +240,10 @@ impl Ingest<'_> {
                 Err(error) => (None, Some(error.to_string())),
             };
             let mut inventory = BatchInventory::of(source, &held, has_digests, team.rank(), stamp);
+            let are_from_earlier = stamp.is_some() && !held.is_empty() && !cache.under_way.contains_key(&source.id);
+            if are_from_earlier && source.declared.files().files().any(|path| Stamp::may_hide_edit(path.as_ref())) {
+                inventory.forget_origins();
+            }
             inventory.read_error = read_error;
             inventory.dropped_before = [store.dropped_before(source.id); 2];
             inventory.has_changed = changed.contains(&source.id);

@@ -66,11 +66,11 @@ impl Folders {
     }
 }
 
-/// Whether the members on other hosts that have another folder could keep the results. A team needs two nodes. Parts, and
-/// the results of a stream, need two hosts.
+/// Whether the members on other hosts that have another folder could keep the results. Parts, and the results of a
+/// stream, need two hosts.
 fn are_enough(out: &OutFolder, has_other_folder: impl Fn(usize) -> bool) -> bool {
     let (member, has_streams) = (out.member, out.updates.sources().iter().any(Source::is_stream));
     let others = (0..member.team.size()).filter(|&rank| !member.shares_host_with(rank) && has_other_folder(rank));
     let others = Vec::from_iter(others.map(|rank| member.locations[rank].clone()));
-    if out.config.spec.parts || has_streams { Location::span_hosts(&others) } else { others.len() >= 2 }
+    if out.config.spec.parts || has_streams { Location::span_hosts(&others) } else { !others.is_empty() }
 }

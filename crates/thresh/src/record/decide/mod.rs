@@ -30,6 +30,8 @@ pub struct Command {
     pub has_streams: bool,
     /// Whether it names a file that is gone.
     pub lacks_files: bool,
+    /// Whether it names one that [may have been edited unseen](thresh_reads::Stamp::may_hide_edit). That counts as touched.
+    pub doubts_stamps: bool,
     /// See [`Receipt::named_by`].
     pub receipts: Vec<Receipt>,
     /// That of another OUT, if the command has named the state folder in that.
@@ -82,7 +84,9 @@ pub fn meant<'a>(command: &Command, jobs: &'a [Found]) -> Option<&'a Found> {
         let (is_own, is_local) = (record.command == Some(identity.command), record.launcher == Launcher::Local);
         let has_this_home = record.launcher == identity.launcher;
         // Nodes that were killed as their job ended finish that together, and need their manifests for it.
-        let is_left = record.stage != Stage::Spent || !is_local && !command.force && !job.manifests.is_empty();
+        // `--force` begins anew instead, unless it would then wait for a client that has had all of its reads acknowledged.
+        let may_finish = !command.force || command.has_streams && record.taken_up_by == Some(identity.command);
+        let is_left = record.stage != Stage::Spent || !is_local && may_finish && !job.manifests.is_empty();
         let exists = is_left && (record.launcher.home().is_none() || job.disks.is_some());
         let is_shown = command.wants_saved_reads() && record.names == identity.names && verdict == Some(true);
         let may_be_lent = verdict != Some(false) && (job.has_batches || !job.manifests.is_empty());
@@ -192,15 +196,18 @@ fn must_keep_size(inputs: &Inputs, job: &Found) -> bool {
 fn has_same_inputs(command: &Command, declared: &[Declared], job: &Found) -> bool {
     let ignores_stamps = command.has_streams || command.use_saved_pipes || job.record.launcher == Launcher::Peers;
     let mut with_streams = job.manifests.iter().filter(|it| it.has_stream());
+    let are_all_files = declared.iter().all(|it| matches!(it.kind, SourceKind::File(_)));
     are_same(&job.record.inputs, declared, ignores_stamps)
+        && (ignores_stamps || !are_all_files || !command.doubts_stamps)
         || have_same_names(&job.record.inputs, declared)
             && with_streams.any(|it| declared.iter().all(|input| it.admits(input, command.use_saved_pipes)))
 }
 
 /// Says why the job's saved reads may be another sample's than the command means, if it cannot compare them and they may.
 ///
-/// A command that was interrupted, even as it cleared its job away, means what it had begun with, unless a result of other
-/// reads has come since. Any other means the reads of the results that it names. If those do not say, it takes the user's word, or the result that the state folder lies in.
+/// A command means the reads of the results that it names, but for one that it had set out to replace when it was interrupted. If
+/// those do not say, it takes the user's word, or the result that the state folder lies in. That the very same command has saved
+/// the reads shows nothing, since the next sample may have failed to arrive at that path.
 fn doubt(command: &Command, inputs: &Inputs, job: &Found) -> Option<String> {
     let (record, place) = (&job.record, job.path.display());
     // The job would end at once, without waiting to see whether a client brings another sample.
@@ -225,8 +232,8 @@ pub fn doubt_of(command: &Command, job: &Found, name: &str) -> Option<String> {
     let is_any_later = command.receipts.iter().any(is_later);
     let is_vouched_for = command.use_saved_pipes || command.folder.is_some() || identity.name.is_some();
     let lies_in_its_result = || command.receipt_of_state.as_ref().is_some_and(|it| it.is_of(job) == Some(true));
-    match command.has_results_of(job) {
-        verdict if is_same_command && record.stage != Stage::Kept && (verdict != Some(false) || !is_any_later) => None,
+    let was_replacing_them = is_same_command && record.stage != Stage::Kept && !is_any_later;
+    match command.has_results_of(job).filter(|&are_its| are_its || !was_replacing_them) {
         Some(true) => None,
         None if is_vouched_for || lies_in_its_result() => None,
         None => Some(format!(

@@ -97,6 +97,21 @@ fn a_step_that_was_killed_once_its_record_in_out_had_gone_clears_the_rest_away()
 }
 
 #[test]
+fn so_does_a_task_that_was_killed_once_its_manifests_had_gone() {
+    let sandbox = sandbox();
+    let tasks = sandbox.tasks(0, &[1, 2], &format!("assemble {OPTIONS} -o out 0.fq 1.fq"));
+    let start = |(mut task, host): (std::process::Command, usize)| {
+        task.args(["--state-dir", &format!("host-{host}/state")]).env("LAST_UNLINK", "batches-");
+        sandbox.spawn(sandbox.watch_syncs(&mut task))
+    };
+    for mut task in Vec::from_iter(tasks.into_iter().zip(1..).map(start)) {
+        assert_eq!(task.0.wait().unwrap().code(), None);
+    }
+    assert_eq!(run(&sandbox, 1, &[1, 2], ""), [0; 2]);
+    (1..=2).for_each(|host| assert_eq!(sandbox.list(&format!("host-{host}")), [""; 0]));
+}
+
+#[test]
 fn a_task_registers_again_if_the_last_command_clears_the_rendezvous_away() {
     let (sandbox, folder) = (sandbox(), "out/state/rendezvous-1.0.0");
     let mut commands = sandbox.tasks(0, &[1, 2], &format!("assemble {OPTIONS} --pause-limit 20 -o out 0.fq"));

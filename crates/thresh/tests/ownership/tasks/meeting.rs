@@ -41,8 +41,17 @@ fn a_task_that_starts_after_its_job_has_ended_succeeds_with_it() {
 
 #[test]
 fn a_task_that_joins_as_the_others_leave_succeeds_with_them() {
+    joins_as_the_others_leave("--job-name s");
+}
+
+#[test]
+fn so_does_one_of_a_job_without_a_name() {
+    joins_as_the_others_leave("");
+}
+
+fn joins_as_the_others_leave(name: &str) {
     let sandbox = sandbox();
-    let command = format!("assemble {OPTIONS} --job-name s --pause-limit 10 --stream s -o out");
+    let command = format!("assemble {OPTIONS} {name} --pause-limit 10 --stream s -o out");
     let (mut tasks, folder) = (sandbox.tasks(0, &[1, 2, 3], &command), sandbox.path("out/state"));
     let first = start(&sandbox, &mut tasks[..2]);
     sandbox.wait_for_members("-o out", 2);
@@ -179,4 +188,16 @@ fn samples_that_run_at_the_same_time_may_share_a_state_folder() {
     assert_eq!(codes(first), [0; 3]);
     ["first", "second"].iter().for_each(|out| sandbox.assert_same(out, "expected", "beside another sample"));
     assert_eq!(sandbox.node_folders("scratch").len(), 0);
+}
+
+#[test]
+fn tasks_that_cannot_start_tell_the_others_why() {
+    let sandbox = sandbox();
+    for (step, hosts, expected) in [(0, &[1, 2][..], &[1, 1][..]), (0, &[1, 2, 3], &[1, 0, 0])] {
+        let mut tasks = sandbox.tasks(step, hosts, &format!("assemble {OPTIONS} --pause-limit 60 -o out 0.fq 1.fq"));
+        tasks[0].args(["--state-dir", "2.fq/state"]);
+        assert_eq!(codes(start(&sandbox, &mut tasks)), expected);
+    }
+    assert!(sandbox.read("process-01.log").contains("1 of 2 tasks cannot start; on n1: cannot make"));
+    sandbox.assert_same("out", "expected", "without the task that cannot start");
 }

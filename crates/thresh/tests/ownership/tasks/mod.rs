@@ -2,6 +2,7 @@
 
 mod kept_reads;
 mod later_steps;
+mod lost_out;
 mod meeting;
 mod sites;
 mod step_memory;

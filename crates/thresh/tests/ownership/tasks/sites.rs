@@ -5,7 +5,7 @@ use std::fs;
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::{OPTIONS, STREAMS, sandbox};
-use crate::common::{Running, Sandbox, codes};
+use crate::common::{Running, Sandbox, codes, until};
 
 fn start(sandbox: &Sandbox, step: usize, hosts: &[usize], args: &str) -> Vec<Running> {
     let tasks = sandbox.tasks(step, hosts, &format!("assemble {OPTIONS} {args}"));
@@ -101,4 +101,135 @@ fn kept_reads_whose_out_has_been_renamed_put_nothing_at_its_old_path() {
     fs::remove_file(sandbox.path("0.fq")).unwrap();
     assert_eq!(codes(start(&sandbox, 1, &[1, 2], "-o done --force --keep-state 0.fq")), [0; 2]);
     assert!(!sandbox.path("out").exists());
+}
+
+#[test]
+fn a_job_that_is_suspended_keeps_its_reads_from_a_second_submission() {
+    let sandbox = sandbox();
+    let first = start(&sandbox, 0, &[1, 2, 3], STREAMS);
+    sandbox.wait_for_members("-o out", 3);
+    sandbox.run("submit -o out --stream early 0.fq");
+    let signal = |signal| first.iter().for_each(|it| kill_process(Pid::from_child(&it.0), signal).unwrap());
+    signal(Signal::STOP);
+    super::assert_all_refuse(&sandbox, start(&sandbox, 1, &[1, 2, 3], STREAMS), "in use by a running job");
+    signal(Signal::CONT);
+    sandbox.run("submit -o out --stream late 1.fq");
+    assert_eq!(codes(first), [0; 3]);
+    sandbox.assert_same("out", "expected", "after the suspension");
+}
+
+#[test]
+fn a_job_resumes_after_a_cleaner_has_deleted_all_empty_files() {
+    let sandbox = sandbox();
+    super::interrupt(&sandbox, 0, &[1, 2, 3], "0.fq");
+    let mut cleaner = std::process::Command::new("find");
+    assert!(cleaner.arg(sandbox.path("")).args(["-type", "f", "-empty", "-delete"]).status().unwrap().success());
+    super::assert_resumes(&sandbox, 1, &[1, 2, 3]);
+}
+
+#[test]
+fn kept_reads_move_with_their_out_and_a_copy_leaves_the_original_alone() {
+    let sandbox = sandbox();
+    assert_eq!(codes(start(&sandbox, 0, &[1, 2], "-o out --keep-state 0.fq 1.fq")), [0; 2]);
+    sandbox.copy_synced("out", "trial");
+    assert_eq!(codes(start(&sandbox, 1, &[1, 2], "-o other --state-dir trial/state 0.fq 1.fq")), [0; 2]);
+    fs::rename(sandbox.path("out"), sandbox.path("done")).and_then(|()| fs::remove_file(sandbox.path("0.fq"))).unwrap();
+    assert_eq!(codes(start(&sandbox, 2, &[1, 2], "-o done --force 0.fq 1.fq")), [0; 2]);
+    sandbox.assert_same("done", "expected", "from the kept reads");
+}
+
+/// In the end, only the folders that the last task has had can bring the batches that it shares with the first.
+#[test]
+fn the_folders_of_tasks_that_froze_in_turn_are_all_read_once_they_are_free() {
+    for state in ["out/state", "lasting"] {
+        let (sandbox, mut frozen) = (sandbox(), Vec::new());
+        let args = if state == "lasting" { format!("{STREAMS} --state-dir lasting") } else { STREAMS.to_owned() };
+        for step in 0..3 {
+            let mut tasks = start(&sandbox, step, &[1, 2, 3 + step], &args);
+            sandbox.wait_for_members("-o out", 3);
+            sandbox.run(&format!(
+                "submit -o out --stream {}",
+                if step == 0 { "late --no-close 1.fq" } else { "early 0.fq" }
+            ));
+            frozen.extend(tasks.pop().inspect(|it| kill_process(Pid::from_child(&it.0), Signal::STOP).unwrap()));
+        }
+        drop(frozen);
+        fs::remove_dir_all(sandbox.path(&format!("{state}/job-*/node-0"))).unwrap();
+        let tasks = start(&sandbox, 3, &[1, 2, 3], &args);
+        sandbox.wait_for_members("-o out", 3);
+        sandbox.run("submit -o out --stream late 1.fq");
+        assert_eq!(codes(tasks), [0; 3]);
+        sandbox.assert_same("out", "expected", "after the frozen tasks");
+        assert!(!sandbox.path(state).exists());
+    }
+}
+
+/// Starts a Slurm job with this number, all of whose tasks are on hosts of its own.
+fn submit(sandbox: &Sandbox, number: usize) -> Vec<Running> {
+    let tasks = sandbox.tasks(
+        0,
+        &[1, 2, 3].map(|it| 10 * number + it),
+        &format!("assemble {OPTIONS} {}", STREAMS.replace("20", "100")),
+    );
+    tasks.into_iter().map(|mut task| sandbox.spawn(task.env("SLURM_JOB_ID", number.to_string()))).collect()
+}
+
+/// Without its list of peers, the first is like one whose tasks have only just met.
+#[test]
+fn a_second_submission_is_refused_before_the_first_has_listed_its_peers() {
+    let sandbox = sandbox();
+    let first = submit(&sandbox, 1);
+    sandbox.wait_for_members("-o out", 3);
+    fs::remove_file(sandbox.path("out/state/peers")).unwrap();
+    fs::remove_dir_all(sandbox.path("out/state/job-*/hosts")).unwrap();
+    first.iter().for_each(|it| kill_process(Pid::from_child(&it.0), Signal::STOP).unwrap());
+    super::assert_all_refuse(&sandbox, submit(&sandbox, 2), "in use by a running job");
+}
+
+#[test]
+fn of_two_submissions_that_start_together_one_runs() {
+    let sandbox = sandbox();
+    let mut jobs = [1, 2].map(|number| submit(&sandbox, number));
+    sandbox.wait_for_members("-o out", 3);
+    until("one is refused", || {
+        sandbox.run("submit -o out --stream early 0.fq");
+        jobs.iter_mut().any(|job| job.iter_mut().all(|it| it.0.try_wait().unwrap().is_some()))
+    });
+    sandbox.run("submit -o out --stream late 1.fq");
+    let mut ends = jobs.map(codes);
+    ends.sort();
+    assert_eq!(ends, [[0; 3], [1; 3]]);
+}
+
+#[test]
+fn a_submission_waits_for_the_tasks_of_one_that_has_just_been_cancelled() {
+    let sandbox = sandbox();
+    let mut first = submit(&sandbox, 1);
+    sandbox.wait_for_members("-o out", 3);
+    sandbox.run("submit -o out --stream early 0.fq");
+    first.truncate(1);
+    let (second, folder) = (submit(&sandbox, 2), "out/state/rendezvous-2.0.0");
+    until("all have come", || {
+        sandbox.path(folder).exists() && sandbox.list(folder).concat().matches("@n2").count() == 3
+    });
+    drop(first);
+    sandbox.wait_for_members("-o out", 3);
+    sandbox.run("submit -o out --stream late 1.fq");
+    assert_eq!(codes(second), [0; 3]);
+}
+
+#[test]
+fn a_job_resumes_from_its_folders_in_out_though_a_cleaner_has_deleted_its_list_of_hosts() {
+    let sandbox = sandbox();
+    let first = start(&sandbox, 0, &[1, 2, 3], STREAMS);
+    sandbox.wait_for_members("-o out", 3);
+    sandbox.run("submit -o out --stream early 0.fq");
+    drop(first);
+    fs::remove_dir_all(sandbox.path("out/state/job-*/hosts")).unwrap();
+    let second = start(&sandbox, 1, &[4, 5, 6], STREAMS);
+    sandbox.wait_for_members("-o out", 3);
+    sandbox.fail("submit -o out --stream early 2.fq");
+    sandbox.run("submit -o out --stream late 1.fq");
+    assert_eq!(codes(second), [0; 3]);
+    sandbox.assert_same("out", "expected", "after the cleaner");
 }

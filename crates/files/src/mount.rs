@@ -1,0 +1,89 @@
+//! Says what kind of filesystem a file is on, and where that is.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use parking_lot::Mutex;
+
+use crate::{open_input, read_text};
+
+/// The filesystems that lie on a machine's own disks or in its memory.
+const LOCAL_KINDS: [&str; 9] = ["btrfs", "ext2", "ext3", "ext4", "f2fs", "overlay", "tmpfs", "xfs", "zfs"];
+/// Those that store no time of change, and give the time of modification for it. Any of FUSE may do so too.
+const KINDS_WITHOUT_TIME_OF_CHANGE: [&str; 4] = ["exfat", "msdos", "vboxsf", "vfat"];
+const FUSE_WITH_TIME_OF_CHANGE: [&str; 2] = ["fuse.ceph-fuse", "fuse.glusterfs"];
+
+/// A filesystem, as `/proc/self/mountinfo` describes it.
+#[derive(Clone)]
+pub struct Mount {
+    device: u64,
+    kind: String,
+    source: String,
+    options: String,
+}
+
+impl Mount {
+    /// The one that this file or folder is on, if the system says.
+    pub fn at(path: &Path) -> Option<Self> {
+        static BY_DEVICE: Mutex<BTreeMap<u64, Option<Mount>>> = Mutex::new(BTreeMap::new());
+        let file = open_input(path).ok()?;
+        let device = file.metadata().ok()?.dev();
+        BY_DEVICE.lock().entry(device).or_insert_with(|| Self::look_up(&file, device)).clone()
+    }
+
+    fn look_up(file: &File, device: u64) -> Option<Self> {
+        let about_file = read_text(format!("/proc/self/fdinfo/{}", file.as_raw_fd())).ok()?;
+        let id = about_file.lines().find_map(|line| line.strip_prefix("mnt_id:"))?.trim();
+        let mounts = read_text("/proc/self/mountinfo").ok()?;
+        Self::parse(mounts.lines().find(|line| line.split(' ').next() == Some(id))?, device)
+    }
+
+    fn parse(line: &str, device: u64) -> Option<Self> {
+        let mut fields = line.split_once(" - ")?.1.split(' ').map(str::to_owned);
+        Some(Self { device, kind: fields.next()?, source: fields.next()?, options: fields.next()? })
+    }
+
+    /// Whether it is known to be stored on this machine. A server may mount its own export.
+    pub fn is_on_this_machine(&self) -> bool {
+        let option = |name| self.options.split(',').find_map(|it| it.strip_prefix(name));
+        LOCAL_KINDS.contains(&&*self.kind) || option("addr=").is_some_and(|it| Some(it) == option("clientaddr="))
+    }
+
+    /// Whether the time of change that it gives may be only the time of modification, which any program can set.
+    pub fn may_lack_time_of_change(&self) -> bool {
+        KINDS_WITHOUT_TIME_OF_CHANGE.contains(&&*self.kind)
+            || self.kind.starts_with("fuse") && !FUSE_WITH_TIME_OF_CHANGE.contains(&&*self.kind)
+    }
+
+    /// A name that processes share only if they are on the same filesystem, on one machine or by a file server.
+    pub fn name(&self) -> Option<String> {
+        if self.source.contains(":/") {
+            return Some(self.source.clone());
+        }
+        Some(format!("{} {}", self.device, read_text("/proc/sys/kernel/random/boot_id").ok()?))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_export_has_one_name_on_all_hosts_and_is_on_its_server() {
+        let seen_from = |client: u64| {
+            let options = format!("rw,vers=4.2,clientaddr=10.0.0.{client},local_lock=none,addr=10.0.0.1");
+            Mount::parse(&format!("9 1 0:{client} / /a\\040b rw shared:5 - nfs4 n1:/data {options}"), client).unwrap()
+        };
+        assert_eq!([1, 2].map(|it| seen_from(it).is_on_this_machine()), [true, false]);
+        assert_eq!(seen_from(1).name(), seen_from(2).name());
+    }
+
+    #[test]
+    fn two_filesystems_of_one_machine_have_different_names() {
+        let [proc, again, root] = ["/proc", "/proc/sys", "/"].map(|it| Mount::at(it.as_ref()).unwrap().name().unwrap());
+        assert!(proc == again && proc != root);
+    }
+}

@@ -1,0 +1,148 @@
+//! Writes a node's batches and manifests to a second folder too, which is on another disk.
+//!
+//! The node never reads that folder. It is a node's folder like any other, so its job can be resumed from there.
+//! A sync succeeds only once both folders have all that the file holds, unless the backup has been given up.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use parking_lot::Mutex;
+use thresh_cluster::{Disk, File};
+
+use super::NodeDisk;
+use crate::state::NodeDir;
+
+/// The beginnings of the names of the files that cannot be made again.
+const BACKED_UP: [&str; 3] = [NodeDir::BATCHES, "manifest-", "dropped-"];
+const BLOCK_BYTES: u64 = 1 << 20;
+
+pub struct Backup {
+    disk: NodeDisk,
+    /// Whether its failure is the node's too. If not, the node goes on without it.
+    is_needed: bool,
+    is_given_up: AtomicBool,
+    /// Its files that the first folder has too.
+    copies: Mutex<BTreeMap<String, Arc<dyn File>>>,
+}
+
+impl Backup {
+    pub fn new(disk: NodeDisk, is_needed: bool) -> Arc<Self> {
+        Arc::new(Self { disk, is_needed, is_given_up: false.into(), copies: Mutex::default() })
+    }
+
+    /// Does something in its folder. Gives `None` if it has been given up.
+    pub(super) fn act<T>(&self, action: impl FnOnce(&NodeDisk) -> io::Result<T>) -> io::Result<Option<T>> {
+        let error = match (!self.is_given_up.load(Relaxed)).then(|| action(&self.disk)).transpose() {
+            Err(error) => io::Error::new(error.kind(), format!("{}: {error}", self.disk.folder.path().display())),
+            done => return done,
+        };
+        if self.is_needed {
+            return Err(error);
+        }
+        if !self.is_given_up.swap(true, Relaxed) {
+            warn_of_no_backup(&error);
+        }
+        // The node may need the room for its spills.
+        if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) {
+            for (name, copy) in std::mem::take(&mut *self.copies.lock()) {
+                let _ = (self.disk.remove(&name), copy.truncate(0));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Gives a file of the first folder that is written here too, if it is of the kind.
+    pub(super) fn of_file(self: &Arc<Self>, name: &str, first: Arc<dyn File>) -> io::Result<Arc<dyn File>> {
+        let is_backed_up = BACKED_UP.iter().any(|it| name.starts_with(it));
+        let Some(copy) = (if is_backed_up { self.act(|disk| disk.open(name))? } else { None }) else {
+            return Ok(first);
+        };
+        self.copies.lock().insert(name.to_owned(), copy.clone());
+        let uncopied = Mutex::new(0..first.size()?);
+        Ok(Arc::new(BackedUpFile { backup: self.clone(), first, copy, uncopied }))
+    }
+
+    pub(super) fn close(&self) {
+        self.disk.close();
+    }
+}
+
+pub fn warn_of_no_backup(cause: &dyn std::fmt::Display) {
+    tracing::warn!("this host keeps no backup of its saved reads, so they are only as safe as OUT's disk: {cause:#}");
+}
+
+struct BackedUpFile {
+    backup: Arc<Backup>,
+    first: Arc<dyn File>,
+    copy: Arc<dyn File>,
+    /// What an earlier process has written, perhaps on another host, and has yet to be copied. A node reads its files through
+    /// when it starts, so most is copied on the way, and holds up no sync.
+    uncopied: Mutex<Range<u64>>,
+}
+
+impl BackedUpFile {
+    fn in_copy(&self, action: impl FnOnce(&dyn File) -> io::Result<()>) -> io::Result<()> {
+        self.backup.act(|_| action(&*self.copy)).map(drop)
+    }
+
+    fn copy_rest(&self, on_progress: &dyn Fn()) -> io::Result<()> {
+        let rest = self.uncopied.lock().clone();
+        for offset in rest.clone().step_by(BLOCK_BYTES as usize) {
+            let mut block = vec![0; BLOCK_BYTES.min(rest.end - offset) as usize];
+            // What cannot be read does not count as saved here.
+            if self.first.read_at(offset, &mut block).is_ok() {
+                self.in_copy(|copy| copy.write_at(offset, &block))?;
+            }
+            on_progress();
+        }
+        *self.uncopied.lock() = 0..0;
+        Ok(())
+    }
+}
+
+impl File for BackedUpFile {
+    fn size(&self) -> io::Result<u64> {
+        self.first.size()
+    }
+
+    fn truncate(&self, size: u64) -> io::Result<()> {
+        self.first.truncate(size).and_then(|()| self.in_copy(|copy| copy.truncate(size)))
+    }
+
+    fn read_at(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
+        self.first.read_at(offset, bytes)?;
+        let (end, rest) = (offset + bytes.len() as u64, self.uncopied.lock().clone());
+        // A failure is left for the next sync to report, since the node can still supply these bytes.
+        if offset < rest.end && rest.start < end && self.in_copy(|copy| copy.write_at(offset, bytes)).is_ok() {
+            let rest = &mut *self.uncopied.lock();
+            rest.start = if offset <= rest.start { rest.start.max(end) } else { rest.start };
+        }
+        Ok(())
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.first.write_at(offset, bytes).and_then(|()| self.in_copy(|copy| copy.write_at(offset, bytes)))
+    }
+
+    fn write_back(&self, on_progress: &dyn Fn()) -> io::Result<()> {
+        self.first.write_back(on_progress).and_then(|()| self.copy_rest(on_progress))?;
+        self.in_copy(|copy| copy.write_back(on_progress))
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.first.sync().and_then(|()| self.copy_rest(&|| ()))?;
+        self.in_copy(|copy| copy.sync())
+    }
+
+    fn is_deleted(&self) -> bool {
+        self.first.is_deleted() || matches!(self.backup.act(|_| Ok(self.copy.is_deleted())), Ok(Some(true)))
+    }
+
+    fn uncache(&self) {
+        self.first.uncache();
+        self.copy.uncache();
+    }
+}

@@ -1,0 +1,77 @@
+//! Keeps a [`Backup`] in each host's scratch space of the reads that it saves in `OUT/state`.
+//!
+//! Neither place is safe alone. A site may wipe the scratch space when an allocation ends, and one disk may hold all of OUT.
+//!
+//! | OUT is stored | A backup is kept | If it fails | After a success |
+//! |---|---|---|---|
+//! | On one of the job's hosts | Always | The node's disk counts as faulty | It stays, unless the files can be read again and are not to be kept |
+//! | Elsewhere, as far as can be seen | If the job has a stream | The node warns, and goes on | It goes |
+
+use anyhow::Result;
+use thresh_cluster::Outcome;
+use thresh_files::{Access, Lock};
+
+use super::peer_list::PeerList;
+use super::state_place;
+use crate::args::Job;
+use crate::end::End;
+use crate::lock::{FolderLock, TIME_TO_DIE};
+use crate::record::{Attempt, Backup, Cleanup, NodeDisk, warn_of_no_backup};
+use crate::state::{StateDir, unless_hung};
+
+/// A host's folder of backups, while a task writes one there.
+pub struct Backups {
+    state: StateDir,
+    locks: ([Lock; 2], FolderLock),
+    /// See [`PeerList::server`].
+    server: Option<String>,
+    has_streams: bool,
+}
+
+impl Backups {
+    /// Gives the disk of a node in `shared` a backup, if it needs one.
+    pub fn begin(
+        job: &Job,
+        shared: &StateDir,
+        list: &PeerList,
+        attempt: &Attempt,
+        disk: &mut NodeDisk,
+    ) -> Result<Option<Self>> {
+        let (is_needed, has_streams) = (list.server.is_some(), !job.cluster.stream.is_empty());
+        let Some(node) = disk.folder.node.filter(|_| is_needed || has_streams) else { return Ok(None) };
+        let begin = || -> Result<Self> {
+            let state = state_place::for_backups(shared)?;
+            let folder_lock = state.lock(&job.assembly.out, Access::Shared)?;
+            let locks = (state.lock_task(list.id, node, TIME_TO_DIE)?, folder_lock);
+            Cleanup { earlier: None, ..attempt.cleanup() }.give_up_all_in(&state);
+            disk.backup = Some(Backup::new(NodeDisk::open(&state, &attempt.placement, node)?, is_needed));
+            Ok(Self { state, locks, server: list.server.clone(), has_streams })
+        };
+        match unless_hung(job, begin) {
+            Err(error) if !is_needed => Ok(None).inspect(|_| warn_of_no_backup(&error)),
+            begun => begun.map(Some),
+        }
+    }
+
+    /// Deals with the backups of the job once the task's node has ended.
+    pub fn finish(self, cleanup: &Cleanup, end: &End) {
+        let Self { state, locks, server, has_streams } = self;
+        let has_succeeded = matches!(end.outcome, Outcome::Published(_));
+        let keep_state = cleanup.keep_state || has_streams && has_succeeded && server.is_some();
+        if has_succeeded && server.is_none() {
+            drop(locks);
+            cleanup.remove_backups(&state);
+        } else {
+            Cleanup { keep_state, ..cleanup.clone() }.run(&state, &end.outcome, Some(end));
+            drop(locks);
+        }
+        if let Some((server, id)) = server.zip(cleanup.id).filter(|_| has_succeeded && keep_state) {
+            let place = state.folder(id, None).job_folder().0;
+            tracing::warn!(
+                "OUT is stored on {server} alone, so {} keeps a backup of the saved reads; remove it once OUT has been copied",
+                place.display()
+            );
+        }
+        state.remove_if_unused();
+    }
+}

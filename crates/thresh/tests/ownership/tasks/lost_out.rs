@@ -1,0 +1,95 @@
+//! One disk may hold all of OUT, and may be that of one of the job's hosts.
+
+use std::fs;
+
+use super::{OPTIONS, STREAMS, sandbox};
+use crate::common::layout::has_batches;
+use crate::common::{Running, Sandbox, codes};
+
+/// Any host but the `server` sees all folders through NFS.
+fn start(sandbox: &Sandbox, (step, hosts): (usize, [usize; 3]), server: usize, args: &str) -> Vec<Running> {
+    let start = |(mut task, host)| {
+        sandbox.spawn(sandbox.on_filesystem(&mut task, if host == server { "ext4" } else { "nfs4" }))
+    };
+    sandbox.tasks(step, &hosts, &format!("assemble {OPTIONS} {args}")).into_iter().zip(hosts).map(start).collect()
+}
+
+fn backups(sandbox: &Sandbox, host: usize) -> Option<String> {
+    let names = sandbox.list(&format!("host-{host}"));
+    names.into_iter().find(|it| it.ends_with(".backup")).map(|name| format!("host-{host}/{name}"))
+}
+
+/// Resumes the job that the first of these hosts has a backup of. On real hosts, all would give one path.
+fn resume(sandbox: &Sandbox, hosts: [usize; 3], args: &str) -> Vec<Running> {
+    let folders = sandbox.node_folders(&backups(sandbox, hosts[0]).expect("there is no backup"));
+    let job = folders.iter().find(|it| has_batches(it)).unwrap().parent().unwrap().display().to_string();
+    let start = |(mut task, host): (std::process::Command, _)| {
+        sandbox.spawn(task.args(["--state-dir", &job.replace(&format!("host-{}", hosts[0]), &format!("host-{host}"))]))
+    };
+    sandbox.tasks(9, &hosts, &format!("assemble {OPTIONS} {args}")).into_iter().zip(hosts).map(start).collect()
+}
+
+/// The hosts that acknowledge the reads are not those that keep them in the end.
+#[test]
+fn acknowledged_reads_outlast_the_disk_of_out() {
+    for server in [4, 99] {
+        let sandbox = sandbox();
+        for step in [(0, [1, 2, 3]), (1, [4, 5, 6])] {
+            let _tasks = start(&sandbox, step, server, STREAMS);
+            sandbox.wait_for_members("-o out", 3);
+            sandbox.run(["submit -o out --stream early 0.fq", "submit -o out --stream late --no-close 1.fq"][step.0]);
+        }
+        ["host-5", "host-6"].iter().for_each(|it| sandbox.empty_unsynced_files(it));
+        ["out", "host-4"].iter().for_each(|it| fs::remove_dir_all(sandbox.path(it)).unwrap());
+
+        let afresh = start(&sandbox, (2, [5, 6, 7]), server, STREAMS);
+        sandbox.wait_for_members("-o out", 3);
+        drop(afresh);
+        assert!(sandbox.logs().contains("resume their job with --state-dir"));
+        let tasks = resume(&sandbox, [5, 6, 7], &format!("{STREAMS} --use-saved-pipes"));
+        sandbox.wait_for_members("-o out", 3);
+        sandbox.run("submit -o out --stream late 1.fq");
+        assert_eq!(codes(tasks), [0; 3]);
+        sandbox.assert_same("out", "expected", "from the backups");
+    }
+}
+
+#[test]
+fn the_backups_outlast_a_success_only_if_a_host_of_the_job_stores_its_results() {
+    let sandbox = sandbox();
+    for (step, server) in [(0, 99), (1, 1)] {
+        let tasks = start(&sandbox, (step, [1, 2, 3]), server, STREAMS);
+        sandbox.wait_for_members("-o out", 3);
+        ["early 0.fq", "late 1.fq"].iter().for_each(|it| drop(sandbox.run(&format!("submit -o out --stream {it}"))));
+        assert_eq!(codes(tasks), [0; 3]);
+        assert_eq!(backups(&sandbox, 2).is_some(), server == 1);
+        assert_eq!(sandbox.logs().contains("OUT is stored on n1 alone"), server == 1);
+        fs::remove_dir_all(sandbox.path("out")).unwrap();
+    }
+    assert_eq!(codes(resume(&sandbox, [2, 3, 4], &format!("{STREAMS} --use-saved-pipes"))), [0; 3]);
+    sandbox.assert_same("out", "expected", "from the backups");
+}
+
+#[test]
+fn kept_reads_outlast_the_host_that_stores_out() {
+    let sandbox = sandbox();
+    assert_eq!(codes(start(&sandbox, (0, [1, 2, 3]), 1, "-o out --keep-state --batch-size 1K 0.fq 1.fq")), [0; 3]);
+    fs::remove_dir_all(sandbox.path("out")).and_then(|()| fs::remove_file(sandbox.path("0.fq"))).unwrap();
+    assert_eq!(codes(resume(&sandbox, [2, 3, 4], "-o out --batch-size 1K 0.fq 1.fq")), [0; 3]);
+    sandbox.assert_same("out", "expected", "from the backups");
+}
+
+#[test]
+fn a_job_goes_on_without_its_backups_if_out_is_not_on_one_of_its_hosts() {
+    let sandbox = sandbox();
+    let tasks = start(&sandbox, (0, [1, 2, 3]), 99, STREAMS);
+    sandbox.wait_for_members("-o out", 3);
+    sandbox.run("submit -o out --stream early 0.fq");
+    for folder in [1, 2, 3].map(|host| sandbox.path(&backups(&sandbox, host).unwrap())) {
+        while fs::remove_dir_all(&folder).is_err() {}
+    }
+    sandbox.run("submit -o out --stream late 1.fq");
+    assert_eq!(codes(tasks), [0; 3]);
+    assert!(sandbox.logs().contains("keeps no backup"));
+    sandbox.assert_same("out", "expected", "without backups");
+}
