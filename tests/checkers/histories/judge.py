@@ -51,9 +51,8 @@ def judge(events):
                 demand(
                     "P42", len(holders) >= 3, f"{name} was acknowledged at {it['t']} under --copies 3 on hosts {it['holders']}"
                 )
-            sizes = sorted(plan["rack_of"].count(r) for r in set(plan["rack_of"]))
             is_waived = any(f["what"] == "gone" and f["t"] < it["t"] for f in faults)
-            if len(sizes) > 1 and not is_waived and (sum(sizes[:-1]) > 1 or not any(f["t"] < it["t"] for f in faults)):
+            if len(set(plan["rack_of"])) > 1 and not is_waived:
                 demand(
                     "P1 racks",
                     len({rack[h] for h in holders}) >= 2,

@@ -1,11 +1,12 @@
 """One random job, with its clients, its faults, and a user who sees it through.
 
 A `mild` schedule has only faults that the job must outlive unaided. A `wild` one has any, and the user then mends everything
-and runs the same commands again."""
+and runs the same commands again. Where the manual says so, the user also gives --gone, or supplies a pipe again."""
 
 import itertools
 import os
 import random
+import re
 import signal
 import subprocess
 import time
@@ -69,7 +70,7 @@ class Schedule:
         self.ranks, self.nodes, self.submits, self.status, self.is_over = range(len(self.host_of)), {}, [], None, False
         self.streams = [it for it, (way, _) in plan["inputs"].items() if way == "stream"]
         self.offered, self.closed, self.has_succeeded = {it: [] for it in self.streams}, {}, False
-        self.is_srun, self.step = plan["launcher"] == "srun", 0
+        self.is_srun, self.step, self.replaced = plan["launcher"] == "srun", 0, set()
         self.world.note("plan", seed=seed, pause_limit=PAUSE_LIMIT, **plan)
         for _ in self.rack_of:
             self.world.add_host()
@@ -263,6 +264,13 @@ class Schedule:
         )
         return rng.choice([it for it in choices if 2 * len(it) < len(hosts)])
 
+    def is_only_second_rack(self, hosts: list[int]) -> bool:
+        """Whether a stream or a pipe may be open, and could be saved in only one rack without these hosts."""
+        racks = {self.rack_of[it] for it in self.host_of}
+        racks_left = {self.rack_of[it] for it in self.host_of if it not in hosts}
+        has_stream = any(way in ("stream", "pipe") for way, _ in self.plan["inputs"].values())
+        return len(racks_left) == 1 < len(racks) and has_stream and not (self.status or {}).get("saved")
+
     def fault(self, is_last):
         rng, world, mild, hosts = self.rng, self.world, self.plan["mild"], self.victims()
         what = rng.choice(
@@ -276,6 +284,8 @@ class Schedule:
         ranks, others = self.on_hosts(hosts), [it for it in world.holders if it not in hosts]
         has_own_reads = any(way in ("pipe", "local") and owner in ranks for way, owner in self.plan["inputs"].values())
         for_good = mild and is_last and rng.random() < 0.6 and not (has_own_reads and not (self.status or {}).get("saved"))
+        if mild and self.is_only_second_rack(hosts):
+            what, for_good = "pause" if self.is_srun and what in ("kill", "term", "replace") else what, False
         for_good |= mild and self.is_srun and what in ("kill", "term", "replace")
         away = rng.choice([0, 0.3, 2, 2, 9, 14] + [35] * (not mild))
         was_whole = (
@@ -349,6 +359,7 @@ class Schedule:
         if mild or rng.random() < 0.7:
             for host in hosts * (what == "replace" and not self.is_done()):
                 new = world.add_host()
+                self.replaced.update(self.on_hosts([host]))
                 self.rack_of.append(self.rack_of[host])
                 self.host_of = [new if it == host else it for it in self.host_of]
             self.mend()
@@ -398,6 +409,26 @@ class Schedule:
             elif not self.is_done():
                 self.start(rank)
                 time.sleep(self.rng.choice([0, 0, 0.05, 0.5]))
+
+    def heed(self) -> None:
+        """Vouches for hosts that were really replaced, and supplies pipes again whose batches are lost, if the job asks for it."""
+        heeded = set()
+        while not self.is_done() and not self.none_alive():
+            status = self.ask_status() or {}
+            reason = (status.get("pause") or {}).get("reason", "")
+            if not reason and status.get("phase", "start") not in ("start", "ingest"):
+                return
+            restarts = [(int(it),) for it in re.findall(r"stdin of node (\d+)`(?=.* on no live node)", reason)]
+            if gone := re.search(r"have come elsewhere.* --gone (\S+)", reason):
+                runs = [[int(end) for end in it.split("-")] for it in gone[1].split(",")]
+                if all(rank in self.replaced for run in runs for rank in range(run[0], run[-1] + 1)):
+                    restarts = [(runs[0][0], "--gone", gone[1])]
+            for restart in sorted(set(restarts) - heeded):
+                heeded.add(restart)
+                self.world.note("heed", reason=reason)
+                self.nodes[restart[0]].send(signal.SIGKILL)
+                self.start(*restart)
+            time.sleep(1)
 
     def acknowledged(self):
         return {(n, it.facts["batches"][n]) for it in self.submits for n in range(sum(line[0] == "s" for line in it.lines))}
@@ -464,6 +495,8 @@ class Schedule:
             self.mend()
         for attempt in range(3):
             world.note("attempt", number=attempt)
+            if not mild and not self.is_srun:
+                spawn(self.heed)
             if self.finish() or not self.until(self.none_alive, 15) and mild:
                 break
             self.mend()
