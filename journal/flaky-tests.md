@@ -149,4 +149,12 @@ Later the wait went too: the shard is counted at once, and only its report is le
 In the three readings of the log, the host moved only 16 to 24 kB/s where it had reached 42, and its links were busy for 24 to 32% of the time. A host may cost a third of the time, so its debt never passed 3 s.
 The likely cause of the rest is that every process waited for a core, which was not measured. The job then ended with "no client", since the harness sends none of the reminders that `submit` and pipes send.
 
-Nothing was changed then. [The cause has since been measured](bugs/tests-of-sick-hosts-fail-on-a-crowded-machine.md). A lower tolerance would drop hosts that are only a little slower than the rest, as most real ones are.
+Nothing was changed then. [The true cause has since been mended](bugs/tests-of-sick-hosts-fail-on-a-crowded-machine.md). A lower tolerance would drop hosts that are only a little slower than the rest, as most real ones are.
+
+## Five tests that could pass without their case
+
+| Test | Its weakness | Now |
+|---|---|---|
+| The three `nodes_that_were_..._do_not_run_the_job_again` | They stopped watching after 20 s, and survivors may go on after 30 s or more | They watch until those nodes have ended. The pause limit is 60 s instead of 100, so that this is within the harness's patience. The survivors' waits are parts of that limit |
+| `a_swap_is_undone_though_its_killed_writer_has_yet_to_let_go_of_its_lock` | It let go of the lock after 500 ms, which may be before `check` has started | It lets go once `check` has been refused the lock |
+| `cold_files_give_the_same_contigs` | Nothing showed that a file was read past the cache | It demands such a read, wherever the filesystem can tell that a file is cold. There were 36 |

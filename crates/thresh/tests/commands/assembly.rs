@@ -47,18 +47,26 @@ fn guessing_the_threshold_changes_nothing_whether_right_or_wrong() {
 #[test]
 #[cfg(target_os = "linux")]
 fn cold_files_give_the_same_contigs() {
+    use rustix::io::{Errno, ReadWriteFlags, preadv2};
+
     let (sandbox, on_disk) = (Sandbox::new(), tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap());
     std::os::unix::fs::symlink(&on_disk, sandbox.path("reads")).unwrap();
     let reads = sandbox.simulate("--genome-size 50k --coverage 300");
     let assembly = format!("--unitigs -k 31 --min-count 2 -t 4 {}", reads.join(" "));
     sandbox.run(&format!("reference {assembly} -o expected"));
-    for name in &reads {
+    let cool = |name: &str| {
         let file = std::fs::File::open(sandbox.path(name)).unwrap();
         file.sync_all().unwrap();
         rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
-    }
+        file
+    };
+    reads.iter().for_each(|name| drop(cool(name)));
+    let probe =
+        preadv2(cool("reads/genome.fa"), &mut [std::io::IoSliceMut::new(&mut [0])], 9999, ReadWriteFlags::NOWAIT);
     // No batch but the first begins on a block of the disk.
-    sandbox.run(&format!("assemble {assembly} --nodes 3 --batch-size 2500001 -o found"));
+    let mut job = sandbox.start_watched(&format!("assemble {assembly} --nodes 3 --batch-size 2500001 -o found"));
+    assert!(job.0.wait().unwrap().success());
+    assert!(sandbox.has_seen("direct") || probe != Err(Errno::AGAIN), "the files were read through the cache");
     sandbox.assert_same("found", "expected", "on cold files");
 }
 

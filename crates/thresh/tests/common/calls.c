@@ -7,6 +7,7 @@
 //   FAULT_SPARES the calls of threads whose names begin with this are not counted
 //   FAULT_MET   a file that is made once that call has come
 //   TRACE       a file to which the path of each deleted file is appended, and `sync` for each call of fsync
+//   SEEN        a file to which `locked` is appended for each lock that another holds, and `direct` for each read past the cache
 //   DISK_FULL   if this is set, no write at an offset succeeds, as those of manifests and batches are
 //   EXIT_CODE   the process exits with this code at its first write at an offset
 //   LAST_UNLINK the process is killed once it has deleted a file whose path contains this
@@ -32,6 +33,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/file.h>
 #include <sys/prctl.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -70,12 +72,22 @@ static int note_sync(int file, int result) {
     return result;
 }
 
+static void append(const char *variable, const char *line) {
+    if (!getenv(variable)) return;
+    int error = errno, log = open(getenv(variable), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0600);
+    dprintf(log, "%s\n", line);
+    close(log);
+    errno = error;
+}
+
 static int trace(const char *line, int result) {
-    if (result == 0 && getenv("TRACE")) {
-        int log = open(getenv("TRACE"), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0600);
-        dprintf(log, "%s\n", line);
-        close(log);
-    }
+    if (result == 0) append("TRACE", line);
+    return result;
+}
+
+int flock(int file, int operation) {
+    int result = REAL(flock)(file, operation);
+    if (result != 0 && errno == EWOULDBLOCK) append("SEEN", "locked");
     return result;
 }
 
@@ -158,6 +170,7 @@ DIR *opendir(const char *path) {
 
 ssize_t pread64(int file, void *bytes, size_t count, off64_t offset) {
     struct stat named, found;
+    if (getenv("SEEN") && fcntl(file, F_GETFL) & O_DIRECT) append("SEEN", "direct");
     const char *path = getenv("UNREADABLE");
     int is_named = path && stat(path, &named) == 0 && fstat(file, &found) == 0 && named.st_ino == found.st_ino;
     if (!is_named) return REAL(pread64)(file, bytes, count, offset);

@@ -8,7 +8,7 @@ use std::process::Command;
 use std::sync::LazyLock;
 use std::time::UNIX_EPOCH;
 
-use super::Sandbox;
+use super::{Running, Sandbox};
 
 /// It is built with the compiler that links the tests.
 static LIBRARY: LazyLock<PathBuf> = LazyLock::new(|| {
@@ -36,6 +36,16 @@ impl Sandbox {
             fs::write(&path, mounts.replace(" - ", &format!(" - {kind} "))).unwrap();
         }
         self.watch_syncs(command).env("MOUNTS", path)
+    }
+
+    /// Starts a command for [`Sandbox::has_seen`].
+    pub fn start_watched(&self, args: &str) -> Running {
+        self.spawn(self.command(args).env("LD_PRELOAD", &*LIBRARY).env("SEEN", self.path("seen")))
+    }
+
+    /// Whether such a command has found a file `locked`, or has made a `direct` read.
+    pub fn has_seen(&self, what: &str) -> bool {
+        fs::read_to_string(self.path("seen")).is_ok_and(|seen| seen.contains(what))
     }
 
     /// Runs a command in which one call fails, or kills it. Gives `false` if it makes fewer calls than that.

@@ -506,8 +506,8 @@ fn a_swap_is_undone_though_its_killed_writer_has_yet_to_let_go_of_its_lock() {
     let name = sandbox.list("out").into_iter().find(|name| name.starts_with(".draft-") && name.ends_with("-lock"));
     let lock = fs::File::open(sandbox.path("out").join(name.unwrap())).unwrap();
     lock.lock().unwrap();
-    let mut check = sandbox.start("check -o out 0.fq");
-    std::thread::sleep(std::time::Duration::from_millis(500));
+    let mut check = sandbox.start_watched("check -o out 0.fq");
+    until("`check` to find the lock held", || sandbox.has_seen("locked"));
     drop(lock);
     check.0.wait().unwrap();
     sandbox.assert_same("out", "expected", "the old assembly is put back");
