@@ -357,6 +357,7 @@ fn what_is_no_assembly_is_refused_by_name() {
         (format!("{BOTH} {ONE}"), "--assembly"),
         (format!("{ONE} {ONE}"), "twice"),
         (format!("{ONE} ./one.fa"), "among the reads"),
+        (format!("{ONE} two.fa"), "two.fa seems to be another assembly"),
         (format!("{ONE} -k 20"), "odd"),
         (String::new(), "--assembly"),
     ] {
