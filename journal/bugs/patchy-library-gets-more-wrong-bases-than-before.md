@@ -14,4 +14,3 @@
 
 **Still open.** **The goal is not met.** The other change is the threshold of the last round, which was 3 and is now 2. With 3, a PCR library of even depth had 2.0 cuts for 4.4, and the patchy ones 23 for 28 when nothing was collapsed. It was not taken, since its effect on thin stretches was not measured. Forbidding the collapse alone raised the cuts from 25 to 28, against my guess.
 
-Another PCR library of even depth has 3.7 cuts a Mb, where `4f0f696` has none. [The script](../../tests/known/genomes/pcr-library-gets-more-wrong-bases-than-before.py) is expected to fail.

@@ -14,4 +14,4 @@
 
 **Still open.** One of three fresh samples still has three plasmids spliced in. Their raw depths differ clearly. The likely cause is the correction for GC, which a few long unitigs of like GC decide, and which then evens them out. Comparing raw depths is left to try.
 
-[The script](../../tests/known/sequence/plasmid-is-spliced-into-the-chromosome.py) is expected to fail.
+[The script](../../tests/known/genomes/plasmid-is-spliced-into-the-chromosome.py) is expected to fail.

@@ -66,7 +66,7 @@ pub fn join(
     let found = anchors::look_up(team, graph, rules, &contigs, &reads)?;
     let (placements, [of_chains, mut own]) = placing::place(team, &contigs, &reads, &found)?;
     let (pieces, passages) = Pieces::cut(team, &contigs, found.anchors, placements, &reads, &mut own)?;
-    let survey = of_chains.merge(team.all_reduce(own, Survey::merge)?);
+    let survey = Survey::new(rules).merge(of_chains).merge(team.all_reduce(own, Survey::merge)?);
     if survey.verdict().is_err() {
         let lists = spell::unchanged(team, &contigs, options)?;
         return Ok(Joined { lists, survey, figures: Figures::default(), totals });

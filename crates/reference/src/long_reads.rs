@@ -131,7 +131,7 @@ fn place(
     rules: &PairRules,
     reads: &[Vec<u8>],
 ) -> (Vec<Vec<i32>>, Vec<Vec<Placement>>, Survey) {
-    let (mut index, mut survey) = (HashMap::new(), Survey::default());
+    let (mut index, mut survey) = (HashMap::new(), Survey::new(rules));
     for (name, contig) in contigs.iter().enumerate() {
         let gc_bases = contig.bases.iter().filter(|&&base| base == 1 || base == 2).count() as u64;
         let is_joinable = may_be_joined(rules, coverage(contig, rules.k), gc_bases);

@@ -62,6 +62,7 @@ fn thin_contaminant(genome: &Genome, unassembled: f64, coverage: f64, settled_si
     let warning = foreign_reads(share, &describe(genome.thinner, genome, coverage), genome, coverage)?;
     let with_it = genome.size + genome.thinner.bases;
     match settled_size {
+        Some(size) if genome.size < SIZE_TOLERANCE.start * size as f64 => None,
         _ if relative_depth(genome.thinner, genome) < LEAST_DEPTH_OF_HAPLOTYPE => Some(warning),
         Some(size) => Some(warning).filter(|_| (size as f64) < (genome.size * with_it).sqrt()),
         None => Some(format!(

@@ -64,7 +64,7 @@ impl UnitigDepths {
     pub fn copy_tenths(&self, k: usize, guessed_tenths: Option<u64>, genome_size: Option<u64>) -> (u64, bool) {
         let (guessed, size) = (guessed_tenths.map(|tenths| tenths as f64 / 10.0), genome_size.map(|size| size as f64));
         let own = self.own_depth(k, guessed).or(guessed).unwrap_or(1.0);
-        let for_size = size.and_then(|size| self.depth_for_size(k, own, size));
+        let for_size = size.and_then(|size| self.depth_for_size(k, own, guessed, size));
         let depth = for_size.unwrap_or(own);
         let depth = guessed.filter(|&guessed| is_same_peak(guessed, depth)).unwrap_or(depth);
         let of_alleles = size.and_then(|size| self.twice_that_of_alleles(depth, size));
@@ -126,7 +126,7 @@ impl UnitigDepths {
     }
 
     /// The depth that gives the size most nearly, if any that the graph allows gives it at all.
-    fn depth_for_size(&self, k: usize, own: f64, size: f64) -> Option<f64> {
+    fn depth_for_size(&self, k: usize, own: f64, guessed: Option<f64>, size: f64) -> Option<f64> {
         let (all, size_at) = (self.of(0..3), self.size_by_depth(own));
         let nearest = |depths: &mut dyn Iterator<Item = f64>| {
             let fits = depths.map(|it| (it, size_at(it) / size)).filter(|it| SIZE_TOLERANCE.contains(&it.1));
@@ -150,7 +150,10 @@ impl UnitigDepths {
         let others = self.of(2..3).peaks(|_| 1.0).into_iter().filter(is_other_genome).map(|it| it.0);
         let between = (-8..=8).map(|step| own * exp2(f64::from(step) / 8.0));
         let between = between.chain([own / 3.0, own / 4.0]).filter(|&it| has_share(it, 0.3));
-        nearest(&mut haplotypes.chain(subgenomes).chain([own])).or_else(|| nearest(&mut others.chain(between)))
+        // A graph that has been built again has the depth that the size gave the first one as its guess.
+        let guessed = guessed.filter(|&it| has_share(it, 0.05));
+        nearest(&mut haplotypes.chain(subgenomes).chain([own]))
+            .or_else(|| nearest(&mut others.chain(between).chain(guessed)))
     }
 }
 

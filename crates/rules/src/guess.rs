@@ -23,6 +23,8 @@ const KS: [usize; 2] = [31, 21];
 const GREATEST_HETEROZYGOSITY: f64 = 0.015;
 /// Deeper k-mers may be an organelle's, which has no alleles.
 const MOST_REPEAT_COPIES: f64 = 50.0;
+/// No greater share of a haplotype's k-mers is taken for alleles.
+const MOST_ALLELES: f64 = 0.99;
 /// Most rarer k-mers are errors, however uneven the coverage is.
 const LEAST_THIN_COUNT: u64 = 4;
 /// Greater counts lie closer together by their ratio, which moves the peak of a Poisson distribution up by so much.
@@ -46,19 +48,18 @@ struct OwnPeak {
     needs_alleles: bool,
 }
 
-/// Those of two subgenomes and of three. The alleles of a hybrid of rice crowd together as much, but reach a height of only 0.7. Those
-/// of a triploid of 1% reach 0.5. `journal/uneven-subgenomes.md` has the figures.
-const OWN_PEAKS: [OwnPeak; 3] = [
-    OwnPeak {
-        ratios: 1.7..2.2,
-        least_height: 0.76,
-        least_divergence: 0.002,
-        least_crowding: 1.9,
-        needs_alleles: false,
-    },
-    OwnPeak { ratios: 1.7..2.2, least_height: 0.7, least_divergence: 0.008, least_crowding: 0.0, needs_alleles: true },
-    OwnPeak { ratios: 2.4..3.4, least_height: 0.6, least_divergence: 0.005, least_crowding: 0.0, needs_alleles: false },
+/// Those of two subgenomes and of three. The alleles of a hybrid of rice reach a height of 0.7 and a crowding of 2.6. Those
+/// of a triploid of 1% reach a height of 0.5. `journal/uneven-subgenomes.md` has the figures.
+const OWN_PEAKS: [OwnPeak; 4] = [
+    OF_TWO,
+    OwnPeak { least_height: 0.76, least_crowding: 1.9, ..OF_TWO },
+    OwnPeak { least_divergence: 0.006, least_crowding: 0.0, needs_alleles: true, ..OF_TWO },
+    OwnPeak { ratios: 2.4..3.4, least_divergence: 0.005, least_crowding: 0.0, ..OF_TWO },
 ];
+const OF_TWO: OwnPeak =
+    OwnPeak { ratios: 1.7..2.2, least_height: 0.6, least_divergence: 0.002, least_crowding: 2.9, needs_alleles: false };
+/// Subgenomes with alleles have at least this whole divergence. Below it, a quarter of the depth is more often due to GC bias.
+const LEAST_DIVERGENCE_WITH_ALLELES: f64 = 0.01;
 /// Such a peak is looked for only if the shared k-mers have this depth at k=63. In thinner reads, evenly spread alleles seem to crowd together.
 const LEAST_SHARED_DEPTH: f64 = 12.0;
 
@@ -143,13 +144,14 @@ impl Guess {
         let (depths, shared) = (Depths::new(&facts.spectrum(KS[0]), 1), self.depth(facts, KS[0]));
         let (whole, Some(beside_shared)) = self.divergences(facts) else { return None };
         let shared_height = depths.near(shared + SHIFT_OF_PEAK, |_| 1.0);
+        let has_alleles = whole >= LEAST_DIVERGENCE_WITH_ALLELES && has_alleles_below(&depths, shared);
         let is_own = |&(depth, height): &(f64, f64)| {
             OWN_PEAKS.iter().any(|it| {
                 it.ratios.contains(&(shared / depth))
                     && height >= it.least_height * shared_height
                     && beside_shared >= it.least_divergence
                     && whole >= it.least_crowding * beside_shared
-                    && (!it.needs_alleles || has_alleles_below(&depths, shared))
+                    && (has_alleles || !it.needs_alleles)
             })
         };
         let peaks = depths.peaks(|_| 1.0).into_iter().map(|(depth, height)| (depth - SHIFT_OF_PEAK, height));
@@ -212,6 +214,14 @@ impl Guess {
 
     /// Roughly, the share of the bases at which two haplotypes differ.
     pub fn heterozygosity(self, facts: &ReadFacts) -> f64 {
+        let k = self.small_k(facts);
+        // Three or four haplotypes can have more alleles than two could. They are measured by what all of them share.
+        if let ((_, Some(of_two)), (deep, Some(longer))) =
+            (self.at_two_ks(facts, k, shared_kmers), self.at_two_ks(facts, k, deep_share))
+            && of_two <= 1.0 - MOST_ALLELES
+        {
+            return MOST_CROWDING * per_base((longer / deep).min(1.0), k + 1);
+        }
         let (whole, beside_shared) = self.divergences(facts);
         whole.min(beside_shared.unwrap_or(1.0))
     }
@@ -265,7 +275,7 @@ impl Guess {
 fn has_alleles_below(depths: &Depths, shared: f64) -> bool {
     let [quarter, half, valley, whole] =
         [0.25, 0.5, 0.75, 1.0].map(|it| depths.near(it * shared + SHIFT_OF_PEAK, |_| 1.0));
-    3.0 * quarter > half && valley < half.min(0.78 * whole)
+    5.0 * quarter > half && valley < 0.87 * whole
 }
 
 /// The occurrences of the k-mers that have so many times the depth of one copy. A count stands for the depths that round to it.
@@ -279,8 +289,15 @@ fn shared_kmers(depths: &Depths, copy: f64) -> f64 {
     let [lowest, unique, all] = [0.5, 1.45, MOST_REPEAT_COPIES].map(|most| occurrences(depths, copy, 0.25..most));
     // The upper half of the peak of the alleles runs into the next one, so the lower half stands for both.
     let alleles = unique.min(2.3 * lowest);
-    let refine = |share: f64, _| (2.0 * alleles / (1.0 + all + all.min((unique - alleles) / (1.0 - share)))).min(0.99);
+    let refine =
+        |share: f64, _| (2.0 * alleles / (1.0 + all + all.min((unique - alleles) / (1.0 - share)))).min(MOST_ALLELES);
     1.0 - (0..10).fold(0.0, refine)
+}
+
+/// The share of the occurrences that are too deep for alleles, if one copy has this depth.
+fn deep_share(depths: &Depths, copy: f64) -> f64 {
+    let [deep, all] = [0.75, 0.0].map(|least| occurrences(depths, copy, least..MOST_REPEAT_COPIES));
+    (1.0 + deep) / (1.0 + all)
 }
 
 /// The rate of differences for each base that leaves this share of the k-mers untouched.

@@ -36,6 +36,8 @@ const MIDDLE_COVERAGE_TENTHS: u64 = 80;
 const LAST_COVERAGE_TENTHS: u64 = 40;
 /// The least share of a haplotype's k-mers that the other must have too, if the two are to be collapsed.
 const LEAST_SHARED_KMERS: f64 = 1.0 / 3.0;
+/// An inbred sample can seem to be so heterozygous by chance.
+const LEAST_HETEROZYGOSITY: f64 = 0.0003;
 /// The shape of a thinner peak is lost among the errors.
 const LEAST_MEASURED_DEPTH: f64 = 5.0;
 /// A mate that is shorter than k places no read. But a smaller k than this loses more than such mates gain.
@@ -120,7 +122,7 @@ impl Choice<'_> {
     /// Piles do as well there as any round does, for far less.
     fn rounds_with_pairs(&self, guess: Guess, k: usize) -> Vec<RoundSpec> {
         if guess.is_mostly_unique(self.facts) && k >= GAP_FILLING_K + LEAST_RISE {
-            return vec![self.round(GAP_FILLING_K), self.round(k)];
+            return vec![self.round(GAP_FILLING_K), self.with_gaps_filled(self.round(k))];
         }
         // What is just too deep for a pile must be deep enough for the graph.
         let percent_at = self.coverage_from(MARK_LENGTH, 100);
@@ -131,8 +133,31 @@ impl Choice<'_> {
     /// A user who asks for a high threshold wants no thin stretches.
     fn with_piles(&self, round: RoundSpec) -> RoundSpec {
         let is_wanted = round.k > MARK_LENGTH && self.options.min_count <= Some(LEAST_TRUSTED_COUNT);
-        let piling = || Piling::new(&self.facts.spectrum(MARK_LENGTH), self.facts.times_given());
-        RoundSpec { piling: (is_wanted && !is_thin(round.copy_tenths)).then(piling), ..round }
+        if !is_wanted || is_thin(round.copy_tenths) {
+            return round;
+        }
+        let piling = Piling::new(&self.facts.spectrum(MARK_LENGTH), self.facts.times_given());
+        RoundSpec { piling: Some(piling), ..self.with_gaps_filled(round) }
+    }
+
+    /// A round into which the thin stretches are carried does without the k-mers that were read twice, if most of those are errors,
+    /// as among the duplicates of PCR. At a dip in the coverage, a unitig would run on into one. Errors that reach higher counts too
+    /// are those of a deep molecule, which cleaning removes better if it sees them whole.
+    fn with_gaps_filled(&self, round: RoundSpec) -> RoundSpec {
+        let spectrum = self.facts.spectrum(round.k);
+        let [twice, thrice, four_times] = [2, 3, 4].map(|count| spectrum.at(count));
+        let are_errors = twice > 2 * thrice && 2 * thrice < 3 * four_times;
+        if are_errors && !is_thin(round.copy_tenths) {
+            RoundSpec { min_count: self.min_count(3), ..round }
+        } else {
+            round
+        }
+    }
+
+    /// The threshold that asks for so many different reads, unless the user has given one.
+    fn min_count(&self, reads: u64) -> Option<u64> {
+        // Where only one of the two copies of a read was trimmed, a count is odd.
+        self.options.min_count.or(Some(self.facts.times_given() * (reads - 1) + 1))
     }
 
     /// The threshold is low, since cleaning tells errors from thinly read sequence far better than a count does. It is the least if
@@ -145,10 +170,8 @@ impl Choice<'_> {
         let (peak, times) = (self.guess.map(|it| it.peak(self.facts, k)), self.facts.times_given());
         let [least, usual] =
             [LEAST_MIN_COUNT, SpectrumPeak::min_count(peak)].map(|it| self.facts.spectrum(k).at_least(it));
-        let min_count = LEAST_MIN_COUNT + u64::from(2 * least > 3 * usual);
         RoundSpec {
-            // Where only one of the two copies of a read was trimmed, a count is odd.
-            min_count: given.min_count.or(Some(times * (min_count - 1) + 1)),
+            min_count: self.min_count(LEAST_MIN_COUNT + u64::from(2 * least > 3 * usual)),
             peak: peak.map(|peak| peak.times(times)),
             copy_tenths: self.guess.map(|it| ((10 * times) as f64 * it.depth(self.facts, k)).round() as u64),
             ..given
@@ -168,7 +191,11 @@ impl Choice<'_> {
     fn k_with_pairs(&self, guess: Guess, first: usize) -> usize {
         let least = first.min(GAP_FILLING_K);
         let measured = if guess.depth(self.facts, first) >= LEAST_MEASURED_DEPTH { first } else { least };
-        let coverage_at = self.coverage_from(measured, guess.thinner_tenths(self.facts, measured));
+        // Alleles that are all to be written must not have gaps either, however few they are.
+        let keeps_alleles =
+            self.options.haplotypes == Haplotypes::Keep && guess.heterozygosity(self.facts) > LEAST_HETEROZYGOSITY;
+        let of_allele = if keeps_alleles { guess.peak(self.facts, measured).coverage_tenths * 3 / 5 } else { u64::MAX };
+        let coverage_at = self.coverage_from(measured, guess.thinner_tenths(self.facts, measured).min(of_allele));
         let has_few_gaps = |k| coverage_at(k) >= PAIRED_COVERAGE_TENTHS + 4 * k as u64 / 5;
         let last = greatest_k(self.greatest_k_for_alleles(guess), |k| k >= least && has_few_gaps(k)).unwrap_or(least);
         greatest_k(last, |k| k >= LEAST_K_FOR_MATES && self.facts.mates.suit(k, self.facts.pairs)).unwrap_or(last)

@@ -3,7 +3,7 @@
 
 Promise: thresh writes every subgenome, and subgenomes that are 2% apart stay apart (P85).
 What happens: a tetraploid of 600 kb has unevenly spread differences, and alleles. Its contigs lack over a tenth of its 31-mers.
-Cause: the alleles hide that the differences of the subgenomes crowd together, so those pass for haplotypes.
+Cause: long stretches of them are nearly identical, so they share as many k-mers as the haplotypes of a hybrid do.
 With CONTROL=1 it is given --genome-size.
 """
 import os
@@ -11,7 +11,7 @@ import os
 from lib import SMALL, end, must, polyploid, share_in_contigs, start
 
 start()
-files, subgenomes, description = polyploid(1026, 2)
+files, subgenomes, description = polyploid(5019, 2)
 size = ["--genome-size", 600_000] * (os.environ.get("CONTROL") == "1")
 must("assemble", *SMALL, *size, "-o", "out", *files)
 share = share_in_contigs("out", subgenomes)

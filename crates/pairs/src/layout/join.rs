@@ -137,7 +137,12 @@ impl<'a> Layout<'a> {
                 let (verdict, (extension, _)) =
                     (own.judge(connected, routes.as_deref()), extended(extensions.get(from)));
                 let Some((at, by)) = verdict.next().map(|at| (at, connections[at])) else { continue };
-                if !setting.rules.offers_join(connected, &by, extension.bases.len(), extension.stop) {
+                if !setting.rules.offers_join(
+                    connected,
+                    &by,
+                    [extension.uncontested, extension.bases.len()],
+                    extension.stop,
+                ) {
                     continue;
                 }
                 let (neighbour, overlap) = (by.neighbour, (-by.gap).max(0) as usize);

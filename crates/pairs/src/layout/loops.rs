@@ -20,9 +20,9 @@ struct Sent<'a>(Approach, Sequence<'a>);
 
 impl<'a> Record<'a> for Sent<'a> {
     fn write(&self, out: &mut Vec<Word>) {
-        let Approach { repeat, from, chain, gap, depth, pairs } = self.0;
-        ((repeat, from, chain, u64::from(gap as u32) << 32 | u64::from(depth.0) << 16 | u64::from(pairs)), self.1)
-            .write(out);
+        let Approach { repeat, from, chain, gap, is_deep, depth, pairs } = self.0;
+        let of_anchor = u64::from(is_deep) << 24 | u64::from(depth.0) << 16 | u64::from(pairs);
+        ((repeat, from, chain, u64::from(gap as u32) << 32 | of_anchor), self.1).write(out);
     }
 
     fn take(words: &mut &'a [Word]) -> Self {
@@ -33,6 +33,7 @@ impl<'a> Record<'a> for Sent<'a> {
                 from,
                 chain,
                 gap: (rest >> 32) as i32,
+                is_deep: rest >> 24 & 1 == 1,
                 depth: Depth((rest >> 16) as u8),
                 pairs: rest as u16,
             },
@@ -72,7 +73,7 @@ impl Joins<'_> {
             let (anchors, joins) = (self.anchors[bucket].read()?, self.joins[bucket].read()?);
             let (extensions, labels, mut hits) =
                 (self.evidence.buckets[bucket].read()?, labels[bucket].read()?, vec![]);
-            let mut labels = Labelled::read_all(&labels).peekable();
+            let (unitigs, mut labels) = (setting.graph.bucket(bucket)?, Labelled::read_all(&labels).peekable());
             let is_free =
                 |&end: &UnitigEnd| joins.get(end).is_empty() || Join::of(&joins, end, Outcome::Unanswered).is_some();
             for (id, anchor) in ids.of_local_bucket(bucket).zip(anchors.iter()).filter(|it| it.1.role() == Role::Anchor)
@@ -82,7 +83,8 @@ impl Joins<'_> {
                     let (extension, path) = extended(extensions.get(from));
                     hits.clear();
                     hits.extend(path.hits().map(|(_, hit)| hit));
-                    if let Some(approach) = setting.rules.approach(from, anchor.coverage(), chain, &hits) {
+                    let coverages = [unitigs.get(id).coverage(setting.rules.k), anchor.coverage()];
+                    if let Some(approach) = setting.rules.approach(from, coverages, chain, &hits) {
                         let bases = extension.bases.part(0..approach.gap.max(0) as usize);
                         setting.send(outbox, approach.repeat.unitig(), &Sent(approach, bases.sequence()))?;
                     }

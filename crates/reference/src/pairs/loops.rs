@@ -15,7 +15,8 @@ pub(super) fn close_loops(layout: &mut Layout, anchors: &Anchors, ends: &[Extend
             far_end = join.neighbour ^ 1;
         }
         let (from, chain) = (UnitigEnd::from_number(open as u64), open.min(far_end) as u64);
-        anchors.rules.approach(from, anchors.coverage(open / 2), chain, &ends[open].path)
+        let as_read = anchors.graph.unitigs[open / 2].coverage(anchors.rules.k);
+        anchors.rules.approach(from, [as_read, anchors.coverage(open / 2)], chain, &ends[open].path)
     };
     let mut all: Vec<_> = (0..ends.len()).filter(|&end| layout.is_free(end)).filter_map(approach).collect();
     all.sort_unstable();

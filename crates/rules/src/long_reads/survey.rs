@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::pieces::TELLING_SPAN;
 use super::placing::{Chain, Expected, Placement, hits_and_anchors, is_surveyed};
 use super::seeds::ANCHOR_BASES;
+use crate::pairs::PairRules;
 
 /// With less depth than this, in tenths, a chimera would seldom meet a read that contradicts it.
 const LEAST_DEPTH_TENTHS: u64 = 10;
@@ -17,10 +18,17 @@ const BASES_PER_PLACED: u64 = 5;
 const PLACEMENTS_PER_CONTRADICTION: u64 = 4;
 /// Nor if their genome has fewer than this share of the anchors, as at 1.3% of divergence. Two haplotypes never give less than 88%.
 const LEAST_SHARED_PERCENT: u128 = 67;
+/// That of an inbred sample must have this share, less half of what errors take, since real ones recur. For HiFi reads, that allows
+/// 0.25% of divergence.
+const LEAST_SHARED_PERCENT_IF_INBRED: u128 = 95;
+/// Shorter contigs have too few surveyed anchors to show that.
+const LEAST_SURVEYED_BASES: u64 = 100_000;
 
 /// Totals over some reads and contigs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Survey {
+    /// Whether the short reads show no sign of alleles.
+    is_inbred: bool,
     /// The bases of the contigs that may be joined.
     pub contig_bases: u64,
     /// The bases of the reads.
@@ -50,6 +58,11 @@ pub enum Unused {
 }
 
 impl Survey {
+    /// Begins the survey of a sample whose graph has these rules.
+    pub fn new(rules: &PairRules) -> Self {
+        Self { is_inbred: !(rules.may_be_heterozygous || rules.collapses || rules.keeps_alleles), ..Self::default() }
+    }
+
     /// Adds the chains of a read.
     pub fn add_chains(&mut self, chains: &[(Chain, Expected)]) {
         let [hits, anchors] = chains.iter().map(hits_and_anchors).max().unwrap_or_default();
@@ -85,12 +98,16 @@ impl Survey {
     /// Whether the reads miss the same anchors. Errors strike each read elsewhere, but a relative lacks an anchor in all its reads.
     fn miss_alike(&self) -> bool {
         let [alone, with_another] = [self.alone, self.with_another].map(|counts| counts.map(u128::from));
-        100 * alone[0] * with_another[1] < LEAST_SHARED_PERCENT * alone[1] * with_another[0]
+        let missed_percent = 100 * with_another[1].saturating_sub(with_another[0]) / with_another[1].max(1);
+        let is_strict = self.is_inbred && self.contig_bases >= LEAST_SURVEYED_BASES;
+        let if_inbred = if is_strict { LEAST_SHARED_PERCENT_IF_INBRED - missed_percent / 2 } else { 0 };
+        100 * alone[0] * with_another[1] < LEAST_SHARED_PERCENT.max(if_inbred) * alone[1] * with_another[0]
     }
 
     /// Adds up two surveys.
     pub fn merge(self, other: Self) -> Self {
         Self {
+            is_inbred: self.is_inbred || other.is_inbred,
             contig_bases: self.contig_bases + other.contig_bases,
             read_bases: self.read_bases + other.read_bases,
             placed_bases: self.placed_bases + other.placed_bases,

@@ -213,23 +213,28 @@ impl PairRules {
         bases == 0 || self.expects_alleles(anchor.has_alleles) && is_likely
     }
 
-    /// Whether an end offers to be joined by its [next](Verdict::next) connection. `len` and `stop` are
+    /// Whether an end offers to be joined by its [next](Verdict::next) connection. The two lengths and the `stop` are
     /// those of its own extension. Two ends are joined if both offer, and if they [may overlap](Self::may_overlap).
     ///
     /// Only mates reach a far neighbour, and may have strayed. The end's own extension must then find it too, if it is long enough.
-    /// An anchor of several copies whose one neighbour has one copy has other neighbours that were not seen. In a tandem array, that is
-    /// the anchor itself. The depth of a short anchor is unsure, so it must be greater unless the reads disagree too.
+    /// If the reads of a deep anchor disagree, and its one neighbour has one copy, it has others that were not seen. In a tandem array,
+    /// that is the anchor itself.
     #[inline]
-    pub fn offers_join(&self, connected: ConnectedEnd, by: &Connection, len: usize, stop: Stop) -> bool {
+    pub fn offers_join(
+        &self,
+        connected: ConnectedEnd,
+        by: &Connection,
+        [uncontested, len]: [usize; 2],
+        stop: Stop,
+    ) -> bool {
         let ConnectedEnd { end, anchor, connections, .. } = connected;
         let within_neighbour = len as i32 - by.gap - self.k as i32;
         let goes_elsewhere = by.gap > FAR_BASES
             && within_neighbour >= KMERS_PER_PROBE
             && !self.expects_alleles(anchor.has_alleles)
             && connections.iter().all(|it| it.source != end);
-        let is_unsure = anchor.kmers < 2 * self.k as u64 && stop == Stop::OutOfReads;
-        let has_other_copies =
-            self.depth(anchor) > Depth::percent(if is_unsure { 300 } else { 200 }) && !by.depth.is_deep();
+        let reads_disagree = stop != Stop::OutOfReads || uncontested < len;
+        let has_other_copies = reads_disagree && self.depth(anchor) > Depth::percent(200) && !by.depth.is_deep();
         self.step_back(end, anchor, by).is_some()
             && (within_neighbour >= 0 || stop != Stop::Repeat)
             && !goes_elsewhere

@@ -27,7 +27,9 @@ pub struct Approach {
     pub chain: u64,
     /// The number of bases between the open end and the repeat. It is negative if they overlap.
     pub gap: i32,
-    /// The depth of the anchor of the open end.
+    /// Whether the anchor of the open end [is deep](Depth::is_deep).
+    pub is_deep: bool,
+    /// Its depth as it was read. In a small genome, a few plasmids can pass for a bias of their GC, which would even them out.
     pub depth: Depth,
     /// About the number of the pairs in its nearer half, as far as this holds it. The other half may make an approach too.
     pub pairs: u16,
@@ -44,8 +46,15 @@ fn differ_in_depth(groups: [[&Approach; 2]; 2]) -> bool {
 }
 
 impl PairRules {
-    /// The approach of an open end to the longest deep anchor on its path, if that seems to have two copies.
-    pub fn approach(&self, from: UnitigEnd, anchor: Coverage, chain: u64, path: &[Hit]) -> Option<Approach> {
+    /// The approach of an open end to the longest deep anchor on its path, if that seems to have two copies. The coverage of
+    /// its own anchor is given as it was read, and corrected for GC bias.
+    pub fn approach(
+        &self,
+        from: UnitigEnd,
+        [anchor, corrected]: [Coverage; 2],
+        chain: u64,
+        path: &[Hit],
+    ) -> Option<Approach> {
         let deep = path.iter().filter(|hit| Depth(hit.depth).is_deep());
         let hit = deep.max_by_key(|hit| (hit.kmers, hit.exit.unitig()))?;
         let is_entered_once = path.iter().filter(|it| it.exit.unitig() == hit.exit.unitig()).count() == 1;
@@ -54,6 +63,7 @@ impl PairRules {
             from,
             chain,
             gap: hit.start,
+            is_deep: self.depth(corrected).is_deep(),
             depth: self.depth(anchor),
             pairs: (anchor.total_count / self.kmers_per_read / 4).min(u16::MAX.into()) as u16,
         })
@@ -71,7 +81,7 @@ pub fn joins_through_repeat(approaches: &[Approach], len: usize) -> Option<[[usi
         return None;
     };
     // A deep loop is passed more than once.
-    let is_passed_once = !approaches[first].depth.is_deep() && !approaches[last].depth.is_deep();
+    let is_passed_once = !approaches[first].is_deep && !approaches[last].is_deep;
     // Each end of the loop is joined to the approach on the far side that is not its own.
     let other_on_same_side = |approach: usize| approach ^ 1;
     let joins = [[first, other_on_same_side(last)], [other_on_same_side(first), last]];

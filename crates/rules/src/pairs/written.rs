@@ -19,7 +19,7 @@ impl PairRules {
     ///
     /// An anchor of at most k k-mers, which is what one substitution makes, may be an error that recurs in the reads of
     /// a large repeat, or an allele, so it must have nearly the depth of one copy, and the more so unless its mates agree on both
-    /// sides. A thin sample has too few mates to show that, and one whose alleles are wanted asks only for half of theirs. If its paths `has_hits` where alleles are
+    /// sides. A thin sample has too few mates to show that, and one whose alleles are wanted asks only for a third of theirs. If its paths `has_hits` where alleles are
     /// collapsed, it adds little to the contigs that they run into. Two such errors near each
     /// other make an anchor of up to twice that length, which only a few reads share. One that is thinner still would have been
     /// cleaned away beside such a repeat, so it is a piece of a thinly read stretch.
@@ -27,7 +27,7 @@ impl PairRules {
         let k = self.k as u64;
         let mates_agree = extensions.iter().all(|&len| len as u64 > self.kmers_per_read);
         let least_depth = match self.is_heterozygous {
-            _ if self.keeps_alleles => Depth::percent(25),
+            _ if self.keeps_alleles => Depth::percent(15),
             _ if !mates_agree && self.copy_tenths >= THIN_TENTHS => Depth::percent(88),
             false if !has_hits => Depth::percent(60),
             _ => Depth::OF_BOTH_HAPLOTYPES,
@@ -36,7 +36,11 @@ impl PairRules {
             Role::NoAnchor => true,
             Role::Anchor if unitig.kmers <= k => self.depth(unitig) >= least_depth && !(has_hits && self.collapses),
             Role::Anchor => {
-                let of_errors = Depth::percent(25)..Depth::percent(if self.is_heterozygous { 25 } else { 50 });
+                let of_errors = Depth::percent(25)..Depth::percent(if self.is_heterozygous || self.keeps_alleles {
+                    25
+                } else {
+                    50
+                });
                 unitig.kmers > 2 * k || !of_errors.contains(&self.depth(unitig))
             }
             Role::Repeat => unitig.kmers > LONGEST_REPEAT_KMERS || !self.depth(unitig).is_deep(),

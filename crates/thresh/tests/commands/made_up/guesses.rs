@@ -2,7 +2,7 @@
 
 use serde_json::Value;
 
-use super::Sample;
+use super::{Sample, both_strands, kmers};
 
 impl Sample {
     /// Pieces of 3 kb between the copies of a repeat that only pairs can cross.
@@ -210,4 +210,26 @@ fn the_thinner_half_of_a_patchy_library_is_not_taken_for_alleles() {
             run["pairing"]["single_copy_depth"].as_f64().unwrap() * 150.0 / (151.0 - k) / 0.998_f64.powf(k);
         assert!((19.0..35.0).contains(&of_one_copy), "{seed}: {of_one_copy}");
     }
+}
+
+#[test]
+fn errors_that_pcr_has_duplicated_seldom_get_into_the_contigs() {
+    let mut wrong = 0;
+    for seed in 1..=3 {
+        let mut sample = Sample::new(seed);
+        let genome = sample.blocks_of_repeats(20).concat();
+        for start in (0..genome.len() - 2000).step_by(1000) {
+            let normal = (0..12).map(|_| sample.rng.f64()).sum::<f64>() - 6.0;
+            for _ in 0..(70.0 * (0.7 * normal).exp()) as usize {
+                let (at, len) = (start + sample.rng.usize(..1000), sample.rng.usize(160..360));
+                let fragment = sample.mutated(&genome[at..at + len], 3000);
+                let copies = 1 + usize::from(sample.rng.usize(..7) == 0);
+                (0..copies).for_each(|_| sample.read_fragment(&fragment));
+            }
+        }
+        sample.assemble_seed(seed, "");
+        let (truth, contigs) = (both_strands(&[genome]), sample.sequences("out/contigs.fa"));
+        wrong += kmers(&contigs).difference(&kmers(&truth)).count();
+    }
+    assert!(wrong < 150, "{wrong} 31-mers are wrong");
 }

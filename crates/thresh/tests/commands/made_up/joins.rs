@@ -107,6 +107,26 @@ fn a_plasmid_that_shares_a_repeat_with_the_chromosome_is_not_spliced_into_it() {
 }
 
 #[test]
+fn plasmids_do_not_pass_for_a_bias_of_their_gc() {
+    for seed in SEEDS {
+        let (mut sample, mut molecules) = (Sample::new(seed), Vec::new());
+        for _ in 0..12 {
+            let repeat = sample.random(1300);
+            let chromosome = sample.random(15_000) + &repeat + &sample.random(15_000);
+            let mut poor_in_gc = Vec::from_iter("AAATTTGGCC".repeat(1500).chars());
+            sample.rng.shuffle(&mut poor_in_gc);
+            let plasmid = String::from_iter(poor_in_gc) + &repeat;
+            sample.read(&chromosome, 30);
+            sample.read_circle(&plasmid, 40);
+            molecules.extend([chromosome, plasmid]);
+        }
+        sample.assemble_seed(seed, "");
+        let found = sample.molecules_in_contigs(&molecules, &[10_000]);
+        assert!(found.iter().sum::<usize>() == 24 && !found.contains(&2), "{seed}: {found:?}");
+    }
+}
+
+#[test]
 fn long_reads_keep_all_copies_of_a_tandem_duplication() {
     for seed in SEEDS {
         let mut sample = Sample::new(seed);
@@ -249,5 +269,24 @@ fn long_reads_of_a_relative_that_shares_only_islands_are_not_used() {
             assert_eq!(run["long_reads"]["used"], is_used, "{seed}");
             assert_eq!(run["warnings"].to_string().contains("contradict the contigs"), !is_used, "{seed}");
         }
+    }
+}
+
+#[test]
+fn long_reads_that_differ_as_alleles_do_are_used_only_if_the_sample_has_alleles() {
+    for seed in SEEDS {
+        let mut sample = Sample::new(seed);
+        let repeat = sample.random(3000);
+        let genome = [(); 4].map(|()| sample.random(40_000)).join(&repeat);
+        let other = sample.mutated(&genome, 200);
+        let [own, foreign] = [&genome, &other].map(|it| sample.long_reads(it, 15_000, 5));
+        let are_used = |sample: &Sample, reads: &[String]| {
+            sample.write_long_reads(reads);
+            sample.assemble_seed(seed, LONG)["long_reads"]["used"] == true
+        };
+        sample.read(&genome, 20);
+        assert!(are_used(&sample, &own) && !are_used(&sample, &foreign), "{seed}");
+        sample.read(&other, 20);
+        assert!(are_used(&sample, &[own, foreign].concat()), "{seed}");
     }
 }

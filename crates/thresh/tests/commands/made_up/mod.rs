@@ -99,6 +99,10 @@ impl Sample {
 
     fn read_pair(&mut self, letters: &str, starts: usize) {
         let fragment = &letters[self.rng.usize(..starts)..][..self.rng.usize(320..=LONGEST_INSERT)];
+        self.read_fragment(fragment);
+    }
+
+    fn read_fragment(&mut self, fragment: &str) {
         let mut pair = [fragment[..READ].to_owned(), reverse_complement(&fragment[fragment.len() - READ..])];
         pair.rotate_left(self.rng.usize(..2));
         let name = self.mates[0].len();

@@ -46,7 +46,7 @@ fn both_alleles_are_kept_on_request_with_long_reads_or_without() {
         for options in ["", "--long-reads long.fa"] {
             sample.assemble_seed(seed, &format!("--haplotypes keep {options}"));
             let found = share_found(&alleles, &sample.sequences("out/contigs.fa"));
-            assert!(found > 0.94, "{spacing} {options}: {found}");
+            assert!(found > 0.98, "{spacing} {options}: {found}");
         }
     }
 }
@@ -95,24 +95,27 @@ fn kept_state_remembers_that_the_pairs_are_unusable() {
     assert!(first && !second, "the reads were counted: {first} and {second}");
 }
 
-fn assert_autotetraploid_is_merged(seed: u64) {
-    let sandbox = Sandbox::new();
-    let recipe = format!("--profile wheat --genome-size 300k --ploidy 4 --divergence 0.01 --seed {seed}");
-    let reads = sandbox.simulate(&recipe).join(" ");
-    sandbox.run(&format!("assemble --nodes 1 -t 3 -o out --genome-size 75k {reads}"));
-    let run = sandbox.json("out/run.json");
-    assert!(!run["warnings"].to_string().contains("fits no peak"), "{}", run["warnings"]);
-    assert!(run["contig_bases"].as_u64().unwrap() < 150_000, "{} bases were written", run["contig_bases"]);
-}
-
 #[test]
 fn the_true_size_of_a_repeat_rich_autotetraploid_merges_its_haplotypes() {
-    [1, 4].into_iter().for_each(assert_autotetraploid_is_merged);
+    for (seed, options) in [(1, ""), (2, ""), (3, ""), (4, ""), (5, ""), (2, "-k 39")] {
+        let sandbox = Sandbox::new();
+        let recipe = format!("--profile wheat --genome-size 300k --ploidy 4 --divergence 0.01 --seed {seed}");
+        let reads = sandbox.simulate(&recipe).join(" ");
+        sandbox.run(&format!("assemble --nodes 1 -t 3 -o out --genome-size 75k {options} {reads}"));
+        let run = sandbox.json("out/run.json");
+        assert!(!run["warnings"].to_string().contains("fits no peak"), "{seed}: {}", run["warnings"]);
+        assert!(run["contig_bases"].as_u64().unwrap() < 150_000, "{seed}: {} bases were written", run["contig_bases"]);
+    }
 }
 
-/// This is open: see `journal/bugs/true-size-of-an-autotetraploid-is-now-ignored.md`.
 #[test]
-#[should_panic = "bases were written"]
-fn an_autotetraploid_that_is_built_again_at_the_greatest_k_is_expected_to_fail_to_be_merged() {
-    assert_autotetraploid_is_merged(2);
+fn a_thin_part_of_the_genome_is_no_contaminant_if_the_given_size_needs_it() {
+    let mut sample = Sample::new(1);
+    for (len, coverage) in [(160_000, 31), (110_000, 10)] {
+        let part = sample.random(len);
+        sample.read(&part, coverage);
+    }
+    let is_named =
+        |size| sample.assemble(&format!("--genome-size {size}"))["warning_codes"].to_string().contains("contamination");
+    assert_eq!(["160k", "200k", "270k"].map(is_named), [true, true, false]);
 }

@@ -197,3 +197,16 @@ fn three_close_copies_that_are_merged_get_the_size_of_one() {
         assert!((0.92..1.08).contains(&size), "{seed}: {size}");
     }
 }
+
+#[test]
+fn two_subgenomes_stay_apart_if_their_own_alleles_are_few_or_their_differences_crowd_more_than_a_hybrids() {
+    for seed in 1..=3 {
+        let mut maker = Sample::new(seed);
+        let uneven = copies(&mut maker, 2, &[20, 2000, 500, 2000, 60, 300, 2000]);
+        let crowded = copies(&mut maker, 2, &[12, 2000, 2000, 20, 2000, 2000, 70, 2000, 500, 2000]);
+        for cell in [heterozygous(&mut maker, &uneven, 500), crowded] {
+            let run = sequence(&cell, 70).assemble_seed(seed, "");
+            assert!(copies_written(&run) > 1.7, "{seed}, {} haplotypes: {}", cell.len(), copies_written(&run));
+        }
+    }
+}
