@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use thresh_dna::{Kmer, Solid, Spectrum};
 use thresh_exchange::{Result, Team};
 use thresh_graph::shuffle::{self, BucketLayout, Inbox, Outbox, Record, RecordBuckets};
-use thresh_rules::evaluation::{Verdict, Verdicts, least_telling_count};
+use thresh_rules::evaluation::{Verdict, Verdicts, is_of_dimers, least_telling_count};
 use thresh_rules::trusted::{LEAST_TRUSTED_COUNT, error_millionths, is_balanced, least_trusted_count};
 
 /// A task holds about so many deep k-mers at most. A bucket may have far more, if they begin with one microsatellite.
@@ -45,7 +45,8 @@ impl<const W: usize> Judge<W> {
         let (mut suspects, mut deep, mut verdicts) = (Vec::new(), Vec::new(), Verdicts::default());
         let judged = solids.iter().enumerate().filter(|(_, it)| it.owned && it.count >= LEAST_TRUSTED_COUNT);
         for (position, solid @ &Solid { kmer, count, .. }) in judged {
-            if !is_balanced(count, solid.rarer_strand()) {
+            let strands = || [kmer, kmer.reverse_complement(self.k)].map(|it| it.letters(self.k));
+            if !is_balanced(count, solid.rarer_strand()) || is_of_dimers(count, is_assembled(position), strands) {
                 verdicts.add(Verdict::by_strands(is_assembled(position)), count);
             } else if !is_assembled(position) {
                 (kmer, count).write(&mut suspects);

@@ -7,12 +7,13 @@ use thresh_reads::{InputError, for_each_record};
 use thresh_rules::Options;
 use thresh_rules::evaluation::{
     Comparison, CopySpectrum, MANY_COPIES, MOST_ASSEMBLIES, SEQUENCES_HEADER, SequenceRow, Support, Totals, Verdict,
-    Verdicts, choose_k, depth_of, write_stretch,
+    Verdicts, choose_k, depth_of, is_of_dimers, write_stretch,
 };
 use thresh_rules::format::spectrum_tsv;
 use thresh_rules::trusted::{LEAST_TRUSTED_COUNT, error_millionths, is_balanced, least_trusted_count};
 
 use crate::counts::rarer_strand;
+use crate::trim::reverse_complement;
 
 /// The name and the letters of a sequence.
 pub type Record = (String, Vec<u8>);
@@ -131,7 +132,8 @@ fn verdicts(seen: &HashMap<Vec<u8>, Seen>, error_millionths: u64) -> Verdicts {
     };
     let verdict = |(kmer, it): (&Vec<u8>, &Seen)| {
         let (count, is_assembled) = (it.count(), it.copies != [0; _]);
-        let verdict = match is_balanced(count, rarer_strand(it.strands)) {
+        let is_adapter = is_of_dimers(count, is_assembled, || [kmer.clone(), reverse_complement(kmer)]);
+        let verdict = match is_balanced(count, rarer_strand(it.strands)) && !is_adapter {
             _ if count < LEAST_TRUSTED_COUNT => None,
             false => Some(Verdict::by_strands(is_assembled)),
             true if is_assembled => None,

@@ -79,7 +79,7 @@ fn mismatches(a: &[u8], b: &[u8]) -> usize {
     a.iter().zip(b).filter(|(a, b)| a != b).count()
 }
 
-fn reverse_complement(letters: &[u8]) -> Vec<u8> {
+pub(crate) fn reverse_complement(letters: &[u8]) -> Vec<u8> {
     let complement = |letter: &u8| match letter {
         b'A' => b'T',
         b'C' => b'G',

@@ -4,12 +4,17 @@
 //! or fail it although they were assembled, then true ones lie among those that fail, and no figure is given without those.
 
 use serde::{Deserialize, Serialize};
-use thresh_dna::Spectrum;
+use thresh_dna::{STRANDED_COUNTS, Spectrum};
 
+use crate::trim::ADAPTERS;
 use crate::trusted::{LEAST_TRUSTED_COUNT, least_trusted_count};
 
 /// A k-mer passes narrowly if it has less than so many times the count that it needs.
 const LEAST_CLEAR_RATIO: u64 = 2;
+/// What follows Illumina's two adapters and their indices, and then what is called without a signal.
+const BEYOND_ADAPTERS: [&[u8]; 3] = [b"ATCTCGTATGCCGTCTTCTGCTTG", b"GTGTAGATCTCGGTGGTCGCCGTATCATT", b"GGGGGGGGGG"];
+/// A k-mer that spans an index may have no more bases of either side.
+const ADAPTER_WORD: usize = 9;
 
 /// What speaks against a k-mer that was read at least [`LEAST_TRUSTED_COUNT`] times.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,6 +38,18 @@ impl Verdict {
         let is_narrow = least_trusted > LEAST_TRUSTED_COUNT && count < LEAST_CLEAR_RATIO * least_trusted;
         if count < least_trusted { Some(Self::Error) } else { is_narrow.then_some(Self::Narrow) }
     }
+}
+
+/// Whether a k-mer counts as read on one strand, though it is too frequent for its strands to be known. Those of adapter dimers do.
+/// If it is assembled, only poly-G does, since a satellite may share a word with an adapter. `strands` gives its letters on both.
+#[inline]
+pub fn is_of_dimers(count: u64, is_assembled: bool, strands: impl FnOnce() -> [Vec<u8>; 2]) -> bool {
+    let known = || ADAPTERS.as_flattened().iter().map(|it| it.as_slice()).chain(BEYOND_ADAPTERS);
+    let is_known = |word: &[u8]| known().flat_map(|it| it.windows(ADAPTER_WORD)).any(|it| it == word);
+    let fits = |it: &Vec<u8>| {
+        if is_assembled { it.iter().all(|&it| it == b'G') } else { it.windows(ADAPTER_WORD).any(is_known) }
+    };
+    count >= STRANDED_COUNTS && strands().iter().any(fits)
 }
 
 /// The least count of a neighbour that can make a difference to a verdict, if the reads have any.

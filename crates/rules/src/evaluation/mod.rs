@@ -25,9 +25,9 @@ use std::iter::successors;
 use std::ops::{AddAssign, Range};
 
 use serde::{Deserialize, Serialize};
-use thresh_dna::Spectrum;
+use thresh_dna::{STRANDED_COUNTS, Spectrum};
 
-pub use self::errors::{Verdict, Verdicts, least_telling_count};
+pub use self::errors::{Verdict, Verdicts, is_of_dimers, least_telling_count};
 pub use self::genome::{Genome, LEAST_BELIEVED_DIVERGENCE, ORGANELLE_DEPTH};
 use crate::peak::{Window, first_valley};
 use crate::trusted::LEAST_TRUSTED_COUNT;
@@ -260,7 +260,9 @@ impl Comparison {
     /// Measures the genome, and chooses the threshold unless the options give one.
     pub fn new(options: &Options, k: usize, copies: CopySpectrum, verdicts: Verdicts, assemblies: Vec<Totals>) -> Self {
         let largest = (0..assemblies.len()).rev().max_by_key(|&it| assemblies[it].support.kmers).unwrap_or(0);
-        let clear = copies.without(&verdicts.errors).without(&verdicts.narrow);
+        let mut clear = copies.without(&verdicts.errors).without(&verdicts.narrow);
+        // The count of poly-G says nothing of the genome, even if that has it.
+        clear.0.retain(|&(count, _), _| count < STRANDED_COUNTS || verdicts.unbalanced.at(count) == 0);
         let genome = Genome::of(k, &clear, largest, options.genome_size);
         let chosen = genome.map(|it| choose_min_count(&copies.spectrum(|_| true), &verdicts.errors, it.depth));
         let min_count = options.min_count.or(chosen).unwrap_or(LEAST_MIN_COUNT);

@@ -305,6 +305,25 @@ fn evaluate_does_not_lower_its_threshold_to_a_trace_that_the_assembly_lacks() {
 }
 
 #[test]
+fn evaluate_does_not_count_adapter_dimers_towards_the_size() {
+    const DIMER: &str = "GATCGGAAGAGCACACGTCTGAACTCCAGTCACTTAGGCATCTCGTATGCCGTCTTCTGCTTG";
+    let mut sample = Sample::new(14);
+    let genome = sample.random(1_000_000);
+    sample.read(&genome, 20);
+    for _ in 0..5 * thresh_dna::STRANDED_COUNTS / 8 {
+        let read = sample.misread(&format!("{DIMER:G<150}"));
+        sample.mates.iter_mut().for_each(|mates| *mates += &format!(">dimer\n{read}\n"));
+    }
+    sample.write_reads();
+    for poly_g in [0, 30] {
+        sample.sandbox.write("truth.fa", format!(">c\n{genome}{}\n", "G".repeat(poly_g)));
+        sample.sandbox.run("evaluate -t 3 -k 23 --force --assembly truth.fa -o judged reads_1.fa reads_2.fa");
+        let size = sample.sandbox.json("judged/run.json")["estimated_genome_size"].as_u64().unwrap();
+        assert!((970_000..1_030_000).contains(&size), "{size}");
+    }
+}
+
+#[test]
 fn evaluate_does_not_take_the_variants_of_a_young_repeat_for_errors() {
     let mut sample = Sample::new(13);
     let (genome, unit) = (sample.random(20_000), sample.random(600));
