@@ -10,4 +10,4 @@
 
 **Test.** `one_table_is_not_two_samples_by_way_of_groups`.
 
-**Cost.** One more field. The groups of `4d8eec97` lack it, and are not compared. A copy of a table is another table, as it is within one sheet.
+**Cost.** One more field. The groups of `4d8eec97` lack it, so their receipts are asked, which name the tables of their own sheets. A copy of a table is another table, as it is within one sheet.

@@ -54,7 +54,7 @@ pub use lock::{Access, Lock};
 pub use mount::Mount;
 pub use name::unique_number;
 pub use private::DRAFT_PREFIX;
-pub use receipt::{Entry, is_as_written};
+pub use receipt::{Entry, anybodys_request, is_as_written};
 pub use secret::{create_secret, read_secret};
 pub use shared::{SharedFolder, read_own};
 pub use simulation::SimulatedFiles;

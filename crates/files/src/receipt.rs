@@ -125,6 +125,12 @@ pub fn is_as_written(out: &Path, name: &str, content: &[u8]) -> io::Result<bool>
     }
 }
 
+/// What the command asked for that has made the result in `out`, which may be anybody's.
+pub fn anybodys_request(out: &Path) -> Option<serde_json::Value> {
+    let file = BufReader::new(open_to_read(&out.join(RECEIPT)).ok()?);
+    serde_json::from_reader::<_, Receipt>(file).ok().map(|it| it.request)
+}
+
 /// Whether a file of the user's has this length and this checksum.
 pub(crate) fn holds(folder: &Folder, name: &str, bytes: u64, crc32: u32) -> io::Result<bool> {
     if folder.own_file(name)?.is_none_or(|found| found.len() != bytes) {

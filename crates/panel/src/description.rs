@@ -38,11 +38,7 @@ impl Description {
             Contents::Matrix { min_samples, .. } => min_samples as u64,
         };
         let of_samples = self.samples().iter().flat_map(|sample| [sample.min_count, sample.kmers]);
-        self.checksum_with([own].into_iter().chain(of_samples)) as u32
-    }
-
-    pub(crate) fn checksum_with(&self, numbers: impl Iterator<Item = u64>) -> u64 {
-        numbers.fold(self.checksum.into(), |sum, number| mix(sum ^ number))
+        [own].into_iter().chain(of_samples).fold(self.checksum.into(), |sum, number| mix(sum ^ number)) as u32
     }
 
     /// The text of `kmers.names`.

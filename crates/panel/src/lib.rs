@@ -9,7 +9,7 @@
 //! | `description`, `record` | What `run.json` says of a table or a matrix, its checksum included |
 //! | `reader` | Reads a range of either |
 //! | `count` | A team counts the reads, and sorts their k-mers into a table |
-//! | `sheet`, `panel`, `merge` | The list of a matrix's inputs, those inputs, and how a team merges them |
+//! | `sheet`, `panel`, `identity`, `merge` | The list of a matrix's inputs, those inputs, what tells them apart, and how a team merges them |
 //! | `dump` | Prints either as text |
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
@@ -17,6 +17,7 @@
 mod count;
 mod description;
 mod dump;
+mod identity;
 mod key;
 mod layout;
 mod merge;

@@ -108,21 +108,6 @@ impl Saved {
         (if is_table { &[KMER_RECORDS, KMER_INDEX][..] } else { &[MATRIX] }).iter().map(|name| self.folder.join(name))
     }
 
-    /// For each of its samples, what tells that one's table from any other, if it is known.
-    pub(crate) fn tables(&self) -> Vec<Option<String>> {
-        match &self.description.contents {
-            Contents::Matrix { samples, tables, .. } => {
-                (0..samples.len()).map(|at| tables.get(at).cloned().flatten()).collect()
-            }
-            Contents::Table { .. } => {
-                let digest = |real: PathBuf| {
-                    self.description.checksum_with(real.as_os_str().as_encoded_bytes().iter().map(|&it| it.into()))
-                };
-                vec![self.folder.canonicalize().ok().map(|real| format!("{:016x}", digest(real)))]
-            }
-        }
-    }
-
     /// Whether this host finds that one of its files is not there.
     pub(crate) fn is_gone(&self) -> bool {
         self.open().is_err_and(|error| matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory))

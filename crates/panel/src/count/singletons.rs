@@ -34,6 +34,10 @@ pub(super) fn are_true(context: &Context, spectrum: &Spectrum, lists: &[Arc<Kmer
     if 2 * long.scaffold_bases > summary.bases {
         return Ok(true);
     }
+    // A batch keeps only this of the qualities. Contigs have none, and accurate reads seldom end so.
+    if 3 * long.fading_bases > long.bases {
+        return Ok(false);
+    }
     let deep_peak = SpectrumPeak::of(spectrum).filter(|peak| peak.coverage_tenths > 10 * GREATEST_PLOIDY);
     if 2 * long.bases < summary.bases {
         return Ok(deep_peak.is_none() && 10 * long.bases > summary.bases);

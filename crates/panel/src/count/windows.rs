@@ -36,6 +36,8 @@ pub(super) struct Survey {
     pub scaffold_bases: u64,
     /// Those of the sequences that were looked at.
     pub bases: u64,
+    /// Those of the ones that end in low qualities.
+    pub fading_bases: u64,
     /// Those with the least hashes, which are the same however the reads are spread, and how often the input has each.
     windows: BTreeMap<Window, u64>,
 }
@@ -83,6 +85,7 @@ impl Survey {
             let (length, is_of_short_sequence) = (read.len(), read.len() <= SHORT_BASES);
             self.scaffold_bases += if length > SCAFFOLD_BASES { length as u64 } else { 0 };
             self.bases += length as u64;
+            self.fading_bases += if read.low_quality_tail() > 0 { length as u64 } else { 0 };
             let starts = length.saturating_sub(WINDOW_BASES);
             for start in (0..starts.max(1)).step_by(WINDOW_BASES) {
                 let end = length.min(start + WINDOW_BASES);
@@ -113,6 +116,7 @@ impl Survey {
     fn plus(mut self, more: Self) -> Self {
         self.scaffold_bases += more.scaffold_bases;
         self.bases += more.bases;
+        self.fading_bases += more.fading_bases;
         more.windows.into_iter().for_each(|(window, times)| self.offer(window, times));
         self
     }

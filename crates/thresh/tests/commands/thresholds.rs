@@ -89,3 +89,17 @@ fn very_noisy_reads_are_no_assembly_though_their_k_mers_are_shallow() {
         assert_eq!(count(&reads(rng, &genome, 10_000, depth, one_error_in), "--min-count 1").0, 2, "at {depth}x");
     }
 }
+
+#[test]
+fn low_qualities_tell_thin_noisy_reads_from_the_contigs_of_a_polyploid() {
+    let rng = &mut Rng::with_seed(7);
+    let genome = random_letters(rng, 50_000);
+    let fasta = reads(rng, &genome, 2000, 6, 33);
+    for (scores, threshold) in [("+5,-", 2), ("~Z~I", 1)] {
+        let record = |letters| format!("@r\n{letters}\n+\n{}\n", scores.repeat(500));
+        assert_eq!(
+            count(&String::from_iter(fasta.lines().skip(1).step_by(2).map(record)), "--min-count 1").0,
+            threshold
+        );
+    }
+}

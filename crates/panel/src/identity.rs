@@ -1,0 +1,40 @@
+//! Tells one table from another, so that none becomes two samples by way of two groups.
+
+use std::path::Path;
+
+use thresh_dna::mix;
+
+use crate::description::Contents;
+use crate::reader::Saved;
+
+impl Saved {
+    /// For each of its samples, a digest of that one's table, if it is known.
+    pub(crate) fn tables(&self) -> Vec<Option<String>> {
+        let Contents::Matrix { samples, tables, .. } = &self.description.contents else {
+            return vec![Some(digest(&self.folder, self.description.checksum))];
+        };
+        let mut tables = if tables.is_empty() { self.tables_in_receipt().unwrap_or_default() } else { tables.clone() };
+        tables.resize(samples.len(), None);
+        tables
+    }
+
+    /// Release 4d8eec97 noted only the [lines](crate::Panel::lines) of a matrix's own sheet.
+    fn tables_in_receipt(&self) -> Option<Vec<Option<String>>> {
+        let mut tables = Vec::new();
+        for line in thresh_files::anybodys_request(&self.folder)?["samples"].as_array()? {
+            let mut parts = line.as_str()?.rsplit(" from count ");
+            let (folder, sizes) = parts.next()?.split_once(": ")?.1.rsplit_once(", of ")?;
+            match parts.count() {
+                1 => tables.push(Some(digest(folder.as_ref(), sizes.rsplit(' ').next()?.parse().ok()?))),
+                samples => tables.extend(vec![None; samples]),
+            }
+        }
+        Some(tables)
+    }
+}
+
+fn digest(folder: &Path, checksum: u32) -> String {
+    let real = folder.canonicalize().unwrap_or_else(|_| folder.into());
+    let bytes = real.as_os_str().as_encoded_bytes();
+    format!("{:016x}", bytes.iter().fold(u64::from(checksum), |sum, &byte| mix(sum ^ u64::from(byte))))
+}
