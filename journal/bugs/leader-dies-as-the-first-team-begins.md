@@ -32,5 +32,5 @@ predecessors did, so it is a witness. That avoids the flaw of the second option 
 **What is still open.** The job waits if the lost host was the leader, if too few are left that ran beside it, as in a job of three, or if it is resumed. For the first, every node would have to keep
 what the leader has heard, and know how fresh that is. That was not built. In a resumed job the lost disk may be the only one that is not old.
 
-**Test.** `peers_begin_without_one_that_has_died_while_they_awaited_the_last`, and `peers_that_have_come_since_one_was_lost_wait_for_it` for the limit.
+**Test.** `peers_begin_without_one_that_has_died_while_they_awaited_the_last` fails in all seeds without the fix. `peers_that_have_come_since_one_was_lost_wait_for_it` has the limit.
 [The script](../../tests/known/hosts/leader-lost-before-the-first-team-fails-a-stream-job.py) loses the leader, and is expected to fail.

@@ -14,6 +14,6 @@
 The copier waits for as long as bytes move, and needs no heartbeats. That is why one change mends the second case and the third.
 
 **Test.** Without the fixes, `a_leaving_host_finds_the_one_heir_among_hundreds_that_are_silent` fails in both seeds, and `a_leaving_host_gets_its_own_file_through_a_link_that_starves_its_heartbeats` in 1 of 16.
-The others are `a_host_that_leaves_without_a_team_reads_the_rest_of_its_own_file` and `hosts_that_all_leave_first_save_what_a_cleaner_has_deleted`.
+`a_host_that_leaves_without_a_team_reads_the_rest_of_its_own_file` and `hosts_that_all_leave_first_save_what_a_cleaner_has_deleted` fail in all.
 
 **Cost.** A node that is cut off with an unread file of its own stays for up to 20 s. Without a team it reads on one thread, and needs room on its own disk.

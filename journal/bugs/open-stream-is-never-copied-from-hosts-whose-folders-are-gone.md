@@ -9,6 +9,6 @@
 **Fix.** A node outside the team, or one whose disk has failed to sync, sees to it once in each epoch that others have all copies of its streams' batches. It does not count its own.
 The simulator's judge, once it counted nodes and racks as well as hosts, showed that no copier ran in a job on one host. It now does for streams.
 
-**Test.** `hosts_that_are_left_out_give_the_team_their_batches_of_an_open_stream`, and seeds 4090 and 4141 of `seeds_with_racks_and_changing_hosts_keep_every_promise`.
+**Test.** `hosts_that_are_left_out_give_the_team_their_batches_of_an_open_stream` fails in all seeds without the fix, and so do seeds 4090 and 4141 of `seeds_with_racks_and_changing_hosts_keep_every_promise`.
 
 **Cost.** One question to up to 32 nodes from each host that stands by, in each epoch.

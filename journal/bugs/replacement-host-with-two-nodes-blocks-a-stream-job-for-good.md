@@ -8,6 +8,6 @@
 
 **Fix.** The seer names one file of that folder, and each node says how the names of its own files begin. A path would not do, since hosts may or may not share it.
 
-**Test.** `the_nodes_of_a_replacement_do_not_take_each_others_folders_for_stranded`.
+**Test.** `the_nodes_of_a_replacement_do_not_take_each_others_folders_for_stranded` fails with those words without the fix.
 
 **Cost.** A node's first message has 25 bytes more for each of its processes so far.

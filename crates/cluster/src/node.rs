@@ -32,7 +32,7 @@ use crate::out;
 use crate::platform::Platform;
 use crate::protocol::encoding::ResponseEncoder;
 use crate::protocol::job_state::{Outcome, STOPPED};
-use crate::protocol::messages::{GATHERING, State, heartbeat_interval};
+use crate::protocol::messages::{GATHERING, LATELY, Phase, Report, State, heartbeat_interval};
 use crate::protocol::raft::VoterId;
 use crate::protocol::status::{Role, Status};
 use crate::protocol::view::View;
@@ -267,10 +267,17 @@ impl Node {
             let has_waited = (is_done || !is_needed) && done.get_or_insert_with(Instant::now).elapsed() > grace;
             (is_needed || update.voters.contains(&config.node)) && !contact.has_ended && has_heirs && !has_waited
         };
-        let mut deadline = began + TIME_TO_LEAVE;
-        while is_awaited() && (Instant::now() < deadline || progress.is_advancing()) {
-            let is_supplier = job_update.borrow().view.suppliers.contains(&config.node);
-            if self.context.traffic.calls.is_any_open() || is_supplier && progress.is_advancing() {
+        // A team that breaks down as soon as it begins has brought no progress, however often that happens.
+        let is_at_work = || {
+            let has_begun = |it: Report| it.state == State::Working && it.phase != Phase::START;
+            self.context.traffic.calls.is_any_open() || progress.is_advancing() && has_begun(progress.report())
+        };
+        let (mut deadline, mut was_idle, mut sent) = (began + TIME_TO_LEAVE, began, self.context.traffic.bytes().0);
+        while is_awaited() && (Instant::now() < deadline || is_at_work()) {
+            if !is_at_work() {
+                was_idle = Instant::now();
+            }
+            if std::mem::replace(&mut sent, self.context.traffic.bytes().0) < sent || was_idle.elapsed() > LATELY {
                 deadline = Instant::now() + TIME_TO_LEAVE;
             }
             tokio::time::sleep(Duration::from_millis(20)).await;

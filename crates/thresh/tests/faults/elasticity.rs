@@ -255,3 +255,16 @@ fn peers_that_have_all_left_resume_an_open_stream_on_other_hosts() {
     job.stream().finish();
     job.succeeds();
 }
+
+#[test]
+fn a_job_with_a_stream_grows_without_a_node_that_is_gone() {
+    let mut job = Setup::nodes(3).run();
+    job.half_saved();
+    job.kill(job.all());
+    job.wipe(2);
+    job.resize(4);
+    job.setup.args.push("--gone=2");
+    [0, 1, 3].into_iter().for_each(|node| job.start_node(node));
+    job.stream().finish();
+    job.succeeds();
+}

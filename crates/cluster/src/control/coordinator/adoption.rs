@@ -257,10 +257,17 @@ fn is_resized(roster: &Roster, manifest: &JobManifest) -> bool {
 
 /// Such a job goes on if they name its inputs between them, and no others. If not, they mean a new job.
 ///
-/// A replacement that names nothing keeps the reads of its node. Those of a peer that is no longer listed may be meant too,
+/// A node keeps its reads if it is said to be gone, or if its replacement names nothing. Those of a peer that is no longer listed may be meant too,
 /// since its host may merely be lost, so the user must say.
 fn resize(roster: &Roster, manifest: &JobManifest) -> Result<Command, String> {
-    let (named, mut resized) = (job_of_commands(roster, manifest.job)?.arguments, manifest.clone());
+    let mut of_absent = inputs_of_absent(roster);
+    for node in roster.unheard_nodes().into_iter().filter(|&node| roster.is_said_to_be_gone(node)) {
+        let began_with = manifest.arguments.named_by(node, &manifest.sources).map(|it| Arc::new(it.declared.clone()));
+        if node < manifest.arguments.naming_nodes {
+            of_absent.insert(node, began_with.collect());
+        }
+    }
+    let (named, mut resized) = (job_of_commands(roster, manifest.job, of_absent)?.arguments, manifest.clone());
     let unnamed = Vec::from_iter(manifest.sources.iter().filter(|it| !named.namers.contains_key(&it.id)));
     let namers = |source| roster.followers.iter().filter(move |(node, _)| manifest.arguments.names(**node, source));
     let are_inputs_kept = named.namers.keys().all(|&id| manifest.source(id).is_some())
@@ -429,7 +436,7 @@ fn has_touched_file(roster: &Roster, manifest: &JobManifest) -> bool {
 }
 
 fn new_job(roster: &Roster) -> Result<JobManifest, String> {
-    job_of_commands(roster, hash_of(&roster.config.incarnation).max(1))
+    job_of_commands(roster, hash_of(&roster.config.incarnation).max(1), inputs_of_absent(roster))
 }
 
 /// The inputs that nodes which are said to be gone are taken to have named. That takes the same files on all of the others.
@@ -445,9 +452,9 @@ fn shared_files(roster: &Roster) -> Option<&Vec<Arc<Declared>>> {
 }
 
 /// Those, or else the inputs that lost nodes have named, if every other node is here and they name those too.
-fn inputs_of_absent(roster: &Roster) -> BTreeMap<usize, &Vec<Arc<Declared>>> {
+fn inputs_of_absent(roster: &Roster) -> BTreeMap<usize, Vec<Arc<Declared>>> {
     let absent = roster.unheard_nodes();
-    if absent.is_empty() {
+    if absent.is_empty() || !roster.config.spec.own_inputs {
         return BTreeMap::new();
     }
     let (shared, are_all_known) = (shared_files(roster), absent.len() == roster.lost_early.len());
@@ -456,11 +463,15 @@ fn inputs_of_absent(roster: &Roster) -> BTreeMap<usize, &Vec<Arc<Declared>>> {
     let named = |node| {
         Some(&roster.lost_early.get(&node)?.hello.inputs).filter(|all| all.iter().all(|it| here.contains(&it.id(0))))
     };
-    absent.into_iter().filter_map(|node| Some((node, shared.or_else(|| named(node))?))).collect()
+    absent.into_iter().filter_map(|node| Some((node, shared.or_else(|| named(node))?.clone()))).collect()
 }
 
-/// The job with this id that has all that the nodes name.
-fn job_of_commands(roster: &Roster, job: u64) -> Result<JobManifest, String> {
+/// The job with this id that has all that the nodes name, and that absent ones are taken to.
+fn job_of_commands(
+    roster: &Roster,
+    job: u64,
+    of_absent: BTreeMap<usize, Vec<Arc<Declared>>>,
+) -> Result<JobManifest, String> {
     let spec = &roster.config.spec;
     let is_usable = |it: &Follower| it.report.job.is_none() && it.absent_file().is_none();
     let present = || roster.followers.iter().filter(|(_, it)| is_usable(it));
@@ -470,7 +481,6 @@ fn job_of_commands(roster: &Roster, job: u64) -> Result<JobManifest, String> {
 
     let missing = (0..roster.nodes()).filter(|&node| !is_here(node));
     let missing = list_numbers(missing.map(|node| node as u64));
-    let of_absent = if spec.own_inputs { inputs_of_absent(roster) } else { BTreeMap::new() };
     let naming_nodes = roster.nodes() - of_absent.len();
     if present().count() < if spec.own_inputs { naming_nodes } else { spec.copies() } {
         let other_way =
@@ -483,7 +493,7 @@ fn job_of_commands(roster: &Roster, job: u64) -> Result<JobManifest, String> {
             succession::await_absent(roster, &JobManifest::default())?;
         }
         let mut inputs = BTreeMap::from_iter(named().map(|(&node, it)| (roster.naming_node(node), &it.hello.inputs)));
-        inputs.extend(of_absent);
+        inputs.extend(of_absent.iter().map(|(&node, all)| (node, all)));
         let inputs =
             inputs.into_iter().map(|(node, all)| (node, all.iter().map(|it| roster.inputs.as_first_named(it))));
         let new = JobManifest::new(job, inputs);

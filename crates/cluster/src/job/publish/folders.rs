@@ -38,7 +38,7 @@ impl Folders {
 }
 
 /// The first publishers that make so many `copies` safest, each on a host of its own, if the folder of rank 0 is seen from one
-/// host only.
+/// host or rack only.
 pub(super) fn further_of(publishers: &[Option<usize>], locations: &[Location], copies: usize) -> Vec<usize> {
     let mut chosen = vec![0];
     for _ in (1..copies).filter(|_| !is_first_shared(publishers, locations)) {
@@ -51,7 +51,22 @@ pub(super) fn further_of(publishers: &[Option<usize>], locations: &[Location], c
     chosen.split_off(1)
 }
 
-/// Whether another host sees the folder of rank 0.
+/// Whether another host sees the folder of rank 0, and another rack if the team has one.
 fn is_first_shared(publishers: &[Option<usize>], locations: &[Location]) -> bool {
-    publishers.iter().zip(locations).any(|(&publisher, it)| publisher == Some(0) && locations[0].distance(it) > 0)
+    let sharers = publishers.iter().zip(locations).filter(|(publisher, _)| **publisher == Some(0));
+    let spread = Redundancy::of(sharers.map(|(_, location)| location), 2);
+    spread.hosts > 1 && spread.racks == Redundancy::of(locations, 2).racks
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_folder_that_only_one_of_two_racks_shares_is_not_enough() {
+        let location = |(host, rack): (&str, &str)| Location { host: host.to_owned(), rack: Some(rack.to_owned()) };
+        let locations = [("a", "x"), ("b", "x"), ("c", "y")].map(location);
+        let further = [[0, 0, 2], [0, 0, 0]].map(|publishers| further_of(&publishers.map(Some), &locations, 2));
+        assert_eq!(further, [vec![2], vec![]]);
+    }
 }

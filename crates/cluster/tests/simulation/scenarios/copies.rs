@@ -343,3 +343,20 @@ pub fn hosts_that_all_leave_first_save_what_a_cleaner_has_deleted() -> Script {
     job.start_crashed();
     job
 }
+
+/// Each team that takes such a host back breaks down at once, which is no progress.
+pub fn hosts_with_full_disks_leave_in_time() -> Script {
+    let hosts = pick(&[2, 3, 4, 5]);
+    let (mut job, full) = (half_saved(hosts, |_| ()), some_of(hosts, hosts - pick(&[0, 1])));
+    job.afflict(full.clone(), Some(Ailment::Full));
+    job.load();
+    job.wait(seconds(pick(&[0, 2, 5])));
+    let leaving = &full[..fastrand::usize(1..hosts)];
+    job.terminate(leaving.to_vec());
+    let took = job.wait_until("they have left", |job| leaving.iter().all(|&node| !job.is_running(node)));
+    assert!(took < seconds(25), "it took {took:?}");
+    job.end_load_that_may_have_given_up();
+    job.afflict(full, None);
+    job.start_crashed();
+    job
+}

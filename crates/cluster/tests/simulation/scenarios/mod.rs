@@ -62,6 +62,7 @@ scenarios! {
     copies::hosts_that_are_left_out_give_the_team_their_batches_of_an_open_stream: 8,
     copies::the_results_of_a_stream_are_made_again_for_a_rack_that_was_away: 4,
     copies::hosts_that_all_leave_first_save_what_a_cleaner_has_deleted: 4,
+    copies::hosts_with_full_disks_leave_in_time: 32,
     elasticity::a_rack_finishes_though_the_other_dies_as_the_closing_is_acknowledged: 12,
     elasticity::a_stop_fails_while_a_process_that_was_replaced_may_finish_the_job: 16,
     elasticity::hosts_that_keep_being_lost_sit_out_until_the_job_advances: 6,
